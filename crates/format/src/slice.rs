@@ -1,0 +1,367 @@
+//! Block ranges of a pack that can be verified from the pack ID alone.
+//!
+//! A pack ID is the root of BLAKE3's hash tree. The proof of a block range lists, from left to
+//! right, the chaining value of each maximal subtree outside the range.
+
+use std::{fmt, ops::Range};
+
+use blake3::hazmat::{
+    ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{PackRef, Payload};
+
+/// Bytes per block: the unit of requests, verification and audits.
+pub const BLOCK_LENGTH: u32 = 16 * 1024;
+
+/// Half-open range of block indices.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockRange {
+    pub start: u32,
+    pub end: u32,
+}
+
+impl BlockRange {
+    /// Returns the smallest block range that contains `bytes`.
+    pub fn cover(bytes: Range<u32>) -> Self {
+        Self { start: bytes.start / BLOCK_LENGTH, end: bytes.end.div_ceil(BLOCK_LENGTH) }
+    }
+
+    pub fn len(self) -> u32 {
+        self.end.saturating_sub(self.start)
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.start >= self.end
+    }
+
+    /// Returns whether `other` is a non-empty part of this range.
+    pub fn contains(self, other: Self) -> bool {
+        !other.is_empty() && self.start <= other.start && other.end <= self.end
+    }
+
+    /// Returns the common blocks, which may be none.
+    pub fn intersect(self, other: Self) -> Self {
+        Self { start: self.start.max(other.start), end: self.end.min(other.end) }
+    }
+
+    pub fn iter(self) -> Range<u32> {
+        self.start..self.end
+    }
+
+    /// Splits the range into consecutive parts of at most `block_count` blocks.
+    pub fn split(self, block_count: u32) -> impl Iterator<Item = Self> {
+        let step = block_count.max(1);
+        self.iter()
+            .step_by(step as usize)
+            .map(move |start| Self { start, end: self.end.min(start.saturating_add(step)) })
+    }
+
+    /// Returns the byte offsets of the range in a pack of `pack_length` bytes.
+    pub fn to_byte_range(self, pack_length: u32) -> Range<u32> {
+        let get_offset = |block: u32| block.saturating_mul(BLOCK_LENGTH).min(pack_length);
+        get_offset(self.start)..get_offset(self.end)
+    }
+
+    /// Returns the children of a subtree that has at least two blocks.
+    fn get_children(self) -> (Self, Self) {
+        let middle = self.start + self.len().next_power_of_two() / 2;
+        (Self { end: middle, ..self }, Self { start: middle, ..self })
+    }
+
+    /// Returns the index of this subtree in an in-order traversal of the whole tree.
+    fn get_node_index(self) -> usize {
+        if self.len() == 1 {
+            2 * self.start as usize
+        } else {
+            2 * self.get_children().1.start as usize - 1
+        }
+    }
+
+    /// Calls `visit` for each maximal subtree of this one outside `blocks`, from left to right.
+    fn visit_siblings(self, blocks: Self, visit: &mut impl FnMut(Self)) {
+        if self.intersect(blocks).is_empty() {
+            visit(self);
+        } else if !blocks.contains(self) {
+            let (left, right) = self.get_children();
+            left.visit_siblings(blocks, visit);
+            right.visit_siblings(blocks, visit);
+        }
+    }
+
+    fn list_siblings(self, blocks: Self) -> Vec<Self> {
+        let mut siblings = Vec::new();
+        self.visit_siblings(blocks, &mut |sibling| siblings.push(sibling));
+        siblings
+    }
+}
+
+impl fmt::Debug for BlockRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}..{}", self.start, self.end)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SliceError {
+    #[error("blocks {blocks:?} are not a part of the pack's blocks {pack_blocks:?}")]
+    OutOfRange { blocks: BlockRange, pack_blocks: BlockRange },
+    #[error("slice length mismatch: expected {expected} bytes, actual {actual}")]
+    LengthMismatch { expected: usize, actual: usize },
+    #[error("blocks {blocks:?} and their proof do not hash to the pack ID")]
+    HashMismatch { blocks: BlockRange },
+}
+
+/// Unverified blocks of a pack with their proof.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    pub blocks: BlockRange,
+    pub proof: Vec<ChainingValue>,
+    pub payload: Payload,
+}
+
+impl Slice {
+    /// Returns the simulator's stand-in for `blocks` of `pack`.
+    pub fn model(pack: &PackRef, blocks: BlockRange) -> Self {
+        let payload = Payload::model(&pack.id, blocks.to_byte_range(pack.length));
+        Self { blocks, proof: Vec::new(), payload }
+    }
+
+    pub fn verify(self, pack: &PackRef) -> Result<VerifiedSlice, SliceError> {
+        let (blocks, pack_blocks) = (self.blocks, pack.get_all_blocks());
+        if !pack_blocks.contains(blocks) {
+            return Err(SliceError::OutOfRange { blocks, pack_blocks });
+        }
+        let byte_range = blocks.to_byte_range(pack.length);
+        let (expected, actual) = (byte_range.len(), self.payload.len());
+        if expected != actual {
+            return Err(SliceError::LengthMismatch { expected, actual });
+        }
+        let is_valid = match &self.payload {
+            Payload::Bytes(bytes) => {
+                let tree = PartialTree::new(&self, bytes, pack_blocks);
+                tree.siblings.len() == self.proof.len()
+                    && tree.compute_root(pack_blocks) == pack.id.0
+            }
+            modeled => *modeled == Payload::model(&pack.id, byte_range),
+        };
+        if is_valid {
+            Ok(VerifiedSlice { slice: self, pack_length: pack.length })
+        } else {
+            Err(SliceError::HashMismatch { blocks })
+        }
+    }
+}
+
+/// Blocks that hash to their pack's ID. Only [`Slice::verify`] constructs this type.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedSlice {
+    slice: Slice,
+    pack_length: u32,
+}
+
+impl VerifiedSlice {
+    pub fn get_blocks(&self) -> BlockRange {
+        self.slice.blocks
+    }
+
+    pub fn get_payload(&self) -> &Payload {
+        &self.slice.payload
+    }
+
+    pub fn into_slice(self) -> Slice {
+        self.slice
+    }
+
+    /// Returns `blocks` with their own proof. Panics unless this slice contains `blocks`.
+    pub fn narrow(&self, blocks: BlockRange) -> Self {
+        let own_blocks = self.slice.blocks;
+        if blocks == own_blocks {
+            return self.clone();
+        }
+        assert!(own_blocks.contains(blocks), "slice {own_blocks:?} lacks blocks {blocks:?}");
+        let pack_blocks = BlockRange::cover(0..self.pack_length);
+        let proof = self.slice.payload.as_bytes().map_or_else(Vec::new, |bytes| {
+            let tree = PartialTree::new(&self.slice, bytes, pack_blocks);
+            let siblings = pack_blocks.list_siblings(blocks);
+            siblings.into_iter().map(|sibling| tree.compute_node(sibling)).collect()
+        });
+        let payload =
+            self.slice.payload.slice(locate_bytes(own_blocks, self.slice.payload.len(), blocks));
+        Self { slice: Slice { blocks, proof, payload }, pack_length: self.pack_length }
+    }
+}
+
+/// Returns the offsets of `blocks` in a buffer of `buffer_length` bytes that holds `buffer_blocks`.
+fn locate_bytes(
+    buffer_blocks: BlockRange,
+    buffer_length: usize,
+    blocks: BlockRange,
+) -> Range<usize> {
+    let get_offset = |block: u32| {
+        ((block - buffer_blocks.start) as usize * BLOCK_LENGTH as usize).min(buffer_length)
+    };
+    get_offset(blocks.start)..get_offset(blocks.end)
+}
+
+fn hash_subtree(subtree: BlockRange, bytes: &[u8]) -> ChainingValue {
+    let offset = u64::from(subtree.start) * u64::from(BLOCK_LENGTH);
+    blake3::Hasher::new().set_input_offset(offset).update(bytes).finalize_non_root()
+}
+
+/// The part of a pack's hash tree that one slice determines.
+struct PartialTree<'a> {
+    slice: &'a Slice,
+    bytes: &'a [u8],
+    siblings: Vec<BlockRange>,
+}
+
+impl<'a> PartialTree<'a> {
+    fn new(slice: &'a Slice, bytes: &'a [u8], pack_blocks: BlockRange) -> Self {
+        Self { slice, bytes, siblings: pack_blocks.list_siblings(slice.blocks) }
+    }
+
+    fn compute_node(&self, subtree: BlockRange) -> ChainingValue {
+        if self.slice.blocks.contains(subtree) {
+            let range = locate_bytes(self.slice.blocks, self.bytes.len(), subtree);
+            return hash_subtree(subtree, &self.bytes[range]);
+        }
+        if let Some(index) = self.siblings.iter().position(|sibling| *sibling == subtree) {
+            return self.slice.proof[index];
+        }
+        let (left, right) = subtree.get_children();
+        merge_subtrees_non_root(&self.compute_node(left), &self.compute_node(right), Mode::Hash)
+    }
+
+    fn compute_root(&self, pack_blocks: BlockRange) -> [u8; 32] {
+        if self.slice.blocks == pack_blocks {
+            return blake3::hash(self.bytes).into();
+        }
+        let (left, right) = pack_blocks.get_children();
+        merge_subtrees_root(&self.compute_node(left), &self.compute_node(right), Mode::Hash).into()
+    }
+}
+
+/// Every chaining value of a pack from the block level up, in in-order sequence.
+///
+/// Holders store it beside the pack, so that a proof does not require hashing the other blocks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PackTree(Vec<ChainingValue>);
+
+impl PackTree {
+    /// Hashes `pack_bytes`, which must not be empty.
+    pub fn build(pack_bytes: &[u8]) -> Self {
+        let pack_blocks = BlockRange::cover(0..pack_bytes.len() as u32);
+        let mut tree = Self(vec![[0; 32]; 2 * pack_blocks.len() as usize - 1]);
+        tree.fill_subtree(pack_blocks, pack_bytes);
+        tree
+    }
+
+    fn fill_subtree(&mut self, subtree: BlockRange, pack_bytes: &[u8]) -> ChainingValue {
+        let value = if subtree.len() == 1 {
+            let range = subtree.to_byte_range(pack_bytes.len() as u32);
+            hash_subtree(subtree, &pack_bytes[range.start as usize..range.end as usize])
+        } else {
+            let (left, right) = subtree.get_children();
+            let left_value = self.fill_subtree(left, pack_bytes);
+            merge_subtrees_non_root(&left_value, &self.fill_subtree(right, pack_bytes), Mode::Hash)
+        };
+        self.0[subtree.get_node_index()] = value;
+        value
+    }
+
+    /// Returns the length of [`Self::as_bytes`] for a pack of `pack_length` bytes.
+    pub fn get_encoded_length(pack_length: u32) -> usize {
+        (2 * pack_length.div_ceil(BLOCK_LENGTH) as usize).saturating_sub(1) * 32
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.as_flattened()
+    }
+
+    /// Decodes [`Self::as_bytes`]. Returns `None` unless `bytes` holds an odd number of nodes.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (nodes, remainder) = bytes.as_chunks();
+        (remainder.is_empty() && nodes.len() % 2 == 1).then(|| Self(nodes.to_vec()))
+    }
+
+    /// Attaches the proof to `payload`, the content of `blocks`, which must be in the pack.
+    pub fn create_slice(&self, blocks: BlockRange, payload: Payload) -> Slice {
+        let pack_blocks = BlockRange { start: 0, end: self.0.len().div_ceil(2) as u32 };
+        let mut proof = Vec::new();
+        pack_blocks
+            .visit_siblings(blocks, &mut |sibling| proof.push(self.0[sibling.get_node_index()]));
+        Slice { blocks, proof, payload }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::{PackId, PackSerial};
+
+    fn create_pack(length: u32) -> (PackRef, impl Fn(BlockRange) -> Slice) {
+        let mut bytes = vec![0; length as usize];
+        blake3::Hasher::new().update(&length.to_le_bytes()).finalize_xof().fill(&mut bytes);
+        let pack =
+            PackRef { serial: PackSerial(1), id: PackId(blake3::hash(&bytes).into()), length };
+        let tree = PackTree::from_bytes(PackTree::build(&bytes).as_bytes()).unwrap();
+        let bytes = Bytes::from(bytes);
+        (pack, move |blocks: BlockRange| {
+            let range = blocks.to_byte_range(length);
+            let payload = Payload::Bytes(bytes.slice(range.start as usize..range.end as usize));
+            tree.create_slice(blocks, payload)
+        })
+    }
+
+    fn list_ranges(outer: BlockRange) -> impl Iterator<Item = BlockRange> {
+        outer.iter().flat_map(move |start| {
+            (start + 1..=outer.end).map(move |end| BlockRange { start, end })
+        })
+    }
+
+    #[test]
+    fn verifies_and_narrows_every_range() {
+        for length in [1, BLOCK_LENGTH, BLOCK_LENGTH + 1, 4 * BLOCK_LENGTH, 6 * BLOCK_LENGTH + 77] {
+            let (pack, create_slice) = create_pack(length);
+            for blocks in list_ranges(pack.get_all_blocks()) {
+                let verified = create_slice(blocks).verify(&pack).unwrap();
+                for inner in list_ranges(blocks) {
+                    assert_eq!(verified.narrow(inner).into_slice(), create_slice(inner));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn rejects_flipped_truncated_and_moved_slices() {
+        let (pack, create_slice) = create_pack(7 * BLOCK_LENGTH);
+        let blocks = BlockRange { start: 2, end: 4 };
+        let valid = create_slice(blocks);
+        let mut flipped = valid.payload.as_bytes().unwrap().to_vec();
+        flipped[100] ^= 1;
+        let invalid_slices = [
+            Slice { payload: Payload::Bytes(flipped.into()), ..valid.clone() },
+            Slice { payload: valid.payload.slice(0..100), ..valid.clone() },
+            Slice { proof: Vec::new(), ..valid.clone() },
+            Slice { blocks: BlockRange { start: 0, end: 2 }, ..valid.clone() },
+            Slice { blocks: BlockRange { start: 6, end: 8 }, ..valid.clone() },
+            Slice { blocks: BlockRange { start: 4, end: 2 }, ..valid },
+            create_pack(8 * BLOCK_LENGTH).1(blocks),
+        ];
+        for slice in invalid_slices {
+            assert!(slice.verify(&pack).is_err());
+        }
+    }
+
+    #[test]
+    fn modeled_slices_have_no_encoding() {
+        let (pack, _) = create_pack(BLOCK_LENGTH);
+        let slice = Slice::model(&pack, pack.get_all_blocks());
+        assert!(postcard::to_vec(&slice).is_err());
+        assert!(slice.verify(&pack).is_ok());
+    }
+}

@@ -1,0 +1,17 @@
+//! Wire messages, their limits, and the contract between state machines and drivers.
+
+pub mod locate;
+pub mod mesh;
+pub mod message;
+pub mod node;
+pub mod owner;
+pub mod session;
+pub mod signal;
+pub mod storage;
+pub mod time;
+pub mod transfer;
+
+pub use message::{Message, Priority, RequestId};
+pub use node::{Input, LinkId, Node, Outbox, Output};
+pub use session::{PeerAddress, RouterId};
+pub use time::Timestamp;

@@ -1,0 +1,139 @@
+//! The contract between a sans-IO state machine and the native, browser or simulator driver.
+//!
+//! A link is a reliable message connection: a WebSocket or a WebRTC data channel. Messages of one
+//! priority arrive in order; a message may overtake those of a lower priority.
+
+use std::{collections::VecDeque, net::IpAddr};
+
+use crate::{Message, Priority, RequestId, Timestamp, signal::SessionDescription};
+
+/// Identifies a link within one node. IDs are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+impl LinkId {
+    /// Drivers number accepted links from this value; nodes number their own links below it.
+    pub const FIRST_ACCEPTED: Self = Self(1 << 48);
+}
+
+/// A state machine.
+///
+/// After every `handle_*` call and every call of an inherent method, the driver drains
+/// `poll_output` and `poll_event`, then sets its timer from `poll_timeout`. An early or repeated
+/// `handle_timeout` call is harmless.
+pub trait Node {
+    /// Results for the application, and requests other than network I/O, such as storage.
+    type Event;
+
+    fn handle_input(&mut self, now: Timestamp, input: Input);
+    fn handle_timeout(&mut self, now: Timestamp);
+    fn poll_output(&mut self) -> Option<Output>;
+    fn poll_event(&mut self) -> Option<Self::Event>;
+    fn poll_timeout(&self) -> Option<Timestamp>;
+}
+
+#[derive(Debug)]
+pub enum Input {
+    /// A router accepted a WebSocket, which is open.
+    Accepted {
+        link: LinkId,
+        remote_ip: IpAddr,
+    },
+    /// The local description that `CreateOffer` or `AcceptOffer` requested is complete.
+    Described {
+        link: LinkId,
+        description: SessionDescription,
+    },
+    /// A link that this node created is open. No message precedes this input.
+    Opened {
+        link: LinkId,
+    },
+    Received {
+        link: LinkId,
+        message: Message,
+    },
+    /// The link failed or the remote node closed it. Not reported after `Output::Close`.
+    Closed {
+        link: LinkId,
+        reason: String,
+    },
+}
+
+/// An instruction to the driver. Drivers ignore instructions for closed links.
+#[derive(Debug)]
+pub enum Output {
+    /// Opens a WebSocket to a router.
+    Connect {
+        link: LinkId,
+        url: String,
+    },
+    /// Prepares a data channel. An unanswered offer stays valid until its link is closed.
+    CreateOffer {
+        link: LinkId,
+    },
+    AcceptOffer {
+        link: LinkId,
+        offer: SessionDescription,
+    },
+    AcceptAnswer {
+        link: LinkId,
+        answer: SessionDescription,
+    },
+    /// Queues a message. If the link is not open yet, the message is sent when it opens.
+    Send {
+        link: LinkId,
+        priority: Priority,
+        message: Message,
+    },
+    /// Discards the queued `TransferMessage::Data` messages of `request` that have not started.
+    Discard {
+        link: LinkId,
+        request: RequestId,
+    },
+    /// Closes the link after its queued `Priority::Control` messages.
+    Close {
+        link: LinkId,
+    },
+    /// Sets the `host:port` addresses of the STUN servers for later offers and answers.
+    SetStunServers {
+        addresses: Vec<String>,
+    },
+    /// Paces the node's whole egress, so that queues form in the driver, where priorities apply.
+    ///
+    /// Messages of `first_paced_priority` and lower wait for the rate. Those of a higher priority
+    /// are sent at once and are charged to it.
+    SetEgressRate {
+        wire_bytes_per_s: u64,
+        first_paced_priority: Priority,
+    },
+}
+
+/// A node's queue of outputs and its link ID allocator.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    outputs: VecDeque<Output>,
+    last_link: u64,
+}
+
+impl Outbox {
+    pub fn allocate_link(&mut self) -> LinkId {
+        self.last_link += 1;
+        LinkId(self.last_link)
+    }
+
+    pub fn push(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn send(&mut self, link: LinkId, priority: Priority, message: impl Into<Message>) {
+        self.push(Output::Send { link, priority, message: message.into() });
+    }
+
+    pub fn send_control(&mut self, link: LinkId, message: impl Into<Message>) {
+        self.send(link, Priority::Control, message);
+    }
+
+    pub fn pop(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+}

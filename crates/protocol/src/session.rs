@@ -1,0 +1,81 @@
+//! Authentication and liveness on a WebSocket between a peer and a router.
+//!
+//! A peer (tab, archive node, viewer or uploader) keeps sessions with two routers: its gateway and
+//! a standby. Both deliver signaling and reads to it.
+
+use blindcast_format::{ClusterId, PeerId, Signable, Signed};
+use serde::{Deserialize, Serialize};
+
+/// Identifies a router process slot. It is independent of the router's Raft identity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RouterId(pub u16);
+
+/// Where messages for a peer are routed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PeerAddress {
+    pub id: PeerId,
+    pub gateway: RouterId,
+    pub standby: Option<RouterId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SessionMessage {
+    /// The router's first message on every accepted link.
+    Challenge {
+        cluster: ClusterId,
+        router: RouterId,
+        nonce: [u8; 16],
+    },
+    /// The peer's reply. Its ID is derived from the signer.
+    Hello(Box<Signed<Hello>>),
+    /// Accepts the session. The router sends it again whenever its content changes.
+    Welcome(ClusterView),
+    /// The router's last message before it closes the link.
+    Refuse {
+        reason: String,
+    },
+    /// Either side may send it; the receiver replies at once.
+    Ping {
+        sequence: u32,
+    },
+    Pong {
+        sequence: u32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub router: RouterId,
+    pub nonce: [u8; 16],
+    pub role: Role,
+}
+
+impl Signable for Hello {
+    const DOMAIN: &'static str = "blindcast v1 session hello";
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// A tab or archive node, which then registers its store with its gateway.
+    Tab,
+    /// A viewer, uploader or operator.
+    Client,
+}
+
+/// One router's view of all routers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterView {
+    pub routers: Vec<RouterInfo>,
+    /// The sender is draining, unsynchronized, or reaches no more than half of the routers.
+    /// Peers prefer any other router and ignore its `is_live` values.
+    pub is_degraded: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouterInfo {
+    pub id: RouterId,
+    pub url: String,
+    /// `host:port` of the router's STUN server.
+    pub stun_address: Option<String>,
+    pub is_live: bool,
+}
