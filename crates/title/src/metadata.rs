@@ -1,0 +1,293 @@
+//! The plaintext of a revision's encrypted metadata: one version byte, then postcard.
+//!
+//! All video and audio tracks share one timeline, so audio segment `n` covers the start of video
+//! segment `n`. A subtitle track has one segment per chapter.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use blindcast_format::{SegmentIndex, TrackIndex};
+use serde::{Deserialize, Serialize};
+
+pub const METADATA_VERSION: u8 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Metadata {
+    pub name: String,
+    /// Empty for a raw file.
+    pub timeline: Timeline,
+    /// In order; the first starts at segment 0. Empty for a raw file.
+    pub chapters: Vec<Chapter>,
+    /// In the order of the manifest's tracks.
+    pub tracks: Vec<Track>,
+}
+
+/// The unit of rental: each track has one range key per chapter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chapter {
+    pub title: String,
+    pub first_segment: SegmentIndex,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Track {
+    /// Input of the track key: `video`, `video:480p`, `audio`, `audio:2`, `subtitle:fr` or `raw`.
+    pub name: String,
+    /// Text for a menu.
+    pub label: String,
+    /// BCP 47 tag.
+    pub language: Option<String>,
+    pub kind: TrackKind,
+}
+
+/// `codec` is an RFC 6381 string, and `peak_bit_s` is the bit rate of the densest segment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TrackKind {
+    Video { codec: String, peak_bit_s: u32, width: u32, height: u32 },
+    Audio { codec: String, peak_bit_s: u32, channel_count: u8 },
+    Subtitle,
+    Raw { length: u64 },
+}
+
+impl Track {
+    pub fn is_video(&self) -> bool {
+        matches!(self.kind, TrackKind::Video { .. })
+    }
+
+    pub fn is_audio(&self) -> bool {
+        matches!(self.kind, TrackKind::Audio { .. })
+    }
+
+    pub fn is_subtitle(&self) -> bool {
+        self.kind == TrackKind::Subtitle
+    }
+
+    pub fn is_raw(&self) -> bool {
+        matches!(self.kind, TrackKind::Raw { .. })
+    }
+
+    /// Returns whether `selector` is this track's name, or `video` or `audio` for all of a kind.
+    pub fn matches_selector(&self, selector: &str) -> bool {
+        self.name == selector
+            || (selector == "video" && self.is_video())
+            || (selector == "audio" && self.is_audio())
+    }
+}
+
+/// Segment boundaries in milliseconds from 0. Encoded as durations, 2 bytes per segment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<u32>", into = "Vec<u32>")]
+pub struct Timeline {
+    end_times_ms: Vec<u64>,
+}
+
+impl From<Vec<u32>> for Timeline {
+    fn from(durations_ms: Vec<u32>) -> Self {
+        let end_times_ms = durations_ms.into_iter().scan(0, |end_ms, duration_ms| {
+            *end_ms += u64::from(duration_ms);
+            Some(*end_ms)
+        });
+        Self { end_times_ms: end_times_ms.collect() }
+    }
+}
+
+impl From<Timeline> for Vec<u32> {
+    fn from(timeline: Timeline) -> Self {
+        timeline.iter().map(|times_ms| (times_ms.end - times_ms.start) as u32).collect()
+    }
+}
+
+impl Timeline {
+    pub fn get_segment_count(&self) -> u32 {
+        self.end_times_ms.len() as u32
+    }
+
+    pub fn get_duration_ms(&self) -> u64 {
+        self.end_times_ms.last().copied().unwrap_or(0)
+    }
+
+    /// Returns the start of `segment`, or the duration for an index past the last segment.
+    pub fn get_start_ms(&self, segment: SegmentIndex) -> u64 {
+        let preceding_count = self.end_times_ms.len().min(segment.0 as usize);
+        self.end_times_ms[..preceding_count].last().copied().unwrap_or(0)
+    }
+
+    pub fn get_times_ms(&self, segments: Range<u32>) -> Range<u64> {
+        let get_start_ms = |segment| self.get_start_ms(SegmentIndex(segment));
+        get_start_ms(segments.start)..get_start_ms(segments.end)
+    }
+
+    /// Returns the segment that contains `time_ms`, or `None` at or past the end.
+    pub fn find_segment(&self, time_ms: u64) -> Option<SegmentIndex> {
+        let index = self.end_times_ms.partition_point(|&end_ms| end_ms <= time_ms);
+        (index < self.end_times_ms.len()).then_some(SegmentIndex(index as u32))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Range<u64>> {
+        (0..self.get_segment_count()).map(|segment| self.get_times_ms(segment..segment + 1))
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MetadataError {
+    #[error("unsupported metadata version {actual}: expected {METADATA_VERSION}")]
+    UnsupportedVersion { actual: u8 },
+    #[error("malformed title metadata: {0}")]
+    Malformed(String),
+}
+
+impl Metadata {
+    /// Describes a file that is stored byte for byte.
+    pub fn describe_raw_file(name: String, length: u64) -> Self {
+        let kind = TrackKind::Raw { length };
+        let track = Track { name: "raw".into(), label: "File".into(), language: None, kind };
+        Self { name, timeline: Timeline::default(), chapters: Vec::new(), tracks: vec![track] }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_vec(&(METADATA_VERSION, self)).expect("metadata has an encoding")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, MetadataError> {
+        let metadata: Self = match bytes.split_first() {
+            None => return Err(MetadataError::Malformed("no version byte".into())),
+            Some((&METADATA_VERSION, body)) => postcard::from_bytes(body)
+                .map_err(|error| MetadataError::Malformed(error.to_string()))?,
+            Some((&actual, _)) => return Err(MetadataError::UnsupportedVersion { actual }),
+        };
+        metadata.validate().map_err(|cause| MetadataError::Malformed(cause.into()))?;
+        Ok(metadata)
+    }
+
+    fn validate(&self) -> Result<(), &'static str> {
+        let names: BTreeSet<_> = self.tracks.iter().map(|track| &track.name).collect();
+        if names.is_empty() || names.len() != self.tracks.len() || names.len() > u16::MAX.into() {
+            return Err("expected 1 to 65535 tracks with distinct names");
+        }
+        if self.tracks.iter().any(Track::is_raw) {
+            let is_valid = self.tracks.len() == 1 && self.chapters.is_empty();
+            return if is_valid { Ok(()) } else { Err("a raw file has other tracks or chapters") };
+        }
+        let starts_at_zero = self.chapters.first().is_some_and(|first| first.first_segment.0 == 0);
+        let has_empty_chapter =
+            (0..self.chapters.len()).any(|index| self.get_chapter_segments(index).is_empty());
+        if !starts_at_zero || has_empty_chapter {
+            return Err("the chapters do not partition the timeline");
+        }
+        Ok(())
+    }
+
+    pub fn is_raw(&self) -> bool {
+        self.tracks.iter().any(Track::is_raw)
+    }
+
+    pub fn get_track(&self, track: TrackIndex) -> Option<&Track> {
+        self.tracks.get(usize::from(track.0))
+    }
+
+    pub fn iter_tracks(&self) -> impl Iterator<Item = (TrackIndex, &Track)> {
+        self.tracks.iter().enumerate().map(|(index, track)| (TrackIndex(index as u16), track))
+    }
+
+    pub fn find_track(&self, name: &str) -> Option<TrackIndex> {
+        self.iter_tracks().find(|(_, track)| track.name == name).map(|(index, _)| index)
+    }
+
+    /// Returns the video and audio segments of a chapter. Panics if `chapter_index` is too large.
+    pub fn get_chapter_segments(&self, chapter_index: usize) -> Range<u32> {
+        let next = self.chapters.get(chapter_index + 1);
+        let end = next.map_or(self.timeline.get_segment_count(), |next| next.first_segment.0);
+        self.chapters[chapter_index].first_segment.0..end
+    }
+
+    pub fn get_chapter_times_ms(&self, chapter_index: usize) -> Range<u64> {
+        self.timeline.get_times_ms(self.get_chapter_segments(chapter_index))
+    }
+
+    /// Returns the index of the chapter that contains `time_ms`.
+    pub fn find_chapter(&self, time_ms: u64) -> Option<usize> {
+        let segment = self.timeline.find_segment(time_ms)?;
+        self.chapters.partition_point(|chapter| chapter.first_segment <= segment).checked_sub(1)
+    }
+
+    /// Returns the segments of `track` in a chapter, which are the extent of one range key.
+    pub fn get_track_segments(&self, track: &Track, chapter_index: usize) -> Range<u32> {
+        if track.is_subtitle() {
+            chapter_index as u32..chapter_index as u32 + 1
+        } else {
+            self.get_chapter_segments(chapter_index)
+        }
+    }
+
+    /// Returns the time that `segment` of `track` covers, or an empty range if there is none.
+    pub fn get_segment_times_ms(&self, track: &Track, segment: SegmentIndex) -> Range<u64> {
+        if !track.is_subtitle() {
+            self.timeline.get_times_ms(segment.0..segment.0.saturating_add(1))
+        } else if (segment.0 as usize) < self.chapters.len() {
+            self.get_chapter_times_ms(segment.0 as usize)
+        } else {
+            0..0
+        }
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// Two chapters of 2 and 3 segments; video, a rendition, audio and French subtitles.
+    pub(crate) fn create_metadata() -> Metadata {
+        let create_track = |name: &str, kind| Track {
+            name: name.into(),
+            label: name.into(),
+            language: name.strip_prefix("subtitle:").map(Into::into),
+            kind,
+        };
+        let create_video = |height| TrackKind::Video {
+            codec: "avc1.64001f".into(),
+            peak_bit_s: height * 1000,
+            width: height * 2,
+            height,
+        };
+        let audio =
+            TrackKind::Audio { codec: "mp4a.40.2".into(), peak_bit_s: 128_000, channel_count: 2 };
+        let create_chapter = |title: &str, segment| Chapter {
+            title: title.into(),
+            first_segment: SegmentIndex(segment),
+        };
+        Metadata {
+            name: "Harbour".into(),
+            timeline: vec![2000, 2002, 1998, 2000, 500].into(),
+            chapters: vec![create_chapter("One", 0), create_chapter("Two", 2)],
+            tracks: vec![
+                create_track("video", create_video(720)),
+                create_track("video:360p", create_video(360)),
+                create_track("audio", audio),
+                create_track("subtitle:fr", TrackKind::Subtitle),
+            ],
+        }
+    }
+
+    #[test]
+    fn finds_segments_and_chapters_at_boundaries() {
+        let metadata = Metadata::decode(&create_metadata().encode()).unwrap();
+        assert_eq!(metadata, create_metadata());
+        let segments = [0, 1999, 2000, 4002, 8499, 8500]
+            .map(|time_ms| metadata.timeline.find_segment(time_ms).map(|segment| segment.0));
+        assert_eq!(segments, [Some(0), Some(0), Some(1), Some(2), Some(4), None]);
+        let chapters = [4001, 4002, 8500].map(|time_ms| metadata.find_chapter(time_ms));
+        assert_eq!(chapters, [Some(0), Some(1), None]);
+        assert_eq!(metadata.get_chapter_times_ms(1), 4002..8500);
+    }
+
+    #[test]
+    fn rejects_other_versions_truncation_and_inconsistent_chapters() {
+        let bytes = create_metadata().encode();
+        for length in 0..bytes.len() {
+            assert!(Metadata::decode(&bytes[..length]).is_err());
+        }
+        assert_eq!(Metadata::decode(&[2]), Err(MetadataError::UnsupportedVersion { actual: 2 }));
+        let mut metadata = create_metadata();
+        metadata.chapters[1].first_segment = SegmentIndex(5);
+        assert!(Metadata::decode(&metadata.encode()).is_err());
+    }
+}
