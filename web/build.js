@@ -1,0 +1,49 @@
+// Bundles the pages into dist/. Usage: node build.js [PAGE]...
+// The volunteer and player pages import generated/, which `cargo xtask build-web` writes first.
+
+import { copyFile, mkdir, readdir, rm } from "node:fs/promises";
+import { join } from "node:path";
+
+import { build } from "esbuild";
+
+/** Output directory by page. The player is served from the storefront's origin. */
+const OUTPUT_DIRECTORIES = {
+  volunteer: "dist/volunteer",
+  storefront: "dist/storefront",
+  player: "dist/storefront/player",
+  dashboard: "dist/dashboard",
+};
+const ENTRY_NAMES = ["main.ts", "worker.ts", "embed.ts", "style.css"];
+
+async function buildPage(page) {
+  const outputDirectory = OUTPUT_DIRECTORIES[page];
+  if (outputDirectory === undefined) {
+    throw new Error(`unknown page ${page}: expected one of ${Object.keys(OUTPUT_DIRECTORIES)}`);
+  }
+  const fileNames = await readdir(page);
+  await mkdir(outputDirectory, { recursive: true });
+  await build({
+    entryPoints: fileNames
+      .filter((name) => ENTRY_NAMES.includes(name))
+      .map((name) => join(page, name)),
+    outdir: outputDirectory,
+    assetNames: "[name]",
+    loader: { ".svg": "file", ".wasm": "file" },
+    bundle: true,
+    minify: true,
+    format: "esm",
+    target: "es2022",
+    logLevel: "warning",
+  });
+  for (const name of fileNames.filter((name) => name.endsWith(".html"))) {
+    await copyFile(join(page, name), join(outputDirectory, name));
+  }
+}
+
+process.chdir(import.meta.dirname);
+let pages = process.argv.slice(2);
+if (pages.length === 0) {
+  await rm("dist", { recursive: true, force: true });
+  pages = (await readdir(".")).filter((name) => name in OUTPUT_DIRECTORIES);
+}
+await Promise.all(pages.map(buildPage));

@@ -1,0 +1,21 @@
+// DOM helpers. They create text nodes only, so a user's text never becomes markup.
+
+/** Creates an element. `properties` are assigned to it, and strings in `children` become text. */
+export function createElement<Tag extends keyof HTMLElementTagNameMap>(
+  tag: Tag,
+  properties: Partial<Omit<HTMLElementTagNameMap[Tag], "innerHTML" | "outerHTML" | "style">> = {},
+  ...children: (Node | string)[]
+): HTMLElementTagNameMap[Tag] {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+/** Returns the element `id`. Throws unless it is an instance of `type`. */
+export function getElement<T extends Element>(id: string, type: new () => T): T {
+  const element = document.getElementById(id);
+  if (!(element instanceof type)) {
+    throw new Error(`element #${id} is missing or is not an ${type.name}`);
+  }
+  return element;
+}
