@@ -1,0 +1,194 @@
+//! Fragmentation and reassembly of the messages of one priority on one link.
+//!
+//! A frame is a header byte (version in the high nibble, priority in the low one) and the next
+//! bytes of that priority's stream. The stream is a sequence of messages, each preceded by its
+//! length as a little-endian `u32`. A length is never split between frames.
+
+use std::{borrow::Cow, collections::VecDeque};
+
+use blindcast_protocol::{Message, Priority, RequestId, transfer::TransferMessage};
+
+use crate::traffic::{TrafficCounters, get_payload_length};
+
+/// Bytes. Bounds the delay that a message of a lower priority causes on its link.
+pub const MAX_FRAME_LENGTH: usize = 16 * 1024;
+
+const FRAME_VERSION: u8 = 1;
+const PREFIX_LENGTH: usize = size_of::<u32>();
+
+/// Bytes allocated on the strength of a declared length alone.
+const INITIAL_REASSEMBLY_CAPACITY: usize = 160 * 1024;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    #[error("frame length {actual} is outside 2..={MAX_FRAME_LENGTH}")]
+    InvalidLength { actual: usize },
+    #[error("unsupported frame version {actual}: expected {FRAME_VERSION}")]
+    UnsupportedVersion { actual: u8 },
+    #[error("unknown frame priority {actual}")]
+    UnknownPriority { actual: u8 },
+    #[error("frame ends inside a message length")]
+    TruncatedPrefix,
+    #[error("message length {actual} exceeds the limit of {limit} bytes")]
+    MessageTooLong { actual: usize, limit: usize },
+}
+
+/// Returns the priority and the stream bytes of `frame`.
+pub(crate) fn parse_frame(frame: &[u8]) -> Result<(Priority, &[u8]), FrameError> {
+    if !(2..=MAX_FRAME_LENGTH).contains(&frame.len()) {
+        return Err(FrameError::InvalidLength { actual: frame.len() });
+    }
+    let (version, index) = (frame[0] >> 4, frame[0] & 0x0f);
+    if version != FRAME_VERSION {
+        return Err(FrameError::UnsupportedVersion { actual: version });
+    }
+    let priority = Priority::ALL.get(usize::from(index));
+    Ok((*priority.ok_or(FrameError::UnknownPriority { actual: index })?, &frame[1..]))
+}
+
+#[derive(Debug)]
+enum QueuedMessage {
+    Encoded(Vec<u8>),
+    /// Encoded when it starts, so that until then it shares its payload and can be discarded.
+    Data {
+        message: Box<Message>,
+        request: RequestId,
+        payload_length: usize,
+    },
+}
+
+impl QueuedMessage {
+    fn get_length(&self) -> usize {
+        match self {
+            Self::Encoded(bytes) => bytes.len(),
+            Self::Data { payload_length, .. } => *payload_length,
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Fragmenter {
+    queue: VecDeque<QueuedMessage>,
+    queued_length: usize,
+    /// The encoding of a partly sent message, and the offset of its unsent part.
+    started: Option<(Vec<u8>, usize)>,
+}
+
+impl Fragmenter {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.started.is_none() && self.queue.is_empty()
+    }
+
+    /// Returns the bytes of the messages that have not started.
+    pub(crate) fn get_queued_length(&self) -> usize {
+        self.queued_length
+    }
+
+    pub(crate) fn push(&mut self, message: Message) {
+        let queued = match &message {
+            Message::Transfer(TransferMessage::Data { request, slice }) => QueuedMessage::Data {
+                request: *request,
+                payload_length: slice.payload.len(),
+                message: Box::new(message),
+            },
+            _ => QueuedMessage::Encoded(message.encode()),
+        };
+        self.queued_length += queued.get_length();
+        self.queue.push_back(queued);
+    }
+
+    pub(crate) fn discard(&mut self, discarded: RequestId) {
+        self.queue.retain(|queued| {
+            let is_match =
+                matches!(queued, QueuedMessage::Data { request, .. } if *request == discarded);
+            if is_match {
+                self.queued_length -= queued.get_length();
+            }
+            !is_match
+        });
+    }
+
+    /// Returns the next frame of a fragmenter that is not empty.
+    ///
+    /// A receiver gets a frame only as a whole, so a frame never continues with a message that it
+    /// cannot complete: that would delay the messages before it.
+    pub(crate) fn create_frame(
+        &mut self,
+        priority: Priority,
+        max_length: usize,
+        counters: &mut TrafficCounters,
+    ) -> Vec<u8> {
+        let unsent_length = self.started.as_ref().map_or(0, |(bytes, offset)| bytes.len() - offset);
+        let capacity = 1 + PREFIX_LENGTH + unsent_length + self.queued_length;
+        let mut frame = Vec::with_capacity(capacity.min(max_length));
+        frame.push(FRAME_VERSION << 4 | priority as u8);
+        loop {
+            if let Some((bytes, offset)) = &mut self.started {
+                let end = bytes.len().min(*offset + max_length - frame.len());
+                frame.extend_from_slice(&bytes[*offset..end]);
+                *offset = end;
+                if end < bytes.len() {
+                    return frame;
+                }
+                self.started = None;
+            }
+            let Some(next) = self.queue.pop_front_if(|next| {
+                frame.len() == 1 || frame.len() + PREFIX_LENGTH + next.get_length() <= max_length
+            }) else {
+                return frame;
+            };
+            self.queued_length -= next.get_length();
+            let (bytes, payload_length) = match next {
+                QueuedMessage::Encoded(bytes) => (bytes, None),
+                QueuedMessage::Data { message, .. } => {
+                    (message.encode(), get_payload_length(&message))
+                }
+            };
+            counters.record_message(priority, bytes.len(), payload_length);
+            frame.extend_from_slice(&(bytes.len() as u32).to_le_bytes());
+            self.started = Some((bytes, 0));
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Reassembler {
+    buffer: Vec<u8>,
+    /// Bytes that the current message still lacks; 0 between messages.
+    missing_length: usize,
+}
+
+impl Reassembler {
+    pub(crate) fn get_allocated_length(&self) -> usize {
+        self.buffer.capacity()
+    }
+
+    /// Consumes `stream` up to the end of a message and returns that message if it is complete.
+    pub(crate) fn read_message<'a>(
+        &mut self,
+        stream: &mut &'a [u8],
+        limit: usize,
+    ) -> Result<Option<Cow<'a, [u8]>>, FrameError> {
+        if self.missing_length == 0 {
+            let (prefix, rest) = stream.split_first_chunk().ok_or(FrameError::TruncatedPrefix)?;
+            let length = u32::from_le_bytes(*prefix) as usize;
+            if length > limit {
+                return Err(FrameError::MessageTooLong { actual: length, limit });
+            }
+            *stream = rest;
+            if let Some(message) = stream.split_off(..length) {
+                return Ok(Some(Cow::Borrowed(message)));
+            }
+            self.missing_length = length;
+        }
+        let (part, rest) = stream.split_at(stream.len().min(self.missing_length));
+        *stream = rest;
+        if self.buffer.capacity() - self.buffer.len() < part.len() {
+            let growth = self.buffer.len().max(INITIAL_REASSEMBLY_CAPACITY);
+            self.buffer.reserve_exact(growth.min(self.missing_length));
+        }
+        self.buffer.extend_from_slice(part);
+        self.missing_length -= part.len();
+        Ok((self.missing_length == 0).then(|| Cow::Owned(std::mem::take(&mut self.buffer))))
+    }
+}

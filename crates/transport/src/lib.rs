@@ -1,0 +1,15 @@
+//! The parts of a driver that need no I/O: the native and browser drivers share them.
+
+mod description;
+mod frame;
+mod multiplexer;
+mod pacer;
+mod sdp;
+mod traffic;
+
+pub use description::{
+    Candidate, CandidateAddress, CandidateKind, Description, DescriptionError, DtlsRole,
+};
+pub use frame::{FrameError, MAX_FRAME_LENGTH};
+pub use multiplexer::{Limits, LinkError, LinkKind, Multiplexer, Tap, Transmit};
+pub use traffic::{Traffic, TrafficCounters};

@@ -1,0 +1,328 @@
+//! Schedules the messages of all of a node's links and reassembles the received ones.
+//!
+//! Priorities are strict across the node. Within a priority, links take turns frame by frame and
+//! each link sends in FIFO order. Frames leave only for links that the driver marks as writable,
+//! so messages wait here, where they can be overtaken or discarded, and not in a socket.
+//!
+//! Polling order: after any other call, drain [`Multiplexer::poll_transmit`], marking each link
+//! that becomes full, then [`Multiplexer::poll_failure`], then set a timer from
+//! [`Multiplexer::poll_timeout`].
+
+use std::{collections::VecDeque, sync::Arc};
+
+use blindcast_protocol::{LinkId, Message, Priority, RequestId, Timestamp, message::DecodeError};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    frame::{Fragmenter, FrameError, MAX_FRAME_LENGTH, Reassembler, parse_frame},
+    pacer::Pacer,
+    traffic::{Traffic, get_payload_length},
+};
+
+const PRIORITY_COUNT: usize = Priority::ALL.len();
+const MIB: usize = 1024 * 1024;
+
+/// Observes the encoding of each received message.
+pub type Tap = Arc<dyn Fn(&[u8]) + Send + Sync>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkKind {
+    WebSocket,
+    DataChannel,
+}
+
+impl LinkKind {
+    /// Estimates the bytes of the IP packets that carry a frame.
+    pub fn estimate_wire_length(self, frame_length: usize) -> usize {
+        let (packet_payload_length, packet_overhead) = match self {
+            Self::WebSocket => (1448, 52),
+            Self::DataChannel => (1160, 78),
+        };
+        frame_length + frame_length.div_ceil(packet_payload_length) * packet_overhead
+    }
+}
+
+/// Limits in bytes. A link that exceeds one fails.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Manifests and directory snapshots are the longest messages on a WebSocket.
+    pub max_websocket_message_length: usize,
+    /// A slice of the maximum block count is the longest message between peers.
+    pub max_channel_message_length: usize,
+    /// Incomplete received messages of all links. Beyond it, the link that has the most fails.
+    pub max_reassembly_length: usize,
+    /// Unsent messages of one link.
+    pub max_queued_length: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_websocket_message_length: 128 * MIB,
+            max_channel_message_length: 3 * MIB,
+            max_reassembly_length: 384 * MIB,
+            max_queued_length: 256 * MIB,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("incomplete messages of all links exceed the limit of {limit} bytes")]
+    ReassemblyLimit { limit: usize },
+    #[error("unsent messages exceed the limit of {limit} bytes")]
+    QueueLimit { limit: usize },
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Transmit {
+    /// Send `frame` as one binary message.
+    Frame { link: LinkId, frame: Vec<u8> },
+    /// The multiplexer has removed a closing link. Close it after the frames that it was given.
+    Close { link: LinkId },
+}
+
+#[derive(Debug)]
+struct Link {
+    kind: LinkKind,
+    fragmenters: [Fragmenter; PRIORITY_COUNT],
+    reassemblers: [Reassembler; PRIORITY_COUNT],
+    /// Whether the link is in the round-robin queue of each priority.
+    is_scheduled: [bool; PRIORITY_COUNT],
+    is_writable: bool,
+    is_closing: bool,
+}
+
+impl Link {
+    fn get_reassembly_length(&self) -> usize {
+        self.reassemblers.iter().map(Reassembler::get_allocated_length).sum()
+    }
+}
+
+/// Calls that name an unknown link do nothing.
+#[derive(Default)]
+pub struct Multiplexer {
+    limits: Limits,
+    links: FxHashMap<LinkId, Box<Link>>,
+    /// Round-robin queues. An entry is dropped when it turns out to have nothing to send.
+    schedules: [VecDeque<LinkId>; PRIORITY_COUNT],
+    pacer: Option<Pacer>,
+    reassembly_length: usize,
+    closed_links: VecDeque<LinkId>,
+    failures: VecDeque<(LinkId, LinkError)>,
+    traffic: Traffic,
+    tap: Option<Tap>,
+}
+
+impl Multiplexer {
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, ..Self::default() }
+    }
+
+    pub fn set_tap(&mut self, tap: Option<Tap>) {
+        self.tap = tap;
+    }
+
+    pub fn get_traffic(&self) -> Traffic {
+        self.traffic
+    }
+
+    /// Adds a link that is not writable yet.
+    pub fn add_link(&mut self, link: LinkId, kind: LinkKind) {
+        let state = Link {
+            kind,
+            fragmenters: Default::default(),
+            reassemblers: Default::default(),
+            is_scheduled: Default::default(),
+            is_writable: false,
+            is_closing: false,
+        };
+        self.links.insert(link, Box::new(state));
+    }
+
+    /// Drops a link and everything queued for it.
+    pub fn remove_link(&mut self, link: LinkId) {
+        if let Some(state) = self.links.remove(&link) {
+            self.reassembly_length -= state.get_reassembly_length();
+        }
+    }
+
+    /// Sends only the queued control messages of `link`, then yields [`Transmit::Close`].
+    pub fn close_link(&mut self, link: LinkId) {
+        let Some(state) = self.links.get_mut(&link) else { return };
+        state.is_closing = true;
+        let [control, others @ ..] = &mut state.fragmenters;
+        others.fill_with(Fragmenter::default);
+        if control.is_empty() {
+            self.finish_closing(link);
+        }
+    }
+
+    /// Marks whether `link` is open and its transport has room for another frame.
+    pub fn set_writable(&mut self, link: LinkId, is_writable: bool) {
+        let Some(state) = self.links.get_mut(&link) else { return };
+        if state.is_writable != is_writable {
+            state.is_writable = is_writable;
+            schedule_link(&mut self.schedules, link, state);
+        }
+    }
+
+    pub fn set_egress_rate(
+        &mut self,
+        now: Timestamp,
+        wire_bytes_per_s: u64,
+        first_paced_priority: Priority,
+    ) {
+        let mut pacer = Pacer::new(now, wire_bytes_per_s, first_paced_priority);
+        if let Some(previous) = self.pacer.take() {
+            pacer.inherit_credit(previous);
+        }
+        self.pacer = Some(pacer);
+    }
+
+    pub fn send(&mut self, link: LinkId, priority: Priority, message: Message) {
+        let Some(state) = self.links.get_mut(&link).filter(|state| !state.is_closing) else {
+            return;
+        };
+        state.fragmenters[priority as usize].push(message);
+        schedule_link(&mut self.schedules, link, state);
+        let limit = self.limits.max_queued_length;
+        if state.fragmenters.iter().map(Fragmenter::get_queued_length).sum::<usize>() > limit {
+            self.fail_link(link, LinkError::QueueLimit { limit });
+        }
+    }
+
+    pub fn discard(&mut self, link: LinkId, request: RequestId) {
+        if let Some(state) = self.links.get_mut(&link).filter(|state| !state.is_closing) {
+            state.fragmenters.iter_mut().for_each(|fragmenter| fragmenter.discard(request));
+        }
+    }
+
+    /// Passes each message that `frame` completes to `deliver`. An invalid frame fails the link.
+    pub fn receive_frame(&mut self, link: LinkId, frame: &[u8], deliver: impl FnMut(Message)) {
+        if let Err(error) = self.read_frame(link, frame, deliver) {
+            self.fail_link(link, error);
+        }
+        let limit = self.limits.max_reassembly_length;
+        while self.reassembly_length > limit {
+            let largest = self.links.iter().max_by_key(|(_, state)| state.get_reassembly_length());
+            let (&link, _) = largest.expect("reassembly_length is a sum over the links");
+            self.fail_link(link, LinkError::ReassemblyLimit { limit });
+        }
+    }
+
+    pub fn poll_transmit(&mut self, now: Timestamp) -> Option<Transmit> {
+        if let Some(link) = self.closed_links.pop_front() {
+            return Some(Transmit::Close { link });
+        }
+        if let Some(pacer) = &mut self.pacer {
+            pacer.refill(now);
+        }
+        for priority in Priority::ALL {
+            if self.pacer.as_ref().is_some_and(|pacer| !pacer.allows(priority)) {
+                break;
+            }
+            while let Some(link) = self.schedules[priority as usize].pop_front() {
+                if let Some(frame) = self.create_frame(link, priority) {
+                    return Some(Transmit::Frame { link, frame });
+                }
+            }
+        }
+        None
+    }
+
+    /// Returns a link that the multiplexer has removed because of an error. The driver closes it.
+    pub fn poll_failure(&mut self) -> Option<(LinkId, LinkError)> {
+        self.failures.pop_front()
+    }
+
+    /// Returns when the egress rate allows the next frame, if one is waiting for it.
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        let is_waiting = self.schedules.iter().any(|schedule| !schedule.is_empty());
+        self.pacer.as_ref().filter(|_| is_waiting).map(Pacer::get_ready_time)
+    }
+
+    fn create_frame(&mut self, link: LinkId, priority: Priority) -> Option<Vec<u8>> {
+        let state = self.links.get_mut(&link)?;
+        state.is_scheduled[priority as usize] = false;
+        let fragmenter = &mut state.fragmenters[priority as usize];
+        if !state.is_writable || fragmenter.is_empty() {
+            return None;
+        }
+        let counters = match state.kind {
+            LinkKind::WebSocket => &mut self.traffic.websocket_sent,
+            LinkKind::DataChannel => &mut self.traffic.channel_sent,
+        };
+        let frame = fragmenter.create_frame(priority, MAX_FRAME_LENGTH, counters);
+        if let Some(pacer) = &mut self.pacer {
+            pacer.charge(priority, state.kind.estimate_wire_length(frame.len()));
+        }
+        if state.is_closing && fragmenter.is_empty() {
+            self.finish_closing(link);
+        } else {
+            schedule_link(&mut self.schedules, link, state);
+        }
+        Some(frame)
+    }
+
+    fn read_frame(
+        &mut self,
+        link: LinkId,
+        frame: &[u8],
+        mut deliver: impl FnMut(Message),
+    ) -> Result<(), LinkError> {
+        let Some(state) = self.links.get_mut(&link).filter(|state| !state.is_closing) else {
+            return Ok(());
+        };
+        let (limit, counters) = match state.kind {
+            LinkKind::WebSocket => {
+                (self.limits.max_websocket_message_length, &mut self.traffic.websocket_received)
+            }
+            LinkKind::DataChannel => {
+                (self.limits.max_channel_message_length, &mut self.traffic.channel_received)
+            }
+        };
+        let (priority, mut stream) = parse_frame(frame)?;
+        let reassembler = &mut state.reassemblers[priority as usize];
+        while !stream.is_empty() {
+            self.reassembly_length -= reassembler.get_allocated_length();
+            let result = reassembler.read_message(&mut stream, limit);
+            self.reassembly_length += reassembler.get_allocated_length();
+            let Some(bytes) = result? else { break };
+            if let Some(tap) = &self.tap {
+                tap(&bytes);
+            }
+            let message = Message::decode(&bytes)?;
+            counters.record_message(priority, bytes.len(), get_payload_length(&message));
+            deliver(message);
+        }
+        Ok(())
+    }
+
+    fn finish_closing(&mut self, link: LinkId) {
+        self.remove_link(link);
+        self.closed_links.push_back(link);
+    }
+
+    fn fail_link(&mut self, link: LinkId, error: LinkError) {
+        self.remove_link(link);
+        self.failures.push_back((link, error));
+    }
+}
+
+fn schedule_link(
+    schedules: &mut [VecDeque<LinkId>; PRIORITY_COUNT],
+    link: LinkId,
+    state: &mut Link,
+) {
+    for (index, schedule) in schedules.iter_mut().enumerate() {
+        if state.is_writable && !state.is_scheduled[index] && !state.fragmenters[index].is_empty() {
+            state.is_scheduled[index] = true;
+            schedule.push_back(link);
+        }
+    }
+}
