@@ -1,14 +1,44 @@
 //! Data formats that need no decryption key. Routers, tabs and clients all depend on this crate.
 
+mod field;
+mod header;
 mod ids;
+mod leaf;
+mod manifest;
+mod merkle;
+mod pack;
+mod parity;
 mod payload;
+mod plan;
+mod revision;
 mod signing;
 mod slice;
+mod stripe;
+mod ticket;
 
+pub use header::{
+    Epoch, Fingerprint, HeaderError, MAX_HEADER_LENGTH, MAX_LEAF_COUNT, MAX_TRACK_COUNT,
+    ProofError, RevisionDescription, RevisionHeader, SignedHeader, TrackHeader, VerifiedHeader,
+};
 pub use ids::{
     ChunkId, ClusterId, MerkleRoot, PackId, PackRef, PackSerial, ParseIdError, PeerId,
     SegmentIndex, TitleId, TrackIndex,
 };
+pub use leaf::{ChunkIdMismatch, Leaf, MAX_CHUNK_LENGTH, Segment, VerifiedChunk, VerifiedLeaf};
+pub use manifest::{Manifest, ManifestError};
+pub use merkle::Proof;
+pub use pack::{
+    EncodedPack, MAX_PACK_LENGTH, PackBuilder, PackEntry, PackError, decode_pack_header,
+    encode_pack, get_pack_header_length, verify_pack,
+};
+pub use parity::{ParityEncoder, Reconstruction, ReconstructionError};
 pub use payload::Payload;
+pub use plan::{ChunkShape, MAX_TARGET_PACK_LENGTH, PackPlan, PlannedChunk, plan_packs};
+pub use revision::{ChunkLocation, LocatedChunk, Revision, RevisionError};
 pub use signing::{PublicKey, Signable, SignatureError, Signed, SigningKey};
 pub use slice::{BLOCK_LENGTH, BlockRange, PackTree, Slice, SliceError, VerifiedSlice};
+pub use stripe::{Stripe, StripeGeometry, StripePlan, get_parity_pack_length};
+pub use ticket::{
+    Delegation, MAX_TICKET_RANGE_COUNT, SegmentRange, Ticket, TicketClaims, TicketError, TicketId,
+    VerifiedTicket,
+};

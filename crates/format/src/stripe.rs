@@ -1,0 +1,89 @@
+//! Stripes: groups of data packs with their parity packs.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{PackRef, get_pack_header_length};
+
+/// Bytes to which a parity shard is padded: the unit of the field arithmetic.
+pub(crate) const SHARD_ALIGNMENT: u32 = 64;
+
+const MAX_DATA_PACK_COUNT: usize = 1024;
+const MAX_PARITY_PACK_COUNT: usize = 16;
+
+/// Any `data.len()` packs of a stripe determine the others.
+///
+/// Rows number the data packs from 0, and then the parity packs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stripe {
+    pub data: Vec<PackRef>,
+    pub parity: Vec<PackRef>,
+}
+
+impl Stripe {
+    /// Returns the packs by row.
+    pub fn list_packs(&self) -> impl Iterator<Item = &PackRef> + Clone {
+        self.data.iter().chain(&self.parity)
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        let parity_length = get_parity_pack_length(self.data.iter().map(|pack| pack.length));
+        (1..=MAX_DATA_PACK_COUNT).contains(&self.data.len())
+            && (1..=MAX_PARITY_PACK_COUNT).contains(&self.parity.len())
+            && parity_length <= crate::MAX_PACK_LENGTH
+            && self.parity.iter().all(|pack| pack.length == parity_length)
+    }
+}
+
+/// Returns the length of each parity pack over data packs of `data_lengths` bytes.
+pub fn get_parity_pack_length(data_lengths: impl Iterator<Item = u32>) -> u32 {
+    let unit_count = data_lengths.max().unwrap_or(0).div_ceil(SHARD_ALIGNMENT);
+    unit_count.saturating_mul(SHARD_ALIGNMENT).saturating_add(get_pack_header_length(1))
+}
+
+/// Parameters of [`StripeGeometry::plan_stripes`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StripeGeometry {
+    /// Data packs per stripe. Reconstruction of one pack reads this many.
+    pub max_data_count: u16,
+    /// Parity packs per 1,000 data packs, rounded to the nearest in each stripe.
+    pub parity_per_mille: u16,
+    /// Parity packs of the shortest stripe.
+    pub min_parity_count: u16,
+}
+
+impl Default for StripeGeometry {
+    fn default() -> Self {
+        Self { max_data_count: 128, parity_per_mille: 40, min_parity_count: 2 }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StripePlan {
+    /// Indices of the data packs.
+    pub data: Range<usize>,
+    pub parity_count: usize,
+}
+
+impl StripeGeometry {
+    /// No parity: saves about 4% of storage, but churn then loses packs for good. It exists to
+    /// measure that loss; see `journal/parity-code.md`.
+    pub const DISABLED: Self = Self { max_data_count: 1, parity_per_mille: 0, min_parity_count: 0 };
+
+    /// Splits `data_count` consecutive packs into the fewest stripes, of near-equal width.
+    pub fn plan_stripes(&self, data_count: usize) -> Vec<StripePlan> {
+        let max_width = usize::from(self.max_data_count).clamp(1, MAX_DATA_PACK_COUNT);
+        let stripe_count = data_count.div_ceil(max_width);
+        let get_start = |index: usize| (index as u64 * data_count as u64) / stripe_count as u64;
+        (0..stripe_count)
+            .map(|index| {
+                let data = get_start(index) as usize..get_start(index + 1) as usize;
+                let share = (data.len() * usize::from(self.parity_per_mille) + 500) / 1000;
+                let parity_count = share.max(self.min_parity_count.into());
+                StripePlan { data, parity_count: parity_count.min(MAX_PARITY_PACK_COUNT) }
+            })
+            .filter(|plan| plan.parity_count > 0)
+            .collect()
+    }
+}

@@ -1,0 +1,169 @@
+//! Tickets authorize delivery of a revision's ciphertext. They hold no key.
+
+use std::{fmt, num::ParseIntError, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    MerkleRoot, PublicKey, SegmentIndex, Signable, SignatureError, Signed, SigningKey, TitleId,
+    TrackIndex,
+};
+
+/// Ranges per ticket. Adjacent chapters of a track merge into one range.
+pub const MAX_TICKET_RANGE_COUNT: usize = 1024;
+
+/// Random value by which the issuer revokes a ticket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TicketId(pub u64);
+
+impl fmt::Display for TicketId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for TicketId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
+/// Segments `start..end` of one track.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SegmentRange {
+    pub track: TrackIndex,
+    pub start: u32,
+    pub end: u32,
+}
+
+impl SegmentRange {
+    pub fn contains(&self, track: TrackIndex, segment: SegmentIndex) -> bool {
+        self.track == track && (self.start..self.end).contains(&segment.0)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TicketClaims {
+    pub id: TicketId,
+    pub root: MerkleRoot,
+    pub ranges: Vec<SegmentRange>,
+    /// Unix time from which routers refuse the ticket.
+    pub expiry_s: Option<u64>,
+}
+
+impl Signable for TicketClaims {
+    const DOMAIN: &'static str = "blindcast v1 ticket";
+}
+
+/// An owner's statement that `delegate` may issue tickets for a title.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delegation {
+    pub delegate: PublicKey,
+    pub title_id: TitleId,
+    /// Unix time from which routers refuse the delegate's tickets.
+    pub expiry_s: Option<u64>,
+}
+
+impl Signable for Delegation {
+    const DOMAIN: &'static str = "blindcast v1 delegation";
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    claims: Signed<TicketClaims>,
+    delegation: Option<Signed<Delegation>>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TicketError {
+    #[error(transparent)]
+    Signature(#[from] SignatureError),
+    #[error("ticket issuer {0:?} is neither the title's owner nor its delegate")]
+    UnauthorizedIssuer(PublicKey),
+    #[error("ticket expired at Unix time {expiry_s}")]
+    Expired { expiry_s: u64 },
+    #[error("ticket has {0} ranges: expected at most {MAX_TICKET_RANGE_COUNT}")]
+    RangeCount(usize),
+}
+
+impl Ticket {
+    /// `issuer` is the title's owner, or the delegate that `delegation` names.
+    pub fn issue(
+        issuer: &SigningKey,
+        delegation: Option<Signed<Delegation>>,
+        claims: TicketClaims,
+    ) -> Self {
+        Self { claims: issuer.sign(claims), delegation }
+    }
+
+    pub fn get_unverified_claims(&self) -> &TicketClaims {
+        self.claims.get_unverified()
+    }
+
+    pub fn get_root(&self) -> MerkleRoot {
+        self.get_unverified_claims().root
+    }
+
+    /// Verifies the signature chain and the expiry. `owner` and `title_id` are those of the
+    /// revision [`Self::get_root`]. The caller checks the denylist.
+    pub fn verify(
+        &self,
+        owner: PublicKey,
+        title_id: TitleId,
+        now_s: u64,
+    ) -> Result<VerifiedTicket, TicketError> {
+        let range_count = self.get_unverified_claims().ranges.len();
+        if range_count > MAX_TICKET_RANGE_COUNT {
+            return Err(TicketError::RangeCount(range_count));
+        }
+        let issuer = self.claims.get_signer();
+        let mut claims = self.claims.verify()?.clone();
+        let is_authorized = match &self.delegation {
+            None => issuer == owner,
+            Some(signed) => {
+                let delegation = signed.verify()?;
+                claims.expiry_s = claims.expiry_s.into_iter().chain(delegation.expiry_s).min();
+                signed.get_signer() == owner
+                    && delegation.delegate == issuer
+                    && delegation.title_id == title_id
+            }
+        };
+        if !is_authorized {
+            return Err(TicketError::UnauthorizedIssuer(issuer));
+        }
+        let ticket = VerifiedTicket { claims, delegate: self.delegation.as_ref().map(|_| issuer) };
+        ticket.check_expiry(now_s).map(|()| ticket)
+    }
+}
+
+/// A ticket with a valid signature chain. Only [`Ticket::verify`] constructs this type.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedTicket {
+    claims: TicketClaims,
+    delegate: Option<PublicKey>,
+}
+
+impl VerifiedTicket {
+    /// Returns the claims, with the earlier of the ticket's and the delegation's expiry.
+    pub fn get_claims(&self) -> &TicketClaims {
+        &self.claims
+    }
+
+    /// Returns the issuer, unless it is the owner.
+    pub fn get_delegate(&self) -> Option<PublicKey> {
+        self.delegate
+    }
+
+    pub fn check_expiry(&self, now_s: u64) -> Result<(), TicketError> {
+        match self.claims.expiry_s {
+            Some(expiry_s) if expiry_s <= now_s => Err(TicketError::Expired { expiry_s }),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn allows(&self, track: TrackIndex, segment: SegmentIndex) -> bool {
+        self.claims.ranges.iter().any(|range| range.contains(track, segment))
+    }
+}
