@@ -1,0 +1,185 @@
+//! Commands, their results and the changes that they cause.
+
+use std::{sync::Arc, time::Duration};
+
+use blindcast_format::{
+    MerkleRoot, PackId, PackRef, PackSerial, PublicKey, Revision, TicketId, TitleId,
+};
+use blindcast_protocol::{RouterId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Cluster, LivePack, RouterRecord};
+
+/// Longer durations are reduced to this one, which bounds the life of an abandoned upload's packs.
+pub const MAX_LEASE_DURATION: Duration = Duration::from_secs(24 * 3600);
+
+/// Open leases per member.
+pub const MAX_LEASE_COUNT: usize = 1024;
+
+/// Packs per `Reserve` command.
+pub const MAX_RESERVATION_PACK_COUNT: usize = 65_536;
+
+/// Names one upload attempt among those of an owner. The uploader chooses it at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LeaseId(pub u128);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackReservation {
+    pub id: PackId,
+    pub length: u32,
+    pub is_parity: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RevocationTarget {
+    Ticket(TicketId),
+    /// Every ticket that this delegate signed for the title.
+    Delegate(PublicKey),
+}
+
+impl RevocationTarget {
+    pub(crate) fn to_key(self) -> [u8; 33] {
+        let mut key = [0; 33];
+        match self {
+            Self::Ticket(id) => key[1..9].copy_from_slice(&id.0.to_be_bytes()),
+            Self::Delegate(delegate) => {
+                key[0] = 1;
+                key[1..].copy_from_slice(&delegate.0);
+            }
+        }
+        key
+    }
+}
+
+/// A log entry. The proposer has authenticated `owner` and `requester`, and proposes the commands
+/// that have neither only for the operator or the router itself.
+///
+/// New variants are appended, because the index is the tag in stored logs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Sets the cluster ID, which cannot change afterwards, and sets or replaces the operator key.
+    SetCluster(Cluster),
+    /// Enrolls an owner, or changes its name and quota.
+    SetMember {
+        key: PublicKey,
+        name: String,
+        quota_bytes: u64,
+    },
+    /// Stops an owner's uploads. Its titles remain until they are deleted.
+    RemoveMember {
+        key: PublicKey,
+    },
+    /// Adds a router or changes its addresses. Rejected for a removed router.
+    SetRouter(RouterRecord),
+    RemoveRouter {
+        id: RouterId,
+    },
+    /// Permits a removed router to join again.
+    AllowRouter {
+        id: RouterId,
+    },
+    /// Opens or renews a lease, and adds `packs`, which may be empty, to it.
+    ///
+    /// A pack whose ID is already reserved or saved for the title keeps its serial.
+    Reserve {
+        owner: PublicKey,
+        lease: LeaseId,
+        title: TitleId,
+        /// Time until the lease expires, unless it is renewed.
+        duration: Duration,
+        packs: Vec<PackReservation>,
+    },
+    /// Ends a lease, and removes the unsaved packs that no other lease holds.
+    Release {
+        owner: PublicKey,
+        lease: LeaseId,
+    },
+    /// Saves `revision` and ends the lease.
+    ///
+    /// Succeeds if the title has `expected_revision_count` revisions or already has this root.
+    Commit {
+        owner: PublicKey,
+        lease: LeaseId,
+        expected_revision_count: u32,
+        revision: Arc<Revision>,
+    },
+    /// Removes every revision and saved pack of a title. `requester` is its owner or the operator.
+    DeleteTitle {
+        requester: PublicKey,
+        title: TitleId,
+    },
+    /// Adds to a title's denylist. `requester` is its owner or the operator.
+    Revoke {
+        requester: PublicKey,
+        title: TitleId,
+        target: RevocationTarget,
+    },
+    /// Stops or resumes delivery and uploads of a title. Its packs are kept.
+    SetTakedown {
+        title: TitleId,
+        is_taken_down: bool,
+    },
+    /// Ends the leases that have expired. See `CatalogView::get_next_lease_expiry`.
+    ExpireLeases,
+    /// Declares the packs that a restored catalog does not know as removed.
+    CollectUnknownPacks,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The result of every command but `Reserve` and `Commit`, and of a read barrier.
+    Done,
+    /// `packs` is in the order of the command's reservations.
+    Reserved { packs: Vec<PackRef>, expires: Timestamp },
+    /// If `is_new` is false, the catalog keeps the pack layout of the earlier commit.
+    Committed { root: MerkleRoot, is_new: bool },
+}
+
+/// Why a command had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("the catalog belongs to another cluster ID")]
+    ClusterMismatch,
+    #[error("owner {owner} is not an enrolled member")]
+    NotEnrolled { owner: PublicKey },
+    #[error("key {requester} is neither the owner of title {title} nor the operator")]
+    NotAuthorized { requester: PublicKey, title: TitleId },
+    #[error("title {title} is not in the catalog")]
+    TitleNotFound { title: TitleId },
+    #[error("the operator has taken title {title} down")]
+    TakenDown { title: TitleId },
+    #[error(
+        "quota exceeded: {used_bytes} bytes used and {requested_bytes} requested of {quota_bytes}"
+    )]
+    QuotaExceeded { used_bytes: u64, requested_bytes: u64, quota_bytes: u64 },
+    #[error("the title changed during the upload: expected {expected} revisions, actual {actual}")]
+    RevisionConflict { expected: u32, actual: u32 },
+    #[error("pack {} is neither reserved nor saved for this title: its lease ended", pack.id)]
+    PackNotReserved { pack: PackRef },
+    #[error("router {} was removed from the cluster", id.0)]
+    RouterRemoved { id: RouterId },
+    #[error("{name} {actual} exceeds the limit of {limit}")]
+    LimitExceeded { name: String, actual: u64, limit: u64 },
+    #[error("invalid command: {reason}")]
+    Invalid { reason: String },
+    /// Reported by the replication layer, never by `apply`. The command may still take effect.
+    #[error("the catalog is unavailable: {reason}")]
+    Unavailable { reason: String },
+}
+
+/// An effect of a command that routers act on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// A lease reserved a new pack.
+    PackAdded(LivePack),
+    PackSaved(PackSerial),
+    /// Final: holders may delete the pack.
+    PackRemoved(PackSerial),
+    RevisionAdded(MerkleRoot),
+    RevisionRemoved(MerkleRoot),
+    RoutersChanged,
+    /// A title was deleted or taken down, or its denylist grew. Accepted tickets may be invalid.
+    AccessChanged(TitleId),
+    /// Anything may have changed, as after a snapshot installation. Compare with the view again.
+    Reset,
+}

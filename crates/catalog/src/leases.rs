@@ -1,0 +1,158 @@
+//! Upload leases and the reservation of packs.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use blindcast_format::{PackId, PackRef, PublicKey, TitleId};
+
+use crate::{
+    LeaseId, MAX_LEASE_COUNT, MAX_LEASE_DURATION, MAX_RESERVATION_PACK_COUNT, Member, Outcome,
+    PackReservation, Rejection,
+    apply::{ApplyResult, Transaction, check_limit},
+    schema::{
+        LeasePacks, LeaseRow, Leases, Members, PackRow, Packs, ReservationRow, Reservations,
+        Takedowns, Titles,
+    },
+    table::{StorageResult, WriteTables},
+};
+
+impl<T: WriteTables> Transaction<'_, T> {
+    pub(crate) fn reserve(
+        &mut self,
+        owner: PublicKey,
+        lease: LeaseId,
+        title: TitleId,
+        duration: Duration,
+        reservations: &[PackReservation],
+    ) -> ApplyResult<Outcome> {
+        let member = self.authorize_upload(owner, title)?;
+        check_limit("reserved pack count", reservations.len(), MAX_RESERVATION_PACK_COUNT)?;
+        self.check_lease(owner, lease, title)?;
+        let saved_packs: BTreeMap<_, _> = if reservations.is_empty() {
+            BTreeMap::new()
+        } else {
+            self.list_saved_packs(title)?.into_iter().map(|pack| (pack.id, pack)).collect()
+        };
+        let requested_bytes = self.measure_new_packs(owner, title, reservations, &saved_packs)?;
+        let Member { used_bytes, quota_bytes, .. } = member;
+        if requested_bytes > 0 && used_bytes + requested_bytes > quota_bytes {
+            return Err(
+                Rejection::QuotaExceeded { used_bytes, requested_bytes, quota_bytes }.into()
+            );
+        }
+
+        let expires = self.now + duration.min(MAX_LEASE_DURATION);
+        self.tables.insert::<Leases>((owner, lease), LeaseRow { title, expires })?;
+        self.update_member(owner, |member| member.used_bytes += requested_bytes)?;
+        let packs = reservations.iter().map(|reservation| match saved_packs.get(&reservation.id) {
+            Some(pack) => Ok(*pack),
+            None => self.reserve_pack(owner, lease, title, reservation),
+        });
+        Ok(Outcome::Reserved { packs: packs.collect::<StorageResult<_>>()?, expires })
+    }
+
+    /// Returns the member if it may add to `title`.
+    pub(crate) fn authorize_upload(&self, owner: PublicKey, title: TitleId) -> ApplyResult<Member> {
+        let member = self.tables.get::<Members>(&owner)?.filter(|member| member.is_enrolled);
+        let member = member.ok_or(Rejection::NotEnrolled { owner })?;
+        if self.tables.get::<Titles>(&title)?.is_some_and(|row| row.owner != owner) {
+            return Err(Rejection::NotAuthorized { requester: owner, title }.into());
+        }
+        if self.tables.get::<Takedowns>(&title)?.is_some() {
+            return Err(Rejection::TakenDown { title }.into());
+        }
+        Ok(member)
+    }
+
+    fn check_lease(&self, owner: PublicKey, lease: LeaseId, title: TitleId) -> ApplyResult {
+        match self.tables.get::<Leases>(&(owner, lease))? {
+            Some(row) if row.title == title => Ok(()),
+            Some(row) => {
+                let reason = format!("the lease is for title {}, not {title}", row.title);
+                Err(Rejection::Invalid { reason }.into())
+            }
+            None => {
+                let lease_count = self.tables.list_prefix::<Leases, _, _>(owner)?.len() + 1;
+                Ok(check_limit("open lease count", lease_count, MAX_LEASE_COUNT)?)
+            }
+        }
+    }
+
+    /// Returns the total length of the distinct packs that are not live yet.
+    fn measure_new_packs(
+        &self,
+        owner: PublicKey,
+        title: TitleId,
+        reservations: &[PackReservation],
+        saved_packs: &BTreeMap<PackId, PackRef>,
+    ) -> ApplyResult<u64> {
+        let mut new_lengths = BTreeMap::new();
+        for &PackReservation { id, length, .. } in reservations {
+            let reserved_row = match self.tables.get::<Reservations>(&((owner, title), id))? {
+                Some(reservation) => self.tables.get::<Packs>(&reservation.serial)?,
+                None => None,
+            };
+            let live_length =
+                reserved_row.map(|row| row.length).or(saved_packs.get(&id).map(|pack| pack.length));
+            let expected = live_length.unwrap_or_else(|| *new_lengths.entry(id).or_insert(length));
+            if length != expected || length == 0 {
+                let reason = format!("pack {id} has length {length}: zero, or not {expected}");
+                return Err(Rejection::Invalid { reason }.into());
+            }
+        }
+        Ok(new_lengths.into_values().map(u64::from).sum())
+    }
+
+    fn reserve_pack(
+        &mut self,
+        owner: PublicKey,
+        lease: LeaseId,
+        title: TitleId,
+        &PackReservation { id, length, is_parity }: &PackReservation,
+    ) -> StorageResult<PackRef> {
+        let key = ((owner, title), id);
+        let mut row = match self.tables.get::<Reservations>(&key)? {
+            Some(row) => row,
+            None => {
+                let pack = PackRow { id, length, title, is_parity, revision: None };
+                ReservationRow { serial: self.add_pack(pack)?, lease_count: 0 }
+            }
+        };
+        let lease_key = ((owner, lease), row.serial);
+        if self.tables.get::<LeasePacks>(&lease_key)?.is_none() {
+            row.lease_count += 1;
+            self.tables.insert::<LeasePacks>(lease_key, ())?;
+            self.tables.insert::<Reservations>(key, row)?;
+        }
+        Ok(PackRef { serial: row.serial, id, length })
+    }
+
+    pub(crate) fn end_lease(&mut self, owner: PublicKey, lease: LeaseId) -> StorageResult<()> {
+        self.tables.remove::<Leases>(&(owner, lease))?;
+        for (serial, ()) in self.tables.list_prefix::<LeasePacks, _, _>((owner, lease))? {
+            self.tables.remove::<LeasePacks>(&((owner, lease), serial))?;
+            let pack = self.tables.get::<Packs>(&serial)?;
+            let Some(pack) = pack.filter(|pack| pack.revision.is_none()) else { continue };
+            let key = ((owner, pack.title), pack.id);
+            match self.tables.get::<Reservations>(&key)? {
+                Some(row) if row.lease_count > 1 => {
+                    let row = ReservationRow { lease_count: row.lease_count - 1, ..row };
+                    self.tables.insert::<Reservations>(key, row)?;
+                }
+                _ => {
+                    self.tables.remove::<Reservations>(&key)?;
+                    self.remove_pack(owner, serial)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn expire_leases(&mut self) -> StorageResult<()> {
+        for ((owner, lease), row) in self.tables.list_all::<Leases>()? {
+            if row.expires <= self.now {
+                self.end_lease(owner, lease)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,49 @@
+//! Adjustments that make a backup safe to use as the current catalog.
+
+use blindcast_format::PackSerial;
+use blindcast_protocol::Timestamp;
+
+use crate::{
+    Change, Outcome,
+    apply::Transaction,
+    schema::{Leases, RemovedRouters, Routers, UnknownSerials},
+    table::{StorageResult, WriteTables},
+};
+
+/// Serials per second of wall-clock time. No cluster reserves packs at this rate, so a serial
+/// derived from the time of a restore exceeds every serial that was assigned before it.
+const SERIALS_PER_SECOND: u64 = 1 << 20;
+
+/// Prepares the tables of a backup, which the lost catalog may have been ahead of.
+///
+/// Serials that may have been assigned since the backup, and those of uploads that may have been
+/// saved since, become unknown instead of removed. The router list is cleared.
+pub fn prepare_restored_catalog(
+    tables: &mut impl WriteTables,
+    now: Timestamp,
+) -> StorageResult<()> {
+    Transaction::run(tables, now, |transaction| {
+        for ((owner, lease), _) in transaction.tables.list_all::<Leases>()? {
+            transaction.end_lease(owner, lease)?;
+        }
+        let Transaction { tables, counters, changes, .. } = transaction;
+        for change in changes {
+            if let Change::PackRemoved(serial) = *change {
+                tables.insert::<UnknownSerials>(serial, PackSerial(serial.0 + 1))?;
+            }
+        }
+        let start = counters.totals.next_serial;
+        // The second term covers a clock that is behind.
+        let end = ((now.to_unix_seconds() + 1) * SERIALS_PER_SECOND).max(start + (1 << 32));
+        tables.insert::<UnknownSerials>(PackSerial(start), PackSerial(end))?;
+        counters.totals.next_serial = end;
+        for (id, _) in tables.list_all::<Routers>()? {
+            tables.remove::<Routers>(&id)?;
+        }
+        for (id, ()) in tables.list_all::<RemovedRouters>()? {
+            tables.remove::<RemovedRouters>(&id)?;
+        }
+        Ok(Outcome::Done)
+    })
+    .map(drop)
+}

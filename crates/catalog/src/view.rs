@@ -1,0 +1,237 @@
+//! Synchronous reads of the local replica, which may be behind the leader.
+
+use std::sync::Arc;
+
+use blindcast_format::{
+    MerkleRoot, PackSerial, PublicKey, Revision, Stripe, Ticket, TicketError, TitleId,
+    VerifiedTicket,
+};
+use blindcast_protocol::Timestamp;
+
+use crate::{
+    Cluster, LivePack, Member, PackStatus, RevocationTarget, RouterRecord, Title, Totals,
+    schema::{
+        Clusters, Counters, Leases, Members, OwnerTitles, Packs, RevisionNumber, RevisionNumbers,
+        Revisions, Revocations, Routers, Takedowns, Titles, UnknownSerials,
+    },
+    table::{ReadTables, StorageResult},
+};
+
+/// Packs per read of [`iterate_packs`].
+const PACK_PAGE_LENGTH: usize = 4096;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AccessError {
+    /// A replica that is behind reports this too. Repeat the check after a read barrier.
+    #[error("revision {root} is not in the catalog")]
+    NotFound { root: MerkleRoot },
+    #[error(transparent)]
+    Ticket(#[from] TicketError),
+    #[error("the ticket or its issuer has been revoked")]
+    Revoked,
+    #[error("the operator has taken title {title} down")]
+    TakenDown { title: TitleId },
+    #[error("the router cannot read its catalog")]
+    Unavailable,
+}
+
+/// What the router core reads. After a storage failure, methods return nothing or `Unknown`.
+pub trait CatalogView: Send + Sync {
+    fn get_cluster(&self) -> Option<Cluster>;
+    fn get_totals(&self) -> Totals;
+    /// Returns the routers in ID order.
+    fn list_routers(&self) -> Vec<RouterRecord>;
+    fn get_member(&self, key: PublicKey) -> Option<Member>;
+    fn list_members(&self) -> Vec<(PublicKey, Member)>;
+    fn get_title(&self, title: TitleId) -> Option<Title>;
+    /// Returns the titles of `owner`, or all titles, in ID order.
+    fn list_titles(&self, owner: Option<PublicKey>) -> Vec<(TitleId, Title)>;
+    fn is_taken_down(&self, title: TitleId) -> bool;
+    fn list_revision_roots(&self) -> Vec<MerkleRoot>;
+    /// Takes about a microsecond for a cached revision, and milliseconds for another.
+    fn get_revision(&self, root: MerkleRoot) -> Option<Arc<Revision>>;
+    fn get_pack(&self, serial: PackSerial) -> PackStatus;
+    /// Returns up to `limit` live packs from `start` on, in serial order.
+    fn list_packs(&self, start: PackSerial, limit: usize) -> Vec<LivePack>;
+    /// Returns the stripe of a saved data or parity pack. Costs one `get_revision`.
+    fn get_stripe(&self, serial: PackSerial) -> Option<Stripe>;
+    /// Returns the time from which `Command::ExpireLeases` has an effect. The replication layer
+    /// proposes that command.
+    fn get_next_lease_expiry(&self) -> Option<Timestamp>;
+
+    /// Checks that the revision of a verified ticket exists, and its expiry, the denylist and
+    /// the takedown list. Verifies no signature, so it is cheap enough for every request.
+    fn check_access(
+        &self,
+        now: Timestamp,
+        title: TitleId,
+        ticket: &VerifiedTicket,
+    ) -> Result<(), AccessError>;
+
+    /// Verifies the signature chain of `ticket`, then calls [`Self::check_access`].
+    fn check_ticket(
+        &self,
+        now: Timestamp,
+        ticket: &Ticket,
+    ) -> Result<(Arc<Revision>, VerifiedTicket), AccessError> {
+        let root = ticket.get_root();
+        let revision = self.get_revision(root).ok_or(AccessError::NotFound { root })?;
+        let title = revision.get_header().get_title_id();
+        let ticket =
+            ticket.verify(revision.get_header().get_owner(), title, now.to_unix_seconds())?;
+        self.check_access(now, title, &ticket)?;
+        Ok((revision, ticket))
+    }
+}
+
+/// Returns every live pack in serial order, reading one page at a time.
+pub fn iterate_packs(view: &dyn CatalogView) -> impl Iterator<Item = LivePack> + '_ {
+    let mut start = PackSerial(0);
+    let pages = std::iter::from_fn(move || {
+        let page = view.list_packs(start, PACK_PAGE_LENGTH);
+        start = PackSerial(page.last()?.pack.serial.0 + 1);
+        Some(page)
+    });
+    pages.flatten()
+}
+
+/// A backend that runs read transactions. Every such backend is a [`CatalogView`].
+pub trait TableSource: Send + Sync {
+    type Tables: ReadTables;
+
+    /// Runs `query` on the latest state. Returns `None` after a storage failure.
+    fn read<R>(&self, query: impl FnOnce(&Self::Tables) -> StorageResult<R>) -> Option<R>;
+
+    /// Reads a revision. A backend that has to decode it overrides this method with a cache.
+    fn load_revision(
+        &self,
+        tables: &Self::Tables,
+        number: RevisionNumber,
+    ) -> StorageResult<Option<Arc<Revision>>> {
+        tables.get::<Revisions>(&number)
+    }
+}
+
+impl<S: TableSource> CatalogView for S {
+    fn get_cluster(&self) -> Option<Cluster> {
+        self.read(|tables| tables.get::<Clusters>(&()))?
+    }
+
+    fn get_totals(&self) -> Totals {
+        self.read(|tables| tables.get::<Counters>(&())).flatten().unwrap_or_default().totals
+    }
+
+    fn list_routers(&self) -> Vec<RouterRecord> {
+        let rows = self.read(|tables| tables.list_all::<Routers>());
+        rows.into_iter().flatten().map(|(_, router)| router).collect()
+    }
+
+    fn get_member(&self, key: PublicKey) -> Option<Member> {
+        self.read(|tables| tables.get::<Members>(&key))?
+    }
+
+    fn list_members(&self) -> Vec<(PublicKey, Member)> {
+        self.read(|tables| tables.list_all::<Members>()).unwrap_or_default()
+    }
+
+    fn get_title(&self, title: TitleId) -> Option<Title> {
+        self.read(|tables| tables.get::<Titles>(&title))?
+    }
+
+    fn list_titles(&self, owner: Option<PublicKey>) -> Vec<(TitleId, Title)> {
+        let titles = self.read(|tables| {
+            let Some(owner) = owner else { return tables.list_all::<Titles>() };
+            let mut titles = Vec::new();
+            for (id, ()) in tables.list_prefix::<OwnerTitles, _, _>(owner)? {
+                titles.extend(tables.get::<Titles>(&id)?.map(|title| (id, title)));
+            }
+            Ok(titles)
+        });
+        titles.unwrap_or_default()
+    }
+
+    fn is_taken_down(&self, title: TitleId) -> bool {
+        self.read(|tables| tables.get::<Takedowns>(&title)).flatten().is_some()
+    }
+
+    fn list_revision_roots(&self) -> Vec<MerkleRoot> {
+        let rows = self.read(|tables| tables.list_all::<RevisionNumbers>());
+        rows.into_iter().flatten().map(|(root, _)| root).collect()
+    }
+
+    fn get_revision(&self, root: MerkleRoot) -> Option<Arc<Revision>> {
+        self.read(|tables| match tables.get::<RevisionNumbers>(&root)? {
+            Some(number) => self.load_revision(tables, number),
+            None => Ok(None),
+        })?
+    }
+
+    fn get_pack(&self, serial: PackSerial) -> PackStatus {
+        self.read(|tables| read_pack_status(tables, serial)).unwrap_or(PackStatus::Unknown)
+    }
+
+    fn list_packs(&self, start: PackSerial, limit: usize) -> Vec<LivePack> {
+        let mut indices = 0..limit;
+        let rows =
+            self.read(|tables| tables.list_while::<Packs>(&start, |_| indices.next().is_some()));
+        rows.into_iter().flatten().map(|(serial, row)| row.to_live_pack(serial)).collect()
+    }
+
+    fn get_stripe(&self, serial: PackSerial) -> Option<Stripe> {
+        let revision = self.read(|tables| {
+            match tables.get::<Packs>(&serial)?.and_then(|row| row.revision) {
+                Some(number) => self.load_revision(tables, number),
+                None => Ok(None),
+            }
+        })??;
+        let mut stripes = revision.stripes.iter();
+        stripes.find(|stripe| stripe.list_packs().any(|pack| pack.serial == serial)).cloned()
+    }
+
+    fn get_next_lease_expiry(&self) -> Option<Timestamp> {
+        let leases = self.read(|tables| tables.list_all::<Leases>())?;
+        leases.into_iter().map(|(_, lease)| lease.expires).min()
+    }
+
+    fn check_access(
+        &self,
+        now: Timestamp,
+        title: TitleId,
+        ticket: &VerifiedTicket,
+    ) -> Result<(), AccessError> {
+        ticket.check_expiry(now.to_unix_seconds())?;
+        let denial = self.read(|tables| find_denial(tables, title, ticket));
+        denial.ok_or(AccessError::Unavailable)?.map_or(Ok(()), Err)
+    }
+}
+
+fn read_pack_status(tables: &impl ReadTables, serial: PackSerial) -> StorageResult<PackStatus> {
+    if let Some(row) = tables.get::<Packs>(&serial)? {
+        return Ok(PackStatus::Live(row.to_live_pack(serial)));
+    }
+    let next_serial = tables.get::<Counters>(&())?.unwrap_or_default().totals.next_serial;
+    let ranges = tables.list_while::<UnknownSerials>(&PackSerial(0), |start| *start <= serial)?;
+    let is_unknown = serial.0 >= next_serial || ranges.iter().any(|(_, end)| serial < *end);
+    Ok(if is_unknown { PackStatus::Unknown } else { PackStatus::Removed })
+}
+
+fn find_denial(
+    tables: &impl ReadTables,
+    title: TitleId,
+    ticket: &VerifiedTicket,
+) -> StorageResult<Option<AccessError>> {
+    let claims = ticket.get_claims();
+    if tables.get::<RevisionNumbers>(&claims.root)?.is_none() {
+        return Ok(Some(AccessError::NotFound { root: claims.root }));
+    }
+    if tables.get::<Takedowns>(&title)?.is_some() {
+        return Ok(Some(AccessError::TakenDown { title }));
+    }
+    let delegate = ticket.get_delegate().map(RevocationTarget::Delegate);
+    for target in delegate.into_iter().chain([RevocationTarget::Ticket(claims.id)]) {
+        if tables.get::<Revocations>(&(title, target.to_key()))?.is_some() {
+            return Ok(Some(AccessError::Revoked));
+        }
+    }
+    Ok(None)
+}
