@@ -1,0 +1,15 @@
+//! What `bench` and `sim` share.
+//!
+//! A [`Scenario`] file expands into a seeded [`Plan`]. A runner executes the plan and records
+//! [`Event`]s, which an evaluator checks against the promises and summarizes in a report.
+
+pub mod content;
+pub mod history;
+pub mod plan;
+pub mod random;
+pub mod scenario;
+
+pub use content::TitleContent;
+pub use history::{Event, EventKind};
+pub use plan::Plan;
+pub use scenario::{Scenario, ScenarioArguments};

@@ -1,0 +1,215 @@
+//! Everything that happens in a run, drawn from the scenario's seed before the run starts.
+//!
+//! All times are offsets from the start of the measured period.
+
+mod churn;
+mod loads;
+
+use std::time::Duration;
+
+use blindcast_format::SegmentIndex;
+use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    TitleContent,
+    random::create_rng,
+    scenario::{Direction, Fault, RouterFault, RouterTarget, Scenario},
+};
+
+/// Time that repair and collection get after the measured period, with no churn and no fault.
+pub const SETTLE_DURATION: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Plan {
+    pub duration: Duration,
+    /// The titles that are saved before the measured period.
+    pub catalog: Vec<TitleContent>,
+    /// Every tab that ever runs. The first `initial_tab_count` run from before the catalog is saved.
+    pub tabs: Vec<TabPlan>,
+    pub initial_tab_count: usize,
+    pub viewers: Vec<ViewerPlan>,
+    pub devices: Vec<DevicePlan>,
+    pub router_faults: Vec<RouterFaultPlan>,
+    /// In order of time. None is later than `duration`.
+    pub actions: Vec<(Duration, Action)>,
+}
+
+/// Indices refer to the lists of [`Plan`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Starts a tab, with its earlier store if it ran before.
+    StartTab {
+        tab: usize,
+    },
+    /// A silent departure closes no socket. The tab may be paused.
+    StopTab {
+        tab: usize,
+        is_silent: bool,
+    },
+    PauseTab {
+        tab: usize,
+    },
+    ResumeTab {
+        tab: usize,
+    },
+    StartUpload {
+        device: usize,
+    },
+    /// Kills the device, unless its upload has ended.
+    AbortUpload {
+        device: usize,
+    },
+    Announce {
+        title: usize,
+    },
+    StartRouterFault {
+        fault: usize,
+    },
+    /// Restarts, resumes or reconnects the routers that the fault selected.
+    EndRouterFault {
+        fault: usize,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TabPlan {
+    /// Index into `Scenario::links`.
+    pub link: usize,
+    pub behavior: Behavior,
+    pub seed: [u8; 32],
+}
+
+/// How a tab's store behaves. Dishonest tabs are honest until the measured period starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Behavior {
+    Honest,
+    /// Serves altered, truncated or swapped blocks.
+    Corrupt,
+    /// Never answers a read.
+    Stall,
+    /// Acknowledges a write, deletes the pack and keeps advertising it.
+    Discard,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewerPlan {
+    /// Index into `Plan::viewers`.
+    pub viewer: usize,
+    /// Index into `Scenario::loads`.
+    pub load: usize,
+    pub link: usize,
+    pub is_sharing: bool,
+    pub seed: [u8; 32],
+    /// The catalog title that the viewer has open.
+    pub title: usize,
+    /// Playback time after each seek.
+    pub play_duration: Duration,
+    /// In order of time. Never empty.
+    pub seeks: Vec<(Duration, SegmentIndex)>,
+}
+
+/// One device's upload of one title.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DevicePlan {
+    pub load: usize,
+    pub link: usize,
+    pub seed: [u8; 32],
+    pub content: TitleContent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RouterFaultKind {
+    Kill,
+    Pause,
+    Partition(Direction),
+    /// Kills the router and erases its disk.
+    Wipe,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RouterFaultPlan {
+    pub kind: RouterFaultKind,
+    count: usize,
+    target: RouterTarget,
+    random_order: Vec<usize>,
+}
+
+impl RouterFaultPlan {
+    /// Returns the indices of the routers to fail, among those for which `is_healthy` is true.
+    pub fn select_routers(
+        &self,
+        leader: Option<usize>,
+        is_healthy: impl Fn(usize) -> bool,
+    ) -> Vec<usize> {
+        let first = leader.filter(|_| self.target == RouterTarget::Leader);
+        let others = self.random_order.iter().copied().filter(|router| Some(*router) != first);
+        let candidates = first.into_iter().chain(others);
+        candidates.filter(|router| is_healthy(*router)).take(self.count).collect()
+    }
+}
+
+impl Plan {
+    /// Expands `scenario`, which must be valid.
+    pub fn new(scenario: &Scenario) -> Self {
+        let title_duration_s = scenario.catalog.title_duration_s;
+        let mut plan = Self {
+            duration: Duration::from_secs_f64(scenario.duration_s),
+            catalog: (0..scenario.catalog.title_count)
+                .map(|title| TitleContent::new(scenario, title, title_duration_s))
+                .collect(),
+            tabs: Vec::new(),
+            initial_tab_count: scenario.tabs.count,
+            viewers: Vec::new(),
+            devices: Vec::new(),
+            router_faults: Vec::new(),
+            actions: Vec::new(),
+        };
+        churn::plan_churn(scenario, &mut plan);
+        loads::plan_loads(scenario, &mut plan);
+        for fault in &scenario.faults {
+            let (kind, fault) = match fault {
+                Fault::KillRouter(fault) => (RouterFaultKind::Kill, fault),
+                Fault::PauseRouter(fault) => (RouterFaultKind::Pause, fault),
+                Fault::WipeRouter(fault) => (RouterFaultKind::Wipe, fault),
+                Fault::PartitionRouter(fault) => {
+                    (RouterFaultKind::Partition(fault.direction), fault)
+                }
+                Fault::CloseTabs(_) | Fault::PauseTabs(_) => continue,
+            };
+            plan.add_router_fault(scenario, kind, fault);
+        }
+        plan.actions.sort_by_key(|(time, _)| *time);
+        plan
+    }
+
+    fn add_router_fault(
+        &mut self,
+        scenario: &Scenario,
+        kind: RouterFaultKind,
+        fault: &RouterFault,
+    ) {
+        let index = self.router_faults.len();
+        let mut random_order: Vec<usize> = (0..scenario.routers.count).collect();
+        random_order.shuffle(&mut create_rng(scenario.seed, "router fault", &[index as u64]));
+        let (count, target) = (fault.count, fault.target);
+        self.router_faults.push(RouterFaultPlan { kind, count, target, random_order });
+        self.add_action(fault.at_s, Action::StartRouterFault { fault: index });
+        let end_s = fault.at_s + fault.duration_s.unwrap_or(scenario.duration_s);
+        self.add_action(end_s, Action::EndRouterFault { fault: index });
+    }
+
+    /// Schedules `action` at `time_s`, or at the nearest end of the measured period.
+    fn add_action(&mut self, time_s: f64, action: Action) {
+        self.actions.push((Duration::from_secs_f64(time_s.max(0.0)).min(self.duration), action));
+    }
+}
+
+fn sample_link(scenario: &Scenario, rng: &mut StdRng) -> usize {
+    let mut remainder: f64 = rng.random();
+    let index = scenario.links.iter().position(|link| {
+        remainder -= link.share;
+        remainder < 0.0
+    });
+    index.unwrap_or(scenario.links.len() - 1)
+}

@@ -1,0 +1,273 @@
+//! The scenario file format. `docs/scenarios.md` describes each key.
+
+mod parse;
+mod validate;
+
+use serde::{Deserialize, Serialize};
+
+pub use parse::{ScenarioArguments, ScenarioError};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    pub seed: u64,
+    /// Length of the measured period, which starts once the catalog is saved.
+    pub duration_s: f64,
+    pub routers: Routers,
+    pub tabs: Tabs,
+    pub links: Vec<LinkClass>,
+    pub catalog: Catalog,
+    #[serde(default)]
+    pub storage: Storage,
+    #[serde(default)]
+    pub loads: Vec<Load>,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Routers {
+    pub count: usize,
+    pub uplink_mbit_s: f64,
+    /// Round-trip time between two routers.
+    #[serde(default)]
+    pub rtt_ms: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tabs {
+    /// Mean online population.
+    pub count: usize,
+    pub quota_mib: f64,
+    pub lifetime: Distribution,
+    #[serde(default)]
+    pub silent_departure_ratio: f64,
+    #[serde(default)]
+    pub return_ratio: f64,
+    pub return_delay: Option<Distribution>,
+    #[serde(default)]
+    pub corrupt_ratio: f64,
+    #[serde(default)]
+    pub stall_ratio: f64,
+    #[serde(default)]
+    pub discard_ratio: f64,
+}
+
+impl Tabs {
+    pub fn get_quota_bytes(&self) -> u64 {
+        convert_mib_to_bytes(self.quota_mib)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "distribution", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Distribution {
+    Exponential { mean_s: f64 },
+    Weibull { mean_s: f64, shape: f64 },
+}
+
+impl Distribution {
+    pub fn get_mean_s(self) -> f64 {
+        let (Self::Exponential { mean_s } | Self::Weibull { mean_s, .. }) = self;
+        mean_s
+    }
+
+    /// Returns the Weibull shape, which is 1 for the exponential distribution.
+    pub fn get_shape(self) -> f64 {
+        match self {
+            Self::Exponential { .. } => 1.0,
+            Self::Weibull { shape, .. } => shape,
+        }
+    }
+}
+
+/// The access link of a share of the tabs, viewers and uploaders.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkClass {
+    pub share: f64,
+    pub uplink_mbit_s: f64,
+    pub downlink_mbit_s: f64,
+    /// To a router. Between two peers it is the mean of their values.
+    pub rtt_ms: f64,
+    #[serde(default)]
+    pub loss_ratio: f64,
+    #[serde(default)]
+    pub relay_only: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Catalog {
+    pub owner_count: usize,
+    pub title_count: usize,
+    pub title_duration_s: f64,
+    pub segment_duration_s: f64,
+    pub video_mbit_s: f64,
+    #[serde(default)]
+    pub video_size_cv: f64,
+    pub audio_kbit_s: f64,
+    #[serde(default)]
+    pub subtitle_track_count: usize,
+}
+
+/// Departures from the product's storage defaults, for experiments.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Storage {
+    /// Target pack length. Without it, the cluster chooses.
+    pub pack_mib: Option<f64>,
+    pub parity: bool,
+    /// Most data packs per stripe. Without it, the uploader chooses.
+    pub stripe_data_count: Option<usize>,
+    /// Parity packs per stripe. Without it, the uploader chooses.
+    pub stripe_parity_count: Option<usize>,
+    /// Runs one archive node with this symmetric link rate.
+    pub archive_mbit_s: Option<f64>,
+}
+
+impl Default for Storage {
+    fn default() -> Self {
+        Self {
+            pack_mib: None,
+            parity: true,
+            stripe_data_count: None,
+            stripe_parity_count: None,
+            archive_mbit_s: None,
+        }
+    }
+}
+
+impl Storage {
+    pub fn get_pack_length(&self) -> Option<u32> {
+        self.pack_mib.map(|mib| convert_mib_to_bytes(mib) as u32)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Load {
+    Seek(SeekLoad),
+    Premiere(PremiereLoad),
+    Upload(UploadLoad),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SeekLoad {
+    #[serde(default)]
+    pub start_s: f64,
+    pub duration_s: f64,
+    pub viewer_count: usize,
+    pub seeks_per_s: f64,
+    #[serde(default)]
+    pub zipf_exponent: f64,
+    #[serde(default)]
+    pub play_s: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PremiereLoad {
+    #[serde(default)]
+    pub start_s: f64,
+    pub window_s: f64,
+    pub viewer_count: usize,
+    #[serde(default)]
+    pub play_s: f64,
+    #[serde(default)]
+    pub title_index: usize,
+    #[serde(default)]
+    pub position_ratio: f64,
+    #[serde(default)]
+    pub announced: bool,
+    #[serde(default)]
+    pub sharing_ratio: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UploadLoad {
+    #[serde(default)]
+    pub start_s: f64,
+    pub title_count: usize,
+    pub title_duration_s: f64,
+    pub device_count: usize,
+    #[serde(default)]
+    pub abort_ratio: f64,
+    #[serde(default)]
+    pub changed_segment_ratio: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Fault {
+    KillRouter(RouterFault),
+    PauseRouter(RouterFault),
+    PartitionRouter(RouterFault),
+    WipeRouter(RouterFault),
+    CloseTabs(TabFault),
+    PauseTabs(TabFault),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RouterFault {
+    pub at_s: f64,
+    #[serde(default = "get_default_router_count")]
+    pub count: usize,
+    #[serde(default)]
+    pub target: RouterTarget,
+    /// The traffic that a partition drops.
+    #[serde(default)]
+    pub direction: Direction,
+    /// Without it, the fault lasts until the end of the measured period.
+    pub duration_s: Option<f64>,
+}
+
+fn get_default_router_count() -> usize {
+    1
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RouterTarget {
+    #[default]
+    Random,
+    /// The Raft leader, then random routers.
+    Leader,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    #[default]
+    Both,
+    Inbound,
+    Outbound,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TabFault {
+    pub at_s: f64,
+    #[serde(default)]
+    pub ratio: f64,
+    #[serde(default)]
+    pub window_s: f64,
+    #[serde(default)]
+    pub suppress_arrivals_s: f64,
+    /// Without it, closed tabs never reopen, and paused tabs resume when the measured period ends.
+    pub duration_s: Option<f64>,
+}
+
+pub fn convert_mbit_s_to_bytes_per_s(mbit_s: f64) -> f64 {
+    mbit_s * 1e6 / 8.0
+}
+
+fn convert_mib_to_bytes(mib: f64) -> u64 {
+    (mib * 1024.0 * 1024.0) as u64
+}
