@@ -1,0 +1,14 @@
+//! Everything that involves a decryption key. Routers, tabs and archive nodes never link this crate.
+
+mod cipher;
+mod grant;
+mod link;
+mod root;
+mod secret;
+mod tree;
+
+pub use cipher::{CIPHERTEXT_OVERHEAD, DecryptError};
+pub use grant::{Grant, GrantError, TrackSelection};
+pub use link::{DEFAULT_LINK_BASE, DecodeError, DelegatedTitle, Link, LinkIssuer};
+pub use root::{RecoveryCodeError, RootSecret, SourceDigest, SourceHasher};
+pub use tree::{ChunkKey, InitializationKey, MetadataKey, RangeKey, TitleKey, TrackKey};
