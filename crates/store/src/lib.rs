@@ -1,0 +1,18 @@
+//! Formats and checks that the disk, browser and archive stores share.
+//!
+//! A store is a flat set of files: [`IDENTITY_NAME`], [`CLUSTER_NAME`] and one record per pack.
+//! Each file is written once, starts with its type and [`STORE_VERSION`], and is self-verifying, so
+//! an interrupted write is detected without a journal.
+
+mod metadata;
+mod preamble;
+mod record;
+
+pub use metadata::{
+    CLUSTER_NAME, IDENTITY_NAME, decode_cluster, decode_identity, encode_cluster, encode_identity,
+};
+pub use preamble::{FormatError, STORE_VERSION};
+pub use record::{
+    RecordError, SlicePlan, create_record_prefix, format_record_name, get_record_length,
+    parse_record_name, verify_record,
+};

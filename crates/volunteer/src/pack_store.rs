@@ -1,0 +1,205 @@
+//! The packs, identity and cluster binding of one tab or archive node.
+//!
+//! Hashing and file I/O run on the runtime's blocking threads, never on the network loop.
+
+use std::{error::Error, io};
+
+use anyhow::{Context, bail};
+use blindcast_format::{BlockRange, ClusterId, PackRef, SigningKey, Slice};
+use blindcast_store::{
+    CLUSTER_NAME, IDENTITY_NAME, RecordError, SlicePlan, create_record_prefix, decode_cluster,
+    decode_identity, encode_cluster, encode_identity, format_record_name, get_record_length,
+    parse_record_name, verify_record,
+};
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use object_store::{ObjectMeta, ObjectStoreExt, PutPayload, path::Path};
+use tokio::task::spawn_blocking;
+
+use crate::Location;
+
+/// How much of each record is checked when a store opens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InventoryCheck {
+    /// Only the listed length, which is the only check that an archive's size permits.
+    Length,
+    Content,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the record does not exist")]
+    Missing,
+    #[error("no space is left in the store")]
+    Full,
+    #[error(transparent)]
+    Invalid(#[from] RecordError),
+    /// The record may be intact.
+    #[error(transparent)]
+    Unavailable(object_store::Error),
+}
+
+impl From<object_store::Error> for StoreError {
+    fn from(error: object_store::Error) -> Self {
+        let is_full = std::iter::successors(error.source(), |&cause| cause.source())
+            .filter_map(|cause| cause.downcast_ref::<io::Error>())
+            .any(|cause| {
+                matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+            });
+        match error {
+            object_store::Error::NotFound { .. } => Self::Missing,
+            _ if is_full => Self::Full,
+            _ => Self::Unavailable(error),
+        }
+    }
+}
+
+/// What a store held when it was opened.
+pub struct Inventory {
+    pub identity: SigningKey,
+    pub cluster: Option<ClusterId>,
+    /// Intact packs, by ascending serial.
+    pub packs: Vec<PackRef>,
+}
+
+pub struct PackStore {
+    location: Location,
+}
+
+impl PackStore {
+    /// Opens or initializes a store and deletes its damaged records.
+    ///
+    /// `identity_seed` becomes the identity of a store that has none.
+    pub async fn open(
+        location: Location,
+        check: InventoryCheck,
+        identity_seed: [u8; 32],
+    ) -> anyhow::Result<(Self, Inventory)> {
+        let store = Self { location };
+        let inventory = store
+            .load_inventory(check, identity_seed)
+            .await
+            .with_context(|| format!("cannot open store {}", store.location.name))?;
+        Ok((store, inventory))
+    }
+
+    async fn load_inventory(
+        &self,
+        check: InventoryCheck,
+        identity_seed: [u8; 32],
+    ) -> anyhow::Result<Inventory> {
+        let identity = self.read_file(IDENTITY_NAME).await?;
+        let identity =
+            identity.as_deref().map(decode_identity).transpose().context(
+                "invalid identity file; delete it to keep the packs under a new identity",
+            )?;
+        let cluster = self.read_file(CLUSTER_NAME).await?;
+        let cluster =
+            cluster.as_deref().map(decode_cluster).transpose().context("invalid cluster file")?;
+        let records = self.list_records().await?;
+        if cluster.is_none() && !records.is_empty() {
+            bail!("it has {} packs but no cluster file", records.len());
+        }
+        let mut packs = Vec::with_capacity(records.len());
+        for (pack, file_length) in records {
+            if self.check_record(pack, file_length, check).await? {
+                packs.push(pack);
+            } else {
+                tracing::warn!(record = format_record_name(&pack), "deleting a damaged record");
+                self.delete_pack(pack).await?;
+            }
+        }
+        let identity = match identity {
+            Some(identity) => identity,
+            None => {
+                self.write_file(IDENTITY_NAME, encode_identity(&identity_seed).into()).await?;
+                SigningKey::from_seed(&identity_seed)
+            }
+        };
+        Ok(Inventory { identity, cluster, packs })
+    }
+
+    async fn list_records(&self) -> Result<Vec<(PackRef, u64)>, StoreError> {
+        let parse =
+            |file: ObjectMeta| Some((parse_record_name(file.location.as_ref())?, file.size));
+        let files = self.location.objects.list(None);
+        let mut records: Vec<_> =
+            files.try_filter_map(|file| std::future::ready(Ok(parse(file)))).try_collect().await?;
+        records.sort_unstable();
+        Ok(records)
+    }
+
+    /// Returns whether the record is intact.
+    async fn check_record(
+        &self,
+        pack: PackRef,
+        file_length: u64,
+        check: InventoryCheck,
+    ) -> anyhow::Result<bool> {
+        if file_length != get_record_length(&pack) || check == InventoryCheck::Length {
+            return Ok(file_length == get_record_length(&pack));
+        }
+        let record = self.read_file(&format_record_name(&pack)).await?.unwrap_or_default();
+        // The identity and cluster files have this release's version, so a record with another
+        // version is damaged too.
+        Ok(spawn_blocking(move || verify_record(&pack, &record)).await?.is_ok())
+    }
+
+    /// Records which cluster's serials the store holds. Must complete before the first pack write.
+    pub async fn bind_cluster(&self, cluster: ClusterId) -> Result<(), StoreError> {
+        self.write_file(CLUSTER_NAME, encode_cluster(&cluster).into()).await
+    }
+
+    /// Recomputes the pack ID and the chunk IDs, then writes the record and flushes it.
+    pub async fn write_pack(&self, pack: PackRef, bytes: Bytes) -> Result<(), StoreError> {
+        let pack_bytes = bytes.clone();
+        let prefix = spawn_blocking(move || create_record_prefix(&pack, &pack_bytes))
+            .await
+            .expect("verification does not panic")?;
+        let record = PutPayload::from_iter([prefix.into(), bytes]);
+        self.write_file(&format_record_name(&pack), record).await
+    }
+
+    /// Returns verified blocks with their proof. Deletes a record that turns out to be damaged and
+    /// reports it as missing.
+    pub async fn read_slice(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
+        let plan = SlicePlan::new(pack, blocks)?;
+        let path = Path::from(format_record_name(&pack));
+        let ranges = [plan.get_prefix_range(), plan.get_payload_range()];
+        match self.location.objects.get_ranges(&path, &ranges).await {
+            Ok(parts) => match plan.assemble(&parts[0], parts[1].clone()) {
+                Ok(slice) => return Ok(slice),
+                Err(error) => tracing::warn!(%path, %error, "deleting a damaged record"),
+            },
+            Err(error) => {
+                if self.location.objects.head(&path).await?.size == get_record_length(&pack) {
+                    return Err(error.into());
+                }
+                tracing::warn!(%path, "deleting a truncated record");
+            }
+        }
+        self.delete_pack(pack).await?;
+        Err(StoreError::Missing)
+    }
+
+    /// Succeeds if the record does not exist.
+    pub async fn delete_pack(&self, pack: PackRef) -> Result<(), StoreError> {
+        match self.location.objects.delete(&Path::from(format_record_name(&pack))).await {
+            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn read_file(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        match self.location.objects.get(&Path::from(name)).await {
+            Ok(file) => Ok(Some(file.bytes().await?)),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn write_file(&self, name: &str, content: PutPayload) -> Result<(), StoreError> {
+        self.location.objects.put(&Path::from(name), content).await?;
+        Ok(())
+    }
+}
