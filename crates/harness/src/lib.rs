@@ -4,12 +4,17 @@
 //! [`Event`]s, which an evaluator checks against the promises and summarizes in a report.
 
 pub mod content;
+pub mod evaluator;
 pub mod history;
+pub mod misbehavior;
 pub mod plan;
 pub mod random;
+pub mod report;
 pub mod scenario;
 
 pub use content::TitleContent;
+pub use evaluator::Evaluator;
 pub use history::{Event, EventKind};
 pub use plan::Plan;
+pub use report::Report;
 pub use scenario::{Scenario, ScenarioArguments};

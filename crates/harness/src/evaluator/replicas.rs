@@ -1,0 +1,295 @@
+//! Ground truth about which tab holds which pack, with the checks of P1, P2, P6 and P7.
+
+use std::{collections::VecDeque, time::Duration};
+
+use blindcast_format::{ChunkId, PackSerial, PeerId};
+use blindcast_protocol::Timestamp;
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+use crate::{
+    Plan,
+    history::SavedPack,
+    plan::Behavior,
+    report::{DurabilityReport, Promise, Violations},
+};
+
+const REPLICA_COUNT: usize = 3;
+
+/// How long after a replica disappeared a router may still rely on it: no router can know of a
+/// silent departure at once.
+const DETECTION_GRACE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct TabState {
+    is_honest: bool,
+    /// `None` while the tab is stopped or paused.
+    responsive_since: Option<Timestamp>,
+    is_running: bool,
+    packs: FxHashSet<PackSerial>,
+}
+
+#[derive(Default)]
+struct PackState {
+    /// Running tabs whose store holds the pack, each with the time since which it has.
+    holders: SmallVec<[(u32, Timestamp); 3]>,
+    /// The departure that took the pack below three replicas.
+    degraded_at: Option<Timestamp>,
+    length: u32,
+    chunk_count: u32,
+    is_saved: bool,
+    is_parity: bool,
+    is_archived: bool,
+    is_unreadable: bool,
+    is_reconstructed: bool,
+}
+
+/// The time from a departure until the pack had three replicas again.
+pub(super) struct RepairSample {
+    pub(super) departed_at: Timestamp,
+    pub(super) duration_s: f32,
+}
+
+#[derive(Default)]
+pub(super) struct Replicas {
+    tabs: Vec<TabState>,
+    tab_indices: FxHashMap<PeerId, usize>,
+    packs: FxHashMap<PackSerial, PackState>,
+    /// Replicas that stopped or were deleted within the grace period, oldest first.
+    recent_removals: VecDeque<(Timestamp, usize, PackSerial)>,
+    chunk_packs: FxHashMap<ChunkId, PackSerial>,
+    pub(super) repairs: Vec<RepairSample>,
+    pub(super) departed_bytes: u64,
+    pub(super) early_ack_count: u64,
+    pub(super) duplicate_set_count: u64,
+    /// Times that a saved pack lost its last replica.
+    extinction_count: u64,
+}
+
+impl Replicas {
+    pub(super) fn new(plan: &Plan) -> Self {
+        let tabs = plan.tabs.iter().map(|tab| TabState {
+            is_honest: tab.behavior == Behavior::Honest,
+            ..TabState::default()
+        });
+        Self { tabs: tabs.collect(), ..Self::default() }
+    }
+
+    pub(super) fn start_tab(&mut self, now: Timestamp, tab: usize, id: PeerId) {
+        self.tab_indices.insert(id, tab);
+        self.tabs[tab].is_running = true;
+        self.set_responsive(tab, Some(now));
+        for serial in self.tabs[tab].packs.clone() {
+            self.add_holder(now, tab, serial);
+        }
+    }
+
+    pub(super) fn stop_tab(&mut self, now: Timestamp, tab: usize) {
+        if !std::mem::take(&mut self.tabs[tab].is_running) {
+            return;
+        }
+        self.set_responsive(tab, None);
+        for serial in self.tabs[tab].packs.clone() {
+            let pack = self.remove_holder(now, tab, serial);
+            if pack.is_saved {
+                if pack.holders.len() < REPLICA_COUNT {
+                    pack.degraded_at.get_or_insert(now);
+                }
+                let (length, is_extinct) = (pack.length, pack.holders.is_empty());
+                self.departed_bytes += u64::from(length);
+                self.extinction_count += u64::from(is_extinct);
+            }
+        }
+    }
+
+    pub(super) fn set_responsive(&mut self, tab: usize, since: Option<Timestamp>) {
+        self.tabs[tab].responsive_since = since;
+    }
+
+    pub(super) fn store_pack(
+        &mut self,
+        now: Timestamp,
+        tab: usize,
+        serial: PackSerial,
+        length: u32,
+        chunk_count: u32,
+    ) {
+        let pack = self.packs.entry(serial).or_default();
+        if pack.length == 0 {
+            (pack.length, pack.chunk_count) = (length, chunk_count);
+        }
+        if self.tabs[tab].packs.insert(serial) && self.tabs[tab].is_running {
+            self.add_holder(now, tab, serial);
+        }
+    }
+
+    /// An honest tab may give up a saved pack only if two other replicas exist.
+    pub(super) fn delete_pack(
+        &mut self,
+        now: Timestamp,
+        tab: usize,
+        serial: PackSerial,
+        violations: &mut Violations,
+    ) {
+        if !self.tabs[tab].packs.remove(&serial) {
+            return;
+        }
+        let is_honest = self.tabs[tab].is_honest;
+        let pack = self.remove_holder(now, tab, serial);
+        let holder_count = pack.holders.len();
+        if !is_honest || !pack.is_saved || holder_count >= REPLICA_COUNT - 1 {
+            return;
+        }
+        let stopped_count = self
+            .list_recent_holders(now, serial)
+            .filter(|other| self.tabs[*other].packs.contains(&serial))
+            .count();
+        if holder_count + stopped_count < REPLICA_COUNT - 1 {
+            let text =
+                format!("tab {tab} deleted saved {serial:?}, leaving {holder_count} replicas");
+            violations.add(Promise::P2, text);
+        }
+    }
+
+    pub(super) fn mark_reconstructed(&mut self, serial: PackSerial) {
+        self.packs.entry(serial).or_default().is_reconstructed = true;
+    }
+
+    pub(super) fn mark_archived(&mut self, serial: PackSerial) {
+        self.packs.entry(serial).or_default().is_archived = true;
+    }
+
+    pub(super) fn mark_unreadable(&mut self, serial: PackSerial) {
+        self.packs.entry(serial).or_default().is_unreadable = true;
+    }
+
+    pub(super) fn check_acknowledgement(
+        &mut self,
+        now: Timestamp,
+        serial: PackSerial,
+        holders: &[PeerId],
+        violations: &mut Violations,
+    ) {
+        let is_holder = |tab: &usize| {
+            let state = &self.tabs[*tab];
+            state.is_running && state.packs.contains(&serial)
+                || self.list_recent_holders(now, serial).any(|other| other == *tab)
+        };
+        let tabs = holders.iter().filter_map(|id| self.tab_indices.get(id).copied());
+        let actual = tabs.filter(is_holder).collect::<FxHashSet<_>>().len();
+        let named = holders.len();
+        if actual < REPLICA_COUNT.max(named) {
+            self.early_ack_count += 1;
+            let text =
+                format!("{serial:?} acknowledged on {named} tabs, of which {actual} held it");
+            violations.add(Promise::P1, text);
+        }
+    }
+
+    pub(super) fn save_pack(
+        &mut self,
+        now: Timestamp,
+        saved: SavedPack,
+        violations: &mut Violations,
+    ) {
+        let serial = saved.serial;
+        let pack = self.packs.entry(serial).or_default();
+        if std::mem::replace(&mut pack.is_saved, true) {
+            return;
+        }
+        (pack.length, pack.chunk_count) = (saved.length, saved.chunk_count);
+        pack.is_parity = saved.is_parity;
+        pack.degraded_at = (pack.holders.len() < REPLICA_COUNT).then_some(now);
+        for chunk in saved.chunk_ids.into_iter().filter(|_| !saved.is_parity) {
+            let first = *self.chunk_packs.entry(chunk).or_insert(serial);
+            if first != serial {
+                self.duplicate_set_count += 1;
+                violations.add(Promise::P6, format!("{chunk:?} is in {first:?} and {serial:?}"));
+            }
+        }
+    }
+
+    /// Returns whether an honest, running, unpaused tab has held the pack ever since `since`.
+    pub(super) fn is_reachable(&self, serial: PackSerial, since: Timestamp) -> bool {
+        let mut holders = self.packs.get(&serial).into_iter().flat_map(|pack| &pack.holders);
+        holders.any(|&(tab, stored_at)| {
+            let tab = &self.tabs[tab as usize];
+            let is_responsive = tab.responsive_since.is_some_and(|time| time <= since);
+            tab.is_honest && is_responsive && stored_at <= since
+        })
+    }
+
+    /// Returns the departure times of the packs that still lack a replica.
+    pub(super) fn list_unrepaired(&self) -> impl Iterator<Item = Timestamp> {
+        self.packs.values().filter_map(|pack| pack.degraded_at)
+    }
+
+    /// Summarizes the current state as if the run ended now.
+    pub(super) fn summarize_durability(&self) -> DurabilityReport {
+        let mut report = DurabilityReport {
+            last_replica_loss_count: self.extinction_count,
+            ..DurabilityReport::default()
+        };
+        for (serial, pack) in &self.packs {
+            let chunk_count = u64::from(pack.chunk_count);
+            let is_honest = |(tab, _): &&(u32, Timestamp)| self.tabs[*tab as usize].is_honest;
+            let honest_count = pack.holders.iter().filter(is_honest).count();
+            if !pack.is_saved {
+                report.orphan_chunk_count += if honest_count > 0 { chunk_count } else { 0 };
+                continue;
+            }
+            report.saved_pack_count += 1;
+            report.stored_bytes += u64::from(pack.length) * pack.holders.len() as u64;
+            report.under_replicated_pack_count += u64::from(pack.holders.len() < REPLICA_COUNT);
+            report.over_replicated_pack_count += u64::from(pack.holders.len() > REPLICA_COUNT);
+            if pack.is_parity {
+                report.parity_bytes += u64::from(pack.length);
+                continue;
+            }
+            report.saved_bytes += u64::from(pack.length);
+            report.saved_chunk_count += chunk_count;
+            report.reconstructed_chunk_count += if pack.is_reconstructed { chunk_count } else { 0 };
+            if pack.is_unreadable || (honest_count == 0 && !pack.is_archived) {
+                report.lost_chunk_count += chunk_count;
+                report.lost_bytes += u64::from(pack.length);
+                report.lost_packs.push(*serial);
+            }
+        }
+        report.lost_packs.sort_unstable();
+        report.lost_packs.truncate(DurabilityReport::LISTED_PACK_COUNT);
+        report
+    }
+
+    fn list_recent_holders(
+        &self,
+        now: Timestamp,
+        serial: PackSerial,
+    ) -> impl Iterator<Item = usize> {
+        let removals = self.recent_removals.iter();
+        let recent = removals
+            .filter(move |(time, _, pack)| *pack == serial && now - *time <= DETECTION_GRACE);
+        recent.map(|(_, tab, _)| *tab)
+    }
+
+    fn add_holder(&mut self, now: Timestamp, tab: usize, serial: PackSerial) {
+        let pack = self.packs.entry(serial).or_default();
+        pack.holders.retain(|(holder, _)| *holder as usize != tab);
+        pack.holders.push((tab as u32, now));
+        if pack.holders.len() >= REPLICA_COUNT
+            && let Some(departed_at) = pack.degraded_at.take()
+        {
+            let duration_s = (now - departed_at).as_secs_f32();
+            self.repairs.push(RepairSample { departed_at, duration_s });
+        }
+    }
+
+    fn remove_holder(&mut self, now: Timestamp, tab: usize, serial: PackSerial) -> &mut PackState {
+        while self.recent_removals.front().is_some_and(|(time, ..)| now - *time > DETECTION_GRACE) {
+            self.recent_removals.pop_front();
+        }
+        self.recent_removals.push_back((now, tab, serial));
+        let pack = self.packs.entry(serial).or_default();
+        pack.holders.retain(|(holder, _)| *holder as usize != tab);
+        pack
+    }
+}

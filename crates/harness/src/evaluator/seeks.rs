@@ -1,0 +1,79 @@
+//! Seek samples and their summaries.
+
+use std::collections::BTreeMap;
+
+use blindcast_protocol::Timestamp;
+
+use crate::{
+    history::SeekRecord,
+    report::{Percentiles, SeekFigures, SeekReport, SlowSeek, compute_ratio},
+};
+
+/// The latency that P4 promises, in milliseconds.
+pub(super) const SEEK_DEADLINE_MS: f64 = 2000.0;
+
+const SLOWEST_SEEK_COUNT: usize = 20;
+
+pub(super) struct SeekSample {
+    pub(super) record: SeekRecord,
+    pub(super) load: usize,
+    pub(super) link: usize,
+    /// Infinite for a failed seek.
+    pub(super) latency_ms: f64,
+    pub(super) is_reachable: bool,
+}
+
+pub(super) fn summarize_seeks(
+    samples: &[&SeekSample],
+    link_count: usize,
+    start: Timestamp,
+) -> SeekReport {
+    let mut reachable: Vec<_> = samples.iter().filter(|sample| sample.is_reachable).collect();
+    reachable.sort_by(|left, right| right.latency_ms.total_cmp(&left.latency_ms));
+    let mut phases: BTreeMap<&str, Vec<f64>> = BTreeMap::new();
+    for (name, time_ms) in reachable.iter().flat_map(|sample| &sample.record.phases_ms) {
+        phases.entry(name).or_default().push(*time_ms);
+    }
+    let summarize_link = |link| {
+        compute_figures(
+            &samples.iter().copied().filter(|sample| sample.link == link).collect::<Vec<_>>(),
+        )
+    };
+    let describe = |sample: &&&SeekSample| SlowSeek {
+        latency_ms: sample.latency_ms,
+        at_s: (sample.record.scheduled_at - start).as_secs_f64(),
+        load: sample.load,
+        link: sample.link,
+        record: sample.record.clone(),
+    };
+    let latencies = Percentiles::new(reachable.iter().map(|sample| sample.latency_ms));
+    SeekReport {
+        figures: compute_figures(samples),
+        by_link: (0..link_count).map(summarize_link).collect(),
+        phases_ms: phases
+            .into_iter()
+            .map(|(name, times)| (name.to_owned(), Percentiles::new(times).summarize()))
+            .collect(),
+        distribution_ms: latencies.list_quantiles(),
+        slowest: reachable.iter().take(SLOWEST_SEEK_COUNT).map(describe).collect(),
+    }
+}
+
+fn compute_figures(samples: &[&SeekSample]) -> SeekFigures {
+    let reachable = || samples.iter().filter(|sample| sample.is_reachable);
+    let count_if =
+        |predicate: fn(&SeekSample) -> bool| reachable().filter(|sample| predicate(sample)).count();
+    let latencies = Percentiles::new(reachable().map(|sample| sample.latency_ms));
+    let cache_hit_count = samples.iter().filter(|sample| sample.record.is_cache_hit).count();
+    SeekFigures {
+        count: samples.len(),
+        error_count: count_if(|sample| sample.record.error.is_some()),
+        unreachable_count: samples.len() - reachable().count(),
+        over_2s_count: count_if(|sample| sample.latency_ms > SEEK_DEADLINE_MS),
+        cache_hit_ratio: compute_ratio(cache_hit_count as f64, samples.len() as f64),
+        p50_ms: latencies.get(0.5),
+        p99_ms: latencies.get(0.99),
+        p999_ms: latencies.get(0.999),
+        max_ms: latencies.get(1.0),
+    }
+}

@@ -1,0 +1,102 @@
+//! Byte and message totals of tabs and routers.
+
+use blindcast_protocol::Timestamp;
+
+use crate::{
+    history::{RouterTraffic, TabTraffic},
+    report::{Percentiles, RouterReport, TabReport, compute_ratio},
+};
+
+#[derive(Clone, Copy, Default)]
+struct TabTotals {
+    sent_bytes: u64,
+    online_s: f64,
+    online_since: Option<Timestamp>,
+}
+
+pub(super) struct Traffic {
+    tabs: Vec<TabTotals>,
+    routers: Vec<RouterTraffic>,
+    pub(super) repair_bytes: u64,
+}
+
+impl Traffic {
+    pub(super) fn new(tab_count: usize, router_count: usize) -> Self {
+        Self {
+            tabs: vec![TabTotals::default(); tab_count],
+            routers: vec![RouterTraffic::default(); router_count],
+            repair_bytes: 0,
+        }
+    }
+
+    /// Forgets everything before `now`.
+    pub(super) fn reset(&mut self, now: Timestamp) {
+        for tab in &mut self.tabs {
+            *tab =
+                TabTotals { online_since: tab.online_since.map(|_| now), ..TabTotals::default() };
+        }
+        self.routers.fill(RouterTraffic::default());
+        self.repair_bytes = 0;
+    }
+
+    pub(super) fn set_online(&mut self, now: Timestamp, tab: usize, is_online: bool) {
+        let tab = &mut self.tabs[tab];
+        tab.online_s += tab.online_since.map_or(0.0, |since| (now - since).as_secs_f64());
+        tab.online_since = is_online.then_some(now);
+    }
+
+    /// After the measured period only repair counts, because it answers earlier departures.
+    pub(super) fn add_tab_traffic(&mut self, tab: usize, traffic: TabTraffic, is_measured: bool) {
+        self.repair_bytes += traffic.repair_bytes;
+        self.tabs[tab].sent_bytes += if is_measured { traffic.sent_bytes } else { 0 };
+    }
+
+    pub(super) fn add_router_traffic(
+        &mut self,
+        router: usize,
+        traffic: RouterTraffic,
+        is_measured: bool,
+    ) {
+        let total = &mut self.routers[router];
+        total.repair_bytes += traffic.repair_bytes;
+        total.viewer_bytes += traffic.viewer_bytes;
+        total.rss_bytes = total.rss_bytes.max(traffic.rss_bytes);
+        if is_measured {
+            total.interval_s += traffic.interval_s;
+            total.control_message_count += traffic.control_message_count;
+            total.cpu_s = [total.cpu_s, traffic.cpu_s].into_iter().flatten().reduce(|a, b| a + b);
+        }
+    }
+
+    pub(super) fn summarize_tabs(&self, end: Timestamp) -> TabReport {
+        let get_online_s = |tab: &TabTotals| {
+            tab.online_s + tab.online_since.map_or(0.0, |since| (end - since).as_secs_f64())
+        };
+        let online_hours = self.tabs.iter().map(get_online_s).sum::<f64>() / 3600.0;
+        let sent_gb = self.tabs.iter().map(|tab| tab.sent_bytes).sum::<u64>() as f64 / 1e9;
+        let sent_mb = Percentiles::new(self.tabs.iter().map(|tab| tab.sent_bytes as f64 / 1e6));
+        TabReport {
+            upload_gb_per_hour: compute_ratio(sent_gb, online_hours),
+            sent_mb_distribution: sent_mb.list_quantiles(),
+        }
+    }
+
+    pub(super) fn summarize_routers(&self, viewer_received_bytes: u64) -> RouterReport {
+        let find_maximum = |get_value: fn(&RouterTraffic) -> Option<f64>| {
+            self.routers.iter().filter_map(get_value).reduce(f64::max)
+        };
+        let viewer_bytes: u64 = self.routers.iter().map(|router| router.viewer_bytes).sum();
+        RouterReport {
+            repair_bytes: self.routers.iter().map(|router| router.repair_bytes).sum(),
+            viewer_bytes_ratio: compute_ratio(viewer_bytes as f64, viewer_received_bytes as f64),
+            max_cpu_cores: find_maximum(|router| {
+                Some(compute_ratio(router.cpu_s?, router.interval_s))
+            }),
+            max_rss_mib: find_maximum(|router| Some(router.rss_bytes? as f64 / 1024.0 / 1024.0)),
+            control_messages_per_s: find_maximum(|router| {
+                Some(compute_ratio(router.control_message_count as f64, router.interval_s))
+            })
+            .unwrap_or(0.0),
+        }
+    }
+}

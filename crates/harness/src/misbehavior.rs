@@ -1,0 +1,52 @@
+//! What the store of a dishonest tab does with a read.
+
+use blindcast_format::{BLOCK_LENGTH, Payload, Slice};
+
+use crate::plan::Behavior;
+
+/// Returns what a tab with `behavior` serves instead of `slice`, or `None` if it never answers.
+///
+/// A corrupt tab flips a bit, truncates the payload or swaps its halves, by block index.
+pub fn apply_behavior(behavior: Behavior, slice: Slice) -> Option<Slice> {
+    match behavior {
+        Behavior::Honest | Behavior::Discard => Some(slice),
+        Behavior::Stall => None,
+        Behavior::Corrupt => {
+            let corruption = Corruption::ALL[slice.blocks.start as usize % Corruption::ALL.len()];
+            Some(Slice { payload: corruption.apply(&slice.payload), ..slice })
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Corruption {
+    Flip,
+    Truncate,
+    Swap,
+}
+
+impl Corruption {
+    pub const ALL: [Self; 3] = [Self::Flip, Self::Truncate, Self::Swap];
+
+    /// Returns an altered copy of `payload`, which must not be empty.
+    pub fn apply(self, payload: &Payload) -> Payload {
+        let middle = payload.len() / 2;
+        match (self, payload) {
+            (Self::Truncate, _) => payload.slice(0..middle),
+            (Self::Flip, Payload::Bytes(bytes)) => {
+                let mut bytes = bytes.to_vec();
+                bytes[middle] ^= 1;
+                Payload::Bytes(bytes.into())
+            }
+            (Self::Swap, Payload::Bytes(bytes)) => {
+                Payload::Bytes([&bytes[middle..], &bytes[..middle]].concat().into())
+            }
+            (Self::Flip, &Payload::Modeled { origin, offset, length }) => {
+                Payload::Modeled { origin: origin ^ 1, offset, length }
+            }
+            (Self::Swap, &Payload::Modeled { origin, offset, length }) => {
+                Payload::Modeled { origin, offset: offset ^ BLOCK_LENGTH, length }
+            }
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! The result of a run. `docs/scenarios.md` describes each field.
+//!
+//! JSON has no infinity, so an infinite figure is written as `null`.
+
+mod percentiles;
+mod text;
+mod violations;
+
+use std::{collections::BTreeMap, fs, io, path::Path};
+
+use blindcast_format::PackSerial;
+use serde::Serialize;
+
+pub use self::{
+    percentiles::{Percentiles, Summary},
+    violations::{Promise, Violations},
+};
+use crate::history::SeekRecord;
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Report {
+    pub name: String,
+    pub seed: u64,
+    pub seek: SeekReport,
+    pub loads: Vec<LoadReport>,
+    pub playback: PlaybackReport,
+    pub read: ReadReport,
+    pub durability: DurabilityReport,
+    pub upload: UploadReport,
+    pub repair: RepairReport,
+    pub tab: TabReport,
+    pub router: RouterReport,
+    pub harness: HarnessReport,
+    pub violations: Violations,
+    /// Top-level fields that only one runner knows.
+    #[serde(flatten)]
+    pub extra: serde_json::Map<String, serde_json::Value>,
+}
+
+impl Report {
+    /// Writes the report to `path`, if there is one, and prints it as JSON or as a summary.
+    pub fn publish(&self, path: Option<&Path>, is_json: bool) -> io::Result<()> {
+        if is_json {
+            println!("{}", serde_json::to_string(self)?);
+        } else {
+            print!("{self}");
+        }
+        let Some(path) = path else { return Ok(()) };
+        fs::write(path, serde_json::to_vec_pretty(self)?).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot write report {}: {error}", path.display()))
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct LoadReport {
+    pub kind: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub seek: Option<SeekReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct SeekReport {
+    #[serde(flatten)]
+    pub figures: SeekFigures,
+    pub by_link: Vec<SeekFigures>,
+    /// Time from the start of a seek to the end of each phase.
+    pub phases_ms: BTreeMap<String, Summary>,
+    /// Pairs of quantile and latency.
+    pub distribution_ms: Vec<(f64, f64)>,
+    pub slowest: Vec<SlowSeek>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct SeekFigures {
+    pub count: usize,
+    pub error_count: usize,
+    pub unreachable_count: usize,
+    pub over_2s_count: usize,
+    pub cache_hit_ratio: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub max_ms: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct SlowSeek {
+    pub latency_ms: f64,
+    pub at_s: f64,
+    pub load: usize,
+    pub link: usize,
+    #[serde(flatten)]
+    pub record: SeekRecord,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct PlaybackReport {
+    pub stall_ratio: f64,
+    pub played_s: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct ReadReport {
+    pub wrong_bytes_count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct DurabilityReport {
+    pub saved_chunk_count: u64,
+    pub lost_chunk_count: u64,
+    pub reconstructed_chunk_count: u64,
+    pub orphan_chunk_count: u64,
+    pub saved_pack_count: u64,
+    pub under_replicated_pack_count: u64,
+    pub over_replicated_pack_count: u64,
+    pub last_replica_loss_count: u64,
+    pub saved_bytes: u64,
+    pub parity_bytes: u64,
+    pub stored_bytes: u64,
+    pub lost_bytes: u64,
+    /// The lowest serials among the lost packs.
+    pub lost_packs: Vec<PackSerial>,
+}
+
+impl DurabilityReport {
+    pub(crate) const LISTED_PACK_COUNT: usize = 20;
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct UploadReport {
+    pub saved_count: usize,
+    pub error_count: usize,
+    pub goodput_ratio: f64,
+    pub early_ack_count: u64,
+    pub duplicate_set_count: u64,
+    pub errors: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct RepairReport {
+    pub bytes: u64,
+    pub departed_bytes: u64,
+    pub count: usize,
+    pub p50_s: f64,
+    pub p99_s: f64,
+    pub p99_before_tab_faults_s: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct TabReport {
+    pub upload_gb_per_hour: f64,
+    /// Pairs of quantile and megabytes that one tab sent in the measured period.
+    pub sent_mb_distribution: Vec<(f64, f64)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct RouterReport {
+    pub repair_bytes: u64,
+    pub viewer_bytes_ratio: f64,
+    pub max_cpu_cores: Option<f64>,
+    pub max_rss_mib: Option<f64>,
+    pub control_messages_per_s: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct HarnessReport {
+    pub schedule_lag_p99_ms: f64,
+    /// Planned seeks without a record. Above 0, the run is incomplete.
+    pub missing_seek_count: usize,
+}
+
+/// Returns 0 if `denominator` is 0.
+pub(crate) fn compute_ratio(numerator: f64, denominator: f64) -> f64 {
+    if denominator > 0.0 { numerator / denominator } else { 0.0 }
+}

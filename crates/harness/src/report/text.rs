@@ -1,0 +1,100 @@
+//! The summary that a terminal shows.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{Report, SeekFigures};
+
+const SHOWN_EXAMPLE_COUNT: usize = 3;
+
+impl Display for SeekFigures {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { count, p50_ms, p99_ms, max_ms, over_2s_count, error_count, .. } = self;
+        write!(
+            formatter,
+            "{count} seeks, p50 {p50_ms:.0} ms, p99 {p99_ms:.0} ms, max {max_ms:.0} ms, \
+             {over_2s_count} over 2 s, {error_count} errors, {} unreachable, {:.0}% from caches",
+            self.unreachable_count,
+            self.cache_hit_ratio * 100.0,
+        )
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { playback, durability, upload, repair, router, .. } = self;
+        let mut write_row = |label: &str, text: String| writeln!(formatter, "{label:<12}{text}");
+        write_row("scenario", format!("{}, seed {}", self.name, self.seed))?;
+        for load in &self.loads {
+            let Some(seek) = &load.seek else { continue };
+            write_row(load.kind, seek.figures.to_string())?;
+            for (index, figures) in
+                seek.by_link.iter().enumerate().filter(|_| seek.by_link.len() > 1)
+            {
+                write_row(&format!("  link {index}"), figures.to_string())?;
+            }
+        }
+        let (stall_percent, wrong_count) =
+            (playback.stall_ratio * 100.0, self.read.wrong_bytes_count);
+        write_row("playback", format!("{stall_percent:.2}% stalled, {wrong_count} wrong reads"))?;
+        write_row(
+            "durability",
+            format!(
+                "{} chunks saved, {} lost, {} reconstructed, {} orphans, {} packs under-replicated",
+                durability.saved_chunk_count,
+                durability.lost_chunk_count,
+                durability.reconstructed_chunk_count,
+                durability.orphan_chunk_count,
+                durability.under_replicated_pack_count,
+            ),
+        )?;
+        write_row(
+            "upload",
+            format!(
+                "{} titles saved, {} errors, goodput {:.0}%, {} early acknowledgements, {} duplicate sets",
+                upload.saved_count,
+                upload.error_count,
+                upload.goodput_ratio * 100.0,
+                upload.early_ack_count,
+                upload.duplicate_set_count,
+            ),
+        )?;
+        for error in upload.errors.iter().take(SHOWN_EXAMPLE_COUNT) {
+            write_row("", error.clone())?;
+        }
+        write_row(
+            "repair",
+            format!(
+                "{:.1} MB for {:.1} MB departed, p50 {:.1} s, p99 {:.1} s, {:.1} MB through routers",
+                repair.bytes as f64 / 1e6,
+                repair.departed_bytes as f64 / 1e6,
+                repair.p50_s,
+                repair.p99_s,
+                router.repair_bytes as f64 / 1e6,
+            ),
+        )?;
+        write_row(
+            "routers",
+            format!(
+                "{:.1}% of viewers' bytes, {:.0} control messages/s on the busiest",
+                router.viewer_bytes_ratio * 100.0,
+                router.control_messages_per_s,
+            ),
+        )?;
+        if self.harness.missing_seek_count > 0 {
+            write_row(
+                "incomplete",
+                format!("{} seeks have no record", self.harness.missing_seek_count),
+            )?;
+        }
+        if self.violations.is_empty() {
+            write_row("promises", "no violation".into())?;
+        }
+        for (promise, count, examples) in self.violations.iter() {
+            write_row(&format!("{promise:?}"), format!("{count} violations"))?;
+            for example in examples.iter().take(SHOWN_EXAMPLE_COUNT) {
+                write_row("", example.clone())?;
+            }
+        }
+        Ok(())
+    }
+}
