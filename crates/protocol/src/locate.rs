@@ -1,6 +1,150 @@
 //! Opening a title and locating its chunks.
 
+use blindcast_format::{
+    BlockRange, LocatedChunk, MerkleRoot, PackRef, PackSerial, PeerId, SegmentIndex, SignedHeader,
+    Ticket, TrackIndex,
+};
 use serde::{Deserialize, Serialize};
 
+use crate::{
+    PeerAddress, RequestId,
+    signal::{OfferId, PreparedOffer, Source},
+    transfer::SourceFault,
+};
+
+/// Chunks per request.
+pub const MAX_LOCATE_CHUNK_COUNT: usize = 32;
+
+/// Entries in each list of offers or peers of a request.
+pub const MAX_LOCATE_PEER_COUNT: usize = 64;
+
+/// Caches over which hot content is striped. Each lane carries every `LANE_COUNT`th unit.
+pub const LANE_COUNT: usize = 6;
+
+pub type ChunkPosition = (TrackIndex, SegmentIndex);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum LocateMessage {}
+pub enum LocateMessage {
+    /// Authorizes later requests of this session for the ticket's revision, replacing an earlier
+    /// ticket. The reply is `Opened` or `OpenRefused`.
+    Open {
+        request: RequestId,
+        ticket: Box<Ticket>,
+        needs_header: bool,
+    },
+    Opened {
+        request: RequestId,
+        header: Option<Box<SignedHeader>>,
+    },
+    OpenRefused {
+        request: RequestId,
+        denial: Denial,
+    },
+    /// The reply is `Located` or `LocateRefused`.
+    Locate(Box<Locate>),
+    Located(Box<Located>),
+    LocateRefused {
+        request: RequestId,
+        denial: Denial,
+    },
+    /// From a router: connect to these lanes, because a premiere of `root` is announced.
+    Lanes {
+        root: MerkleRoot,
+        lanes: Vec<Source>,
+    },
+    Report {
+        peer: PeerId,
+        pack: PackRef,
+        fault: SourceFault,
+    },
+    /// From a viewer that opted to serve hot content to other viewers.
+    Share {
+        rtt_ms: u16,
+    },
+    /// Asks for tabs with which to test whether data channels work.
+    FindProbeTargets,
+    ProbeTargets(Vec<PeerAddress>),
+    /// Between routers: viewers of the sender requested a pack.
+    Demand(Demand),
+    /// Between routers: the owner or operator announced a premiere of this revision.
+    Announce {
+        root: MerkleRoot,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadMode {
+    /// The viewer is waiting.
+    Seek,
+    /// The viewer has seconds of buffered video.
+    Playback,
+    Download,
+    /// Locates the chunks and opens channels, but transfers nothing.
+    Prepare,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Locate {
+    pub request: RequestId,
+    pub root: MerkleRoot,
+    pub chunks: Vec<ChunkPosition>,
+    pub mode: ReadMode,
+    /// The router forwards these to the sources that are not in `excluded_peers`.
+    pub offers: Vec<PreparedOffer>,
+    /// Peers to which the reader has a channel, or which it avoids.
+    pub excluded_peers: Vec<PeerId>,
+    /// The reader's working lanes for this revision. Empty if it cannot use data channels.
+    pub lanes: Vec<Option<PeerId>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Located {
+    pub request: RequestId,
+    /// In the order of the request.
+    pub chunks: Vec<LocatedChunk>,
+    pub packs: Vec<PackSources>,
+    /// Replacements for the request's lanes, by lane index.
+    pub lanes: Vec<Option<Source>>,
+    pub forwarded_offers: Vec<(OfferId, PeerAddress)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PackSources {
+    pub serial: PackSerial,
+    pub holders: Vec<Source>,
+    /// The reader must use its lanes and the routers' caches, which protects the holders.
+    pub is_hot: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Demand {
+    pub serial: PackSerial,
+    /// The blocks of the latest request.
+    pub blocks: BlockRange,
+    pub is_seek: bool,
+    pub request_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Denial {
+    #[error("the title is not in the catalog; it may have been deleted")]
+    NotFound,
+    #[error("the link expired at Unix time {expiry_s}")]
+    Expired { expiry_s: u64 },
+    #[error("the link has been revoked")]
+    Revoked,
+    #[error("the operator has taken the title down")]
+    TakenDown,
+    #[error("the link's ticket is invalid: {0}")]
+    InvalidTicket(String),
+    #[error("the link does not grant segment {} of track {}", segment.0, track.0)]
+    NotGranted { track: TrackIndex, segment: SegmentIndex },
+    #[error("the request exceeds a limit: {0}")]
+    LimitExceeded(String),
+    /// This router cannot answer now. Another router, or a later request, may succeed.
+    #[error("the router cannot confirm the title with the catalog's leader")]
+    Unavailable,
+    /// The session has not opened the revision.
+    #[error("the title is not open on this router")]
+    NotOpen,
+}

@@ -18,6 +18,12 @@ pub struct PeerAddress {
     pub standby: Option<RouterId>,
 }
 
+impl PeerAddress {
+    pub fn uses_router(&self, router: RouterId) -> bool {
+        self.gateway == router || self.standby == Some(router)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SessionMessage {
     /// The router's first message on every accepted link.

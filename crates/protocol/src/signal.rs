@@ -1,10 +1,15 @@
 //! WebRTC signaling through routers.
 
+use std::time::Duration;
+
 use blindcast_format::PeerId;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::PeerAddress;
+
+/// Stands in for an uplink that has not been measured.
+const ASSUMED_UPLINK_KBIT_S: u32 = 30_000;
 
 /// An offer or answer with all of its candidates, in an encoding that only drivers interpret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,4 +61,22 @@ impl Source {
     pub fn get_id(&self) -> PeerId {
         self.address.id
     }
+
+    pub fn get_rtt(&self) -> Duration {
+        Duration::from_millis(self.rtt_ms.into())
+    }
+
+    /// Returns the expected payload rate: the uplink less packet headers.
+    pub fn get_payload_bytes_per_s(&self) -> u64 {
+        let uplink_kbit_s =
+            if self.uplink_kbit_s == 0 { ASSUMED_UPLINK_KBIT_S } else { self.uplink_kbit_s };
+        u64::from(uplink_kbit_s) * 1000 / 8 * 9 / 10
+    }
+}
+
+/// An offer that a reader created before it knew the addressee, which a router chooses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PreparedOffer {
+    pub id: OfferId,
+    pub description: SessionDescription,
 }

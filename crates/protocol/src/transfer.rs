@@ -8,8 +8,8 @@ use crate::{PeerAddress, Priority, RequestId};
 /// Blocks per slice, which bounds the length of a data message.
 pub const MAX_SLICE_BLOCK_COUNT: u32 = 128;
 
-/// Slices per read.
-pub const MAX_READ_SLICE_COUNT: usize = 256;
+/// Blocks per read, which bounds what one message makes a server queue.
+pub const MAX_READ_BLOCK_COUNT: u32 = 512;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TransferMessage {
@@ -28,20 +28,41 @@ pub enum TransferMessage {
     Cancel {
         request: RequestId,
     },
+    /// From a router to a caching peer: fill the cache, because a reader is about to connect.
+    Prefetch(Box<Read>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
+    /// Successive reads of one fetch share this ID, so that one `Cancel` ends them all.
     pub request: RequestId,
     pub pack: PackRef,
-    /// Disjoint ranges. The server sends each as one slice, or as several if it has them in parts.
+    /// Disjoint, ascending ranges. The server sends each as one slice, or as several if it has them in parts.
     pub slices: Vec<BlockRange>,
     pub priority: Priority,
     pub origin: ReadOrigin,
 }
 
+impl Read {
+    /// Returns whether the slices are ascending parts of the pack within the size limits.
+    pub fn is_valid(&self) -> bool {
+        let pack_blocks = self.pack.get_all_blocks();
+        self.priority != Priority::Control
+            && self.slices.len() <= MAX_READ_BLOCK_COUNT as usize
+            && self.slices.iter().all(|&blocks| {
+                pack_blocks.contains(blocks) && blocks.len() <= MAX_SLICE_BLOCK_COUNT
+            })
+            && self.slices.is_sorted_by(|left, right| left.end <= right.start)
+            && self.get_block_count() <= MAX_READ_BLOCK_COUNT
+    }
+
+    pub fn get_block_count(&self) -> u32 {
+        self.slices.iter().map(|blocks| blocks.len()).sum()
+    }
+}
+
 /// Where the server gets blocks that are not in its memory cache.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ReadOrigin {
     /// The server's own store.
     Store,
@@ -59,6 +80,15 @@ pub enum RefusalReason {
     Busy,
     /// The read is malformed, or the session has no right to read.
     Denied,
-    /// The peer that a router relays sent blocks that failed verification.
-    Corrupt,
+}
+
+/// How a source failed a reader. A router audits the source before it acts on such a report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SourceFault {
+    /// It sent a slice at or near `blocks` that failed verification.
+    Corrupt {
+        blocks: BlockRange,
+    },
+    Missing,
+    Stalled,
 }

@@ -1,0 +1,283 @@
+//! Runs an endpoint's fetches: chooses their paths, collects their slices and ends them.
+
+use std::time::Duration;
+
+use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef, Payload, VerifiedSlice};
+use blindcast_protocol::{
+    Priority, Timestamp,
+    signal::Source,
+    transfer::{RefusalReason, SourceFault},
+};
+
+use super::{Endpoint, EndpointEvent};
+use crate::{
+    FetchEvent, FetchId, FetchSpec, Path, SourceSet, UNIT_BLOCK_COUNT, UpstreamRead,
+    paths::PathBuilder,
+};
+
+/// Time without progress after which a fetch with a deadline fails, and one without.
+const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(5);
+const BULK_TIMEOUT: Duration = Duration::from_secs(40);
+
+/// A cache fill turns to the standby router if the gateway is predicted to take longer.
+const FILL_HEDGE_DELAY: Duration = Duration::from_millis(400);
+
+/// Units per fetch other than a seek: enough to balance the sources, few enough to be cheap.
+const TARGET_UNIT_COUNT: u32 = 12;
+const UNIT_BLOCK_COUNT_RANGE: (u32, u32) = (4, 64);
+
+#[derive(Clone, Debug)]
+pub struct FetchRequest {
+    pub pack: PackRef,
+    /// A non-empty part of the pack.
+    pub blocks: BlockRange,
+    pub sources: Vec<Source>,
+    pub priority: Priority,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FetchError {
+    #[error(
+        "no replica is readable: {source_count} known, of which {corrupt_count} sent corrupt data"
+    )]
+    SourcesExhausted { source_count: usize, corrupt_count: usize },
+    #[error("no replica sent data for {timeout:?}")]
+    Timeout { timeout: Duration },
+}
+
+#[derive(Debug)]
+pub(super) struct ActiveFetch {
+    pack: PackRef,
+    sources: SourceSet,
+    deadline: Option<Timestamp>,
+    is_starved: bool,
+    corrupt_count: usize,
+    slices: Vec<VerifiedSlice>,
+}
+
+impl Endpoint {
+    /// Starts a fetch that relays through a router only if no data channel works.
+    pub fn start_fetch(&mut self, now: Timestamp, request: FetchRequest) -> FetchId {
+        let sources = SourceSet { holders: request.sources, ..SourceSet::default() };
+        self.start_fetch_with_deadline(
+            now,
+            request.pack,
+            request.blocks,
+            request.priority,
+            sources,
+            None,
+        )
+    }
+
+    /// Starts a fetch that also relays the bytes which would otherwise arrive after `deadline`.
+    pub fn start_fetch_with_deadline(
+        &mut self,
+        now: Timestamp,
+        pack: PackRef,
+        blocks: BlockRange,
+        priority: Priority,
+        sources: SourceSet,
+        deadline: Option<Timestamp>,
+    ) -> FetchId {
+        let unit_length = if priority <= Priority::Seek || sources.is_hot {
+            UNIT_BLOCK_COUNT
+        } else {
+            (blocks.len() / TARGET_UNIT_COUNT)
+                .next_power_of_two()
+                .clamp(UNIT_BLOCK_COUNT_RANGE.0, UNIT_BLOCK_COUNT_RANGE.1)
+        };
+        // Aligned units are the same for every reader, so caches never split them.
+        let aligned_blocks =
+            BlockRange { start: blocks.start - blocks.start % unit_length, ..blocks };
+        let units = aligned_blocks.split(unit_length).map(|unit| unit.intersect(blocks)).collect();
+        let spec = FetchSpec { pack, units, priority, is_interactive: deadline.is_some() };
+        let fetch = self.launch_fetch(now, spec, sources, deadline);
+        self.process_changes(now);
+        fetch
+    }
+
+    /// Opens channels to `sources` ahead of a fetch.
+    pub fn connect_sources(&mut self, now: Timestamp, sources: &SourceSet) {
+        self.build_paths(now, sources, None, false);
+        self.process_changes(now);
+    }
+
+    pub fn add_sources(&mut self, now: Timestamp, fetch: FetchId, sources: Vec<Source>) {
+        let Some(active) = self.fetches.get_mut(&fetch) else { return };
+        active
+            .sources
+            .holders
+            .retain(|known| !sources.iter().any(|source| source.get_id() == known.get_id()));
+        active.sources.holders.extend(sources);
+        self.add_missing_paths(now, fetch);
+        self.process_changes(now);
+    }
+
+    pub fn set_fetch_priority(&mut self, fetch: FetchId, priority: Priority) {
+        self.fetcher.set_priority(fetch, priority);
+    }
+
+    /// Limits the total rate of the fetches that have no deadline.
+    pub fn set_bulk_fetch_rate(&mut self, bytes_per_s: Option<u64>) {
+        self.fetcher.set_bulk_rate(bytes_per_s);
+    }
+
+    pub fn cancel_fetch(&mut self, fetch: FetchId) {
+        self.fetches.remove(&fetch);
+        self.fetcher.cancel(fetch, &mut self.outbox);
+    }
+
+    pub(super) fn start_fill(&mut self, now: Timestamp, read: UpstreamRead) {
+        let sources = SourceSet { is_hot: true, ..SourceSet::default() };
+        let fetch =
+            self.launch_fetch(now, read.to_fetch_spec(), sources, Some(now + FILL_HEDGE_DELAY));
+        self.proxy.register_fill(fetch, read);
+    }
+
+    fn launch_fetch(
+        &mut self,
+        now: Timestamp,
+        spec: FetchSpec,
+        sources: SourceSet,
+        deadline: Option<Timestamp>,
+    ) -> FetchId {
+        let pack = spec.pack;
+        let paths = self.build_paths(now, &sources, deadline, false);
+        let fetch = self.fetcher.start(now, spec, paths, &mut self.outbox);
+        self.fetches.insert(
+            fetch,
+            ActiveFetch {
+                pack,
+                sources,
+                deadline,
+                is_starved: false,
+                corrupt_count: 0,
+                slices: Vec::new(),
+            },
+        );
+        fetch
+    }
+
+    fn build_paths(
+        &mut self,
+        now: Timestamp,
+        sources: &SourceSet,
+        deadline: Option<Timestamp>,
+        is_starved: bool,
+    ) -> Vec<Path> {
+        let mut builder = PathBuilder {
+            now,
+            is_direct: self.is_direct(),
+            sessions: &self.sessions,
+            channels: &mut self.channels,
+            outbox: &mut self.outbox,
+            unreachable_peers: &self.unreachable_peers,
+            faulty_peers: &self.faulty_peers,
+        };
+        builder.build_paths(sources, deadline, is_starved)
+    }
+
+    fn add_missing_paths(&mut self, now: Timestamp, fetch: FetchId) {
+        let Some(active) = self.fetches.remove(&fetch) else { return };
+        let paths = self.build_paths(now, &active.sources, active.deadline, active.is_starved);
+        self.fetcher.add_paths(now, fetch, paths, &mut self.outbox);
+        self.fetches.insert(fetch, active);
+    }
+
+    /// Gives every fetch the paths through a new router.
+    pub(super) fn refresh_paths(&mut self, now: Timestamp) {
+        let fetches: Vec<FetchId> = self.fetches.keys().copied().collect();
+        fetches.into_iter().for_each(|fetch| self.add_missing_paths(now, fetch));
+    }
+
+    pub(super) fn process_fetch_events(&mut self, now: Timestamp) {
+        while let Some(event) = self.fetcher.poll_event() {
+            match event {
+                FetchEvent::Slice { fetch, slice } => self.collect_slice(fetch, slice),
+                FetchEvent::Completed { fetch, report } => {
+                    if let Some(active) = self.fetches.remove(&fetch) {
+                        let payload = join_slices(active.slices);
+                        self.events.push_back(EndpointEvent::FetchCompleted {
+                            fetch,
+                            payload,
+                            report,
+                        });
+                    }
+                }
+                FetchEvent::Starved { fetch, idle_duration } => {
+                    self.handle_starvation(now, fetch, idle_duration)
+                }
+                FetchEvent::SourceFailed { fetch, peer, pack, fault } => {
+                    if fault != SourceFault::Missing {
+                        self.faulty_peers.insert(now, peer);
+                    }
+                    if let (Some(active), SourceFault::Corrupt { .. }) =
+                        (self.fetches.get_mut(&fetch), fault)
+                    {
+                        active.corrupt_count += 1;
+                    }
+                    self.events.push_back(EndpointEvent::SourceFailed { peer, pack, fault });
+                }
+            }
+        }
+    }
+
+    fn collect_slice(&mut self, fetch: FetchId, slice: VerifiedSlice) {
+        if self.proxy.get_fill(fetch).is_some() {
+            let fills = self.proxy.handle_slice(fetch, &slice, &mut self.outbox);
+            fills.into_iter().for_each(|fill| self.cancel_fetch(fill));
+        } else if let Some(active) = self.fetches.get_mut(&fetch) {
+            if self.is_caching && active.sources.is_hot {
+                self.proxy.insert(active.pack, &slice);
+            }
+            active.slices.push(slice);
+        }
+    }
+
+    fn handle_starvation(&mut self, now: Timestamp, fetch: FetchId, idle_duration: Duration) {
+        let Some(active) = self.fetches.get_mut(&fetch) else { return };
+        active.is_starved = true;
+        let timeout = if active.deadline.is_some() { INTERACTIVE_TIMEOUT } else { BULK_TIMEOUT };
+        let exhausted = FetchError::SourcesExhausted {
+            source_count: active.sources.holders.len(),
+            corrupt_count: active.corrupt_count,
+        };
+        self.add_missing_paths(now, fetch);
+        // Without a session no path can be built, so the fetch waits for one.
+        let is_exhausted = !self.fetcher.has_path(fetch) && self.get_address().is_some();
+        let error = if is_exhausted {
+            Some(exhausted)
+        } else {
+            (idle_duration >= timeout).then_some(FetchError::Timeout { timeout })
+        };
+        match (error, self.proxy.get_fill(fetch)) {
+            (None, None) => self.events.push_back(EndpointEvent::FetchStarved { fetch }),
+            (None, Some(_)) => {}
+            (Some(error), None) => {
+                self.cancel_fetch(fetch);
+                self.events.push_back(EndpointEvent::FetchFailed { fetch, error });
+            }
+            (Some(_), Some(_)) => {
+                let fills = self.proxy.fail_fill(fetch, RefusalReason::Missing, &mut self.outbox);
+                fills.into_iter().for_each(|fill| self.cancel_fetch(fill));
+            }
+        }
+    }
+}
+
+/// Joins slices that cover one range and may overlap.
+fn join_slices(mut slices: Vec<VerifiedSlice>) -> Payload {
+    slices.sort_by_key(VerifiedSlice::get_blocks);
+    let mut joined_end = 0;
+    let parts: Vec<Payload> = slices
+        .iter()
+        .filter_map(|slice| {
+            let (blocks, payload) = (slice.get_blocks(), slice.get_payload());
+            let overlap = (joined_end.max(blocks.start) - blocks.start) * BLOCK_LENGTH;
+            let is_new = blocks.end > joined_end;
+            joined_end = joined_end.max(blocks.end);
+            is_new.then(|| payload.slice(overlap as usize..payload.len()))
+        })
+        .collect();
+    Payload::concatenate(parts.iter())
+}

@@ -1,0 +1,426 @@
+//! The network core of a tab, reader or uploader.
+
+mod fetching;
+mod serving;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use blindcast_format::{BlockRange, ClusterId, PackRef, Payload, PeerId, SigningKey};
+use blindcast_protocol::{
+    Input, LinkId, Message, Node, Outbox, Output, PeerAddress, Priority, RouterId, Timestamp,
+    locate::LocateMessage,
+    session::Role,
+    signal::{OfferId, PreparedOffer},
+    transfer::{SourceFault, TransferMessage},
+};
+use rand::{SeedableRng, rngs::StdRng};
+use serde::Serialize;
+
+use self::fetching::ActiveFetch;
+pub use self::{
+    fetching::{FetchError, FetchRequest},
+    serving::ReadToken,
+};
+use crate::{
+    FetchId, FetchReport, Fetcher, Proxy, channels::Channels, paths::RecentFailures,
+    reachability::Reachability, sessions::Sessions,
+};
+
+/// Bytes of hot content that a caching peer keeps in memory.
+const CACHE_CAPACITY: usize = 16 << 20;
+
+/// A tab rarely reads twice from the same peer; a viewer returns to the same holders as it scrubs.
+const TAB_CHANNEL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+const CLIENT_CHANNEL_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug)]
+pub struct EndpointConfig {
+    /// At least one router. The others are discovered from it.
+    pub router_urls: Vec<String>,
+    pub identity: SigningKey,
+    pub role: Role,
+    pub seed: u64,
+    /// Opens no data channel, so that no other peer learns this peer's IP address.
+    pub is_relay_only: bool,
+    /// Serves hot content from memory when a router sends readers here.
+    pub is_caching: bool,
+}
+
+impl EndpointConfig {
+    pub fn new(router_urls: Vec<String>, identity: SigningKey, role: Role, seed: u64) -> Self {
+        Self {
+            router_urls,
+            identity,
+            role,
+            seed,
+            is_relay_only: false,
+            is_caching: role == Role::Tab,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub enum EndpointEvent {
+    /// The gateway or the standby changed. `address` is `None` while there is no session.
+    SessionsChanged {
+        address: Option<PeerAddress>,
+    },
+    SessionRefused {
+        reason: String,
+    },
+    /// A probe, or a later handshake, showed whether data channels work.
+    ReachabilityChanged {
+        is_direct: bool,
+    },
+    /// A storage, owner or locate message.
+    Message {
+        router: RouterId,
+        message: Message,
+    },
+    /// `payload` is the verified content of the requested blocks.
+    FetchCompleted {
+        fetch: FetchId,
+        payload: Payload,
+        report: FetchReport,
+    },
+    /// The fetch has made no progress for a while. More sources would help.
+    FetchStarved {
+        fetch: FetchId,
+    },
+    FetchFailed {
+        fetch: FetchId,
+        error: FetchError,
+    },
+    SourceFailed {
+        peer: PeerId,
+        pack: PackRef,
+        fault: SourceFault,
+    },
+    /// Must be answered with [`Endpoint::complete_read`]. The owner checks that it stores a pack
+    /// equal to `pack` in every field, because the pack ID authorizes the read.
+    ReadRequested {
+        token: ReadToken,
+        pack: PackRef,
+        blocks: BlockRange,
+    },
+}
+
+/// Payload bytes since the endpoint started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct TransferTotals {
+    /// Queued for other peers and routers, indexed by `Priority`.
+    pub served_bytes: [u64; Priority::ALL.len()],
+    /// Duplicates included.
+    pub received_bytes: u64,
+    pub cached_bytes: u64,
+    pub open_channel_count: usize,
+}
+
+#[derive(Debug)]
+pub struct Endpoint {
+    is_relay_only: bool,
+    is_caching: bool,
+    is_serving: bool,
+    prepared_offer_count: usize,
+    sessions: Sessions,
+    channels: Channels,
+    reachability: Reachability,
+    fetcher: Fetcher,
+    proxy: Proxy,
+    fetches: BTreeMap<FetchId, ActiveFetch>,
+    unreachable_peers: RecentFailures,
+    faulty_peers: RecentFailures,
+    /// The values in the latest events.
+    reported_address: Option<PeerAddress>,
+    reported_reachability: Option<bool>,
+    totals: TransferTotals,
+    outbox: Outbox,
+    events: VecDeque<EndpointEvent>,
+}
+
+impl Endpoint {
+    pub fn new(config: EndpointConfig, now: Timestamp) -> Self {
+        let rng = StdRng::seed_from_u64(config.seed);
+        let mut endpoint = Self {
+            is_relay_only: config.is_relay_only,
+            is_caching: config.is_caching,
+            is_serving: true,
+            prepared_offer_count: 0,
+            sessions: Sessions::new(config.router_urls, config.identity, config.role, rng),
+            channels: Channels::new(match config.role {
+                Role::Tab => TAB_CHANNEL_IDLE_TIMEOUT,
+                Role::Client => CLIENT_CHANNEL_IDLE_TIMEOUT,
+            }),
+            reachability: Reachability::new(config.is_relay_only),
+            fetcher: Fetcher::default(),
+            proxy: Proxy::new(CACHE_CAPACITY),
+            fetches: BTreeMap::new(),
+            unreachable_peers: RecentFailures::default(),
+            faulty_peers: RecentFailures::default(),
+            reported_address: None,
+            reported_reachability: None,
+            totals: TransferTotals::default(),
+            outbox: Outbox::default(),
+            events: VecDeque::new(),
+        };
+        endpoint.sessions.connect(now, &mut endpoint.outbox);
+        endpoint.process_changes(now);
+        endpoint
+    }
+
+    pub fn get_peer_id(&self) -> PeerId {
+        self.sessions.get_peer_id()
+    }
+
+    pub fn get_address(&self) -> Option<PeerAddress> {
+        self.sessions.get_address()
+    }
+
+    /// Returns the gateway, then the standby.
+    pub fn list_routers(&self) -> Vec<RouterId> {
+        self.sessions.list().iter().map(|session| session.router).collect()
+    }
+
+    pub fn get_cluster_id(&self) -> Option<ClusterId> {
+        self.sessions.cluster_id
+    }
+
+    pub fn get_gateway_rtt(&self) -> Option<Duration> {
+        self.sessions.list().first().map(|session| session.rtt)
+    }
+
+    /// Returns why the latest session or connection attempt ended, for error messages.
+    pub fn get_last_error(&self) -> Option<&str> {
+        self.sessions.last_error.as_deref()
+    }
+
+    /// Returns whether data channels work, or `None` until that is known.
+    pub fn get_reachability(&self) -> Option<bool> {
+        self.reachability.is_direct
+    }
+
+    pub fn is_caching(&self) -> bool {
+        self.is_caching
+    }
+
+    pub fn get_totals(&self) -> TransferTotals {
+        TransferTotals {
+            served_bytes: Priority::ALL.map(|priority| {
+                self.totals.served_bytes[priority as usize] + self.proxy.get_sent_bytes(priority)
+            }),
+            cached_bytes: self.proxy.get_cached_bytes() as u64,
+            open_channel_count: self.channels.count_open(),
+            ..self.totals
+        }
+    }
+
+    /// Returns false if there is no session.
+    pub fn send_to_gateway(&mut self, priority: Priority, message: impl Into<Message>) -> bool {
+        self.get_address()
+            .is_some_and(|address| self.send_to_router(address.gateway, priority, message))
+    }
+
+    /// Returns false if there is no session with `router`.
+    pub fn send_to_router(
+        &mut self,
+        router: RouterId,
+        priority: Priority,
+        message: impl Into<Message>,
+    ) -> bool {
+        let session = self.sessions.list().iter().find(|session| session.router == router);
+        session.map(|session| self.outbox.send(session.link, priority, message)).is_some()
+    }
+
+    pub fn push_output(&mut self, output: Output) {
+        self.outbox.push(output);
+    }
+
+    /// Replaces `router` unless it answers a ping soon.
+    pub fn suspect_router(&mut self, now: Timestamp, router: RouterId) {
+        self.sessions.suspect_router(now, router, &mut self.outbox);
+    }
+
+    /// Keeps `offer_count` offers ready, so that a seek does not wait for their creation.
+    pub fn set_prepared_offer_count(&mut self, now: Timestamp, offer_count: usize) {
+        self.prepared_offer_count = offer_count;
+        self.process_changes(now);
+    }
+
+    /// Returns prepared offers for a router to forward. Each is later bound or released.
+    pub fn lend_offers(&mut self, now: Timestamp) -> Vec<PreparedOffer> {
+        if self.is_direct() { self.channels.lend_offers(now) } else { Vec::new() }
+    }
+
+    /// Records that a router forwarded `offer` to `peer` at `sent_at`.
+    pub fn bind_offer(&mut self, sent_at: Timestamp, offer: OfferId, peer: PeerAddress) {
+        self.channels.bind_offer(sent_at, offer, peer);
+    }
+
+    pub fn release_offer(&mut self, offer: OfferId) {
+        self.channels.release_offer(offer);
+    }
+
+    /// Returns the peers to which this endpoint has, or is opening, a channel.
+    pub fn list_connected_peers(&self) -> impl Iterator<Item = PeerId> {
+        self.channels.list_outgoing().map(|(peer, _)| peer)
+    }
+
+    /// Returns the peers that recently failed a handshake or a read.
+    pub fn list_failed_peers(&self, now: Timestamp) -> impl Iterator<Item = PeerId> {
+        self.unreachable_peers.list(now).chain(self.faulty_peers.list(now))
+    }
+
+    /// Returns false if data channels are disabled or known to fail.
+    pub fn is_direct(&self) -> bool {
+        self.reachability.is_direct != Some(false)
+    }
+
+    fn handle_message(&mut self, now: Timestamp, link: LinkId, message: Message) {
+        let router = self.sessions.record_traffic(now, link);
+        match (message, router) {
+            (Message::Session(message), _) => {
+                let refusal = self.sessions.handle_message(now, link, message, &mut self.outbox);
+                self.events.extend(refusal.map(|reason| EndpointEvent::SessionRefused { reason }));
+            }
+            (Message::Transfer(message), _)
+                if router.is_some() || self.channels.record_traffic(now, link) =>
+            {
+                match message {
+                    TransferMessage::Read(read) => self.handle_read(now, link, *read),
+                    TransferMessage::Prefetch(read) if router.is_some() => {
+                        self.handle_prefetch(now, *read)
+                    }
+                    TransferMessage::Cancel { request } => self.cancel_reads(link, Some(request)),
+                    reply => {
+                        if let TransferMessage::Data { slice, .. } = &reply {
+                            self.totals.received_bytes += slice.payload.len() as u64;
+                        }
+                        self.fetcher.handle_reply(now, link, reply, &mut self.outbox);
+                    }
+                }
+            }
+            (Message::Signal(signal), Some(_)) => {
+                let is_accepting = self.is_serving && !self.is_relay_only;
+                let rejected = self.channels.handle_signal(
+                    now,
+                    link,
+                    signal,
+                    is_accepting,
+                    &self.sessions,
+                    &mut self.outbox,
+                );
+                rejected.into_iter().for_each(|link| self.close_channel(now, link));
+            }
+            (Message::Locate(LocateMessage::ProbeTargets(targets)), Some(_)) => {
+                if !targets.is_empty() && self.reachability.accept_targets(now) {
+                    for target in targets {
+                        self.channels.connect(now, target, &self.sessions, &mut self.outbox);
+                    }
+                }
+            }
+            (message, Some(router)) => {
+                self.events.push_back(EndpointEvent::Message { router, message })
+            }
+            (_, None) => {}
+        }
+    }
+
+    fn close_channel(&mut self, now: Timestamp, link: LinkId) {
+        self.outbox.push(Output::Close { link });
+        self.forget_link(now, link);
+    }
+
+    fn forget_link(&mut self, now: Timestamp, link: LinkId) {
+        if let Some(failure) = self.channels.remove(link) {
+            self.unreachable_peers.insert(now, failure.peer);
+            if failure.is_answered {
+                self.reachability.handle_handshake_failed(now);
+            }
+        }
+        self.cancel_reads(link, None);
+        self.fetcher.handle_link_closed(now, link, &mut self.outbox);
+    }
+
+    /// Propagates the effects of an input or call between the parts, and reports them.
+    fn process_changes(&mut self, now: Timestamp) {
+        while let Some(link) = self.sessions.poll_closed_link() {
+            self.forget_link(now, link);
+        }
+        let address = self.get_address();
+        if address != self.reported_address {
+            self.reported_address = address;
+            self.events.push_back(EndpointEvent::SessionsChanged { address });
+            self.reachability.handle_session_started(now);
+            self.refresh_paths(now);
+        }
+        if let Some(is_direct) = self.reachability.is_direct
+            && self.reported_reachability.replace(is_direct) != Some(is_direct)
+        {
+            self.events.push_back(EndpointEvent::ReachabilityChanged { is_direct });
+        }
+        self.process_fetch_events(now);
+        if self.prepared_offer_count > 0 && address.is_some() && self.is_direct() {
+            self.channels.prepare_offers(now, self.prepared_offer_count, &mut self.outbox);
+        }
+    }
+}
+
+impl Node for Endpoint {
+    type Event = EndpointEvent;
+
+    fn handle_input(&mut self, now: Timestamp, input: Input) {
+        match input {
+            Input::Accepted { link, .. } => self.outbox.push(Output::Close { link }),
+            Input::Described { link, description } => {
+                self.channels.handle_described(link, description, &self.sessions, &mut self.outbox);
+            }
+            Input::Opened { link } => {
+                if self.channels.handle_opened(now, link) {
+                    self.reachability.handle_channel_opened();
+                    self.fetcher.handle_link_opened(now, link, &mut self.outbox);
+                }
+            }
+            Input::Received { link, message } => self.handle_message(now, link, message),
+            Input::Closed { link, reason } => {
+                self.channels.handle_driver_failure(now, link);
+                self.sessions.handle_closed(now, link, &reason, &mut self.outbox);
+                self.forget_link(now, link);
+            }
+        }
+        self.process_changes(now);
+    }
+
+    fn handle_timeout(&mut self, now: Timestamp) {
+        self.sessions.handle_timeout(now, &mut self.outbox);
+        let is_used = |link| self.fetcher.is_link_used(link);
+        for link in self.channels.handle_timeout(now, is_used, &self.sessions, &mut self.outbox) {
+            self.close_channel(now, link);
+        }
+        if self.reachability.handle_timeout(now) {
+            self.send_to_gateway(Priority::Control, LocateMessage::FindProbeTargets);
+        }
+        self.fetcher.handle_timeout(now, &mut self.outbox);
+        self.process_changes(now);
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.outbox.pop()
+    }
+
+    fn poll_event(&mut self) -> Option<EndpointEvent> {
+        self.events.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Option<Timestamp> {
+        let timeouts = [
+            self.sessions.poll_timeout(),
+            self.channels.poll_timeout(),
+            self.reachability.poll_timeout(),
+            self.fetcher.poll_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+}

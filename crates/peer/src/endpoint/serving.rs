@@ -1,0 +1,100 @@
+//! Answers reads from the owner's store or from the memory cache.
+
+use blindcast_format::Slice;
+use blindcast_protocol::{
+    LinkId, Priority, RequestId, Timestamp,
+    transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
+};
+
+use super::{Endpoint, EndpointEvent};
+
+/// Concurrent cache fills above which a caching peer replies `Busy`.
+const MAX_FILL_COUNT: usize = 256;
+
+/// Identifies the reader of one [`EndpointEvent::ReadRequested`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadToken {
+    link: LinkId,
+    request: RequestId,
+    priority: Priority,
+}
+
+impl ReadToken {
+    pub fn get_priority(&self) -> Priority {
+        self.priority
+    }
+}
+
+impl Endpoint {
+    /// Sends `slice`, or reports the pack as missing if it is `None`.
+    pub fn complete_read(&mut self, token: ReadToken, slice: Option<Slice>) {
+        let ReadToken { link, request, priority } = token;
+        match slice {
+            Some(slice) => {
+                self.totals.served_bytes[priority as usize] += slice.payload.len() as u64;
+                self.outbox.send(link, priority, TransferMessage::Data { request, slice });
+            }
+            None => self.refuse_read(link, request, RefusalReason::Missing),
+        }
+    }
+
+    /// While `is_serving` is false, the endpoint refuses reads and incoming channels.
+    pub fn set_serving(&mut self, now: Timestamp, is_serving: bool) {
+        self.is_serving = is_serving;
+        if !is_serving {
+            self.channels
+                .list_incoming()
+                .into_iter()
+                .for_each(|link| self.close_channel(now, link));
+        }
+        self.process_changes(now);
+    }
+
+    pub(super) fn handle_read(&mut self, now: Timestamp, link: LinkId, read: Read) {
+        match read.origin {
+            _ if !self.is_serving || !read.is_valid() => {
+                self.refuse_read(link, read.request, RefusalReason::Denied)
+            }
+            ReadOrigin::Store => {
+                let token = ReadToken { link, request: read.request, priority: read.priority };
+                let create_event =
+                    |blocks| EndpointEvent::ReadRequested { token, pack: read.pack, blocks };
+                self.events.extend(read.slices.into_iter().map(create_event));
+            }
+            ReadOrigin::Upstream
+                if self.is_caching && self.proxy.get_fill_count() >= MAX_FILL_COUNT =>
+            {
+                self.refuse_read(link, read.request, RefusalReason::Busy);
+            }
+            ReadOrigin::Upstream if self.is_caching => {
+                if let Some(upstream_read) =
+                    self.proxy.handle_read(Some(link), read, &mut self.outbox)
+                {
+                    self.start_fill(now, upstream_read);
+                }
+            }
+            ReadOrigin::Upstream | ReadOrigin::Relay(_) => {
+                self.refuse_read(link, read.request, RefusalReason::Denied)
+            }
+        }
+    }
+
+    pub(super) fn handle_prefetch(&mut self, now: Timestamp, read: Read) {
+        if self.is_serving
+            && self.is_caching
+            && read.is_valid()
+            && let Some(upstream_read) = self.proxy.handle_read(None, read, &mut self.outbox)
+        {
+            self.start_fill(now, upstream_read);
+        }
+    }
+
+    pub(super) fn cancel_reads(&mut self, link: LinkId, request: Option<RequestId>) {
+        let fills = self.proxy.cancel_reads(link, request, &mut self.outbox);
+        fills.into_iter().for_each(|fill| self.cancel_fetch(fill));
+    }
+
+    fn refuse_read(&mut self, link: LinkId, request: RequestId, reason: RefusalReason) {
+        self.outbox.send_control(link, TransferMessage::Refuse { request, reason });
+    }
+}

@@ -1,0 +1,346 @@
+//! The state of one fetch: its units, its paths and their failures.
+
+use std::{collections::VecDeque, time::Duration};
+
+use blindcast_format::{PackRef, Slice};
+use blindcast_protocol::{
+    LinkId, Outbox, Priority, Timestamp,
+    transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, RefusalReason, TransferMessage},
+};
+
+use super::{
+    FetchEvent, FetchId, FetchReport, FetchSpec, PATH_INDEX_BIT_COUNT, SourceFault,
+    create_request_id,
+    path::{Path, PathState},
+    rate_limit::RateLimit,
+    schedule::{Timing, Unit, plan_requests},
+};
+
+struct Policy {
+    timing: Timing,
+    /// Interval between `Starved` events.
+    starvation_interval: Duration,
+    /// A path that has requests and delivers nothing for this long has failed.
+    stall_timeout: Duration,
+}
+
+const SEEK_POLICY: Policy = Policy {
+    timing: Timing {
+        tick_interval: Duration::from_millis(20),
+        min_gain: Duration::from_millis(25),
+    },
+    starvation_interval: Duration::from_millis(500),
+    stall_timeout: Duration::from_secs(4),
+};
+
+const PLAYBACK_POLICY: Policy = Policy {
+    timing: Timing {
+        tick_interval: Duration::from_millis(150),
+        min_gain: Duration::from_millis(250),
+    },
+    starvation_interval: Duration::from_secs(1),
+    stall_timeout: Duration::from_secs(6),
+};
+
+/// Bulk transfers yield to all other traffic at the sender, so long gaps are normal.
+const BULK_POLICY: Policy = Policy {
+    timing: Timing { tick_interval: Duration::from_secs(1), min_gain: Duration::from_millis(1500) },
+    starvation_interval: Duration::from_secs(4),
+    stall_timeout: Duration::from_secs(25),
+};
+
+/// Delay before the next request to a server that replied `Busy`.
+const BUSY_DELAY: Duration = Duration::from_millis(150);
+
+/// A peer that sent nothing for this long while other paths completed the fetch is reported: a
+/// holder during a seek, and any peer during playback, which allows for a cache's own fill.
+const SUSPICIOUS_SEEK_SILENCE: Duration = Duration::from_millis(300);
+const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(900);
+
+#[derive(Debug)]
+pub(super) struct Job {
+    id: FetchId,
+    pack: PackRef,
+    pub(super) priority: Priority,
+    is_interactive: bool,
+    units: Vec<Unit>,
+    missing_unit_count: usize,
+    paths: Vec<PathState>,
+    started_at: Timestamp,
+    progress_at: Timestamp,
+    starved_at: Timestamp,
+    is_pathless: bool,
+    pub(super) tick_at: Timestamp,
+    report: FetchReport,
+}
+
+impl Job {
+    pub(super) fn new(now: Timestamp, id: FetchId, spec: FetchSpec) -> Self {
+        Self {
+            id,
+            pack: spec.pack,
+            priority: spec.priority,
+            is_interactive: spec.is_interactive,
+            missing_unit_count: spec.units.len(),
+            units: spec.units.into_iter().map(Unit::new).collect(),
+            paths: Vec::new(),
+            started_at: now,
+            progress_at: now,
+            starved_at: now,
+            is_pathless: false,
+            tick_at: now,
+            report: FetchReport::default(),
+        }
+    }
+
+    fn get_policy(&self) -> &'static Policy {
+        match (self.is_interactive, self.priority <= Priority::Seek) {
+            (true, true) => &SEEK_POLICY,
+            (true, false) => &PLAYBACK_POLICY,
+            (false, _) => &BULK_POLICY,
+        }
+    }
+
+    pub(super) fn is_complete(&self) -> bool {
+        self.missing_unit_count == 0
+    }
+
+    pub(super) fn get_path(&self, path_index: usize) -> Option<&Path> {
+        self.paths.get(path_index).filter(|state| !state.is_failed).map(|state| &state.path)
+    }
+
+    pub(super) fn has_path(&self) -> bool {
+        self.paths.iter().any(|state| !state.is_failed)
+    }
+
+    pub(super) fn uses_link(&self, link: LinkId) -> bool {
+        self.paths.iter().any(|state| state.path.link == link && !state.is_failed)
+    }
+
+    pub(super) fn add_path(&mut self, now: Timestamp, path: Path, link_bytes: u64) {
+        let is_known = self
+            .paths
+            .iter()
+            .any(|state| (state.path.link, state.path.origin) == (path.link, path.origin));
+        if is_known || self.paths.len() == 1 << PATH_INDEX_BIT_COUNT {
+            return;
+        }
+        if !path.is_through_router && path.expected_open_at.is_none() {
+            self.report.first_channel_delay.get_or_insert(now - self.started_at);
+        }
+        self.paths.push(PathState::new(now, path, link_bytes));
+    }
+
+    pub(super) fn open_link(&mut self, now: Timestamp, link: LinkId) {
+        self.report.first_channel_delay.get_or_insert(now - self.started_at);
+        for state in self.paths.iter_mut().filter(|state| state.path.link == link) {
+            state.path.expected_open_at = None;
+        }
+    }
+
+    pub(super) fn close_link(&mut self, link: LinkId) {
+        for state in self.paths.iter_mut().filter(|state| state.path.link == link) {
+            state.is_failed = true;
+            state.queue.clear();
+        }
+    }
+
+    pub(super) fn handle_slice(
+        &mut self,
+        now: Timestamp,
+        path_index: usize,
+        slice: Slice,
+        outbox: &mut Outbox,
+        events: &mut VecDeque<FetchEvent>,
+    ) {
+        let blocks = slice.blocks;
+        let unit_index = self.units.partition_point(|unit| unit.blocks.end <= blocks.start);
+        let is_requested =
+            self.units.get(unit_index).is_some_and(|unit| unit.blocks.contains(blocks));
+        let Some(slice) = is_requested.then(|| slice.verify(&self.pack).ok()).flatten() else {
+            // A router verifies what it relays, so its invalid slice is not the holder's fault.
+            let is_holder_at_fault = !self.paths[path_index].path.is_through_router;
+            let blocks = self.units[unit_index.min(self.units.len() - 1)].blocks;
+            let fault = is_holder_at_fault.then_some(SourceFault::Corrupt { blocks });
+            return self.fail_path(path_index, fault, outbox, events);
+        };
+        let (unit, state) = (&mut self.units[unit_index], &mut self.paths[path_index]);
+        let byte_count = slice.get_payload().len();
+        if self.report.path_count == 0 {
+            self.report.first_slice_delay = now - self.started_at;
+        }
+        self.report.path_count += u32::from(state.delivered_bytes == 0);
+        if state.path.is_through_router {
+            self.report.relayed_bytes += byte_count as u64;
+        } else {
+            self.report.direct_bytes += byte_count as u64;
+        }
+        state.record_delivery(now, byte_count);
+        let mask = unit.get_mask(blocks);
+        if unit.missing_mask & mask != 0 {
+            unit.missing_mask &= !mask;
+            self.missing_unit_count -= usize::from(unit.missing_mask == 0);
+            self.progress_at = now;
+            events.push_back(FetchEvent::Slice { fetch: self.id, slice });
+        }
+        if unit.missing_mask == 0 {
+            state.queue.retain(|&index| index as usize != unit_index);
+        }
+    }
+
+    pub(super) fn handle_refusal(
+        &mut self,
+        now: Timestamp,
+        path_index: usize,
+        reason: RefusalReason,
+        outbox: &mut Outbox,
+        events: &mut VecDeque<FetchEvent>,
+    ) {
+        let state = &mut self.paths[path_index];
+        let fault = match reason {
+            RefusalReason::Busy => {
+                state.paused_until = now + BUSY_DELAY;
+                return state.queue.clear();
+            }
+            RefusalReason::Missing if state.path.origin == ReadOrigin::Store => {
+                Some(SourceFault::Missing)
+            }
+            RefusalReason::Missing | RefusalReason::Denied => None,
+        };
+        self.fail_path(path_index, fault, outbox, events);
+    }
+
+    fn fail_path(
+        &mut self,
+        path_index: usize,
+        fault: Option<SourceFault>,
+        outbox: &mut Outbox,
+        events: &mut VecDeque<FetchEvent>,
+    ) {
+        self.cancel_path(path_index, outbox);
+        let state = &mut self.paths[path_index];
+        state.is_failed = true;
+        state.queue.clear();
+        if let (Some(peer), Some(fault)) = (state.path.peer, fault) {
+            events.push_back(FetchEvent::SourceFailed {
+                fetch: self.id,
+                peer,
+                pack: self.pack,
+                fault,
+            });
+        }
+    }
+
+    fn cancel_path(&self, path_index: usize, outbox: &mut Outbox) {
+        let state = &self.paths[path_index];
+        if !state.queue.is_empty() {
+            let request = create_request_id(self.id, path_index);
+            outbox.send_control(state.path.link, TransferMessage::Cancel { request });
+        }
+    }
+
+    pub(super) fn cancel_requests(&self, outbox: &mut Outbox) {
+        (0..self.paths.len()).for_each(|path_index| self.cancel_path(path_index, outbox));
+    }
+
+    pub(super) fn report_completion(&self, now: Timestamp, events: &mut VecDeque<FetchEvent>) {
+        for state in
+            self.paths.iter().filter(|state| self.is_interactive && state.delivered_bytes == 0)
+        {
+            let is_holder_seek =
+                self.priority <= Priority::Seek && state.path.origin == ReadOrigin::Store;
+            let max_silence =
+                if is_holder_seek { SUSPICIOUS_SEEK_SILENCE } else { SUSPICIOUS_SILENCE };
+            if let Some(peer) = state.path.peer
+                && !state.queue.is_empty()
+                && now - state.progress_at >= max_silence
+            {
+                let fault = SourceFault::Stalled;
+                events.push_back(FetchEvent::SourceFailed {
+                    fetch: self.id,
+                    peer,
+                    pack: self.pack,
+                    fault,
+                });
+            }
+        }
+        events.push_back(FetchEvent::Completed { fetch: self.id, report: self.report });
+    }
+
+    /// Fails stalled paths, sends the next requests and moves `tick_at` past `now`.
+    pub(super) fn advance(
+        &mut self,
+        now: Timestamp,
+        rate_limit: &mut RateLimit,
+        outbox: &mut Outbox,
+        events: &mut VecDeque<FetchEvent>,
+    ) {
+        let policy = self.get_policy();
+        for path_index in 0..self.paths.len() {
+            let state = &self.paths[path_index];
+            if !state.queue.is_empty() && now - state.progress_at >= policy.stall_timeout {
+                self.fail_path(path_index, Some(SourceFault::Stalled), outbox, events);
+            }
+        }
+        if self.tick_at <= now {
+            self.tick_at = now + policy.timing.tick_interval;
+        }
+        self.send_requests(now, &policy.timing, rate_limit, outbox);
+        let has_path = self.has_path();
+        let is_idle = now - self.progress_at.max(self.starved_at) >= policy.starvation_interval;
+        if is_idle || (!has_path && !self.is_pathless) {
+            self.starved_at = now;
+            events.push_back(FetchEvent::Starved {
+                fetch: self.id,
+                idle_duration: now - self.progress_at,
+            });
+        }
+        self.is_pathless = !has_path;
+    }
+
+    fn send_requests(
+        &mut self,
+        now: Timestamp,
+        timing: &Timing,
+        rate_limit: &mut RateLimit,
+        outbox: &mut Outbox,
+    ) {
+        let mut requests = plan_requests(now, &self.units, &self.paths, timing);
+        if !self.is_interactive {
+            let admitted_count = requests
+                .iter()
+                .take_while(|&&(_, unit_index)| {
+                    rate_limit.admit(now, self.units[unit_index as usize].blocks)
+                })
+                .count();
+            if admitted_count < requests.len() {
+                requests.truncate(admitted_count);
+                self.tick_at = self.tick_at.min(rate_limit.get_next_admission());
+                if self.paths.iter().all(|state| state.queue.is_empty()) {
+                    self.progress_at = now;
+                }
+            }
+        }
+        requests.sort_unstable();
+        let max_unit_length = self.units.iter().map(|unit| unit.blocks.len()).max().unwrap_or(1);
+        let path_requests = requests.chunk_by(|left, right| left.0 == right.0);
+        for batch in path_requests
+            .flat_map(|batch| batch.chunks((MAX_READ_BLOCK_COUNT / max_unit_length) as usize))
+        {
+            let path_index = batch[0].0;
+            let state = &mut self.paths[path_index];
+            batch.iter().for_each(|&(_, unit_index)| state.record_request(now, unit_index));
+            let read = Read {
+                request: create_request_id(self.id, path_index),
+                pack: self.pack,
+                slices: batch
+                    .iter()
+                    .map(|&(_, unit_index)| self.units[unit_index as usize].blocks)
+                    .collect(),
+                priority: self.priority,
+                origin: state.path.origin,
+            };
+            outbox.send_control(state.path.link, TransferMessage::Read(Box::new(read)));
+        }
+    }
+}

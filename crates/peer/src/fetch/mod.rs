@@ -1,0 +1,253 @@
+//! Fetches block ranges over several paths at once and verifies every slice.
+
+mod job;
+mod path;
+mod rate_limit;
+mod schedule;
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use blindcast_format::{BlockRange, PackRef, PeerId, VerifiedSlice};
+use blindcast_protocol::{
+    LinkId, Outbox, Priority, RequestId, Timestamp, transfer::TransferMessage,
+};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+pub use self::path::{Affinity, Path};
+use self::{job::Job, rate_limit::RateLimit};
+pub use blindcast_protocol::transfer::SourceFault;
+
+/// Blocks per unit of a seek and of an [`Affinity`]. Small units show a path's progress early.
+pub const UNIT_BLOCK_COUNT: u32 = 2;
+
+/// Bytes requested at once when there is no choice of path. Bounds the server's queue.
+const MAX_SINGLE_PATH_BYTES: f64 = 4.0 * 1024.0 * 1024.0;
+
+/// A request ID holds the fetch ID above these bits and the path index in them.
+const PATH_INDEX_BIT_COUNT: u32 = 12;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FetchId(pub u64);
+
+#[derive(Debug)]
+pub struct FetchSpec {
+    pub pack: PackRef,
+    /// Disjoint, ascending ranges. Each is requested as one slice.
+    pub units: Vec<BlockRange>,
+    pub priority: Priority,
+    /// Whether a viewer waits, which justifies duplicate requests for small gains.
+    pub is_interactive: bool,
+}
+
+/// How a completed fetch went. Durations count from its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FetchReport {
+    /// Until the first data channel was open, or `None` if none opened.
+    pub first_channel_delay: Option<Duration>,
+    pub first_slice_delay: Duration,
+    /// Bytes received over data channels, duplicates included.
+    pub direct_bytes: u64,
+    /// Bytes received from routers, duplicates included.
+    pub relayed_bytes: u64,
+    /// Paths that delivered a slice.
+    pub path_count: u32,
+}
+
+#[derive(Debug)]
+pub enum FetchEvent {
+    /// Has at least one block that no earlier slice of this fetch had.
+    Slice {
+        fetch: FetchId,
+        slice: VerifiedSlice,
+    },
+    Completed {
+        fetch: FetchId,
+        report: FetchReport,
+    },
+    /// No slice has arrived for `idle_duration`, or no path is left. Repeats until the owner adds a
+    /// working path or cancels the fetch.
+    Starved {
+        fetch: FetchId,
+        idle_duration: Duration,
+    },
+    SourceFailed {
+        fetch: FetchId,
+        peer: PeerId,
+        pack: PackRef,
+        fault: SourceFault,
+    },
+}
+
+/// After any other call, the owner drains [`Self::poll_event`] and reads [`Self::poll_timeout`].
+#[derive(Debug, Default)]
+pub struct Fetcher {
+    jobs: FxHashMap<FetchId, Job>,
+    timers: BTreeSet<(Timestamp, FetchId)>,
+    /// Payload bytes received on each data channel, which estimate the sender's window.
+    link_bytes: FxHashMap<LinkId, u64>,
+    events: VecDeque<FetchEvent>,
+    rate_limit: RateLimit,
+    last_fetch: u64,
+}
+
+impl Fetcher {
+    pub fn start(
+        &mut self,
+        now: Timestamp,
+        spec: FetchSpec,
+        paths: Vec<Path>,
+        outbox: &mut Outbox,
+    ) -> FetchId {
+        self.last_fetch += 1;
+        let fetch = FetchId(self.last_fetch);
+        self.jobs.insert(fetch, Job::new(now, fetch, spec));
+        self.add_paths(now, fetch, paths, outbox);
+        fetch
+    }
+
+    /// Adds those of `paths` that the fetch has not used yet.
+    pub fn add_paths(
+        &mut self,
+        now: Timestamp,
+        fetch: FetchId,
+        paths: Vec<Path>,
+        outbox: &mut Outbox,
+    ) {
+        let Some(job) = self.jobs.get_mut(&fetch) else { return };
+        for path in paths {
+            let link_bytes = self.link_bytes.get(&path.link).copied().unwrap_or(0);
+            job.add_path(now, path, link_bytes);
+        }
+        self.advance(now, fetch, outbox);
+    }
+
+    /// Applies to the units that are not requested yet.
+    pub fn set_priority(&mut self, fetch: FetchId, priority: Priority) {
+        if let Some(job) = self.jobs.get_mut(&fetch) {
+            job.priority = priority;
+        }
+    }
+
+    /// Limits the requests of all non-interactive fetches together.
+    pub fn set_bulk_rate(&mut self, bytes_per_s: Option<u64>) {
+        self.rate_limit.bytes_per_s = bytes_per_s;
+    }
+
+    pub fn cancel(&mut self, fetch: FetchId, outbox: &mut Outbox) {
+        if let Some(job) = self.jobs.remove(&fetch) {
+            self.timers.remove(&(job.tick_at, fetch));
+            job.cancel_requests(outbox);
+        }
+    }
+
+    /// Returns whether `fetch` is active and has a path that has not failed.
+    pub fn has_path(&self, fetch: FetchId) -> bool {
+        self.jobs.get(&fetch).is_some_and(Job::has_path)
+    }
+
+    pub fn is_link_used(&self, link: LinkId) -> bool {
+        self.jobs.values().any(|job| job.uses_link(link))
+    }
+
+    pub fn handle_link_opened(&mut self, now: Timestamp, link: LinkId, outbox: &mut Outbox) {
+        self.update_link_users(now, link, outbox, |job| job.open_link(now, link));
+    }
+
+    pub fn handle_link_closed(&mut self, now: Timestamp, link: LinkId, outbox: &mut Outbox) {
+        self.link_bytes.remove(&link);
+        self.update_link_users(now, link, outbox, |job| job.close_link(link));
+    }
+
+    /// Handles `Data` and `Refuse`, and ignores other messages.
+    pub fn handle_reply(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        reply: TransferMessage,
+        outbox: &mut Outbox,
+    ) {
+        let (TransferMessage::Data { request, .. } | TransferMessage::Refuse { request, .. }) =
+            reply
+        else {
+            return;
+        };
+        let fetch = FetchId(request.0 >> PATH_INDEX_BIT_COUNT);
+        let path_index = (request.0 % (1 << PATH_INDEX_BIT_COUNT)) as usize;
+        let Some(job) = self.jobs.get_mut(&fetch) else { return };
+        let Some(path) = job.get_path(path_index).filter(|path| path.link == link) else { return };
+        match reply {
+            TransferMessage::Data { slice, .. } => {
+                // TCP, unlike SCTP in browsers, returns to slow start after an idle period.
+                if !path.is_through_router {
+                    *self.link_bytes.entry(link).or_default() += slice.payload.len() as u64;
+                }
+                job.handle_slice(now, path_index, slice, outbox, &mut self.events);
+            }
+            TransferMessage::Refuse { reason, .. } => {
+                job.handle_refusal(now, path_index, reason, outbox, &mut self.events);
+            }
+            TransferMessage::Read(_)
+            | TransferMessage::Prefetch(_)
+            | TransferMessage::Cancel { .. } => {}
+        }
+        self.advance(now, fetch, outbox);
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        while let Some(&(tick_at, fetch)) = self.timers.first()
+            && tick_at <= now
+        {
+            self.advance(now, fetch, outbox);
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<FetchEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        self.timers.first().map(|&(tick_at, _)| tick_at)
+    }
+
+    fn update_link_users(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        outbox: &mut Outbox,
+        update: impl Fn(&mut Job),
+    ) {
+        let users = self.jobs.iter_mut().filter(|(_, job)| job.uses_link(link));
+        let mut fetches: Vec<FetchId> = users
+            .map(|(&fetch, job)| {
+                update(job);
+                fetch
+            })
+            .collect();
+        fetches.sort_unstable();
+        for fetch in fetches {
+            self.advance(now, fetch, outbox);
+        }
+    }
+
+    fn advance(&mut self, now: Timestamp, fetch: FetchId, outbox: &mut Outbox) {
+        let job = self.jobs.get_mut(&fetch).expect("timers and callers name only active fetches");
+        if job.is_complete() {
+            job.report_completion(now, &mut self.events);
+            return self.cancel(fetch, outbox);
+        }
+        let previous_tick_at = job.tick_at;
+        job.advance(now, &mut self.rate_limit, outbox, &mut self.events);
+        if job.tick_at != previous_tick_at {
+            self.timers.remove(&(previous_tick_at, fetch));
+            self.timers.insert((job.tick_at, fetch));
+        }
+    }
+}
+
+fn create_request_id(fetch: FetchId, path_index: usize) -> RequestId {
+    RequestId(fetch.0 << PATH_INDEX_BIT_COUNT | path_index as u64)
+}

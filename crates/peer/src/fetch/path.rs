@@ -1,0 +1,154 @@
+//! One way to obtain blocks, and the model that predicts when its bytes arrive.
+
+use std::{ops::Range, time::Duration};
+
+use blindcast_format::{BlockRange, PeerId};
+use blindcast_protocol::{LinkId, Timestamp, transfer::ReadOrigin};
+
+use super::UNIT_BLOCK_COUNT;
+
+/// Bytes that a new data channel or TCP connection sends in its first round trip.
+pub(super) const INITIAL_WINDOW: f64 = 12_000.0;
+
+/// Assigns to a path the units whose index modulo `period` is in `residues`.
+///
+/// Nodes that use the same affinities request the same blocks from the same server, which then
+/// needs only that fraction of the pack.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Affinity {
+    pub period: u32,
+    pub residues: Range<u32>,
+    /// Whether the path may also take over the late units of other paths.
+    pub is_exclusive: bool,
+}
+
+impl Affinity {
+    pub(super) fn contains(&self, blocks: BlockRange) -> bool {
+        self.residues.contains(&(blocks.start / UNIT_BLOCK_COUNT % self.period))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Path {
+    pub link: LinkId,
+    pub origin: ReadOrigin,
+    /// The peer that is responsible for the content, or `None` for a router's own reply.
+    pub peer: Option<PeerId>,
+    pub is_through_router: bool,
+    /// Time from a request to its first byte.
+    pub rtt: Duration,
+    /// Expected payload rate after slow start.
+    pub bytes_per_s: u64,
+    /// When the link is expected to open, or `None` if it is open.
+    pub expected_open_at: Option<Timestamp>,
+    /// The path takes a unit only if paths with an earlier value would deliver it after this time.
+    pub reserved_until: Timestamp,
+    pub affinity: Option<Affinity>,
+}
+
+/// Progress of one path in one fetch.
+#[derive(Debug)]
+pub(super) struct PathState {
+    pub(super) path: Path,
+    pub(super) is_failed: bool,
+    /// A server that replied `Busy` gets no request before this time.
+    pub(super) paused_until: Timestamp,
+    /// Indices of the requested units that the path has not delivered, in request order.
+    pub(super) queue: Vec<u32>,
+    pub(super) delivered_bytes: u64,
+    /// Time of the latest delivery, or of the request that ended an idle period.
+    pub(super) progress_at: Timestamp,
+    /// The current period in which `queue` was never empty.
+    period_start: Timestamp,
+    period_bytes: f64,
+    period_window: f64,
+    /// Observed over modeled transfer time.
+    slowdown: f64,
+}
+
+impl PathState {
+    /// `link_bytes` is the payload that the link has carried so far, which opened its window.
+    pub(super) fn new(now: Timestamp, path: Path, link_bytes: u64) -> Self {
+        Self {
+            path,
+            is_failed: false,
+            paused_until: Timestamp::default(),
+            queue: Vec::new(),
+            delivered_bytes: 0,
+            progress_at: now,
+            period_start: now,
+            period_bytes: 0.0,
+            period_window: INITIAL_WINDOW + link_bytes as f64,
+            slowdown: 1.0,
+        }
+    }
+
+    pub(super) fn record_request(&mut self, now: Timestamp, unit_index: u32) {
+        if self.queue.is_empty() {
+            (self.period_start, self.progress_at) = (now, now);
+            self.period_window += std::mem::take(&mut self.period_bytes);
+        }
+        self.queue.push(unit_index);
+    }
+
+    pub(super) fn record_delivery(&mut self, now: Timestamp, byte_count: usize) {
+        self.progress_at = now;
+        self.delivered_bytes += byte_count as u64;
+        self.period_bytes += byte_count as f64;
+        let elapsed = (now - self.period_start).as_secs_f64();
+        let modeled = self.model_duration(self.period_window, self.period_bytes);
+        self.slowdown = (elapsed / modeled).max(0.1);
+    }
+
+    /// Seconds from a request until `byte_count` bytes have arrived, with slow start from `window`.
+    fn model_duration(&self, window: f64, byte_count: f64) -> f64 {
+        let rtt = self.path.rtt.as_secs_f64().max(0.0005);
+        let rate = self.path.bytes_per_s.max(1) as f64;
+        // Slow start ends when the window reaches the bandwidth-delay product.
+        let slow_start_bytes = byte_count.min(rate * rtt - window).max(0.0);
+        let round_count =
+            if slow_start_bytes > 0.0 { (1.0 + slow_start_bytes / window).log2() } else { 0.0 };
+        rtt + ((round_count - 0.5).max(0.0) * rtt + (byte_count - slow_start_bytes) / rate)
+            .max(byte_count / rate)
+    }
+
+    /// Fixes the prediction for the time `now`. `next_unit_bytes` is the length of `queue[0]`.
+    pub(super) fn forecast(&self, now: Timestamp, next_unit_bytes: f64) -> Forecast {
+        if self.queue.is_empty() {
+            // The longer a handshake is overdue, the later it is expected to finish.
+            let open_delay = self.path.expected_open_at.map_or(Duration::ZERO, |expected| {
+                (expected - now).max(self.path.rtt / 2 + (now - expected))
+            });
+            return Forecast {
+                offset: open_delay.max(self.paused_until - now).as_secs_f64(),
+                window: self.period_window + self.period_bytes,
+                base_bytes: 0.0,
+                slowdown: self.slowdown,
+            };
+        }
+        let elapsed = (now - self.period_start).as_secs_f64();
+        let next_modeled =
+            self.model_duration(self.period_window, self.period_bytes + next_unit_bytes);
+        let overdue = (elapsed - next_modeled * self.slowdown).max(0.0);
+        Forecast {
+            offset: overdue - elapsed,
+            window: self.period_window,
+            base_bytes: self.period_bytes,
+            slowdown: self.slowdown.max(elapsed / next_modeled),
+        }
+    }
+
+    /// Seconds from the forecast's time until `byte_count` further bytes have arrived.
+    pub(super) fn predict_arrival(&self, forecast: &Forecast, byte_count: f64) -> f64 {
+        forecast.offset
+            + forecast.slowdown
+                * self.model_duration(forecast.window, forecast.base_bytes + byte_count)
+    }
+}
+
+pub(super) struct Forecast {
+    offset: f64,
+    window: f64,
+    base_bytes: f64,
+    slowdown: f64,
+}

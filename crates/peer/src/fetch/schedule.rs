@@ -1,0 +1,214 @@
+//! Decides which path requests which unit.
+//!
+//! Every unit is planned on the path that is predicted to deliver it first. Only the start of each
+//! path's plan is requested, and the rest is planned again when a slice arrives or time passes, so
+//! a slow or silent path never holds many units. A requested unit is requested again on another
+//! path if that is predicted to be clearly faster.
+
+use std::time::Duration;
+
+use blindcast_format::{BLOCK_LENGTH, BlockRange};
+use blindcast_protocol::Timestamp;
+
+use super::path::{Forecast, PathState};
+
+/// Paths that may have one unit outstanding at once.
+const MAX_COPY_COUNT: u8 = 3;
+
+/// Units that a path may always have outstanding, so that it is never idle for a round trip.
+const MIN_QUEUE_LENGTH: usize = 2;
+
+#[derive(Debug)]
+pub(super) struct Unit {
+    pub(super) blocks: BlockRange,
+    /// Bit `i` is set until block `blocks.start + i` arrives.
+    pub(super) missing_mask: u128,
+}
+
+impl Unit {
+    pub(super) fn new(blocks: BlockRange) -> Self {
+        let mut unit = Self { blocks, missing_mask: 0 };
+        unit.missing_mask = unit.get_mask(blocks);
+        unit
+    }
+
+    /// Returns the bits of `blocks`, which the unit must contain.
+    pub(super) fn get_mask(&self, blocks: BlockRange) -> u128 {
+        u128::MAX >> (128 - blocks.len()) << (blocks.start - self.blocks.start)
+    }
+
+    fn get_byte_count(&self) -> f64 {
+        f64::from(self.blocks.len() * BLOCK_LENGTH)
+    }
+}
+
+pub(super) struct Timing {
+    /// Interval between plans when no slice arrives.
+    pub(super) tick_interval: Duration,
+    /// The least predicted gain that justifies a duplicate request or a reserved path.
+    pub(super) min_gain: Duration,
+}
+
+struct Candidate<'a> {
+    path_index: usize,
+    state: &'a PathState,
+    forecast: Forecast,
+    reserved_s: f64,
+    planned_bytes: f64,
+    queue_length: usize,
+    /// Cleared once a planned unit is left unrequested, to keep requests in plan order.
+    can_request: bool,
+}
+
+impl Candidate<'_> {
+    fn predict_arrival(&self, unit: &Unit) -> f64 {
+        self.state.predict_arrival(&self.forecast, self.planned_bytes + unit.get_byte_count())
+    }
+
+    fn is_owner(&self, unit: &Unit) -> bool {
+        self.state.path.affinity.as_ref().is_some_and(|affinity| affinity.contains(unit.blocks))
+    }
+}
+
+/// The best prediction for a unit so far.
+#[derive(Clone, Copy)]
+struct Choice {
+    arrival_s: f64,
+    reserved_s: f64,
+    /// `None` if the unit is already requested.
+    candidate_index: Option<usize>,
+}
+
+struct Planner<'a> {
+    /// Usable paths, ordered by `reserved_s`.
+    candidates: Vec<Candidate<'a>>,
+    timing: &'a Timing,
+    requests: Vec<(usize, u32)>,
+}
+
+/// Returns the requests to send now, as pairs of path index and unit index.
+pub(super) fn plan_requests(
+    now: Timestamp,
+    units: &[Unit],
+    paths: &[PathState],
+    timing: &Timing,
+) -> Vec<(usize, u32)> {
+    let mut planner =
+        Planner { candidates: Vec::with_capacity(paths.len()), timing, requests: Vec::new() };
+    let mut outstanding: Vec<Option<(Choice, u8)>> = vec![None; units.len()];
+    for (path_index, state) in paths.iter().enumerate().filter(|(_, state)| !state.is_failed) {
+        let next_unit_bytes =
+            state.queue.first().map_or(0.0, |&index| units[index as usize].get_byte_count());
+        let mut candidate = Candidate {
+            path_index,
+            state,
+            forecast: state.forecast(now, next_unit_bytes),
+            reserved_s: (state.path.reserved_until.0 as f64 - now.0 as f64) / 1e6,
+            planned_bytes: 0.0,
+            queue_length: state.queue.len(),
+            can_request: state.path.expected_open_at.is_none() && state.paused_until <= now,
+        };
+        for &unit_index in &state.queue {
+            let unit = &units[unit_index as usize];
+            let arrival_s = candidate.predict_arrival(unit);
+            candidate.planned_bytes += unit.get_byte_count();
+            let choice =
+                Choice { arrival_s, reserved_s: candidate.reserved_s, candidate_index: None };
+            let (best, copy_count) = outstanding[unit_index as usize].get_or_insert((choice, 0));
+            *copy_count += 1;
+            if arrival_s < best.arrival_s {
+                *best = choice;
+            }
+        }
+        planner.candidates.push(candidate);
+    }
+    planner.candidates.sort_by(|left, right| left.reserved_s.total_cmp(&right.reserved_s));
+
+    let mut requested = Vec::new();
+    for (unit_index, unit) in (0..).zip(units).filter(|(_, unit)| unit.missing_mask != 0) {
+        match outstanding[unit_index as usize] {
+            None => planner.plan_unit(unit_index, unit, None),
+            Some((choice, copy_count)) if copy_count < MAX_COPY_COUNT => {
+                requested.push((unit_index, choice))
+            }
+            Some(_) => {}
+        }
+    }
+    if planner.candidates.len() > 1 {
+        requested.retain(|(_, choice)| choice.arrival_s > timing.min_gain.as_secs_f64());
+        requested.sort_by(|left, right| right.1.arrival_s.total_cmp(&left.1.arrival_s));
+        for (unit_index, choice) in requested {
+            planner.plan_unit(unit_index, &units[unit_index as usize], Some(choice));
+        }
+    }
+    planner.requests
+}
+
+impl Planner<'_> {
+    fn plan_unit(&mut self, unit_index: u32, unit: &Unit, outstanding: Option<Choice>) {
+        let Some(Choice { arrival_s, candidate_index: Some(index), .. }) =
+            self.choose_path(unit_index, unit, outstanding)
+        else {
+            return;
+        };
+        let is_only_path = self.candidates.len() == 1;
+        let candidate = &mut self.candidates[index];
+        // A later request would leave the sender idle. The second round trip covers model errors.
+        let horizon = 2 * candidate.state.path.rtt
+            + self.timing.tick_interval.min(Duration::from_millis(100));
+        candidate.planned_bytes += unit.get_byte_count();
+        candidate.can_request &= arrival_s <= horizon.as_secs_f64()
+            || candidate.queue_length < MIN_QUEUE_LENGTH
+            || candidate.is_owner(unit)
+            || (is_only_path && candidate.planned_bytes < super::MAX_SINGLE_PATH_BYTES);
+        if candidate.can_request {
+            candidate.queue_length += 1;
+            self.requests.push((candidate.path_index, unit_index));
+        }
+    }
+
+    fn choose_path(
+        &self,
+        unit_index: u32,
+        unit: &Unit,
+        outstanding: Option<Choice>,
+    ) -> Option<Choice> {
+        let create_choice = |index: usize, candidate: &Candidate| Choice {
+            arrival_s: candidate.predict_arrival(unit),
+            reserved_s: candidate.reserved_s,
+            candidate_index: Some(index),
+        };
+        let owner =
+            self.candidates.iter().enumerate().find(|(_, candidate)| candidate.is_owner(unit));
+        let mut best =
+            outstanding.or_else(|| owner.map(|(index, candidate)| create_choice(index, candidate)));
+        let mut is_committed = best.is_some();
+        for (index, candidate) in self.candidates.iter().enumerate() {
+            let affinity = candidate.state.path.affinity.as_ref();
+            let is_excluded = affinity
+                .is_some_and(|affinity| affinity.is_exclusive && !affinity.contains(unit.blocks));
+            if is_excluded || (outstanding.is_some() && candidate.state.queue.contains(&unit_index))
+            {
+                continue;
+            }
+            let Some(current) = best else {
+                best = Some(create_choice(index, candidate));
+                continue;
+            };
+            let is_costlier = candidate.reserved_s > current.reserved_s;
+            if is_costlier && current.arrival_s <= candidate.reserved_s {
+                break;
+            }
+            let min_gain_s = if is_committed || is_costlier {
+                self.timing.min_gain.as_secs_f64().max(current.arrival_s / 4.0)
+            } else {
+                0.0
+            };
+            let choice = create_choice(index, candidate);
+            if choice.arrival_s + min_gain_s < current.arrival_s {
+                (best, is_committed) = (Some(choice), false);
+            }
+        }
+        best
+    }
+}

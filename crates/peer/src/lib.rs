@@ -1,0 +1,23 @@
+//! Block transfer between peers.
+//!
+//! [`Endpoint`] is the network core of tabs, readers and uploaders. Routers use its [`Fetcher`] and
+//! [`Proxy`] for relay and hot content.
+
+mod cache;
+mod channels;
+mod endpoint;
+mod fetch;
+mod paths;
+mod proxy;
+mod reachability;
+mod sessions;
+
+pub use endpoint::{
+    Endpoint, EndpointConfig, EndpointEvent, FetchError, FetchRequest, ReadToken, TransferTotals,
+};
+pub use fetch::{
+    Affinity, FetchEvent, FetchId, FetchReport, FetchSpec, Fetcher, Path, SourceFault,
+    UNIT_BLOCK_COUNT,
+};
+pub use paths::SourceSet;
+pub use proxy::{Proxy, UpstreamRead};

@@ -1,0 +1,181 @@
+//! Turns the sources of a fetch into direct and relayed paths.
+//!
+//! Router egress is scarce, so relayed paths are reserved until the fetch's deadline: they carry
+//! only the bytes that data channels are predicted to deliver late.
+
+use std::{collections::VecDeque, time::Duration};
+
+use blindcast_format::PeerId;
+use blindcast_protocol::{Outbox, Timestamp, signal::Source, transfer::ReadOrigin};
+
+use crate::{
+    Affinity, Path,
+    channels::Channels,
+    sessions::{Session, Sessions},
+};
+
+/// Round trips from sending an offer until the channel opens: signaling, ICE, DTLS and SCTP.
+const HANDSHAKE_RTT_COUNT: f64 = 4.5;
+
+/// Expected payload rate of a router's reply to `ReadOrigin::Upstream`.
+const ROUTER_BYTES_PER_S: u64 = 6_000_000;
+
+/// A relay through the second-best router is reserved for this much longer.
+const SECOND_ROUTER_DELAY: Duration = Duration::from_millis(100);
+
+/// Deadline of a fetch that has none. Relay then starts only when every data channel has failed.
+const UNLIMITED_DURATION: Duration = Duration::from_secs(86_400);
+
+const FAILURE_MEMORY_DURATION: Duration = Duration::from_secs(30);
+const MAX_FAILURE_COUNT: usize = 32;
+
+/// Peers that failed recently.
+#[derive(Debug, Default)]
+pub(crate) struct RecentFailures(VecDeque<(PeerId, Timestamp)>);
+
+impl RecentFailures {
+    pub(crate) fn insert(&mut self, now: Timestamp, peer: PeerId) {
+        if self.0.len() == MAX_FAILURE_COUNT {
+            self.0.pop_front();
+        }
+        self.0.push_back((peer, now + FAILURE_MEMORY_DURATION));
+    }
+
+    pub(crate) fn list(&self, now: Timestamp) -> impl Iterator<Item = PeerId> {
+        self.0.iter().filter(move |(_, until)| *until > now).map(|(peer, _)| *peer)
+    }
+
+    pub(crate) fn contains(&self, now: Timestamp, peer: PeerId) -> bool {
+        self.list(now).any(|failed| failed == peer)
+    }
+}
+
+/// Where the blocks of one fetch come from.
+#[derive(Clone, Debug, Default)]
+pub struct SourceSet {
+    /// Peers that store the pack.
+    pub holders: Vec<Source>,
+    /// For hot content, the peers that cache the pack: each serves every `lanes.len()`th unit.
+    pub lanes: Vec<Option<Source>>,
+    /// Whether routers cache the pack, and serve what the lanes do not.
+    pub is_hot: bool,
+}
+
+pub(crate) struct PathBuilder<'a> {
+    pub(crate) now: Timestamp,
+    pub(crate) sessions: &'a Sessions,
+    pub(crate) channels: &'a mut Channels,
+    pub(crate) outbox: &'a mut Outbox,
+    pub(crate) is_direct: bool,
+    pub(crate) unreachable_peers: &'a RecentFailures,
+    pub(crate) faulty_peers: &'a RecentFailures,
+}
+
+impl PathBuilder<'_> {
+    /// `is_starved` adds the sources of last resort.
+    pub(crate) fn build_paths(
+        &mut self,
+        sources: &SourceSet,
+        deadline: Option<Timestamp>,
+        is_starved: bool,
+    ) -> Vec<Path> {
+        let relay_at = deadline.unwrap_or(self.now + UNLIMITED_DURATION);
+        let mut paths = Vec::new();
+        for (lane, source) in (0..).zip(&sources.lanes) {
+            let affinity = Affinity {
+                period: sources.lanes.len() as u32,
+                residues: lane..lane + 1,
+                is_exclusive: true,
+            };
+            if let Some(source) = source
+                .as_ref()
+                .filter(|source| !self.faulty_peers.contains(self.now, source.get_id()))
+            {
+                paths.extend(self.build_direct_path(source, ReadOrigin::Upstream, Some(affinity)));
+            }
+        }
+        if sources.is_hot {
+            // A reader without lanes uses both routers at once, to halve the time in slow start.
+            let delay = if sources.lanes.is_empty() && sources.holders.is_empty() {
+                SECOND_ROUTER_DELAY
+            } else {
+                Duration::ZERO
+            };
+            for (rank, session) in (0..).zip(self.sessions.list()) {
+                paths.push(build_router_path(session, None, relay_at + rank * delay));
+            }
+        }
+        let is_preferred = |source: &Source| {
+            !source.is_fallback && !self.faulty_peers.contains(self.now, source.get_id())
+        };
+        let is_exhaustive =
+            is_starved || !(sources.is_hot || sources.holders.iter().any(is_preferred));
+        let holders = sources
+            .holders
+            .iter()
+            .filter(|source| is_exhaustive || (!sources.is_hot && is_preferred(source)));
+        for source in holders.collect::<Vec<_>>() {
+            paths.extend(self.build_direct_path(source, ReadOrigin::Store, None));
+            let sessions = self
+                .sessions
+                .rank_for(&source.address)
+                .take(if deadline.is_some() || is_starved { 2 } else { 1 });
+            for (rank, session) in (0..).zip(sessions) {
+                paths.push(build_router_path(
+                    session,
+                    Some(source),
+                    relay_at + rank * SECOND_ROUTER_DELAY,
+                ));
+            }
+        }
+        paths
+    }
+
+    fn build_direct_path(
+        &mut self,
+        source: &Source,
+        origin: ReadOrigin,
+        affinity: Option<Affinity>,
+    ) -> Option<Path> {
+        if !self.is_direct
+            || !source.is_direct
+            || self.unreachable_peers.contains(self.now, source.get_id())
+        {
+            return None;
+        }
+        let rtt = (self.sessions.list().first()?.rtt + source.get_rtt()) / 2;
+        let channel = self.channels.connect(self.now, source.address, self.sessions, self.outbox);
+        Some(Path {
+            link: channel.link,
+            origin,
+            peer: Some(source.get_id()),
+            is_through_router: false,
+            rtt,
+            bytes_per_s: source.get_payload_bytes_per_s(),
+            expected_open_at: channel
+                .connecting_since
+                .map(|since| since + rtt.mul_f64(HANDSHAKE_RTT_COUNT)),
+            reserved_until: Timestamp::default(),
+            affinity,
+        })
+    }
+}
+
+/// Returns the path that relays `source`, or that reads the router's cache if there is no source.
+fn build_router_path(
+    session: &Session,
+    source: Option<&Source>,
+    reserved_until: Timestamp,
+) -> Path {
+    Path {
+        link: session.link,
+        origin: source.map_or(ReadOrigin::Upstream, |source| ReadOrigin::Relay(source.address)),
+        peer: None,
+        is_through_router: true,
+        rtt: session.rtt + source.map_or(Duration::ZERO, Source::get_rtt),
+        bytes_per_s: source.map_or(ROUTER_BYTES_PER_S, Source::get_payload_bytes_per_s),
+        expected_open_at: None,
+        reserved_until,
+        affinity: None,
+    }
+}

@@ -1,0 +1,258 @@
+//! A pull-through cache: serves reads from memory, and fetches each missing block once.
+//!
+//! A slice is forwarded to every waiting reader as soon as it arrives, so a chain of proxies adds
+//! the delay of one slice for each hop, not that of a whole chunk.
+
+use blindcast_format::{BlockRange, PackRef, VerifiedSlice};
+use blindcast_protocol::{
+    LinkId, Outbox, Output, Priority, RequestId,
+    transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
+};
+use rustc_hash::FxHashMap;
+
+use crate::{FetchId, FetchSpec, cache::SliceCache};
+
+/// Reads of one pack from one origin share fetches. A hedge to another origin must not wait for them.
+type FlightKey = (PackRef, ReadOrigin);
+
+#[derive(Debug)]
+struct Waiter {
+    /// `None` for a prefetch, which only fills the cache.
+    link: Option<LinkId>,
+    request: RequestId,
+    priority: Priority,
+    missing: Vec<BlockRange>,
+}
+
+#[derive(Debug)]
+struct Fill {
+    fetch: FetchId,
+    priority: Priority,
+    missing: Vec<BlockRange>,
+}
+
+#[derive(Debug, Default)]
+struct Flight {
+    waiters: Vec<Waiter>,
+    fills: Vec<Fill>,
+}
+
+/// Blocks that the owner must fetch, then register with [`Proxy::register_fill`].
+#[derive(Debug)]
+pub struct UpstreamRead {
+    pub pack: PackRef,
+    pub origin: ReadOrigin,
+    pub priority: Priority,
+    pub units: Vec<BlockRange>,
+}
+
+impl UpstreamRead {
+    pub fn to_fetch_spec(&self) -> FetchSpec {
+        FetchSpec {
+            pack: self.pack,
+            units: self.units.clone(),
+            priority: self.priority,
+            is_interactive: self.priority < Priority::Bulk,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct Proxy {
+    cache: SliceCache,
+    flights: FxHashMap<FlightKey, Flight>,
+    fill_keys: FxHashMap<FetchId, FlightKey>,
+    /// Payload bytes sent, by `Priority`.
+    sent_bytes: [u64; Priority::ALL.len()],
+}
+
+impl Proxy {
+    pub fn new(cache_capacity: usize) -> Self {
+        Self {
+            cache: SliceCache::new(cache_capacity),
+            flights: FxHashMap::default(),
+            fill_keys: FxHashMap::default(),
+            sent_bytes: Default::default(),
+        }
+    }
+
+    pub fn get_cached_bytes(&self) -> usize {
+        self.cache.get_byte_count()
+    }
+
+    pub fn get_sent_bytes(&self, priority: Priority) -> u64 {
+        self.sent_bytes[priority as usize]
+    }
+
+    pub fn get_fill_count(&self) -> usize {
+        self.fill_keys.len()
+    }
+
+    /// Returns the pack and origin of `fetch` if it is a fill of this proxy.
+    pub fn get_fill(&self, fetch: FetchId) -> Option<(PackRef, ReadOrigin)> {
+        self.fill_keys.get(&fetch).copied()
+    }
+
+    pub fn insert(&mut self, pack: PackRef, slice: &VerifiedSlice) {
+        self.cache.insert(pack, slice);
+    }
+
+    /// Sends the cached blocks of the valid `read`, and returns those that nobody fetches yet.
+    pub fn handle_read(
+        &mut self,
+        link: Option<LinkId>,
+        read: Read,
+        outbox: &mut Outbox,
+    ) -> Option<UpstreamRead> {
+        let Read { request, pack, slices, priority, origin } = read;
+        let mut waiter = Waiter { link, request, priority, missing: Vec::new() };
+        for blocks in slices {
+            let gaps = self.cache.read(pack, blocks, |slice| {
+                send_slice(&waiter, slice, &mut self.sent_bytes, outbox)
+            });
+            waiter.missing.extend(gaps);
+        }
+        if waiter.missing.is_empty() {
+            return None;
+        }
+        let is_shared_seek = origin == ReadOrigin::Upstream && priority == Priority::Seek;
+        let priority = if is_shared_seek { Priority::Fill } else { priority };
+        let flight = self.flights.entry((pack, origin)).or_default();
+        let mut units = waiter.missing.clone();
+        for fill in flight.fills.iter().filter(|fill| fill.priority <= priority) {
+            fill.missing.iter().for_each(|&blocks| subtract_blocks(&mut units, blocks, |_| {}));
+        }
+        flight.waiters.push(waiter);
+        units.sort_unstable();
+        (!units.is_empty()).then_some(UpstreamRead { pack, origin, priority, units })
+    }
+
+    pub fn register_fill(&mut self, fetch: FetchId, read: UpstreamRead) {
+        let key = (read.pack, read.origin);
+        self.fill_keys.insert(fetch, key);
+        let fill = Fill { fetch, priority: read.priority, missing: read.units };
+        self.flights.entry(key).or_default().fills.push(fill);
+    }
+
+    /// Forwards a slice of the fill `fetch`. Returns the fills to cancel.
+    pub fn handle_slice(
+        &mut self,
+        fetch: FetchId,
+        slice: &VerifiedSlice,
+        outbox: &mut Outbox,
+    ) -> Vec<FetchId> {
+        let Some(key) = self.get_fill(fetch) else { return Vec::new() };
+        let flight = self.flights.get_mut(&key).expect("a registered fill has a flight");
+        for waiter in &mut flight.waiters {
+            let mut missing = std::mem::take(&mut waiter.missing);
+            subtract_blocks(&mut missing, slice.get_blocks(), |blocks| {
+                send_slice(waiter, slice.narrow(blocks), &mut self.sent_bytes, outbox);
+            });
+            waiter.missing = missing;
+        }
+        flight.waiters.retain(|waiter| !waiter.missing.is_empty());
+        for fill in &mut flight.fills {
+            subtract_blocks(&mut fill.missing, slice.get_blocks(), |_| {});
+            if fill.fetch == fetch && fill.priority < Priority::Bulk {
+                self.cache.insert(key.0, slice);
+            }
+        }
+        self.remove_fills(key, |fill, _| fill.missing.is_empty())
+    }
+
+    /// Refuses the readers that wait for the fill `fetch`. Returns the fills to cancel.
+    pub fn fail_fill(
+        &mut self,
+        fetch: FetchId,
+        reason: RefusalReason,
+        outbox: &mut Outbox,
+    ) -> Vec<FetchId> {
+        let Some(key) = self.get_fill(fetch) else { return Vec::new() };
+        let Flight { waiters, fills } =
+            self.flights.get_mut(&key).expect("a registered fill has a flight");
+        let fill = fills.iter().find(|fill| fill.fetch == fetch).expect("a flight lists its fills");
+        for waiter in waiters.extract_if(.., |waiter| is_waiting_for(waiter, fill)) {
+            if let Some(link) = waiter.link {
+                outbox.send_control(
+                    link,
+                    TransferMessage::Refuse { request: waiter.request, reason },
+                );
+            }
+        }
+        self.remove_fills(key, is_unneeded)
+    }
+
+    /// Forgets one request of `link`, or all of them. Returns the fills to cancel.
+    pub fn cancel_reads(
+        &mut self,
+        link: LinkId,
+        request: Option<RequestId>,
+        outbox: &mut Outbox,
+    ) -> Vec<FetchId> {
+        if let Some(request) = request {
+            outbox.push(Output::Discard { link, request });
+        }
+        let mut keys = Vec::new();
+        for (key, flight) in &mut self.flights {
+            let waiter_count = flight.waiters.len();
+            flight.waiters.retain(|waiter| {
+                waiter.link != Some(link) || request.is_some_and(|id| id != waiter.request)
+            });
+            if flight.waiters.len() < waiter_count {
+                keys.push(*key);
+            }
+        }
+        keys.into_iter().flat_map(|key| self.remove_fills(key, is_unneeded)).collect()
+    }
+
+    fn remove_fills(
+        &mut self,
+        key: FlightKey,
+        predicate: impl Fn(&Fill, &[Waiter]) -> bool,
+    ) -> Vec<FetchId> {
+        let Flight { waiters, fills } =
+            self.flights.get_mut(&key).expect("the caller found this flight");
+        let fetches: Vec<FetchId> =
+            fills.extract_if(.., |fill| predicate(fill, waiters)).map(|fill| fill.fetch).collect();
+        if fills.is_empty() && waiters.is_empty() {
+            self.flights.remove(&key);
+        }
+        for fetch in &fetches {
+            self.fill_keys.remove(fetch);
+        }
+        fetches
+    }
+}
+
+fn send_slice(waiter: &Waiter, slice: VerifiedSlice, sent_bytes: &mut [u64], outbox: &mut Outbox) {
+    let Some(link) = waiter.link else { return };
+    sent_bytes[waiter.priority as usize] += slice.get_payload().len() as u64;
+    let data = TransferMessage::Data { request: waiter.request, slice: slice.into_slice() };
+    outbox.send(link, waiter.priority, data);
+}
+
+fn is_waiting_for(waiter: &Waiter, fill: &Fill) -> bool {
+    waiter
+        .missing
+        .iter()
+        .any(|&blocks| fill.missing.iter().any(|other| !other.intersect(blocks).is_empty()))
+}
+
+fn is_unneeded(fill: &Fill, waiters: &[Waiter]) -> bool {
+    !waiters.iter().any(|waiter| is_waiting_for(waiter, fill))
+}
+
+/// Removes `blocks` from `ranges`, and passes each removed part to `visit_removed`.
+fn subtract_blocks(
+    ranges: &mut Vec<BlockRange>,
+    blocks: BlockRange,
+    mut visit_removed: impl FnMut(BlockRange),
+) {
+    while let Some(index) = ranges.iter().position(|range| !range.intersect(blocks).is_empty()) {
+        let range = ranges.swap_remove(index);
+        visit_removed(range.intersect(blocks));
+        let remainders =
+            [BlockRange { end: blocks.start, ..range }, BlockRange { start: blocks.end, ..range }];
+        ranges.extend(remainders.into_iter().filter(|remainder| !remainder.is_empty()));
+    }
+}

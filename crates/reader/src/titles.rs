@@ -1,0 +1,153 @@
+//! Keeps each title open on both routers, so that either can answer a seek at once.
+
+use std::time::Duration;
+
+use blindcast_format::{MerkleRoot, SignedHeader, Ticket, VerifiedHeader};
+use blindcast_peer::SourceSet;
+use blindcast_protocol::{
+    Priority, RequestId, RouterId, Timestamp,
+    locate::{Denial, LANE_COUNT, LocateMessage},
+    signal::Source,
+};
+
+use crate::{ReadError, Reader, ReaderEvent};
+
+const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(crate) struct Title {
+    ticket: Ticket,
+    /// Identifies the current ticket in replies.
+    request: RequestId,
+    pub(crate) header: Option<VerifiedHeader>,
+    /// Routers to which the current ticket was sent in their current session.
+    routers: Vec<RouterId>,
+    pending: Option<PendingOpen>,
+    pub(crate) lanes: Vec<Option<Source>>,
+}
+
+#[derive(Debug)]
+struct PendingOpen {
+    retry_at: Timestamp,
+    fails_at: Timestamp,
+    error: Option<ReadError>,
+}
+
+impl Title {
+    pub(crate) fn get_timeout(&self) -> Option<Timestamp> {
+        self.pending.as_ref().map(|pending| pending.retry_at)
+    }
+}
+
+impl Reader {
+    pub(crate) fn start_open(&mut self, now: Timestamp, ticket: Ticket) {
+        let root = ticket.get_root();
+        let (header, lanes) = self
+            .titles
+            .remove(&root)
+            .map_or((None, vec![None; LANE_COUNT]), |title| (title.header, title.lanes));
+        let pending = PendingOpen {
+            retry_at: now + OPEN_RETRY_INTERVAL,
+            fails_at: now + OPEN_TIMEOUT,
+            error: None,
+        };
+        let request = self.allocate_request();
+        self.titles.insert(
+            root,
+            Title { ticket, request, header, routers: Vec::new(), pending: Some(pending), lanes },
+        );
+        self.open_titles_on_new_routers();
+    }
+
+    pub(crate) fn open_titles_on_new_routers(&mut self) {
+        let routers = self.endpoint.list_routers();
+        for title in self.titles.values_mut() {
+            for &router in routers.iter().filter(|router| !title.routers.contains(router)) {
+                let (ticket, needs_header) =
+                    (Box::new(title.ticket.clone()), title.header.is_none());
+                let open = LocateMessage::Open { request: title.request, ticket, needs_header };
+                self.endpoint.send_to_router(router, Priority::Control, open);
+            }
+            title.routers.clone_from(&routers);
+        }
+    }
+
+    pub(crate) fn reopen_title(&mut self, root: MerkleRoot, router: RouterId) {
+        if let Some(title) = self.titles.get_mut(&root) {
+            title.routers.retain(|known| *known != router);
+        }
+        self.open_titles_on_new_routers();
+    }
+
+    pub(crate) fn handle_opened(
+        &mut self,
+        now: Timestamp,
+        router: RouterId,
+        request: RequestId,
+        reply: Result<Option<SignedHeader>, Denial>,
+    ) {
+        let Some((&root, title)) =
+            self.titles.iter_mut().find(|(_, title)| title.request == request)
+        else {
+            return;
+        };
+        let Some(pending) = &mut title.pending else { return };
+        let invalid = |cause: String| ReadError::InvalidReply { router, cause };
+        let result = match (reply, title.header.clone()) {
+            (Err(denial), _) => Err(denial.into()),
+            (Ok(_), Some(header)) => Ok(header),
+            (Ok(Some(signed)), None) => {
+                VerifiedHeader::verify(signed, root).map_err(|error| invalid(error.to_string()))
+            }
+            (Ok(None), None) => Err(invalid("the revision header is missing".to_owned())),
+        };
+        match result {
+            Ok(header) => {
+                (title.header, title.pending) = (Some(header.clone()), None);
+                self.events.push_back(ReaderEvent::TitleOpened { header });
+                self.resend_lost_locates(now);
+            }
+            // The other router, or a later attempt, may succeed.
+            Err(
+                error @ (ReadError::InvalidReply { .. } | ReadError::Denied(Denial::Unavailable)),
+            ) => pending.error = Some(error),
+            Err(error) => self.fail_open(root, error),
+        }
+    }
+
+    fn fail_open(&mut self, root: MerkleRoot, error: ReadError) {
+        self.titles.remove(&root);
+        let reads: Vec<_> =
+            self.reads.iter().filter(|(_, read)| read.root == root).map(|(&id, _)| id).collect();
+        reads.into_iter().for_each(|read| self.fail_read(read, error.clone()));
+        self.events.push_back(ReaderEvent::OpenFailed { root, error });
+    }
+
+    pub(crate) fn handle_open_timeouts(&mut self, now: Timestamp) {
+        while let Some((&root, title)) = self
+            .titles
+            .iter_mut()
+            .find(|(_, title)| title.get_timeout().is_some_and(|at| at <= now))
+        {
+            let pending = title.pending.as_mut().expect("only a pending title has a timeout");
+            if pending.fails_at <= now {
+                let error = pending.error.take().unwrap_or_else(|| self.create_unreachable_error());
+                self.fail_open(root, error);
+            } else {
+                pending.retry_at = now + OPEN_RETRY_INTERVAL;
+                title.routers.clear();
+                self.open_titles_on_new_routers();
+            }
+        }
+    }
+
+    pub(crate) fn connect_lanes(&mut self, now: Timestamp, root: MerkleRoot, lanes: Vec<Source>) {
+        if let Some(title) = self.titles.get_mut(&root).filter(|_| lanes.len() == LANE_COUNT) {
+            title.lanes = lanes.into_iter().map(Some).collect();
+            let sources =
+                SourceSet { holders: Vec::new(), lanes: title.lanes.clone(), is_hot: true };
+            self.endpoint.connect_sources(now, &sources);
+        }
+    }
+}
