@@ -1,7 +1,13 @@
 //! A title as a viewer sees it. Sans-IO, and shared by the command line and the browser player.
 
+mod hls;
 mod metadata;
+mod open;
+mod select;
 
+pub use hls::{Playlists, Resource, SegmentFormat};
 pub use metadata::{
     Chapter, METADATA_VERSION, Metadata, MetadataError, Timeline, Track, TrackKind,
 };
+pub use open::{OpenError, OpenTitle, SeekError, SeekTarget};
+pub use select::SelectError;
