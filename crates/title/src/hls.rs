@@ -1,6 +1,6 @@
 //! HLS playlists (RFC 8216) and the paths that they refer to.
 
-use std::{collections::BTreeSet, fmt, fmt::Write};
+use std::{collections::BTreeSet, fmt, fmt::Write, ops::Range};
 
 use blindcast_format::{SegmentIndex, TrackIndex};
 
@@ -62,7 +62,7 @@ impl Resource {
 }
 
 /// Playlists of one title. All URLs in them are relative and in one directory.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Playlists<'a> {
     pub title: &'a OpenTitle,
     pub format: SegmentFormat,
@@ -70,6 +70,8 @@ pub struct Playlists<'a> {
     pub includes_locked: bool,
     /// Lists subtitle tracks in the master playlist.
     pub includes_subtitles: bool,
+    /// Restricts video and audio playlists to these segments.
+    pub window: Option<Range<u32>>,
 }
 
 impl Playlists<'_> {
@@ -111,11 +113,14 @@ impl Playlists<'_> {
     pub fn create_media_playlist(&self, index: TrackIndex) -> Option<String> {
         let metadata = self.title.get_metadata();
         let track = metadata.get_track(index).filter(|track| !track.is_raw())?;
-        let segments: Vec<_> = if self.includes_locked {
+        let mut segments: Vec<_> = if self.includes_locked {
             (0..self.title.get_header().get_segment_count(index)).map(SegmentIndex).collect()
         } else {
             self.title.iter_granted_segments(index).collect()
         };
+        if let Some(window) = self.window.as_ref().filter(|_| !track.is_subtitle()) {
+            segments.retain(|segment| window.contains(&segment.0));
+        }
         let get_duration_ms = |segment| {
             let times_ms = metadata.get_segment_times_ms(track, segment);
             times_ms.end - times_ms.start

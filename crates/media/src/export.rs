@@ -1,0 +1,129 @@
+//! Streams segments through ffmpeg into an ordinary MP4 or Matroska file.
+
+use std::{fmt::Write, ops::Range, path::Path};
+
+use tempfile::TempDir;
+
+use crate::{
+    MediaError, MuxTrack, Muxer,
+    ffmpeg::{Invocation, Process},
+    language::convert_to_container_code,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Container {
+    Mp4,
+    Matroska,
+}
+
+pub struct ExportSubtitle<'a> {
+    /// WebVTT, in the output's time.
+    pub document: String,
+    pub language: Option<&'a str>,
+    pub label: &'a str,
+}
+
+pub struct ExportChapter<'a> {
+    pub title: &'a str,
+    /// In the output's time.
+    pub times_ms: Range<u64>,
+}
+
+pub struct ExportRequest<'a> {
+    pub output_path: &'a Path,
+    pub container: Container,
+    pub name: &'a str,
+    /// Film time at the output's time 0.
+    pub start_ms: u64,
+    pub tracks: &'a [MuxTrack<'a>],
+    pub subtitles: &'a [ExportSubtitle<'a>],
+    pub chapters: &'a [ExportChapter<'a>],
+}
+
+/// A file being written. Dropping it stops ffmpeg; the caller removes the incomplete file.
+pub struct Export {
+    process: Process,
+    muxer: Muxer,
+    _input_directory: TempDir,
+}
+
+impl Export {
+    pub fn start(request: &ExportRequest) -> Result<Self, MediaError> {
+        let muxer = Muxer::new(request.tracks, request.start_ms)?;
+        let directory = tempfile::tempdir()?;
+        let metadata_path = directory.path().join("metadata");
+        std::fs::write(&metadata_path, write_metadata(request))?;
+        let mut invocation = Invocation::new_ffmpeg()
+            .add_options("-copyts -f mp4 -i pipe:0 -f ffmetadata")
+            .add_input(&metadata_path, "ffmetadata");
+        for (position, subtitle) in request.subtitles.iter().enumerate() {
+            let path = directory.path().join(position.to_string());
+            std::fs::write(&path, &subtitle.document)?;
+            invocation = invocation.add_options("-f webvtt").add_input(&path, "webvtt");
+        }
+        invocation = invocation.add_options("-map 0 -map_metadata:g 1 -map_chapters 1 -c copy");
+        for (position, subtitle) in request.subtitles.iter().enumerate() {
+            let option = format!("-metadata:s:s:{position}");
+            let language = convert_to_container_code(subtitle.language);
+            invocation = invocation
+                .add_options(&format!("-map {} {option} language={language}", position + 2))
+                .add_argument(&option, format!("title={}", subtitle.label.replace('\0', "")));
+        }
+        let process = invocation
+            .add_options(match request.container {
+                Container::Mp4 => "-c:s mov_text -f mp4",
+                Container::Matroska => "-c:s subrip -f matroska",
+            })
+            .add_output(request.output_path)
+            .spawn("writing the output file")?;
+        let mut export = Self { process, muxer, _input_directory: directory };
+        let stdin = export.process.get_stdin().expect("standard input is piped");
+        let result = export.muxer.write_header(stdin);
+        export.explain_failure(result).map(|()| export)
+    }
+
+    /// Writes the next segment of the track at `position`. The caller interleaves tracks by time.
+    pub fn write_segment(&mut self, position: usize, segment: &[u8]) -> Result<(), MediaError> {
+        let stdin = self.process.get_stdin().expect("standard input is open until `finish`");
+        let result = self.muxer.write_segment(stdin, position, segment);
+        self.explain_failure(result)
+    }
+
+    /// Replaces a broken pipe with the reason why ffmpeg stopped, such as a full disk.
+    fn explain_failure(&mut self, result: Result<(), MediaError>) -> Result<(), MediaError> {
+        if let Err(MediaError::Io(_)) = result {
+            self.process.wait()?;
+        }
+        result
+    }
+
+    pub fn finish(mut self) -> Result<(), MediaError> {
+        // ffmpeg 5 logs a failure to write the trailer, but can still exit with status 0.
+        match self.process.wait()?.lines().find(|line| line.starts_with("Error")) {
+            Some(line) => Err(MediaError::ProgramFailed {
+                program: "ffmpeg",
+                action: "writing the output file".into(),
+                diagnostics: line.into(),
+            }),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Writes the name and the chapters in ffmpeg's metadata format.
+fn write_metadata(request: &ExportRequest) -> String {
+    let escape = |text: &str| -> String {
+        let printable = text.replace(char::is_control, " ");
+        let prefix = |letter| "=;#\\".contains(letter).then_some('\\');
+        // The trailing space keeps a final backslash from escaping the line break.
+        let suffix = text.ends_with('\\').then_some(' ');
+        printable.chars().flat_map(|c| prefix(c).into_iter().chain([c])).chain(suffix).collect()
+    };
+    let mut text = format!(";FFMETADATA1\ntitle={}\n", escape(request.name));
+    for ExportChapter { title, times_ms: Range { start, end } } in request.chapters {
+        let title = escape(title);
+        let _ =
+            write!(text, "[CHAPTER]\nTIMEBASE=1/1000\nSTART={start}\nEND={end}\ntitle={title}\n");
+    }
+    text
+}

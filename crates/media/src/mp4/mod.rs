@@ -1,0 +1,51 @@
+//! The subset of fragmented MP4 (ISO/IEC 14496-12) that ffmpeg emits and that segments use.
+
+mod read;
+mod write;
+
+pub(crate) use read::{parse_fragment, parse_initialization, read_box};
+pub(crate) use write::{write_fragment_header, write_initialization};
+
+use crate::{SECOND, rescale};
+
+/// Bit of a sample's flags that marks it as not a random access point.
+const NON_SYNC_FLAG: u32 = 0x0001_0000;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct TrackHeader {
+    pub(crate) is_video: bool,
+    /// Ticks per second.
+    pub(crate) timescale: u32,
+    /// Display width and height in 16.16 fixed point.
+    pub(crate) display_size: [u32; 2],
+    /// Body of the `stsd` box, which holds the decoder configuration.
+    pub(crate) sample_description: Vec<u8>,
+    /// The edit list: ticks that are added to stored times to keep them non-negative.
+    pub(crate) media_time: i64,
+}
+
+/// Times are in ticks, with the edit list applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Sample {
+    pub(crate) decode_time: i64,
+    pub(crate) composition_offset: i32,
+    pub(crate) duration: u32,
+    pub(crate) length: u32,
+    pub(crate) is_sync: bool,
+}
+
+impl Sample {
+    pub(crate) fn get_presentation_time(&self) -> i64 {
+        self.decode_time.saturating_add(self.composition_offset.into())
+    }
+}
+
+impl TrackHeader {
+    pub(crate) fn to_ticks(&self, time: i64) -> i64 {
+        rescale(time, self.timescale.into(), SECOND)
+    }
+
+    pub(crate) fn to_microseconds(&self, ticks: i64) -> i64 {
+        rescale(ticks, SECOND, self.timescale.into())
+    }
+}

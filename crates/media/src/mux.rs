@@ -1,0 +1,119 @@
+//! Combines the segments of several tracks into one fragmented MP4 stream, without ffmpeg.
+
+use std::io::{Seek, Write};
+
+use crate::{
+    MediaError,
+    ffmpeg::Invocation,
+    language::convert_to_container_code,
+    mp4::{
+        Sample, TrackHeader, parse_fragment, parse_initialization, write_fragment_header,
+        write_initialization,
+    },
+};
+
+/// MPEG-TS time of the film's start. The format has no negative decode times.
+pub(crate) const MPEGTS_OFFSET_S: u64 = 10;
+
+/// Microseconds by which a frame's exact time can differ from its time on the timeline.
+const TIMELINE_PRECISION: i64 = 1000;
+
+#[derive(Clone, Copy)]
+pub struct MuxTrack<'a> {
+    pub initialization: &'a [u8],
+    /// The first segment that will be written.
+    pub first_segment: &'a [u8],
+    pub language: Option<&'a str>,
+}
+
+struct TrackState {
+    input: TrackHeader,
+    output: TrackHeader,
+    language: &'static str,
+    /// Ticks of film time at the output's time 0.
+    start: i64,
+}
+
+pub struct Muxer {
+    tracks: Vec<TrackState>,
+    fragment_count: u32,
+}
+
+impl Muxer {
+    /// Prepares an output whose time 0 is film time `start_ms`. Video comes first in `tracks`.
+    pub fn new(tracks: &[MuxTrack], start_ms: u64) -> Result<Self, MediaError> {
+        let mut start = start_ms as i64 * 1000;
+        let mut states = Vec::new();
+        for track in tracks {
+            let input = parse_initialization(track.initialization)?;
+            let (samples, _) = parse_fragment(&input, track.first_segment)?;
+            let first_time = input.to_microseconds(samples[0].get_presentation_time());
+            // An edit list that starts even one tick late would hide the first frame.
+            if input.is_video
+                && first_time.saturating_sub(start).saturating_abs() <= TIMELINE_PRECISION
+            {
+                start = first_time;
+            }
+            let start = input.to_ticks(start);
+            let media_time = start.saturating_sub(samples[0].decode_time).max(0);
+            let output = TrackHeader { media_time, ..input.clone() };
+            let language = convert_to_container_code(track.language);
+            states.push(TrackState { input, output, language, start });
+        }
+        Ok(Self { tracks: states, fragment_count: 0 })
+    }
+
+    pub fn write_header(&self, output: &mut impl Write) -> Result<(), MediaError> {
+        let tracks: Vec<_> =
+            self.tracks.iter().map(|track| (&track.output, track.language)).collect();
+        Ok(output.write_all(&write_initialization(&tracks))?)
+    }
+
+    /// Writes the next segment of the track at `position` in the list given to `new`.
+    pub fn write_segment(
+        &mut self,
+        output: &mut impl Write,
+        position: usize,
+        segment: &[u8],
+    ) -> Result<(), MediaError> {
+        let track = &self.tracks[position];
+        let (mut samples, data) = parse_fragment(&track.input, segment)?;
+        for Sample { decode_time, .. } in &mut samples {
+            *decode_time = decode_time.saturating_sub(track.start);
+        }
+        self.fragment_count += 1;
+        let track_id = position as u32 + 1;
+        output.write_all(&write_fragment_header(
+            &track.output,
+            track_id,
+            self.fragment_count,
+            &samples,
+        ))?;
+        Ok(output.write_all(data)?)
+    }
+}
+
+/// Returns a playable MP4 of each track's `first_segment`.
+pub fn mux_clip(tracks: &[MuxTrack], start_ms: u64) -> Result<Vec<u8>, MediaError> {
+    let mut muxer = Muxer::new(tracks, start_ms)?;
+    let mut output = Vec::new();
+    muxer.write_header(&mut output)?;
+    for (position, track) in tracks.iter().enumerate() {
+        muxer.write_segment(&mut output, position, track.first_segment)?;
+    }
+    Ok(output)
+}
+
+/// Converts an H.264 or AAC segment for players that cannot seek in CMAF over HLS.
+pub fn convert_to_mpegts(initialization: &[u8], segment: &[u8]) -> Result<Vec<u8>, MediaError> {
+    let mut input = tempfile::tempfile()?;
+    input.write_all(initialization)?;
+    input.write_all(segment)?;
+    input.rewind()?;
+    Invocation::new_ffmpeg()
+        .add_options("-copyts -f mp4 -i pipe:0 -c copy -avoid_negative_ts disabled -muxdelay 0")
+        .add_options(&format!("-output_ts_offset {MPEGTS_OFFSET_S}"))
+        .add_options("-mpegts_flags initial_discontinuity -f mpegts pipe:1")
+        .set_stdin(input)
+        .run("converting a segment to MPEG-TS")
+}

@@ -1,0 +1,242 @@
+//! The choice of segment boundaries. Times count from the start of the film.
+
+use blindcast_format::SegmentIndex;
+use blindcast_title::{Chapter, Timeline};
+
+use crate::{MAX_SEGMENT_LENGTH, SECOND, probe::SourceChapter, rescale, scan::Packet, to_seconds};
+
+const TARGET_SEGMENT_DURATION: i64 = 2 * SECOND;
+
+/// Longer than two frames at the lowest encoded frame rate, so no track has an empty segment.
+pub(crate) const MIN_SEGMENT_DURATION: i64 = SECOND / 4;
+
+/// Admits x264's default of 250 frames between keyframes at 23.976 frames per second.
+const MAX_SEGMENT_DURATION: i64 = 21 * SECOND / 2;
+
+/// How far a chapter start may move to reach a keyframe.
+const CHAPTER_TOLERANCE: i64 = SECOND / 4;
+
+/// A chapter remains at least one segment long after both of its ends have moved.
+const MIN_CHAPTER_DURATION: i64 = MIN_SEGMENT_DURATION + 2 * CHAPTER_TOLERANCE;
+
+/// Length of the parts that replace chapters in a film without any.
+const PART_DURATION: i64 = 300 * SECOND;
+
+/// Upper bounds on the bytes that CMAF boxes add to each sample and to each segment.
+const SAMPLE_OVERHEAD: u64 = 16;
+const SEGMENT_OVERHEAD: u64 = 128;
+
+/// A frame at which a segment may start.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CutPoint {
+    pub(crate) time: i64,
+    /// Bytes of all earlier frames.
+    pub(crate) offset: u64,
+}
+
+pub(crate) struct ChapterMark {
+    start: i64,
+    title: Option<String>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Plan {
+    /// The start of every segment, then the end of the film.
+    pub(crate) boundaries: Vec<i64>,
+    pub(crate) chapters: Vec<Chapter>,
+}
+
+/// Orders the source's chapters and drops those too short to hold a segment.
+///
+/// The first chapter is extended to time 0, so chapter numbers match the source's.
+pub(crate) fn list_chapter_marks(
+    chapters: &[SourceChapter],
+    origin: i64,
+    duration: i64,
+) -> Vec<ChapterMark> {
+    let mut marks: Vec<_> = (chapters.iter())
+        .map(|chapter| ChapterMark {
+            start: chapter.start_time.0.saturating_sub(origin).max(0),
+            title: chapter.tags.get_text("title").map(Into::into),
+        })
+        .filter(|mark| mark.start == 0 || mark.start <= duration - MIN_CHAPTER_DURATION)
+        .collect();
+    marks.sort_by_key(|mark| mark.start);
+    if let Some(first) = marks.first_mut() {
+        first.start = 0;
+    }
+    marks.dedup_by(|next, previous| next.start - previous.start < MIN_CHAPTER_DURATION);
+    marks
+}
+
+/// Returns the keyframes that no later frame precedes in presentation, then the end of the film.
+pub(crate) fn list_keyframes(packets: &[Packet], origin: i64, duration: i64) -> Vec<CutPoint> {
+    let get_length = |packet: &Packet| u64::from(packet.length) + SAMPLE_OVERHEAD;
+    let mut offset = packets.iter().map(get_length).sum();
+    let mut points = vec![CutPoint { time: duration, offset }];
+    let mut earliest_later_time = i64::MAX;
+    for packet in packets.iter().rev() {
+        offset -= get_length(packet);
+        if packet.is_key && packet.time < earliest_later_time {
+            points.push(CutPoint { time: packet.time - origin, offset });
+        }
+        earliest_later_time = earliest_later_time.min(packet.time);
+    }
+    points.reverse();
+    points
+}
+
+impl Plan {
+    /// Cuts at `points`, the last of which is the end of the film, or says why that is impossible.
+    pub(crate) fn create(points: &[CutPoint], marks: &[ChapterMark]) -> Result<Self, String> {
+        if points.len() < 2 || points[0].offset != 0 {
+            return Err("it does not start with a keyframe".into());
+        }
+        let mut starts = vec![0];
+        for (number, mark) in (1..).zip(marks).skip(1) {
+            let index = find_nearest(points, mark.start, |point| point.time);
+            if (points[index].time - mark.start).abs() > CHAPTER_TOLERANCE {
+                let start_s = to_seconds(mark.start);
+                return Err(format!(
+                    "chapter {number} starts at {start_s:.3} s, between keyframes"
+                ));
+            }
+            starts.push(index);
+        }
+        let mut plan = Self { boundaries: vec![0], chapters: Vec::new() };
+        for (index, &start) in starts.iter().enumerate() {
+            if let Some(mark) = marks.get(index) {
+                let title = mark.title.clone().unwrap_or_else(|| format!("Chapter {}", index + 1));
+                plan.add_chapter(title, plan.boundaries.len() - 1);
+            }
+            let end = starts.get(index + 1).copied().unwrap_or(points.len() - 1);
+            let mut remaining = &points[start..=end];
+            while remaining.len() > 1 {
+                remaining = &remaining[choose_segment_end(remaining)?..];
+                plan.boundaries.push(remaining[0].time);
+            }
+        }
+        if marks.is_empty() {
+            plan.add_parts();
+        }
+        Ok(plan)
+    }
+
+    fn add_chapter(&mut self, title: String, first_segment: usize) {
+        self.chapters.push(Chapter { title, first_segment: SegmentIndex(first_segment as u32) });
+    }
+
+    fn add_parts(&mut self) {
+        // A remainder shorter than one segment stays in the previous part.
+        let last_start = (self.get_duration() - TARGET_SEGMENT_DURATION).max(0);
+        for part_index in 0..=last_start / PART_DURATION {
+            let starts = self.get_segment_starts();
+            let first_segment = find_nearest(starts, part_index * PART_DURATION, |start| *start);
+            self.add_chapter(format!("Part {}", part_index + 1), first_segment);
+        }
+    }
+
+    pub(crate) fn get_segment_starts(&self) -> &[i64] {
+        &self.boundaries[..self.boundaries.len() - 1]
+    }
+
+    pub(crate) fn get_duration(&self) -> i64 {
+        self.boundaries[self.boundaries.len() - 1]
+    }
+
+    pub(crate) fn to_timeline(&self) -> Timeline {
+        let to_ms = |time| rescale(time, 1, 1000);
+        let durations_ms = self.boundaries.windows(2).map(|pair| to_ms(pair[1]) - to_ms(pair[0]));
+        durations_ms.map(|duration_ms| duration_ms as u32).collect::<Vec<_>>().into()
+    }
+}
+
+/// Returns the index in `points` that ends the segment starting at `points[0]`.
+fn choose_segment_end(points: &[CutPoint]) -> Result<usize, String> {
+    let (start, last_index) = (points[0], points.len() - 1);
+    let get_duration = |index: usize| points[index].time - start.time;
+    let get_length = |index: usize| points[index].offset - start.offset + SEGMENT_OVERHEAD;
+    let leaves_no_short_segment = |&index: &usize| {
+        let remainder = points[last_index].time - points[index].time;
+        index == last_index || get_duration(index).min(remainder) >= MIN_SEGMENT_DURATION
+    };
+    let candidates = (1..=last_index).filter(leaves_no_short_segment);
+    let shortest = candidates.clone().next().unwrap_or(last_index);
+    let fits = |&index: &usize| {
+        get_length(index) <= MAX_SEGMENT_LENGTH && get_duration(index) <= MAX_SEGMENT_DURATION
+    };
+    let get_distance = |&index: &usize| (get_duration(index) - TARGET_SEGMENT_DURATION).abs();
+    candidates.take_while(fits).min_by_key(get_distance).ok_or_else(|| {
+        format!(
+            "the keyframe interval at {:.1} s takes {:.1} s and {} bytes, and a segment holds at \
+             most {:.1} s and {MAX_SEGMENT_LENGTH} bytes",
+            to_seconds(start.time),
+            to_seconds(get_duration(shortest)),
+            get_length(shortest),
+            to_seconds(MAX_SEGMENT_DURATION),
+        )
+    })
+}
+
+/// Returns the index of the item nearest to `time`. `items` is sorted and not empty.
+pub(crate) fn find_nearest<T>(items: &[T], time: i64, get_time: impl Fn(&T) -> i64) -> usize {
+    let next = items.partition_point(|item| get_time(item) < time).min(items.len() - 1);
+    let previous = next.saturating_sub(1);
+    let get_distance = |index: usize| (get_time(&items[index]) - time).abs();
+    if get_distance(previous) < get_distance(next) { previous } else { next }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_points(interval_ms: i64, duration_ms: i64, bytes_per_ms: u64) -> Vec<CutPoint> {
+        let times_ms = (0..duration_ms).step_by(interval_ms as usize).chain([duration_ms]);
+        times_ms.map(|ms| CutPoint { time: ms * 1000, offset: ms as u64 * bytes_per_ms }).collect()
+    }
+
+    fn create_marks(starts_ms: &[i64]) -> Vec<ChapterMark> {
+        starts_ms
+            .iter()
+            .map(|start_ms| ChapterMark { start: start_ms * 1000, title: None })
+            .collect()
+    }
+
+    #[test]
+    fn ends_segments_at_chapters_and_leaves_no_short_remainder() {
+        let plan = Plan::create(&create_points(100, 9100, 1), &create_marks(&[0, 3040])).unwrap();
+        assert_eq!(Vec::from(plan.to_timeline()), [2000, 1000, 2000, 2000, 2100]);
+        assert_eq!(plan.chapters[1].first_segment, SegmentIndex(2));
+    }
+
+    #[test]
+    fn shortens_segments_to_fit_the_byte_limit() {
+        let plan = Plan::create(&create_points(500, 3000, 2500), &[]).unwrap();
+        assert_eq!(Vec::from(plan.to_timeline()), [1000; 3]);
+    }
+
+    #[test]
+    fn names_the_obstacle_to_copying() {
+        let create_error = |points: Vec<_>, starts_ms| {
+            Plan::create(&points, &create_marks(starts_ms)).unwrap_err()
+        };
+        assert!(create_error(create_points(2000, 8000, 1), &[0, 3000]).contains("chapter 2"));
+        assert!(create_error(create_points(2000, 8000, 2000), &[]).contains("4000128 bytes"));
+        assert!(create_error(create_points(20_000, 40_000, 1), &[]).contains("20.0 s"));
+    }
+
+    #[test]
+    fn divides_a_film_without_chapters_into_parts() {
+        let plan = Plan::create(&create_points(2000, 900_020, 1), &[]).unwrap();
+        let starts: Vec<_> = plan.chapters.iter().map(|chapter| chapter.first_segment.0).collect();
+        assert_eq!(starts, [0, 150, 300]);
+    }
+
+    #[test]
+    fn does_not_cut_at_the_keyframe_of_an_open_group() {
+        let packets = [(0, true), (1, false), (3, true), (2, false), (4, true)]
+            .map(|(time, is_key)| Packet { time, length: 1, is_key });
+        let times: Vec<_> = list_keyframes(&packets, 0, 5).iter().map(|point| point.time).collect();
+        assert_eq!(times, [0, 4, 5]);
+    }
+}
