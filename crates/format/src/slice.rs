@@ -58,6 +58,12 @@ impl BlockRange {
             .map(move |start| Self { start, end: self.end.min(start.saturating_add(step)) })
     }
 
+    /// Splits the range at every multiple of `block_count`.
+    pub fn split_aligned(self, block_count: u32) -> impl Iterator<Item = Self> {
+        let aligned = Self { start: self.start - self.start % block_count.max(1), ..self };
+        aligned.split(block_count).map(move |part| part.intersect(self))
+    }
+
     /// Returns the byte offsets of the range in a pack of `pack_length` bytes.
     pub fn to_byte_range(self, pack_length: u32) -> Range<u32> {
         let get_offset = |block: u32| block.saturating_mul(BLOCK_LENGTH).min(pack_length);

@@ -81,12 +81,8 @@ impl PathBuilder<'_> {
     ) -> Vec<Path> {
         let relay_at = deadline.unwrap_or(self.now + UNLIMITED_DURATION);
         let mut paths = Vec::new();
-        for (lane, source) in (0..).zip(&sources.lanes) {
-            let affinity = Affinity {
-                period: sources.lanes.len() as u32,
-                residues: lane..lane + 1,
-                is_exclusive: true,
-            };
+        for (lane, source) in sources.lanes.iter().enumerate() {
+            let affinity = Affinity::for_lane(lane, sources.lanes.len());
             if let Some(source) = source
                 .as_ref()
                 .filter(|source| !self.faulty_peers.contains(self.now, source.get_id()))

@@ -1,5 +1,7 @@
 //! Opening a title and locating its chunks.
 
+use std::time::Duration;
+
 use blindcast_format::{
     BlockRange, LocatedChunk, MerkleRoot, PackRef, PackSerial, PeerId, SegmentIndex, SignedHeader,
     Ticket, TrackIndex,
@@ -47,10 +49,14 @@ pub enum LocateMessage {
         request: RequestId,
         denial: Denial,
     },
-    /// From a router: connect to these lanes, because a premiere of `root` is announced.
-    Lanes {
+    /// From a router: a premiere of `root` is announced, so keep lanes connected for `duration`.
+    Premiere {
         root: MerkleRoot,
-        lanes: Vec<Source>,
+        duration: Duration,
+    },
+    /// From a viewer, for the operator's latency histogram.
+    SeekCompleted {
+        latency_ms: u16,
     },
     Report {
         peer: PeerId,
@@ -122,6 +128,8 @@ pub struct Demand {
     /// The blocks of the latest request.
     pub blocks: BlockRange,
     pub is_seek: bool,
+    /// The request continues the playback of a hot pack.
+    pub is_hot: bool,
     pub request_count: u32,
 }
 

@@ -206,7 +206,7 @@ impl Reader {
             LocateMessage::LocateRefused { request, denial } => {
                 self.handle_denial(router, ReadId(request.0), denial)
             }
-            LocateMessage::Lanes { root, lanes } => self.connect_lanes(now, root, lanes),
+            LocateMessage::Premiere { root, duration } => self.handle_premiere(now, root, duration),
             _ => {}
         }
     }
@@ -235,6 +235,7 @@ impl Node for Reader {
         self.process_endpoint_events(now);
         self.handle_open_timeouts(now);
         self.handle_locate_timeouts(now);
+        self.warm_premieres(now);
     }
 
     fn poll_output(&mut self) -> Option<Output> {

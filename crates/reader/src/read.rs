@@ -9,7 +9,7 @@ use blindcast_format::{
 use blindcast_peer::{Endpoint, FetchId, FetchReport, SourceSet};
 use blindcast_protocol::{
     Priority, RouterId, Timestamp,
-    locate::{ChunkPosition, Located, ReadMode},
+    locate::{ChunkPosition, LocateMessage, Located, ReadMode},
     signal::{PreparedOffer, Source},
 };
 
@@ -252,6 +252,13 @@ impl Reader {
         if active.parts.is_empty() {
             let chunks = active.chunks.drain(..).flatten().collect();
             let report = ReadReport { completed: now - active.started_at, ..active.report };
+            if active.mode == ReadMode::Seek {
+                let latency_ms = report.completed.as_millis().try_into().unwrap_or(u16::MAX);
+                self.endpoint.send_to_gateway(
+                    Priority::Control,
+                    LocateMessage::SeekCompleted { latency_ms },
+                );
+            }
             self.cancel(read);
             self.events.push_back(ReaderEvent::ReadCompleted { read, chunks, report });
         }

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_format::{MerkleRoot, SignedHeader, Ticket, VerifiedHeader};
-use blindcast_peer::SourceSet;
+use blindcast_format::{MerkleRoot, SegmentIndex, SignedHeader, Ticket, VerifiedHeader};
 use blindcast_protocol::{
     Priority, RequestId, RouterId, Timestamp,
     locate::{Denial, LANE_COUNT, LocateMessage},
@@ -15,6 +14,9 @@ use crate::{ReadError, Reader, ReaderEvent};
 const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Shorter than the time after which a router releases an idle viewer's lanes.
+const WARM_INTERVAL: Duration = Duration::from_secs(6);
+
 #[derive(Debug)]
 pub(crate) struct Title {
     ticket: Ticket,
@@ -24,7 +26,14 @@ pub(crate) struct Title {
     /// Routers to which the current ticket was sent in their current session.
     routers: Vec<RouterId>,
     pending: Option<PendingOpen>,
+    premiere: Option<Premiere>,
     pub(crate) lanes: Vec<Option<Source>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Premiere {
+    warm_at: Timestamp,
+    ends_at: Timestamp,
 }
 
 #[derive(Debug)]
@@ -36,6 +45,13 @@ struct PendingOpen {
 
 impl Title {
     pub(crate) fn get_timeout(&self) -> Option<Timestamp> {
+        self.get_retry_time()
+            .into_iter()
+            .chain(self.premiere.map(|premiere| premiere.warm_at))
+            .min()
+    }
+
+    fn get_retry_time(&self) -> Option<Timestamp> {
         self.pending.as_ref().map(|pending| pending.retry_at)
     }
 }
@@ -55,7 +71,15 @@ impl Reader {
         let request = self.allocate_request();
         self.titles.insert(
             root,
-            Title { ticket, request, header, routers: Vec::new(), pending: Some(pending), lanes },
+            Title {
+                ticket,
+                request,
+                header,
+                routers: Vec::new(),
+                pending: Some(pending),
+                premiere: None,
+                lanes,
+            },
         );
         self.open_titles_on_new_routers();
     }
@@ -128,7 +152,7 @@ impl Reader {
         while let Some((&root, title)) = self
             .titles
             .iter_mut()
-            .find(|(_, title)| title.get_timeout().is_some_and(|at| at <= now))
+            .find(|(_, title)| title.get_retry_time().is_some_and(|at| at <= now))
         {
             let pending = title.pending.as_mut().expect("only a pending title has a timeout");
             if pending.fails_at <= now {
@@ -142,12 +166,29 @@ impl Reader {
         }
     }
 
-    pub(crate) fn connect_lanes(&mut self, now: Timestamp, root: MerkleRoot, lanes: Vec<Source>) {
-        if let Some(title) = self.titles.get_mut(&root).filter(|_| lanes.len() == LANE_COUNT) {
-            title.lanes = lanes.into_iter().map(Some).collect();
-            let sources =
-                SourceSet { holders: Vec::new(), lanes: title.lanes.clone(), is_hot: true };
-            self.endpoint.connect_sources(now, &sources);
+    pub(crate) fn handle_premiere(&mut self, now: Timestamp, root: MerkleRoot, duration: Duration) {
+        if let Some(title) = self.titles.get_mut(&root) {
+            let warm_at = title.premiere.map_or(now, |premiere| premiere.warm_at);
+            title.premiere = Some(Premiere { warm_at, ends_at: now + duration });
+        }
+    }
+
+    /// Renews the lanes of announced titles. A router assigns them to any request for the title.
+    pub(crate) fn warm_premieres(&mut self, now: Timestamp) {
+        let mut requests = Vec::new();
+        for (&root, title) in &mut self.titles {
+            title.premiere.take_if(|premiere| premiere.ends_at <= now);
+            if let Some(premiere) =
+                title.premiere.as_mut().filter(|premiere| premiere.warm_at <= now)
+            {
+                premiere.warm_at = now + WARM_INTERVAL;
+                let range = title.ticket.get_unverified_claims().ranges.first();
+                requests
+                    .extend(range.map(|range| (root, (range.track, SegmentIndex(range.start)))));
+            }
+        }
+        for (root, position) in requests {
+            self.prepare(now, root, &[position]);
         }
     }
 }

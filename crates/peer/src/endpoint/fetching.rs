@@ -87,9 +87,7 @@ impl Endpoint {
                 .clamp(UNIT_BLOCK_COUNT_RANGE.0, UNIT_BLOCK_COUNT_RANGE.1)
         };
         // Aligned units are the same for every reader, so caches never split them.
-        let aligned_blocks =
-            BlockRange { start: blocks.start - blocks.start % unit_length, ..blocks };
-        let units = aligned_blocks.split(unit_length).map(|unit| unit.intersect(blocks)).collect();
+        let units = blocks.split_aligned(unit_length).collect();
         let spec = FetchSpec { pack, units, priority, is_interactive: deadline.is_some() };
         let fetch = self.launch_fetch(now, spec, sources, deadline);
         self.process_changes(now);

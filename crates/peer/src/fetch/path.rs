@@ -18,12 +18,20 @@ pub(super) const INITIAL_WINDOW: f64 = 12_000.0;
 pub struct Affinity {
     pub period: u32,
     pub residues: Range<u32>,
-    /// Whether the path may also take over the late units of other paths.
+    /// If false, the path may also take over the late units of other paths.
     pub is_exclusive: bool,
 }
 
 impl Affinity {
-    pub(super) fn contains(&self, blocks: BlockRange) -> bool {
+    pub fn for_lane(lane: usize, lane_count: usize) -> Self {
+        Self {
+            period: lane_count as u32,
+            residues: lane as u32..lane as u32 + 1,
+            is_exclusive: true,
+        }
+    }
+
+    pub fn contains(&self, blocks: BlockRange) -> bool {
         self.residues.contains(&(blocks.start / UNIT_BLOCK_COUNT % self.period))
     }
 }
