@@ -11,5 +11,7 @@ pub use description::{
     Candidate, CandidateAddress, CandidateKind, Description, DescriptionError, DtlsRole,
 };
 pub use frame::{FrameError, MAX_FRAME_LENGTH};
-pub use multiplexer::{Limits, LinkError, LinkKind, Multiplexer, Tap, Transmit};
+pub use multiplexer::{
+    Limits, LinkError, LinkKind, MAX_BUFFERED_LENGTH, Multiplexer, Tap, Transmit,
+};
 pub use traffic::{Traffic, TrafficCounters};

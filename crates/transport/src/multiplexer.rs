@@ -22,6 +22,9 @@ use crate::{
 const PRIORITY_COUNT: usize = Priority::ALL.len();
 const MIB: usize = 1024 * 1024;
 
+/// Bytes. A data channel is writable while its `bufferedAmount` is below this value.
+pub const MAX_BUFFERED_LENGTH: usize = 64 * 1024;
+
 /// Observes the encoding of each received message.
 pub type Tap = Arc<dyn Fn(&[u8]) + Send + Sync>;
 

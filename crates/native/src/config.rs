@@ -1,0 +1,40 @@
+//! Driver settings.
+
+use std::net::IpAddr;
+
+use blindcast_transport::{Limits, Tap};
+
+use crate::LinkShape;
+
+#[derive(Clone)]
+pub struct DriverConfig {
+    /// Emulates an access link for benchmarks and tests.
+    pub shape: Option<LinkShape>,
+    /// Drops every UDP datagram, as a restrictive firewall does.
+    pub is_udp_blocked: bool,
+    /// The address to bind and to announce. By default the UDP socket announces the local
+    /// addresses of the node's WebSockets, and binds to loopback if the first of them is loopback
+    /// and to all interfaces otherwise.
+    pub udp_ip: Option<IpAddr>,
+    /// 0 selects a free port.
+    pub udp_port: u16,
+    /// Root certificates for `wss` URLs, in addition to the system's.
+    pub trusted_certificates_pem: Option<Vec<u8>>,
+    pub tap: Option<Tap>,
+    /// Bytes. A longer received message closes its link.
+    pub max_websocket_message_length: usize,
+}
+
+impl Default for DriverConfig {
+    fn default() -> Self {
+        Self {
+            shape: None,
+            is_udp_blocked: false,
+            udp_ip: None,
+            udp_port: 0,
+            trusted_certificates_pem: None,
+            tap: None,
+            max_websocket_message_length: Limits::default().max_websocket_message_length,
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The state that WebSocket links and data channel links share.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+};
+
+use blindcast_protocol::{Input, LinkId, Timestamp};
+use blindcast_transport::Multiplexer;
+
+use crate::shaping::Shaper;
+
+pub(crate) struct LinkContext {
+    pub(crate) now: Timestamp,
+    pub(crate) multiplexer: Multiplexer,
+    /// Inputs that the node has not handled yet.
+    pub(crate) inputs: VecDeque<Input>,
+    pub(crate) shaper: Option<Shaper>,
+    pub(crate) is_silent: bool,
+}
+
+impl LinkContext {
+    pub(crate) fn receive_frame(&mut self, link: LinkId, frame: &[u8]) {
+        self.multiplexer.receive_frame(link, frame, |message| {
+            self.inputs.push_back(Input::Received { link, message });
+        });
+    }
+
+    pub(crate) fn report_closed(&mut self, link: LinkId, reason: impl ToString) {
+        self.multiplexer.remove_link(link);
+        self.inputs.push_back(Input::Closed { link, reason: reason.to_string() });
+    }
+}
+
+/// One timer per link. A timer that moves later fires early, and its link then sets it again, so
+/// the deadlines that every packet postpones cost nothing.
+#[derive(Default)]
+pub(crate) struct LinkTimers(BinaryHeap<Reverse<(Timestamp, LinkId)>>);
+
+impl LinkTimers {
+    /// `armed_time` is the link's record of its earliest entry.
+    pub(crate) fn arm(
+        &mut self,
+        link: LinkId,
+        armed_time: &mut Option<Timestamp>,
+        deadline: Option<Timestamp>,
+    ) {
+        if let Some(deadline) = deadline
+            && armed_time.is_none_or(|armed_time| deadline < armed_time)
+        {
+            *armed_time = Some(deadline);
+            self.0.push(Reverse((deadline, link)));
+        }
+    }
+
+    /// Removes the entries that are due. The caller ignores one that differs from `armed_time`.
+    pub(crate) fn take_expired(&mut self, now: Timestamp) -> Vec<(Timestamp, LinkId)> {
+        let mut expired = Vec::new();
+        while self.get_deadline().is_some_and(|deadline| deadline <= now) {
+            expired.extend(self.0.pop().map(|Reverse(entry)| entry));
+        }
+        expired
+    }
+
+    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+        self.0.peek().map(|Reverse((deadline, _))| *deadline)
+    }
+}

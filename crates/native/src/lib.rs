@@ -1,0 +1,23 @@
+//! Runs any [`Node`](blindcast_protocol::Node) on tokio, over WebSockets and WebRTC data channels.
+//!
+//! One task does all of a node's network I/O, so a message reaches the node without crossing a
+//! channel or a thread, and a process can host one node or hundreds.
+
+mod clock;
+mod config;
+mod context;
+mod driver;
+mod handle;
+mod sctp;
+mod shaping;
+mod webrtc;
+mod websocket;
+
+pub use blindcast_transport::{Tap, Traffic, TrafficCounters};
+pub use clock::get_time;
+pub use config::DriverConfig;
+pub use driver::{Driver, spawn};
+pub use handle::Handle;
+pub use shaping::LinkShape;
+pub use webrtc::serve_stun;
+pub use websocket::bind_listener;

@@ -1,0 +1,276 @@
+//! An SCTP association (RFC 9260) with one reliable ordered stream, as a data channel needs.
+//!
+//! It sends and acknowledges as Chromium does, so that a native node is neither faster nor slower
+//! than a browser. The tests compare it with `dcsctp`, the port of Chromium's implementation,
+//! which is too slow to use here (journal/webrtc-stack.md).
+//!
+//! Polling order: after every other call, drain [`Association::poll_packet`].
+
+mod congestion;
+mod packet;
+mod receiver;
+mod sender;
+
+use std::{collections::VecDeque, time::Duration};
+
+use blindcast_protocol::Timestamp;
+use blindcast_transport::MAX_FRAME_LENGTH;
+use bytes::{BufMut, Bytes, TryGetError};
+
+use self::{
+    congestion::MAX_BACKOFF,
+    packet::{
+        Init, chunk_type, find_cookie, finish_packet, list_chunks, start_packet, write_element,
+    },
+    receiver::{RECEIVE_WINDOW, Receiver},
+    sender::Sender,
+};
+use crate::clock::find_earliest;
+
+/// Bytes. The unit of the congestion window.
+const MTU: usize = 1191;
+const MAX_PACKET_LENGTH: usize = MTU / 4 * 4;
+
+/// Packets that one sent message, acknowledgement or timeout may release.
+const MAX_BURST: u8 = 4;
+
+const INITIAL_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum SctpError {
+    #[error("closed by the remote node")]
+    Closed,
+    #[error("malformed SCTP chunk")]
+    Malformed,
+    #[error("message on stream {stream} with protocol {protocol}: expected binary on stream 0")]
+    UnexpectedMessage { stream: u16, protocol: u32 },
+    #[error("data channel message exceeds {MAX_FRAME_LENGTH} bytes")]
+    MessageTooLong,
+}
+
+impl From<TryGetError> for SctpError {
+    fn from(_: TryGetError) -> Self {
+        Self::Malformed
+    }
+}
+
+#[derive(Debug)]
+enum State {
+    Connecting {
+        /// The INIT or COOKIE ECHO packet that awaits its reply.
+        request: Vec<u8>,
+        /// Known from the INIT ACK.
+        remote: Option<Init>,
+        timeout: Duration,
+        deadline: Timestamp,
+    },
+    Established {
+        remote_tag: u32,
+        sender: Box<Sender>,
+        receiver: Receiver,
+    },
+}
+
+#[derive(Debug)]
+pub(crate) struct Association {
+    local: Init,
+    state: State,
+    control_packets: VecDeque<Vec<u8>>,
+    /// Packets left in the current burst.
+    burst_allowance: u8,
+}
+
+impl Association {
+    /// Starts the handshake. In WebRTC both ends do so at once.
+    pub(crate) fn connect(now: Timestamp, verification_tag: u32, first_tsn: u32) -> Self {
+        let receive_window = RECEIVE_WINDOW as u32;
+        let local = Init { verification_tag: verification_tag.max(1), receive_window, first_tsn };
+        let request = create_packet(0, chunk_type::INIT, |packet| local.write(packet));
+        let control_packets = VecDeque::from([request.clone()]);
+        Self { local, state: await_reply(now, request, None), control_packets, burst_allowance: 0 }
+    }
+
+    pub(crate) fn is_established(&self) -> bool {
+        matches!(self.state, State::Established { .. })
+    }
+
+    /// Returns the bytes that wait for the window, as a browser's `bufferedAmount` does.
+    pub(crate) fn get_unsent_length(&self) -> usize {
+        self.get_sender().map_or(0, Sender::get_unsent_length)
+    }
+
+    /// Returns whether every message has been acknowledged.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.get_sender().is_none_or(Sender::is_idle)
+    }
+
+    fn get_sender(&self) -> Option<&Sender> {
+        if let State::Established { sender, .. } = &self.state { Some(sender) } else { None }
+    }
+
+    /// Queues a non-empty message on an established association.
+    pub(crate) fn send_message(&mut self, message: Bytes) {
+        if let State::Established { sender, .. } = &mut self.state {
+            sender.push_message(message);
+            self.burst_allowance = MAX_BURST;
+        }
+    }
+
+    /// Tells the peer that the association has ended.
+    pub(crate) fn abort(&mut self) {
+        if let State::Established { remote_tag, .. } = self.state {
+            self.control_packets.push_back(create_packet(remote_tag, chunk_type::ABORT, |_| ()));
+        }
+    }
+
+    /// Passes each completed message to `deliver`. An error ends the association.
+    pub(crate) fn handle_packet(
+        &mut self,
+        now: Timestamp,
+        packet: &[u8],
+        mut deliver: impl FnMut(&[u8]),
+    ) -> Result<(), SctpError> {
+        let mut has_data = false;
+        for chunk in list_chunks(packet) {
+            match (chunk.tag, &mut self.state) {
+                ([chunk_type::DATA, flags], State::Established { receiver, .. }) => {
+                    receiver.handle_data(flags, chunk.value, &mut deliver)?;
+                    has_data = true;
+                }
+                ([chunk_type::SACK, _], State::Established { sender, .. }) => {
+                    sender.handle_sack(now, chunk.value)?;
+                    self.burst_allowance = MAX_BURST;
+                }
+                ([chunk_type::HEARTBEAT, _], State::Established { remote_tag, .. }) => {
+                    let reply = create_packet(*remote_tag, chunk_type::HEARTBEAT_ACK, |packet| {
+                        packet.put_slice(chunk.value);
+                    });
+                    self.control_packets.push_back(reply);
+                }
+                ([chunk_type::ABORT | chunk_type::SHUTDOWN, _], _) => {
+                    return Err(SctpError::Closed);
+                }
+                ([kind, _], _) => self.handle_handshake_chunk(now, kind, chunk.value)?,
+            }
+        }
+        if let (true, State::Established { receiver, .. }) = (has_data, &mut self.state) {
+            receiver.finish_packet(now);
+            if receiver.is_ack_due(now) {
+                self.burst_allowance = MAX_BURST;
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_handshake_chunk(
+        &mut self,
+        now: Timestamp,
+        kind: u8,
+        mut value: &[u8],
+    ) -> Result<(), SctpError> {
+        match (kind, &self.state) {
+            (chunk_type::INIT, _) => {
+                let remote = Init::read(&mut value)?;
+                let reply =
+                    create_packet(remote.verification_tag, chunk_type::INIT_ACK, |packet| {
+                        self.local.write(packet);
+                        remote.write_cookie(packet);
+                    });
+                self.control_packets.push_back(reply);
+            }
+            (chunk_type::INIT_ACK, State::Connecting { remote: None, .. }) => {
+                let remote = Init::read(&mut value)?;
+                let cookie = find_cookie(value).ok_or(SctpError::Malformed)?;
+                let tag = remote.verification_tag;
+                let request = create_packet(tag, chunk_type::COOKIE_ECHO, |p| p.put_slice(cookie));
+                self.control_packets.push_back(request.clone());
+                self.state = await_reply(now, request, Some(remote));
+            }
+            (chunk_type::COOKIE_ECHO, _) => {
+                let remote = Init::read(&mut value)?;
+                let reply = create_packet(remote.verification_tag, chunk_type::COOKIE_ACK, |_| ());
+                self.control_packets.push_back(reply);
+                self.establish(remote);
+            }
+            (chunk_type::COOKIE_ACK, &State::Connecting { remote: Some(remote), .. }) => {
+                self.establish(remote);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn establish(&mut self, remote: Init) {
+        if !self.is_established() {
+            self.state = State::Established {
+                remote_tag: remote.verification_tag,
+                sender: Box::new(Sender::new(&self.local, &remote)),
+                receiver: Receiver::new(remote.first_tsn),
+            };
+        }
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Timestamp) {
+        match &mut self.state {
+            State::Connecting { request, timeout, deadline, .. } if *deadline <= now => {
+                self.control_packets.push_back(request.clone());
+                *timeout = (*timeout * 2).min(MAX_BACKOFF);
+                *deadline = now + *timeout;
+            }
+            State::Connecting { .. } => {}
+            State::Established { sender, receiver, .. } => {
+                if sender.handle_timeout(now) || receiver.is_ack_due(now) {
+                    self.burst_allowance = MAX_BURST;
+                }
+            }
+        }
+    }
+
+    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+        match &self.state {
+            State::Connecting { deadline, .. } => Some(*deadline),
+            State::Established { sender, receiver, .. } => {
+                find_earliest([sender.get_deadline(), receiver.get_deadline()])
+            }
+        }
+    }
+
+    /// Replaces the content of `packet` with the next packet. Returns false if there is none.
+    pub(crate) fn poll_packet(&mut self, now: Timestamp, packet: &mut Vec<u8>) -> bool {
+        if let Some(control_packet) = self.control_packets.pop_front() {
+            packet.clone_from(&control_packet);
+            return true;
+        }
+        let State::Established { remote_tag, sender, receiver } = &mut self.state else {
+            return false;
+        };
+        if self.burst_allowance == 0 {
+            return false;
+        }
+        start_packet(packet, *remote_tag);
+        if receiver.is_ack_due(now) || sender.has_data_to_send() {
+            receiver.write_ack(packet);
+        }
+        sender.write_chunks(now, packet);
+        let has_chunks = finish_packet(packet);
+        self.burst_allowance = if has_chunks { self.burst_allowance - 1 } else { 0 };
+        has_chunks
+    }
+}
+
+fn await_reply(now: Timestamp, request: Vec<u8>, remote: Option<Init>) -> State {
+    let timeout = INITIAL_HANDSHAKE_TIMEOUT;
+    State::Connecting { request, remote, timeout, deadline: now + timeout }
+}
+
+fn create_packet(
+    verification_tag: u32,
+    kind: u8,
+    write_value: impl FnOnce(&mut Vec<u8>),
+) -> Vec<u8> {
+    let mut packet = Vec::new();
+    start_packet(&mut packet, verification_tag);
+    write_element(&mut packet, [kind, 0], write_value);
+    finish_packet(&mut packet);
+    packet
+}

@@ -1,0 +1,230 @@
+//! The data channel links of a node, all on one UDP socket.
+
+mod channel;
+mod dtls;
+mod gatherer;
+mod ice;
+mod stun;
+mod table;
+mod udp;
+
+use std::{
+    net::{IpAddr, Ipv6Addr, SocketAddr},
+    task::Context,
+};
+
+use blindcast_protocol::{Input, LinkId, Timestamp, signal::SessionDescription};
+use blindcast_transport::{Candidate, CandidateAddress, CandidateKind, Description};
+pub use stun::serve_stun;
+
+use self::{gatherer::Gatherer, stun::Binding, table::ChannelTable, udp::DatagramSocket};
+use crate::{DriverConfig, clock::find_earliest, context::LinkContext};
+
+/// The most recent addresses are kept when the host moves between networks.
+const MAX_HOST_ADDRESS_COUNT: usize = 4;
+
+pub(crate) struct Channels {
+    table: ChannelTable,
+    gatherer: Gatherer,
+    /// Bound at first use, so a router has none.
+    socket: Option<DatagramSocket>,
+    /// `None` selects by the first of `host_ips`.
+    bind_ip: Option<IpAddr>,
+    bind_port: u16,
+    is_udp_blocked: bool,
+    host_ips: Vec<IpAddr>,
+    /// Links whose local description waits for the socket or for the first STUN response.
+    undescribed_links: Vec<LinkId>,
+}
+
+impl Channels {
+    pub(crate) fn new(config: &DriverConfig) -> Self {
+        Self {
+            table: ChannelTable::default(),
+            gatherer: Gatherer::default(),
+            socket: None,
+            bind_ip: config.udp_ip,
+            bind_port: config.udp_port,
+            is_udp_blocked: config.is_udp_blocked,
+            host_ips: config.udp_ip.into_iter().filter(|ip| !ip.is_unspecified()).collect(),
+            undescribed_links: Vec::new(),
+        }
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.table.is_empty() && self.table.resources.outbound.is_empty()
+    }
+
+    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+        let outbound = &self.table.resources.outbound;
+        find_earliest([
+            self.table.get_deadline(),
+            self.gatherer.get_deadline(),
+            self.socket.as_ref().and_then(|socket| socket.get_deadline(outbound)),
+        ])
+    }
+
+    /// Records the local address of a WebSocket as a host candidate.
+    pub(crate) fn add_local_ip(&mut self, ip: IpAddr) {
+        let bound_ip = self.socket.as_ref().map(|socket| socket.get_local_address().ip());
+        let is_bound_to_all = bound_ip.or(self.bind_ip).is_none_or(|ip| ip.is_unspecified());
+        if is_bound_to_all && !self.host_ips.contains(&ip) {
+            self.host_ips.insert(0, ip);
+            self.host_ips.truncate(MAX_HOST_ADDRESS_COUNT);
+        }
+    }
+
+    pub(crate) fn set_stun_servers(&mut self, addresses: Vec<String>) {
+        self.gatherer.set_servers(addresses);
+    }
+
+    pub(crate) fn create_offer(&mut self, link: LinkId) {
+        self.table.insert(link, true);
+        self.undescribed_links.push(link);
+    }
+
+    pub(crate) fn accept_offer(
+        &mut self,
+        context: &mut LinkContext,
+        link: LinkId,
+        offer: &SessionDescription,
+    ) {
+        self.table.insert(link, false);
+        self.undescribed_links.push(link);
+        self.accept_answer(context, link, offer);
+    }
+
+    pub(crate) fn accept_answer(
+        &mut self,
+        context: &mut LinkContext,
+        link: LinkId,
+        answer: &SessionDescription,
+    ) {
+        let (now, is_local) = (context.now, self.host_ips.iter().any(IpAddr::is_loopback));
+        self.table.update(context, link, |channel| {
+            let description = Description::decode(answer)?;
+            channel.set_remote(now, &description, list_usable_addresses(&description, is_local));
+            Ok(())
+        });
+    }
+
+    pub(crate) fn send_frame(&mut self, context: &mut LinkContext, link: LinkId, frame: Vec<u8>) {
+        self.table.update(context, link, |channel| {
+            channel.send_frame(frame);
+            Ok(())
+        });
+    }
+
+    pub(crate) fn begin_closing(&mut self, context: &mut LinkContext, link: LinkId) {
+        let now = context.now;
+        self.table.update(context, link, |channel| {
+            channel.begin_closing(now);
+            Ok(())
+        });
+    }
+
+    pub(crate) fn finish_sending(&mut self, context: &mut LinkContext, link: LinkId) {
+        self.table.update(context, link, |channel| {
+            channel.finish_sending();
+            Ok(())
+        });
+    }
+
+    pub(crate) fn remove(&mut self, context: &mut LinkContext, link: LinkId) {
+        self.table.remove(context, link);
+    }
+
+    /// Handles received datagrams and timeouts. Returns whether the socket may have more.
+    pub(crate) fn receive(&mut self, task: &mut Context<'_>, context: &mut LinkContext) -> bool {
+        let has_more = self.socket.as_mut().is_some_and(|socket| {
+            socket.receive(task, context, |context, source, datagram| {
+                // The first byte tells STUN from DTLS (RFC 7983).
+                if self.is_udp_blocked {
+                } else if datagram.first().is_some_and(|byte| *byte > 3) {
+                    self.table.handle_dtls(context, source, datagram);
+                } else if let Some(message) = Binding::parse(datagram)
+                    && !self.gatherer.handle_response(context.now, source, &message)
+                {
+                    self.table.handle_stun(context, source, &message);
+                }
+            })
+        });
+        self.table.handle_timeouts(context);
+        has_more
+    }
+
+    /// Completes pending descriptions and sends the datagrams that are due.
+    pub(crate) fn flush(&mut self, task: &mut Context<'_>, context: &mut LinkContext) {
+        if self.socket.is_none() && (self.gatherer.has_servers() || !self.table.is_empty()) {
+            self.bind_socket(context);
+        }
+        let outbound = &mut self.table.resources.outbound;
+        let Some(socket) = &mut self.socket else { return outbound.clear() };
+        self.gatherer.poll(task, context.now, |server, request| {
+            outbound.send(context, server, &[], request);
+        });
+        if self.is_udp_blocked {
+            outbound.clear();
+        }
+        socket.flush(task, context.now, outbound);
+        let port = socket.get_local_address().port();
+        if !self.undescribed_links.is_empty() && !self.gatherer.is_gathering() {
+            self.describe_links(context, port);
+        }
+    }
+
+    fn bind_socket(&mut self, context: &mut LinkContext) {
+        let Some(&host_ip) = self.host_ips.first() else { return };
+        let default_ip = if host_ip.is_loopback() { host_ip } else { Ipv6Addr::UNSPECIFIED.into() };
+        let address = SocketAddr::new(self.bind_ip.unwrap_or(default_ip), self.bind_port);
+        match DatagramSocket::bind(address) {
+            Ok(socket) => {
+                self.socket = Some(socket);
+                // Initializing the crypto library is slow, so the first offer must not wait for it.
+                self.table.resources.get_identity();
+            }
+            Err(error) => {
+                for link in std::mem::take(&mut self.undescribed_links) {
+                    tracing::warn!(%address, %error, "cannot bind the UDP socket");
+                    self.table.remove(context, link);
+                    context.report_closed(link, format!("cannot bind UDP {address}: {error}"));
+                }
+            }
+        }
+    }
+
+    fn describe_links(&mut self, context: &mut LinkContext, port: u16) {
+        let hosts: Vec<_> = self.host_ips.iter().map(|ip| SocketAddr::new(*ip, port)).collect();
+        let reflexive = self.gatherer.list_addresses().filter(|address| !hosts.contains(address));
+        let candidates: Vec<_> = (hosts.iter().map(|address| (CandidateKind::Host, *address)))
+            .chain(reflexive.map(|address| (CandidateKind::ServerReflexive, address)))
+            .map(|(kind, address)| Candidate { kind, address: CandidateAddress::Ip(address) })
+            .collect();
+        let fingerprint = self.table.resources.get_identity().fingerprint;
+        for link in std::mem::take(&mut self.undescribed_links) {
+            if let Some(channel) = self.table.get_channel(link) {
+                let description = channel.describe(fingerprint, candidates.clone()).encode();
+                context.inputs.push_back(Input::Described { link, description });
+            }
+        }
+    }
+}
+
+/// Skips mDNS names, whose owners' checks reveal their addresses, and addresses that are not one
+/// remote host. Loopback is allowed only if `is_local`, that is, if the routers are on it too.
+fn list_usable_addresses(
+    description: &Description,
+    is_local: bool,
+) -> impl Iterator<Item = SocketAddr> {
+    description.candidates.iter().filter_map(move |candidate| {
+        let CandidateAddress::Ip(address) = candidate.address else { return None };
+        let address = udp::to_canonical(address);
+        let is_excluded = match address.ip() {
+            ip if ip.is_unspecified() || ip.is_multicast() => true,
+            ip if ip.is_loopback() => !is_local,
+            IpAddr::V4(ip) => ip.is_broadcast() || ip.is_link_local(),
+            IpAddr::V6(ip) => ip.is_unicast_link_local(),
+        };
+        (!is_excluded && address.port() != 0).then_some(address)
+    })
+}

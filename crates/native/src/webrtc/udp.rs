@@ -1,0 +1,233 @@
+//! A node's UDP socket, with batched system calls and the shaper's queues.
+
+use std::{
+    cell::RefCell,
+    collections::VecDeque,
+    io::{self, IoSliceMut},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    task::{Context, Poll},
+};
+
+use blindcast_protocol::Timestamp;
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use socket2::{Domain, Socket, Type};
+use tokio::{io::Interest, net::UdpSocket};
+
+use crate::{clock::find_earliest, context::LinkContext, shaping::Direction};
+
+/// Bytes. With segmentation offload, one buffer holds many datagrams of one peer.
+const BATCH_LENGTH: usize = 64 * 1024;
+const MAX_SEND_BATCH_LENGTH: usize = 63 * 1024;
+const RECEIVE_BATCH_COUNT: usize = 16;
+
+/// Bytes requested for each kernel buffer. The system's limit may be lower.
+const SOCKET_BUFFER_LENGTH: usize = 4 * 1024 * 1024;
+
+thread_local! {
+    /// Shared by the drivers on a thread. Only the pages that datagrams reach become resident.
+    static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; RECEIVE_BATCH_COUNT * BATCH_LENGTH]);
+}
+
+pub(super) fn to_canonical(address: SocketAddr) -> SocketAddr {
+    match address.ip().to_canonical() {
+        ip @ IpAddr::V4(_) => SocketAddr::new(ip, address.port()),
+        IpAddr::V6(_) => address,
+    }
+}
+
+struct Datagram {
+    release_time: Timestamp,
+    address: SocketAddr,
+    bytes: Vec<u8>,
+}
+
+/// Datagrams that wait for the shaper or for the end of the step.
+#[derive(Default)]
+pub(super) struct DatagramQueue(VecDeque<Datagram>);
+
+impl DatagramQueue {
+    /// Queues an outgoing datagram that consists of `prefix` and `body`.
+    pub(super) fn send(
+        &mut self,
+        context: &mut LinkContext,
+        address: SocketAddr,
+        prefix: &[u8],
+        body: &[u8],
+    ) {
+        if let Some(release_time) = schedule(context, Direction::Uplink, prefix.len() + body.len())
+        {
+            self.0.push_back(Datagram { release_time, address, bytes: [prefix, body].concat() });
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    fn get_deadline(&self) -> Option<Timestamp> {
+        self.0.front().map(|datagram| datagram.release_time)
+    }
+
+    /// Copies the leading due datagrams that one system call can send, and returns their count.
+    ///
+    /// They have one destination and one length, except that the last may be shorter.
+    fn copy_batch(&self, now: Timestamp, max_count: usize, buffer: &mut [u8]) -> (usize, usize) {
+        let (first, mut count, mut length) = (&self.0[0], 0, 0);
+        for datagram in self.0.iter().take(max_count) {
+            let end = length + datagram.bytes.len();
+            if datagram.release_time > now
+                || datagram.address != first.address
+                || datagram.bytes.len() > first.bytes.len()
+                || length != count * first.bytes.len()
+                || end > MAX_SEND_BATCH_LENGTH
+            {
+                break;
+            }
+            buffer[length..end].copy_from_slice(&datagram.bytes);
+            (count, length) = (count + 1, end);
+        }
+        (count, length)
+    }
+}
+
+/// Returns when a datagram passes the node's link, or `None` if it is lost.
+fn schedule(context: &mut LinkContext, direction: Direction, length: usize) -> Option<Timestamp> {
+    match &mut context.shaper {
+        _ if context.is_silent => None,
+        Some(shaper) => shaper.schedule_datagram(context.now, direction, length),
+        None => Some(context.now),
+    }
+}
+
+pub(super) struct DatagramSocket {
+    socket: UdpSocket,
+    state: UdpSocketState,
+    local_address: SocketAddr,
+    inbound: DatagramQueue,
+    is_send_blocked: bool,
+}
+
+impl DatagramSocket {
+    /// The unspecified IPv6 address also receives IPv4, and stands for it on a host without IPv6.
+    pub(super) fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = match bind_socket(address) {
+            Err(_) if address.is_ipv6() && address.ip().is_unspecified() => {
+                bind_socket((Ipv4Addr::UNSPECIFIED, address.port()).into())
+            }
+            result => result,
+        }?;
+        let state = UdpSocketState::new((&socket).into())?;
+        let socket = UdpSocket::from_std(socket.into())?;
+        let local_address = socket.local_addr()?;
+        let inbound = DatagramQueue::default();
+        Ok(Self { socket, state, local_address, inbound, is_send_blocked: false })
+    }
+
+    pub(super) fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    pub(super) fn get_deadline(&self, outbound: &DatagramQueue) -> Option<Timestamp> {
+        let send_time = outbound.get_deadline().filter(|_| !self.is_send_blocked);
+        find_earliest([self.inbound.get_deadline(), send_time])
+    }
+
+    /// Passes one batch of datagrams to `deliver`. Returns whether the socket may have more.
+    pub(super) fn receive(
+        &mut self,
+        task: &mut Context<'_>,
+        context: &mut LinkContext,
+        mut deliver: impl FnMut(&mut LinkContext, SocketAddr, &[u8]),
+    ) -> bool {
+        while let Some(due) = self.inbound.0.pop_front_if(|next| next.release_time <= context.now) {
+            deliver(context, due.address, &due.bytes);
+        }
+        if self.socket.poll_recv_ready(task).is_pending() {
+            return false;
+        }
+        BUFFER.with_borrow_mut(|buffer| {
+            let mut metadata = [RecvMeta::default(); RECEIVE_BATCH_COUNT];
+            let batch_count = self.read_batches(buffer, &mut metadata);
+            for (batch, meta) in buffer.chunks(BATCH_LENGTH).zip(&metadata[..batch_count]) {
+                let address = to_canonical(meta.addr);
+                for bytes in batch[..meta.len].chunks(meta.stride.max(1)) {
+                    match schedule(context, Direction::Downlink, bytes.len()) {
+                        Some(time) if time <= context.now => deliver(context, address, bytes),
+                        Some(release_time) => {
+                            let bytes = bytes.to_vec();
+                            self.inbound.0.push_back(Datagram { release_time, address, bytes });
+                        }
+                        None => {}
+                    }
+                }
+            }
+        });
+        self.socket.poll_recv_ready(task).is_ready()
+    }
+
+    fn read_batches(&self, buffer: &mut [u8], metadata: &mut [RecvMeta]) -> usize {
+        let mut batches = buffer.chunks_mut(BATCH_LENGTH).map(IoSliceMut::new);
+        let mut batches: [_; RECEIVE_BATCH_COUNT] =
+            std::array::from_fn(|_| batches.next().expect("the buffer holds every batch"));
+        let mut batch_count = 0;
+        // Other errors report an earlier datagram that was not delivered.
+        let _ = self.socket.try_io(Interest::READABLE, || {
+            batch_count = self.state.recv((&self.socket).into(), &mut batches, metadata)?;
+            // A short read has emptied the socket, which saves the call that would find it empty.
+            let is_drained = batch_count < RECEIVE_BATCH_COUNT.min(quinn_udp::BATCH_SIZE);
+            if is_drained { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
+        });
+        batch_count
+    }
+
+    /// Sends the datagrams of `outbound` that are due.
+    pub(super) fn flush(
+        &mut self,
+        task: &mut Context<'_>,
+        now: Timestamp,
+        outbound: &mut DatagramQueue,
+    ) {
+        self.is_send_blocked = false;
+        while let Some(first) = outbound.0.front().filter(|first| first.release_time <= now) {
+            if !matches!(self.socket.poll_send_ready(task), Poll::Ready(Ok(()))) {
+                self.is_send_blocked = true;
+                return;
+            }
+            let destination = match (first.address, self.local_address) {
+                (SocketAddr::V4(address), SocketAddr::V6(_)) => {
+                    (address.ip().to_ipv6_mapped(), address.port()).into()
+                }
+                (address, _) => address,
+            };
+            let segment_size = Some(first.bytes.len());
+            BUFFER.with_borrow_mut(|buffer| {
+                let (count, length) =
+                    outbound.copy_batch(now, self.state.max_gso_segments(), buffer);
+                let contents = &buffer[..length];
+                let transmit =
+                    Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+                let send = || self.state.try_send((&self.socket).into(), &transmit);
+                let result = self.socket.try_io(Interest::WRITABLE, send);
+                // Any other error, such as an unreachable candidate, is a lost datagram.
+                if !result.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+                    outbound.0.drain(..count);
+                }
+            });
+        }
+    }
+}
+
+fn bind_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    socket.set_recv_buffer_size(SOCKET_BUFFER_LENGTH)?;
+    socket.set_send_buffer_size(SOCKET_BUFFER_LENGTH)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
+}

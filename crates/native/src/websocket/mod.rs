@@ -1,0 +1,248 @@
+//! The WebSocket links of a node.
+//!
+//! Each link has its own waker, so a step polls only the links that are ready.
+
+mod socket;
+mod stream;
+
+use std::{
+    io,
+    net::IpAddr,
+    sync::{Arc, Mutex},
+    task::{Context, Poll, Wake, Waker},
+    time::Duration,
+};
+
+use blindcast_protocol::{Input, LinkId, Timestamp};
+use blindcast_transport::LinkKind;
+use futures_util::{future::BoxFuture, task::AtomicWaker};
+use rustc_hash::FxHashMap;
+pub use socket::bind_listener;
+pub(crate) use socket::{BoxedSocket, upgrade_request};
+
+use self::{socket::Dialer, stream::FrameStream};
+use crate::{
+    clock::find_earliest,
+    context::{LinkContext, LinkTimers},
+    shaping::Shaper,
+};
+
+/// How long a closing link may take to send its control messages and its close frame.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+struct ReadyLinks {
+    links: Mutex<Vec<LinkId>>,
+    driver: AtomicWaker,
+}
+
+impl ReadyLinks {
+    fn lock_links(&self) -> std::sync::MutexGuard<'_, Vec<LinkId>> {
+        self.links.lock().expect("no code panics while it holds the list of ready links")
+    }
+}
+
+struct LinkWaker {
+    link: LinkId,
+    ready: Arc<ReadyLinks>,
+}
+
+impl Wake for LinkWaker {
+    fn wake(self: Arc<Self>) {
+        self.ready.lock_links().push(self.link);
+        self.ready.driver.wake();
+    }
+}
+
+enum State {
+    Connecting(BoxFuture<'static, io::Result<(BoxedSocket, IpAddr)>>),
+    Open(FrameStream),
+}
+
+struct Link {
+    state: State,
+    waker: Waker,
+    armed_time: Option<Timestamp>,
+    close_deadline: Option<Timestamp>,
+    /// The multiplexer has no further frames.
+    is_sending_finished: bool,
+    is_flush_queued: bool,
+}
+
+pub(crate) struct WebSockets {
+    links: FxHashMap<LinkId, Link>,
+    ready: Arc<ReadyLinks>,
+    unflushed_links: Vec<LinkId>,
+    timers: LinkTimers,
+    dialer: Dialer,
+    next_accepted_link: LinkId,
+    local_ips: Vec<IpAddr>,
+}
+
+impl WebSockets {
+    pub(crate) fn new(trusted_certificates_pem: Option<&[u8]>) -> io::Result<Self> {
+        Ok(Self {
+            links: FxHashMap::default(),
+            ready: Arc::default(),
+            unflushed_links: Vec::new(),
+            timers: LinkTimers::default(),
+            dialer: Dialer::new(trusted_certificates_pem)?,
+            next_accepted_link: LinkId::FIRST_ACCEPTED,
+            local_ips: Vec::new(),
+        })
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.links.is_empty()
+    }
+
+    pub(crate) fn contains(&self, link: LinkId) -> bool {
+        self.links.contains_key(&link)
+    }
+
+    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+        self.timers.get_deadline()
+    }
+
+    /// Returns the local addresses of the connections that opened since the last call.
+    pub(crate) fn take_local_ips(&mut self) -> Vec<IpAddr> {
+        std::mem::take(&mut self.local_ips)
+    }
+
+    pub(crate) fn connect(&mut self, context: &LinkContext, link: LinkId, url: String) {
+        let shaped_rtt = context.shaper.as_ref().map(Shaper::get_rtt);
+        self.insert(
+            link,
+            State::Connecting(Box::pin(self.dialer.clone().connect(url, shaped_rtt))),
+        );
+    }
+
+    pub(crate) fn accept(&mut self, context: &mut LinkContext, socket: BoxedSocket) -> LinkId {
+        let link = self.next_accepted_link;
+        self.next_accepted_link.0 += 1;
+        context.multiplexer.add_link(link, LinkKind::WebSocket);
+        self.insert(link, State::Open(FrameStream::new(socket, context.shaper.as_ref())));
+        link
+    }
+
+    fn insert(&mut self, link: LinkId, state: State) {
+        let waker = Waker::from(Arc::new(LinkWaker { link, ready: self.ready.clone() }));
+        waker.wake_by_ref();
+        let entry = Link {
+            state,
+            waker,
+            armed_time: None,
+            close_deadline: None,
+            is_sending_finished: false,
+            is_flush_queued: false,
+        };
+        self.links.insert(link, entry);
+    }
+
+    /// Drops the connection without a closing handshake.
+    pub(crate) fn remove(&mut self, link: LinkId) {
+        self.links.remove(&link);
+    }
+
+    pub(crate) fn begin_closing(&mut self, context: &mut LinkContext, link: LinkId) {
+        let Some(entry) = self.links.get_mut(&link) else { return };
+        let timeout =
+            if matches!(entry.state, State::Open(_)) { CLOSE_TIMEOUT } else { Duration::ZERO };
+        entry.close_deadline.get_or_insert(context.now + timeout);
+        self.timers.arm(link, &mut entry.armed_time, entry.close_deadline);
+    }
+
+    pub(crate) fn finish_sending(&mut self, link: LinkId) {
+        if let Some(entry) = self.links.get_mut(&link) {
+            entry.is_sending_finished = true;
+            self.unflushed_links.push(link);
+        }
+    }
+
+    pub(crate) fn send_frame(&mut self, context: &mut LinkContext, link: LinkId, frame: Vec<u8>) {
+        let Some(Link { state: State::Open(stream), is_flush_queued, .. }) =
+            self.links.get_mut(&link)
+        else {
+            return;
+        };
+        stream.push_frame(context, frame.into());
+        if !stream.has_room(context) {
+            context.multiplexer.set_writable(link, false);
+        }
+        if !std::mem::replace(is_flush_queued, true) {
+            self.unflushed_links.push(link);
+        }
+    }
+
+    pub(crate) fn wake_all(&mut self) {
+        self.ready.lock_links().extend(self.links.keys());
+    }
+
+    /// Polls the links whose socket is ready or whose timer has expired.
+    pub(crate) fn receive(&mut self, task: &mut Context<'_>, context: &mut LinkContext) {
+        self.ready.driver.register(task.waker());
+        let mut ready_links = std::mem::take(&mut *self.ready.lock_links());
+        if context.is_silent {
+            return;
+        }
+        for (time, link) in self.timers.take_expired(context.now) {
+            let armed_time = self.links.get_mut(&link).map(|entry| &mut entry.armed_time);
+            if armed_time.and_then(|armed| armed.take_if(|armed| *armed == time)).is_some() {
+                ready_links.push(link);
+            }
+        }
+        for link in ready_links {
+            match self.read_link(context, link) {
+                Ok(()) => drop(self.write_link(context, link)),
+                Err(error) => {
+                    self.remove(link);
+                    context.report_closed(link, error);
+                }
+            }
+        }
+    }
+
+    /// Writes the frames of this step. Returns whether that made room on a link that was full.
+    pub(crate) fn flush(&mut self, context: &mut LinkContext) -> bool {
+        let mut has_unblocked_link = false;
+        for link in std::mem::take(&mut self.unflushed_links) {
+            has_unblocked_link |= self.write_link(context, link);
+        }
+        has_unblocked_link
+    }
+
+    fn read_link(&mut self, context: &mut LinkContext, link: LinkId) -> io::Result<()> {
+        let Some(entry) = self.links.get_mut(&link) else { return Ok(()) };
+        if entry.close_deadline.is_some_and(|deadline| deadline <= context.now) {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        let mut task = Context::from_waker(&entry.waker);
+        if let State::Connecting(connection) = &mut entry.state
+            && let Poll::Ready(result) = connection.as_mut().poll(&mut task)
+        {
+            let (socket, local_ip) = result?;
+            entry.state = State::Open(FrameStream::new(socket, context.shaper.as_ref()));
+            self.local_ips.push(local_ip);
+            context.inputs.push_back(Input::Opened { link });
+        }
+        match &mut entry.state {
+            State::Open(stream) => stream.read_frames(&mut task, context, link),
+            State::Connecting(_) => Ok(()),
+        }
+    }
+
+    /// Returns whether the link was full and now has room.
+    fn write_link(&mut self, context: &mut LinkContext, link: LinkId) -> bool {
+        let Some(entry) = self.links.get_mut(&link) else { return false };
+        let State::Open(stream) = &mut entry.state else { return false };
+        entry.is_flush_queued = false;
+        let had_room = stream.has_room(context);
+        let mut task = Context::from_waker(&entry.waker);
+        stream.write_frames(&mut task, context, entry.is_sending_finished);
+        let has_room = stream.has_room(context);
+        context.multiplexer.set_writable(link, has_room);
+        let deadline = find_earliest([stream.get_deadline(), entry.close_deadline]);
+        self.timers.arm(link, &mut entry.armed_time, deadline);
+        has_room && !had_room
+    }
+}

@@ -1,0 +1,191 @@
+//! Client and server WebSockets behind one interface of binary messages.
+
+use std::{
+    future::ready,
+    io,
+    net::{IpAddr, SocketAddr},
+    pin::Pin,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use axum::{extract::ws, http::Uri, response::Response};
+use blindcast_transport::MAX_FRAME_LENGTH;
+use bytes::Bytes;
+use futures_util::{Sink, SinkExt, Stream, TryStreamExt};
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio_tungstenite::{Connector, tungstenite};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Bytes per connection. A router has thousands, and the buffer is cleared before every read.
+const SERVER_READ_BUFFER_LENGTH: usize = 4 * 1024;
+const CLIENT_READ_BUFFER_LENGTH: usize = 2 * MAX_FRAME_LENGTH;
+
+/// Connections that wait for `accept`. All peers of a failed router arrive at once.
+const LISTEN_BACKLOG: u32 = 8192;
+
+pub(crate) trait FrameSocket:
+    Stream<Item = io::Result<Bytes>> + Sink<Bytes, Error = io::Error> + Send
+{
+}
+
+impl<S> FrameSocket for S where
+    S: Stream<Item = io::Result<Bytes>> + Sink<Bytes, Error = io::Error> + Send
+{
+}
+
+pub(crate) type BoxedSocket = Pin<Box<dyn FrameSocket>>;
+
+/// Binds a router's listener. Accepted connections inherit its low-latency socket options.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = create_tcp_socket(address)?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+fn create_tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_nodelay(true)?;
+    // Unsent bytes in the kernel cannot be overtaken by a more urgent message.
+    #[cfg(target_os = "linux")]
+    SockRef::from(&socket).set_tcp_notsent_lowat(2 * MAX_FRAME_LENGTH as u32)?;
+    Ok(socket)
+}
+
+/// Adapts a WebSocket whose message type is `M`. `get_frame` returns `None` for a ping or close.
+fn box_socket<S, M, E>(socket: S, get_frame: fn(M) -> Option<Bytes>) -> BoxedSocket
+where
+    S: Stream<Item = Result<M, E>> + Sink<M, Error = E> + Send + 'static,
+    M: From<Vec<u8>> + Send + 'static,
+    E: std::error::Error + Send + Sync + 'static,
+{
+    let socket = socket.sink_map_err(io::Error::other).map_err(io::Error::other);
+    let socket = socket.try_filter_map(move |message| ready(Ok(get_frame(message))));
+    Box::pin(socket.with(|frame: Bytes| ready(Ok(M::from(frame.into())))))
+}
+
+pub(crate) fn upgrade_request(
+    request: ws::WebSocketUpgrade,
+    accept: impl FnOnce(BoxedSocket) + Send + 'static,
+) -> Response {
+    request
+        .read_buffer_size(SERVER_READ_BUFFER_LENGTH)
+        .max_frame_size(MAX_FRAME_LENGTH)
+        .max_message_size(MAX_FRAME_LENGTH)
+        .on_upgrade(|socket| async move {
+            accept(box_socket(socket, |message| {
+                matches!(message, ws::Message::Binary(_) | ws::Message::Text(_))
+                    .then(|| message.into_data())
+            }));
+        })
+}
+
+/// Opens client WebSockets.
+#[derive(Clone)]
+pub(super) struct Dialer {
+    extra_roots: Arc<rustls::RootCertStore>,
+    /// Built at the first `wss` connection, because the system's roots take memory.
+    tls_config: Arc<OnceLock<Arc<rustls::ClientConfig>>>,
+}
+
+impl Dialer {
+    pub(super) fn new(trusted_certificates_pem: Option<&[u8]>) -> io::Result<Self> {
+        let create_error = |cause: &dyn std::fmt::Display| {
+            io::Error::other(format!("invalid trusted certificates: {cause}"))
+        };
+        let mut roots = rustls::RootCertStore::empty();
+        if let Some(pem) = trusted_certificates_pem {
+            for certificate in CertificateDer::pem_slice_iter(pem) {
+                let certificate = certificate.map_err(|error| create_error(&error))?;
+                roots.add(certificate).map_err(|error| create_error(&error))?;
+            }
+            if roots.is_empty() {
+                return Err(create_error(&"the PEM data has no CERTIFICATE section"));
+            }
+        }
+        Ok(Self { extra_roots: Arc::new(roots), tls_config: Arc::default() })
+    }
+
+    /// Returns the socket and its local address. `shaped_rtt` is the RTT of an emulated link.
+    pub(super) async fn connect(
+        self,
+        url: String,
+        shaped_rtt: Option<Duration>,
+    ) -> io::Result<(BoxedSocket, IpAddr)> {
+        let shaped_rtt = shaped_rtt.filter(|rtt| !rtt.is_zero());
+        if let Some(rtt) = shaped_rtt {
+            // TCP, TLS and the upgrade request. The shaper delays the router's first message.
+            tokio::time::sleep(rtt * 5 / 2).await;
+        }
+        let connection = self.open_websocket(&url, shaped_rtt.is_some());
+        let result = tokio::time::timeout(CONNECT_TIMEOUT, connection).await;
+        result
+            .unwrap_or_else(|_| Err(io::Error::other(format!("no reply in {CONNECT_TIMEOUT:?}"))))
+            .map_err(|error| io::Error::other(format!("cannot connect to {url}: {error}")))
+    }
+
+    async fn open_websocket(
+        &self,
+        url: &str,
+        is_shaped: bool,
+    ) -> io::Result<(BoxedSocket, IpAddr)> {
+        let uri: Uri = url.parse().map_err(io::Error::other)?;
+        let (connector, default_port) = match uri.scheme_str() {
+            Some("ws") => (Connector::Plain, 80),
+            Some("wss") => (Connector::Rustls(self.get_tls_config()), 443),
+            _ => return Err(io::Error::other("the URL must start with ws:// or wss://")),
+        };
+        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+        let stream = connect_tcp(host, uri.port_u16().unwrap_or(default_port), is_shaped).await?;
+        let local_ip = stream.local_addr()?.ip();
+        let config = tungstenite::protocol::WebSocketConfig::default()
+            .read_buffer_size(CLIENT_READ_BUFFER_LENGTH)
+            .max_frame_size(Some(MAX_FRAME_LENGTH))
+            .max_message_size(Some(MAX_FRAME_LENGTH));
+        let handshake = tokio_tungstenite::client_async_tls_with_config(
+            uri,
+            stream,
+            Some(config),
+            Some(connector),
+        );
+        let (socket, _) = handshake.await.map_err(io::Error::other)?;
+        let socket = box_socket(socket, |message: tungstenite::Message| {
+            (message.is_binary() || message.is_text()).then(|| message.into_data())
+        });
+        Ok((socket, local_ip))
+    }
+
+    fn get_tls_config(&self) -> Arc<rustls::ClientConfig> {
+        let create_config = || {
+            let mut roots = (*self.extra_roots).clone();
+            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+            let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+            let builder = rustls::ClientConfig::builder_with_provider(provider)
+                .with_safe_default_protocol_versions()
+                .expect("the default provider supports the default versions");
+            Arc::new(builder.with_root_certificates(roots).with_no_client_auth())
+        };
+        self.tls_config.get_or_init(create_config).clone()
+    }
+}
+
+async fn connect_tcp(host: &str, port: u16, is_shaped: bool) -> io::Result<TcpStream> {
+    let mut last_error = io::Error::other(format!("host {host:?} has no address"));
+    for address in tokio::net::lookup_host((host, port)).await? {
+        let socket = create_tcp_socket(address)?;
+        if is_shaped {
+            // A large loopback window would hide the shaped link's backpressure from the router.
+            socket.set_recv_buffer_size(2 * MAX_FRAME_LENGTH as u32)?;
+            SockRef::from(&socket).set_tcp_mss(MAX_FRAME_LENGTH as u32 / 2)?;
+        }
+        match socket.connect(address).await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
+}

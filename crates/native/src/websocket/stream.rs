@@ -1,0 +1,141 @@
+//! One open WebSocket, optionally behind the shaper's TCP model.
+
+use std::{
+    collections::VecDeque,
+    io,
+    task::{Context, Poll, ready},
+};
+
+use blindcast_protocol::{LinkId, Timestamp};
+use blindcast_transport::MAX_FRAME_LENGTH;
+use bytes::Bytes;
+
+use super::BoxedSocket;
+use crate::{
+    clock::find_earliest,
+    context::LinkContext,
+    shaping::{Direction, Shaper, TcpFlow},
+};
+
+/// Bytes gathered for one write system call.
+const MAX_UNFLUSHED_LENGTH: usize = 4 * MAX_FRAME_LENGTH;
+
+/// Frames read in one turn, so that one connection cannot delay the others.
+const MAX_FRAMES_PER_READ: usize = 32;
+
+pub(super) struct FrameStream {
+    socket: BoxedSocket,
+    /// Frames that the socket has not taken yet.
+    outbound: VecDeque<Bytes>,
+    /// Bytes in `outbound` and in the socket's write buffer.
+    unflushed_length: usize,
+    is_blocked: bool,
+    uplink: Option<Box<TcpFlow>>,
+    downlink: Option<Box<TcpFlow>>,
+    /// Why the socket ended. It is reported after the frames that the model still delays.
+    end_reason: Option<io::Error>,
+}
+
+impl FrameStream {
+    pub(super) fn new(socket: BoxedSocket, shaper: Option<&Shaper>) -> Self {
+        let create_flow = |direction| Box::new(TcpFlow::new(direction));
+        Self {
+            socket,
+            outbound: VecDeque::new(),
+            unflushed_length: 0,
+            is_blocked: false,
+            uplink: shaper.map(|_| create_flow(Direction::Uplink)),
+            downlink: shaper
+                .filter(|shaper| !shaper.get_rtt().is_zero())
+                .map(|_| create_flow(Direction::Downlink)),
+            end_reason: None,
+        }
+    }
+
+    pub(super) fn has_room(&self, context: &LinkContext) -> bool {
+        !self.is_blocked
+            && self.unflushed_length < MAX_UNFLUSHED_LENGTH
+            && has_flow_room(&self.uplink, context)
+    }
+
+    pub(super) fn push_frame(&mut self, context: &mut LinkContext, frame: Bytes) {
+        if let (Some(flow), Some(shaper)) = (&mut self.uplink, &mut context.shaper) {
+            flow.push_frame(context.now, shaper, frame);
+        } else {
+            self.unflushed_length += frame.len();
+            self.outbound.push_back(frame);
+        }
+    }
+
+    /// Writes the frames that are due, then the close frame if `is_last` and nothing is left.
+    pub(super) fn write_frames(
+        &mut self,
+        task: &mut Context<'_>,
+        context: &mut LinkContext,
+        is_last: bool,
+    ) {
+        while let Some(frame) = pop_due_frame(&mut self.uplink, context) {
+            self.unflushed_length += frame.len();
+            self.outbound.push_back(frame);
+        }
+        let is_last = is_last && self.uplink.as_ref().is_none_or(|flow| flow.is_empty());
+        // After a write error, the read side delivers what did arrive and then reports the end.
+        self.is_blocked = !matches!(self.poll_write(task, is_last), Poll::Ready(Ok(())));
+    }
+
+    fn poll_write(&mut self, task: &mut Context<'_>, is_last: bool) -> Poll<io::Result<()>> {
+        while !self.outbound.is_empty() {
+            ready!(self.socket.as_mut().poll_ready(task))?;
+            let frame = self.outbound.pop_front().expect("the queue is not empty");
+            self.socket.as_mut().start_send(frame)?;
+        }
+        if self.unflushed_length > 0 {
+            ready!(self.socket.as_mut().poll_flush(task))?;
+            self.unflushed_length = 0;
+        }
+        if is_last { self.socket.as_mut().poll_close(task) } else { Poll::Ready(Ok(())) }
+    }
+
+    /// Passes received frames to the multiplexer. An error means that the connection has ended.
+    pub(super) fn read_frames(
+        &mut self,
+        task: &mut Context<'_>,
+        context: &mut LinkContext,
+        link: LinkId,
+    ) -> io::Result<()> {
+        while let Some(frame) = pop_due_frame(&mut self.downlink, context) {
+            context.receive_frame(link, &frame);
+        }
+        let mut frame_count = 0;
+        while self.end_reason.is_none() && has_flow_room(&self.downlink, context) {
+            if frame_count == MAX_FRAMES_PER_READ {
+                task.waker().wake_by_ref();
+                break;
+            }
+            frame_count += 1;
+            let Poll::Ready(item) = self.socket.as_mut().poll_next(task) else { break };
+            let item = item.unwrap_or_else(|| Err(io::Error::other("closed by the remote node")));
+            match (item, &mut self.downlink, &mut context.shaper) {
+                (Ok(frame), Some(flow), Some(shaper)) => {
+                    flow.push_frame(context.now, shaper, frame)
+                }
+                (Ok(frame), ..) => context.receive_frame(link, &frame),
+                (Err(error), ..) => self.end_reason = Some(error),
+            }
+        }
+        let is_drained = self.downlink.as_ref().is_none_or(|flow| flow.is_empty());
+        self.end_reason.take_if(|_| is_drained).map_or(Ok(()), Err)
+    }
+
+    pub(super) fn get_deadline(&self) -> Option<Timestamp> {
+        find_earliest([&self.uplink, &self.downlink].map(|flow| flow.as_ref()?.get_deadline()))
+    }
+}
+
+fn has_flow_room(flow: &Option<Box<TcpFlow>>, context: &LinkContext) -> bool {
+    flow.as_ref().zip(context.shaper.as_ref()).is_none_or(|(flow, shaper)| flow.has_room(shaper))
+}
+
+fn pop_due_frame(flow: &mut Option<Box<TcpFlow>>, context: &mut LinkContext) -> Option<Bytes> {
+    flow.as_mut()?.pop_frame(context.now, context.shaper.as_mut()?)
+}
