@@ -16,7 +16,14 @@ pub(crate) struct LinkContext {
     /// Inputs that the node has not handled yet.
     pub(crate) inputs: VecDeque<Input>,
     pub(crate) shaper: Option<Shaper>,
-    pub(crate) is_silent: bool,
+    pub(crate) outage: Outage,
+}
+
+/// The directions in which an emulated network failure passes nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Outage {
+    pub(crate) is_inbound_blocked: bool,
+    pub(crate) is_outbound_blocked: bool,
 }
 
 impl LinkContext {

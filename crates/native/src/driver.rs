@@ -22,7 +22,7 @@ use tokio::{
 use crate::{
     DriverConfig, Handle,
     clock::{find_earliest, get_time},
-    context::LinkContext,
+    context::{LinkContext, Outage},
     handle::Shared,
     shaping::Shaper,
     webrtc::Channels,
@@ -134,10 +134,9 @@ impl<N: Node> Driver<N> {
     fn exchange_control(&mut self) -> bool {
         let mut control = self.shared.lock_control();
         let Network { context, websockets, known_links, .. } = &mut *self.network;
-        if context.is_silent && !control.is_silent {
+        if std::mem::replace(&mut context.outage, control.outage) != control.outage {
             websockets.wake_all();
         }
-        context.is_silent = control.is_silent;
         for (socket, remote_ip) in control.accepted_sockets.drain(..) {
             let link = websockets.accept(context, socket);
             known_links.insert(link);
@@ -215,7 +214,7 @@ impl Network {
             multiplexer,
             inputs: VecDeque::new(),
             shaper: config.shape.map(Shaper::new),
-            is_silent: false,
+            outage: Outage::default(),
         };
         Ok(Self {
             context,
@@ -311,7 +310,7 @@ impl Network {
             context.report_closed(link, error);
         }
         let mut frame_count = 0;
-        while frame_count < MAX_FRAMES_PER_STEP && !context.is_silent {
+        while frame_count < MAX_FRAMES_PER_STEP && !context.outage.is_outbound_blocked {
             match context.multiplexer.poll_transmit(context.now) {
                 Some(Transmit::Frame { link, frame }) if self.websockets.contains(link) => {
                     self.websockets.send_frame(context, link, frame);
@@ -333,17 +332,16 @@ impl Network {
     }
 
     fn get_deadline(&self) -> Option<Timestamp> {
-        if self.context.is_silent {
-            return self.channels.get_deadline();
-        }
+        let LinkContext { multiplexer, outage, .. } = &self.context;
         find_earliest([
-            self.context.multiplexer.poll_timeout(),
+            multiplexer.poll_timeout().filter(|_| !outage.is_outbound_blocked),
             self.websockets.get_deadline(),
             self.channels.get_deadline(),
         ])
     }
 
     fn is_finished(&self) -> bool {
-        self.context.is_silent || (self.websockets.is_empty() && self.channels.is_idle())
+        self.context.outage.is_outbound_blocked
+            || (self.websockets.is_empty() && self.channels.is_idle())
     }
 }

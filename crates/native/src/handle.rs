@@ -12,6 +12,7 @@ use futures_util::task::AtomicWaker;
 use tokio::sync::watch;
 
 use crate::{
+    context::Outage,
     get_time,
     websocket::{BoxedSocket, upgrade_request},
 };
@@ -20,7 +21,7 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct Control {
     pub(crate) accepted_sockets: Vec<(BoxedSocket, IpAddr)>,
-    pub(crate) is_silent: bool,
+    pub(crate) outage: Outage,
     pub(crate) is_stopping: bool,
     pub(crate) traffic: Traffic,
 }
@@ -90,7 +91,13 @@ impl<N> Handle<N> {
 
     /// Stops or resumes all traffic without closing any socket, as a lost link does.
     pub fn set_silent(&self, is_silent: bool) {
-        self.guard.0.update_control(|control| control.is_silent = is_silent);
+        self.set_blocked(is_silent, is_silent);
+    }
+
+    /// Like [`Self::set_silent`] for each direction. Datagrams are lost and WebSocket frames wait.
+    pub fn set_blocked(&self, is_inbound_blocked: bool, is_outbound_blocked: bool) {
+        let outage = Outage { is_inbound_blocked, is_outbound_blocked };
+        self.guard.0.update_control(|control| control.outage = outage);
     }
 
     pub fn get_traffic(&self) -> Traffic {

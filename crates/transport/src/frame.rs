@@ -58,6 +58,10 @@ enum QueuedMessage {
 }
 
 impl QueuedMessage {
+    fn get_class_index(&self) -> usize {
+        usize::from(matches!(self, Self::Data { .. }))
+    }
+
     fn get_length(&self) -> usize {
         match self {
             Self::Encoded(bytes) => bytes.len(),
@@ -69,7 +73,8 @@ impl QueuedMessage {
 #[derive(Debug, Default)]
 pub(crate) struct Fragmenter {
     queue: VecDeque<QueuedMessage>,
-    queued_length: usize,
+    /// Bytes in `queue`, indexed by whether the message is data.
+    queued_lengths: [usize; 2],
     /// The encoding of a partly sent message, and the offset of its unsent part.
     started: Option<(Vec<u8>, usize)>,
 }
@@ -79,9 +84,9 @@ impl Fragmenter {
         self.started.is_none() && self.queue.is_empty()
     }
 
-    /// Returns the bytes of the messages that have not started.
-    pub(crate) fn get_queued_length(&self) -> usize {
-        self.queued_length
+    /// Returns the bytes of the data messages, or of the other messages, that have not started.
+    pub(crate) fn get_queued_length(&self, is_data: bool) -> usize {
+        self.queued_lengths[usize::from(is_data)]
     }
 
     pub(crate) fn push(&mut self, message: Message) {
@@ -93,7 +98,7 @@ impl Fragmenter {
             },
             _ => QueuedMessage::Encoded(message.encode()),
         };
-        self.queued_length += queued.get_length();
+        self.queued_lengths[queued.get_class_index()] += queued.get_length();
         self.queue.push_back(queued);
     }
 
@@ -102,7 +107,7 @@ impl Fragmenter {
             let is_match =
                 matches!(queued, QueuedMessage::Data { request, .. } if *request == discarded);
             if is_match {
-                self.queued_length -= queued.get_length();
+                self.queued_lengths[queued.get_class_index()] -= queued.get_length();
             }
             !is_match
         });
@@ -119,7 +124,8 @@ impl Fragmenter {
         counters: &mut TrafficCounters,
     ) -> Vec<u8> {
         let unsent_length = self.started.as_ref().map_or(0, |(bytes, offset)| bytes.len() - offset);
-        let capacity = 1 + PREFIX_LENGTH + unsent_length + self.queued_length;
+        let capacity =
+            1 + PREFIX_LENGTH + unsent_length + self.queued_lengths.iter().sum::<usize>();
         let mut frame = Vec::with_capacity(capacity.min(max_length));
         frame.push(FRAME_VERSION << 4 | priority as u8);
         loop {
@@ -137,7 +143,7 @@ impl Fragmenter {
             }) else {
                 return frame;
             };
-            self.queued_length -= next.get_length();
+            self.queued_lengths[next.get_class_index()] -= next.get_length();
             let (bytes, payload_length) = match next {
                 QueuedMessage::Encoded(bytes) => (bytes, None),
                 QueuedMessage::Data { message, .. } => {

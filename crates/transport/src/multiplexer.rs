@@ -54,8 +54,9 @@ pub struct Limits {
     pub max_channel_message_length: usize,
     /// Incomplete received messages of all links. Beyond it, the link that has the most fails.
     pub max_reassembly_length: usize,
-    /// Unsent messages of one link.
-    pub max_queued_length: usize,
+    /// Unsent pack bytes of one link, which a peer causes by requesting without receiving.
+    /// The link's other unsent messages together may have the maximum length of one message.
+    pub max_queued_payload_length: usize,
 }
 
 impl Default for Limits {
@@ -64,7 +65,16 @@ impl Default for Limits {
             max_websocket_message_length: 128 * MIB,
             max_channel_message_length: 3 * MIB,
             max_reassembly_length: 384 * MIB,
-            max_queued_length: 256 * MIB,
+            max_queued_payload_length: 64 * MIB,
+        }
+    }
+}
+
+impl Limits {
+    fn get_max_message_length(&self, kind: LinkKind) -> usize {
+        match kind {
+            LinkKind::WebSocket => self.max_websocket_message_length,
+            LinkKind::DataChannel => self.max_channel_message_length,
         }
     }
 }
@@ -191,10 +201,15 @@ impl Multiplexer {
         let Some(state) = self.links.get_mut(&link).filter(|state| !state.is_closing) else {
             return;
         };
+        let is_data = get_payload_length(&message).is_some();
         state.fragmenters[priority as usize].push(message);
         schedule_link(&mut self.schedules, link, state);
-        let limit = self.limits.max_queued_length;
-        if state.fragmenters.iter().map(Fragmenter::get_queued_length).sum::<usize>() > limit {
+        let length: usize = state.fragmenters.iter().map(|f| f.get_queued_length(is_data)).sum();
+        let limit = match is_data {
+            true => self.limits.max_queued_payload_length,
+            false => self.limits.get_max_message_length(state.kind),
+        };
+        if length > limit {
             self.fail_link(link, LinkError::QueueLimit { limit });
         }
     }
@@ -281,13 +296,10 @@ impl Multiplexer {
         let Some(state) = self.links.get_mut(&link).filter(|state| !state.is_closing) else {
             return Ok(());
         };
-        let (limit, counters) = match state.kind {
-            LinkKind::WebSocket => {
-                (self.limits.max_websocket_message_length, &mut self.traffic.websocket_received)
-            }
-            LinkKind::DataChannel => {
-                (self.limits.max_channel_message_length, &mut self.traffic.channel_received)
-            }
+        let limit = self.limits.get_max_message_length(state.kind);
+        let counters = match state.kind {
+            LinkKind::WebSocket => &mut self.traffic.websocket_received,
+            LinkKind::DataChannel => &mut self.traffic.channel_received,
         };
         let (priority, mut stream) = parse_frame(frame)?;
         let reassembler = &mut state.reassemblers[priority as usize];

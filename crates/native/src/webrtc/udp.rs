@@ -96,8 +96,12 @@ impl DatagramQueue {
 
 /// Returns when a datagram passes the node's link, or `None` if it is lost.
 fn schedule(context: &mut LinkContext, direction: Direction, length: usize) -> Option<Timestamp> {
+    let is_blocked = match direction {
+        Direction::Uplink => context.outage.is_outbound_blocked,
+        Direction::Downlink => context.outage.is_inbound_blocked,
+    };
     match &mut context.shaper {
-        _ if context.is_silent => None,
+        _ if is_blocked => None,
         Some(shaper) => shaper.schedule_datagram(context.now, direction, length),
         None => Some(context.now),
     }

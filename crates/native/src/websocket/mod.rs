@@ -23,7 +23,7 @@ pub(crate) use socket::{BoxedSocket, upgrade_request};
 use self::{socket::Dialer, stream::FrameStream};
 use crate::{
     clock::find_earliest,
-    context::{LinkContext, LinkTimers},
+    context::{LinkContext, LinkTimers, Outage},
     shaping::Shaper,
 };
 
@@ -182,9 +182,6 @@ impl WebSockets {
     pub(crate) fn receive(&mut self, task: &mut Context<'_>, context: &mut LinkContext) {
         self.ready.driver.register(task.waker());
         let mut ready_links = std::mem::take(&mut *self.ready.lock_links());
-        if context.is_silent {
-            return;
-        }
         for (time, link) in self.timers.take_expired(context.now) {
             let armed_time = self.links.get_mut(&link).map(|entry| &mut entry.armed_time);
             if armed_time.and_then(|armed| armed.take_if(|armed| *armed == time)).is_some() {
@@ -213,11 +210,16 @@ impl WebSockets {
 
     fn read_link(&mut self, context: &mut LinkContext, link: LinkId) -> io::Result<()> {
         let Some(entry) = self.links.get_mut(&link) else { return Ok(()) };
-        if entry.close_deadline.is_some_and(|deadline| deadline <= context.now) {
+        let Outage { is_inbound_blocked, is_outbound_blocked } = context.outage;
+        if !is_outbound_blocked && entry.close_deadline.is_some_and(|time| time <= context.now) {
             return Err(io::ErrorKind::TimedOut.into());
+        }
+        if is_inbound_blocked {
+            return Ok(());
         }
         let mut task = Context::from_waker(&entry.waker);
         if let State::Connecting(connection) = &mut entry.state
+            && !is_outbound_blocked
             && let Poll::Ready(result) = connection.as_mut().poll(&mut task)
         {
             let (socket, local_ip) = result?;
@@ -238,10 +240,13 @@ impl WebSockets {
         entry.is_flush_queued = false;
         let had_room = stream.has_room(context);
         let mut task = Context::from_waker(&entry.waker);
-        stream.write_frames(&mut task, context, entry.is_sending_finished);
+        if !context.outage.is_outbound_blocked {
+            stream.write_frames(&mut task, context, entry.is_sending_finished);
+        }
         let has_room = stream.has_room(context);
         context.multiplexer.set_writable(link, has_room);
-        let deadline = find_earliest([stream.get_deadline(), entry.close_deadline]);
+        let close_deadline = entry.close_deadline.filter(|_| !context.outage.is_outbound_blocked);
+        let deadline = find_earliest([stream.get_deadline(context.outage), close_deadline]);
         self.timers.arm(link, &mut entry.armed_time, deadline);
         has_room && !had_room
     }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use super::BoxedSocket;
 use crate::{
     clock::find_earliest,
-    context::LinkContext,
+    context::{LinkContext, Outage},
     shaping::{Direction, Shaper, TcpFlow},
 };
 
@@ -127,8 +127,10 @@ impl FrameStream {
         self.end_reason.take_if(|_| is_drained).map_or(Ok(()), Err)
     }
 
-    pub(super) fn get_deadline(&self) -> Option<Timestamp> {
-        find_earliest([&self.uplink, &self.downlink].map(|flow| flow.as_ref()?.get_deadline()))
+    pub(super) fn get_deadline(&self, outage: Outage) -> Option<Timestamp> {
+        let uplink = self.uplink.as_ref().filter(|_| !outage.is_outbound_blocked);
+        let downlink = self.downlink.as_ref().filter(|_| !outage.is_inbound_blocked);
+        find_earliest([uplink, downlink].map(|flow| flow?.get_deadline()))
     }
 }
 

@@ -1,0 +1,237 @@
+//! The driver's contract on real sockets, for both kinds of link.
+
+mod support;
+
+use std::{
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use blindcast_native::{DriverConfig, LinkShape};
+use blindcast_protocol::{LinkId, Output, Priority, RequestId, signal::SessionDescription};
+use blindcast_transport::{Candidate, CandidateAddress, CandidateKind, Description, LinkKind};
+use bytes::Bytes;
+use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
+use support::{Peer, create_data, create_shape};
+use tokio::time::timeout;
+
+const KINDS: [LinkKind; 2] = [LinkKind::WebSocket, LinkKind::DataChannel];
+
+/// How long a test watches for an input that must not arrive.
+const OBSERVATION_TIME: Duration = Duration::from_millis(400);
+
+async fn open_link(kind: LinkKind, config: DriverConfig) -> (Peer, LinkId, Peer, LinkId) {
+    let (mut local, mut remote) = (Peer::start(config), Peer::start(DriverConfig::default()));
+    let (local_link, remote_link) = match kind {
+        LinkKind::WebSocket => local.open_websocket(&mut remote).await,
+        LinkKind::DataChannel => local.open_channel(&mut remote).await,
+    };
+    (local, local_link, remote, remote_link)
+}
+
+#[tokio::test]
+async fn delivers_messages_intact_and_in_order_in_both_directions() {
+    for (kind, is_lossy) in KINDS.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
+        let config = if is_lossy { create_shape(4, 100, 0.02, 1) } else { DriverConfig::default() };
+        let (mut local, local_link, mut remote, remote_link) = open_link(kind, config).await;
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut payloads = Vec::new();
+        for request in 0..60 {
+            let mut bytes = vec![0; rng.random_range(0..1 << (request % 20))];
+            rng.fill_bytes(&mut bytes);
+            let bytes = Bytes::from(bytes);
+            local.send(local_link, Priority::Seek, create_data(request, bytes.clone()));
+            remote.send(remote_link, Priority::Bulk, create_data(request, bytes.clone()));
+            payloads.push((request, bytes));
+        }
+        for expected in payloads {
+            assert!(local.expect_data().await == expected, "{kind:?}");
+            assert!(remote.expect_data().await == expected, "{kind:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn urgent_message_overtakes_bulk_data_and_discard_drops_the_rest() {
+    for kind in KINDS {
+        let (local, link, mut remote, _) = open_link(kind, create_shape(10, 8, 0.0, 0)).await;
+        for _ in 0..400 {
+            local.send(link, Priority::Bulk, create_data(1, vec![0; 64 * 1024].into()));
+        }
+        assert_eq!(remote.expect_data().await.0, 1);
+        local.send(link, Priority::Seek, create_data(2, Bytes::new()));
+        while remote.expect_data().await.0 != 2 {}
+        local.push(Output::Discard { link, request: RequestId(1) });
+        local.send(link, Priority::Bulk, create_data(3, Bytes::new()));
+        while remote.expect_data().await.0 != 3 {}
+        let traffic = local.handle.get_traffic();
+        let count =
+            traffic.websocket_sent.data_message_count + traffic.channel_sent.data_message_count;
+        assert!(count < 200, "{kind:?} sent {count} messages");
+    }
+}
+
+#[tokio::test]
+async fn close_and_shutdown_deliver_control_messages_first() {
+    for (kind, is_shutdown) in KINDS.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
+        let (local, link, mut remote, _) = open_link(kind, create_shape(10, 100, 0.0, 0)).await;
+        local.send(link, Priority::Control, create_data(1, vec![0; 100_000].into()));
+        if is_shutdown {
+            local.handle.shutdown().await;
+        } else {
+            local.push(Output::Close { link });
+        }
+        assert_eq!(remote.expect_data().await.1.len(), 100_000);
+        assert_eq!(remote.expect_closed().await, "closed by the remote node", "{kind:?}");
+    }
+}
+
+#[tokio::test]
+async fn silent_node_passes_nothing_and_resumes_without_loss() {
+    for kind in KINDS {
+        let (mut local, local_link, mut remote, remote_link) =
+            open_link(kind, DriverConfig::default()).await;
+        local.handle.set_silent(true);
+        local.send(local_link, Priority::Seek, create_data(1, Bytes::new()));
+        remote.send(remote_link, Priority::Seek, create_data(2, Bytes::new()));
+        assert!(timeout(OBSERVATION_TIME, remote.receive_input()).await.is_err());
+        assert!(local.inputs.is_empty());
+        local.handle.set_blocked(true, false);
+        assert_eq!(remote.expect_data().await.0, 1);
+        assert!(local.inputs.is_empty());
+        local.handle.set_silent(false);
+        assert_eq!(local.expect_data().await.0, 2);
+    }
+}
+
+#[tokio::test]
+async fn shaped_link_is_no_faster_than_its_rate_and_delay() {
+    for kind in KINDS {
+        let (mut local, link, _remote, _) = open_link(kind, create_shape(100, 8, 0.0, 0)).await;
+        let start = Instant::now();
+        local.download(link, 1).await;
+        // Between peers the RTT is the mean of their values, and the remote peer's is 0.
+        let rtt_ms = if kind == LinkKind::WebSocket { 100 } else { 50 };
+        assert!(start.elapsed() > Duration::from_millis(rtt_ms - 2), "{kind:?}");
+        let start = Instant::now();
+        local.download(link, 1_000_000).await;
+        assert!(start.elapsed() > Duration::from_secs(1), "{kind:?}");
+    }
+}
+
+#[tokio::test]
+async fn router_uplink_is_shared_by_its_links() {
+    let shape = Some(LinkShape::limit_uplink(8_000_000));
+    let mut router = Peer::start(DriverConfig { shape, ..DriverConfig::default() });
+    let [mut first, mut second] = [(); 2].map(|()| Peer::start(DriverConfig::default()));
+    let links =
+        [first.open_websocket(&mut router).await.0, second.open_websocket(&mut router).await.0];
+    let start = Instant::now();
+    tokio::join!(first.download(links[0], 250_000), second.download(links[1], 250_000));
+    assert!(start.elapsed() > Duration::from_millis(500));
+}
+
+#[tokio::test]
+async fn tap_sees_every_received_message() {
+    let tapped = Arc::new(Mutex::new(Vec::new()));
+    let sink = tapped.clone();
+    let tap = Arc::new(move |bytes: &[u8]| sink.lock().unwrap().push(bytes.to_vec()));
+    let config = DriverConfig { tap: Some(tap), ..DriverConfig::default() };
+    let (mut local, _, remote, link) = open_link(LinkKind::DataChannel, config).await;
+    let message = create_data(1, vec![9; 50_000].into());
+    remote.send(link, Priority::Seek, message.clone());
+    local.expect_data().await;
+    assert!(*tapped.lock().unwrap() == [message.encode()]);
+}
+
+#[tokio::test]
+async fn oversized_message_closes_its_link() {
+    let config = DriverConfig { max_websocket_message_length: 1000, ..DriverConfig::default() };
+    let (mut local, _, mut remote, link) = open_link(LinkKind::WebSocket, config).await;
+    remote.send(link, Priority::Seek, create_data(1, vec![0; 2000].into()));
+    assert!(local.expect_closed().await.contains("exceeds the limit of 1000 bytes"));
+    remote.expect_closed().await;
+}
+
+#[tokio::test]
+async fn invalid_url_is_named() {
+    let mut peer = Peer::start(DriverConfig::default());
+    peer.create_link(|link| Output::Connect { link, url: "ftp://127.0.0.1/".to_owned() });
+    let expected = "cannot connect to ftp://127.0.0.1/: the URL must start with ws:// or wss://";
+    assert_eq!(peer.expect_closed().await, expected);
+}
+
+#[tokio::test]
+async fn simultaneous_channels_between_two_nodes_stay_separate() {
+    let [mut first, mut second] = [1, 2].map(|seed| Peer::start(create_shape(100, 100, 0.0, seed)));
+    let (first_link, first_offer) = first.create_offer().await;
+    let (second_link, second_offer) = second.create_offer().await;
+    let first_answer = second.accept_offer(first_offer).await;
+    let second_answer = first.accept_offer(second_offer).await;
+    first.push(Output::AcceptAnswer { link: first_link, answer: first_answer });
+    second.push(Output::AcceptAnswer { link: second_link, answer: second_answer });
+    for _ in 0..2 {
+        first.expect_open().await;
+        second.expect_open().await;
+    }
+    tokio::join!(first.download(first_link, 30_000), second.download(second_link, 20_000));
+}
+
+/// Connects with an answer that `alter` has changed, and returns the offerer and the answerer.
+async fn connect_with_answer(alter: impl FnOnce(&mut Description)) -> [Peer; 2] {
+    let [mut offerer, mut answerer] = [(); 2].map(|()| Peer::start(DriverConfig::default()));
+    let (link, offer) = offerer.create_offer().await;
+    let mut answer = Description::decode(&answerer.accept_offer(offer).await).unwrap();
+    alter(&mut answer);
+    offerer.push(Output::AcceptAnswer { link, answer: answer.encode() });
+    [offerer, answerer]
+}
+
+#[tokio::test]
+async fn rejects_certificate_with_other_fingerprint() {
+    let [mut offerer, _answerer] = connect_with_answer(|answer| answer.fingerprint[0] ^= 1).await;
+    assert!(offerer.expect_closed().await.contains("does not match the fingerprint"));
+}
+
+#[tokio::test]
+async fn does_not_connect_with_wrong_ice_password() {
+    let [mut offerer, _answerer] = connect_with_answer(|answer| answer.password.push('x')).await;
+    assert!(timeout(OBSERVATION_TIME, offerer.receive_input()).await.is_err());
+}
+
+#[tokio::test]
+async fn connects_to_peer_with_only_mdns_candidates() {
+    let address = CandidateAddress::Mdns { uuid: [1; 16], port: 9 };
+    let candidates = vec![Candidate { kind: CandidateKind::Host, address }];
+    let [mut offerer, _answerer] =
+        connect_with_answer(|answer| answer.candidates = candidates).await;
+    offerer.expect_open().await;
+}
+
+#[tokio::test]
+async fn malformed_offer_closes_its_link() {
+    let mut peer = Peer::start(DriverConfig::default());
+    let offer = SessionDescription(Bytes::from_static(&[9]));
+    peer.create_link(|link| Output::AcceptOffer { link, offer });
+    assert!(peer.expect_closed().await.contains("unsupported description version"));
+}
+
+#[tokio::test]
+async fn blocked_udp_opens_no_channel() {
+    let mut blocked = Peer::start(DriverConfig { is_udp_blocked: true, ..DriverConfig::default() });
+    let mut other = Peer::start(DriverConfig::default());
+    let (link, offer) = blocked.create_offer().await;
+    blocked.push(Output::AcceptAnswer { link, answer: other.accept_offer(offer).await });
+    assert!(timeout(OBSERVATION_TIME, blocked.receive_input()).await.is_err());
+}
+
+#[tokio::test]
+async fn idle_channel_stays_open_and_silent_peer_is_detected() {
+    let open = || open_link(LinkKind::DataChannel, DriverConfig::default());
+    let (mut idle, idle_link, _idle_remote, _) = open().await;
+    let (mut abandoned, _, silent, _) = open().await;
+    silent.handle.set_silent(true);
+    assert_eq!(abandoned.expect_closed().await, "nothing received for 15s");
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    idle.download(idle_link, 1).await;
+}
