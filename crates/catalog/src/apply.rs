@@ -7,7 +7,7 @@ use crate::{
     Change, Cluster, Command, Member, Outcome, Rejection, RouterRecord,
     schema::{
         Clusters, CounterRow, Counters, Members, PackRow, Packs, RemovedRouters, Routers,
-        Takedowns, UnknownSerials,
+        Takedowns, Titles, UnknownSerials,
     },
     table::{StorageError, StorageResult, WriteTables},
 };
@@ -83,6 +83,10 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
             }
             Command::SetRouter(ref router) => self.set_router(router)?,
             Command::RemoveRouter { id } => {
+                if self.tables.list_all::<Routers>()?.iter().all(|(other, _)| *other == id) {
+                    let reason = format!("router {} is the only router", id.0);
+                    return Err(Rejection::Invalid { reason }.into());
+                }
                 self.tables.remove::<Routers>(&id)?;
                 self.tables.insert::<RemovedRouters>(id, ())?;
                 self.changes.push(Change::RoutersChanged);
@@ -100,6 +104,7 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
                 self.revoke(requester, title, target)?;
             }
             Command::SetTakedown { title, is_taken_down: true } => {
+                self.tables.get::<Titles>(&title)?.ok_or(Rejection::TitleNotFound { title })?;
                 self.tables.insert::<Takedowns>(title, ())?;
                 self.changes.push(Change::AccessChanged(title));
             }

@@ -47,6 +47,8 @@ pub trait CatalogView: Send + Sync {
     /// Returns the titles of `owner`, or all titles, in ID order.
     fn list_titles(&self, owner: Option<PublicKey>) -> Vec<(TitleId, Title)>;
     fn is_taken_down(&self, title: TitleId) -> bool;
+    /// Returns true also after a storage failure.
+    fn is_revoked(&self, title: TitleId, target: RevocationTarget) -> bool;
     fn list_revision_roots(&self) -> Vec<MerkleRoot>;
     /// Takes about a microsecond for a cached revision, and milliseconds for another.
     fn get_revision(&self, root: MerkleRoot) -> Option<Arc<Revision>>;
@@ -152,6 +154,10 @@ impl<S: TableSource> CatalogView for S {
 
     fn is_taken_down(&self, title: TitleId) -> bool {
         self.read(|tables| tables.get::<Takedowns>(&title)).flatten().is_some()
+    }
+
+    fn is_revoked(&self, title: TitleId, target: RevocationTarget) -> bool {
+        self.read(|tables| tables.get::<Revocations>(&(title, target.to_key()))) != Some(None)
     }
 
     fn list_revision_roots(&self) -> Vec<MerkleRoot> {
