@@ -1,6 +1,207 @@
 //! Messages on links between routers.
+//!
+//! Each pair of routers has one link, which the router with the lower ID opens. After the
+//! acceptor's `SessionMessage::Challenge`, both prove that they have the cluster secret.
 
+use std::sync::Arc;
+
+use blindcast_format::{PackRef, PackSerial, PeerId, Signed};
 use serde::{Deserialize, Serialize};
 
+use crate::{
+    PeerAddress, RequestId, RouterId, Timestamp,
+    signal::Source,
+    storage::{DeletionNonce, Receipt},
+};
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum MeshMessage {}
+pub enum MeshMessage {
+    Hello { router: RouterId, nonce: [u8; 16], mac: [u8; 32] },
+    Accept { mac: [u8; 32] },
+    Heartbeat(Heartbeat),
+    Batch(Box<Batch>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// Routers whose heartbeats the sender receives, which exposes one-way and partial partitions.
+    pub heard: Vec<RouterId>,
+    pub is_degraded: bool,
+}
+
+/// One element of the ordered stream that replicates a gateway's part of the directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    /// Counts from 0 on each link. The first batches are a snapshot.
+    pub sequence: u64,
+    pub updates: Arc<[DirectoryUpdate]>,
+    /// True once this batch or an earlier one completes the snapshot.
+    pub is_snapshot_complete: bool,
+    pub load: GatewayLoad,
+    /// For the receiver alone. They are handled after `updates`.
+    pub requests: Vec<RouterRequest>,
+}
+
+/// Receivers ignore an update other than `Register` unless its sender is the tab's gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DirectoryUpdate {
+    /// Replaces the tab's record and inventory, unless the directory has a higher counter.
+    Register {
+        record: Box<TabRecord>,
+        serials: Vec<PackSerial>,
+    },
+    SetRecord(Box<TabRecord>),
+    Add {
+        tab: PeerId,
+        serial: PackSerial,
+    },
+    Remove {
+        tab: PeerId,
+        serial: PackSerial,
+    },
+    /// The tab probably moved to another gateway. It remains counted for a grace period.
+    Detach {
+        tab: PeerId,
+    },
+    Depart {
+        tab: PeerId,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TabRecord {
+    pub address: PeerAddress,
+    /// See `Registration::counter`.
+    pub counter: u64,
+    pub joined: Timestamp,
+    /// Hash of the tab's /24 or /48 network prefix.
+    pub prefix: u32,
+    /// Measured, and reduced to the volunteer's limit. 0 if unknown.
+    pub uplink_kbit_s: u32,
+    pub rtt_ms: u16,
+    pub is_direct: bool,
+    pub is_archive: bool,
+    /// False while the tab is silent or paused.
+    pub is_responsive: bool,
+    /// False while the tab is on probation after failed challenges or an unverified inventory.
+    pub is_trusted: bool,
+}
+
+impl TabRecord {
+    pub fn is_counted(&self) -> bool {
+        self.is_responsive && self.is_trusted && !self.is_archive
+    }
+}
+
+/// Capacity of the counted tabs of one gateway.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayLoad {
+    /// Further `Place` requests that the gateway can start or queue now.
+    pub credit: u32,
+    /// False after a restart of all routers, until the tabs have had time to register again.
+    pub is_established: bool,
+    pub tab_count: u32,
+    pub median_quota_bytes: u64,
+    pub direct: Space,
+    pub relay_only: Space,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Space {
+    pub quota_bytes: u64,
+    pub free_bytes: u64,
+    /// Free space of the emptiest tab.
+    pub max_free_bytes: u64,
+    /// Packs of the catalog's mean length that fit.
+    pub free_pack_count: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RouterRequest {
+    /// To a pack's coordinator: an uploader has the pack. Repeated until a tab holds it.
+    Offer {
+        serial: PackSerial,
+        uploader: Source,
+    },
+    /// To a gateway: make one replica on one of its tabs. Repeating it changes the urgency.
+    Place(Placement),
+    CancelPlacement {
+        serial: PackSerial,
+    },
+    /// To the coordinator: the result of `Place`.
+    Placed {
+        serial: PackSerial,
+        outcome: PlacementOutcome,
+    },
+    /// To a tab's gateway: a reader or another tab reported it.
+    Audit {
+        tab: PeerId,
+        serial: PackSerial,
+    },
+    /// To a tab's gateway, which replies with `Probed`.
+    Probe {
+        request: RequestId,
+        tab: PeerId,
+        pack: PackRef,
+        kind: ProbeKind,
+    },
+    Probed {
+        request: RequestId,
+        outcome: ProbeOutcome,
+    },
+    /// To a tab's gateway, which forwards it.
+    Delete {
+        tab: PeerId,
+        serial: PackSerial,
+        nonce: DeletionNonce,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Placement {
+    pub pack: PackRef,
+    pub method: PlacementMethod,
+    /// The pack is saved and has at most one counted holder.
+    pub is_urgent: bool,
+    pub allows_relay_only_tab: bool,
+    /// Failed attempts so far. Each one doubles the timeout.
+    pub attempt_count: u8,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PlacementMethod {
+    /// From the holders in the gateway's directory, and from `uploaders`.
+    Copy {
+        uploaders: Vec<Source>,
+    },
+    Reconstruct,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PlacementOutcome {
+    Stored,
+    /// No slot became free in time.
+    Busy,
+    /// Every tab of the gateway is full or already holds the pack.
+    NoSpace,
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProbeKind {
+    /// Read and verify a random block.
+    Challenge,
+    /// A challenge, and then a signature.
+    Receipt {
+        nonce: [u8; 16],
+    },
+    DeletionNonce,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ProbeOutcome {
+    Failed,
+    Passed,
+    Receipt(Box<Signed<Receipt>>),
+    DeletionNonce(DeletionNonce),
+}

@@ -1,0 +1,48 @@
+//! Configuration of a router.
+
+use std::time::Duration;
+
+use blindcast_protocol::RouterId;
+
+#[derive(Clone)]
+pub struct RouterConfig {
+    pub id: RouterId,
+    /// Shared by all routers. It authenticates mesh links and keys the deletion order.
+    pub cluster_secret: [u8; 32],
+    /// Rate of all egress, or `None` to send without pacing.
+    pub uplink_bytes_per_s: Option<u64>,
+    /// Random, except in simulations.
+    pub seed: u64,
+    /// Silence after which another router is declared dead. It must exceed several round trips.
+    pub router_timeout: Duration,
+    /// Sessions of tabs and clients, standby sessions included.
+    pub max_session_count: usize,
+    /// Sustained rate of messages from one client; tabs may send more. Block data is not counted.
+    pub max_requests_per_s: u32,
+}
+
+impl RouterConfig {
+    pub fn new(id: RouterId, cluster_secret: [u8; 32], seed: u64) -> Self {
+        Self {
+            id,
+            cluster_secret,
+            uplink_bytes_per_s: None,
+            seed,
+            router_timeout: Duration::from_millis(400),
+            max_session_count: 100_000,
+            max_requests_per_s: 2000,
+        }
+    }
+
+    /// Returns a seed that is distinct for each `purpose` and router, and secret.
+    pub(crate) fn derive_seed(&self, purpose: &str) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new_derive_key("blindcast v1 router seed");
+        hasher.update(&self.cluster_secret).update(&self.seed.to_le_bytes());
+        hasher.update(&self.id.0.to_le_bytes()).update(purpose.as_bytes()).finalize().into()
+    }
+}
+
+/// Returns the token with which an archive node registers. It does not reveal the secret.
+pub fn derive_archive_token(cluster_secret: &[u8; 32]) -> [u8; 32] {
+    blake3::derive_key("blindcast v1 archive token", cluster_secret)
+}

@@ -1,0 +1,92 @@
+//! What `delivery` and `owner` can use while they handle an input.
+
+use std::collections::VecDeque;
+
+use blindcast_catalog::{CatalogView, Command};
+use blindcast_format::{PackRef, PackSerial, PeerId};
+use blindcast_protocol::{Timestamp, signal::Source};
+
+use crate::{
+    network::Network,
+    storage::{ConfirmationId, Environment, Storage},
+};
+
+/// A request to the catalog's replication layer, answered by `Router::handle_catalog_result`.
+#[derive(Debug)]
+pub enum RouterEvent {
+    Propose {
+        token: CatalogToken,
+        command: Command,
+    },
+    /// Answer once the local replica has every entry that was committed before this event.
+    ReadBarrier {
+        token: CatalogToken,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CatalogToken {
+    pub(crate) component: Component,
+    number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Component {
+    Delivery,
+    Owner,
+}
+
+#[derive(Default)]
+pub(crate) struct CatalogRequests {
+    pub(crate) events: VecDeque<RouterEvent>,
+    last_number: u64,
+}
+
+pub(crate) struct Context<'a> {
+    pub(crate) now: Timestamp,
+    pub(crate) network: &'a mut Network,
+    pub(crate) catalog: &'a dyn CatalogView,
+    /// For queries. The operations that send messages are methods of this type.
+    pub(crate) storage: &'a mut Storage,
+    pub(crate) catalog_requests: &'a mut CatalogRequests,
+    pub(crate) component: Component,
+}
+
+impl Context<'_> {
+    pub(crate) fn propose(&mut self, command: Command) -> CatalogToken {
+        let token = self.allocate_token();
+        self.catalog_requests.events.push_back(RouterEvent::Propose { token, command });
+        token
+    }
+
+    pub(crate) fn request_read_barrier(&mut self) -> CatalogToken {
+        let token = self.allocate_token();
+        self.catalog_requests.events.push_back(RouterEvent::ReadBarrier { token });
+        token
+    }
+
+    /// Has the gateway of `peer` challenge it. A false report has no effect on the tab.
+    pub(crate) fn report_source(&mut self, peer: PeerId, serial: PackSerial) {
+        self.storage.report_source(peer, serial);
+    }
+
+    /// Obtains receipts for `nonce` from three distinct counted holders that pass a challenge.
+    ///
+    /// While the pack has no holder, tabs copy it from `uploader`. The result goes to
+    /// `Owner::handle_confirmation`, unless `Storage::cancel_confirmation` is called first.
+    pub(crate) fn confirm_pack(
+        &mut self,
+        pack: PackRef,
+        uploader: Option<Source>,
+        nonce: [u8; 16],
+    ) -> ConfirmationId {
+        let environment =
+            &mut Environment { now: self.now, network: self.network, catalog: self.catalog };
+        self.storage.confirm_pack(environment, pack, uploader, nonce)
+    }
+
+    fn allocate_token(&mut self) -> CatalogToken {
+        self.catalog_requests.last_number += 1;
+        CatalogToken { component: self.component, number: self.catalog_requests.last_number }
+    }
+}

@@ -1,0 +1,25 @@
+//! State machine of a router. It holds no decryption key.
+//!
+//! - `network` authenticates peers and other routers, and tracks their liveness.
+//! - `storage` keeps every saved pack on three tabs.
+//! - `delivery` serves viewers: signaling, locating chunks, relay and hot content.
+//! - `owner` serves uploads and other requests of owners.
+
+mod config;
+mod context;
+mod deadlines;
+mod delivery;
+mod network;
+mod owner;
+mod router;
+mod statistics;
+mod storage;
+
+pub use config::{RouterConfig, derive_archive_token};
+pub use context::{CatalogToken, RouterEvent};
+pub use router::Router;
+pub use statistics::{
+    CapacityStatistics, HealthStatistics, NetworkStatistics, RepairStatistics, RouterStatistics,
+    TabCounts,
+};
+pub use storage::{PlannedTab, plan_placement, recommend_pack_length};

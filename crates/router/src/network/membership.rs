@@ -1,0 +1,231 @@
+//! Heartbeats between routers, and the cluster view that follows from them.
+//!
+//! Two routers are live for each other only if each hears the other.
+
+use std::time::Duration;
+
+use blindcast_catalog::CatalogView;
+use blindcast_protocol::{
+    LinkId, RouterId, Timestamp,
+    mesh::{Heartbeat, MeshMessage},
+    session::RouterInfo,
+};
+
+use super::{Network, NetworkEvent};
+
+/// Gap between ticks from which this process considers that it did not run.
+const STALL_THRESHOLD: Duration = Duration::from_millis(300);
+
+/// Time after a stall in which unread messages may still change the directory.
+const STALL_RECOVERY_DURATION: Duration = Duration::from_secs(1);
+
+/// Duration of a partial partition after which the router with the higher ID sheds its peers.
+const PARTIAL_PARTITION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Another router of the catalog.
+#[derive(Default)]
+pub(super) struct Remote {
+    pub(super) url: String,
+    pub(super) link: Option<LinkId>,
+    pub(super) is_open: bool,
+    pub(super) last_dial: Timestamp,
+    pub(super) last_heard: Timestamp,
+    pub(super) heartbeat: Option<Heartbeat>,
+    is_live: bool,
+    /// Since when this router is dead here while a live router hears it.
+    unreachable_since: Option<Timestamp>,
+}
+
+impl Remote {
+    fn is_heard(&self, now: Timestamp, timeout: Duration) -> bool {
+        self.is_open && now - self.last_heard <= timeout
+    }
+
+    fn hears(&self, router: RouterId) -> bool {
+        self.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.heard.contains(&router))
+    }
+}
+
+impl Network {
+    /// Returns the link to another router if that router is live.
+    pub(crate) fn get_router_link(&self, router: RouterId) -> Option<LinkId> {
+        self.remotes.get(&router).filter(|remote| remote.is_live)?.link
+    }
+
+    /// Returns the authenticated link to another router, live or not.
+    pub(crate) fn get_mesh_link(&self, router: RouterId) -> Option<LinkId> {
+        self.remotes.get(&router).filter(|remote| remote.is_open)?.link
+    }
+
+    pub(crate) fn is_router_live(&self, router: RouterId) -> bool {
+        router == self.config.id || self.get_router_link(router).is_some()
+    }
+
+    /// Returns the live routers in ID order, including this one.
+    pub(crate) fn list_live_routers(&self) -> impl Iterator<Item = RouterId> + Clone {
+        self.view.routers.iter().filter(|router| router.is_live).map(|router| router.id)
+    }
+
+    /// Returns the live routers that are not degraded, or all live routers if there is none.
+    pub(crate) fn list_active_routers(&self) -> Vec<RouterId> {
+        let is_healthy = |router: &RouterId| match self.remotes.get(router) {
+            Some(remote) => remote.heartbeat.as_ref().is_some_and(|latest| !latest.is_degraded),
+            None => !self.is_degraded(),
+        };
+        let healthy: Vec<_> = self.list_live_routers().filter(is_healthy).collect();
+        if healthy.is_empty() { self.list_live_routers().collect() } else { healthy }
+    }
+
+    pub(crate) fn has_majority(&self) -> bool {
+        self.list_live_routers().count() * 2 > self.view.routers.len()
+    }
+
+    pub(crate) fn is_degraded(&self) -> bool {
+        self.view.is_degraded
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    /// Returns whether this process recently did not run, so that its state may be stale.
+    pub(crate) fn is_recovering(&self, now: Timestamp) -> bool {
+        self.last_stall.is_some_and(|end| now - end < STALL_RECOVERY_DURATION)
+    }
+
+    pub(crate) fn start_drain(&mut self, now: Timestamp) {
+        self.is_draining = true;
+        self.update_view(now);
+    }
+
+    /// Records whether the directory has caught up since this router last lacked a majority.
+    pub(crate) fn set_synchronized(&mut self, now: Timestamp, is_synchronized: bool) {
+        if std::mem::replace(&mut self.is_synchronized, is_synchronized) != is_synchronized {
+            self.update_view(now);
+        }
+    }
+
+    pub(crate) fn load_routers(&mut self, now: Timestamp, catalog: &dyn CatalogView) {
+        self.cluster = self.cluster.or_else(|| catalog.get_cluster().map(|cluster| cluster.id));
+        let records = catalog.list_routers();
+        let is_listed = |router: &RouterId| records.iter().any(|record| record.id == *router);
+        let removed: Vec<_> = self.remotes.extract_if(.., |id, _| !is_listed(id)).collect();
+        removed.iter().filter_map(|(_, remote)| remote.link).for_each(|link| self.close_link(link));
+        for record in records.iter().filter(|record| record.id != self.config.id) {
+            self.remotes.entry(record.id).or_default().url.clone_from(&record.url);
+        }
+        let routers: Vec<_> = (records.into_iter())
+            .map(|record| RouterInfo {
+                is_live: self.is_router_live(record.id),
+                id: record.id,
+                url: record.url,
+                stun_address: record.stun_address,
+            })
+            .collect();
+        if routers != self.view.routers {
+            self.view.routers = routers;
+            self.refresh_view(now);
+            self.announce_view(now);
+        }
+    }
+
+    /// Keeps a pause of this process from counting as silence of the other routers.
+    pub(super) fn detect_stall(&mut self, now: Timestamp) {
+        let gap = now - self.last_tick.max(self.last_stall.unwrap_or_default());
+        if gap >= STALL_THRESHOLD {
+            self.last_stall = Some(now);
+            for remote in self.remotes.values_mut() {
+                remote.last_heard = now.min(remote.last_heard + gap);
+            }
+        }
+    }
+
+    pub(super) fn handle_heartbeat(
+        &mut self,
+        now: Timestamp,
+        router: RouterId,
+        heartbeat: Heartbeat,
+    ) {
+        let Some(remote) = self.remotes.get_mut(&router) else { return };
+        remote.last_heard = now;
+        let is_degraded = heartbeat.is_degraded;
+        let previous = remote.heartbeat.replace(heartbeat);
+        if previous.as_ref().is_none_or(|previous| previous.is_degraded != is_degraded) {
+            self.events.push_back(NetworkEvent::RoutersChanged);
+        }
+        if previous != remote.heartbeat || !remote.is_live {
+            self.update_view(now);
+        }
+    }
+
+    pub(super) fn send_heartbeats(&mut self, now: Timestamp) {
+        let timeout = self.config.router_timeout;
+        let heard = self.remotes.iter().filter(|(_, remote)| remote.is_heard(now, timeout));
+        let heartbeat = Heartbeat {
+            heard: heard.map(|(router, _)| *router).collect(),
+            is_degraded: self.is_degraded(),
+        };
+        let links: Vec<_> = self.remotes.keys().filter_map(|id| self.get_mesh_link(*id)).collect();
+        for link in links {
+            self.send_control(link, MeshMessage::Heartbeat(heartbeat.clone()));
+        }
+    }
+
+    pub(super) fn update_view(&mut self, now: Timestamp) {
+        if self.refresh_view(now) {
+            self.announce_view(now);
+        }
+    }
+
+    fn announce_view(&mut self, now: Timestamp) {
+        tracing::info!(
+            router = self.config.id.0,
+            live_routers = ?self.list_live_routers().map(|router| router.0).collect::<Vec<_>>(),
+            is_degraded = self.view.is_degraded,
+            "cluster view changed",
+        );
+        self.events.push_back(NetworkEvent::RoutersChanged);
+        self.send_heartbeats(now);
+        self.broadcast_view();
+    }
+
+    /// Returns whether the view changed.
+    fn refresh_view(&mut self, now: Timestamp) -> bool {
+        let (own_id, timeout) = (self.config.id, self.config.router_timeout);
+        let mut is_changed = false;
+        for info in &mut self.view.routers {
+            if let Some(remote) = self.remotes.get_mut(&info.id) {
+                remote.is_live = remote.is_heard(now, timeout) && remote.hears(own_id);
+                is_changed |=
+                    std::mem::replace(&mut info.is_live, remote.is_live) != remote.is_live;
+            }
+        }
+        let is_listed = self.view.routers.iter().any(|info| info.id == own_id);
+        let is_degraded = self.is_partially_partitioned(now)
+            || !is_listed
+            || self.is_draining
+            || !self.is_synchronized
+            || !self.has_majority();
+        is_changed | (std::mem::replace(&mut self.view.is_degraded, is_degraded) != is_degraded)
+    }
+
+    /// Returns whether a router with a lower ID exchanges heartbeats with others but not with
+    /// this one. Neither of the two has a complete directory until one of them has no tabs.
+    fn is_partially_partitioned(&mut self, now: Timestamp) -> bool {
+        let dead_routers: Vec<_> = (self.remotes.range(..self.config.id))
+            .filter(|(_, remote)| !remote.is_live)
+            .map(|(router, _)| *router)
+            .filter(|router| {
+                self.remotes.values().any(|other| other.is_live && other.hears(*router))
+            })
+            .collect();
+        let mut is_partitioned = false;
+        for (router, remote) in &mut self.remotes {
+            let since = remote.unreachable_since.unwrap_or(now);
+            remote.unreachable_since = dead_routers.contains(router).then_some(since);
+            is_partitioned |=
+                remote.unreachable_since.is_some() && now - since >= PARTIAL_PARTITION_TIMEOUT;
+        }
+        is_partitioned
+    }
+}

@@ -1,0 +1,308 @@
+//! Authenticated links to peers and to other routers, and their liveness.
+
+mod membership;
+mod mesh;
+mod sessions;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::IpAddr,
+    time::Duration,
+};
+
+use blindcast_catalog::CatalogView;
+use blindcast_format::{ClusterId, PeerId};
+use blindcast_protocol::{
+    Input, LinkId, Message, Outbox, Output, PeerAddress, Priority, RequestId, RouterId, Timestamp,
+    mesh::MeshMessage,
+    session::{ClusterView, SessionMessage},
+    storage::{StorageMessage, TabMessage},
+    transfer::TransferMessage,
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rustc_hash::FxHashMap;
+
+pub(crate) use self::sessions::Session;
+use self::{membership::Remote, mesh::Dial};
+use crate::{NetworkStatistics, RouterConfig, deadlines::DeadlineQueue};
+
+/// Time in which a link must authenticate.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Share of the configured uplink that is used, so that queues form where priorities apply.
+const EGRESS_PERCENT: u64 = 97;
+
+/// Lower request IDs belong to the fetcher of `delivery`.
+const FIRST_REQUEST: u64 = 1 << 62;
+
+/// The authenticated remote end of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Sender {
+    Peer(PeerId),
+    Router(RouterId),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum NetworkEvent {
+    LinkClosed {
+        link: LinkId,
+        sender: Sender,
+    },
+    MeshOpened {
+        router: RouterId,
+    },
+    /// A monitored session did not answer a ping in time, or sent a message after that.
+    SilenceChanged {
+        link: LinkId,
+        is_silent: bool,
+    },
+    /// A router, possibly this one, was added or removed, or changed its liveness or degradation.
+    RoutersChanged,
+}
+
+enum Link {
+    Challenged { nonce: [u8; 16], remote_ip: IpAddr },
+    Dialed(Dial),
+    Session(Session),
+    Mesh(RouterId),
+}
+
+pub(crate) struct Network {
+    config: RouterConfig,
+    cluster: Option<ClusterId>,
+    random: StdRng,
+    outbox: Outbox,
+    events: VecDeque<NetworkEvent>,
+    links: FxHashMap<LinkId, Link>,
+    peer_links: FxHashMap<PeerId, LinkId>,
+    /// Handshake timeouts and session liveness checks.
+    checks: DeadlineQueue<LinkId>,
+    remotes: BTreeMap<RouterId, Remote>,
+    view: ClusterView,
+    is_draining: bool,
+    is_synchronized: bool,
+    last_tick: Timestamp,
+    /// End of the latest period in which this process did not run.
+    last_stall: Option<Timestamp>,
+    last_request: u64,
+    statistics: NetworkStatistics,
+}
+
+impl Network {
+    pub(crate) fn new(config: &RouterConfig, now: Timestamp) -> Self {
+        let mut outbox = Outbox::default();
+        if let Some(bytes_per_s) = config.uplink_bytes_per_s {
+            let wire_bytes_per_s = bytes_per_s / 100 * EGRESS_PERCENT;
+            outbox.push(Output::SetEgressRate {
+                wire_bytes_per_s,
+                first_paced_priority: Priority::Fill,
+            });
+        }
+        Self {
+            config: config.clone(),
+            cluster: None,
+            random: StdRng::from_seed(config.derive_seed(&format!("network {}", now.0))),
+            outbox,
+            events: VecDeque::new(),
+            links: FxHashMap::default(),
+            peer_links: FxHashMap::default(),
+            checks: DeadlineQueue::default(),
+            remotes: BTreeMap::new(),
+            view: ClusterView { routers: Vec::new(), is_degraded: true },
+            is_draining: false,
+            is_synchronized: false,
+            last_tick: now,
+            last_stall: None,
+            last_request: FIRST_REQUEST,
+            statistics: NetworkStatistics::default(),
+        }
+    }
+
+    pub(crate) fn get_router_id(&self) -> RouterId {
+        self.config.id
+    }
+
+    pub(crate) fn get_cluster_id(&self) -> Option<ClusterId> {
+        self.cluster
+    }
+
+    pub(crate) fn get_session(&self, link: LinkId) -> Option<&Session> {
+        match self.links.get(&link)? {
+            Link::Session(session) => Some(session),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn get_sender(&self, link: LinkId) -> Option<Sender> {
+        match self.links.get(&link)? {
+            Link::Session(session) => Some(Sender::Peer(session.peer)),
+            Link::Mesh(router) => Some(Sender::Router(*router)),
+            Link::Challenged { .. } | Link::Dialed(_) => None,
+        }
+    }
+
+    /// Returns the session of `peer` with this router, as its gateway or as its standby.
+    pub(crate) fn get_peer_link(&self, peer: PeerId) -> Option<LinkId> {
+        self.peer_links.get(&peer).copied()
+    }
+
+    /// Returns the next hop to a peer: its session, or the link to its live gateway or standby.
+    pub(crate) fn find_route(&self, address: &PeerAddress) -> Option<LinkId> {
+        (self.get_peer_link(address.id))
+            .or_else(|| self.get_router_link(address.gateway))
+            .or_else(|| self.get_router_link(address.standby?))
+    }
+
+    /// Returns an ID for a request that this router sends on any link.
+    pub(crate) fn allocate_request(&mut self) -> RequestId {
+        self.last_request += 1;
+        RequestId(self.last_request)
+    }
+
+    pub(crate) fn send(&mut self, link: LinkId, priority: Priority, message: impl Into<Message>) {
+        self.push_output(Output::Send { link, priority, message: message.into() });
+    }
+
+    pub(crate) fn send_control(&mut self, link: LinkId, message: impl Into<Message>) {
+        self.send(link, Priority::Control, message);
+    }
+
+    pub(crate) fn push_output(&mut self, output: Output) {
+        if matches!(&output, Output::Send { message, .. } if !is_data(message)) {
+            self.statistics.sent_control_message_count += 1;
+        }
+        self.outbox.push(output);
+    }
+
+    /// Sends `reason` and closes the link.
+    pub(crate) fn refuse_link(&mut self, link: LinkId, reason: &str) {
+        tracing::debug!(?link, reason, "refusing link");
+        self.statistics.refused_link_count += 1;
+        self.send_control(link, SessionMessage::Refuse { reason: reason.to_owned() });
+        self.close_link(link);
+    }
+
+    pub(crate) fn close_link(&mut self, link: LinkId) {
+        self.outbox.push(Output::Close { link });
+        self.remove_link(link);
+    }
+
+    pub(crate) fn poll_output(&mut self) -> Option<Output> {
+        self.outbox.pop()
+    }
+
+    pub(crate) fn poll_event(&mut self) -> Option<NetworkEvent> {
+        self.events.pop_front()
+    }
+
+    pub(crate) fn has_event(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    pub(crate) fn get_statistics(&self) -> NetworkStatistics {
+        NetworkStatistics {
+            router: self.config.id.0,
+            is_degraded: self.is_degraded(),
+            router_count: self.view.routers.len() as u32,
+            live_routers: self.list_live_routers().map(|router| router.0).collect(),
+            session_count: self.peer_links.len() as u64,
+            ..self.statistics
+        }
+    }
+
+    /// Returns a message that another part of the router handles, with its link and sender.
+    pub(crate) fn handle_input(
+        &mut self,
+        now: Timestamp,
+        input: Input,
+    ) -> Option<(LinkId, Sender, Message)> {
+        self.detect_stall(now);
+        match input {
+            Input::Accepted { link, remote_ip } => self.challenge_link(now, link, remote_ip),
+            Input::Received { link, message } => return self.handle_message(now, link, message),
+            Input::Closed { link, .. } => self.remove_link(link),
+            Input::Described { .. } | Input::Opened { .. } => {}
+        }
+        None
+    }
+
+    pub(crate) fn handle_tick(&mut self, now: Timestamp, catalog: &dyn CatalogView) {
+        self.detect_stall(now);
+        self.last_tick = now;
+        if self.cluster.is_none() {
+            self.load_routers(now, catalog);
+        }
+        while let Some(link) = self.checks.pop_expired(now) {
+            match self.links.get(&link) {
+                Some(Link::Session(_)) => self.check_session(now, link),
+                Some(Link::Challenged { .. }) => self.refuse_link(link, "handshake timed out"),
+                _ => {}
+            }
+        }
+        self.maintain_mesh_links(now);
+        self.update_view(now);
+        self.send_heartbeats(now);
+    }
+
+    fn challenge_link(&mut self, now: Timestamp, link: LinkId, remote_ip: IpAddr) {
+        let Some(cluster) = self.cluster else {
+            return self.refuse_link(link, "the router has not joined its cluster yet");
+        };
+        let nonce = self.random.random();
+        self.links.insert(link, Link::Challenged { nonce, remote_ip });
+        self.checks.push(now + HANDSHAKE_TIMEOUT, link);
+        self.send_control(
+            link,
+            SessionMessage::Challenge { cluster, router: self.config.id, nonce },
+        );
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        message: Message,
+    ) -> Option<(LinkId, Sender, Message)> {
+        self.statistics.received_control_message_count += u64::from(!is_data(&message));
+        match (self.links.get(&link)?, message) {
+            (Link::Session(_), message) => return self.handle_session_message(now, link, message),
+            (&Link::Mesh(router), Message::Mesh(MeshMessage::Heartbeat(heartbeat))) => {
+                self.handle_heartbeat(now, router, heartbeat);
+            }
+            (&Link::Mesh(router), message) => return Some((link, Sender::Router(router), message)),
+            (&Link::Dialed(dial), message) => self.continue_dial(now, link, dial, message),
+            (
+                &Link::Challenged { nonce, remote_ip },
+                Message::Session(SessionMessage::Hello(hello)),
+            ) => self.open_session(now, link, nonce, remote_ip, &hello),
+            (
+                &Link::Challenged { nonce: challenge, .. },
+                Message::Mesh(MeshMessage::Hello { router, nonce, mac }),
+            ) => self.accept_router(now, link, router, [challenge, nonce], mac),
+            (Link::Challenged { .. }, _) => self.refuse_link(link, "expected a hello message"),
+        }
+        None
+    }
+
+    fn remove_link(&mut self, link: LinkId) {
+        let sender = self.get_sender(link);
+        self.events.extend(sender.map(|sender| NetworkEvent::LinkClosed { link, sender }));
+        match self.links.remove(&link) {
+            Some(Link::Session(session)) => {
+                self.peer_links.remove(&session.peer);
+            }
+            Some(Link::Mesh(router) | Link::Dialed(Dial { router, .. })) => {
+                self.detach_mesh_link(router);
+            }
+            Some(Link::Challenged { .. }) | None => {}
+        }
+    }
+}
+
+fn is_data(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Transfer(TransferMessage::Data { .. })
+            | Message::Storage(StorageMessage::FromTab(TabMessage::Padding(_)))
+    )
+}

@@ -1,0 +1,191 @@
+//! Sessions of tabs and clients: authentication, rate limits and pings.
+
+use std::{net::IpAddr, time::Duration};
+
+use blindcast_format::{PeerId, PublicKey, Signed};
+use blindcast_protocol::{
+    LinkId, Message, Timestamp,
+    session::{Hello, Role, SessionMessage},
+    transfer::TransferMessage,
+};
+
+use super::{Link, Network, NetworkEvent, Sender};
+
+/// Idle time after which a monitored session is pinged. Pings are a third of the control messages.
+const MONITORED_PING_INTERVAL: Duration = Duration::from_millis(1500);
+
+/// Idle time after which any other session is pinged, only to release those of vanished peers.
+const PING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Time after a ping at which a monitored session is silent. It allows three TCP retransmissions.
+const PONG_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Time after a ping at which a session is closed.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Seconds of its sustained rate that a session may send at once.
+const BURST_DURATION: Duration = Duration::from_secs(4);
+
+/// Multiple of the client request rate that a tab may send, since it signals for many viewers.
+const TAB_RATE_FACTOR: u32 = 4;
+
+pub(crate) struct Session {
+    pub(crate) peer: PeerId,
+    pub(crate) key: PublicKey,
+    pub(crate) role: Role,
+    pub(crate) remote_ip: IpAddr,
+    /// Lowest recent round-trip time; `None` until the first pong.
+    pub(crate) rtt: Option<Duration>,
+    is_monitored: bool,
+    is_silent: bool,
+    last_received: Timestamp,
+    last_ping: Timestamp,
+    is_pong_pending: bool,
+    /// Time of the entry in `Network::checks` that is valid.
+    next_check: Timestamp,
+    /// The rate limit's virtual clock, which each message advances.
+    rate_clock: Timestamp,
+}
+
+impl Network {
+    /// Turns fast silence detection on or off. Turning it on sends a ping, which measures the RTT.
+    pub(crate) fn set_monitored(&mut self, now: Timestamp, link: LinkId, is_monitored: bool) {
+        let Some(Link::Session(session)) = self.links.get_mut(&link) else { return };
+        session.is_monitored = is_monitored;
+        if is_monitored {
+            self.send_ping(now, link);
+            self.schedule_check(link, now + MONITORED_PING_INTERVAL);
+        }
+    }
+
+    pub(super) fn open_session(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        nonce: [u8; 16],
+        remote_ip: IpAddr,
+        hello: &Signed<Hello>,
+    ) {
+        if self.peer_links.len() >= self.config.max_session_count {
+            let limit = self.config.max_session_count;
+            return self
+                .refuse_link(link, &format!("the router is at its limit of {limit} sessions"));
+        }
+        let role = match hello.verify() {
+            Ok(hello) if hello.router == self.config.id && hello.nonce == nonce => hello.role,
+            _ => return self.refuse_link(link, "the hello message does not sign the challenge"),
+        };
+        let (key, peer) = (hello.get_signer(), hello.get_signer().to_peer_id());
+        if let Some(previous) = self.get_peer_link(peer) {
+            self.refuse_link(previous, "a newer session has the same identity");
+        }
+        let session = Session {
+            peer,
+            key,
+            role,
+            remote_ip,
+            rtt: None,
+            is_monitored: false,
+            is_silent: false,
+            last_received: now,
+            last_ping: now,
+            is_pong_pending: false,
+            next_check: now,
+            rate_clock: now,
+        };
+        self.links.insert(link, Link::Session(session));
+        self.peer_links.insert(peer, link);
+        self.schedule_check(link, now + PING_INTERVAL);
+        self.send_control(link, SessionMessage::Welcome(self.view.clone()));
+    }
+
+    pub(super) fn handle_session_message(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        message: Message,
+    ) -> Option<(LinkId, Sender, Message)> {
+        let Some(Link::Session(session)) = self.links.get_mut(&link) else { return None };
+        let sender = Sender::Peer(session.peer);
+        session.last_received = now;
+        session.is_pong_pending = false;
+        if !matches!(message, Message::Transfer(TransferMessage::Data { .. })) {
+            let factor = if session.role == Role::Tab { TAB_RATE_FACTOR } else { 1 };
+            let rate = self.config.max_requests_per_s.saturating_mul(factor).max(1);
+            session.rate_clock = session.rate_clock.max(now) + Duration::from_secs(1) / rate;
+            if session.rate_clock - now > BURST_DURATION {
+                self.refuse_link(link, &format!("more than {rate} requests per second"));
+                return None;
+            }
+        }
+        if let Message::Session(SessionMessage::Pong { sequence }) = message
+            && sequence == session.last_ping.0 as u32
+        {
+            // Queues inflate samples, so the estimate falls at once and rises slowly.
+            let sample = now - session.last_ping;
+            session.rtt = Some(session.rtt.map_or(sample, |rtt| sample.min(rtt + rtt / 32)));
+        }
+        if std::mem::take(&mut session.is_silent) {
+            self.events.push_back(NetworkEvent::SilenceChanged { link, is_silent: false });
+            self.schedule_check(link, now + MONITORED_PING_INTERVAL);
+        }
+        match message {
+            Message::Session(SessionMessage::Ping { sequence }) => {
+                self.send_control(link, SessionMessage::Pong { sequence });
+            }
+            Message::Session(SessionMessage::Pong { .. }) => {}
+            message => return Some((link, sender, message)),
+        }
+        None
+    }
+
+    pub(super) fn check_session(&mut self, now: Timestamp, link: LinkId) {
+        let Some(Link::Session(session)) = self.links.get_mut(&link) else { return };
+        if now < session.next_check {
+            return;
+        }
+        let interval = if session.is_monitored { MONITORED_PING_INTERVAL } else { PING_INTERVAL };
+        // Pongs that arrived while this process did not run are still unread.
+        let wait_start = session.last_ping.max(self.last_stall.unwrap_or_default());
+        let next_check = if !session.is_pong_pending {
+            let due = session.last_received + interval;
+            if now < due {
+                due
+            } else {
+                self.send_ping(now, link);
+                now + PONG_TIMEOUT
+            }
+        } else if now - wait_start < PONG_TIMEOUT {
+            wait_start + PONG_TIMEOUT
+        } else if now - wait_start < CLOSE_TIMEOUT {
+            if session.is_monitored && !std::mem::replace(&mut session.is_silent, true) {
+                self.events.push_back(NetworkEvent::SilenceChanged { link, is_silent: true });
+            }
+            wait_start + CLOSE_TIMEOUT
+        } else {
+            return self.close_link(link);
+        };
+        self.schedule_check(link, next_check);
+    }
+
+    pub(super) fn broadcast_view(&mut self) {
+        let links: Vec<_> = self.peer_links.values().copied().collect();
+        for link in links {
+            self.send_control(link, SessionMessage::Welcome(self.view.clone()));
+        }
+    }
+
+    fn send_ping(&mut self, now: Timestamp, link: LinkId) {
+        if let Some(Link::Session(session)) = self.links.get_mut(&link) {
+            (session.last_ping, session.is_pong_pending) = (now, true);
+            self.send_control(link, SessionMessage::Ping { sequence: now.0 as u32 });
+        }
+    }
+
+    fn schedule_check(&mut self, link: LinkId, time: Timestamp) {
+        if let Some(Link::Session(session)) = self.links.get_mut(&link) {
+            session.next_check = time;
+            self.checks.push(time, link);
+        }
+    }
+}

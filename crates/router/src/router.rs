@@ -1,0 +1,222 @@
+//! Dispatch of inputs and timers to the parts of a router.
+
+use std::{sync::Arc, time::Duration};
+
+use blindcast_catalog::{CatalogView, Change, Outcome, Rejection};
+use blindcast_protocol::{
+    Input, LinkId, Message, Node, Output, Timestamp, mesh::MeshMessage, storage::StorageMessage,
+};
+
+use crate::{
+    CatalogToken, RouterConfig, RouterEvent, RouterStatistics,
+    context::{CatalogRequests, Component, Context},
+    delivery::Delivery,
+    network::{Network, NetworkEvent, Sender},
+    owner::Owner,
+    storage::{Environment, Storage},
+};
+
+/// Period of heartbeats, liveness checks and repair dispatch.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// See [`Node`] for the polling order.
+pub struct Router {
+    shared: Shared,
+    delivery: Delivery,
+    owner: Owner,
+    next_tick: Timestamp,
+}
+
+/// The parts that a [`Context`] borrows.
+struct Shared {
+    network: Network,
+    storage: Storage,
+    catalog: Arc<dyn CatalogView>,
+    catalog_requests: CatalogRequests,
+}
+
+impl Shared {
+    fn create_context(&mut self, now: Timestamp, component: Component) -> Context<'_> {
+        Context {
+            now,
+            network: &mut self.network,
+            catalog: &*self.catalog,
+            storage: &mut self.storage,
+            catalog_requests: &mut self.catalog_requests,
+            component,
+        }
+    }
+
+    fn borrow_storage(&mut self, now: Timestamp) -> (&mut Storage, Environment<'_>) {
+        (
+            &mut self.storage,
+            Environment { now, network: &mut self.network, catalog: &*self.catalog },
+        )
+    }
+}
+
+impl Router {
+    /// Reads every live pack of `catalog`, which takes about a second at full scale.
+    pub fn new(config: RouterConfig, catalog: Arc<dyn CatalogView>, now: Timestamp) -> Self {
+        let mut network = Network::new(&config, now);
+        network.load_routers(now, &*catalog);
+        let storage = Storage::new(&config, &*catalog, now);
+        Self {
+            shared: Shared { network, storage, catalog, catalog_requests: Default::default() },
+            delivery: Delivery::new(&config),
+            owner: Owner::new(&config),
+            next_tick: now,
+        }
+    }
+
+    /// Answers a [`RouterEvent`]. Call it after `handle_catalog_changes` for the same entry.
+    pub fn handle_catalog_result(
+        &mut self,
+        now: Timestamp,
+        token: CatalogToken,
+        result: Result<Outcome, Rejection>,
+    ) {
+        let context = &mut self.shared.create_context(now, token.component);
+        match token.component {
+            Component::Delivery => self.delivery.handle_catalog_result(context, token, result),
+            Component::Owner => self.owner.handle_catalog_result(context, token, result),
+        }
+        self.process_pending(now);
+    }
+
+    /// Reports the effects of applied entries, in log order.
+    pub fn handle_catalog_changes(&mut self, now: Timestamp, changes: &[Change]) {
+        for change in changes {
+            if matches!(change, Change::RoutersChanged | Change::Reset) {
+                self.shared.network.load_routers(now, &*self.shared.catalog);
+            }
+            let (storage, mut environment) = self.shared.borrow_storage(now);
+            storage.handle_catalog_change(&mut environment, change);
+            let context = &mut self.shared.create_context(now, Component::Delivery);
+            self.delivery.handle_catalog_change(context, change);
+        }
+        self.process_pending(now);
+    }
+
+    /// Tells peers to move to other routers, and hands repair coordination to them.
+    pub fn start_drain(&mut self, now: Timestamp) {
+        self.shared.network.start_drain(now);
+        self.process_pending(now);
+    }
+
+    /// Returns whether the router has a synchronized directory, reaches most routers and is not
+    /// draining.
+    pub fn is_ready(&self) -> bool {
+        !self.shared.network.is_degraded()
+    }
+
+    pub fn get_statistics(&self) -> RouterStatistics {
+        let Shared { network, storage, .. } = &self.shared;
+        RouterStatistics {
+            network: network.get_statistics(),
+            tabs: storage.get_tab_counts(),
+            health: storage.get_health(),
+            capacity: storage.get_capacity(),
+            repair: storage.get_repair_statistics(),
+            delivery: self.delivery.get_statistics(),
+        }
+    }
+
+    fn handle_message(&mut self, now: Timestamp, link: LinkId, sender: Sender, message: Message) {
+        let (storage, mut environment) = self.shared.borrow_storage(now);
+        let environment = &mut environment;
+        match (message, sender) {
+            (Message::Storage(StorageMessage::FromTab(message)), Sender::Peer(peer)) => {
+                storage.handle_tab_message(environment, link, peer, message);
+            }
+            (Message::Mesh(MeshMessage::Batch(batch)), Sender::Router(router)) => {
+                storage.handle_batch(environment, router, *batch);
+            }
+            (Message::Transfer(reply), Sender::Peer(_)) if storage.is_challenge_reply(&reply) => {
+                storage.handle_challenge_reply(environment, link, reply);
+            }
+            (Message::Owner(message), Sender::Peer(_)) => {
+                let context = &mut self.shared.create_context(now, Component::Owner);
+                self.owner.handle_message(context, link, message);
+            }
+            (message @ (Message::Transfer(_) | Message::Signal(_) | Message::Locate(_)), _) => {
+                let context = &mut self.shared.create_context(now, Component::Delivery);
+                self.delivery.handle_message(context, link, sender, message);
+            }
+            _ => self.shared.network.refuse_link(link, "unexpected message type on this link"),
+        }
+    }
+
+    /// Passes the events of one part to the others until none is left.
+    fn process_pending(&mut self, now: Timestamp) {
+        loop {
+            let (storage, mut environment) = self.shared.borrow_storage(now);
+            if let Some(event) = environment.network.poll_event() {
+                storage.handle_network_event(&mut environment, event);
+                if let NetworkEvent::LinkClosed { link, sender } = event {
+                    let context = &mut self.shared.create_context(now, Component::Delivery);
+                    self.delivery.handle_link_closed(context, link, sender);
+                    let context = &mut self.shared.create_context(now, Component::Owner);
+                    self.owner.handle_link_closed(context, link);
+                }
+                continue;
+            }
+            storage.process_pending(&mut environment);
+            if let Some((id, result)) = storage.poll_confirmation() {
+                let context = &mut self.shared.create_context(now, Component::Owner);
+                self.owner.handle_confirmation(context, id, result);
+            } else if !self.shared.network.has_event() {
+                return;
+            }
+        }
+    }
+}
+
+impl Node for Router {
+    type Event = RouterEvent;
+
+    fn handle_input(&mut self, now: Timestamp, input: Input) {
+        if let Some((link, sender, message)) = self.shared.network.handle_input(now, input) {
+            self.handle_message(now, link, sender, message);
+        }
+        self.process_pending(now);
+    }
+
+    fn handle_timeout(&mut self, now: Timestamp) {
+        if now >= self.next_tick {
+            self.next_tick = now + TICK_INTERVAL;
+            self.shared.network.handle_tick(now, &*self.shared.catalog);
+            self.process_pending(now);
+            let (storage, mut environment) = self.shared.borrow_storage(now);
+            storage.handle_tick(&mut environment);
+        }
+        if self.delivery.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            self.delivery.handle_timeout(&mut self.shared.create_context(now, Component::Delivery));
+        }
+        if self.owner.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            self.owner.handle_timeout(&mut self.shared.create_context(now, Component::Owner));
+        }
+        self.process_pending(now);
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.shared.network.poll_output()
+    }
+
+    fn poll_event(&mut self) -> Option<RouterEvent> {
+        self.shared.catalog_requests.events.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Option<Timestamp> {
+        let storage_timeout = self.shared.storage.poll_timeout();
+        [
+            Some(self.next_tick),
+            storage_timeout,
+            self.delivery.poll_timeout(),
+            self.owner.poll_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+}

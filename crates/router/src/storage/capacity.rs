@@ -1,0 +1,112 @@
+//! Cluster-wide capacity, from the catalog's totals and the gateways' loads.
+
+use std::{collections::VecDeque, time::Duration};
+
+use blindcast_protocol::{Timestamp, storage::REPLICA_COUNT};
+
+use super::{Scope, pack_table::PackState};
+use crate::CapacityStatistics;
+
+/// Share of the quotas that uploads leave free. New tabs take minutes to fill, so repair falls
+/// behind above about this utilization; see `docs/durability.md`.
+const REPAIR_RESERVE_PERCENT: u64 = 6;
+
+/// Share of free space below which surplus replicas are deleted.
+const LOW_SPACE_PERCENT: u64 = 15;
+
+/// Bytes. Smaller packs are repaired sooner, but the control message rate grows with their number.
+const MAX_RECOMMENDED_PACK_LENGTH: u64 = 16 << 20;
+const MIN_RECOMMENDED_PACK_LENGTH: u64 = 256 << 10;
+
+/// Packs that fit in the median quota, at least, which bounds the space lost to fragmentation.
+const MIN_PACKS_PER_QUOTA: u64 = 8;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Headroom samples from which the time to exhaustion is extrapolated.
+const MIN_SAMPLE_COUNT: usize = 6;
+const MAX_SAMPLE_COUNT: usize = 90;
+
+pub(super) struct Capacity {
+    pub(super) statistics: CapacityStatistics,
+    pub(super) mean_pack_length: u32,
+    /// Packs with one replica for which no tab has space.
+    pub(super) space_deficit: u64,
+    /// Some missing replicas do not fit, or little space is left.
+    pub(super) is_space_low: bool,
+    samples: VecDeque<(Timestamp, i64)>,
+}
+
+impl Default for Capacity {
+    fn default() -> Self {
+        let recommended_pack_length = MAX_RECOMMENDED_PACK_LENGTH as u32;
+        Self {
+            statistics: CapacityStatistics { recommended_pack_length, ..Default::default() },
+            mean_pack_length: recommended_pack_length,
+            space_deficit: 0,
+            is_space_low: false,
+            samples: VecDeque::new(),
+        }
+    }
+}
+
+impl Capacity {
+    pub(super) fn update(&mut self, scope: &Scope) {
+        let spaces = scope.list_loads().flat_map(|load| [load.direct, load.relay_only]);
+        let quota_bytes: u64 = spaces.clone().map(|space| space.quota_bytes).sum();
+        let free_bytes: u64 = spaces.map(|space| space.free_bytes).sum();
+        let totals = scope.catalog.get_totals();
+        let required_bytes = totals.pack_bytes * REPLICA_COUNT as u64;
+        let usable_bytes = quota_bytes / 100 * (100 - REPAIR_RESERVE_PERCENT);
+        let headroom_bytes = usable_bytes as i64 - required_bytes as i64;
+        let recommended_pack_length =
+            recommend_pack_length(scope.list_loads().map(|load| load.median_quota_bytes));
+        self.statistics = CapacityStatistics {
+            quota_bytes,
+            relay_only_quota_bytes: scope
+                .list_loads()
+                .map(|load| load.relay_only.quota_bytes)
+                .sum(),
+            free_bytes,
+            required_bytes,
+            headroom_bytes,
+            exhaustion_s: self.estimate_exhaustion(scope.now, headroom_bytes),
+            recommended_pack_length,
+        };
+        let mean_length = totals.pack_bytes.checked_div(totals.pack_count);
+        self.mean_pack_length =
+            mean_length.map_or(recommended_pack_length, |mean| mean as u32).max(1);
+
+        let counts = scope.directory.get_packs().get_histogram(PackState::Saved);
+        let free_pack_count: u64 = scope.list_loads().map(|load| load.direct.free_pack_count).sum();
+        self.space_deficit = counts[1].saturating_sub(free_pack_count);
+        self.is_space_low = free_bytes < quota_bytes / 100 * LOW_SPACE_PERCENT
+            || free_pack_count < 2 * counts[1] + counts[2];
+    }
+
+    fn estimate_exhaustion(&mut self, now: Timestamp, headroom_bytes: i64) -> Option<u64> {
+        if self.samples.back().is_none_or(|(time, _)| now - *time >= SAMPLE_INTERVAL) {
+            self.samples.push_back((now, headroom_bytes));
+            if self.samples.len() > MAX_SAMPLE_COUNT {
+                self.samples.pop_front();
+            }
+        }
+        if headroom_bytes < 0 {
+            return Some(0);
+        }
+        let (start, start_bytes) = *self.samples.front()?;
+        let decline_per_s = (start_bytes - headroom_bytes) as f64 / (now - start).as_secs_f64();
+        (self.samples.len() >= MIN_SAMPLE_COUNT && decline_per_s > 0.0)
+            .then(|| (headroom_bytes as f64 / decline_per_s) as u64)
+    }
+}
+
+/// Returns the target pack length for tabs with the given quotas in bytes.
+///
+/// It is a power of two, so that concurrent uploaders of one file almost always agree.
+pub fn recommend_pack_length(quotas: impl IntoIterator<Item = u64>) -> u32 {
+    let mut quotas: Vec<_> = quotas.into_iter().filter(|quota| *quota > 0).collect();
+    quotas.sort_unstable();
+    let length = quotas.get(quotas.len() / 2).map_or(u64::MAX, |quota| quota / MIN_PACKS_PER_QUOTA);
+    1 << length.clamp(MIN_RECOMMENDED_PACK_LENGTH, MAX_RECOMMENDED_PACK_LENGTH).ilog2()
+}

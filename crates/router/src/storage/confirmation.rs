@@ -1,0 +1,234 @@
+//! Confirmation of a pack for an uploader: three fresh receipts from counted holders.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use blindcast_catalog::PackStatus;
+use blindcast_format::{PackRef, PackSerial, PeerId, Signed};
+use blindcast_protocol::{
+    RequestId, Timestamp,
+    mesh::{ProbeKind, ProbeOutcome, RouterRequest},
+    signal::Source,
+    storage::{REPLICA_COUNT, Receipt},
+};
+use rustc_hash::FxHashMap;
+
+use super::{Scope, coordinator::Coordinator};
+use crate::deadlines::DeadlineQueue;
+
+/// Period at which offers and failed probes are repeated.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Time from a probe's start after which it is repeated, even if it produced a receipt.
+const PROBE_LIFETIME: Duration = Duration::from_secs(3);
+
+/// Duration of a shortage of tabs or sources after which a confirmation fails.
+const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(5);
+
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(900);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct ConfirmationId(u64);
+
+pub(crate) type ConfirmationResult = Result<Vec<Signed<Receipt>>, ConfirmationError>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum ConfirmationError {
+    #[error("only {tab_count} tabs are online: saving requires {REPLICA_COUNT}")]
+    TooFewTabs { tab_count: usize },
+    /// A confirmation with an uploader restores the pack.
+    #[error("no online tab holds the pack")]
+    NoReplica,
+    #[error("the pack was removed from the catalog")]
+    PackRemoved,
+    #[error(
+        "the pack reached {replica_count} of {REPLICA_COUNT} tabs within {CONFIRMATION_TIMEOUT:?}"
+    )]
+    Timeout { replica_count: usize },
+}
+
+struct Probe {
+    request: RequestId,
+    tab: PeerId,
+    expiry: Timestamp,
+    receipt: Option<Signed<Receipt>>,
+}
+
+struct Confirmation {
+    pack: PackRef,
+    uploader: Option<Source>,
+    nonce: [u8; 16],
+    probes: Vec<Probe>,
+    started: Timestamp,
+    /// When there last were enough tabs and a source.
+    last_feasible: Timestamp,
+}
+
+#[derive(Default)]
+pub(super) struct Confirmations {
+    pending: BTreeMap<ConfirmationId, Confirmation>,
+    by_serial: BTreeSet<(PackSerial, ConfirmationId)>,
+    by_request: FxHashMap<RequestId, ConfirmationId>,
+    retries: DeadlineQueue<ConfirmationId>,
+    results: VecDeque<(ConfirmationId, ConfirmationResult)>,
+    last_id: u64,
+}
+
+impl Confirmations {
+    pub(super) fn start(
+        &mut self,
+        scope: &mut Scope,
+        coordinator: &Coordinator,
+        pack: PackRef,
+        uploader: Option<Source>,
+        nonce: [u8; 16],
+    ) -> ConfirmationId {
+        self.last_id += 1;
+        let (id, now) = (ConfirmationId(self.last_id), scope.now);
+        let confirmation = Confirmation {
+            pack,
+            uploader,
+            nonce,
+            probes: Vec::new(),
+            started: now,
+            last_feasible: now,
+        };
+        self.pending.insert(id, confirmation);
+        self.by_serial.insert((pack.serial, id));
+        self.retries.push(now + RETRY_INTERVAL, id);
+        self.advance(scope, coordinator, id);
+        id
+    }
+
+    pub(super) fn cancel(&mut self, id: ConfirmationId) {
+        if let Some(confirmation) = self.pending.remove(&id) {
+            self.by_serial.remove(&(confirmation.pack.serial, id));
+            for probe in confirmation.probes {
+                self.by_request.remove(&probe.request);
+            }
+        } else {
+            self.results.retain(|(result_id, _)| *result_id != id);
+        }
+    }
+
+    pub(super) fn poll_result(&mut self) -> Option<(ConfirmationId, ConfirmationResult)> {
+        self.results.pop_front()
+    }
+
+    pub(super) fn handle_pack_changed(
+        &mut self,
+        scope: &mut Scope,
+        coordinator: &Coordinator,
+        serial: PackSerial,
+    ) {
+        if self.by_serial.is_empty() {
+            return;
+        }
+        let range = (serial, ConfirmationId(0))..=(serial, ConfirmationId(u64::MAX));
+        let ids: Vec<_> = self.by_serial.range(range).map(|(_, id)| *id).collect();
+        ids.into_iter().for_each(|id| self.advance(scope, coordinator, id));
+    }
+
+    pub(super) fn handle_probe_outcome(
+        &mut self,
+        scope: &mut Scope,
+        coordinator: &Coordinator,
+        request: RequestId,
+        outcome: ProbeOutcome,
+    ) {
+        let Some(id) = self.by_request.remove(&request) else { return };
+        let mut probes =
+            self.pending.get_mut(&id).into_iter().flat_map(|pending| &mut pending.probes);
+        let Some(probe) = probes.find(|probe| probe.request == request) else { return };
+        if let ProbeOutcome::Receipt(receipt) = outcome {
+            probe.receipt = Some(*receipt);
+            self.advance(scope, coordinator, id);
+        } else {
+            probe.expiry = scope.now + RETRY_INTERVAL / 2;
+        }
+    }
+
+    pub(super) fn handle_tick(&mut self, scope: &mut Scope, coordinator: &Coordinator) {
+        while let Some(id) = self.retries.pop_expired(scope.now) {
+            let Some(confirmation) = self.pending.get_mut(&id) else { continue };
+            if let Err(error) = confirmation.check_feasibility(scope) {
+                self.finish(id, Err(error));
+            } else {
+                self.retries.push(scope.now + RETRY_INTERVAL, id);
+                self.advance(scope, coordinator, id);
+            }
+        }
+    }
+
+    fn advance(&mut self, scope: &mut Scope, coordinator: &Coordinator, id: ConfirmationId) {
+        let Some(confirmation) = self.pending.get_mut(&id) else { return };
+        let Confirmation { pack, uploader, nonce, .. } = *confirmation;
+        let holders: Vec<_> =
+            scope.directory.list_counted(pack.serial).map(|holder| holder.address).collect();
+        if let (Some(uploader), true) = (uploader, holders.is_empty())
+            && let Some(router) = coordinator.get_partitions().get_coordinator(pack.serial)
+        {
+            scope.send_request(router, RouterRequest::Offer { serial: pack.serial, uploader });
+        }
+        let probes = &mut confirmation.probes;
+        let is_stale = |probe: &mut Probe| {
+            probe.expiry <= scope.now || holders.iter().all(|holder| holder.id != probe.tab)
+        };
+        for probe in probes.extract_if(.., is_stale) {
+            self.by_request.remove(&probe.request);
+        }
+        let receipts = probes.iter().filter_map(|probe| probe.receipt.as_ref());
+        if receipts.clone().count() >= REPLICA_COUNT {
+            let receipts = receipts.take(REPLICA_COUNT).cloned().collect();
+            return self.finish(id, Ok(receipts));
+        }
+        for holder in holders.iter().filter(|_| holders.len() >= REPLICA_COUNT) {
+            if probes.iter().all(|probe| probe.tab != holder.id) {
+                let (request, tab) = (scope.network.allocate_request(), holder.id);
+                probes.push(Probe {
+                    request,
+                    tab,
+                    expiry: scope.now + PROBE_LIFETIME,
+                    receipt: None,
+                });
+                self.by_request.insert(request, id);
+                let kind = ProbeKind::Receipt { nonce };
+                scope.send_request(
+                    holder.gateway,
+                    RouterRequest::Probe { request, tab, pack, kind },
+                );
+            }
+        }
+    }
+
+    fn finish(&mut self, id: ConfirmationId, result: ConfirmationResult) {
+        self.cancel(id);
+        self.results.push_back((id, result));
+    }
+}
+
+impl Confirmation {
+    fn check_feasibility(&mut self, scope: &Scope) -> Result<(), ConfirmationError> {
+        let serial = self.pack.serial;
+        let replica_count = scope.directory.get_pack(serial).get_replica_count();
+        if scope.catalog.get_pack(serial) == PackStatus::Removed {
+            return Err(ConfirmationError::PackRemoved);
+        }
+        if scope.now - self.started >= CONFIRMATION_TIMEOUT {
+            return Err(ConfirmationError::Timeout { replica_count });
+        }
+        let counted_tabs = scope.directory.list_tabs().filter(|tab| tab.record.is_counted());
+        let tab_count = counted_tabs.take(REPLICA_COUNT).count();
+        let shortage = if tab_count < REPLICA_COUNT {
+            ConfirmationError::TooFewTabs { tab_count }
+        } else if replica_count == 0 && self.uploader.is_none() {
+            ConfirmationError::NoReplica
+        } else {
+            self.last_feasible = scope.now;
+            return Ok(());
+        };
+        if scope.now - self.last_feasible >= SHORTAGE_TIMEOUT { Err(shortage) } else { Ok(()) }
+    }
+}

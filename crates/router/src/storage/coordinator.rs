@@ -1,0 +1,363 @@
+//! The repair queue of the packs that this router coordinates.
+//!
+//! The queue is derived from the directory, so a new coordinator rebuilds it with one scan. A pack
+//! has at most one placement in progress: its second replica arrives sooner that way, and the
+//! third is then read from two sources.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use blindcast_catalog::PackStatus;
+use blindcast_format::PackSerial;
+use blindcast_protocol::{
+    RouterId, Timestamp,
+    mesh::{Placement, PlacementMethod, PlacementOutcome, RouterRequest},
+    signal::Source,
+    storage::REPLICA_COUNT,
+};
+use rustc_hash::FxHashMap;
+
+use super::{
+    Scope,
+    capacity::Capacity,
+    pack_table::{PackEntry, PackState},
+    partitions::Partitions,
+    scheduler::{GatewayChoice, GatewayScheduler},
+};
+use crate::deadlines::DeadlineQueue;
+
+/// Delay of the repair of a third replica, in which a tab that reconnects counts again.
+const DEPARTURE_DELAY: Duration = Duration::from_millis(400);
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
+
+/// Time for which an uploader remains a source after its latest offer.
+const OFFER_LIFETIME: Duration = Duration::from_secs(3);
+const MAX_UPLOADER_COUNT: usize = 4;
+
+/// Placements that found no tab, after which a relay-only tab is acceptable.
+const RELAY_REJECTION_COUNT: u8 = 4;
+
+/// Failed attempts after which a pack with no replica no longer precedes the others.
+const MAX_LEADING_ATTEMPT_COUNT: u8 = 3;
+
+/// Tasks per tick that find no space, or that need a stripe from the catalog.
+const COSTLY_TASKS_PER_TICK: u32 = 64;
+
+/// Queues in order of precedence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Queue {
+    NoReplica,
+    LastReplica,
+    Upload,
+    ThirdReplica,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Delayed(Timestamp),
+    Queued(Queue),
+    Dispatched(RouterId),
+}
+
+struct Task {
+    stage: Stage,
+    /// Counted holders when the stage began.
+    replica_count: u8,
+    attempt_count: u8,
+    rejection_count: u8,
+}
+
+#[derive(Default)]
+pub(super) struct Coordinator {
+    partitions: Partitions,
+    scheduler: GatewayScheduler,
+    tasks: FxHashMap<PackSerial, Task>,
+    /// An entry is valid only while its task's stage names its queue.
+    queues: [VecDeque<PackSerial>; 4],
+    delayed: DeadlineQueue<PackSerial>,
+    uploaders: FxHashMap<PackSerial, Vec<(Source, Timestamp)>>,
+    /// Packs that had more than three counted holders when they last changed.
+    pub(super) surplus: BTreeSet<PackSerial>,
+    allows_repair: bool,
+    /// Free space is kept for packs with one replica.
+    is_space_reserved: bool,
+    costly_task_budget: u32,
+    needs_dispatch: bool,
+}
+
+impl Coordinator {
+    pub(super) fn get_task_count(&self) -> u64 {
+        self.tasks.len() as u64
+    }
+
+    pub(super) fn get_partitions(&self) -> &Partitions {
+        &self.partitions
+    }
+
+    pub(super) fn assign_partitions(&mut self, scope: &mut Scope) {
+        let live_routers: Vec<_> = scope.network.list_live_routers().collect();
+        self.requeue_placements(scope, |gateway| !live_routers.contains(&gateway));
+        if self
+            .partitions
+            .assign(scope.network.get_router_id(), scope.network.list_active_routers())
+        {
+            self.evaluate_all(scope);
+        }
+    }
+
+    pub(super) fn evaluate_all(&mut self, scope: &mut Scope) {
+        self.tasks.retain(|serial, _| self.partitions.is_own(*serial));
+        self.surplus.clear();
+        let packs = scope.directory.get_packs().list_live().filter(|(serial, entry)| {
+            entry.get_replica_count() != REPLICA_COUNT && self.partitions.is_own(*serial)
+        });
+        let serials: Vec<_> =
+            packs.map(|(serial, _)| serial).chain(self.tasks.keys().copied()).collect();
+        serials.into_iter().for_each(|serial| self.evaluate(scope, serial));
+    }
+
+    /// Queues again the tasks whose gateway `is_failed` accepts.
+    pub(super) fn requeue_placements(
+        &mut self,
+        scope: &mut Scope,
+        is_failed: impl Fn(RouterId) -> bool,
+    ) {
+        let failed = self.tasks.extract_if(
+            |_, task| matches!(task.stage, Stage::Dispatched(gateway) if is_failed(gateway)),
+        );
+        let serials: Vec<_> = failed.map(|(serial, _)| serial).collect();
+        serials.into_iter().for_each(|serial| self.evaluate(scope, serial));
+    }
+
+    pub(super) fn add_uploader(&mut self, scope: &mut Scope, serial: PackSerial, uploader: Source) {
+        let uploaders = self.uploaders.entry(serial).or_default();
+        let is_new = uploaders.iter().all(|(source, _)| source.address != uploader.address);
+        uploaders.retain(|(source, _)| source.get_id() != uploader.get_id());
+        uploaders.insert(0, (uploader, scope.now + OFFER_LIFETIME));
+        uploaders.truncate(MAX_UPLOADER_COUNT);
+        match self.tasks.get(&serial).map(|task| task.stage) {
+            Some(Stage::Dispatched(gateway)) if is_new => {
+                self.send_placement(scope, serial, gateway)
+            }
+            Some(Stage::Delayed(_)) if is_new => {
+                self.tasks.remove(&serial);
+            }
+            _ => {}
+        }
+        self.evaluate(scope, serial);
+    }
+
+    /// Creates, reprioritizes or ends the task of a pack.
+    pub(super) fn evaluate(&mut self, scope: &mut Scope, serial: PackSerial) {
+        if !self.partitions.is_own(serial) {
+            return;
+        }
+        let entry = scope.directory.get_pack(serial);
+        if !self.needs_replica(scope, serial, entry) {
+            if let Some(Task { stage: Stage::Dispatched(gateway), .. }) = self.tasks.remove(&serial)
+            {
+                scope.send_request(gateway, RouterRequest::CancelPlacement { serial });
+            }
+            if entry.get_replica_count() > REPLICA_COUNT {
+                self.surplus.insert(serial);
+            }
+            return;
+        }
+        let replica_count = entry.counted_count as u8;
+        match self.tasks.get_mut(&serial) {
+            Some(task) if task.replica_count == replica_count => {}
+            Some(task @ &mut Task { stage: Stage::Dispatched(gateway), .. }) => {
+                let is_worse = replica_count < task.replica_count;
+                task.replica_count = replica_count;
+                if is_worse {
+                    self.send_placement(scope, serial, gateway);
+                }
+            }
+            existing => {
+                let is_departure =
+                    existing.is_none() && select_queue(entry, 0) == Queue::ThirdReplica;
+                let stage = Stage::Delayed(scope.now);
+                let task = Task { stage, replica_count, attempt_count: 0, rejection_count: 0 };
+                self.tasks.insert(serial, task);
+                if is_departure {
+                    self.delay_task(serial, scope.now + DEPARTURE_DELAY);
+                } else {
+                    self.queue_task(serial, entry);
+                }
+            }
+        }
+    }
+
+    pub(super) fn handle_outcome(
+        &mut self,
+        scope: &mut Scope,
+        gateway: RouterId,
+        serial: PackSerial,
+        outcome: PlacementOutcome,
+    ) {
+        let task = self.tasks.get_mut(&serial);
+        let Some(task) = task.filter(|task| task.stage == Stage::Dispatched(gateway)) else {
+            return;
+        };
+        let failure_count = match outcome {
+            PlacementOutcome::Stored => {
+                self.tasks.remove(&serial);
+                return self.evaluate(scope, serial);
+            }
+            PlacementOutcome::Failed => &mut task.attempt_count,
+            PlacementOutcome::Busy | PlacementOutcome::NoSpace => &mut task.rejection_count,
+        };
+        let delay = (MIN_RETRY_DELAY * (1 << (*failure_count).min(8))).min(MAX_RETRY_DELAY);
+        // The count alternates between its two highest values, because its parity selects the method.
+        *failure_count = failure_count.checked_add(1).unwrap_or(u8::MAX - 1);
+        self.delay_task(serial, scope.now + delay);
+    }
+
+    pub(super) fn handle_tick(
+        &mut self,
+        scope: &mut Scope,
+        allows_repair: bool,
+        capacity: &Capacity,
+    ) {
+        self.allows_repair = allows_repair;
+        self.is_space_reserved = capacity.space_deficit > 0;
+        self.costly_task_budget = COSTLY_TASKS_PER_TICK;
+        self.scheduler.refill_credits(scope);
+        self.uploaders.retain(|_, uploaders| {
+            uploaders.retain(|(_, expiry)| *expiry > scope.now);
+            !uploaders.is_empty()
+        });
+        while let Some(serial) = self.delayed.pop_expired(scope.now) {
+            let stage = self.tasks.get(&serial).map(|task| task.stage);
+            if matches!(stage, Some(Stage::Delayed(deadline)) if deadline <= scope.now) {
+                self.queue_task(serial, scope.directory.get_pack(serial));
+            }
+        }
+        self.needs_dispatch = true;
+    }
+
+    /// Sends queued tasks to gateways, as far as their credits allow.
+    pub(super) fn dispatch(&mut self, scope: &mut Scope) {
+        if !std::mem::take(&mut self.needs_dispatch) {
+            return;
+        }
+        for queue in [Queue::NoReplica, Queue::LastReplica, Queue::Upload, Queue::ThirdReplica] {
+            let is_enabled = match queue {
+                Queue::NoReplica | Queue::LastReplica => self.allows_repair,
+                Queue::Upload => !self.is_space_reserved,
+                Queue::ThirdReplica => self.allows_repair && !self.is_space_reserved,
+            };
+            while is_enabled && let Some(&serial) = self.queues[queue as usize].front() {
+                let is_valid =
+                    self.tasks.get(&serial).is_some_and(|task| task.stage == Stage::Queued(queue));
+                if is_valid && !self.dispatch_task(scope, serial) {
+                    break;
+                }
+                self.queues[queue as usize].pop_front();
+            }
+        }
+    }
+
+    /// Returns false if the task must stay at the head of its queue.
+    fn dispatch_task(&mut self, scope: &mut Scope, serial: PackSerial) -> bool {
+        let Some(placement) = self.create_placement(scope, serial) else {
+            self.tasks.remove(&serial);
+            return true;
+        };
+        let choice = self.scheduler.choose_gateway(scope, &placement);
+        let is_costly = choice == GatewayChoice::NoSpace
+            || matches!(placement.method, PlacementMethod::Reconstruct);
+        if choice == GatewayChoice::NoCredit || (is_costly && self.costly_task_budget == 0) {
+            return false;
+        }
+        self.costly_task_budget -= u32::from(is_costly);
+        let Some(task) = self.tasks.get_mut(&serial) else { return true };
+        if let GatewayChoice::Gateway { router, allows_relay_only_tab } = choice {
+            task.stage = Stage::Dispatched(router);
+            scope.send_request(
+                router,
+                RouterRequest::Place(Placement { allows_relay_only_tab, ..placement }),
+            );
+        } else {
+            self.delay_task(serial, scope.now + super::SCAN_INTERVAL);
+        }
+        true
+    }
+
+    fn needs_replica(&self, scope: &Scope, serial: PackSerial, entry: PackEntry) -> bool {
+        entry.get_replica_count() < REPLICA_COUNT
+            && match entry.state {
+                PackState::Absent => false,
+                PackState::Saved => true,
+                PackState::Unsaved => entry.counted_count > 0 || self.has_source(scope, serial),
+            }
+    }
+
+    fn has_source(&self, scope: &Scope, serial: PackSerial) -> bool {
+        self.uploaders.contains_key(&serial)
+            || scope.directory.list_holders(serial).any(|holder| holder.is_responsive)
+    }
+
+    fn create_placement(&self, scope: &Scope, serial: PackSerial) -> Option<Placement> {
+        let (task, entry) = (self.tasks.get(&serial)?, scope.directory.get_pack(serial));
+        let PackStatus::Live(live) = scope.catalog.get_pack(serial) else { return None };
+        if !self.needs_replica(scope, serial, entry) {
+            return None;
+        }
+        let (pack, is_saved) = (live.pack, entry.state == PackState::Saved);
+        // Uncounted sources may be faulty, so they alternate with parity.
+        let needs_parity = is_saved
+            && entry.counted_count == 0
+            && (task.attempt_count % 2 == 1 || !self.has_source(scope, serial));
+        let method = if needs_parity {
+            PlacementMethod::Reconstruct
+        } else {
+            let uploaders = self.uploaders.get(&serial).filter(|_| entry.counted_count == 0);
+            let uploaders = uploaders.into_iter().flatten().map(|(source, _)| *source).collect();
+            PlacementMethod::Copy { uploaders }
+        };
+        Some(Placement {
+            pack,
+            method,
+            is_urgent: is_saved && entry.counted_count < 2,
+            allows_relay_only_tab: task.rejection_count >= RELAY_REJECTION_COUNT,
+            attempt_count: task.attempt_count,
+        })
+    }
+
+    /// Tells the gateway of a placement in progress about its new urgency or sources.
+    fn send_placement(&mut self, scope: &mut Scope, serial: PackSerial, gateway: RouterId) {
+        if let Some(placement) = self.create_placement(scope, serial) {
+            scope.send_request(gateway, RouterRequest::Place(placement));
+        }
+    }
+
+    fn delay_task(&mut self, serial: PackSerial, deadline: Timestamp) {
+        if let Some(task) = self.tasks.get_mut(&serial) {
+            task.stage = Stage::Delayed(deadline);
+            self.delayed.push(deadline, serial);
+        }
+    }
+
+    fn queue_task(&mut self, serial: PackSerial, entry: PackEntry) {
+        if let Some(task) = self.tasks.get_mut(&serial) {
+            let queue = select_queue(entry, task.attempt_count);
+            task.stage = Stage::Queued(queue);
+            self.queues[queue as usize].push_back(serial);
+            self.needs_dispatch = true;
+        }
+    }
+}
+
+fn select_queue(entry: PackEntry, attempt_count: u8) -> Queue {
+    match (entry.state, entry.counted_count) {
+        (PackState::Unsaved, _) => Queue::Upload,
+        (_, 0) if attempt_count <= MAX_LEADING_ATTEMPT_COUNT => Queue::NoReplica,
+        (_, 0 | 1) => Queue::LastReplica,
+        _ => Queue::ThirdReplica,
+    }
+}

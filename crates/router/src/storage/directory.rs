@@ -1,0 +1,239 @@
+//! The replicated directory: every live tab, and the holders of every pack.
+//!
+//! Only a tab's gateway changes its entry. A registration with a higher counter changes the
+//! gateway, so replicas converge in whatever order they receive different gateways' streams.
+
+use blindcast_format::{PackSerial, PeerId};
+use blindcast_protocol::{
+    RouterId, Timestamp,
+    mesh::{DirectoryUpdate, TabRecord},
+    signal::Source,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::pack_table::{PackEntry, PackState, PackTable, TabIndex};
+use crate::TabCounts;
+
+/// Sources per pack that are given to readers and tabs.
+const MAX_SOURCE_COUNT: usize = 8;
+
+pub(super) struct TabEntry {
+    pub(super) record: TabRecord,
+    pub(super) packs: FxHashSet<PackSerial>,
+    /// Since when no gateway is known to have a session with the tab.
+    detached_at: Option<Timestamp>,
+}
+
+#[derive(Default)]
+pub(super) struct Directory {
+    tabs: Vec<Option<TabEntry>>,
+    free_indices: Vec<TabIndex>,
+    indices: FxHashMap<PeerId, TabIndex>,
+    packs: PackTable,
+    detached: FxHashSet<PeerId>,
+    /// Packs whose state or number of counted holders changed. The consumer drains it.
+    pub(super) changed_packs: Vec<PackSerial>,
+    /// When a registration last added packs.
+    pub(super) last_inventory_growth: Timestamp,
+}
+
+impl Directory {
+    pub(super) fn get_tab(&self, peer: PeerId) -> Option<&TabEntry> {
+        self.tabs[*self.indices.get(&peer)? as usize].as_ref()
+    }
+
+    pub(super) fn is_holder(&self, peer: PeerId, serial: PackSerial) -> bool {
+        self.get_tab(peer).is_some_and(|tab| tab.packs.contains(&serial))
+    }
+
+    pub(super) fn get_tab_count(&self) -> usize {
+        self.indices.len()
+    }
+
+    pub(super) fn list_tabs(&self) -> impl Iterator<Item = &TabEntry> {
+        self.tabs.iter().flatten()
+    }
+
+    pub(super) fn get_packs(&self) -> &PackTable {
+        &self.packs
+    }
+
+    pub(super) fn get_pack(&self, serial: PackSerial) -> PackEntry {
+        self.packs.get(serial)
+    }
+
+    /// Returns every tab that claims the pack, counted or not.
+    pub(super) fn list_holders(&self, serial: PackSerial) -> impl Iterator<Item = &TabRecord> {
+        let tabs = self.packs.list_holders(serial).flat_map(|index| &self.tabs[index as usize]);
+        tabs.map(|tab| &tab.record)
+    }
+
+    pub(super) fn list_counted(&self, serial: PackSerial) -> impl Iterator<Item = &TabRecord> {
+        self.list_holders(serial).filter(|record| record.is_counted())
+    }
+
+    /// Returns the counted holders, fastest first, and then the other candidates.
+    pub(super) fn get_sources(&self, serial: PackSerial) -> Vec<Source> {
+        let mut holders: Vec<_> = self.list_holders(serial).collect();
+        holders.sort_by_key(|record| {
+            let rank = (record.is_counted(), record.is_responsive, record.is_trusted);
+            std::cmp::Reverse((rank, record.uplink_kbit_s))
+        });
+        holders.into_iter().take(MAX_SOURCE_COUNT).map(create_source).collect()
+    }
+
+    pub(super) fn count_tabs(&self) -> TabCounts {
+        let mut counts = TabCounts::default();
+        for TabEntry { record, packs, .. } in self.list_tabs() {
+            if !record.is_responsive {
+                counts.unresponsive_count += 1;
+            } else if record.is_archive {
+                counts.archive_count += 1;
+                counts.archived_pack_count = counts.archived_pack_count.max(packs.len() as u64);
+            } else if !record.is_trusted {
+                counts.probation_count += 1;
+            } else {
+                counts.counted_count += 1;
+                counts.relay_only_count += u64::from(!record.is_direct);
+            }
+        }
+        counts
+    }
+
+    pub(super) fn set_pack_state(&mut self, serial: PackSerial, state: PackState) {
+        self.packs.set_state(serial, state);
+        self.changed_packs.push(serial);
+    }
+
+    /// Replaces the state of every pack. Does not add to `changed_packs`.
+    pub(super) fn load_pack_states(
+        &mut self,
+        packs: impl Iterator<Item = (PackSerial, PackState)>,
+    ) {
+        self.packs.clear_states();
+        packs.for_each(|(serial, state)| self.packs.set_state(serial, state));
+    }
+
+    /// Starts the grace period of every tab of `gateway`.
+    pub(super) fn detach_gateway(&mut self, now: Timestamp, gateway: RouterId) {
+        for tab in self.tabs.iter_mut().flatten() {
+            if tab.record.address.gateway == gateway && tab.detached_at.is_none() {
+                tab.detached_at = Some(now);
+                self.detached.insert(tab.record.address.id);
+            }
+        }
+    }
+
+    /// Removes the tabs that were detached before `cutoff`, unless `is_retained` accepts their gateway.
+    pub(super) fn remove_detached(
+        &mut self,
+        cutoff: Timestamp,
+        is_retained: impl Fn(RouterId) -> bool,
+    ) {
+        let is_expired = |tab: &TabEntry| {
+            tab.detached_at.is_some_and(|time| time < cutoff)
+                && !is_retained(tab.record.address.gateway)
+        };
+        let expired: Vec<_> = (self.detached.iter().copied())
+            .filter(|peer| self.get_tab(*peer).is_some_and(is_expired))
+            .collect();
+        expired.into_iter().for_each(|peer| self.remove_tab(peer));
+    }
+
+    /// Applies an update from the gateway `origin`.
+    pub(super) fn apply(&mut self, now: Timestamp, origin: RouterId, update: &DirectoryUpdate) {
+        let peer = match update {
+            DirectoryUpdate::Register { record, serials } => {
+                return self.register_tab(now, record, serials);
+            }
+            DirectoryUpdate::SetRecord(record) => record.address.id,
+            DirectoryUpdate::Add { tab, .. }
+            | DirectoryUpdate::Remove { tab, .. }
+            | DirectoryUpdate::Detach { tab }
+            | DirectoryUpdate::Depart { tab } => *tab,
+        };
+        let Some(&index) = self.indices.get(&peer) else { return };
+        let Some(tab) = &mut self.tabs[index as usize] else { return };
+        if tab.record.address.gateway != origin {
+            return;
+        }
+        match *update {
+            DirectoryUpdate::SetRecord(ref record) => self.set_record(index, record),
+            DirectoryUpdate::Add { serial, .. } if tab.packs.insert(serial) => {
+                self.packs.add_holder(serial, index, tab.record.is_counted());
+                self.changed_packs.push(serial);
+            }
+            DirectoryUpdate::Remove { serial, .. } if tab.packs.remove(&serial) => {
+                self.packs.remove_holder(serial, index, tab.record.is_counted());
+                self.changed_packs.push(serial);
+            }
+            DirectoryUpdate::Detach { .. } => {
+                tab.detached_at.get_or_insert(now);
+                self.detached.insert(peer);
+            }
+            DirectoryUpdate::Depart { .. } => self.remove_tab(peer),
+            _ => {}
+        }
+    }
+
+    fn register_tab(&mut self, now: Timestamp, record: &TabRecord, serials: &[PackSerial]) {
+        let peer = record.address.id;
+        let get_version = |record: &TabRecord| (record.counter, record.address.gateway);
+        if self.get_tab(peer).is_some_and(|tab| get_version(&tab.record) > get_version(record)) {
+            return;
+        }
+        let index = *self.indices.entry(peer).or_insert_with(|| {
+            self.free_indices.pop().unwrap_or_else(|| {
+                self.tabs.push(None);
+                self.tabs.len() as TabIndex - 1
+            })
+        });
+        self.set_record(index, record);
+        self.detached.remove(&peer);
+        let packs: FxHashSet<_> = serials.iter().copied().collect();
+        let previous = self.tabs[index as usize].take().map(|tab| tab.packs).unwrap_or_default();
+        for &serial in previous.difference(&packs) {
+            self.packs.remove_holder(serial, index, record.is_counted());
+            self.changed_packs.push(serial);
+        }
+        for &serial in packs.difference(&previous) {
+            self.packs.add_holder(serial, index, record.is_counted());
+            self.changed_packs.push(serial);
+            self.last_inventory_growth = now;
+        }
+        self.tabs[index as usize] = Some(TabEntry { record: *record, packs, detached_at: None });
+    }
+
+    fn set_record(&mut self, index: TabIndex, record: &TabRecord) {
+        let Some(tab) = &mut self.tabs[index as usize] else { return };
+        let change = i16::from(record.is_counted()) - i16::from(tab.record.is_counted());
+        tab.record = *record;
+        if change != 0 {
+            tab.packs.iter().for_each(|serial| self.packs.adjust_count(*serial, change));
+            self.changed_packs.extend(&tab.packs);
+        }
+    }
+
+    fn remove_tab(&mut self, peer: PeerId) {
+        let Some(index) = self.indices.remove(&peer) else { return };
+        let Some(tab) = self.tabs[index as usize].take() else { return };
+        self.free_indices.push(index);
+        self.detached.remove(&peer);
+        for &serial in &tab.packs {
+            self.packs.remove_holder(serial, index, tab.record.is_counted());
+        }
+        if tab.record.is_counted() {
+            self.changed_packs.extend(&tab.packs);
+        }
+    }
+}
+
+pub(super) fn create_source(record: &TabRecord) -> Source {
+    Source {
+        address: record.address,
+        uplink_kbit_s: record.uplink_kbit_s,
+        rtt_ms: record.rtt_ms,
+        is_direct: record.is_direct,
+        is_fallback: !record.is_counted(),
+    }
+}

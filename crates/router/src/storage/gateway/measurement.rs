@@ -1,0 +1,184 @@
+//! Measurement of a tab's uplink and round-trip time.
+//!
+//! The tab sends a burst of padding, and the gateway times the arrival of its later part, by which
+//! TCP has left slow start. The burst is repeated, larger, until it lasts long enough.
+
+use std::time::Duration;
+
+use blindcast_format::PeerId;
+use blindcast_protocol::{
+    Timestamp,
+    storage::{Connectivity, GatewayMessage, MAX_PADDING_LENGTH, PADDING_MESSAGE_COUNT},
+};
+use rand::RngExt;
+
+use super::Gateway;
+use crate::storage::Scope;
+
+const FIRST_BURST_LENGTH: u32 = 256 << 10;
+
+/// Messages of a burst that precede the timed part.
+const UNTIMED_MESSAGE_COUNT: u32 = 5;
+
+/// Minimum duration of the timed part, and its minimum in round trips.
+const MIN_TIMED_DURATION: Duration = Duration::from_millis(100);
+const MIN_TIMED_RTT_COUNT: u32 = 3;
+
+/// A tab that does not finish a burst in this time gets the rate of what it has sent.
+const BURST_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// Concurrent measurements, which bounds their share of the router's ingress.
+const MAX_MEASUREMENT_COUNT: usize = 12;
+
+/// Mean time between measurements of one tab. A burst delays the seeks that the tab serves.
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// Time after its registration for which a tab that has not tested data channels gets no order.
+const CONNECTIVITY_TEST_TIMEOUT: Duration = Duration::from_secs(8);
+
+struct Burst {
+    length: u32,
+    requested_at: Timestamp,
+    received_count: u32,
+    timed_since: Timestamp,
+}
+
+pub(super) struct Measurement {
+    pub(super) uplink_kbit_s: Option<u32>,
+    pub(super) rtt_ms: u16,
+    burst: Option<Burst>,
+    next_burst: Timestamp,
+    next_rtt_update: Timestamp,
+    test_deadline: Option<Timestamp>,
+}
+
+impl Measurement {
+    pub(super) fn new(scope: &mut Scope, uplink_kbit_s: Option<u32>, rtt_ms: u16) -> Self {
+        Self {
+            uplink_kbit_s,
+            rtt_ms,
+            burst: None,
+            next_burst: if uplink_kbit_s.is_some() { draw_burst_time(scope) } else { scope.now },
+            next_rtt_update: scope.now,
+            // The first tab has no peer to test against.
+            test_deadline: (scope.directory.get_tab_count() > 0)
+                .then(|| scope.now + CONNECTIVITY_TEST_TIMEOUT),
+        }
+    }
+
+    pub(super) fn is_complete(&self, connectivity: Connectivity) -> bool {
+        self.uplink_kbit_s.is_some()
+            && (self.test_deadline.is_none() || connectivity != Connectivity::Untested)
+    }
+
+    pub(super) fn is_due(&self, now: Timestamp) -> bool {
+        self.next_burst.min(self.next_rtt_update) <= now
+            || self.test_deadline.is_some_and(|deadline| deadline <= now)
+    }
+}
+
+impl Gateway {
+    pub(super) fn check_measurements(&mut self, scope: &mut Scope, peer: PeerId) {
+        let Some(tab) = self.tabs.get_mut(&peer) else { return };
+        let (now, measurement) = (scope.now, &mut tab.measurement);
+        if let Some(rtt) = scope.network.get_session(tab.link).and_then(|session| session.rtt) {
+            let rtt_ms = rtt.as_millis().min(u16::MAX.into()) as u16;
+            if rtt_ms.abs_diff(measurement.rtt_ms) > measurement.rtt_ms / 4 {
+                measurement.rtt_ms = rtt_ms;
+            }
+            // Early samples include the queue that the first burst and the first copies cause.
+            measurement.next_rtt_update =
+                now + (now - tab.record.joined).min(MEASUREMENT_INTERVAL / 10);
+        }
+        if measurement.next_burst <= now {
+            measurement.next_burst = draw_burst_time(scope);
+            self.measurement_queue.push_back(peer);
+        }
+        measurement.test_deadline.take_if(|deadline| *deadline <= now);
+    }
+
+    pub(super) fn start_measurements(&mut self, scope: &mut Scope) {
+        for peer in self.measured_tabs.clone() {
+            let burst = self.tabs.get(&peer).and_then(|tab| tab.measurement.burst.as_ref());
+            if let Some(burst) =
+                burst.filter(|burst| scope.now - burst.requested_at >= BURST_TIMEOUT)
+            {
+                let byte_count = burst.length / PADDING_MESSAGE_COUNT * burst.received_count.max(1);
+                self.finish_measurement(scope, peer, compute_rate(byte_count, BURST_TIMEOUT));
+            }
+        }
+        while self.measured_tabs.len() < MAX_MEASUREMENT_COUNT
+            && let Some(peer) = self.measurement_queue.pop_front()
+        {
+            let Some(tab) = self.tabs.get_mut(&peer).filter(|tab| tab.measurement.burst.is_none())
+            else {
+                continue;
+            };
+            if tab.record.is_responsive {
+                self.measured_tabs.push(peer);
+                self.request_burst(scope, peer, FIRST_BURST_LENGTH);
+            } else {
+                tab.measurement.next_burst = scope.now;
+            }
+        }
+    }
+
+    pub(super) fn handle_padding(&mut self, scope: &mut Scope, peer: PeerId, length: usize) {
+        let Some(tab) = self.tabs.get_mut(&peer) else { return };
+        let Some(burst) = &mut tab.measurement.burst else { return };
+        let message_length = burst.length / PADDING_MESSAGE_COUNT;
+        burst.received_count += u32::from(length == message_length as usize);
+        if burst.received_count <= UNTIMED_MESSAGE_COUNT {
+            burst.timed_since = scope.now;
+        }
+        if burst.received_count < PADDING_MESSAGE_COUNT {
+            return;
+        }
+        let rtt =
+            scope.network.get_session(tab.link).and_then(|session| session.rtt).unwrap_or_default();
+        let (duration, min_duration) =
+            (scope.now - burst.timed_since, MIN_TIMED_DURATION.max(rtt * MIN_TIMED_RTT_COUNT));
+        // A delay in this process makes messages appear to arrive together, so the mean rate of
+        // the whole burst bounds the result.
+        let mean_rate =
+            compute_rate(burst.length, (scope.now - burst.requested_at).saturating_sub(rtt));
+        let timed_length = message_length * (PADDING_MESSAGE_COUNT - UNTIMED_MESSAGE_COUNT);
+        let kbit_s = compute_rate(timed_length, duration).min(mean_rate.saturating_mul(2));
+        if duration >= min_duration || burst.length >= MAX_PADDING_LENGTH {
+            self.finish_measurement(scope, peer, kbit_s);
+            self.start_measurements(scope);
+        } else {
+            let length = (f64::from(kbit_s) * 125.0 * 2.0 * min_duration.as_secs_f64()) as u32;
+            let length = length.max(burst.length * 2).min(MAX_PADDING_LENGTH);
+            self.request_burst(scope, peer, length);
+        }
+    }
+
+    fn request_burst(&mut self, scope: &mut Scope, peer: PeerId, length: u32) {
+        if let Some(tab) = self.tabs.get_mut(&peer) {
+            let now = scope.now;
+            tab.measurement.burst =
+                Some(Burst { length, requested_at: now, received_count: 0, timed_since: now });
+            scope.network.send_control(tab.link, GatewayMessage::MeasureUplink { length });
+        }
+    }
+
+    fn finish_measurement(&mut self, scope: &mut Scope, peer: PeerId, kbit_s: u32) {
+        self.measured_tabs.retain(|measured| *measured != peer);
+        let Some(tab) = self.tabs.get_mut(&peer) else { return };
+        // Other traffic lowers a sample, so one sample cannot reduce the estimate by much.
+        let kbit_s = kbit_s.max(tab.measurement.uplink_kbit_s.unwrap_or(0) / 4 * 3);
+        (tab.measurement.burst, tab.measurement.uplink_kbit_s) = (None, Some(kbit_s));
+        scope.network.send_control(tab.link, GatewayMessage::UplinkMeasured { kbit_s });
+        self.refresh_tab(scope, peer);
+    }
+}
+
+/// Returns kbit/s, at least 1.
+fn compute_rate(byte_count: u32, duration: Duration) -> u32 {
+    (u128::from(byte_count) * 8000 / duration.as_micros().max(1)).clamp(1, u32::MAX.into()) as u32
+}
+
+fn draw_burst_time(scope: &mut Scope) -> Timestamp {
+    scope.now + MEASUREMENT_INTERVAL.mul_f64(scope.random.random_range(0.5..1.5))
+}

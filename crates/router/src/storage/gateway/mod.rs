@@ -1,0 +1,267 @@
+//! A router's authority over the tabs that registered with it.
+
+mod archive;
+mod audit;
+mod matching;
+mod measurement;
+mod orders;
+mod probe;
+mod registration;
+mod scan;
+
+use std::collections::VecDeque;
+
+use blindcast_catalog::Change;
+use blindcast_format::{PackSerial, PeerId};
+use blindcast_protocol::{
+    LinkId, RequestId, Timestamp,
+    mesh::{DirectoryUpdate, GatewayLoad, TabRecord},
+    signal::Source,
+    storage::{Connectivity, GatewayMessage, MAX_SLOT_COUNT, TabMessage, TabStatus},
+};
+use rustc_hash::FxHashMap;
+
+use self::{
+    archive::Archive,
+    audit::{Challenge, Reputation},
+    matching::QueuedPlacement,
+    measurement::Measurement,
+    orders::Order,
+    probe::ForwardedProbe,
+};
+use super::{Scope, directory::create_source, placement::UplinkProfile, pool::Pool};
+use crate::{RouterConfig, deadlines::DeadlineQueue, derive_archive_token};
+
+/// Quota up to which a tab's claim is believed, so that one tab cannot fake the cluster's capacity.
+const MAX_QUOTA_BYTES: u64 = 1 << 40;
+
+struct LocalTab {
+    link: LinkId,
+    /// As last published.
+    record: TabRecord,
+    status: TabStatus,
+    is_silent: bool,
+    orders: Vec<Order>,
+    /// No order is given before this time, after the tab failed one.
+    cooldown_end: Option<Timestamp>,
+    failed_order_count: u8,
+    measurement: Measurement,
+    reputation: Reputation,
+    /// Stored packs that this router's catalog does not know yet.
+    unknown_serials: Vec<PackSerial>,
+}
+
+impl LocalTab {
+    fn accepts_orders(&self) -> bool {
+        self.record.is_counted()
+            && self.cooldown_end.is_none()
+            && self.measurement.is_complete(self.status.connectivity)
+    }
+
+    /// Returns the free space less the copies in progress.
+    fn get_free_bytes(&self) -> u64 {
+        let copies = self.orders.iter().filter(|order| !order.is_written);
+        let reserved_bytes: u64 = copies.map(|order| u64::from(order.pack.length)).sum();
+        self.status.capacity.free_bytes.min(MAX_QUOTA_BYTES).saturating_sub(reserved_bytes)
+    }
+
+    fn get_quota_bytes(&self) -> u64 {
+        self.status.quota_bytes.min(MAX_QUOTA_BYTES)
+    }
+
+    fn get_slot_count(&self) -> usize {
+        self.status.capacity.slot_count.min(MAX_SLOT_COUNT).into()
+    }
+
+    fn has_free_slot(&self) -> bool {
+        self.orders.iter().filter(|order| !order.is_written).count() < self.get_slot_count()
+    }
+
+    fn get_cache_source(&self) -> Option<Source> {
+        let is_direct = self.status.connectivity == Connectivity::Direct;
+        (is_direct && self.record.is_counted() && self.reputation.is_clean())
+            .then(|| create_source(&self.record))
+    }
+}
+
+pub(super) struct Gateway {
+    archive_token: blake3::Hash,
+    tabs: FxHashMap<PeerId, LocalTab>,
+    /// Tabs with a free slot: the direct ones, then the relay-only ones.
+    pools: [Pool<PeerId>; 2],
+    profile: UplinkProfile,
+    /// Result of the latest scan.
+    load: GatewayLoad,
+    /// Bytes that fast tabs keep free for reconstructions.
+    reconstruction_reserve: u64,
+    /// Placements that wait for a tab: the urgent ones, then the others.
+    queues: [VecDeque<QueuedPlacement>; 2],
+    needs_matching: bool,
+    /// The tab that carries out each placement.
+    placements: FxHashMap<PackSerial, PeerId>,
+    relay_order_count: usize,
+    challenges: FxHashMap<RequestId, Challenge>,
+    forwarded_probes: FxHashMap<RequestId, ForwardedProbe>,
+    request_deadlines: DeadlineQueue<RequestId>,
+    measurement_queue: VecDeque<PeerId>,
+    measured_tabs: Vec<PeerId>,
+    archives: FxHashMap<PeerId, Archive>,
+}
+
+impl Gateway {
+    pub(super) fn new(config: &RouterConfig) -> Self {
+        Self {
+            archive_token: derive_archive_token(&config.cluster_secret).into(),
+            tabs: FxHashMap::default(),
+            pools: Default::default(),
+            profile: UplinkProfile::default(),
+            load: GatewayLoad::default(),
+            reconstruction_reserve: 0,
+            queues: Default::default(),
+            needs_matching: false,
+            placements: FxHashMap::default(),
+            relay_order_count: 0,
+            challenges: FxHashMap::default(),
+            forwarded_probes: FxHashMap::default(),
+            request_deadlines: DeadlineQueue::default(),
+            measurement_queue: VecDeque::new(),
+            measured_tabs: Vec::new(),
+            archives: FxHashMap::default(),
+        }
+    }
+
+    pub(super) fn get_tab_count(&self) -> u64 {
+        self.tabs.len() as u64
+    }
+
+    pub(super) fn get_order_count(&self) -> u64 {
+        self.placements.len() as u64
+    }
+
+    pub(super) fn list_cache_tabs(&self) -> impl Iterator<Item = Source> + '_ {
+        self.tabs.values().filter_map(LocalTab::get_cache_source)
+    }
+
+    pub(super) fn get_cache_tab(&self, peer: PeerId) -> Option<Source> {
+        self.tabs.get(&peer)?.get_cache_source()
+    }
+
+    pub(super) fn handle_message(
+        &mut self,
+        scope: &mut Scope,
+        link: LinkId,
+        peer: PeerId,
+        message: TabMessage,
+    ) {
+        if let TabMessage::Register(registration) = message {
+            return self.register_tab(scope, link, peer, *registration);
+        }
+        let Some(tab) = self.tabs.get_mut(&peer).filter(|tab| tab.link == link) else { return };
+        match message {
+            TabMessage::Unregister => self.remove_tab(scope, link, peer, true),
+            TabMessage::ArchiveInventory { serials, manifests, is_last } => {
+                self.add_archive_inventory(scope, peer, serials, manifests, is_last);
+            }
+            TabMessage::Status(status) => tab.status = status,
+            TabMessage::Stored { serial, capacity } => {
+                tab.status.capacity = capacity;
+                self.handle_stored(scope, peer, serial);
+            }
+            TabMessage::CopyFailed { serial, reason, capacity } => {
+                tab.status.capacity = capacity;
+                self.handle_copy_failure(scope, peer, serial, reason);
+            }
+            TabMessage::Dropped { serial, capacity } => {
+                tab.status.capacity = capacity;
+                self.remove_holding(scope, peer, serial);
+            }
+            TabMessage::Padding(bytes) => self.handle_padding(scope, peer, bytes.len()),
+            TabMessage::Receipt { request, receipt } => {
+                self.handle_receipt(scope, peer, request, receipt)
+            }
+            TabMessage::DeletionNonce { request, nonce } => {
+                self.handle_deletion_nonce(scope, peer, request, nonce)
+            }
+            TabMessage::ManifestStored { root, is_ok } => {
+                self.handle_manifest_stored(peer, root, is_ok)
+            }
+            TabMessage::Register(_) | TabMessage::Report { .. } => {}
+        }
+        self.refresh_tab(scope, peer);
+    }
+
+    pub(super) fn handle_catalog_change(&mut self, scope: &mut Scope, change: &Change) {
+        match *change {
+            Change::PackRemoved(serial) => {
+                let holders: Vec<_> =
+                    scope.directory.list_holders(serial).map(|holder| holder.address.id).collect();
+                for peer in holders {
+                    scope.statistics.collected_replica_count +=
+                        u64::from(self.tabs.contains_key(&peer));
+                    self.discard_replica(scope, peer, serial);
+                }
+            }
+            Change::Reset => self.recheck_inventories(scope),
+            _ => {}
+        }
+        self.update_archives(scope, change);
+    }
+
+    pub(super) fn handle_tick(&mut self, scope: &mut Scope) {
+        while let Some(request) = self.request_deadlines.pop_expired(scope.now) {
+            self.expire_challenge(scope, request);
+            self.forwarded_probes.remove(&request);
+        }
+        self.expire_placements(scope);
+        self.start_measurements(scope);
+        self.feed_archives(scope);
+    }
+
+    /// Publishes the tab's record if it changed, and updates its entry in the pools.
+    fn refresh_tab(&mut self, scope: &mut Scope, peer: PeerId) {
+        let Some(tab) = self.tabs.get_mut(&peer) else { return };
+        let record = tab.derive_record();
+        if record != tab.record {
+            if record.is_direct != tab.record.is_direct {
+                self.pools[usize::from(!tab.record.is_direct)].set(peer, 0);
+            }
+            tab.record = record;
+            scope.publish(DirectoryUpdate::SetRecord(Box::new(record)));
+        }
+        let tab = &self.tabs[&peer];
+        let is_open = tab.accepts_orders() && tab.has_free_slot();
+        let free_bytes = if is_open { self.get_placeable_bytes(tab) } else { 0 };
+        self.pools[usize::from(!record.is_direct)].set(peer, free_bytes);
+        self.needs_matching |= free_bytes > 0;
+    }
+
+    /// Returns the free space that ordinary placements may use.
+    fn get_placeable_bytes(&self, tab: &LocalTab) -> u64 {
+        let has_reserve = self.profile.is_fast(tab.record.uplink_kbit_s)
+            && tab.get_quota_bytes() >= scan::MIN_QUOTA_PER_RESERVE * self.reconstruction_reserve;
+        tab.get_free_bytes().saturating_sub(if has_reserve {
+            self.reconstruction_reserve
+        } else {
+            0
+        })
+    }
+
+    fn send_to_tab(&self, scope: &mut Scope, peer: PeerId, message: GatewayMessage) {
+        if let Some(tab) = self.tabs.get(&peer) {
+            scope.network.send_control(tab.link, message);
+        }
+    }
+
+    /// Has a tab of this gateway delete a replica that is unreferenced or that it cannot serve.
+    fn discard_replica(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
+        self.send_to_tab(scope, peer, GatewayMessage::Discard { serial });
+        self.remove_holding(scope, peer, serial);
+    }
+
+    fn remove_holding(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
+        if self.tabs.contains_key(&peer) && scope.directory.is_holder(peer, serial) {
+            scope.publish(DirectoryUpdate::Remove { tab: peer, serial });
+            self.requeue_archive_pack(peer, serial);
+        }
+    }
+}

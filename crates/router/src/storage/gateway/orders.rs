@@ -1,0 +1,285 @@
+//! Copy and reconstruction orders, from their start to the new replica's entry in the directory.
+
+use std::time::Duration;
+
+use blindcast_catalog::PackStatus;
+use blindcast_format::{PackRef, PackSerial, PeerId};
+use blindcast_protocol::{
+    Priority, RouterId, Timestamp,
+    mesh::{DirectoryUpdate, Placement, PlacementMethod, PlacementOutcome, RouterRequest},
+    storage::{CopyFailure, CopyOrder, GatewayMessage, ReconstructionOrder},
+};
+
+use super::{Gateway, QueuedPlacement, audit::Purpose};
+use crate::storage::{Scope, pack_table::PackState};
+
+/// A first attempt times out after this time plus its bytes at the minimum rate.
+const BASE_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_COPY_BYTES_PER_S: u64 = 300_000;
+const MIN_UPLOAD_BYTES_PER_S: u64 = 30_000;
+const MIN_RECONSTRUCTION_BYTES_PER_S: u64 = 3_000_000;
+
+/// Time for which a tab gets no order after it fails one. It doubles with each further failure.
+const MIN_COOLDOWN: Duration = Duration::from_millis(500);
+
+/// Consecutive failures of a tab's sources after which the tab is the likelier cause.
+const MAX_SOURCE_FAILURE_COUNT: u8 = 3;
+
+pub(super) struct Order {
+    pub(super) pack: PackRef,
+    /// `None` for a copy to an archive node, and for one that another gateway ordered.
+    coordinator: Option<RouterId>,
+    pub(super) deadline: Timestamp,
+    pub(super) is_reconstruction: bool,
+    is_relayed: bool,
+    /// The tab has reported the pack as stored, and a challenge is pending.
+    pub(super) is_written: bool,
+}
+
+impl Order {
+    pub(super) fn new(now: Timestamp, pack: PackRef) -> Self {
+        Self {
+            pack,
+            coordinator: None,
+            deadline: now + compute_timeout(pack.length.into(), MIN_UPLOAD_BYTES_PER_S, 0),
+            is_reconstruction: false,
+            is_relayed: false,
+            is_written: false,
+        }
+    }
+}
+
+impl Gateway {
+    pub(super) fn start_order(&mut self, scope: &mut Scope, peer: PeerId, queued: QueuedPlacement) {
+        let Placement { pack, attempt_count, .. } = queued.placement;
+        let (Some(message), Some(tab)) =
+            (create_message(scope, &queued.placement), self.tabs.get_mut(&peer))
+        else {
+            return queued.reject(scope, PlacementOutcome::Failed);
+        };
+        let (byte_count, min_rate) = match (&message, &queued.placement.method) {
+            (GatewayMessage::Reconstruct(order), _) => (
+                order.stripe.data.iter().map(|row| u64::from(row.length)).sum(),
+                MIN_RECONSTRUCTION_BYTES_PER_S,
+            ),
+            (_, PlacementMethod::Copy { uploaders }) if !uploaders.is_empty() => {
+                (pack.length.into(), MIN_UPLOAD_BYTES_PER_S)
+            }
+            _ => (pack.length.into(), MIN_COPY_BYTES_PER_S),
+        };
+        tab.orders.push(Order {
+            coordinator: Some(queued.coordinator),
+            deadline: scope.now + compute_timeout(byte_count, min_rate, attempt_count),
+            is_reconstruction: matches!(message, GatewayMessage::Reconstruct(_)),
+            is_relayed: !tab.record.is_direct,
+            ..Order::new(scope.now, pack)
+        });
+        self.relay_order_count += usize::from(!tab.record.is_direct);
+        self.placements.insert(pack.serial, peer);
+        scope.network.send_control(tab.link, message);
+        self.refresh_tab(scope, peer);
+    }
+
+    /// Applies a repeated placement to its order. Returns false if there is no such order.
+    pub(super) fn update_order(
+        &mut self,
+        scope: &mut Scope,
+        coordinator: RouterId,
+        placement: &Placement,
+    ) -> bool {
+        let serial = placement.pack.serial;
+        let Some(tab) = self.placements.get(&serial).and_then(|peer| self.tabs.get_mut(peer))
+        else {
+            return false;
+        };
+        for order in tab.orders.iter_mut().filter(|order| order.pack.serial == serial) {
+            order.coordinator = Some(coordinator);
+            let is_copy = matches!(placement.method, PlacementMethod::Copy { .. });
+            if is_copy
+                && !order.is_written
+                && let Some(message) = create_message(scope, placement)
+            {
+                scope.network.send_control(tab.link, message);
+            }
+        }
+        true
+    }
+
+    pub(super) fn cancel_order(&mut self, scope: &mut Scope, serial: PackSerial) {
+        let Some(&peer) = self.placements.get(&serial) else { return };
+        if self.find_order(peer, serial).is_some_and(|order| !order.is_written) {
+            scope.statistics.canceled_copy_count += 1;
+            self.abort_order(scope, peer, serial);
+        }
+    }
+
+    pub(super) fn abort_orders(&mut self, scope: &mut Scope, peer: PeerId) {
+        for serial in self.list_orders(peer, |order| !order.is_written) {
+            self.abort_order(scope, peer, serial);
+        }
+    }
+
+    pub(super) fn expire_orders(&mut self, scope: &mut Scope, peer: PeerId) {
+        let now = scope.now;
+        for serial in self.list_orders(peer, |order| order.deadline <= now) {
+            self.send_to_tab(scope, peer, GatewayMessage::CancelCopy { serial });
+            self.handle_copy_failure(scope, peer, serial, CopyFailure::Sources);
+        }
+    }
+
+    pub(super) fn handle_stored(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
+        let is_ordered = self.find_order(peer, serial).is_some();
+        if scope.directory.get_pack(serial).state == PackState::Absent || !is_ordered {
+            let PackStatus::Live(live) = scope.catalog.get_pack(serial) else {
+                self.finish_order(scope, peer, serial, PlacementOutcome::Failed);
+                return self.add_claims(scope, peer, vec![serial]);
+            };
+            if let Some(tab) = self.tabs.get_mut(&peer).filter(|_| !is_ordered) {
+                // A tab finishes its copies after a failover or a late cancellation.
+                if tab.orders.len() > 2 * usize::from(super::MAX_SLOT_COUNT) {
+                    return scope
+                        .network
+                        .refuse_link(tab.link, "too many packs that were not ordered");
+                }
+                tab.orders.push(Order::new(scope.now, live.pack));
+            }
+        }
+        let Some(tab) = self.tabs.get_mut(&peer) else { return };
+        let Some(order) =
+            tab.orders.iter_mut().find(|order| order.pack.serial == serial && !order.is_written)
+        else {
+            return;
+        };
+        (order.is_written, order.deadline) = (true, scope.now + BASE_TIMEOUT);
+        tab.failed_order_count = 0;
+        if !is_ordered || tab.reputation.requires_challenge(scope.random) {
+            let pack = order.pack;
+            self.send_challenge(scope, peer, pack, Purpose::NewReplica);
+        } else {
+            self.accept_replica(scope, peer, serial, PlacementOutcome::Stored);
+        }
+    }
+
+    /// Enters a new replica into the directory, unless the catalog has removed its pack.
+    pub(super) fn accept_replica(
+        &mut self,
+        scope: &mut Scope,
+        peer: PeerId,
+        serial: PackSerial,
+        outcome: PlacementOutcome,
+    ) {
+        if scope.directory.get_pack(serial).state == PackState::Absent
+            && scope.catalog.get_pack(serial) == PackStatus::Removed
+        {
+            self.discard_replica(scope, peer, serial);
+        } else {
+            scope.publish(DirectoryUpdate::Add { tab: peer, serial });
+        }
+        self.finish_order(scope, peer, serial, outcome);
+    }
+
+    pub(super) fn handle_copy_failure(
+        &mut self,
+        scope: &mut Scope,
+        peer: PeerId,
+        serial: PackSerial,
+        reason: CopyFailure,
+    ) {
+        let (Some(order), Some(tab)) = (self.find_order(peer, serial), self.tabs.get(&peer)) else {
+            return;
+        };
+        tracing::debug!(?peer, serial = serial.0, ?reason, order.is_reconstruction, "copy failed");
+        let is_refused = reason == CopyFailure::Refused;
+        let failed_order_count = tab.failed_order_count.saturating_add(1);
+        let tolerated_count =
+            if reason == CopyFailure::Store { 0 } else { MAX_SOURCE_FAILURE_COUNT };
+        scope.statistics.failed_reconstruction_count += u64::from(order.is_reconstruction);
+        scope.statistics.failed_copy_count += u64::from(!order.is_reconstruction);
+        if let Some(tab) = self.tabs.get_mut(&peer) {
+            tab.failed_order_count = failed_order_count;
+            if let Some(excess) = failed_order_count.checked_sub(tolerated_count + 1) {
+                tab.cooldown_end = Some(scope.now + MIN_COOLDOWN * (1 << excess.min(6)));
+            }
+        }
+        let outcome = if is_refused { PlacementOutcome::Busy } else { PlacementOutcome::Failed };
+        self.finish_order(scope, peer, serial, outcome);
+    }
+
+    pub(super) fn finish_order(
+        &mut self,
+        scope: &mut Scope,
+        peer: PeerId,
+        serial: PackSerial,
+        outcome: PlacementOutcome,
+    ) {
+        let Some(tab) = self.tabs.get_mut(&peer) else { return };
+        let Some(index) = tab.orders.iter().position(|order| order.pack.serial == serial) else {
+            return;
+        };
+        let order = tab.orders.swap_remove(index);
+        self.relay_order_count -= usize::from(order.is_relayed);
+        if let Some(coordinator) = order.coordinator {
+            self.placements.remove(&serial);
+            scope.send_request(coordinator, RouterRequest::Placed { serial, outcome });
+        }
+        if outcome != PlacementOutcome::Stored {
+            self.requeue_archive_pack(peer, serial);
+        } else if order.is_reconstruction {
+            scope.statistics.reconstructed_pack_count += 1;
+        } else {
+            scope.statistics.copied_pack_count += 1;
+            scope.statistics.copied_bytes += u64::from(order.pack.length);
+        }
+        self.refresh_tab(scope, peer);
+    }
+
+    fn abort_order(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
+        self.send_to_tab(scope, peer, GatewayMessage::CancelCopy { serial });
+        self.finish_order(scope, peer, serial, PlacementOutcome::Busy);
+    }
+
+    fn find_order(&self, peer: PeerId, serial: PackSerial) -> Option<&Order> {
+        self.tabs.get(&peer)?.orders.iter().find(|order| order.pack.serial == serial)
+    }
+
+    pub(super) fn list_orders(
+        &self,
+        peer: PeerId,
+        is_selected: impl Fn(&Order) -> bool,
+    ) -> Vec<PackSerial> {
+        let orders = self.tabs.get(&peer).into_iter().flat_map(|tab| &tab.orders);
+        orders.filter(|order| is_selected(order)).map(|order| order.pack.serial).collect()
+    }
+}
+
+fn compute_timeout(byte_count: u64, min_bytes_per_s: u64, attempt_count: u8) -> Duration {
+    (BASE_TIMEOUT + Duration::from_secs(byte_count / min_bytes_per_s)) * (1 << attempt_count.min(5))
+}
+
+/// Returns `None` if the pack has no source, or its stripe has too few packs.
+fn create_message(scope: &Scope, placement: &Placement) -> Option<GatewayMessage> {
+    let (pack, directory) = (placement.pack, &*scope.directory);
+    match &placement.method {
+        PlacementMethod::Copy { uploaders } => {
+            let mut sources = directory.get_sources(pack.serial);
+            sources.extend(uploaders);
+            let priority = if placement.is_urgent { Priority::Playback } else { Priority::Bulk };
+            (!sources.is_empty())
+                .then(|| GatewayMessage::Copy(Box::new(CopyOrder { pack, sources, priority })))
+        }
+        PlacementMethod::Reconstruct => {
+            let stripe = scope.catalog.get_stripe(pack.serial)?;
+            let get_sources = |row: &PackRef| {
+                let is_available = row.serial != pack.serial
+                    && directory.list_holders(row.serial).any(|holder| holder.is_responsive);
+                if is_available { directory.get_sources(row.serial) } else { Vec::new() }
+            };
+            let sources: Vec<_> = stripe.list_packs().map(get_sources).collect();
+            let is_feasible =
+                sources.iter().filter(|row| !row.is_empty()).count() >= stripe.data.len();
+            is_feasible.then(|| {
+                GatewayMessage::Reconstruct(Box::new(ReconstructionOrder { pack, stripe, sources }))
+            })
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Arrival, failover and departure of tabs, and their inventories.
+
+use std::net::IpAddr;
+
+use blindcast_catalog::PackStatus;
+use blindcast_format::{PackSerial, PeerId};
+use blindcast_protocol::{
+    LinkId, PeerAddress,
+    mesh::{DirectoryUpdate, PlacementOutcome, TabRecord},
+    session::Role,
+    storage::{Connectivity, GatewayMessage, MAX_INVENTORY_LENGTH, Registration},
+};
+
+use super::{Archive, Gateway, LocalTab, Measurement, Reputation};
+use crate::storage::{Scope, directory::Directory, pack_table::PackState};
+
+/// Packs unknown to the directory that a trusted tab may bring to a new gateway without probation:
+/// the copies that it finished during the failover.
+const MAX_NEW_CLAIM_COUNT: usize = 32;
+
+impl LocalTab {
+    pub(super) fn derive_record(&self) -> TabRecord {
+        let limit = self.status.max_uplink_kbit_s.unwrap_or(u32::MAX);
+        TabRecord {
+            address: PeerAddress { standby: self.status.standby, ..self.record.address },
+            uplink_kbit_s: self.measurement.uplink_kbit_s.unwrap_or(0).min(limit),
+            rtt_ms: self.measurement.rtt_ms,
+            is_direct: self.status.connectivity != Connectivity::RelayOnly,
+            is_responsive: !self.is_silent && self.status.is_serving,
+            is_trusted: self.reputation.is_trusted(),
+            ..self.record
+        }
+    }
+}
+
+impl Gateway {
+    pub(super) fn register_tab(
+        &mut self,
+        scope: &mut Scope,
+        link: LinkId,
+        peer: PeerId,
+        registration: Registration,
+    ) {
+        let Registration { counter, status, uplink_kbit_s, archive_token, inventory } =
+            registration;
+        let Some(session) = scope.network.get_session(link) else { return };
+        let prefix = hash_prefix(session.remote_ip);
+        if session.role != Role::Tab || inventory.len() > MAX_INVENTORY_LENGTH {
+            let reason = format!(
+                "a registration needs a tab session and at most {MAX_INVENTORY_LENGTH} packs"
+            );
+            return scope.network.refuse_link(link, &reason);
+        }
+        if archive_token.is_some_and(|token| self.archive_token != token) {
+            return scope
+                .network
+                .refuse_link(link, "the archive token does not belong to this cluster");
+        }
+        let previous = scope.directory.get_tab(peer).map(|tab| tab.record);
+        if let Some(previous) = previous.filter(|previous| previous.counter >= counter) {
+            let counter = previous.counter;
+            return scope.network.send_control(link, GatewayMessage::StaleRegistration { counter });
+        }
+        self.release_tab(scope, peer);
+
+        let (serials, unknown_serials) = classify_inventory(scope, link, inventory);
+        let is_new_claim = |serial: &&PackSerial| !scope.directory.is_holder(peer, **serial);
+        let new_claims: Vec<_> = serials.iter().filter(is_new_claim).copied().collect();
+        let is_archive = archive_token.is_some();
+        let is_trusted = is_archive
+            || previous.map_or(serials.is_empty(), |previous| {
+                previous.is_trusted && new_claims.len() <= MAX_NEW_CLAIM_COUNT
+            });
+        let record = TabRecord {
+            address: PeerAddress {
+                id: peer,
+                gateway: scope.network.get_router_id(),
+                standby: None,
+            },
+            counter,
+            joined: previous.map_or(scope.now, |previous| previous.joined),
+            prefix,
+            uplink_kbit_s: 0,
+            rtt_ms: 0,
+            is_direct: true,
+            is_archive,
+            is_responsive: true,
+            is_trusted,
+        };
+        let mut tab = LocalTab {
+            link,
+            record,
+            status,
+            is_silent: false,
+            orders: Vec::new(),
+            cooldown_end: None,
+            failed_order_count: 0,
+            measurement: Measurement::new(
+                scope,
+                uplink_kbit_s,
+                previous.map_or(0, |previous| previous.rtt_ms),
+            ),
+            reputation: Reputation::new(scope, is_trusted),
+            unknown_serials,
+        };
+        tab.record = tab.derive_record();
+        scope.publish(DirectoryUpdate::Register { record: Box::new(tab.record), serials });
+        scope.network.set_monitored(scope.now, link, true);
+        self.tabs.insert(peer, tab);
+        if is_archive {
+            self.archives.insert(peer, Archive::default());
+        }
+        if !is_trusted || !new_claims.is_empty() {
+            self.audit_tab(scope, peer, new_claims.first().copied().filter(|_| is_trusted));
+        }
+        self.check_measurements(scope, peer);
+        self.start_measurements(scope);
+        self.refresh_tab(scope, peer);
+    }
+
+    /// Handles the end of a tab's registration on `link`.
+    pub(in crate::storage) fn remove_tab(
+        &mut self,
+        scope: &mut Scope,
+        link: LinkId,
+        peer: PeerId,
+        is_moving: bool,
+    ) {
+        if self.tabs.get(&peer).is_some_and(|tab| tab.link == link) {
+            self.release_tab(scope, peer);
+            scope.statistics.departure_count += u64::from(!is_moving);
+            scope.publish(if is_moving {
+                DirectoryUpdate::Detach { tab: peer }
+            } else {
+                DirectoryUpdate::Depart { tab: peer }
+            });
+        }
+    }
+
+    /// Forgets a tab that registered with another gateway after it did with this one.
+    pub(in crate::storage) fn release_superseded_tab(
+        &mut self,
+        scope: &mut Scope,
+        record: &TabRecord,
+    ) {
+        let peer = record.address.id;
+        let version = (record.counter, record.address.gateway);
+        if self
+            .tabs
+            .get(&peer)
+            .is_some_and(|tab| (tab.record.counter, tab.record.address.gateway) < version)
+        {
+            self.release_tab(scope, peer);
+            // A router that lacks the other gateway's stream must not count the tab forever.
+            scope.publish(DirectoryUpdate::Detach { tab: peer });
+        }
+    }
+
+    pub(in crate::storage) fn set_silent(
+        &mut self,
+        scope: &mut Scope,
+        link: LinkId,
+        is_silent: bool,
+    ) {
+        let Some(peer) = scope.network.get_session(link).map(|session| session.peer) else {
+            return;
+        };
+        let Some(tab) = self.tabs.get_mut(&peer).filter(|tab| tab.link == link) else { return };
+        tab.is_silent = is_silent;
+        scope.statistics.silent_count += u64::from(is_silent);
+        scope.statistics.false_silent_count += u64::from(!is_silent);
+        self.refresh_tab(scope, peer);
+        if is_silent {
+            self.abort_orders(scope, peer);
+        }
+    }
+
+    pub(in crate::storage) fn create_snapshot(
+        &self,
+        directory: &Directory,
+    ) -> Vec<DirectoryUpdate> {
+        let mut updates = Vec::new();
+        for (&tab, entry) in
+            self.tabs.keys().filter_map(|peer| Some((peer, directory.get_tab(*peer)?)))
+        {
+            let mut packs = entry.packs.iter().copied();
+            let serials = packs.by_ref().take(MAX_INVENTORY_LENGTH).collect();
+            updates.push(DirectoryUpdate::Register { record: Box::new(entry.record), serials });
+            updates.extend(packs.map(|serial| DirectoryUpdate::Add { tab, serial }));
+        }
+        updates
+    }
+
+    /// Publishes those of `serials` that are live, and has the tab delete those that were removed.
+    pub(super) fn add_claims(&mut self, scope: &mut Scope, peer: PeerId, serials: Vec<PackSerial>) {
+        let Some(tab) = self.tabs.get_mut(&peer) else { return };
+        let (live_serials, unknown_serials) = classify_inventory(scope, tab.link, serials);
+        tab.unknown_serials.extend(unknown_serials);
+        tab.unknown_serials.truncate(MAX_INVENTORY_LENGTH);
+        for &serial in &live_serials {
+            scope.publish(DirectoryUpdate::Add { tab: peer, serial });
+        }
+        if let Some(&serial) = live_serials.first() {
+            self.audit_tab(scope, peer, Some(serial));
+        }
+    }
+
+    /// Compares the inventories with the catalog after changes of it went unreported.
+    pub(super) fn recheck_inventories(&mut self, scope: &mut Scope) {
+        let tabs = self.tabs.keys().filter_map(|peer| scope.directory.get_tab(*peer));
+        let holdings =
+            tabs.flat_map(|tab| tab.packs.iter().map(|serial| (tab.record.address.id, *serial)));
+        let absent: Vec<_> = holdings
+            .filter(|(_, serial)| scope.directory.get_pack(*serial).state == PackState::Absent)
+            .collect();
+        for (peer, serial) in absent {
+            if scope.catalog.get_pack(serial) == PackStatus::Removed {
+                self.discard_replica(scope, peer, serial);
+            }
+        }
+    }
+
+    fn release_tab(&mut self, scope: &mut Scope, peer: PeerId) {
+        for serial in self.list_orders(peer, |_| true) {
+            self.finish_order(scope, peer, serial, PlacementOutcome::Busy);
+        }
+        let Some(tab) = self.tabs.remove(&peer) else { return };
+        self.pools[usize::from(!tab.record.is_direct)].set(peer, 0);
+        self.archives.remove(&peer);
+        self.measured_tabs.retain(|measured| *measured != peer);
+        scope.network.set_monitored(scope.now, tab.link, false);
+    }
+}
+
+/// Returns the live and the unknown packs, and has the tab on `link` delete the removed ones.
+fn classify_inventory(
+    scope: &mut Scope,
+    link: LinkId,
+    mut serials: Vec<PackSerial>,
+) -> (Vec<PackSerial>, Vec<PackSerial>) {
+    let mut unknown_serials = Vec::new();
+    serials.retain(|&serial| {
+        if scope.directory.get_pack(serial).state != PackState::Absent {
+            return true;
+        }
+        match scope.catalog.get_pack(serial) {
+            PackStatus::Live(_) => return true,
+            PackStatus::Unknown => unknown_serials.push(serial),
+            PackStatus::Removed => {
+                scope.statistics.collected_replica_count += 1;
+                scope.network.send_control(link, GatewayMessage::Discard { serial });
+            }
+        }
+        false
+    });
+    (serials, unknown_serials)
+}
+
+fn hash_prefix(address: IpAddr) -> u32 {
+    let hash = match address.to_canonical() {
+        IpAddr::V4(address) => blake3::hash(&address.octets()[..3]),
+        IpAddr::V6(address) => blake3::hash(&address.octets()[..6]),
+    };
+    u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer than 4 bytes"))
+}

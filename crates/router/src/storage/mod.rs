@@ -1,0 +1,411 @@
+//! Keeps every saved pack on three tabs.
+//!
+//! Every router has the whole [`directory`] and two roles. As the [`coordinator`] of a share of
+//! the packs, it decides that a pack needs a replica and asks a gateway for one. As the
+//! [`gateway`] of its tabs, it chooses the tab, orders the copy and challenges the result.
+
+mod capacity;
+mod confirmation;
+mod coordinator;
+mod directory;
+mod gateway;
+mod pack_table;
+mod partitions;
+mod placement;
+mod pool;
+mod preload;
+mod replication;
+mod scheduler;
+mod synchronization;
+mod trim;
+
+use std::time::Duration;
+
+use blindcast_catalog::{CatalogView, Change, LivePack, iterate_packs};
+use blindcast_format::{PackRef, PackSerial, PeerId};
+use blindcast_protocol::{
+    LinkId, RouterId, Timestamp,
+    mesh::{Batch, DirectoryUpdate, GatewayLoad, RouterRequest},
+    signal::Source,
+    storage::TabMessage,
+    transfer::TransferMessage,
+};
+use rand::{SeedableRng, rngs::StdRng};
+
+pub use self::capacity::recommend_pack_length;
+pub(crate) use self::confirmation::{ConfirmationId, ConfirmationResult};
+pub use self::preload::{PlannedTab, plan_placement};
+use self::{
+    capacity::Capacity, confirmation::Confirmations, coordinator::Coordinator,
+    directory::Directory, gateway::Gateway, pack_table::PackState, replication::Replication,
+    synchronization::Synchronization, trim::Trimmer,
+};
+use crate::{
+    CapacityStatistics, HealthStatistics, RepairStatistics, RouterConfig, TabCounts,
+    network::{Network, NetworkEvent, Sender},
+};
+
+/// Period of the work that visits every tab of this gateway.
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Environment<'a> {
+    pub(crate) now: Timestamp,
+    pub(crate) network: &'a mut Network,
+    pub(crate) catalog: &'a dyn CatalogView,
+}
+
+/// State that all roles use.
+struct Shared {
+    directory: Directory,
+    replication: Replication,
+    random: StdRng,
+    statistics: RepairStatistics,
+}
+
+/// What a role can use while it handles an input.
+struct Scope<'a> {
+    now: Timestamp,
+    network: &'a mut Network,
+    catalog: &'a dyn CatalogView,
+    directory: &'a mut Directory,
+    replication: &'a mut Replication,
+    random: &'a mut StdRng,
+    statistics: &'a mut RepairStatistics,
+}
+
+impl Shared {
+    fn create_scope<'a>(&'a mut self, environment: &'a mut Environment) -> Scope<'a> {
+        let Self { directory, replication, random, statistics } = self;
+        let (now, network, catalog) =
+            (environment.now, &mut *environment.network, environment.catalog);
+        Scope { now, network, catalog, directory, replication, random, statistics }
+    }
+}
+
+impl Scope<'_> {
+    /// Changes the entry of one of this gateway's tabs, here and on every other router.
+    fn publish(&mut self, update: DirectoryUpdate) {
+        self.directory.apply(self.now, self.network.get_router_id(), &update);
+        self.replication.push_update(update);
+    }
+
+    fn send_request(&mut self, router: RouterId, request: RouterRequest) {
+        self.replication.send_request(router, request);
+    }
+
+    fn list_loads(&self) -> impl Iterator<Item = &GatewayLoad> + Clone {
+        self.network.list_live_routers().filter_map(|router| self.replication.get_load(router))
+    }
+}
+
+pub(crate) struct Storage {
+    shared: Shared,
+    gateway: Gateway,
+    coordinator: Coordinator,
+    synchronization: Synchronization,
+    confirmations: Confirmations,
+    trimmer: Trimmer,
+    capacity: Capacity,
+    next_scan: Timestamp,
+}
+
+impl Storage {
+    pub(crate) fn new(config: &RouterConfig, catalog: &dyn CatalogView, now: Timestamp) -> Self {
+        let mut directory = Directory::default();
+        directory.load_pack_states(iterate_packs(catalog).map(get_pack_state));
+        Self {
+            shared: Shared {
+                directory,
+                replication: Replication::new(config.id),
+                random: StdRng::from_seed(config.derive_seed(&format!("storage {}", now.0))),
+                statistics: RepairStatistics::default(),
+            },
+            gateway: Gateway::new(config),
+            coordinator: Coordinator::default(),
+            synchronization: Synchronization::new(now),
+            confirmations: Confirmations::default(),
+            trimmer: Trimmer::new(config),
+            capacity: Capacity::default(),
+            next_scan: now,
+        }
+    }
+
+    /// Returns the counted holders, fastest first, and then the fallback sources.
+    pub(crate) fn get_sources(&self, serial: PackSerial) -> Vec<Source> {
+        self.shared.directory.get_sources(serial)
+    }
+
+    /// Returns the counted holders.
+    pub(crate) fn get_holders(&self, serial: PackSerial) -> Vec<PeerId> {
+        self.shared.directory.list_counted(serial).map(|record| record.address.id).collect()
+    }
+
+    /// Returns this gateway's tabs that may cache hot packs: counted, and known to be direct.
+    pub(crate) fn list_cache_tabs(&self) -> impl Iterator<Item = Source> + '_ {
+        self.gateway.list_cache_tabs()
+    }
+
+    /// Returns `peer` if it is still one of [`Self::list_cache_tabs`].
+    pub(crate) fn get_cache_tab(&self, peer: PeerId) -> Option<Source> {
+        self.gateway.get_cache_tab(peer)
+    }
+
+    /// Visits every tab of the directory.
+    pub(crate) fn get_tab_counts(&self) -> TabCounts {
+        TabCounts {
+            local_count: self.gateway.get_tab_count(),
+            ..self.shared.directory.count_tabs()
+        }
+    }
+
+    pub(crate) fn get_health(&self) -> HealthStatistics {
+        let packs = self.shared.directory.get_packs();
+        let counts = packs.get_histogram(PackState::Saved);
+        HealthStatistics {
+            pack_count: counts.iter().sum(),
+            unsaved_pack_count: packs.get_histogram(PackState::Unsaved).iter().sum(),
+            pack_counts_by_replica_count: counts,
+            under_replicated_pack_count: counts[0] + counts[1] + counts[2],
+            unavailable_pack_count: counts[0],
+            backlog_replica_count: 3 * counts[0] + 2 * counts[1] + counts[2],
+        }
+    }
+
+    /// Returns figures that are at most one tick old, from loads that are at most a second old.
+    pub(crate) fn get_capacity(&self) -> CapacityStatistics {
+        self.capacity.statistics
+    }
+
+    pub(crate) fn get_repair_statistics(&self) -> RepairStatistics {
+        RepairStatistics {
+            is_coordinating: self.synchronization.allows_repair(),
+            task_count: self.coordinator.get_task_count(),
+            active_copy_count: self.gateway.get_order_count(),
+            ..self.shared.statistics
+        }
+    }
+
+    pub(crate) fn report_source(&mut self, peer: PeerId, serial: PackSerial) {
+        if let Some(tab) = self.shared.directory.get_tab(peer) {
+            let request = RouterRequest::Audit { tab: peer, serial };
+            self.shared.replication.send_request(tab.record.address.gateway, request);
+        }
+    }
+
+    pub(crate) fn confirm_pack(
+        &mut self,
+        environment: &mut Environment,
+        pack: PackRef,
+        uploader: Option<Source>,
+        nonce: [u8; 16],
+    ) -> ConfirmationId {
+        let scope = &mut self.shared.create_scope(environment);
+        self.confirmations.start(scope, &self.coordinator, pack, uploader, nonce)
+    }
+
+    pub(crate) fn cancel_confirmation(&mut self, id: ConfirmationId) {
+        self.confirmations.cancel(id);
+    }
+
+    pub(crate) fn poll_confirmation(&mut self) -> Option<(ConfirmationId, ConfirmationResult)> {
+        self.confirmations.poll_result()
+    }
+
+    pub(crate) fn handle_tab_message(
+        &mut self,
+        environment: &mut Environment,
+        link: LinkId,
+        peer: PeerId,
+        message: TabMessage,
+    ) {
+        match message {
+            TabMessage::Report { peer, serial } => self.report_source(peer, serial),
+            message => {
+                let scope = &mut self.shared.create_scope(environment);
+                self.gateway.handle_message(scope, link, peer, message);
+            }
+        }
+    }
+
+    pub(crate) fn is_challenge_reply(&self, message: &TransferMessage) -> bool {
+        self.gateway.is_challenge_reply(message)
+    }
+
+    pub(crate) fn handle_challenge_reply(
+        &mut self,
+        environment: &mut Environment,
+        link: LinkId,
+        message: TransferMessage,
+    ) {
+        let scope = &mut self.shared.create_scope(environment);
+        self.gateway.handle_challenge_reply(scope, link, message);
+    }
+
+    pub(crate) fn handle_batch(
+        &mut self,
+        environment: &mut Environment,
+        from: RouterId,
+        batch: Batch,
+    ) {
+        let scope = &mut self.shared.create_scope(environment);
+        if !scope.replication.accept_batch(from, &batch) {
+            tracing::warn!(router = from.0, batch.sequence, "directory batch is out of sequence");
+            let link = scope.network.get_mesh_link(from);
+            return link.into_iter().for_each(|link| scope.network.close_link(link));
+        }
+        for update in batch.updates.iter() {
+            scope.directory.apply(scope.now, from, update);
+            if let DirectoryUpdate::Register { record, .. } = update {
+                self.gateway.release_superseded_tab(scope, record);
+            }
+        }
+        self.synchronization.update_readiness(scope);
+        for request in batch.requests {
+            self.handle_request(environment, from, request);
+        }
+    }
+
+    pub(crate) fn handle_network_event(
+        &mut self,
+        environment: &mut Environment,
+        event: NetworkEvent,
+    ) {
+        let scope = &mut self.shared.create_scope(environment);
+        match event {
+            NetworkEvent::LinkClosed { link, sender: Sender::Peer(peer) } => {
+                let is_moving = self.synchronization.are_tabs_moving(scope);
+                self.gateway.remove_tab(scope, link, peer, is_moving);
+            }
+            NetworkEvent::SilenceChanged { link, is_silent } => {
+                self.gateway.set_silent(scope, link, is_silent);
+            }
+            NetworkEvent::MeshOpened { router } => {
+                // The router's snapshot attaches the tabs that it still has.
+                scope.directory.detach_gateway(scope.now, router);
+                let snapshot = self.gateway.create_snapshot(scope.directory);
+                scope.replication.open_stream(scope.now, scope.network, router, snapshot);
+            }
+            NetworkEvent::LinkClosed { sender: Sender::Router(router), .. } => {
+                scope.directory.detach_gateway(scope.now, router);
+                scope.replication.close_stream(router);
+                self.coordinator.requeue_placements(scope, |gateway| gateway == router);
+            }
+            NetworkEvent::RoutersChanged => {
+                self.synchronization.handle_routers_changed(scope);
+                self.coordinator.assign_partitions(scope);
+            }
+        }
+    }
+
+    pub(crate) fn handle_catalog_change(&mut self, environment: &mut Environment, change: &Change) {
+        let scope = &mut self.shared.create_scope(environment);
+        match *change {
+            Change::PackAdded(pack) => {
+                let (serial, state) = get_pack_state(pack);
+                scope.directory.set_pack_state(serial, state);
+            }
+            Change::PackSaved(serial) => scope.directory.set_pack_state(serial, PackState::Saved),
+            Change::PackRemoved(serial) => {
+                scope.directory.set_pack_state(serial, PackState::Absent)
+            }
+            Change::Reset => {
+                scope.directory.load_pack_states(iterate_packs(scope.catalog).map(get_pack_state));
+                self.coordinator.evaluate_all(scope);
+            }
+            _ => {}
+        }
+        self.gateway.handle_catalog_change(scope, change);
+    }
+
+    pub(crate) fn handle_tick(&mut self, environment: &mut Environment) {
+        let scope = &mut self.shared.create_scope(environment);
+        self.synchronization.handle_tick(scope);
+        self.gateway.handle_tick(scope);
+        let is_scan_due = scope.now >= self.next_scan;
+        if is_scan_due {
+            self.next_scan = scope.now + SCAN_INTERVAL;
+            self.gateway.scan_tabs(scope, self.capacity.mean_pack_length);
+        }
+        let load = self.gateway.compute_load(scope, self.capacity.mean_pack_length);
+        let is_established = self.synchronization.is_established();
+        scope.replication.set_own_load(GatewayLoad { is_established, ..load });
+        self.capacity.update(scope);
+        let allows_repair = self.synchronization.allows_repair();
+        self.coordinator.handle_tick(scope, allows_repair, &self.capacity);
+        self.confirmations.handle_tick(scope, &self.coordinator);
+        if allows_repair && is_scan_due {
+            self.trimmer.scan(scope, &mut self.coordinator, &self.capacity);
+        }
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
+        self.shared.replication.poll_timeout()
+    }
+
+    /// Lets the roles react to each other's requests and to directory changes, then flushes if due.
+    pub(crate) fn process_pending(&mut self, environment: &mut Environment) {
+        let own_id = environment.network.get_router_id();
+        loop {
+            while let Some(request) = self.shared.replication.poll_local_request() {
+                self.handle_request(environment, own_id, request);
+            }
+            let scope = &mut self.shared.create_scope(environment);
+            while let Some(serial) = scope.directory.changed_packs.pop() {
+                self.coordinator.evaluate(scope, serial);
+                self.confirmations.handle_pack_changed(scope, &self.coordinator, serial);
+            }
+            self.coordinator.dispatch(scope);
+            self.gateway.match_placements(scope);
+            if !scope.replication.has_local_request() {
+                if scope.replication.poll_timeout().is_some_and(|deadline| deadline <= scope.now) {
+                    scope.replication.flush(scope.now, scope.network);
+                }
+                return;
+            }
+        }
+    }
+
+    fn handle_request(
+        &mut self,
+        environment: &mut Environment,
+        from: RouterId,
+        request: RouterRequest,
+    ) {
+        let scope = &mut self.shared.create_scope(environment);
+        match request {
+            RouterRequest::Offer { serial, uploader } => {
+                self.coordinator.add_uploader(scope, serial, uploader);
+            }
+            RouterRequest::Placed { serial, outcome } => {
+                self.coordinator.handle_outcome(scope, from, serial, outcome);
+            }
+            RouterRequest::Probed { request, outcome } => {
+                if self.trimmer.has_probe(request) {
+                    self.trimmer.handle_probe_outcome(scope, request, outcome);
+                } else {
+                    self.confirmations.handle_probe_outcome(
+                        scope,
+                        &self.coordinator,
+                        request,
+                        outcome,
+                    );
+                }
+            }
+            RouterRequest::Place(placement) => self.gateway.add_placement(scope, from, placement),
+            RouterRequest::CancelPlacement { serial } => {
+                self.gateway.cancel_placement(scope, serial)
+            }
+            RouterRequest::Audit { tab, serial } => self.gateway.handle_report(scope, tab, serial),
+            RouterRequest::Probe { request, tab, pack, kind } => {
+                self.gateway.start_probe(scope, (from, request), tab, pack, kind);
+            }
+            RouterRequest::Delete { tab, serial, nonce } => {
+                self.gateway.forward_deletion(scope, tab, serial, nonce);
+            }
+        }
+    }
+}
+
+fn get_pack_state(pack: LivePack) -> (PackSerial, PackState) {
+    (pack.pack.serial, if pack.is_saved { PackState::Saved } else { PackState::Unsaved })
+}

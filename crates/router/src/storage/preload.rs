@@ -1,0 +1,74 @@
+//! Placement of a whole catalog at once, with which a simulation starts.
+
+use std::time::Duration;
+
+use blindcast_protocol::storage::REPLICA_COUNT;
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
+
+use super::{
+    placement::{Candidate, HolderSet, UplinkProfile},
+    pool::Pool,
+};
+
+#[derive(Clone, Copy, Debug)]
+pub struct PlannedTab {
+    /// Bytes that the tab can have received: its quota, or less for a tab that joined recently.
+    pub capacity_bytes: u64,
+    pub uplink_kbit_s: u32,
+    pub is_direct: bool,
+}
+
+/// Applies the placement policy to packs of `pack_lengths` bytes, in random order.
+///
+/// Returns for each tab the indices of its packs, ascending. A replica that fits nowhere is omitted.
+pub fn plan_placement(tabs: &[PlannedTab], pack_lengths: &[u32], seed: u64) -> Vec<Vec<u32>> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let direct_tabs = tabs.iter().filter(|tab| tab.is_direct);
+    let pack_bytes: u64 = pack_lengths.iter().copied().map(u64::from).sum();
+    let profile = UplinkProfile::compute(
+        direct_tabs.map(|tab| (tab.uplink_kbit_s, tab.capacity_bytes)).collect(),
+        pack_bytes * REPLICA_COUNT as u64,
+    );
+    let mut free_bytes: Vec<_> = tabs.iter().map(|tab| tab.capacity_bytes).collect();
+    let mut pools = [Pool::default(), Pool::default()];
+    for (index, tab) in tabs.iter().enumerate() {
+        pools[usize::from(!tab.is_direct)].set(index, tab.capacity_bytes);
+    }
+    let mut inventories = vec![Vec::new(); tabs.len()];
+    let mut packs: Vec<_> = (0..).zip(pack_lengths.iter().copied()).collect();
+    packs.shuffle(&mut random);
+    for (pack, length) in packs {
+        let mut holders = HolderSet::default();
+        for _ in 0..REPLICA_COUNT {
+            let get_cost = |index: usize| {
+                let candidate = Candidate {
+                    uplink_kbit_s: tabs[index].uplink_kbit_s,
+                    prefix: index as u32,
+                    age: Duration::ZERO,
+                    fill_ratio: 1.0 - free_bytes[index] as f32 / tabs[index].capacity_bytes as f32,
+                    load_ratio: 0.0,
+                };
+                profile.compute_cost(&holders, &candidate)
+            };
+            let choice = pools.iter().find_map(|pool| {
+                let mut best: Option<(f32, usize)> = None;
+                pool.sample(&mut random, length, |index: usize| {
+                    let cost = get_cost(index);
+                    if best.is_none_or(|(lowest, _)| cost < lowest)
+                        && inventories[index].last() != Some(&pack)
+                    {
+                        best = Some((cost, index));
+                    }
+                });
+                best
+            });
+            let Some((_, index)) = choice else { break };
+            free_bytes[index] -= u64::from(length);
+            pools[usize::from(!tabs[index].is_direct)].set(index, free_bytes[index]);
+            inventories[index].push(pack);
+            holders.add(tabs[index].uplink_kbit_s, index as u32);
+        }
+    }
+    inventories.iter_mut().for_each(|inventory| inventory.sort_unstable());
+    inventories
+}

@@ -1,0 +1,62 @@
+//! Configuration of a tab.
+
+use blindcast_format::{ClusterId, MerkleRoot, PackRef, SigningKey};
+use serde::{Deserialize, Serialize};
+
+pub struct TabConfig {
+    pub router_urls: Vec<String>,
+    /// Kept in the store, so that an evicted store also loses its identity.
+    pub identity: SigningKey,
+    pub seed: u64,
+    /// The cluster of an earlier `TabEvent::BindCluster`. The tab refuses any other cluster.
+    pub cluster: Option<ClusterId>,
+    /// Packs in the store.
+    pub inventory: Vec<PackRef>,
+    pub limits: TabLimits,
+    /// Opens no data channel, which hides the tab's IP address from peers.
+    pub is_relay_only: bool,
+    /// Result of an earlier measurement. Without it, the gateway measures before it places packs.
+    pub uplink_kbit_s: Option<u32>,
+    pub archive: Option<ArchiveConfig>,
+}
+
+impl TabConfig {
+    /// Returns the configuration of a tab with an empty store and no rate or volume limit.
+    pub fn new(
+        router_urls: Vec<String>,
+        identity: SigningKey,
+        seed: u64,
+        quota_bytes: u64,
+    ) -> Self {
+        Self {
+            router_urls,
+            identity,
+            seed,
+            cluster: None,
+            inventory: Vec::new(),
+            limits: TabLimits { quota_bytes, ..TabLimits::default() },
+            is_relay_only: false,
+            uplink_kbit_s: None,
+            archive: None,
+        }
+    }
+}
+
+/// Limits that the volunteer sets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TabLimits {
+    /// Total length of stored packs. A tab above its quota accepts no pack and deletes none.
+    pub quota_bytes: u64,
+    pub upload_bytes_per_s: Option<u64>,
+    pub download_bytes_per_s: Option<u64>,
+    /// Bytes sent and received in 24 hours, after which the tab pauses until that period ends.
+    pub daily_volume_bytes: Option<u64>,
+}
+
+/// Makes the node an archive: it stores every saved pack and manifest, and is never counted.
+pub struct ArchiveConfig {
+    /// Derived from the cluster secret.
+    pub token: [u8; 32],
+    /// Manifests in the store.
+    pub manifests: Vec<MerkleRoot>,
+}

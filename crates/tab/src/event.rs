@@ -1,0 +1,35 @@
+//! Requests from a tab to its driver.
+
+use blindcast_format::{BlockRange, ClusterId, MerkleRoot, PackRef, Payload};
+use bytes::Bytes;
+
+/// Matches `Tab::complete_read` to a `TabEvent::ReadSlice`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StoreToken(pub u64);
+
+#[derive(Debug)]
+pub enum TabEvent {
+    /// Persist `cluster` as `TabConfig::cluster`. This event precedes the first `WritePack`.
+    BindCluster { cluster: ClusterId },
+    /// Answer with `Tab::complete_read`.
+    ReadSlice { token: StoreToken, pack: PackRef, blocks: BlockRange },
+    /// Check `payload` with `verify_pack`, write and flush it, then call `Tab::complete_write`.
+    WritePack { pack: PackRef, payload: Payload, is_reconstructed: bool },
+    /// Needs no answer. It takes effect before any later `WritePack`.
+    DeletePack { pack: PackRef },
+    /// Archive nodes only. Write and flush `bytes`, then call `Tab::complete_manifest_write`.
+    WriteManifest { root: MerkleRoot, bytes: Bytes },
+    /// A router refused the session, or belongs to another cluster. The tab keeps retrying.
+    Refused { reason: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WriteError {
+    /// The tab reduces its quota to the bytes that it stores.
+    #[error("the store is full")]
+    Full,
+    #[error("invalid pack: {0}")]
+    Invalid(String),
+    #[error("store write failed: {0}")]
+    Io(String),
+}

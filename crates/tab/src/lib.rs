@@ -1,0 +1,12 @@
+//! State machine of a volunteer tab or archive node. It holds no decryption key.
+//!
+//! A tab registers its store with a gateway, copies or reconstructs the packs that the gateway
+//! orders, and serves block reads. The driver owns the store and answers each [`TabEvent`].
+
+mod config;
+mod event;
+mod statistics;
+
+pub use config::{ArchiveConfig, TabConfig, TabLimits};
+pub use event::{StoreToken, TabEvent, WriteError};
+pub use statistics::{TabState, TabStatistics};
