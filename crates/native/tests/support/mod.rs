@@ -2,6 +2,8 @@
 
 #![allow(dead_code, unreachable_pub, reason = "each test crate uses a part of this module")]
 
+pub mod browser;
+
 use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 
 use axum::{
