@@ -105,8 +105,8 @@ impl Channels {
         })
     }
 
-    fn find_outgoing(&self, peer_id: PeerId) -> Option<ChannelStatus> {
-        self.list_outgoing().find(|(id, _)| *id == peer_id).map(|(_, status)| status)
+    fn find_outgoing(&self, peer_id: PeerId) -> Vec<ChannelStatus> {
+        self.list_outgoing().filter(|(id, _)| *id == peer_id).map(|(_, status)| status).collect()
     }
 
     fn schedule_check(&mut self, at: Timestamp) {
@@ -162,10 +162,9 @@ impl Channels {
         }
     }
 
-    /// Dedicates a prepared offer to `peer`. The first binding of an offer, and of a peer, wins.
+    /// Dedicates a prepared offer to `peer`. The first binding of an offer wins.
     pub(crate) fn bind_offer(&mut self, now: Timestamp, offer: OfferId, peer: PeerAddress) {
-        if self.find_outgoing(peer.id).is_none()
-            && let Some(channel) = self.channels.get_mut(&LinkId(offer.0))
+        if let Some(channel) = self.channels.get_mut(&LinkId(offer.0))
             && matches!(channel.kind, Kind::Prepared { .. })
         {
             channel.kind =
@@ -175,19 +174,20 @@ impl Channels {
         }
     }
 
-    /// Returns the channel to `peer`, and starts one if there is none.
+    /// Returns the channels to `peer`, and starts one if there is none.
     pub(crate) fn connect(
         &mut self,
         now: Timestamp,
         peer: PeerAddress,
         sessions: &Sessions,
         outbox: &mut Outbox,
-    ) -> ChannelStatus {
-        if let Some(status) = self.find_outgoing(peer.id) {
-            if status.connecting_since.is_none() {
-                self.record_traffic(now, status.link);
-            }
-            return status;
+    ) -> Vec<ChannelStatus> {
+        let channels = self.find_outgoing(peer.id);
+        for channel in channels.iter().filter(|channel| channel.connecting_since.is_none()) {
+            self.record_traffic(now, channel.link);
+        }
+        if !channels.is_empty() {
+            return channels;
         }
         let is_available = |channel: &Channel| matches!(channel.kind, Kind::Prepared { lent_until } if lent_until <= now);
         let prepared =
@@ -195,7 +195,7 @@ impl Channels {
         let link = prepared.unwrap_or_else(|| self.create_offer(now, outbox));
         self.bind_offer(now, OfferId(link.0), peer);
         self.send_description(link, sessions, outbox);
-        ChannelStatus { link, connecting_since: Some(now) }
+        vec![ChannelStatus { link, connecting_since: Some(now) }]
     }
 
     fn send_description(&self, link: LinkId, sessions: &Sessions, outbox: &mut Outbox) {

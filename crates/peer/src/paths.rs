@@ -10,12 +10,12 @@ use blindcast_protocol::{Outbox, Timestamp, signal::Source, transfer::ReadOrigin
 
 use crate::{
     Affinity, Path,
-    channels::Channels,
+    channels::{ChannelStatus, Channels},
     sessions::{Session, Sessions},
 };
 
 /// Round trips from sending an offer until the channel opens: signaling, ICE, DTLS and SCTP.
-const HANDSHAKE_RTT_COUNT: f64 = 4.5;
+const HANDSHAKE_RTT_COUNT: f64 = 5.0;
 
 /// Expected payload rate of a router's reply to `ReadOrigin::Upstream`.
 const ROUTER_BYTES_PER_S: u64 = 6_000_000;
@@ -87,7 +87,7 @@ impl PathBuilder<'_> {
                 .as_ref()
                 .filter(|source| !self.faulty_peers.contains(self.now, source.get_id()))
             {
-                paths.extend(self.build_direct_path(source, ReadOrigin::Upstream, Some(affinity)));
+                paths.extend(self.build_direct_paths(source, ReadOrigin::Upstream, Some(affinity)));
             }
         }
         if sources.is_hot {
@@ -111,7 +111,7 @@ impl PathBuilder<'_> {
             .iter()
             .filter(|source| is_exhaustive || (!sources.is_hot && is_preferred(source)));
         for source in holders.collect::<Vec<_>>() {
-            paths.extend(self.build_direct_path(source, ReadOrigin::Store, None));
+            paths.extend(self.build_direct_paths(source, ReadOrigin::Store, None));
             let sessions = self
                 .sessions
                 .rank_for(&source.address)
@@ -127,33 +127,35 @@ impl PathBuilder<'_> {
         paths
     }
 
-    fn build_direct_path(
+    /// Returns a path for each channel to `source`, and opens a channel if there is none.
+    fn build_direct_paths(
         &mut self,
         source: &Source,
         origin: ReadOrigin,
         affinity: Option<Affinity>,
-    ) -> Option<Path> {
-        if !self.is_direct
-            || !source.is_direct
-            || self.unreachable_peers.contains(self.now, source.get_id())
-        {
-            return None;
-        }
-        let rtt = (self.sessions.list().first()?.rtt + source.get_rtt()) / 2;
-        let channel = self.channels.connect(self.now, source.address, self.sessions, self.outbox);
-        Some(Path {
+    ) -> Vec<Path> {
+        let is_reachable = self.is_direct
+            && source.is_direct
+            && !self.unreachable_peers.contains(self.now, source.get_id());
+        let Some(gateway) = self.sessions.list().first().filter(|_| is_reachable) else {
+            return Vec::new();
+        };
+        let rtt = (gateway.rtt + source.get_rtt()) / 2;
+        let channels = self.channels.connect(self.now, source.address, self.sessions, self.outbox);
+        let create_path = |channel: &ChannelStatus| Path {
             link: channel.link,
             origin,
             peer: Some(source.get_id()),
             is_through_router: false,
             rtt,
-            bytes_per_s: source.get_payload_bytes_per_s(),
+            bytes_per_s: source.get_payload_bytes_per_s() / channels.len() as u64,
             expected_open_at: channel
                 .connecting_since
                 .map(|since| since + rtt.mul_f64(HANDSHAKE_RTT_COUNT)),
             reserved_until: Timestamp::default(),
-            affinity,
-        })
+            affinity: affinity.clone(),
+        };
+        channels.iter().map(create_path).collect()
     }
 }
 

@@ -15,12 +15,15 @@ use blindcast_peer::{Endpoint, EndpointEvent, FetchError};
 pub use blindcast_peer::{EndpointConfig, TransferTotals};
 pub use blindcast_protocol::locate::{ChunkPosition, Denial, ReadMode};
 use blindcast_protocol::{
-    Input, Message, Node, Output, Priority, RequestId, RouterId, Timestamp,
-    locate::{LANE_COUNT, LocateMessage},
+    Input, Message, Node, Output, Priority, RequestId, RouterId, Timestamp, locate::LocateMessage,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{read::ActiveRead, titles::Title};
+
+/// Channels that one seek can open. Several to one holder shorten slow start
+/// (journal/cold-seek.md).
+const PREPARED_OFFER_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReadId(pub u64);
@@ -92,7 +95,7 @@ impl Reader {
     /// `config.is_caching` opts in to serving other viewers.
     pub fn new(config: EndpointConfig, now: Timestamp) -> Self {
         let mut endpoint = Endpoint::new(config, now);
-        endpoint.set_prepared_offer_count(now, LANE_COUNT);
+        endpoint.set_prepared_offer_count(now, PREPARED_OFFER_COUNT);
         Self {
             endpoint,
             titles: BTreeMap::new(),

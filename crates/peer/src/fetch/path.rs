@@ -8,7 +8,12 @@ use blindcast_protocol::{LinkId, Timestamp, transfer::ReadOrigin};
 use super::UNIT_BLOCK_COUNT;
 
 /// Bytes that a new data channel or TCP connection sends in its first round trip.
-pub(super) const INITIAL_WINDOW: f64 = 12_000.0;
+const INITIAL_WINDOW: f64 = 12_000.0;
+
+/// Window increase per acknowledged byte in slow start. Chromium's SCTP adds one packet for every
+/// acknowledgement, which covers two.
+const SCTP_WINDOW_GAIN: f64 = 0.5;
+const TCP_WINDOW_GAIN: f64 = 1.0;
 
 /// Assigns to a path the units whose index modulo `period` is in `residues`.
 ///
@@ -74,10 +79,17 @@ pub(super) struct PathState {
     slowdown: f64,
 }
 
+impl Path {
+    fn get_window_gain(&self) -> f64 {
+        if self.is_through_router { TCP_WINDOW_GAIN } else { SCTP_WINDOW_GAIN }
+    }
+}
+
 impl PathState {
     /// `link_bytes` is the payload that the link has carried so far, which opened its window.
     pub(super) fn new(now: Timestamp, path: Path, link_bytes: u64) -> Self {
         Self {
+            period_window: INITIAL_WINDOW + link_bytes as f64 * path.get_window_gain(),
             path,
             is_failed: false,
             paused_until: Timestamp::default(),
@@ -86,7 +98,6 @@ impl PathState {
             progress_at: now,
             period_start: now,
             period_bytes: 0.0,
-            period_window: INITIAL_WINDOW + link_bytes as f64,
             slowdown: 1.0,
         }
     }
@@ -94,7 +105,8 @@ impl PathState {
     pub(super) fn record_request(&mut self, now: Timestamp, unit_index: u32) {
         if self.queue.is_empty() {
             (self.period_start, self.progress_at) = (now, now);
-            self.period_window += std::mem::take(&mut self.period_bytes);
+            self.period_window +=
+                std::mem::take(&mut self.period_bytes) * self.path.get_window_gain();
         }
         self.queue.push(unit_index);
     }
@@ -113,9 +125,13 @@ impl PathState {
         let rtt = self.path.rtt.as_secs_f64().max(0.0005);
         let rate = self.path.bytes_per_s.max(1) as f64;
         // Slow start ends when the window reaches the bandwidth-delay product.
-        let slow_start_bytes = byte_count.min(rate * rtt - window).max(0.0);
-        let round_count =
-            if slow_start_bytes > 0.0 { (1.0 + slow_start_bytes / window).log2() } else { 0.0 };
+        let gain = self.path.get_window_gain();
+        let slow_start_bytes = byte_count.min((rate * rtt - window) / gain).max(0.0);
+        let round_count = if slow_start_bytes > 0.0 {
+            (1.0 + gain * slow_start_bytes / window).log(1.0 + gain)
+        } else {
+            0.0
+        };
         rtt + ((round_count - 0.5).max(0.0) * rtt + (byte_count - slow_start_bytes) / rate)
             .max(byte_count / rate)
     }
@@ -129,7 +145,7 @@ impl PathState {
             });
             return Forecast {
                 offset: open_delay.max(self.paused_until - now).as_secs_f64(),
-                window: self.period_window + self.period_bytes,
+                window: self.period_window + self.period_bytes * self.path.get_window_gain(),
                 base_bytes: 0.0,
                 slowdown: self.slowdown,
             };
