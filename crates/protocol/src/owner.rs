@@ -1,6 +1,266 @@
 //! Messages between an owner's or operator's client and a router.
+//!
+//! Every request is idempotent and carries its own authorization, so a client may repeat it on
+//! any router. Requests and responses travel as one or more [`Part`]s of their encoding.
 
-use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+
+use blindcast_format::{
+    ClusterId, Delegation, PackId, PackRef, PeerId, PublicKey, Revision, Signable, Signed,
+    SignedHeader, StripeGeometry, TicketId, TitleId,
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{PeerAddress, Priority, RequestId, Timestamp, storage::Receipt};
+
+/// Bytes per part, which bounds the time for which a long request delays other messages.
+pub const MAX_PART_LENGTH: usize = 128 << 10;
+
+/// Bytes of an encoded request. The commit of a revision with the most leaves fits.
+pub const MAX_REQUEST_LENGTH: usize = 96 << 20;
+
+/// Bytes of an encoded response, which may hold every revision of a title.
+pub const MAX_RESPONSE_LENGTH: usize = 512 << 20;
+
+/// Unanswered requests per session.
+pub const MAX_PENDING_REQUEST_COUNT: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum OwnerMessage {}
+pub enum OwnerMessage {
+    Request { id: RequestId, authorization: Box<Signed<Authorization>>, part: Part },
+    Response { id: RequestId, part: Part },
+}
+
+/// The signer's statement that the session of `peer` acts for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Authorization {
+    pub cluster: ClusterId,
+    pub peer: PeerId,
+}
+
+impl Signable for Authorization {
+    const DOMAIN: &'static str = "blindcast v1 owner authorization";
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered by `UploadContext`.
+    PrepareUpload {
+        title: TitleId,
+    },
+    /// Opens or renews a lease and adds `packs` to it. Answered by `Reserved`.
+    Reserve {
+        lease: u128,
+        title: TitleId,
+        duration: Duration,
+        packs: Vec<NewPack>,
+    },
+    /// Answered by `Receipts` once the pack has all of its replicas. If it has none, a tab
+    /// copies it from `source`.
+    ConfirmPack {
+        pack: PackRef,
+        nonce: [u8; 16],
+        source: Option<PeerAddress>,
+    },
+    /// Saves `revision` if the title has `expected_revision_count` revisions, and ends the lease.
+    /// Answered by `Committed`.
+    Commit {
+        lease: u128,
+        expected_revision_count: u32,
+        revision: Arc<Revision>,
+    },
+    /// Ends a lease, which removes the unsaved packs that no other lease holds.
+    Release {
+        lease: u128,
+    },
+    /// Answered by `Titles`: those of the owner, or all for the operator.
+    ListTitles,
+    /// Answered by `Title`.
+    GetTitle {
+        title: TitleId,
+    },
+    /// Answered by `Status`.
+    GetStatus {
+        title: Option<TitleId>,
+    },
+    DeleteTitle {
+        title: TitleId,
+    },
+    /// Prepares the routers for a premiere of the title's latest revision.
+    Announce {
+        title: TitleId,
+    },
+    /// A delegate may send it, with the `delegation` that names it.
+    RevokeTicket {
+        title: TitleId,
+        ticket: TicketId,
+        delegation: Option<Box<Signed<Delegation>>>,
+    },
+    RevokeDelegate {
+        title: TitleId,
+        delegate: PublicKey,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewPack {
+    pub id: PackId,
+    pub length: u32,
+    pub is_parity: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    /// The answer to every request that names no other.
+    Done,
+    UploadContext(UploadContext),
+    /// In the order of the request's packs.
+    Reserved(Vec<PackRef>),
+    Receipts(Vec<Signed<Receipt>>),
+    /// If `is_new` is false, the catalog keeps the packs of an earlier commit of the same root.
+    Committed {
+        is_new: bool,
+    },
+    Titles(Vec<TitleSummary>),
+    Title(Box<TitleSummary>),
+    Status(Status),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadContext {
+    /// The title's saved revisions, oldest first.
+    pub revisions: Vec<Arc<Revision>>,
+    pub target_pack_length: u32,
+    pub geometry: StripeGeometry,
+    /// The owner's quota less its saved titles.
+    pub free_quota_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TitleSummary {
+    /// Of the latest revision.
+    pub header: SignedHeader,
+    pub revision_count: u32,
+    /// One replica of all revisions, parity included.
+    pub stored_bytes: u64,
+    pub updated: Timestamp,
+    pub is_taken_down: bool,
+}
+
+/// Replica health of the cluster or of one title, as one router sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub tab_count: u64,
+    pub pack_count: u64,
+    /// Packs with fewer counted holders than required, unavailable ones included.
+    pub under_replicated_pack_count: u64,
+    /// Packs with no counted holder.
+    pub unavailable_pack_count: u64,
+    /// Unused quota of all tabs.
+    pub free_bytes: u64,
+    /// Empty for the cluster.
+    pub packs: Vec<PackHolders>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackHolders {
+    pub id: PackId,
+    pub length: u32,
+    pub is_parity: bool,
+    pub holders: Vec<PeerId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RequestError {
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("too few tabs: {online_count} online, and a pack is saved on 3 distinct tabs")]
+    TooFewTabs { online_count: u64 },
+    #[error("no space: the online tabs have too little free quota for 3 replicas")]
+    NoSpace,
+    #[error("no tab holds the pack")]
+    NoReplica,
+    #[error("the catalog removed a pack: its lease expired or its title was deleted")]
+    PackRemoved,
+    #[error("another upload saved a revision of the title first")]
+    RevisionConflict,
+    #[error("title {0} is not in the catalog")]
+    TitleNotFound(TitleId),
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl RequestError {
+    /// Returns whether the same request may succeed later.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unavailable(_) | Self::TooFewTabs { .. } | Self::NoSpace)
+    }
+}
+
+pub type RequestResult = Result<Response, RequestError>;
+
+/// Consecutive bytes of an encoded [`Request`] or [`RequestResult`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub is_first: bool,
+    pub is_last: bool,
+    pub bytes: Bytes,
+}
+
+impl Part {
+    pub fn split(value: &impl Serialize) -> Vec<Self> {
+        let encoding = Bytes::from(postcard::to_vec(value).expect("requests have an encoding"));
+        let part_count = encoding.len().div_ceil(MAX_PART_LENGTH);
+        let create_part = |(index, bytes)| Self {
+            is_first: index == 0,
+            is_last: index + 1 == part_count,
+            bytes: encoding.slice_ref(bytes),
+        };
+        encoding.chunks(MAX_PART_LENGTH).enumerate().map(create_part).collect()
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.is_first && self.is_last
+    }
+
+    /// All values of several parts have one priority, so their parts never interleave.
+    pub fn get_priority(&self) -> Priority {
+        if self.is_whole() { Priority::Control } else { Priority::Playback }
+    }
+}
+
+/// Joins the parts that arrive on one link.
+#[derive(Debug, Default)]
+pub struct PartAssembler {
+    partial: Option<(RequestId, Vec<u8>)>,
+}
+
+impl PartAssembler {
+    /// Returns the value once it is complete, or why it is invalid. Ignores the remaining parts
+    /// of a value whose start is missing or that exceeded `max_length`.
+    pub fn add_part<T: DeserializeOwned>(
+        &mut self,
+        id: RequestId,
+        part: Part,
+        max_length: usize,
+    ) -> Option<Result<T, String>> {
+        let decode = |bytes: &[u8]| {
+            postcard::from_bytes(bytes).map_err(|error| format!("malformed message: {error}"))
+        };
+        let mut bytes = if part.is_first {
+            Vec::new()
+        } else {
+            self.partial.take().filter(|(partial_id, _)| *partial_id == id)?.1
+        };
+        if bytes.len() + part.bytes.len() > max_length {
+            return Some(Err(format!("message exceeds the limit of {max_length} bytes")));
+        }
+        bytes.extend_from_slice(&part.bytes);
+        if part.is_last {
+            return Some(decode(&bytes));
+        }
+        self.partial = Some((id, bytes));
+        None
+    }
+}

@@ -1,0 +1,131 @@
+//! Work that blocks or needs much CPU time. A driver runs it on any thread, or inline.
+
+use std::{
+    fmt, io,
+    ops::Range,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use blindcast_format::{BlockRange, ChunkId, PackBuilder, ParityEncoder, Payload, Slice};
+use blindcast_peer::ReadToken;
+
+use crate::{Spool, SpooledPack, source::EncryptedSource};
+
+/// The parity encoders of one stripe, which the jobs of its data packs share.
+pub(crate) struct SharedEncoders(Vec<Mutex<Option<ParityEncoder>>>);
+
+impl SharedEncoders {
+    pub(crate) fn new(parity_count: usize, pack_length: u32) -> Self {
+        let create_encoder = |index| Mutex::new(Some(ParityEncoder::new(index, pack_length)));
+        Self((0..parity_count).map(create_encoder).collect())
+    }
+
+    fn lock(&self, index: usize) -> MutexGuard<'_, Option<ParityEncoder>> {
+        self.0[index].lock().expect("no job panics while it encodes parity")
+    }
+
+    fn add_row(&self, row: usize, pack_bytes: &[u8]) {
+        // Concurrent rows start at different encoders, so they rarely wait for each other.
+        for index in (0..self.0.len()).map(|offset| (row + offset) % self.0.len()) {
+            let mut encoder = self.lock(index);
+            encoder.as_mut().expect("rows precede the parity packs").add_row(row, pack_bytes);
+        }
+    }
+}
+
+pub(crate) enum PackContent {
+    Data { source: Arc<EncryptedSource>, leaf_indices: Vec<usize>, row: usize },
+    Parity { index: usize },
+}
+
+pub(crate) enum Task {
+    HashChunks {
+        source: Arc<EncryptedSource>,
+        leaf_indices: Range<usize>,
+    },
+    BuildPack {
+        slot: usize,
+        content: PackContent,
+        encoders: Arc<SharedEncoders>,
+        spool: Arc<dyn Spool>,
+    },
+    ReadSlice {
+        token: ReadToken,
+        pack: Arc<SpooledPack>,
+        blocks: BlockRange,
+    },
+}
+
+pub(crate) enum TaskOutput {
+    ChunkIds { first_leaf_index: usize, chunk_ids: Vec<ChunkId> },
+    Pack { slot: usize, pack: SpooledPack, chunk_ids: Vec<ChunkId> },
+    Slice { token: ReadToken, slice: Slice },
+}
+
+/// Pass the result of [`Job::run`] to [`crate::Uploader::complete_job`].
+pub struct Job {
+    pub(crate) attempt: u32,
+    pub(crate) task: Task,
+}
+
+pub struct JobResult {
+    pub(crate) attempt: u32,
+    pub(crate) output: io::Result<TaskOutput>,
+}
+
+impl Job {
+    /// Returns whether the job only reads a slice from the spool, which needs no other thread.
+    pub fn is_short(&self) -> bool {
+        matches!(self.task, Task::ReadSlice { .. })
+    }
+
+    pub fn run(self) -> JobResult {
+        JobResult { attempt: self.attempt, output: self.task.run() }
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Job").field("attempt", &self.attempt).finish_non_exhaustive()
+    }
+}
+
+impl Task {
+    fn run(self) -> io::Result<TaskOutput> {
+        match self {
+            Self::HashChunks { source, leaf_indices } => {
+                let first_leaf_index = leaf_indices.start;
+                let hash_chunk = |leaf_index| {
+                    let mut buffer = vec![0; source.get_length(leaf_index) as usize];
+                    source.read_chunk(leaf_index, &mut buffer)?;
+                    Ok(ChunkId(Payload::Bytes(buffer.into()).compute_hash()))
+                };
+                let chunk_ids = leaf_indices.map(hash_chunk).collect::<io::Result<_>>()?;
+                Ok(TaskOutput::ChunkIds { first_leaf_index, chunk_ids })
+            }
+            Self::BuildPack { slot, content, encoders, spool } => {
+                let encoded = match content {
+                    PackContent::Data { source, leaf_indices, row } => {
+                        let lengths = leaf_indices.iter().map(|index| source.get_length(*index));
+                        let mut builder = PackBuilder::new(lengths);
+                        for (index, leaf_index) in leaf_indices.into_iter().enumerate() {
+                            source.read_chunk(leaf_index, builder.get_chunk_mut(index))?;
+                        }
+                        let encoded = builder.finish();
+                        encoders.add_row(row, &encoded.bytes);
+                        encoded
+                    }
+                    PackContent::Parity { index } => {
+                        let encoder = encoders.lock(index).take();
+                        encoder.expect("each parity pack is built once").finish()
+                    }
+                };
+                let pack = SpooledPack::store(&*spool, &encoded)?;
+                Ok(TaskOutput::Pack { slot, pack, chunk_ids: encoded.chunk_ids })
+            }
+            Self::ReadSlice { token, pack, blocks } => {
+                Ok(TaskOutput::Slice { token, slice: pack.read_slice(blocks)? })
+            }
+        }
+    }
+}

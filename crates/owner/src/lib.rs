@@ -1,0 +1,18 @@
+//! The owner's side of the protocol, as sans-IO state machines.
+//!
+//! [`OwnerClient`] sends requests and repeats them across router failures. [`Uploader`] saves a
+//! [`Source`] through it, and leaves hashing, encryption and spooling to the driver as [`Job`]s.
+
+mod client;
+mod job;
+mod source;
+mod spool;
+mod upload;
+
+pub use client::{ClientEvent, OwnerClient, OwnerClientConfig};
+pub use job::{Job, JobResult};
+pub use source::{SegmentReader, Source, SourceSegment, SourceTrack};
+pub use spool::{MemorySpool, Spool, SpooledBytes, SpooledPack};
+pub use upload::{
+    SavedUpload, UploadConfig, UploadError, UploadEvent, UploadProgress, UploadStage, Uploader,
+};

@@ -1,0 +1,174 @@
+//! The plaintext of one revision, and its encryption.
+
+use std::{io, ops::Range, sync::Arc};
+
+use blindcast_format::{
+    ChunkShape, Epoch, Fingerprint, MAX_CHUNK_LENGTH, MAX_LEAF_COUNT, MAX_TRACK_COUNT,
+    RevisionDescription, SegmentIndex, TitleId, TrackHeader, TrackIndex,
+};
+use blindcast_keys::{CIPHERTEXT_OVERHEAD, RangeKey, RootSecret};
+
+/// Random access to plaintext segments. Jobs call it concurrently.
+pub trait SegmentReader: Send + Sync {
+    /// Fills `buffer`, which has the segment's length. Every call yields the same bytes.
+    fn read_segment(
+        &self,
+        track: TrackIndex,
+        segment: SegmentIndex,
+        buffer: &mut [u8],
+    ) -> io::Result<()>;
+}
+
+impl<F> SegmentReader for F
+where
+    F: Fn(TrackIndex, SegmentIndex, &mut [u8]) -> io::Result<()> + Send + Sync,
+{
+    fn read_segment(
+        &self,
+        track: TrackIndex,
+        segment: SegmentIndex,
+        buffer: &mut [u8],
+    ) -> io::Result<()> {
+        self(track, segment, buffer)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SourceSegment {
+    pub start_ms: u32,
+    pub duration_ms: u32,
+    /// Bytes of plaintext.
+    pub length: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SourceTrack {
+    /// Input of the track key, unique in the title.
+    pub name: String,
+    pub initialization: Vec<u8>,
+    /// Segment count of each key range. The sum is the length of `segments`.
+    pub range_lengths: Vec<u32>,
+    pub segments: Vec<SourceSegment>,
+}
+
+#[derive(Clone)]
+pub struct Source {
+    /// Opaque title metadata.
+    pub metadata: Vec<u8>,
+    /// Any encoding of the duration and chapter times. A change starts a new epoch.
+    pub cut: Vec<u8>,
+    /// The main video track first, then audio, so that packs keep them adjacent.
+    pub tracks: Vec<SourceTrack>,
+    pub reader: Arc<dyn SegmentReader>,
+}
+
+impl Source {
+    /// Returns why the source cannot be uploaded, before any work is spent on it.
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        let track_count = self.tracks.len();
+        let chunk_count: usize = self.tracks.iter().map(|track| track.segments.len()).sum();
+        if track_count > MAX_TRACK_COUNT || !(1..=MAX_LEAF_COUNT as usize).contains(&chunk_count) {
+            return Err(format!(
+                "{track_count} tracks with {chunk_count} segments: expected at most \
+                 {MAX_TRACK_COUNT} tracks and 1 to {MAX_LEAF_COUNT} segments"
+            ));
+        }
+        let max_length = MAX_CHUNK_LENGTH - CIPHERTEXT_OVERHEAD as u32;
+        for (index, SourceTrack { name, range_lengths, segments, .. }) in
+            self.tracks.iter().enumerate()
+        {
+            if self.tracks[..index].iter().any(|other| other.name == *name) {
+                return Err(format!("two tracks are named {name:?}"));
+            }
+            if range_lengths.iter().copied().map(u64::from).sum::<u64>() != segments.len() as u64 {
+                return Err(format!("the ranges of track {name:?} do not partition its segments"));
+            }
+            if segments.iter().any(|segment| segment.length > max_length) {
+                return Err(format!("track {name:?} has a segment of over {max_length} bytes"));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// One chunk of an [`EncryptedSource`].
+pub(crate) struct SourceChunk {
+    pub(crate) shape: ChunkShape,
+    pub(crate) duration_ms: u32,
+    segment: SegmentIndex,
+    range_key_index: u32,
+}
+
+/// A source with the keys of one epoch. Chunks are numbered by leaf index.
+pub(crate) struct EncryptedSource {
+    pub(crate) description: RevisionDescription,
+    pub(crate) chunks: Vec<SourceChunk>,
+    range_keys: Vec<RangeKey>,
+    reader: Arc<dyn SegmentReader>,
+}
+
+impl EncryptedSource {
+    /// `source` must be valid.
+    pub(crate) fn new(
+        source: &Source,
+        owner: &RootSecret,
+        title_id: TitleId,
+        epoch: Epoch,
+        source_fingerprint: Fingerprint,
+    ) -> Self {
+        let title_key = owner.derive_title_key(title_id, epoch);
+        let (mut tracks, mut chunks, mut range_keys) = (Vec::new(), Vec::new(), Vec::new());
+        for (track, source_track) in (0..).map(TrackIndex).zip(&source.tracks) {
+            let track_key = title_key.derive_track_key(&source_track.name);
+            let initialization =
+                track_key.derive_initialization_key().encrypt(&source_track.initialization);
+            let header = TrackHeader {
+                range_lengths: source_track.range_lengths.clone(),
+                initialization: initialization.into(),
+            };
+            for range in header.list_ranges() {
+                let range_key_index = range_keys.len() as u32;
+                chunks.extend(range.clone().map(|index| {
+                    let SourceSegment { start_ms, duration_ms, length } =
+                        source_track.segments[index as usize];
+                    let length = length + CIPHERTEXT_OVERHEAD as u32;
+                    let shape = ChunkShape { track, start_ms, length };
+                    SourceChunk {
+                        shape,
+                        duration_ms,
+                        segment: SegmentIndex(index),
+                        range_key_index,
+                    }
+                }));
+                range_keys.push(track_key.derive_range_key(range));
+            }
+            tracks.push(header);
+        }
+        let description = RevisionDescription {
+            title_id,
+            epoch,
+            source_fingerprint,
+            cut_fingerprint: owner.compute_fingerprint(title_id, &source.cut),
+            tracks,
+            metadata: title_key.derive_metadata_key().encrypt(&source.metadata).into(),
+        };
+        Self { description, chunks, range_keys, reader: source.reader.clone() }
+    }
+
+    pub(crate) fn get_length(&self, leaf_index: usize) -> u32 {
+        self.chunks[leaf_index].shape.length
+    }
+
+    pub(crate) fn sum_lengths(&self, leaf_indices: Range<usize>) -> u64 {
+        leaf_indices.map(|leaf_index| u64::from(self.get_length(leaf_index))).sum()
+    }
+
+    /// Writes the ciphertext of a leaf to `buffer`, which has its length.
+    pub(crate) fn read_chunk(&self, leaf_index: usize, buffer: &mut [u8]) -> io::Result<()> {
+        let SourceChunk { shape, segment, range_key_index, .. } = self.chunks[leaf_index];
+        self.reader.read_segment(shape.track, segment, &mut buffer[CIPHERTEXT_OVERHEAD..])?;
+        let key = self.range_keys[range_key_index as usize].derive_chunk_key(segment);
+        key.encrypt_in_place(segment, buffer);
+        Ok(())
+    }
+}

@@ -1,0 +1,245 @@
+//! The progress of a plan's packs: built, reserved, offered to the routers, acknowledged.
+//!
+//! Parity is accumulated while the data packs are built, so the source is read once. Windows bound
+//! the spool and the number of tabs that share the uplink.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use blindcast_format::{BlockRange, ChunkId, PackRef, PackSerial};
+use blindcast_protocol::{Timestamp, owner::NewPack};
+
+use super::{UploadError, plan::Plan};
+use crate::{
+    Spool, SpooledPack,
+    job::{PackContent, SharedEncoders, Task},
+};
+
+/// Packs between the start of their construction and their acknowledgement. It bounds the spool,
+/// and covers the time in which slow tabs make the second and third replica.
+const MAX_SPOOLED_COUNT: usize = 64;
+
+/// Packs that are built before the uplink is free for them.
+const MAX_READY_COUNT: usize = 8;
+
+/// Bounds of the number of packs that tabs fetch from the uploader at once.
+const MIN_SENDING_COUNT: usize = 4;
+const MAX_SENDING_COUNT: usize = 24;
+
+/// Each such share of the measured rate admits one more fetch, so no fetch starves on a slow link.
+const BYTES_PER_S_PER_FETCH: u64 = 1_000_000;
+const RATE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Reads beyond this many times a pack's length are not progress: its copies keep failing.
+const MAX_USEFUL_COPY_COUNT: u64 = 4;
+
+/// A pack of the plan. Rows past the group's data packs are its parity.
+#[derive(Clone, Copy)]
+struct Slot {
+    group: usize,
+    row: usize,
+    is_parity: bool,
+}
+
+struct OfferedPack {
+    pack: PackRef,
+    content: Arc<SpooledPack>,
+    served_bytes: u64,
+}
+
+pub(super) struct Pipeline {
+    pub(super) plan: Plan,
+    slots: Vec<Slot>,
+    /// By slot, once reserved.
+    packs: Vec<Option<PackRef>>,
+    started_count: usize,
+    building_count: usize,
+    acknowledged_count: usize,
+    /// Of the group that is being built.
+    encoders: Arc<SharedEncoders>,
+    built: Vec<(usize, SpooledPack)>,
+    reserving: Vec<(usize, SpooledPack)>,
+    reserved: VecDeque<(PackRef, SpooledPack)>,
+    offered: BTreeMap<PackSerial, OfferedPack>,
+    acknowledged_bytes: u64,
+    pub(super) total_bytes: u64,
+    rate_meter: RateMeter,
+}
+
+impl Pipeline {
+    pub(super) fn new(plan: Plan) -> Self {
+        let slots: Vec<_> = (plan.list_groups().enumerate())
+            .flat_map(|(group, packs)| {
+                let create_slot =
+                    move |row| Slot { group, row, is_parity: row >= packs.data.len() };
+                (0..packs.get_pack_count()).map(create_slot)
+            })
+            .collect();
+        Self {
+            total_bytes: plan.list_groups().map(|group| group.get_total_length()).sum(),
+            plan,
+            packs: vec![None; slots.len()],
+            slots,
+            started_count: 0,
+            building_count: 0,
+            acknowledged_count: 0,
+            encoders: Arc::new(SharedEncoders::new(0, 0)),
+            built: Vec::new(),
+            reserving: Vec::new(),
+            reserved: VecDeque::new(),
+            offered: BTreeMap::new(),
+            acknowledged_bytes: 0,
+            rate_meter: RateMeter::default(),
+        }
+    }
+
+    /// Returns the next pack to build, if the windows permit it.
+    pub(super) fn poll_task(&mut self, spool: &Arc<dyn Spool>) -> Option<Task> {
+        let slot = self.started_count;
+        let Slot { group, row, is_parity } = *self.slots.get(slot)?;
+        let group = self.plan.list_groups().nth(group)?;
+        let spooled_count = self.started_count - self.acknowledged_count;
+        // Parity needs every row, and two stripes' encoders would double the memory.
+        let is_barrier = group.parity_count > 0 && (row == 0 || row == group.data.len());
+        if spooled_count >= MAX_SPOOLED_COUNT
+            || spooled_count - self.offered.len() >= MAX_READY_COUNT
+            || (is_barrier && self.building_count > 0)
+        {
+            return None;
+        }
+        if row == 0 {
+            self.encoders =
+                Arc::new(SharedEncoders::new(group.parity_count, group.get_parity_length()));
+        }
+        let content = if is_parity {
+            PackContent::Parity { index: row - group.data.len() }
+        } else {
+            let leaf_indices = group.data[row].leaf_indices.clone();
+            PackContent::Data { source: self.plan.source.clone(), leaf_indices, row }
+        };
+        self.started_count += 1;
+        self.building_count += 1;
+        Some(Task::BuildPack {
+            slot,
+            content,
+            encoders: self.encoders.clone(),
+            spool: spool.clone(),
+        })
+    }
+
+    pub(super) fn add_built_pack(
+        &mut self,
+        slot: usize,
+        pack: SpooledPack,
+        chunk_ids: Vec<ChunkId>,
+    ) -> Result<(), UploadError> {
+        let Slot { group, row, .. } = self.slots[slot];
+        let data = self.plan.list_groups().nth(group).and_then(|group| group.data.get(row));
+        let leaf_indices = data.map(|data| data.leaf_indices.clone()).unwrap_or_default();
+        for (leaf_index, chunk_id) in leaf_indices.into_iter().zip(chunk_ids) {
+            if *self.plan.chunk_ids[leaf_index].get_or_insert(chunk_id) != chunk_id {
+                return Err(UploadError::SourceChanged);
+            }
+        }
+        self.building_count -= 1;
+        self.built.push((slot, pack));
+        Ok(())
+    }
+
+    /// Returns the packs to reserve, unless a reservation is in progress.
+    pub(super) fn poll_reservation(&mut self) -> Option<Vec<NewPack>> {
+        if !self.reserving.is_empty() || self.built.is_empty() {
+            return None;
+        }
+        self.reserving = std::mem::take(&mut self.built);
+        let describe = |(slot, pack): &(usize, SpooledPack)| NewPack {
+            id: pack.id,
+            length: pack.length,
+            is_parity: self.slots[*slot].is_parity,
+        };
+        Some(self.reserving.iter().map(describe).collect())
+    }
+
+    pub(super) fn add_reserved_packs(&mut self, packs: Vec<PackRef>) -> Result<(), UploadError> {
+        let expected = self.reserving.iter().map(|(_, pack)| (pack.id, pack.length));
+        if !expected.eq(packs.iter().map(|pack| (pack.id, pack.length))) {
+            return Err(UploadError::InvalidResponse);
+        }
+        for (pack, (slot, content)) in packs.into_iter().zip(self.reserving.drain(..)) {
+            self.packs[slot] = Some(pack);
+            self.reserved.push_back((pack, content));
+        }
+        Ok(())
+    }
+
+    /// Returns the next pack to offer, if the uplink has room for it.
+    pub(super) fn poll_offer(&mut self) -> Option<PackRef> {
+        let is_sending = |offered: &&OfferedPack| offered.served_bytes < offered.pack.length.into();
+        let extra_count = (self.rate_meter.bytes_per_s / BYTES_PER_S_PER_FETCH) as usize;
+        let limit = MAX_SENDING_COUNT.min(MIN_SENDING_COUNT + extra_count);
+        if self.reserved.is_empty() || self.offered.values().filter(is_sending).count() >= limit {
+            return None;
+        }
+        let (pack, content) = self.reserved.pop_front()?;
+        self.offered
+            .insert(pack.serial, OfferedPack { pack, content: content.into(), served_bytes: 0 });
+        Some(pack)
+    }
+
+    /// Returns the content of an offered pack, and whether the read counts as progress.
+    pub(super) fn record_read(
+        &mut self,
+        now: Timestamp,
+        pack: PackRef,
+        blocks: BlockRange,
+    ) -> Option<(Arc<SpooledPack>, bool)> {
+        let offered = (self.offered.get_mut(&pack.serial))
+            .filter(|offered| offered.pack == pack && pack.get_all_blocks().contains(blocks))?;
+        let length = blocks.to_byte_range(pack.length).len() as u64;
+        offered.served_bytes += length;
+        self.rate_meter.add_bytes(now, length);
+        let is_progress = offered.served_bytes <= MAX_USEFUL_COPY_COUNT * u64::from(pack.length);
+        Some((offered.content.clone(), is_progress))
+    }
+
+    pub(super) fn acknowledge_pack(&mut self, serial: PackSerial) {
+        if let Some(offered) = self.offered.remove(&serial) {
+            self.acknowledged_count += 1;
+            self.acknowledged_bytes += u64::from(offered.pack.length);
+        }
+    }
+
+    pub(super) fn get_sent_bytes(&self) -> u64 {
+        let offered = self.offered.values();
+        let served = offered.map(|offered| offered.served_bytes.min(offered.pack.length.into()));
+        self.acknowledged_bytes + served.sum::<u64>()
+    }
+
+    /// Returns the packs by slot once all of them are acknowledged.
+    pub(super) fn get_result(&self) -> Option<Vec<PackRef>> {
+        let is_complete = self.acknowledged_count == self.slots.len();
+        is_complete.then(|| self.packs.iter().flatten().copied().collect())
+    }
+}
+
+/// The rate of the latest completed interval.
+#[derive(Default)]
+struct RateMeter {
+    interval_start: Timestamp,
+    interval_bytes: u64,
+    bytes_per_s: u64,
+}
+
+impl RateMeter {
+    fn add_bytes(&mut self, now: Timestamp, length: u64) {
+        let elapsed = now - self.interval_start;
+        if elapsed >= RATE_INTERVAL {
+            self.bytes_per_s = (self.interval_bytes as f64 / elapsed.as_secs_f64()) as u64;
+            (self.interval_start, self.interval_bytes) = (now, 0);
+        }
+        self.interval_bytes += length;
+    }
+}

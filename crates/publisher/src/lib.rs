@@ -1,0 +1,67 @@
+//! The owner's side on a native machine: configuration, the upload runner and commands.
+
+mod access;
+mod config;
+mod input;
+mod keygen;
+mod progress;
+mod request;
+mod runner;
+mod spool;
+mod titles;
+mod upload;
+
+use std::path::Path;
+
+use blindcast_format::TitleId;
+
+pub use crate::{
+    config::ClientConfig,
+    keygen::generate_root_secret,
+    request::{fetch_title, send_request},
+    runner::{RunnerConfig, run_upload},
+    spool::FileSpool,
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create an owner's root secret, or restore it from its recovery code
+    Keygen(keygen::KeygenOptions),
+    /// Encrypt a film or any file, and save it on three tabs
+    Upload(upload::UploadOptions),
+    /// Print a link to a title, or to some of its chapters or tracks
+    Grant(access::GrantOptions),
+    /// Stop delivery for a link, or for all links of a delegate
+    Revoke(access::RevokeOptions),
+    /// List your titles
+    List,
+    /// Delete a title with all of its revisions
+    Delete { title_id: TitleId },
+    /// Show the replica health of the cluster or of a title
+    Status { title_id: Option<TitleId> },
+    /// Prepare the cluster for a title's premiere
+    Announce { title_id: TitleId },
+}
+
+/// The result of a command, for programs and for people.
+struct Report {
+    json: serde_json::Value,
+    text: String,
+}
+
+/// Runs `command` and prints its result. `config_path` overrides the default configuration file.
+pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyhow::Result<()> {
+    let load_config = || ClientConfig::load(config_path);
+    let report = match command {
+        Command::Keygen(options) => keygen::create_key(options, config_path)?,
+        Command::Upload(options) => upload::upload_file(&load_config()?, options)?,
+        Command::Grant(options) => access::grant_link(&load_config()?, options)?,
+        Command::Revoke(options) => access::revoke_access(&load_config()?, options)?,
+        Command::List => titles::list_titles(&load_config()?)?,
+        Command::Delete { title_id } => titles::delete_title(&load_config()?, title_id)?,
+        Command::Status { title_id } => titles::get_status(&load_config()?, title_id)?,
+        Command::Announce { title_id } => titles::announce_title(&load_config()?, title_id)?,
+    };
+    let text = if is_json { report.json.to_string() } else { report.text };
+    Ok(std::io::Write::write_all(&mut std::io::stdout(), format!("{text}\n").as_bytes())?)
+}
