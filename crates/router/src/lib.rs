@@ -17,6 +17,7 @@ mod storage;
 
 pub use config::{RouterConfig, derive_archive_token};
 pub use context::{CatalogToken, RouterEvent};
+pub use delivery::{DeliveryStatistics, HotTitle, SEEK_LATENCY_BOUNDS_MS};
 pub use router::Router;
 pub use statistics::{
     CapacityStatistics, HealthStatistics, NetworkStatistics, RepairStatistics, RouterStatistics,

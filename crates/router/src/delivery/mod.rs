@@ -1,66 +1,174 @@
-//! Signaling, locating chunks, relay and hot content.
+//! Serves viewers: signaling, locating chunks, relay and hot content.
+
+mod access;
+mod announce;
+mod heat;
+mod lanes;
+mod locate;
+mod relay;
+mod signaling;
+
+use std::time::Duration;
 
 use blindcast_catalog::{Change, Outcome, Rejection};
-use blindcast_protocol::{LinkId, Message, Priority, Timestamp};
+use blindcast_protocol::{LinkId, Message, Timestamp, locate::LocateMessage};
 use serde::{Deserialize, Serialize};
 
+pub use self::lanes::HotTitle;
+use self::{
+    access::Access, announce::Announcements, heat::Heat, lanes::Lanes, relay::Relay,
+    signaling::ProbeTargets,
+};
 use crate::{CatalogToken, RouterConfig, context::Context, network::Sender};
 
+/// Period at which expired heat, lanes and announcements are removed.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct DeliveryStatistics {
+    /// Offers and answers forwarded.
     pub signal_count: u64,
+    pub seek_count: u64,
+    /// Seeks that were sent to caches and not to holders.
+    pub hot_seek_count: u64,
+    pub locate_count: u64,
+    pub denied_count: u64,
+    /// Chunk bytes queued for viewers, caches and other routers, repair aside.
+    pub viewer_bytes: u64,
+    /// Chunk bytes relayed for repair and uploads.
+    pub repair_bytes: u64,
+    pub cached_bytes: u64,
+    /// Sessions that have a title open.
+    pub viewer_count: u64,
+    pub hot_titles: Vec<HotTitle>,
+    /// Seeks by the latency that their viewers reported, for the bounds in `SEEK_LATENCY_BOUNDS_MS`
+    /// and then for longer ones. The counts are not cumulative.
+    pub seek_latency_counts: [u64; SEEK_LATENCY_BOUNDS_MS.len() + 1],
+    pub seek_latency_sum_ms: u64,
 }
 
+/// Inclusive upper bounds of the seek latency histogram.
+pub const SEEK_LATENCY_BOUNDS_MS: [u32; 10] = [100, 200, 300, 400, 500, 600, 700, 1000, 1500, 2000];
+
 pub(crate) struct Delivery {
+    access: Access,
+    announcements: Announcements,
+    heat: Heat,
+    lanes: Lanes,
+    probe_targets: ProbeTargets,
+    relay: Relay,
+    sweep_at: Timestamp,
     statistics: DeliveryStatistics,
 }
 
 impl Delivery {
-    pub(crate) fn new(_config: &RouterConfig) -> Self {
-        Self { statistics: DeliveryStatistics::default() }
+    pub(crate) fn new(config: &RouterConfig) -> Self {
+        Self {
+            access: Access::default(),
+            announcements: Announcements::default(),
+            heat: Heat::default(),
+            lanes: Lanes::default(),
+            probe_targets: ProbeTargets::default(),
+            relay: Relay::new(config.uplink_bytes_per_s),
+            sweep_at: Timestamp::default(),
+            statistics: DeliveryStatistics::default(),
+        }
     }
 
     /// Handles a `Transfer`, `Signal` or `Locate` message.
     pub(crate) fn handle_message(
         &mut self,
         context: &mut Context,
-        _link: LinkId,
+        link: LinkId,
         sender: Sender,
         message: Message,
     ) {
-        let Message::Signal(mut signal) = message else { return };
-        self.statistics.signal_count += 1;
-        let link = match sender {
-            Sender::Peer(peer) => {
-                signal.from.id = peer;
-                context.network.find_route(&signal.to)
+        match (message, sender) {
+            (Message::Signal(signal), _) => self.forward_signal(context, link, sender, signal),
+            (Message::Transfer(message), _) => {
+                self.relay.handle_message(context, &self.access, link, message)
             }
-            Sender::Router(_) => context.network.get_peer_link(signal.to.id),
-        };
-        if let Some(link) = link {
-            context.network.send(link, Priority::Control, signal);
+            (Message::Locate(LocateMessage::Demand(demand)), Sender::Router(_)) => {
+                let holders = context.storage.get_sources(demand.serial);
+                self.heat.record_remote(context.now, demand, &holders);
+            }
+            (Message::Locate(LocateMessage::Announce { root }), Sender::Router(_)) => {
+                self.warm_premiere(context, root)
+            }
+            (Message::Locate(message), Sender::Peer(peer)) => match message {
+                LocateMessage::Open { request, ticket, needs_header } => {
+                    let root = ticket.get_root();
+                    self.access.open(context, link, request, *ticket, needs_header);
+                    self.notify_premiere(context, link, root);
+                }
+                LocateMessage::Locate(locate) => self.handle_locate(context, link, peer, *locate),
+                LocateMessage::Report { peer: suspect, pack, .. } => {
+                    self.lanes.record_report(context.now, suspect, peer);
+                    context.report_source(suspect, pack.serial);
+                }
+                LocateMessage::SeekCompleted { latency_ms } => {
+                    let bucket =
+                        SEEK_LATENCY_BOUNDS_MS.partition_point(|bound| *bound < latency_ms.into());
+                    self.statistics.seek_latency_counts[bucket] += 1;
+                    self.statistics.seek_latency_sum_ms += u64::from(latency_ms);
+                }
+                LocateMessage::Share { rtt_ms } => self.lanes.add_sharer(context, peer, rtt_ms),
+                LocateMessage::FindProbeTargets => {
+                    self.probe_targets.send_targets(context, link, peer)
+                }
+                _ => {}
+            },
+            _ => {}
         }
     }
 
-    pub(crate) fn handle_link_closed(&mut self, _: &mut Context, _: LinkId, _: Sender) {}
+    pub(crate) fn handle_link_closed(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        sender: Sender,
+    ) {
+        self.access.remove_session(link);
+        self.relay.handle_link_closed(context, link);
+        if let Sender::Peer(peer) = sender {
+            self.lanes.remove_sharer(peer);
+        }
+    }
 
     pub(crate) fn handle_catalog_result(
         &mut self,
-        _: &mut Context,
-        _: CatalogToken,
-        _: Result<Outcome, Rejection>,
+        context: &mut Context,
+        token: CatalogToken,
+        result: Result<Outcome, Rejection>,
     ) {
+        self.access.handle_barrier(context, token, result.is_ok());
     }
 
     pub(crate) fn handle_catalog_change(&mut self, _: &mut Context, _: &Change) {}
 
-    pub(crate) fn handle_timeout(&mut self, _: &mut Context) {}
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
+        self.relay.handle_timeout(context);
+        if self.sweep_at <= context.now {
+            self.sweep_at = context.now + SWEEP_INTERVAL;
+            self.heat.remove_expired(context.now);
+            self.lanes.remove_expired(context.now);
+            self.announcements.remove_expired(context.now);
+        }
+    }
 
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
-        None
+        Some(self.relay.poll_timeout().map_or(self.sweep_at, |timeout| timeout.min(self.sweep_at)))
     }
 
     pub(crate) fn get_statistics(&self) -> DeliveryStatistics {
-        self.statistics.clone()
+        DeliveryStatistics {
+            viewer_bytes: self.relay.viewer_bytes,
+            repair_bytes: self.relay.repair_bytes,
+            cached_bytes: self.relay.get_cached_bytes(),
+            viewer_count: self.access.count_viewers(),
+            hot_titles: self.lanes.list_hot_titles(),
+            ..self.statistics.clone()
+        }
     }
 }

@@ -1,0 +1,163 @@
+//! The titles that each session has opened with a ticket.
+
+use blindcast_catalog::AccessError;
+use blindcast_format::{MerkleRoot, PackSerial, Ticket, TicketError, TitleId, VerifiedTicket};
+use blindcast_protocol::{
+    LinkId, RequestId,
+    locate::{Denial, LocateMessage},
+};
+use rustc_hash::FxHashMap;
+
+use crate::{CatalogToken, context::Context};
+
+/// Open titles per session. Opening another closes the oldest.
+const MAX_TITLE_COUNT: usize = 16;
+
+/// Opens that wait for a read barrier. Further ones are refused.
+const MAX_PENDING_COUNT: usize = 4096;
+
+pub(super) struct OpenTitle {
+    title: TitleId,
+    pub(super) ticket: VerifiedTicket,
+    /// The pack of the session's latest request.
+    pub(super) last_pack: Option<PackSerial>,
+}
+
+impl OpenTitle {
+    fn get_root(&self) -> MerkleRoot {
+        self.ticket.get_claims().root
+    }
+
+    fn check(&self, context: &Context) -> Result<(), Denial> {
+        context.catalog.check_access(context.now, self.title, &self.ticket).map_err(convert_error)
+    }
+}
+
+struct PendingOpen {
+    link: LinkId,
+    request: RequestId,
+    ticket: Ticket,
+    needs_header: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Access {
+    sessions: FxHashMap<LinkId, Vec<OpenTitle>>,
+    pending: FxHashMap<CatalogToken, PendingOpen>,
+}
+
+impl Access {
+    pub(super) fn count_viewers(&self) -> u64 {
+        self.sessions.len() as u64
+    }
+
+    pub(super) fn list_viewers(&self, root: MerkleRoot) -> Vec<LinkId> {
+        self.sessions.keys().copied().filter(|&link| self.is_open(link, root)).collect()
+    }
+
+    pub(super) fn is_open(&self, link: LinkId, root: MerkleRoot) -> bool {
+        self.sessions
+            .get(&link)
+            .is_some_and(|titles| titles.iter().any(|title| title.get_root() == root))
+    }
+
+    /// Returns the title if its ticket is still valid.
+    pub(super) fn authorize(
+        &mut self,
+        context: &Context,
+        link: LinkId,
+        root: MerkleRoot,
+    ) -> Result<&mut OpenTitle, Denial> {
+        let titles = self.sessions.get_mut(&link).ok_or(Denial::NotOpen)?;
+        let title =
+            titles.iter_mut().find(|title| title.get_root() == root).ok_or(Denial::NotOpen)?;
+        title.check(context).map(|()| title)
+    }
+
+    pub(super) fn has_valid_ticket(&self, context: &Context, link: LinkId) -> bool {
+        self.sessions
+            .get(&link)
+            .is_some_and(|titles| titles.iter().any(|title| title.check(context).is_ok()))
+    }
+
+    pub(super) fn open(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        request: RequestId,
+        ticket: Ticket,
+        needs_header: bool,
+    ) {
+        let open = PendingOpen { link, request, ticket, needs_header };
+        match self.try_open(context, &open) {
+            Ok(()) => {}
+            // The local replica may lack a revision that has just been saved.
+            Err(Denial::NotFound) if self.pending.len() < MAX_PENDING_COUNT => {
+                self.pending.insert(context.request_read_barrier(), open);
+            }
+            Err(Denial::NotFound) => refuse_open(context, &open, Denial::Unavailable),
+            Err(denial) => refuse_open(context, &open, denial),
+        }
+    }
+
+    pub(super) fn handle_barrier(
+        &mut self,
+        context: &mut Context,
+        token: CatalogToken,
+        is_current: bool,
+    ) {
+        let Some(open) = self.pending.remove(&token) else { return };
+        if context.network.get_session(open.link).is_none() {
+            return;
+        }
+        match self.try_open(context, &open) {
+            Ok(()) => {}
+            Err(Denial::NotFound) if !is_current => {
+                refuse_open(context, &open, Denial::Unavailable)
+            }
+            Err(denial) => refuse_open(context, &open, denial),
+        }
+    }
+
+    fn try_open(&mut self, context: &mut Context, open: &PendingOpen) -> Result<(), Denial> {
+        let (revision, ticket) =
+            context.catalog.check_ticket(context.now, &open.ticket).map_err(convert_error)?;
+        let titles = self.sessions.entry(open.link).or_default();
+        titles.retain(|title| title.get_root() != revision.get_root());
+        if titles.len() == MAX_TITLE_COUNT {
+            titles.remove(0);
+        }
+        titles.push(OpenTitle {
+            title: revision.get_header().get_title_id(),
+            ticket,
+            last_pack: None,
+        });
+        let header =
+            open.needs_header.then(|| Box::new(revision.get_header().get_signed().clone()));
+        context
+            .network
+            .send_control(open.link, LocateMessage::Opened { request: open.request, header });
+        Ok(())
+    }
+
+    pub(super) fn remove_session(&mut self, link: LinkId) {
+        self.sessions.remove(&link);
+    }
+}
+
+fn refuse_open(context: &mut Context, open: &PendingOpen, denial: Denial) {
+    context
+        .network
+        .send_control(open.link, LocateMessage::OpenRefused { request: open.request, denial });
+}
+
+fn convert_error(error: AccessError) -> Denial {
+    match error {
+        AccessError::NotFound { .. } => Denial::NotFound,
+        AccessError::Ticket(TicketError::Expired { expiry_s }) => Denial::Expired { expiry_s },
+        AccessError::Ticket(error) => Denial::InvalidTicket(error.to_string()),
+        AccessError::Revoked => Denial::Revoked,
+        AccessError::TakenDown { .. } => Denial::TakenDown,
+        AccessError::Unavailable => Denial::Unavailable,
+    }
+}

@@ -1,0 +1,191 @@
+//! Decides which packs are requested faster than their holders can serve them.
+//!
+//! Routers tell each other about every seek, so the second viewer of a scene is recognized even if
+//! the first one used another router. Otherwise each router would send one viewer to the holders.
+
+use std::time::Duration;
+
+use blindcast_format::{BLOCK_LENGTH, BlockRange, PackSerial};
+use blindcast_protocol::{LinkId, Timestamp, locate::Demand, signal::Source};
+use rustc_hash::FxHashMap;
+
+/// Two seeks to the same blocks within this time would share the holders' uplinks.
+const CONCURRENT_SEEK_WINDOW: Duration = Duration::from_millis(300);
+
+/// Share of the holders' uplinks that one pack's viewers may use. The rest is for other packs.
+const HOLDER_SHARE: f64 = 0.5;
+
+/// A pack is hot once its holders have this much work queued.
+const MAX_BACKLOG: Duration = Duration::from_millis(600);
+
+/// Time for which one trigger makes a pack hot. It spans the interval between playback requests.
+const HOT_DURATION: Duration = Duration::from_millis(2500);
+
+/// A hot pack stays hot while its score, a request count that decays with the time constant, is at
+/// least the minimum: about three viewers who play it.
+const SCORE_TIME_CONSTANT_S: f64 = 3.0;
+const MIN_POPULAR_SCORE: f64 = 5.0;
+
+/// Playback requests are shared with other routers if another local viewer requested the pack
+/// within this time.
+const SHARED_PLAYBACK_WINDOW: Duration = Duration::from_secs(2);
+
+/// Least interval between reports about a pack that is already hot.
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(6);
+
+#[derive(Default)]
+struct PackHeat {
+    /// When the holders would finish the requests so far.
+    backlog_until: Timestamp,
+    last_seek: Option<(Timestamp, BlockRange)>,
+    last_local_request: Option<(Timestamp, LinkId)>,
+    score: f64,
+    scored_at: Timestamp,
+    hot_until: Timestamp,
+    unreported_count: u32,
+    reported_at: Timestamp,
+}
+
+impl PackHeat {
+    fn get_score(&self, now: Timestamp) -> f64 {
+        self.score * (-(now - self.scored_at).as_secs_f64() / SCORE_TIME_CONSTANT_S).exp()
+    }
+
+    fn is_popular(&self, now: Timestamp) -> bool {
+        now < self.hot_until && self.get_score(now) >= MIN_POPULAR_SCORE
+    }
+
+    fn record(&mut self, now: Timestamp, demand: Demand, holders: &[Source]) {
+        let is_concurrent_seek = demand.is_seek
+            && self.last_seek.is_some_and(|(seek_at, blocks)| {
+                // Adjacent segments share a boundary block, which is not a common scene.
+                now - seek_at < CONCURRENT_SEEK_WINDOW
+                    && 2 * blocks.intersect(demand.blocks).len() > demand.blocks.len()
+            });
+        let is_overloaded =
+            self.backlog_until - now > MAX_BACKLOG && self.get_score(now) >= MIN_POPULAR_SCORE;
+        if demand.is_hot || is_concurrent_seek || is_overloaded || self.is_popular(now) {
+            self.hot_until = now + HOT_DURATION;
+        }
+        (self.score, self.scored_at) = (self.get_score(now) + f64::from(demand.request_count), now);
+        if demand.is_seek {
+            self.last_seek = Some((now, demand.blocks));
+        }
+        let holder_rate: u64 = holders
+            .iter()
+            .filter(|holder| !holder.is_fallback)
+            .map(Source::get_payload_bytes_per_s)
+            .sum();
+        let byte_count = f64::from(demand.request_count)
+            * f64::from(demand.blocks.len())
+            * f64::from(BLOCK_LENGTH);
+        let work_s = (byte_count / (HOLDER_SHARE * holder_rate.max(1) as f64))
+            .min(2.0 * MAX_BACKLOG.as_secs_f64());
+        self.backlog_until = (self.backlog_until.max(now) + Duration::from_secs_f64(work_s))
+            .min(now + 2 * MAX_BACKLOG);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Heat {
+    packs: FxHashMap<PackSerial, PackHeat>,
+}
+
+impl Heat {
+    pub(super) fn is_hot(&self, now: Timestamp, serial: PackSerial) -> bool {
+        self.packs.get(&serial).is_some_and(|heat| now < heat.hot_until)
+    }
+
+    /// Returns whether several viewers are playing the hot pack, and will need the next one.
+    pub(super) fn is_popular(&self, now: Timestamp, serial: PackSerial) -> bool {
+        self.packs.get(&serial).is_some_and(|heat| heat.is_popular(now))
+    }
+
+    pub(super) fn record_remote(&mut self, now: Timestamp, demand: Demand, holders: &[Source]) {
+        self.packs.entry(demand.serial).or_default().record(now, demand, holders);
+    }
+
+    /// Records a request of the session `link`. Returns what to tell the other routers.
+    pub(super) fn record_local(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        mut demand: Demand,
+        holders: &[Source],
+    ) -> Option<Demand> {
+        let heat = self.packs.entry(demand.serial).or_default();
+        let previous = heat.last_local_request.replace((now, link));
+        // One viewer's repeated or pipelined requests are limited by that viewer's own downlink.
+        if !demand.is_hot
+            && !heat.is_popular(now)
+            && previous.is_some_and(|(_, previous_link)| previous_link == link)
+        {
+            return None;
+        }
+        let was_hot = now < heat.hot_until;
+        heat.record(now, demand, holders);
+        heat.unreported_count += 1;
+        let is_reported = if was_hot {
+            now - heat.reported_at >= REPORT_INTERVAL
+        } else {
+            demand.is_seek
+                || demand.is_hot
+                || previous.is_some_and(|(request_at, _)| now - request_at < SHARED_PLAYBACK_WINDOW)
+        };
+        is_reported.then(|| {
+            heat.reported_at = now;
+            demand.request_count = std::mem::take(&mut heat.unreported_count);
+            demand
+        })
+    }
+
+    pub(super) fn remove_expired(&mut self, now: Timestamp) {
+        self.packs.retain(|_, heat| now - heat.scored_at < IDLE_TIMEOUT);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SERIAL: PackSerial = PackSerial(7);
+
+    fn create_seek(start: u32) -> Demand {
+        let blocks = BlockRange { start, end: start + 64 };
+        Demand { serial: SERIAL, blocks, is_seek: true, is_hot: false, request_count: 1 }
+    }
+
+    fn get_time(milliseconds: u64) -> Timestamp {
+        Timestamp::from_unix_seconds(100) + Duration::from_millis(milliseconds)
+    }
+
+    #[test]
+    fn second_seek_on_another_router_makes_the_scene_hot() {
+        let (mut first, mut second) = (Heat::default(), Heat::default());
+        let demand = first.record_local(get_time(0), LinkId(1), create_seek(0), &[]).unwrap();
+        assert!(!first.is_hot(get_time(0), SERIAL));
+        second.record_remote(get_time(1), demand, &[]);
+        second.record_local(get_time(50), LinkId(1), create_seek(0), &[]);
+        assert!(second.is_hot(get_time(50), SERIAL));
+        assert!(!second.is_hot(get_time(5000), SERIAL));
+    }
+
+    #[test]
+    fn seeks_to_adjacent_segments_stay_cold() {
+        let mut heat = Heat::default();
+        heat.record_local(get_time(0), LinkId(1), create_seek(0), &[]);
+        heat.record_local(get_time(10), LinkId(2), create_seek(63), &[]);
+        assert!(!heat.is_hot(get_time(10), SERIAL));
+    }
+
+    #[test]
+    fn one_viewer_cannot_make_a_pack_hot() {
+        let mut heat = Heat::default();
+        for milliseconds in 0..100 {
+            heat.record_local(get_time(milliseconds), LinkId(1), create_seek(0), &[]);
+        }
+        assert!(!heat.is_hot(get_time(100), SERIAL));
+    }
+}

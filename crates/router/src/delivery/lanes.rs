@@ -1,0 +1,262 @@
+//! Assigns this router's tabs as caches of hot titles, and viewers to those caches.
+//!
+//! A title's blocks are striped over `LANE_COUNT` lanes, and a cache serves one lane. One copy of a
+//! segment from the router therefore supplies `LANE_COUNT` uplinks, and each of a viewer's channels
+//! carries little enough to finish in a few slow-start rounds.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use blindcast_format::{MerkleRoot, PeerId, TitleId};
+use blindcast_protocol::{LinkId, PeerAddress, Timestamp, locate::LANE_COUNT, signal::Source};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+
+/// Connections per cache. Browsers slow down with more than a few dozen.
+const MAX_VIEWER_COUNT: usize = 48;
+
+/// Share of a cache's uplink that steady playback may use. The rest absorbs seeks.
+const PLAYBACK_SHARE: f64 = 0.45;
+
+/// A cache with more queued seek work than this takes no new viewer.
+const MAX_SEEK_BACKLOG: Duration = Duration::from_millis(60);
+
+/// A viewer that has not located a chunk for this long no longer counts toward a cache's load.
+const VIEWER_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// Round trips of a seek from a new cache, which weigh its latency against its uplink.
+const SEEK_RTT_COUNT: f64 = 5.0;
+
+/// A cache that was dropped is not used again for this long.
+const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HotTitle {
+    pub title_id: TitleId,
+    pub viewer_count: u64,
+    pub cache_count: u64,
+}
+
+struct Cache {
+    source: Source,
+    viewers: Vec<(LinkId, Timestamp)>,
+    /// When the cache would finish the seeks that were sent to it.
+    busy_until: Timestamp,
+    /// The first of the two viewers whose reports retire the cache.
+    reporter: Option<PeerId>,
+}
+
+struct TitleLanes {
+    title_id: TitleId,
+    lanes: [Vec<Cache>; LANE_COUNT],
+}
+
+/// A viewer's need for caches.
+pub(super) struct LaneRequest<'a> {
+    pub(super) title_id: TitleId,
+    pub(super) root: MerkleRoot,
+    pub(super) link: LinkId,
+    pub(super) viewer: PeerId,
+    pub(super) current_lanes: &'a [Option<PeerId>],
+    pub(super) excluded_peers: &'a [PeerId],
+    /// Holders of the hot pack. Their uplinks are needed to fill the caches.
+    pub(super) holders: &'a [Source],
+    /// Bytes that the viewer needs at once, over all lanes.
+    pub(super) seek_bytes: u64,
+    pub(super) playback_bytes_per_s: u64,
+}
+
+/// The cache of one lane, if it is one of this router's.
+#[derive(Clone, Copy)]
+pub(super) struct Assignment {
+    pub(super) source: Source,
+    pub(super) is_new: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Lanes {
+    titles: BTreeMap<MerkleRoot, TitleLanes>,
+    /// Peers that are not available as new caches: those in use, and retired ones until a time.
+    unavailable: FxHashMap<PeerId, Option<Timestamp>>,
+    sharers: BTreeMap<PeerId, Source>,
+}
+
+impl Lanes {
+    pub(super) fn add_sharer(&mut self, context: &Context, id: PeerId, rtt_ms: u16) {
+        let address = PeerAddress { id, gateway: context.network.get_router_id(), standby: None };
+        self.sharers.insert(
+            id,
+            Source { address, uplink_kbit_s: 0, rtt_ms, is_direct: true, is_fallback: false },
+        );
+    }
+
+    pub(super) fn remove_sharer(&mut self, id: PeerId) {
+        self.sharers.remove(&id);
+    }
+
+    /// Returns the viewer's cache in each lane, or `None` if a lane has no cache with capacity.
+    /// A lane that another router assigned stays as it is, and has no entry.
+    pub(super) fn assign(
+        &mut self,
+        context: &Context,
+        request: &LaneRequest,
+    ) -> Option<[Option<Assignment>; LANE_COUNT]> {
+        let now = context.now;
+        let mut title = self.titles.remove(&request.root).unwrap_or_else(|| TitleLanes {
+            title_id: request.title_id,
+            lanes: Default::default(),
+        });
+        let mut recruits: Option<Vec<Source>> = None;
+        let mut assignments = [None; LANE_COUNT];
+        let mut is_complete = true;
+        for (lane, caches) in title.lanes.iter_mut().enumerate() {
+            self.refresh_caches(context, caches);
+            let current = request.current_lanes.get(lane).copied().flatten();
+            let current_index =
+                caches.iter().position(|cache| Some(cache.source.get_id()) == current);
+            if current_index.is_none()
+                && current.is_some_and(|peer| !self.unavailable.contains_key(&peer))
+            {
+                continue;
+            }
+            let index = current_index
+                .or_else(|| find_cache(now, caches, request, MAX_SEEK_BACKLOG))
+                .or_else(|| {
+                    let source = recruits
+                        .get_or_insert_with(|| self.list_recruits(context, request))
+                        .pop()?;
+                    self.unavailable.insert(source.get_id(), None);
+                    caches.push(Cache {
+                        source,
+                        viewers: Vec::new(),
+                        busy_until: now,
+                        reporter: None,
+                    });
+                    Some(caches.len() - 1)
+                });
+            let Some(index) = index.or_else(|| find_cache(now, caches, request, Duration::MAX))
+            else {
+                is_complete = false;
+                break;
+            };
+            let cache = &mut caches[index];
+            cache.viewers.retain(|(link, _)| *link != request.link);
+            cache.viewers.push((request.link, now));
+            let seek_s = request.seek_bytes as f64
+                / LANE_COUNT as f64
+                / cache.source.get_payload_bytes_per_s() as f64;
+            cache.busy_until = cache.busy_until.max(now) + Duration::from_secs_f64(seek_s);
+            assignments[lane] =
+                Some(Assignment { source: cache.source, is_new: current_index.is_none() });
+        }
+        self.titles.insert(request.root, title);
+        is_complete.then_some(assignments)
+    }
+
+    /// Updates the caches' addresses and rates, and retires those that left this router.
+    fn refresh_caches(&mut self, context: &Context, caches: &mut Vec<Cache>) {
+        caches.retain_mut(|cache| {
+            let id = cache.source.get_id();
+            let source =
+                context.storage.get_cache_tab(id).or_else(|| self.sharers.get(&id).copied());
+            match source {
+                Some(source) => cache.source = source,
+                None => drop(self.unavailable.insert(id, Some(context.now + RETIREMENT_DURATION))),
+            }
+            source.is_some()
+        });
+    }
+
+    /// Returns up to `LANE_COUNT` idle peers, the best one last.
+    fn list_recruits(&self, context: &Context, request: &LaneRequest) -> Vec<Source> {
+        let candidates =
+            context.storage.list_cache_tabs().chain(self.sharers.values().copied()).filter(
+                |source| {
+                    let id = source.get_id();
+                    id != request.viewer
+                        && !self.unavailable.contains_key(&id)
+                        && !request.excluded_peers.contains(&id)
+                },
+            );
+        let mut ranked: Vec<_> = candidates
+            .map(|source| {
+                let is_holder =
+                    request.holders.iter().any(|holder| holder.get_id() == source.get_id());
+                // Seconds for a seek while the cache serves a few others.
+                let transfer_s = request.playback_bytes_per_s.max(request.seek_bytes) as f64
+                    / source.get_payload_bytes_per_s() as f64;
+                let seek_s = SEEK_RTT_COUNT * source.get_rtt().as_secs_f64() + transfer_s;
+                // A sharing viewer's uplink is not measured, and its own playback has priority.
+                (
+                    (is_holder, source.uplink_kbit_s == 0, (seek_s * 1e6) as u64, source.get_id()),
+                    source,
+                )
+            })
+            .collect();
+        ranked.sort_unstable_by_key(|(rank, _)| *rank);
+        ranked.into_iter().take(LANE_COUNT).rev().map(|(_, source)| source).collect()
+    }
+
+    /// Retires the cache `suspect` once two different viewers have reported it.
+    pub(super) fn record_report(&mut self, now: Timestamp, suspect: PeerId, reporter: PeerId) {
+        if self.unavailable.get(&suspect) != Some(&None) {
+            return;
+        }
+        for caches in self.titles.values_mut().flat_map(|title| &mut title.lanes) {
+            let is_confirmed = |cache: &mut Cache| {
+                cache.source.get_id() == suspect
+                    && *cache.reporter.get_or_insert(reporter) != reporter
+            };
+            if caches.extract_if(.., is_confirmed).next().is_some() {
+                self.unavailable.insert(suspect, Some(now + RETIREMENT_DURATION));
+            }
+        }
+    }
+
+    pub(super) fn remove_expired(&mut self, now: Timestamp) {
+        self.unavailable.retain(|_, until| until.is_none_or(|until| until > now));
+        for caches in self.titles.values_mut().flat_map(|title| &mut title.lanes) {
+            caches.retain_mut(|cache| {
+                cache.viewers.retain(|(_, located_at)| now - *located_at < VIEWER_TIMEOUT);
+                if cache.viewers.is_empty() {
+                    self.unavailable.remove(&cache.source.get_id());
+                }
+                !cache.viewers.is_empty()
+            });
+        }
+        self.titles.retain(|_, title| title.lanes.iter().any(|caches| !caches.is_empty()));
+    }
+
+    pub(super) fn list_hot_titles(&self) -> Vec<HotTitle> {
+        let summarize = |title: &TitleLanes| HotTitle {
+            title_id: title.title_id,
+            viewer_count: title.lanes[0].iter().map(|cache| cache.viewers.len() as u64).sum(),
+            cache_count: title.lanes.iter().map(|caches| caches.len() as u64).sum(),
+        };
+        self.titles.values().map(summarize).collect()
+    }
+}
+
+/// Returns the least busy cache that has room for the viewer.
+fn find_cache(
+    now: Timestamp,
+    caches: &[Cache],
+    request: &LaneRequest,
+    max_backlog: Duration,
+) -> Option<usize> {
+    let lane_bytes_per_s = request.playback_bytes_per_s as f64 / LANE_COUNT as f64;
+    let has_room = |cache: &Cache| {
+        let (id, viewer_count) = (cache.source.get_id(), cache.viewers.len() + 1);
+        viewer_count <= MAX_VIEWER_COUNT
+            && viewer_count as f64 * lane_bytes_per_s
+                <= PLAYBACK_SHARE * cache.source.get_payload_bytes_per_s() as f64
+            && cache.busy_until - now <= max_backlog
+            && id != request.viewer
+            && !request.excluded_peers.contains(&id)
+    };
+    let candidates = caches.iter().enumerate().filter(|(_, cache)| has_room(cache));
+    candidates
+        .min_by_key(|(_, cache)| (cache.busy_until.max(now), cache.viewers.len()))
+        .map(|(index, _)| index)
+}

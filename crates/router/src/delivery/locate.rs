@@ -1,0 +1,276 @@
+//! Answers a reader's request with proofs and sources, and forwards its offers to those sources.
+
+use blindcast_format::{BlockRange, LocatedChunk, PackRef, PeerId, Revision};
+use blindcast_peer::{Affinity, UNIT_BLOCK_COUNT};
+use blindcast_protocol::{
+    LinkId, PeerAddress, Priority, RequestId,
+    locate::{
+        Demand, Denial, LANE_COUNT, Locate, LocateMessage, Located, MAX_LOCATE_CHUNK_COUNT,
+        MAX_LOCATE_PEER_COUNT, PackSources, ReadMode,
+    },
+    signal::{SignalBody, SignalMessage, Source},
+    transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, TransferMessage},
+};
+
+use super::{Delivery, lanes::LaneRequest};
+use crate::{context::Context, network::Sender};
+
+/// A new channel delivers this much in four round trips, so a further one would gain little.
+const MIN_CHANNEL_BYTES: u32 = 96 * 1024;
+const MAX_HOLDER_CHANNEL_COUNT: u64 = 4;
+
+impl Delivery {
+    pub(super) fn handle_locate(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        peer: PeerId,
+        locate: Locate,
+    ) {
+        self.statistics.locate_count += 1;
+        let mut located = match self.locate_chunks(context, link, peer, &locate) {
+            Ok(located) => located,
+            Err(denial) => {
+                self.statistics.denied_count += 1;
+                return context.network.send_control(
+                    link,
+                    LocateMessage::LocateRefused { request: locate.request, denial },
+                );
+            }
+        };
+        let targets = choose_offer_targets(&locate, &located);
+        located.forwarded_offers =
+            locate.offers.iter().map(|offer| offer.id).zip(targets.iter().copied()).collect();
+        context.network.send_control(link, LocateMessage::Located(Box::new(located)));
+        let from =
+            PeerAddress { id: peer, gateway: context.network.get_router_id(), standby: None };
+        for (offer, to) in locate.offers.into_iter().zip(targets) {
+            let signal = SignalMessage {
+                from,
+                to,
+                offer: offer.id,
+                body: SignalBody::Offer(offer.description),
+            };
+            self.forward_signal(context, link, Sender::Peer(peer), signal);
+        }
+    }
+
+    fn locate_chunks(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        peer: PeerId,
+        locate: &Locate,
+    ) -> Result<Located, Denial> {
+        check_limits(locate)?;
+        let title = self.access.authorize(context, link, locate.root)?;
+        let revision = context.catalog.get_revision(locate.root).ok_or(Denial::Unavailable)?;
+        let locate_chunk = |&(track, segment)| {
+            let chunk =
+                title.ticket.allows(track, segment).then(|| revision.locate(track, segment));
+            chunk.flatten().ok_or(Denial::NotGranted { track, segment })
+        };
+        let chunks = locate.chunks.iter().map(locate_chunk).collect::<Result<Vec<_>, _>>()?;
+        let previous_pack = title.last_pack.replace(chunks[0].pack.serial);
+
+        // The viewers of a hot scene play on into the next pack, so it is hot from its first request.
+        let is_following = locate.mode == ReadMode::Playback
+            && previous_pack.is_some_and(|serial| {
+                serial != chunks[0].pack.serial && self.heat.is_popular(context.now, serial)
+            });
+        let is_announced =
+            self.announcements.contains(locate.root) && locate.mode != ReadMode::Download;
+        let spans = list_spans(&chunks);
+        let mut packs = Vec::new();
+        for &(pack, blocks) in &spans {
+            let holders = context.storage.get_sources(pack.serial);
+            if matches!(locate.mode, ReadMode::Seek | ReadMode::Playback) {
+                let is_seek = locate.mode == ReadMode::Seek;
+                let demand = Demand {
+                    serial: pack.serial,
+                    blocks,
+                    is_seek,
+                    is_hot: is_following,
+                    request_count: 1,
+                };
+                if let Some(demand) = self.heat.record_local(context.now, link, demand, &holders) {
+                    broadcast(context, &LocateMessage::Demand(demand));
+                }
+            }
+            let is_hot = is_announced
+                || (locate.mode != ReadMode::Download
+                    && self.heat.is_hot(context.now, pack.serial));
+            packs.push(PackSources { serial: pack.serial, holders, is_hot });
+        }
+        let mut located = Located {
+            request: locate.request,
+            chunks,
+            packs,
+            lanes: Vec::new(),
+            forwarded_offers: Vec::new(),
+        };
+        if !locate.lanes.is_empty() {
+            self.assign_lanes(context, (link, peer), locate, &revision, &spans, &mut located);
+        }
+        if locate.mode == ReadMode::Seek {
+            self.statistics.seek_count += 1;
+            self.statistics.hot_seek_count +=
+                u64::from(located.packs.iter().any(|pack| pack.is_hot));
+        }
+        Ok(located)
+    }
+
+    /// Fills `located.lanes` if a pack is hot. Without enough caches, the holders serve the pack.
+    fn assign_lanes(
+        &mut self,
+        context: &mut Context,
+        (link, viewer): (LinkId, PeerId),
+        locate: &Locate,
+        revision: &Revision,
+        spans: &[(PackRef, BlockRange)],
+        located: &mut Located,
+    ) {
+        let Some(hot_index) = located.packs.iter().position(|pack| pack.is_hot) else { return };
+        let byte_count = located.chunks.iter().map(|chunk| u64::from(chunk.leaf.length)).sum();
+        let request = LaneRequest {
+            title_id: revision.get_header().get_title_id(),
+            root: locate.root,
+            link,
+            viewer,
+            current_lanes: &locate.lanes,
+            excluded_peers: &locate.excluded_peers,
+            holders: &located.packs[hot_index].holders,
+            seek_bytes: if locate.mode == ReadMode::Seek { byte_count } else { 0 },
+            playback_bytes_per_s: estimate_bytes_per_s(revision),
+        };
+        let Some(assignments) = self.lanes.assign(context, &request) else {
+            return located.packs.iter_mut().for_each(|pack| pack.is_hot = false);
+        };
+        for (lane, assignment) in assignments.into_iter().enumerate() {
+            located.lanes.push(
+                assignment
+                    .filter(|assignment| assignment.is_new)
+                    .map(|assignment| assignment.source),
+            );
+            if let Some(assignment) =
+                assignment.filter(|assignment| assignment.is_new && locate.mode == ReadMode::Seek)
+            {
+                send_prefetch(context, &assignment.source, lane, spans[hot_index]);
+            }
+        }
+    }
+}
+
+/// Returns the addressee of each offer: every new source once, and for a seek or a prepared one,
+/// further channels to the holders whose uplinks are furthest from full.
+fn choose_offer_targets(locate: &Locate, located: &Located) -> Vec<PeerAddress> {
+    let is_useful = |source: &&Source| {
+        source.is_direct && !source.is_fallback && !locate.excluded_peers.contains(&source.get_id())
+    };
+    let mut targets: Vec<PeerAddress> =
+        located.lanes.iter().flatten().filter(is_useful).map(|source| source.address).collect();
+    let cold_packs = located.packs.iter().filter(|pack| !pack.is_hot);
+    let mut holders: Vec<(&Source, u64)> = Vec::new();
+    for source in cold_packs.flat_map(|pack| &pack.holders).filter(is_useful) {
+        if !targets.contains(&source.address) {
+            targets.push(source.address);
+            holders.push((source, 1));
+        }
+    }
+    let byte_count: u32 = located.chunks.iter().map(|chunk| chunk.leaf.length).sum();
+    let is_seek = matches!(locate.mode, ReadMode::Seek | ReadMode::Prepare);
+    let channel_count = if is_seek {
+        locate.offers.len().min((byte_count / MIN_CHANNEL_BYTES) as usize)
+    } else {
+        0
+    };
+    while targets.len() < channel_count {
+        let available = holders.iter_mut().filter(|(_, count)| *count < MAX_HOLDER_CHANNEL_COUNT);
+        let Some((source, count)) =
+            available.max_by_key(|(source, count)| source.get_payload_bytes_per_s() / *count)
+        else {
+            break;
+        };
+        *count += 1;
+        targets.push(source.address);
+    }
+    targets
+}
+
+fn check_limits(locate: &Locate) -> Result<(), Denial> {
+    let chunk_count = locate.chunks.len();
+    if !(1..=MAX_LOCATE_CHUNK_COUNT).contains(&chunk_count) {
+        return Err(Denial::LimitExceeded(format!(
+            "{chunk_count} chunks, expected 1 to {MAX_LOCATE_CHUNK_COUNT}"
+        )));
+    }
+    match locate.offers.len().max(locate.excluded_peers.len()).max(locate.lanes.len()) {
+        count if count > MAX_LOCATE_PEER_COUNT => Err(Denial::LimitExceeded(format!(
+            "{count} peers, expected at most {MAX_LOCATE_PEER_COUNT}"
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Returns each pack of `chunks` with the blocks from its first requested chunk to its last.
+fn list_spans(chunks: &[LocatedChunk]) -> Vec<(PackRef, BlockRange)> {
+    let mut spans: Vec<(PackRef, BlockRange)> = Vec::new();
+    for chunk in chunks {
+        let blocks = BlockRange::cover(chunk.offset..chunk.offset + chunk.leaf.length);
+        match spans.iter_mut().find(|(pack, _)| *pack == chunk.pack) {
+            Some((_, span)) => {
+                *span = BlockRange {
+                    start: span.start.min(blocks.start),
+                    end: span.end.max(blocks.end),
+                }
+            }
+            None => spans.push((chunk.pack, blocks)),
+        }
+    }
+    spans
+}
+
+/// Returns the mean rate of all tracks together, which bounds what one viewer plays.
+fn estimate_bytes_per_s(revision: &Revision) -> u64 {
+    let header = revision.get_header();
+    let (track, _) = header.get_position(0);
+    let (_, last_segment) = header.get_position(header.get_leaf_range(track).end - 1);
+    let end_ms = revision
+        .manifest
+        .prove(track, last_segment)
+        .map_or(0, |(leaf, _)| u64::from(leaf.start_ms) + u64::from(leaf.duration_ms));
+    let byte_count: u64 = revision.packs.iter().map(|pack| u64::from(pack.length)).sum();
+    (byte_count * 1000).checked_div(end_ms).unwrap_or(0)
+}
+
+/// Has a cache fill its lane while the viewer's handshake runs.
+fn send_prefetch(
+    context: &mut Context,
+    cache: &Source,
+    lane: usize,
+    (pack, blocks): (PackRef, BlockRange),
+) {
+    let Some(link) = context.network.get_peer_link(cache.get_id()) else { return };
+    let affinity = Affinity::for_lane(lane, LANE_COUNT);
+    let units = blocks.split_aligned(UNIT_BLOCK_COUNT).filter(|&unit| affinity.contains(unit));
+    let slices = units.take((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize).collect();
+    let read = Read {
+        request: RequestId(0),
+        pack,
+        slices,
+        priority: Priority::Seek,
+        origin: ReadOrigin::Upstream,
+    };
+    context.network.send_control(link, TransferMessage::Prefetch(Box::new(read)));
+}
+
+pub(super) fn broadcast(context: &mut Context, message: &LocateMessage) {
+    let links: Vec<LinkId> = context
+        .network
+        .list_live_routers()
+        .filter_map(|router| context.network.get_router_link(router))
+        .collect();
+    for link in links {
+        context.network.send_control(link, message.clone());
+    }
+}

@@ -1,0 +1,340 @@
+//! Relays blocks for peers that have no data channel, and caches hot blocks in memory.
+//!
+//! A holder is always read through its gateway, which merges equal reads. All routers stripe a hot
+//! range over the holders in the same way, so each block leaves a holder once for the cluster.
+
+use std::time::Duration;
+
+use blindcast_format::{BLOCK_LENGTH, PackRef};
+use blindcast_peer::{Affinity, FetchEvent, FetchId, Fetcher, Path, Proxy};
+use blindcast_protocol::{
+    LinkId, Message, Outbox, Output, PeerAddress, Priority, Timestamp,
+    session::Role,
+    signal::Source,
+    transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
+};
+use rustc_hash::FxHashMap;
+
+use super::access::Access;
+use crate::context::Context;
+
+/// Carries this router's own reads of its tabs to its proxy, where they merge with other routers'.
+const LOOPBACK: LinkId = LinkId(0);
+
+/// The cache holds this many seconds of egress.
+const CACHE_DURATION_S: u64 = 2;
+
+/// Sizes the cache and the relay limits if no uplink is configured: 1 Gbit/s.
+const DEFAULT_UPLINK_BYTES_PER_S: u64 = 125_000_000;
+
+/// Concurrent fetches above which reads are refused as `Busy`.
+const MAX_FILL_COUNT: usize = 8192;
+
+/// Units over which a hot range is divided among its holders.
+const HOLDER_STRIPE_PERIOD: u32 = 16;
+
+/// A fill that makes no progress for this long fails. Its reader usually cancels it earlier.
+const FILL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Seek bytes per session: a burst of several segments, then a segment each half second. Reads
+/// beyond that have playback priority, so one client cannot delay the seeks of others.
+const SEEK_BURST_BYTES: f64 = 8e6;
+const SEEK_BYTES_PER_S: f64 = 2e6;
+
+/// All relayed bytes per session. Reads beyond that are refused as `Busy`.
+const RELAY_BURST_BYTES: f64 = 32e6;
+const RELAY_UPLINK_SHARE: f64 = 0.5;
+
+/// A token bucket, stored as the time at which it is full again.
+#[derive(Clone, Copy, Default)]
+struct Allowance(Timestamp);
+
+impl Allowance {
+    fn try_spend(
+        &mut self,
+        now: Timestamp,
+        byte_count: f64,
+        bytes_per_s: f64,
+        burst_bytes: f64,
+    ) -> bool {
+        let is_allowed = (self.0 - now).as_secs_f64() * bytes_per_s < burst_bytes;
+        if is_allowed {
+            self.0 = self.0.max(now) + Duration::from_secs_f64(byte_count / bytes_per_s);
+        }
+        is_allowed
+    }
+}
+
+#[derive(Default)]
+struct SessionAllowances {
+    seek: Allowance,
+    total: Allowance,
+}
+
+pub(super) struct Relay {
+    proxy: Proxy,
+    fetcher: Fetcher,
+    outbox: Outbox,
+    uplink_bytes_per_s: u64,
+    allowances: FxHashMap<LinkId, SessionAllowances>,
+    pub(super) viewer_bytes: u64,
+    pub(super) repair_bytes: u64,
+}
+
+impl Relay {
+    pub(super) fn new(uplink_bytes_per_s: Option<u64>) -> Self {
+        let uplink_bytes_per_s = uplink_bytes_per_s.unwrap_or(DEFAULT_UPLINK_BYTES_PER_S).max(1);
+        Self {
+            proxy: Proxy::new((CACHE_DURATION_S * uplink_bytes_per_s) as usize),
+            fetcher: Fetcher::default(),
+            outbox: Outbox::default(),
+            uplink_bytes_per_s,
+            allowances: FxHashMap::default(),
+            viewer_bytes: 0,
+            repair_bytes: 0,
+        }
+    }
+
+    pub(super) fn get_cached_bytes(&self) -> u64 {
+        self.proxy.get_cached_bytes() as u64
+    }
+
+    pub(super) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        access: &Access,
+        link: LinkId,
+        mut message: TransferMessage,
+    ) {
+        if let TransferMessage::Read(read) = &mut message
+            && let Err(reason) = self.admit_read(context, access, link, read)
+        {
+            return context
+                .network
+                .send_control(link, TransferMessage::Refuse { request: read.request, reason });
+        }
+        self.dispatch(context, link, message);
+        self.flush(context);
+    }
+
+    pub(super) fn handle_link_closed(&mut self, context: &mut Context, link: LinkId) {
+        self.allowances.remove(&link);
+        let fills = self.proxy.cancel_reads(link, None, &mut self.outbox);
+        self.cancel_fills(fills);
+        self.fetcher.handle_link_closed(context.now, link, &mut self.outbox);
+        self.flush(context);
+    }
+
+    pub(super) fn handle_timeout(&mut self, context: &mut Context) {
+        self.fetcher.handle_timeout(context.now, &mut self.outbox);
+        self.flush(context);
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
+        self.fetcher.poll_timeout()
+    }
+
+    /// Checks the right to read and the limits, and lowers the priority of an excessive read.
+    fn admit_read(
+        &mut self,
+        context: &Context,
+        access: &Access,
+        link: LinkId,
+        read: &mut Read,
+    ) -> Result<(), RefusalReason> {
+        if !read.is_valid() || read.origin == ReadOrigin::Store {
+            return Err(RefusalReason::Denied);
+        }
+        let Some(session) = context.network.get_session(link) else {
+            // A read passes through at most two routers, so it cannot loop.
+            let is_local = matches!(read.origin, ReadOrigin::Relay(peer) if context.network.get_peer_link(peer.id).is_some());
+            return if is_local { Ok(()) } else { Err(RefusalReason::Missing) };
+        };
+        if session.role != Role::Tab && !access.has_valid_ticket(context, link) {
+            return Err(RefusalReason::Denied);
+        }
+        let allowances = self.allowances.entry(link).or_default();
+        let byte_count = f64::from(read.get_block_count() * BLOCK_LENGTH);
+        let relay_bytes_per_s = RELAY_UPLINK_SHARE * self.uplink_bytes_per_s as f64;
+        if self.proxy.get_fill_count() >= MAX_FILL_COUNT
+            || !allowances.total.try_spend(
+                context.now,
+                byte_count,
+                relay_bytes_per_s,
+                RELAY_BURST_BYTES,
+            )
+        {
+            return Err(RefusalReason::Busy);
+        }
+        if read.priority <= Priority::Seek
+            && !allowances.seek.try_spend(
+                context.now,
+                byte_count,
+                SEEK_BYTES_PER_S,
+                SEEK_BURST_BYTES,
+            )
+        {
+            read.priority = Priority::Playback;
+        }
+        // A tab that reads one holder is repairing, which must not delay viewers.
+        if session.role == Role::Tab && read.origin != ReadOrigin::Upstream {
+            read.priority = Priority::Bulk;
+        }
+        Ok(())
+    }
+
+    fn dispatch(&mut self, context: &Context, link: LinkId, message: TransferMessage) {
+        match message {
+            TransferMessage::Read(read) => {
+                if let Some(upstream) = self.proxy.handle_read(Some(link), *read, &mut self.outbox)
+                {
+                    let paths = build_paths(context, &upstream.pack, upstream.origin, false);
+                    let fetch = self.fetcher.start(
+                        context.now,
+                        upstream.to_fetch_spec(),
+                        paths,
+                        &mut self.outbox,
+                    );
+                    self.proxy.register_fill(fetch, upstream);
+                }
+            }
+            TransferMessage::Cancel { request } => {
+                let fills = self.proxy.cancel_reads(link, Some(request), &mut self.outbox);
+                self.cancel_fills(fills);
+            }
+            reply => self.fetcher.handle_reply(context.now, link, reply, &mut self.outbox),
+        }
+    }
+
+    fn cancel_fills(&mut self, fills: Vec<FetchId>) {
+        fills.into_iter().for_each(|fill| self.fetcher.cancel(fill, &mut self.outbox));
+    }
+
+    /// Processes fetch events and loopback messages, and passes the other outputs to the network.
+    fn flush(&mut self, context: &mut Context) {
+        loop {
+            if let Some(event) = self.fetcher.poll_event() {
+                self.handle_fetch_event(context, event);
+                continue;
+            }
+            match self.outbox.pop() {
+                None => return,
+                Some(Output::Send {
+                    link: LOOPBACK, message: Message::Transfer(message), ..
+                }) => self.dispatch(context, LOOPBACK, message),
+                Some(Output::Discard { link: LOOPBACK, .. }) => {}
+                Some(output) => {
+                    if let Output::Send {
+                        priority,
+                        message: Message::Transfer(TransferMessage::Data { slice, .. }),
+                        ..
+                    } = &output
+                    {
+                        let total = if *priority == Priority::Bulk {
+                            &mut self.repair_bytes
+                        } else {
+                            &mut self.viewer_bytes
+                        };
+                        *total += slice.payload.len() as u64;
+                    }
+                    context.network.push_output(output);
+                }
+            }
+        }
+    }
+
+    fn handle_fetch_event(&mut self, context: &mut Context, event: FetchEvent) {
+        match event {
+            FetchEvent::Slice { fetch, slice } => {
+                let fills = self.proxy.handle_slice(fetch, &slice, &mut self.outbox);
+                self.cancel_fills(fills);
+            }
+            FetchEvent::Completed { .. } => {}
+            FetchEvent::Starved { fetch, idle_duration } => {
+                let Some((pack, origin)) = self.proxy.get_fill(fetch) else { return };
+                self.fetcher.add_paths(
+                    context.now,
+                    fetch,
+                    build_paths(context, &pack, origin, true),
+                    &mut self.outbox,
+                );
+                if !self.fetcher.has_path(fetch) || idle_duration >= FILL_TIMEOUT {
+                    let fills =
+                        self.proxy.fail_fill(fetch, RefusalReason::Missing, &mut self.outbox);
+                    self.cancel_fills(fills);
+                }
+            }
+            FetchEvent::SourceFailed { peer, pack, .. } => context.report_source(peer, pack.serial),
+        }
+    }
+}
+
+/// `is_starved` adds the sources of last resort.
+fn build_paths(
+    context: &Context,
+    pack: &PackRef,
+    origin: ReadOrigin,
+    is_starved: bool,
+) -> Vec<Path> {
+    let create_path = |link, origin, source: &Source| Path {
+        link,
+        origin,
+        peer: (origin == ReadOrigin::Store).then_some(source.get_id()),
+        is_through_router: origin != ReadOrigin::Store,
+        rtt: source.get_rtt(),
+        bytes_per_s: source.get_payload_bytes_per_s(),
+        expected_open_at: None,
+        reserved_until: Timestamp::default(),
+        affinity: None,
+    };
+    if let ReadOrigin::Relay(address) = origin {
+        // There is no choice of path, so its speed is irrelevant.
+        let source =
+            Source { address, uplink_kbit_s: 0, rtt_ms: 0, is_direct: false, is_fallback: false };
+        let local = context
+            .network
+            .get_peer_link(address.id)
+            .map(|link| create_path(link, ReadOrigin::Store, &source));
+        return local
+            .or_else(|| Some(create_path(context.network.find_route(&address)?, origin, &source)))
+            .into_iter()
+            .collect();
+    }
+    let mut holders = context.storage.get_sources(pack.serial);
+    if !is_starved && holders.iter().any(|holder| !holder.is_fallback) {
+        holders.retain(|holder| !holder.is_fallback);
+    }
+    holders.sort_by_key(Source::get_id);
+    let total_rate: u64 = holders.iter().map(Source::get_payload_bytes_per_s).sum();
+    let get_residue = |rate: u64| {
+        ((rate * u64::from(HOLDER_STRIPE_PERIOD) + total_rate / 2) / total_rate.max(1)) as u32
+    };
+    let mut preceding_rate = 0;
+    let paths = holders.iter().filter_map(|holder| {
+        let start = get_residue(preceding_rate);
+        preceding_rate += holder.get_payload_bytes_per_s();
+        let affinity = Affinity {
+            period: HOLDER_STRIPE_PERIOD,
+            residues: start..get_residue(preceding_rate),
+            is_exclusive: false,
+        };
+        let link = find_gateway_link(context, &holder.address)?;
+        Some(Path {
+            affinity: Some(affinity),
+            ..create_path(link, ReadOrigin::Relay(holder.address), holder)
+        })
+    });
+    paths.collect()
+}
+
+/// Returns the link to the peer's gateway, or to its standby if the gateway is dead.
+fn find_gateway_link(context: &Context, address: &PeerAddress) -> Option<LinkId> {
+    let get_link = |router| {
+        if router == context.network.get_router_id() {
+            Some(LOOPBACK)
+        } else {
+            context.network.get_router_link(router)
+        }
+    };
+    get_link(address.gateway).or_else(|| get_link(address.standby?))
+}

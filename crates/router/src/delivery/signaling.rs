@@ -1,0 +1,96 @@
+//! Forwards WebRTC offers and answers.
+
+use std::collections::VecDeque;
+
+use blindcast_format::PeerId;
+use blindcast_protocol::{
+    LinkId, PeerAddress,
+    locate::LocateMessage,
+    session::Role,
+    signal::{SessionDescription, SignalBody, SignalMessage},
+};
+
+use super::Delivery;
+use crate::{context::Context, network::Sender};
+
+/// Tabs per reachability probe. With two, one that departs does not fail the probe.
+const PROBE_TARGET_COUNT: usize = 2;
+
+impl Delivery {
+    pub(super) fn forward_signal(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        sender: Sender,
+        mut signal: SignalMessage,
+    ) {
+        if matches!(&signal.body, SignalBody::Offer(description) | SignalBody::Answer(description)
+            if description.0.len() > SessionDescription::MAX_LENGTH)
+        {
+            return;
+        }
+        let next_hop = match sender {
+            Sender::Peer(peer) => {
+                signal.from.id = peer;
+                context.network.find_route(&signal.to)
+            }
+            Sender::Router(_) => context.network.get_peer_link(signal.to.id),
+        };
+        match (next_hop, &signal.body) {
+            (Some(next_hop), _) => {
+                self.statistics.signal_count += 1;
+                context.network.send_control(next_hop, signal);
+            }
+            (None, SignalBody::Offer(_)) => {
+                let rejection = SignalMessage {
+                    from: signal.to,
+                    to: signal.from,
+                    offer: signal.offer,
+                    body: SignalBody::Reject,
+                };
+                context.network.send_control(link, rejection);
+            }
+            (None, _) => {}
+        }
+    }
+}
+
+/// Chooses the tabs with which a peer tests its data channels.
+#[derive(Default)]
+pub(super) struct ProbeTargets {
+    /// Tabs that asked recently. They are the only targets while no tab is known to be reachable.
+    unverified_tabs: VecDeque<PeerId>,
+}
+
+impl ProbeTargets {
+    pub(super) fn send_targets(&mut self, context: &mut Context, link: LinkId, peer: PeerId) {
+        // The distance between IDs spreads the probes of different peers over the tabs.
+        let get_distance = |id: PeerId| {
+            u128::from_le_bytes(id.0)
+                ^ u128::from_le_bytes(peer.0)
+                ^ u128::from(context.now.0) << 112
+        };
+        let mut targets: Vec<PeerAddress> = Vec::new();
+        for address in context
+            .storage
+            .list_cache_tabs()
+            .map(|source| source.address)
+            .filter(|address| address.id != peer)
+        {
+            let index = targets
+                .partition_point(|target| get_distance(target.id) < get_distance(address.id));
+            targets.insert(index, address);
+            targets.truncate(PROBE_TARGET_COUNT);
+        }
+        let gateway = context.network.get_router_id();
+        self.unverified_tabs
+            .retain(|id| *id != peer && context.network.get_peer_link(*id).is_some());
+        let unverified = self.unverified_tabs.iter().take(PROBE_TARGET_COUNT - targets.len());
+        targets.extend(unverified.map(|&id| PeerAddress { id, gateway, standby: None }));
+        if context.network.get_session(link).is_some_and(|session| session.role == Role::Tab) {
+            self.unverified_tabs.push_front(peer);
+            self.unverified_tabs.truncate(2 * PROBE_TARGET_COUNT);
+        }
+        context.network.send_control(link, LocateMessage::ProbeTargets(targets));
+    }
+}
