@@ -12,7 +12,7 @@ use blindcast_title::{Metadata, Timeline, Track, TrackKind};
 use rayon::prelude::*;
 
 use crate::{
-    MAX_SEGMENT_LENGTH, MediaError, PackageOptions,
+    MAX_SEGMENT_LENGTH, MediaError, PACKAGING_VERSION, PackageOptions,
     error::check_limit,
     language::{convert_to_bcp47, get_language_name},
     plan::Plan,
@@ -68,6 +68,7 @@ pub fn package_film(
     let file_stem = path.file_stem().unwrap_or_default().to_string_lossy();
     let metadata = Metadata {
         name: name.unwrap_or(&file_stem).into(),
+        packaging_version: PACKAGING_VERSION,
         timeline: plan.to_timeline(),
         chapters: plan.chapters,
         tracks: descriptions,

@@ -13,6 +13,8 @@ pub const METADATA_VERSION: u8 = 1;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Metadata {
     pub name: String,
+    /// Version of the rules by which the source was segmented. 0 for a raw file.
+    pub packaging_version: u32,
     /// Empty for a raw file.
     pub timeline: Timeline,
     /// In order; the first starts at segment 0. Empty for a raw file.
@@ -140,7 +142,13 @@ impl Metadata {
     pub fn describe_raw_file(name: String, length: u64) -> Self {
         let kind = TrackKind::Raw { length };
         let track = Track { name: "raw".into(), label: "File".into(), language: None, kind };
-        Self { name, timeline: Timeline::default(), chapters: Vec::new(), tracks: vec![track] }
+        Self {
+            name,
+            packaging_version: 0,
+            timeline: Timeline::default(),
+            chapters: Vec::new(),
+            tracks: vec![track],
+        }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -256,6 +264,7 @@ pub(crate) mod tests {
         };
         Metadata {
             name: "Harbour".into(),
+            packaging_version: 1,
             timeline: vec![2000, 2002, 1998, 2000, 500].into(),
             chapters: vec![create_chapter("One", 0), create_chapter("Two", 2)],
             tracks: vec![
