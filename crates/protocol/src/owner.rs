@@ -55,6 +55,8 @@ pub enum Request {
         title: TitleId,
         duration: Duration,
         packs: Vec<NewPack>,
+        /// All that the upload will add, so that a lack of space shows at once. 0 skips that check.
+        planned_bytes: u64,
     },
     /// Answered by `Receipts` once the pack has all of its replicas. If it has none, a tab
     /// copies it from `source`.

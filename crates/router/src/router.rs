@@ -64,7 +64,7 @@ impl Router {
         Self {
             shared: Shared { network, storage, catalog, catalog_requests: Default::default() },
             delivery: Delivery::new(&config),
-            owner: Owner::new(&config),
+            owner: Owner::default(),
             next_tick: now,
         }
     }
@@ -165,6 +165,9 @@ impl Router {
             if let Some((id, result)) = storage.poll_confirmation() {
                 let context = &mut self.shared.create_context(now, Component::Owner);
                 self.owner.handle_confirmation(context, id, result);
+            } else if let Some(root) = self.owner.poll_announcement() {
+                self.delivery
+                    .announce(&mut self.shared.create_context(now, Component::Delivery), root);
             } else if !self.shared.network.has_event() {
                 return;
             }
@@ -193,9 +196,6 @@ impl Node for Router {
         if self.delivery.poll_timeout().is_some_and(|deadline| deadline <= now) {
             self.delivery.handle_timeout(&mut self.shared.create_context(now, Component::Delivery));
         }
-        if self.owner.poll_timeout().is_some_and(|deadline| deadline <= now) {
-            self.owner.handle_timeout(&mut self.shared.create_context(now, Component::Owner));
-        }
         self.process_pending(now);
     }
 
@@ -209,14 +209,9 @@ impl Node for Router {
 
     fn poll_timeout(&self) -> Option<Timestamp> {
         let storage_timeout = self.shared.storage.poll_timeout();
-        [
-            Some(self.next_tick),
-            storage_timeout,
-            self.delivery.poll_timeout(),
-            self.owner.poll_timeout(),
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        [Some(self.next_tick), storage_timeout, self.delivery.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

@@ -170,12 +170,18 @@ impl Uploader {
         }
     }
 
-    pub(super) fn reserve_packs(&mut self, now: Timestamp, purpose: Purpose, packs: Vec<NewPack>) {
+    pub(super) fn reserve_packs(
+        &mut self,
+        now: Timestamp,
+        purpose: Purpose,
+        packs: Vec<NewPack>,
+        planned_bytes: u64,
+    ) {
         let (title, duration) = (self.config.title_id, self.config.lease_duration);
         self.send_request(
             now,
             purpose,
-            Request::Reserve { lease: self.lease, title, duration, packs },
+            Request::Reserve { lease: self.lease, title, duration, packs, planned_bytes },
         );
     }
 
@@ -318,7 +324,7 @@ impl Uploader {
             let length = self.config.target_pack_length.unwrap_or(history.0.target_pack_length);
             plan.add_new_groups(length, geometry);
         }
-        let required_bytes = plan.new_groups.iter().map(|group| group.get_total_length()).sum();
+        let required_bytes = plan.get_new_length();
         let free_bytes = history.0.free_quota_bytes;
         if required_bytes > free_bytes {
             return Err(UploadError::QuotaExceeded { required_bytes, free_bytes });
@@ -428,7 +434,9 @@ impl Uploader {
         if let Stage::Sending { pipeline, .. } = &mut self.stage
             && let Some(packs) = pipeline.poll_reservation()
         {
-            self.reserve_packs(now, Purpose::Reservation, packs);
+            let planned_bytes =
+                if pipeline.has_reserved_pack() { 0 } else { pipeline.plan.get_new_length() };
+            self.reserve_packs(now, Purpose::Reservation, packs, planned_bytes);
         }
         while let Stage::Sending { pipeline, .. } = &mut self.stage
             && self.client.get_address().is_some()

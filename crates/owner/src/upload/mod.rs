@@ -36,7 +36,7 @@ use crate::{
 };
 
 /// How long a lack of tabs or space may last. It covers the tabs' return to a restarted router.
-const CAPACITY_TIMEOUT: Duration = Duration::from_secs(6);
+const CAPACITY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Limits the stall timeout until a router first answers, and for the release of a lease.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -64,7 +64,7 @@ pub struct Uploader {
     healed_pack_count: usize,
     last_progress: Timestamp,
     /// The first report of a lack of tabs or space since the last progress.
-    capacity_error: Option<(Timestamp, RequestError)>,
+    shortage_start: Option<Timestamp>,
     events: VecDeque<UploadEvent>,
 }
 
@@ -87,7 +87,7 @@ impl Uploader {
             lost_packs: BTreeSet::new(),
             healed_pack_count: 0,
             last_progress: now,
-            capacity_error: None,
+            shortage_start: None,
             events: VecDeque::new(),
         };
         uploader.start_attempt(now);
@@ -157,7 +157,7 @@ impl Uploader {
 
     fn record_progress(&mut self, now: Timestamp) {
         self.last_progress = now;
-        self.capacity_error = None;
+        self.shortage_start = None;
     }
 
     fn send_request(&mut self, now: Timestamp, purpose: Purpose, request: Request) {
@@ -196,7 +196,9 @@ impl Uploader {
             }
             ClientEvent::Retrying { error: RequestError::Unavailable(_) } => {}
             ClientEvent::Retrying { error } => {
-                self.capacity_error.get_or_insert((now, error));
+                if now - *self.shortage_start.get_or_insert(now) >= CAPACITY_TIMEOUT {
+                    return Err(error.into());
+                }
             }
             ClientEvent::ReadRequested { token, pack, blocks } => {
                 match self.find_offered_pack(now, pack, blocks) {
@@ -220,17 +222,13 @@ impl Uploader {
     }
 
     fn check_deadlines(&mut self, now: Timestamp) -> Result<(), UploadError> {
-        let is_expired = |(since, _): &mut (Timestamp, _)| *since + CAPACITY_TIMEOUT <= now;
-        if let Some((_, error)) = self.capacity_error.take_if(is_expired) {
-            return Err(error.into());
-        }
         if let Some(timeout) = self.get_stall_timeout()
             && self.last_progress + timeout <= now
         {
             return Err(UploadError::Stalled { timeout, cause: self.client.describe_delay() });
         }
         if self.next_renewal.is_some_and(|renewal| renewal <= now) {
-            self.reserve_packs(now, Purpose::Renewal, Vec::new());
+            self.reserve_packs(now, Purpose::Renewal, Vec::new(), 0);
         }
         Ok(())
     }
@@ -263,7 +261,6 @@ impl Node for Uploader {
             self.client.poll_timeout(),
             self.next_renewal,
             self.get_stall_timeout().map(|timeout| self.last_progress + timeout),
-            self.capacity_error.as_ref().map(|(since, _)| *since + CAPACITY_TIMEOUT),
         ];
         timeouts.into_iter().flatten().min()
     }

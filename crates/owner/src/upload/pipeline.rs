@@ -163,6 +163,10 @@ impl Pipeline {
         Some(self.reserving.iter().map(describe).collect())
     }
 
+    pub(super) fn has_reserved_pack(&self) -> bool {
+        self.packs.iter().any(Option::is_some)
+    }
+
     pub(super) fn add_reserved_packs(&mut self, packs: Vec<PackRef>) -> Result<(), UploadError> {
         let expected = self.reserving.iter().map(|(_, pack)| (pack.id, pack.length));
         if !expected.eq(packs.iter().map(|pack| (pack.id, pack.length))) {

@@ -142,6 +142,11 @@ impl Plan {
         (0..self.saved_locations.len()).filter(|index| self.saved_locations[*index].is_none())
     }
 
+    /// Returns the bytes of the packs that the title gains.
+    pub(super) fn get_new_length(&self) -> u64 {
+        self.new_groups.iter().map(PackGroup::get_total_length).sum()
+    }
+
     /// Returns the groups in the order in which they are built.
     pub(super) fn list_groups(&self) -> impl Iterator<Item = &PackGroup> {
         self.healing_groups.iter().chain(&self.new_groups)

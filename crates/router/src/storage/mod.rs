@@ -33,7 +33,7 @@ use blindcast_protocol::{
 use rand::{SeedableRng, rngs::StdRng};
 
 pub use self::capacity::recommend_pack_length;
-pub(crate) use self::confirmation::{ConfirmationId, ConfirmationResult};
+pub(crate) use self::confirmation::{ConfirmationError, ConfirmationId, ConfirmationResult};
 pub use self::preload::{PlannedTab, plan_placement};
 use self::{
     capacity::Capacity, confirmation::Confirmations, coordinator::Coordinator,

@@ -1,0 +1,213 @@
+//! Authorization of each request, and its translation to catalog and storage operations.
+
+use blindcast_catalog::{
+    Command, LeaseId, LivePack, Member, Outcome, PackReservation, PackStatus, Rejection,
+    RevocationTarget, Title,
+};
+use blindcast_format::{
+    Delegation, MAX_PACK_LENGTH, MerkleRoot, PackRef, PublicKey, Signed, TitleId,
+};
+use blindcast_protocol::{
+    PeerAddress,
+    owner::{NewPack, Request, RequestError, RequestResult, Response},
+    signal::Source,
+};
+
+use super::{Caller, query};
+use crate::{context::Context, storage::ConfirmationError};
+
+pub(super) enum Action {
+    Respond(Response),
+    Propose(Command),
+    Confirm { pack: PackRef, uploader: Option<Source>, nonce: [u8; 16] },
+    Announce(MerkleRoot),
+}
+
+/// Decides from local state. The catalog repeats its own checks when it applies a command; those
+/// here keep the requests of strangers out of its log.
+pub(super) fn plan_action(
+    context: &Context,
+    caller: Caller,
+    request: &Request,
+) -> Result<Action, RequestError> {
+    let key = caller.key;
+    let command = match *request {
+        Request::PrepareUpload { title } => {
+            return query::prepare_upload(context, key, title).map(Action::Respond);
+        }
+        Request::ListTitles => return query::list_titles(context, key).map(Action::Respond),
+        Request::GetTitle { title } => {
+            return query::get_title(context, key, title).map(Action::Respond);
+        }
+        Request::GetStatus { title } => {
+            return query::get_status(context, key, title).map(Action::Respond);
+        }
+        Request::ConfirmPack { pack, nonce, source } => {
+            let is_saved = authorize_pack(context, key, pack)?.is_saved;
+            let is_placement = source.is_some()
+                && !is_saved
+                && context.storage.get_holders(pack.serial).is_empty();
+            // The headroom already accounts for this pack, which is reserved.
+            if is_placement && context.storage.get_capacity().headroom_bytes < 0 {
+                return Err(RequestError::NoSpace);
+            }
+            let uploader = source.map(|address| describe_uploader(context, caller, address));
+            return Ok(Action::Confirm { pack, uploader, nonce });
+        }
+        Request::Announce { title } => {
+            let root = authorize_title(context, key, title)?.revisions.pop();
+            return root.map(Action::Announce).ok_or(RequestError::TitleNotFound(title));
+        }
+        Request::Reserve { lease, title, duration, ref packs, planned_bytes } => {
+            let member = authorize_member(context, key)?;
+            if planned_bytes > 0
+                && planned_bytes > query::estimate_free_space(context, key, &member, title)
+            {
+                return Err(RequestError::NoSpace);
+            }
+            let packs = packs.iter().map(convert_pack).collect::<Result<_, _>>()?;
+            Command::Reserve { owner: key, lease: LeaseId(lease), title, duration, packs }
+        }
+        Request::Commit { lease, expected_revision_count, ref revision } => {
+            authorize_member(context, key)?;
+            let (lease, revision) = (LeaseId(lease), revision.clone());
+            Command::Commit { owner: key, lease, expected_revision_count, revision }
+        }
+        Request::Release { lease } => {
+            authorize_reader(context, key)?;
+            Command::Release { owner: key, lease: LeaseId(lease) }
+        }
+        Request::DeleteTitle { title } => {
+            authorize_title(context, key, title)?;
+            Command::DeleteTitle { requester: key, title }
+        }
+        Request::RevokeTicket { title, ticket, ref delegation } => {
+            let requester = match delegation {
+                Some(delegation) => authorize_delegate(context, key, title, delegation)?,
+                None => key,
+            };
+            authorize_title(context, requester, title)?;
+            Command::Revoke { requester, title, target: RevocationTarget::Ticket(ticket) }
+        }
+        Request::RevokeDelegate { title, delegate } => {
+            authorize_title(context, key, title)?;
+            Command::Revoke { requester: key, title, target: RevocationTarget::Delegate(delegate) }
+        }
+    };
+    Ok(Action::Propose(command))
+}
+
+pub(super) fn is_operator(context: &Context, key: PublicKey) -> bool {
+    context.catalog.get_cluster().is_some_and(|cluster| cluster.operator == key)
+}
+
+pub(super) fn authorize_member(context: &Context, key: PublicKey) -> Result<Member, RequestError> {
+    let member = context.catalog.get_member(key).filter(|member| member.is_enrolled);
+    member.ok_or_else(|| convert_rejection(Rejection::NotEnrolled { owner: key }))
+}
+
+/// Accepts the operator, members, and former members that still have titles.
+pub(super) fn authorize_reader(context: &Context, key: PublicKey) -> Result<(), RequestError> {
+    if is_operator(context, key) || context.catalog.get_member(key).is_some() {
+        return Ok(());
+    }
+    Err(convert_rejection(Rejection::NotEnrolled { owner: key }))
+}
+
+/// Accepts the title's owner and the operator.
+pub(super) fn authorize_title(
+    context: &Context,
+    key: PublicKey,
+    title: TitleId,
+) -> Result<Title, RequestError> {
+    let record = context.catalog.get_title(title).ok_or(RequestError::TitleNotFound(title))?;
+    if record.owner != key && !is_operator(context, key) {
+        return Err(convert_rejection(Rejection::NotAuthorized { requester: key, title }));
+    }
+    Ok(record)
+}
+
+/// Returns the signer of `signed` if it is a delegation of `title` to `key` that is in force.
+fn authorize_delegate(
+    context: &Context,
+    key: PublicKey,
+    title: TitleId,
+    signed: &Signed<Delegation>,
+) -> Result<PublicKey, RequestError> {
+    let is_valid = signed.verify().is_ok_and(|delegation| {
+        (delegation.delegate, delegation.title_id) == (key, title)
+            && delegation.expiry_s.is_none_or(|expiry_s| context.now.to_unix_seconds() < expiry_s)
+    });
+    if !is_valid || context.catalog.is_revoked(title, RevocationTarget::Delegate(key)) {
+        let cause = format!("the delegation of title {title} is invalid, expired or revoked");
+        return Err(RequestError::Refused(cause));
+    }
+    Ok(signed.get_signer())
+}
+
+/// Only its uploader knows the ID of a pack whose title has no revision yet.
+fn authorize_pack(
+    context: &Context,
+    key: PublicKey,
+    pack: PackRef,
+) -> Result<LivePack, RequestError> {
+    authorize_member(context, key)?;
+    match context.catalog.get_pack(pack.serial) {
+        PackStatus::Live(live) if live.pack == pack => {
+            match authorize_title(context, key, live.title) {
+                Ok(_) | Err(RequestError::TitleNotFound(_)) => Ok(live),
+                Err(error) => Err(error),
+            }
+        }
+        _ => Err(RequestError::PackRemoved),
+    }
+}
+
+fn describe_uploader(context: &Context, caller: Caller, address: PeerAddress) -> Source {
+    let rtt = context
+        .network
+        .get_session(caller.link)
+        .and_then(|session| session.rtt)
+        .unwrap_or_default();
+    let rtt_ms = rtt.as_millis().try_into().unwrap_or(u16::MAX);
+    Source { address, uplink_kbit_s: 0, rtt_ms, is_direct: true, is_fallback: false }
+}
+
+fn convert_pack(
+    &NewPack { id, length, is_parity }: &NewPack,
+) -> Result<PackReservation, RequestError> {
+    if length > MAX_PACK_LENGTH {
+        let cause = format!("pack {id} has {length} bytes: expected at most {MAX_PACK_LENGTH}");
+        return Err(RequestError::Refused(cause));
+    }
+    Ok(PackReservation { id, length, is_parity })
+}
+
+pub(super) fn convert_outcome(result: Result<Outcome, Rejection>) -> RequestResult {
+    Ok(match result.map_err(convert_rejection)? {
+        Outcome::Done => Response::Done,
+        Outcome::Reserved { packs, .. } => Response::Reserved(packs),
+        Outcome::Committed { is_new, .. } => Response::Committed { is_new },
+    })
+}
+
+pub(super) fn convert_rejection(rejection: Rejection) -> RequestError {
+    match rejection {
+        Rejection::Unavailable { .. } => RequestError::Unavailable(rejection.to_string()),
+        Rejection::RevisionConflict { .. } => RequestError::RevisionConflict,
+        Rejection::PackNotReserved { .. } => RequestError::PackRemoved,
+        Rejection::TitleNotFound { title } => RequestError::TitleNotFound(title),
+        _ => RequestError::Refused(rejection.to_string()),
+    }
+}
+
+pub(super) fn convert_confirmation_error(error: ConfirmationError) -> RequestError {
+    match error {
+        ConfirmationError::TooFewTabs { tab_count } => {
+            RequestError::TooFewTabs { online_count: tab_count as u64 }
+        }
+        ConfirmationError::NoReplica => RequestError::NoReplica,
+        ConfirmationError::PackRemoved => RequestError::PackRemoved,
+        ConfirmationError::Timeout { .. } => RequestError::Unavailable(error.to_string()),
+    }
+}

@@ -1,0 +1,153 @@
+//! Requests that only read.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use blindcast_catalog::{Member, Rejection, Title};
+use blindcast_format::{MerkleRoot, PublicKey, Revision, StripeGeometry, TitleId};
+use blindcast_protocol::{
+    owner::{
+        PackHolders, Request, RequestError, RequestResult, Response, Status, TitleSummary,
+        UploadContext,
+    },
+    storage::REPLICA_COUNT,
+};
+
+use super::execute::{
+    authorize_member, authorize_reader, authorize_title, convert_rejection, is_operator,
+};
+use crate::context::Context;
+
+/// Returns whether the answer must reflect every earlier commit, and so needs a read barrier.
+pub(super) fn is_catalog_query(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::PrepareUpload { .. }
+            | Request::ListTitles
+            | Request::GetTitle { .. }
+            | Request::GetStatus { title: Some(_) }
+            | Request::Announce { .. }
+    )
+}
+
+pub(super) fn count_tabs(context: &Context) -> u64 {
+    context.storage.get_tab_counts().counted_count
+}
+
+fn sum_saved_bytes(context: &Context, key: PublicKey) -> u64 {
+    context.catalog.list_titles(Some(key)).iter().map(|(_, record)| record.stored_bytes).sum()
+}
+
+/// Returns an upper bound of the pack bytes that an upload to `title` can save. An interrupted run
+/// or another device may already have placed some of its packs, so those count as free.
+pub(super) fn estimate_free_space(
+    context: &Context,
+    key: PublicKey,
+    member: &Member,
+    title: TitleId,
+) -> u64 {
+    let reserved_bytes = member.used_bytes.saturating_sub(sum_saved_bytes(context, key));
+    let title_bytes = context.catalog.get_title(title).map_or(0, |record| record.stored_bytes);
+    let headroom_bytes = context.storage.get_capacity().headroom_bytes / REPLICA_COUNT as i64;
+    (reserved_bytes + title_bytes).saturating_add_signed(headroom_bytes)
+}
+
+pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) -> RequestResult {
+    let member = authorize_member(context, key)?;
+    if context.catalog.is_taken_down(title) {
+        return Err(convert_rejection(Rejection::TakenDown { title }));
+    }
+    let roots = match context.catalog.get_title(title) {
+        Some(record) if record.owner != key => {
+            return Err(convert_rejection(Rejection::NotAuthorized { requester: key, title }));
+        }
+        record => record.map(|record| record.revisions).unwrap_or_default(),
+    };
+    let online_count = count_tabs(context);
+    if online_count < REPLICA_COUNT as u64 {
+        return Err(RequestError::TooFewTabs { online_count });
+    }
+    Ok(Response::UploadContext(UploadContext {
+        revisions: roots
+            .iter()
+            .map(|root| load_revision(context, *root))
+            .collect::<Result<_, _>>()?,
+        target_pack_length: context.storage.get_capacity().recommended_pack_length,
+        geometry: StripeGeometry::default(),
+        free_quota_bytes: member.quota_bytes.saturating_sub(sum_saved_bytes(context, key)),
+    }))
+}
+
+pub(super) fn list_titles(context: &Context, key: PublicKey) -> RequestResult {
+    authorize_reader(context, key)?;
+    let titles = context.catalog.list_titles((!is_operator(context, key)).then_some(key));
+    let summaries = titles.iter().map(|(title, record)| summarize_title(context, *title, record));
+    summaries.collect::<Result<_, _>>().map(Response::Titles)
+}
+
+pub(super) fn get_title(context: &Context, key: PublicKey, title: TitleId) -> RequestResult {
+    let record = authorize_title(context, key, title)?;
+    Ok(Response::Title(summarize_title(context, title, &record)?.into()))
+}
+
+pub(super) fn get_status(
+    context: &Context,
+    key: PublicKey,
+    title: Option<TitleId>,
+) -> RequestResult {
+    authorize_reader(context, key)?;
+    let (tab_count, free_bytes) = (count_tabs(context), context.storage.get_capacity().free_bytes);
+    let Some(title) = title else {
+        let health = context.storage.get_health();
+        return Ok(Response::Status(Status {
+            tab_count,
+            pack_count: health.pack_count,
+            under_replicated_pack_count: health.under_replicated_pack_count,
+            unavailable_pack_count: health.unavailable_pack_count,
+            free_bytes,
+            packs: Vec::new(),
+        }));
+    };
+    let mut packs = BTreeMap::new();
+    for root in authorize_title(context, key, title)?.revisions {
+        let revision = load_revision(context, root)?;
+        packs.extend(revision.packs.iter().map(|pack| (*pack, false)));
+        packs.extend(revision.list_parity_packs().map(|pack| (*pack, true)));
+    }
+    let packs: Vec<_> = (packs.into_iter())
+        .map(|(pack, is_parity)| {
+            let holders = context.storage.get_holders(pack.serial);
+            PackHolders { id: pack.id, length: pack.length, is_parity, holders }
+        })
+        .collect();
+    let count_below = |limit| packs.iter().filter(|pack| pack.holders.len() < limit).count() as u64;
+    Ok(Response::Status(Status {
+        tab_count,
+        pack_count: packs.len() as u64,
+        under_replicated_pack_count: count_below(REPLICA_COUNT),
+        unavailable_pack_count: count_below(1),
+        free_bytes,
+        packs,
+    }))
+}
+
+fn summarize_title(
+    context: &Context,
+    title: TitleId,
+    record: &Title,
+) -> Result<TitleSummary, RequestError> {
+    let root = record.revisions.last().ok_or(RequestError::TitleNotFound(title))?;
+    Ok(TitleSummary {
+        header: load_revision(context, *root)?.get_header().get_signed().clone(),
+        revision_count: record.revisions.len() as u32,
+        stored_bytes: record.stored_bytes,
+        updated: record.updated,
+        is_taken_down: context.catalog.is_taken_down(title),
+    })
+}
+
+/// A concurrent deletion or a storage failure can hide a listed revision, so the client retries.
+fn load_revision(context: &Context, root: MerkleRoot) -> Result<Arc<Revision>, RequestError> {
+    let create_error =
+        || RequestError::Unavailable(format!("the router cannot read revision {root}"));
+    context.catalog.get_revision(root).ok_or_else(create_error)
+}
