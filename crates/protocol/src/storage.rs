@@ -181,6 +181,8 @@ pub struct CopyOrder {
     pub pack: PackRef,
     pub sources: Vec<Source>,
     pub priority: Priority,
+    /// The sources are uploaders, so the copy is not repair.
+    pub is_upload: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

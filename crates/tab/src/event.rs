@@ -1,11 +1,12 @@
 //! Requests from a tab to its driver.
 
 use blindcast_format::{BlockRange, ClusterId, MerkleRoot, PackRef, Payload};
+use blindcast_peer::ReadToken;
 use bytes::Bytes;
 
 /// Matches `Tab::complete_read` to a `TabEvent::ReadSlice`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct StoreToken(pub u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoreToken(pub(crate) ReadToken);
 
 #[derive(Debug)]
 pub enum TabEvent {

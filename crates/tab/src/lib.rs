@@ -4,9 +4,17 @@
 //! orders, and serves block reads. The driver owns the store and answers each [`TabEvent`].
 
 mod config;
+mod copies;
 mod event;
+mod inventory;
+mod limits;
+mod reconstruction;
+mod registration;
+mod slots;
 mod statistics;
+mod tab;
 
 pub use config::{ArchiveConfig, TabConfig, TabLimits};
 pub use event::{StoreToken, TabEvent, WriteError};
 pub use statistics::{TabState, TabStatistics};
+pub use tab::Tab;

@@ -88,6 +88,16 @@ impl Gateway {
         placement: &Placement,
     ) -> bool {
         let serial = placement.pack.serial;
+        if matches!(placement.method, PlacementMethod::Reconstruct)
+            && let Some(&peer) = self.placements.get(&serial)
+            && self
+                .find_order(peer, serial)
+                .is_some_and(|order| !order.is_reconstruction && !order.is_written)
+        {
+            // The sources of the copy are gone. The coordinator places the pack again.
+            self.abort_order(scope, peer, serial);
+            return true;
+        }
         let Some(tab) = self.placements.get(&serial).and_then(|peer| self.tabs.get_mut(peer))
         else {
             return false;
@@ -264,8 +274,14 @@ fn create_message(scope: &Scope, placement: &Placement) -> Option<GatewayMessage
             let mut sources = directory.get_sources(pack.serial);
             sources.extend(uploaders);
             let priority = if placement.is_urgent { Priority::Playback } else { Priority::Bulk };
-            (!sources.is_empty())
-                .then(|| GatewayMessage::Copy(Box::new(CopyOrder { pack, sources, priority })))
+            (!sources.is_empty()).then(|| {
+                GatewayMessage::Copy(Box::new(CopyOrder {
+                    pack,
+                    sources,
+                    priority,
+                    is_upload: !uploaders.is_empty(),
+                }))
+            })
         }
         PlacementMethod::Reconstruct => {
             let stripe = scope.catalog.get_stripe(pack.serial)?;

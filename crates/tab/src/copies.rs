@@ -1,0 +1,210 @@
+//! Copies and reconstructions, from the gateway's order to the store's acknowledgement.
+
+use blindcast_format::{MAX_PACK_LENGTH, PackRef, PackSerial, Payload};
+use blindcast_peer::{FetchId, FetchRequest};
+use blindcast_protocol::{
+    Timestamp,
+    storage::{CopyFailure, CopyOrder, MAX_SLOT_COUNT, ReconstructionOrder, TabMessage},
+};
+
+use crate::{Tab, TabEvent, WriteError, reconstruction::RowFetches};
+
+pub(crate) struct PendingCopy {
+    pack: PackRef,
+    stage: Stage,
+}
+
+enum Stage {
+    Fetching { fetch: FetchId, started: Timestamp, is_upload: bool },
+    Reconstructing(Box<RowFetches>),
+    Writing { is_reconstructed: bool },
+}
+
+impl Tab {
+    pub(crate) fn is_reconstructing(&self) -> bool {
+        self.copies.values().any(|copy| matches!(copy.stage, Stage::Reconstructing(_)))
+    }
+
+    pub(crate) fn start_copy(&mut self, now: Timestamp, order: CopyOrder) {
+        let CopyOrder { pack, sources, priority, is_upload } = order;
+        if let Some(PendingCopy { stage: Stage::Fetching { fetch, .. }, .. }) =
+            self.copies.get(&pack.serial)
+        {
+            self.endpoint.set_fetch_priority(*fetch, priority);
+            self.endpoint.add_sources(now, *fetch, sources);
+        } else if self.admit_order(pack) {
+            let request = FetchRequest { pack, blocks: pack.get_all_blocks(), sources, priority };
+            let stage = Stage::Fetching {
+                fetch: self.endpoint.start_fetch(now, request),
+                started: now,
+                is_upload,
+            };
+            self.copies.insert(pack.serial, PendingCopy { pack, stage });
+        }
+    }
+
+    pub(crate) fn start_reconstruction(&mut self, now: Timestamp, order: ReconstructionOrder) {
+        let pack = order.pack;
+        if !self.admit_order(pack) {
+            return;
+        }
+        let Some(rows) = RowFetches::new(order).filter(|_| !self.is_reconstructing()) else {
+            return self.report_failure(pack.serial, CopyFailure::Refused);
+        };
+        self.copies.insert(
+            pack.serial,
+            PendingCopy { pack, stage: Stage::Reconstructing(Box::new(rows)) },
+        );
+        self.report_status();
+        self.advance_reconstruction(now, pack.serial);
+    }
+
+    /// Returns false if there is no such copy, or if the store is already writing it.
+    pub(crate) fn cancel_copy(&mut self, serial: PackSerial) -> bool {
+        match self.copies.get(&serial).map(|copy| &copy.stage) {
+            Some(Stage::Fetching { fetch, .. }) => self.endpoint.cancel_fetch(*fetch),
+            Some(Stage::Reconstructing(rows)) => rows.cancel(&mut self.endpoint),
+            Some(Stage::Writing { .. }) | None => return false,
+        }
+        self.copies.remove(&serial).is_some()
+    }
+
+    pub(crate) fn refuse_all_copies(&mut self) {
+        for serial in self.copies.keys().copied().collect::<Vec<_>>() {
+            if self.cancel_copy(serial) {
+                self.report_failure(serial, CopyFailure::Refused);
+            }
+        }
+    }
+
+    pub(crate) fn handle_fetched(
+        &mut self,
+        now: Timestamp,
+        fetch: FetchId,
+        payload: Payload,
+        received_bytes: u64,
+    ) {
+        let active_count = self.copies.len();
+        let Some(copy) = self.find_copy(fetch) else { return };
+        let pack = copy.pack;
+        match &mut copy.stage {
+            Stage::Fetching { is_upload: true, .. } => self.start_write(pack, payload, false),
+            &mut Stage::Fetching { started, .. } => {
+                self.statistics.repair_received_bytes += received_bytes;
+                self.slots.record_copy(pack.length, now - started, active_count);
+                self.start_write(pack, payload, false);
+            }
+            Stage::Reconstructing(rows) => {
+                rows.add_row(fetch, &payload);
+                self.statistics.repair_received_bytes += received_bytes;
+                self.advance_reconstruction(now, pack.serial);
+            }
+            Stage::Writing { .. } => {}
+        }
+    }
+
+    pub(crate) fn handle_starved(&mut self, now: Timestamp, fetch: FetchId) {
+        if let Some(PendingCopy { stage: Stage::Reconstructing(rows), .. }) = self.find_copy(fetch)
+            && rows.has_spare_row()
+        {
+            self.endpoint.cancel_fetch(fetch);
+            self.handle_fetch_failure(now, fetch);
+        }
+    }
+
+    pub(crate) fn handle_fetch_failure(&mut self, now: Timestamp, fetch: FetchId) {
+        let Some(copy) = self.find_copy(fetch) else { return };
+        let serial = copy.pack.serial;
+        if let Stage::Reconstructing(rows) = &mut copy.stage {
+            rows.remove_row(fetch);
+            self.advance_reconstruction(now, serial);
+        } else {
+            self.report_failure(serial, CopyFailure::Sources);
+        }
+    }
+
+    pub(crate) fn finish_write(&mut self, serial: PackSerial, result: Result<(), WriteError>) {
+        let Some(&PendingCopy { pack, stage: Stage::Writing { is_reconstructed } }) =
+            self.copies.get(&serial)
+        else {
+            return;
+        };
+        match result {
+            Ok(()) => {
+                self.copies.remove(&serial);
+                self.inventory.insert(pack);
+                self.statistics.reconstructed_pack_count += u64::from(is_reconstructed);
+                self.statistics.copied_pack_count += u64::from(!is_reconstructed);
+                self.send(TabMessage::Stored { serial, capacity: self.get_capacity() });
+            }
+            Err(WriteError::Full) => {
+                self.limits.quota_bytes =
+                    self.limits.quota_bytes.min(self.inventory.get_stored_bytes());
+                self.report_failure(serial, CopyFailure::Refused);
+                self.report_status();
+            }
+            Err(WriteError::Invalid(_)) => self.report_failure(serial, CopyFailure::InvalidPack),
+            Err(WriteError::Io(_)) => self.report_failure(serial, CopyFailure::Store),
+        }
+    }
+
+    /// Returns whether a copy of `pack` may start. Otherwise the order has been or will be answered.
+    fn admit_order(&mut self, pack: PackRef) -> bool {
+        let (serial, capacity) = (pack.serial, self.get_capacity());
+        if self.inventory.contains(&pack) {
+            self.send(TabMessage::Stored { serial, capacity });
+            return false;
+        }
+        if self.copies.contains_key(&serial) {
+            return false;
+        }
+        let reserved_bytes: u64 =
+            self.copies.values().map(|copy| u64::from(copy.pack.length)).sum();
+        let is_admitted = self.is_serving()
+            && self.inventory.get(serial).is_none()
+            && self.copies.len() < 2 * usize::from(MAX_SLOT_COUNT)
+            && (1..=MAX_PACK_LENGTH).contains(&pack.length)
+            && reserved_bytes + u64::from(pack.length) <= capacity.free_bytes;
+        if !is_admitted {
+            self.report_failure(serial, CopyFailure::Refused);
+        }
+        is_admitted
+    }
+
+    fn advance_reconstruction(&mut self, now: Timestamp, serial: PackSerial) {
+        let Some(PendingCopy { pack, stage: Stage::Reconstructing(mut rows) }) =
+            self.copies.remove(&serial)
+        else {
+            return;
+        };
+        if rows.start_fetches(now, &mut self.endpoint) {
+            self.copies.insert(serial, PendingCopy { pack, stage: Stage::Reconstructing(rows) });
+            return;
+        }
+        rows.cancel(&mut self.endpoint);
+        match rows.finish() {
+            Some(payload) => self.start_write(pack, payload, true),
+            None => self.report_failure(serial, CopyFailure::Sources),
+        }
+    }
+
+    fn start_write(&mut self, pack: PackRef, payload: Payload, is_reconstructed: bool) {
+        self.copies
+            .insert(pack.serial, PendingCopy { pack, stage: Stage::Writing { is_reconstructed } });
+        self.events.push_back(TabEvent::WritePack { pack, payload, is_reconstructed });
+    }
+
+    fn report_failure(&mut self, serial: PackSerial, reason: CopyFailure) {
+        self.copies.remove(&serial);
+        self.statistics.failed_copy_count += 1;
+        self.send(TabMessage::CopyFailed { serial, reason, capacity: self.get_capacity() });
+    }
+
+    fn find_copy(&mut self, fetch: FetchId) -> Option<&mut PendingCopy> {
+        self.copies.values_mut().find(|copy| match &copy.stage {
+            Stage::Fetching { fetch: own_fetch, .. } => *own_fetch == fetch,
+            Stage::Reconstructing(rows) => rows.has_fetch(fetch),
+            Stage::Writing { .. } => false,
+        })
+    }
+}

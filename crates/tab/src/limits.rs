@@ -1,0 +1,113 @@
+//! Rate limits, the volume limit, pausing, and the answer to an uplink measurement.
+
+use std::time::Duration;
+
+use blindcast_protocol::{
+    Output, Priority, Timestamp,
+    storage::{MAX_PADDING_LENGTH, PADDING_MESSAGE_COUNT, TabMessage},
+};
+use bytes::Bytes;
+
+use crate::{Tab, TabState, TabStatistics};
+
+const VOLUME_PERIOD: Duration = Duration::from_secs(24 * 3600);
+
+/// Share of the measured uplink at which playback and repair are sent. The rest keeps the queue of
+/// the volunteer's modem empty, which would otherwise delay the handshakes of seeks.
+const PACED_UPLINK_PERCENT: u64 = 92;
+
+/// A measurement above this rate says more about the two processes than about the link.
+const MAX_PACED_UPLINK_KBIT_S: u32 = 400_000;
+
+/// Stands for no pacing.
+const UNLIMITED_BYTES_PER_S: u64 = 1 << 40;
+
+static PADDING: [u8; (MAX_PADDING_LENGTH / PADDING_MESSAGE_COUNT) as usize] = [0; _];
+
+pub(crate) struct VolumePeriod {
+    start: Timestamp,
+    /// Bytes that the tab transferred before `start`.
+    earlier_bytes: u64,
+    is_limit_reached: bool,
+}
+
+impl VolumePeriod {
+    pub(crate) fn new(now: Timestamp) -> Self {
+        Self { start: now, earlier_bytes: 0, is_limit_reached: false }
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
+        self.is_limit_reached.then(|| self.start + VOLUME_PERIOD)
+    }
+}
+
+impl Tab {
+    pub(crate) fn is_serving(&self) -> bool {
+        !self.is_paused && !self.volume.is_limit_reached
+    }
+
+    pub(crate) fn get_state(&self) -> TabState {
+        match (self.is_paused, self.volume.is_limit_reached, self.gateway) {
+            (true, ..) => TabState::Paused,
+            (_, true, _) => TabState::VolumeLimitReached,
+            (.., None) => TabState::Connecting,
+            (.., Some(_)) => TabState::Serving,
+        }
+    }
+
+    pub(crate) fn check_volume(&mut self, now: Timestamp) {
+        let is_limit_reached = self.limits.daily_volume_bytes.is_some_and(|limit| {
+            let TabStatistics { sent_bytes, received_bytes, .. } = self.get_statistics();
+            if now - self.volume.start >= VOLUME_PERIOD {
+                (self.volume.start, self.volume.earlier_bytes) = (now, sent_bytes + received_bytes);
+            }
+            sent_bytes + received_bytes - self.volume.earlier_bytes >= limit
+        });
+        if std::mem::replace(&mut self.volume.is_limit_reached, is_limit_reached)
+            != is_limit_reached
+        {
+            self.apply_serving_state(now);
+        }
+    }
+
+    pub(crate) fn apply_serving_state(&mut self, now: Timestamp) {
+        // The status precedes the refusals, so that the gateway does not take them for faults.
+        self.report_status();
+        self.endpoint.set_serving(now, self.is_serving());
+        if !self.is_serving() {
+            self.refuse_all_copies();
+        }
+    }
+
+    pub(crate) fn apply_rates(&mut self) {
+        let measured =
+            self.statistics.uplink_kbit_s.filter(|kbit_s| *kbit_s <= MAX_PACED_UPLINK_KBIT_S);
+        let paced = measured.map(|kbit_s| u64::from(kbit_s) * 125 * PACED_UPLINK_PERCENT / 100);
+        self.set_egress_rate(paced.unwrap_or(UNLIMITED_BYTES_PER_S));
+        self.endpoint.set_bulk_fetch_rate(self.limits.download_bytes_per_s);
+    }
+
+    pub(crate) fn send_padding(&mut self, length: u32) {
+        let Some(gateway) = self.gateway else { return };
+        let bytes = Bytes::from_static(
+            &PADDING[..PADDING.len().min((length / PADDING_MESSAGE_COUNT) as usize)],
+        );
+        for _ in 0..PADDING_MESSAGE_COUNT {
+            // This priority is not paced, and displaces repair, so the burst gets the whole uplink.
+            self.endpoint.send_to_router(
+                gateway,
+                Priority::Seek,
+                TabMessage::Padding(bytes.clone()),
+            );
+        }
+    }
+
+    /// The volunteer's limit applies to every priority but control messages.
+    fn set_egress_rate(&mut self, paced_bytes_per_s: u64) {
+        let (wire_bytes_per_s, first_paced_priority) = match self.limits.upload_bytes_per_s {
+            Some(limit) => (limit.min(paced_bytes_per_s).max(1), Priority::Fill),
+            None => (paced_bytes_per_s.max(1), Priority::Playback),
+        };
+        self.endpoint.push_output(Output::SetEgressRate { wire_bytes_per_s, first_paced_priority });
+    }
+}

@@ -1,0 +1,293 @@
+//! The tab's public interface, and the dispatch of its endpoint's events.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use blindcast_format::{ClusterId, MerkleRoot, PackRef, PackSerial, PeerId, SigningKey, Slice};
+use blindcast_peer::{Endpoint, EndpointConfig, EndpointEvent};
+use blindcast_protocol::{
+    Input, Message, Node, Output, Priority, RouterId, Timestamp,
+    session::Role,
+    storage::{DeletionNonce, GatewayMessage, Receipt, StorageMessage, TabMessage},
+};
+use bytes::BytesMut;
+
+use crate::{
+    ArchiveConfig, StoreToken, TabConfig, TabEvent, TabLimits, TabStatistics, WriteError,
+    copies::PendingCopy, inventory::Inventory, limits::VolumePeriod, slots::Slots,
+};
+
+/// Age up to which a deletion nonce is honored.
+const DELETION_NONCE_LIFETIME: Duration = Duration::from_secs(5);
+
+/// Bytes. The manifest of a two-hour film has about half a megabyte.
+const MAX_MANIFEST_LENGTH: usize = 256 << 20;
+
+/// See [`Node`] for the polling order.
+pub struct Tab {
+    pub(crate) endpoint: Endpoint,
+    identity: SigningKey,
+    pub(crate) cluster: Option<ClusterId>,
+    pub(crate) inventory: Inventory,
+    pub(crate) copies: BTreeMap<PackSerial, PendingCopy>,
+    pub(crate) slots: Slots,
+    pub(crate) limits: TabLimits,
+    pub(crate) is_paused: bool,
+    pub(crate) volume: VolumePeriod,
+    pub(crate) archive: Option<ArchiveConfig>,
+    /// The router that has this tab's latest registration.
+    pub(crate) gateway: Option<RouterId>,
+    pub(crate) registration_counter: u64,
+    /// Parts of the manifest that the gateway is sending.
+    pub(crate) manifest_buffer: BytesMut,
+    pub(crate) statistics: TabStatistics,
+    pub(crate) events: VecDeque<TabEvent>,
+}
+
+impl Tab {
+    pub fn new(config: TabConfig, now: Timestamp) -> Self {
+        let endpoint_config = EndpointConfig {
+            is_relay_only: config.is_relay_only,
+            is_caching: config.archive.is_none(),
+            ..EndpointConfig::new(
+                config.router_urls,
+                config.identity.clone(),
+                Role::Tab,
+                config.seed,
+            )
+        };
+        let mut inventory = Inventory::default();
+        config.inventory.into_iter().for_each(|pack| inventory.insert(pack));
+        let mut tab = Self {
+            endpoint: Endpoint::new(endpoint_config, now),
+            identity: config.identity,
+            cluster: config.cluster,
+            inventory,
+            copies: BTreeMap::new(),
+            slots: Slots::default(),
+            limits: config.limits,
+            is_paused: false,
+            volume: VolumePeriod::new(now),
+            archive: config.archive,
+            gateway: None,
+            registration_counter: 0,
+            manifest_buffer: BytesMut::new(),
+            statistics: TabStatistics { uplink_kbit_s: config.uplink_kbit_s, ..Default::default() },
+            events: VecDeque::new(),
+        };
+        tab.set_limits(now, config.limits);
+        tab
+    }
+
+    pub fn get_peer_id(&self) -> PeerId {
+        self.endpoint.get_peer_id()
+    }
+
+    pub fn get_statistics(&self) -> TabStatistics {
+        let totals = self.endpoint.get_totals();
+        TabStatistics {
+            state: self.get_state(),
+            gateway: self.gateway.map(|router| router.0),
+            is_relay_only: !self.endpoint.is_direct(),
+            pack_count: self.inventory.get_pack_count() as u64,
+            stored_bytes: self.inventory.get_stored_bytes(),
+            quota_bytes: self.limits.quota_bytes,
+            active_copy_count: self.copies.len() as u32,
+            sent_bytes: totals.served_bytes.iter().sum(),
+            received_bytes: totals.received_bytes,
+            ..self.statistics
+        }
+    }
+
+    /// Answers [`TabEvent::ReadSlice`]. `None` tells the reader that the pack is missing.
+    pub fn complete_read(&mut self, now: Timestamp, token: StoreToken, slice: Option<Slice>) {
+        self.endpoint.complete_read(token.0, slice);
+        self.check_volume(now);
+        self.process_events(now);
+    }
+
+    /// Answers [`TabEvent::WritePack`].
+    pub fn complete_write(
+        &mut self,
+        now: Timestamp,
+        serial: PackSerial,
+        result: Result<(), WriteError>,
+    ) {
+        self.finish_write(serial, result);
+        self.check_volume(now);
+        self.process_events(now);
+    }
+
+    /// Answers [`TabEvent::WriteManifest`].
+    pub fn complete_manifest_write(&mut self, now: Timestamp, root: MerkleRoot, is_ok: bool) {
+        if let Some(archive) = self.archive.as_mut().filter(|_| is_ok) {
+            archive.manifests.push(root);
+        }
+        self.send(TabMessage::ManifestStored { root, is_ok });
+        self.process_events(now);
+    }
+
+    /// Reports that the store no longer has a valid copy of the pack.
+    pub fn forget_pack(&mut self, now: Timestamp, serial: PackSerial) {
+        self.drop_pack(serial);
+        self.process_events(now);
+    }
+
+    pub fn set_limits(&mut self, now: Timestamp, limits: TabLimits) {
+        self.limits = limits;
+        self.apply_rates();
+        self.check_volume(now);
+        self.report_status();
+        self.process_events(now);
+    }
+
+    /// A paused tab keeps its packs but serves nothing, so the routers replace its replicas.
+    pub fn set_paused(&mut self, now: Timestamp, is_paused: bool) {
+        self.is_paused = is_paused;
+        self.apply_serving_state(now);
+        self.process_events(now);
+    }
+
+    /// Sends to the gateway. Without one the message is dropped: a registration replaces it.
+    pub(crate) fn send(&mut self, message: TabMessage) {
+        if let Some(gateway) = self.gateway {
+            self.endpoint.send_to_router(gateway, Priority::Control, message);
+        }
+    }
+
+    fn drop_pack(&mut self, serial: PackSerial) -> Option<PackRef> {
+        let pack = self.inventory.remove(serial)?;
+        self.send(TabMessage::Dropped { serial, capacity: self.get_capacity() });
+        Some(pack)
+    }
+
+    fn delete_pack(&mut self, serial: PackSerial) {
+        let pack = self.drop_pack(serial);
+        self.events.extend(pack.map(|pack| TabEvent::DeletePack { pack }));
+    }
+
+    fn process_events(&mut self, now: Timestamp) {
+        while let Some(event) = self.endpoint.poll_event() {
+            match event {
+                EndpointEvent::ReadRequested { token, pack, blocks }
+                    if self.inventory.contains(&pack) =>
+                {
+                    self.events.push_back(TabEvent::ReadSlice {
+                        token: StoreToken(token),
+                        pack,
+                        blocks,
+                    });
+                }
+                EndpointEvent::ReadRequested { token, .. } => {
+                    self.endpoint.complete_read(token, None)
+                }
+                EndpointEvent::SessionsChanged { address } => {
+                    self.update_gateway(now, address.map(|address| address.gateway));
+                }
+                EndpointEvent::SessionRefused { reason } => {
+                    self.events.push_back(TabEvent::Refused { reason })
+                }
+                EndpointEvent::ReachabilityChanged { .. } => self.report_status(),
+                EndpointEvent::Message {
+                    router,
+                    message: Message::Storage(StorageMessage::FromGateway(message)),
+                } if Some(router) == self.gateway => {
+                    self.handle_gateway_message(now, message);
+                }
+                EndpointEvent::Message { .. } => {}
+                EndpointEvent::FetchCompleted { fetch, payload, report } => {
+                    self.handle_fetched(
+                        now,
+                        fetch,
+                        payload,
+                        report.direct_bytes + report.relayed_bytes,
+                    );
+                }
+                EndpointEvent::FetchStarved { fetch } => self.handle_starved(now, fetch),
+                EndpointEvent::FetchFailed { fetch, .. } => self.handle_fetch_failure(now, fetch),
+                EndpointEvent::SourceFailed { peer, pack, .. } => {
+                    self.send(TabMessage::Report { peer, serial: pack.serial });
+                }
+            }
+        }
+    }
+
+    fn handle_gateway_message(&mut self, now: Timestamp, message: GatewayMessage) {
+        match message {
+            GatewayMessage::StaleRegistration { counter } => {
+                self.registration_counter = self.registration_counter.max(counter);
+                self.register(now);
+            }
+            GatewayMessage::MeasureUplink { length } => self.send_padding(length),
+            GatewayMessage::UplinkMeasured { kbit_s } => {
+                self.statistics.uplink_kbit_s = Some(kbit_s);
+                self.apply_rates();
+            }
+            GatewayMessage::Copy(order) => self.start_copy(now, *order),
+            GatewayMessage::Reconstruct(order) => self.start_reconstruction(now, *order),
+            GatewayMessage::CancelCopy { serial } => {
+                if self.cancel_copy(serial) {
+                    self.report_status();
+                }
+            }
+            GatewayMessage::SignReceipt { request, pack, nonce } => {
+                let cluster = self.cluster.filter(|_| self.inventory.contains(&pack));
+                let receipt = cluster
+                    .map(|cluster| Box::new(self.identity.sign(Receipt { cluster, pack, nonce })));
+                self.send(TabMessage::Receipt { request, receipt });
+            }
+            GatewayMessage::IssueDeletionNonce { request } => {
+                self.send(TabMessage::DeletionNonce { request, nonce: DeletionNonce(now.0) });
+            }
+            GatewayMessage::Delete { serial, nonce } => {
+                let issued_at = Timestamp(nonce.0);
+                if issued_at <= now && now - issued_at <= DELETION_NONCE_LIFETIME {
+                    self.delete_pack(serial);
+                }
+            }
+            GatewayMessage::Discard { serial } => self.delete_pack(serial),
+            GatewayMessage::ManifestPart { root, bytes, is_last } => {
+                if self.archive.is_none()
+                    || self.manifest_buffer.len() + bytes.len() > MAX_MANIFEST_LENGTH
+                {
+                    return;
+                }
+                self.manifest_buffer.extend_from_slice(&bytes);
+                if is_last {
+                    let bytes = std::mem::take(&mut self.manifest_buffer).freeze();
+                    self.events.push_back(TabEvent::WriteManifest { root, bytes });
+                }
+            }
+        }
+    }
+}
+
+impl Node for Tab {
+    type Event = TabEvent;
+
+    fn handle_input(&mut self, now: Timestamp, input: Input) {
+        self.endpoint.handle_input(now, input);
+        self.check_volume(now);
+        self.process_events(now);
+    }
+
+    fn handle_timeout(&mut self, now: Timestamp) {
+        self.endpoint.handle_timeout(now);
+        self.check_volume(now);
+        self.process_events(now);
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.endpoint.poll_output()
+    }
+
+    fn poll_event(&mut self) -> Option<TabEvent> {
+        self.events.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Option<Timestamp> {
+        self.endpoint.poll_timeout().into_iter().chain(self.volume.poll_timeout()).min()
+    }
+}
