@@ -2,7 +2,7 @@
 
 use std::{net::IpAddr, time::Duration};
 
-use blindcast_format::{PeerId, PublicKey, Signed};
+use blindcast_format::{PeerId, Signed};
 use blindcast_protocol::{
     LinkId, Message, Timestamp,
     session::{Hello, Role, SessionMessage},
@@ -31,7 +31,6 @@ const TAB_RATE_FACTOR: u32 = 4;
 
 pub(crate) struct Session {
     pub(crate) peer: PeerId,
-    pub(crate) key: PublicKey,
     pub(crate) role: Role,
     pub(crate) remote_ip: IpAddr,
     /// Lowest recent round-trip time; `None` until the first pong.
@@ -75,13 +74,12 @@ impl Network {
             Ok(hello) if hello.router == self.config.id && hello.nonce == nonce => hello.role,
             _ => return self.refuse_link(link, "the hello message does not sign the challenge"),
         };
-        let (key, peer) = (hello.get_signer(), hello.get_signer().to_peer_id());
+        let peer = hello.get_signer().to_peer_id();
         if let Some(previous) = self.get_peer_link(peer) {
             self.refuse_link(previous, "a newer session has the same identity");
         }
         let session = Session {
             peer,
-            key,
             role,
             remote_ip,
             rtt: None,
