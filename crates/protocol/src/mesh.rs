@@ -114,6 +114,8 @@ pub struct Space {
     pub max_free_bytes: u64,
     /// Packs of the catalog's mean length that fit.
     pub free_pack_count: u64,
+    /// Tabs in which one such pack fits.
+    pub open_tab_count: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -206,6 +206,7 @@ pub(super) fn convert_confirmation_error(error: ConfirmationError) -> RequestErr
         ConfirmationError::TooFewTabs { tab_count } => {
             RequestError::TooFewTabs { online_count: tab_count as u64 }
         }
+        ConfirmationError::NoSpace => RequestError::NoSpace,
         ConfirmationError::NoReplica => RequestError::NoReplica,
         ConfirmationError::PackRemoved => RequestError::PackRemoved,
         ConfirmationError::Timeout { .. } => RequestError::Unavailable(error.to_string()),

@@ -38,6 +38,8 @@ pub(crate) type ConfirmationResult = Result<Vec<Signed<Receipt>>, ConfirmationEr
 pub(crate) enum ConfirmationError {
     #[error("only {tab_count} tabs are online: saving requires {REPLICA_COUNT}")]
     TooFewTabs { tab_count: usize },
+    #[error("no further tab has space for the pack")]
+    NoSpace,
     /// A confirmation with an uploader restores the pack.
     #[error("no online tab holds the pack")]
     NoReplica,
@@ -225,10 +227,21 @@ impl Confirmation {
             ConfirmationError::TooFewTabs { tab_count }
         } else if replica_count == 0 && self.uploader.is_none() {
             ConfirmationError::NoReplica
+        } else if replica_count < REPLICA_COUNT
+            && count_open_tabs(scope, self.pack) <= replica_count
+        {
+            ConfirmationError::NoSpace
         } else {
             self.last_feasible = scope.now;
             return Ok(());
         };
         if scope.now - self.last_feasible >= SHORTAGE_TIMEOUT { Err(shortage) } else { Ok(()) }
     }
+}
+
+/// Estimates the number of tabs that have space for `pack`, its holders included.
+fn count_open_tabs(scope: &Scope, pack: PackRef) -> usize {
+    let spaces = scope.list_loads().flat_map(|load| [load.direct, load.relay_only]);
+    let fitting = spaces.filter(|space| space.max_free_bytes >= pack.length.into());
+    fitting.map(|space| space.open_tab_count.max(1) as usize).sum()
 }

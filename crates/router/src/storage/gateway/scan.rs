@@ -44,6 +44,7 @@ impl Gateway {
             space.quota_bytes += tab.get_quota_bytes();
             space.free_bytes += free_bytes;
             space.max_free_bytes = space.max_free_bytes.max(free_bytes);
+            space.open_tab_count += u32::from(free_bytes >= mean_pack_length.into());
             space.free_pack_count += self.get_placeable_bytes(tab) / u64::from(mean_pack_length);
             uplinks.push((tab.record.is_direct, tab.record.uplink_kbit_s, tab.get_quota_bytes()));
         }
