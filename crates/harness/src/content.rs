@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use blindcast_format::{SegmentIndex, TrackIndex};
+use blindcast_format::{SegmentIndex, TitleId, TrackIndex};
+use blindcast_keys::{RootSecret, SourceDigest};
 use rand::RngExt;
 use rand_distr::{Distribution, LogNormal};
 use serde::{Deserialize, Serialize};
@@ -26,31 +27,37 @@ const RANGE_DURATION: Duration = Duration::from_secs(300);
 /// Bytes of the padded cues of one range.
 const SUBTITLE_SEGMENT_LENGTH: u32 = 8192;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TrackKind {
-    Video,
-    Audio,
-    Subtitle,
-}
+/// Bytes. Longer draws are cut to this, so that the ciphertext is a valid chunk.
+const MAX_SEGMENT_LENGTH: u32 = blindcast_format::MAX_CHUNK_LENGTH - 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TrackContent {
-    pub kind: TrackKind,
     /// `video`, `audio` or `subtitle:LANGUAGE`.
     pub name: String,
     pub segments: Vec<SegmentContent>,
 }
 
+impl TrackContent {
+    /// Returns the segment count of each key range.
+    pub fn list_range_lengths(&self) -> Vec<u32> {
+        self.split_ranges().map(|range| range.len() as u32).collect()
+    }
+
+    fn split_ranges(&self) -> impl Iterator<Item = &[SegmentContent]> {
+        self.segments.chunk_by(|left, right| left.range == right.range)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SegmentContent {
-    pub start: Duration,
-    pub duration: Duration,
+    pub start_ms: u32,
+    pub duration_ms: u32,
     /// Plaintext bytes.
     pub length: u32,
-    /// Index of the key range that contains the segment.
-    pub range: u32,
     /// 0 for the original, otherwise the number of the copy that changed this segment.
-    version: u32,
+    pub version: u32,
+    /// Index of the key range that contains the segment.
+    range: u32,
 }
 
 /// One copy of a title. It is small; [`Self::generate_tracks`] expands it.
@@ -100,9 +107,12 @@ impl TitleContent {
         derive_seed(self.seed, "source", &[self.title as u64])
     }
 
-    /// Returns the bytes of the owner's root secret.
-    pub fn get_owner_secret(&self) -> [u8; 32] {
-        derive_owner_secret(self.seed, self.owner)
+    pub fn get_title_id(&self) -> TitleId {
+        SourceDigest(self.get_source_hash()).to_title_id()
+    }
+
+    pub fn get_owner(&self) -> RootSecret {
+        RootSecret::from_bytes(derive_owner_secret(self.seed, self.owner))
     }
 
     pub fn get_segment_duration(&self) -> Duration {
@@ -119,48 +129,49 @@ impl TitleContent {
         if self.audio_bytes_per_s > 0.0 { &[VIDEO_TRACK, AUDIO_TRACK] } else { &[VIDEO_TRACK] }
     }
 
+    pub fn list_track_names(&self) -> Vec<String> {
+        let played = ["video", "audio"].into_iter().take(self.get_played_tracks().len());
+        let subtitles = (0..self.subtitle_track_count).map(|index| format!("subtitle:x{index}"));
+        played.map(str::to_owned).chain(subtitles).collect()
+    }
+
     pub fn generate_tracks(&self) -> Vec<TrackContent> {
-        let timeline = self.generate_segments(1, self.audio_bytes_per_s, 0.0);
-        let mut video = self.generate_segments(0, self.video_bytes_per_s, self.video_size_cv);
-        let mut rng = create_rng(self.seed, "changes", &[self.title as u64, self.copy.into()]);
-        for segment in &mut video {
-            segment.version =
-                if rng.random_bool(self.changed_segment_ratio) { self.copy } else { 0 };
+        let mut tracks: Vec<TrackContent> = Vec::new();
+        for name in self.list_track_names() {
+            let segments = match name.as_str() {
+                "video" => self.generate_segments(
+                    self.video_bytes_per_s,
+                    self.video_size_cv,
+                    self.changed_segment_ratio,
+                ),
+                "audio" => self.generate_segments(self.audio_bytes_per_s, 0.0, 0.0),
+                _ => (tracks[0].split_ranges())
+                    .map(|range| SegmentContent {
+                        duration_ms: range.iter().map(|segment| segment.duration_ms).sum(),
+                        length: SUBTITLE_SEGMENT_LENGTH,
+                        version: 0,
+                        ..range[0]
+                    })
+                    .collect(),
+            };
+            tracks.push(TrackContent { name, segments });
         }
-        let cues: Vec<_> = timeline
-            .chunk_by(|left, right| left.range == right.range)
-            .map(|range| SegmentContent {
-                duration: range.iter().map(|segment| segment.duration).sum(),
-                length: SUBTITLE_SEGMENT_LENGTH,
-                ..range[0]
-            })
-            .collect();
-        let create_track =
-            |kind, name: &str, segments| TrackContent { kind, name: name.into(), segments };
-        let mut tracks = vec![create_track(TrackKind::Video, "video", video)];
-        if self.audio_bytes_per_s > 0.0 {
-            tracks.push(create_track(TrackKind::Audio, "audio", timeline));
-        }
-        tracks.extend((0..self.subtitle_track_count).map(|index| {
-            create_track(TrackKind::Subtitle, &format!("subtitle:x{index}"), cues.clone())
-        }));
         tracks
     }
 
-    /// Returns the plaintext of `content`, which is `segment` of `track` in the generated tracks.
-    pub fn generate_plaintext(
+    /// Writes the plaintext of `content`, which is `segment` of `track`, to a buffer of its length.
+    pub fn fill_plaintext(
         &self,
         track: TrackIndex,
         segment: SegmentIndex,
         content: &SegmentContent,
-    ) -> Vec<u8> {
+        buffer: &mut [u8],
+    ) {
         let indices = [self.title as u64, track.0.into(), segment.0.into(), content.version.into()];
         let key = derive_seed(self.seed, "plaintext", &indices);
-        let mut plaintext = vec![0; content.length as usize];
-        let (prefix, body) = plaintext.split_at_mut(CANARY.len());
+        let (prefix, body) = buffer.split_at_mut(CANARY.len());
         prefix.copy_from_slice(CANARY);
         blake3::Hasher::new_keyed(&key).finalize_xof().fill(body);
-        plaintext
     }
 
     pub fn compute_source_length(&self) -> u64 {
@@ -170,20 +181,27 @@ impl TitleContent {
 
     fn generate_segments(
         &self,
-        stream: u64,
         bytes_per_s: f64,
         size_cv: f64,
+        changed_ratio: f64,
     ) -> Vec<SegmentContent> {
-        let mut rng = create_rng(self.seed, "lengths", &[self.title as u64, stream]);
+        let mut length_rng = create_rng(self.seed, "lengths", &[self.title as u64]);
+        let mut change_rng =
+            create_rng(self.seed, "changes", &[self.title as u64, self.copy.into()]);
         let factor = LogNormal::from_mean_cv(1.0, size_cv).expect("video_size_cv is validated");
         let range_length = RANGE_DURATION.div_duration_f64(self.segment_duration).ceil() as u32;
         (0..self.get_segment_count())
             .map(|index| {
                 let start = self.segment_duration * index;
                 let duration = self.segment_duration.min(self.duration - start);
-                let length = bytes_per_s * duration.as_secs_f64() * factor.sample(&mut rng);
-                let length = (length as u32).max(2 * CANARY.len() as u32);
-                SegmentContent { start, duration, length, range: index / range_length, version: 0 }
+                let length = bytes_per_s * duration.as_secs_f64() * factor.sample(&mut length_rng);
+                SegmentContent {
+                    start_ms: start.as_millis() as u32,
+                    duration_ms: duration.as_millis() as u32,
+                    length: (length as u32).clamp(2 * CANARY.len() as u32, MAX_SEGMENT_LENGTH),
+                    version: if change_rng.random_bool(changed_ratio) { self.copy } else { 0 },
+                    range: index / range_length,
+                }
             })
             .collect()
     }

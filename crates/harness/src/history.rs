@@ -2,8 +2,14 @@
 //!
 //! No event about stores comes from a router's view. Indices refer to the lists of the plan.
 
-use blindcast_format::{ChunkId, PackSerial, PeerId, SegmentIndex, TrackIndex};
+use std::time::Duration;
+
+use blindcast_format::{
+    ChunkId, PackSerial, Payload, PeerId, SegmentIndex, TrackIndex, decode_pack_header,
+};
 use blindcast_protocol::Timestamp;
+use blindcast_router::RouterStatistics;
+use blindcast_tab::TabStatistics;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -152,4 +158,40 @@ pub struct RouterTraffic {
     pub cpu_s: Option<f64>,
     /// The current value, not an increment.
     pub rss_bytes: Option<u64>,
+}
+
+impl TabTraffic {
+    pub fn between(earlier: &TabStatistics, later: &TabStatistics) -> Self {
+        Self {
+            sent_bytes: later.sent_bytes - earlier.sent_bytes,
+            repair_bytes: later.repair_received_bytes - earlier.repair_received_bytes,
+        }
+    }
+}
+
+impl RouterTraffic {
+    /// Leaves the figures of the process to the caller.
+    pub fn between(
+        earlier: &RouterStatistics,
+        later: &RouterStatistics,
+        interval: Duration,
+    ) -> Self {
+        let subtract =
+            |get_count: fn(&RouterStatistics) -> u64| get_count(later) - get_count(earlier);
+        Self {
+            interval_s: interval.as_secs_f64(),
+            viewer_bytes: subtract(|router| router.delivery.viewer_bytes),
+            repair_bytes: subtract(|router| router.delivery.repair_bytes),
+            control_message_count: subtract(|router| router.network.received_control_message_count),
+            cpu_s: None,
+            rss_bytes: None,
+        }
+    }
+}
+
+/// Returns the number of chunks in a pack. A modeled or malformed pack counts as one.
+pub fn count_chunks(pack: &Payload) -> u32 {
+    let entries =
+        pack.as_bytes().and_then(|bytes| decode_pack_header(bytes, bytes.len() as u32).ok());
+    entries.map_or(1, |entries| entries.len() as u32)
 }

@@ -18,3 +18,5 @@ pub use history::{Event, EventKind};
 pub use plan::Plan;
 pub use report::Report;
 pub use scenario::{Scenario, ScenarioArguments};
+pub mod secrets;
+pub mod workload;

@@ -106,12 +106,13 @@ impl LoadPlanner<'_> {
                 let content = original.derive_copy(copy, load.changed_segment_ratio);
                 let seed = self.rng.random();
                 self.plan.devices.push(DevicePlan { load: self.load, link, seed, content });
-                self.plan.add_action(load.start_s, Action::StartUpload { device });
+                let start_s = load.start_s + f64::from(copy) * load.stagger_s;
+                self.plan.add_action(start_s, Action::StartUpload { device });
                 let (draw, progress): (f64, f64) = self.rng.random();
                 if draw < load.abort_ratio {
                     let rate =
                         convert_mbit_s_to_bytes_per_s(self.scenario.links[link].uplink_mbit_s);
-                    let time_s = load.start_s + progress * source_length / rate;
+                    let time_s = start_s + progress * source_length / rate;
                     self.plan.add_action(time_s, Action::AbortUpload { device });
                 }
             }

@@ -136,13 +136,17 @@ pub struct RouterFaultPlan {
 }
 
 impl RouterFaultPlan {
+    pub fn is_leader_targeted(&self) -> bool {
+        self.target == RouterTarget::Leader
+    }
+
     /// Returns the indices of the routers to fail, among those for which `is_healthy` is true.
     pub fn select_routers(
         &self,
         leader: Option<usize>,
         is_healthy: impl Fn(usize) -> bool,
     ) -> Vec<usize> {
-        let first = leader.filter(|_| self.target == RouterTarget::Leader);
+        let first = leader.filter(|_| self.is_leader_targeted());
         let others = self.random_order.iter().copied().filter(|router| Some(*router) != first);
         let candidates = first.into_iter().chain(others);
         candidates.filter(|router| is_healthy(*router)).take(self.count).collect()

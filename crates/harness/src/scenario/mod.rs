@@ -200,6 +200,9 @@ pub struct UploadLoad {
     pub abort_ratio: f64,
     #[serde(default)]
     pub changed_segment_ratio: f64,
+    /// Each further device of a title starts this much later.
+    #[serde(default)]
+    pub stagger_s: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -81,8 +81,8 @@ impl Scenario {
             audio_kbit_s: 0.0..=1e4, subtitle_track_count: 0.0..=100.0,
         });
         check_fields!(Section("storage.".into()), self.storage, {
-            pack_mib: 0.01..=64.0, stripe_data_count: 1.0..=1024.0,
-            stripe_parity_count: 1.0..=64.0, archive_mbit_s: RATE_MBIT_S,
+            pack_mib: 0.01..=32.0, stripe_data_count: 1.0..=1024.0,
+            stripe_parity_count: 1.0..=16.0, archive_mbit_s: RATE_MBIT_S,
         });
         self.validate_tabs()?;
         self.validate_links()?;
@@ -153,6 +153,7 @@ impl Scenario {
                     check_fields!(section, load, {
                         start_s: period(), title_count: 0.0..=1e5, title_duration_s: 0.1..=1e5,
                         device_count: 1.0..=100.0, abort_ratio: RATIO, changed_segment_ratio: RATIO,
+                        stagger_s: TIME,
                     });
                 }
             }

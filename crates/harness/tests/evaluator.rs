@@ -1,0 +1,166 @@
+//! The checker accepts a correct history, and rejects each kind of incorrect one.
+
+use blindcast_format::{ChunkId, PackSerial, PeerId, SegmentIndex};
+use blindcast_harness::{
+    Evaluator, Event, EventKind, Plan, Report, Scenario,
+    content::CANARY,
+    history::{SavedPack, SeekRecord},
+    report::Promise,
+    secrets::SecretScanner,
+};
+use blindcast_protocol::Timestamp;
+
+const PACK: PackSerial = PackSerial(7);
+
+fn load_scenario() -> Scenario {
+    Scenario::parse(include_str!("../../../scenarios/smoke.toml"), &[]).unwrap()
+}
+
+fn to_id(tab: usize) -> PeerId {
+    PeerId([tab as u8; 16])
+}
+
+fn store(tab: usize, pack: PackSerial) -> EventKind {
+    EventKind::PackStored { tab, pack, length: 1000, chunk_count: 2 }
+}
+
+fn save(serial: PackSerial) -> EventKind {
+    let chunk_ids = vec![ChunkId([1; 32]), ChunkId([2; 32])];
+    EventKind::RevisionSaved {
+        packs: vec![SavedPack {
+            serial,
+            length: 1000,
+            is_parity: false,
+            chunk_count: 2,
+            chunk_ids,
+        }],
+    }
+}
+
+fn acknowledge(tabs: &[usize]) -> EventKind {
+    EventKind::PackAcknowledged { pack: PACK, holders: tabs.iter().copied().map(to_id).collect() }
+}
+
+fn finish_seek(scheduled_s: u64, error: Option<&str>) -> EventKind {
+    let scheduled_at = Timestamp::from_unix_seconds(scheduled_s);
+    EventKind::SeekFinished(Box::new(SeekRecord {
+        viewer: 0,
+        segment: SegmentIndex(0),
+        packs: vec![PACK],
+        scheduled_at,
+        started_at: scheduled_at,
+        error: error.map(str::to_owned),
+        is_cache_hit: false,
+        received_bytes: 0,
+        phases_ms: Vec::new(),
+        details: String::new(),
+    }))
+}
+
+/// Evaluates `events`, each at its time in seconds, after tabs 0 to 2 of 5 have saved `PACK`.
+fn evaluate(events: impl IntoIterator<Item = (u64, EventKind)>) -> Report {
+    let scenario = load_scenario();
+    let plan = Plan::new(&scenario);
+    let mut evaluator = Evaluator::new(&scenario, &plan);
+    let prefix = (0..5)
+        .map(|tab| EventKind::TabStarted { tab, id: to_id(tab) })
+        .chain((0..3).map(|tab| store(tab, PACK)))
+        .chain([save(PACK), EventKind::MeasurementStarted]);
+    for (time_s, kind) in prefix.map(|kind| (0, kind)).chain(events) {
+        evaluator.observe(Event { time: Timestamp::from_unix_seconds(time_s), kind });
+    }
+    evaluator.finish()
+}
+
+fn list_violated(report: &Report) -> Vec<Promise> {
+    report.violations.iter().map(|(promise, ..)| promise).collect()
+}
+
+#[test]
+fn accepts_a_repaired_departure_and_measures_it() {
+    let report = evaluate([
+        (1, EventKind::TabStopped { tab: 0 }),
+        (2, acknowledge(&[0, 1, 2])),
+        (3, finish_seek(2, None)),
+        (5, store(3, PACK)),
+    ]);
+    assert_eq!(list_violated(&report), []);
+    assert_eq!((report.repair.departed_bytes, report.repair.p99_s), (1000, 4.0));
+    assert_eq!((report.durability.saved_chunk_count, report.seek.figures.p50_ms), (2, 1000.0));
+}
+
+#[test]
+fn rejects_acknowledgements_without_three_distinct_live_holders() {
+    for tabs in [&[1, 2][..], &[1, 2, 2], &[1, 2, 4], &[0, 1, 2], &[1, 2, 3, 4]] {
+        let report = evaluate([
+            (1, EventKind::TabStopped { tab: 0 }),
+            (2, store(3, PACK)),
+            (30, acknowledge(tabs)),
+        ]);
+        assert_eq!((list_violated(&report), report.upload.early_ack_count), (vec![Promise::P1], 1));
+    }
+}
+
+#[test]
+fn rejects_a_deletion_that_leaves_one_replica_even_if_repair_follows() {
+    let delete = |tab| EventKind::PackDeleted { tab, pack: PACK };
+    assert_eq!(list_violated(&evaluate([(1, delete(0)), (3, store(3, PACK))])), []);
+    let report =
+        evaluate([(1, delete(0)), (2, delete(1)), (3, store(3, PACK)), (3, store(4, PACK))]);
+    assert_eq!(list_violated(&report), [Promise::P2]);
+}
+
+#[test]
+fn counts_loss_from_the_stores_and_from_the_final_read() {
+    let report = evaluate((0..3).map(|tab| (1, EventKind::TabStopped { tab })));
+    assert_eq!(
+        (report.durability.lost_chunk_count, list_violated(&report)),
+        (2, vec![Promise::P2, Promise::P7])
+    );
+    assert_eq!(
+        evaluate([(1, EventKind::PackUnreadable { pack: PACK })]).durability.lost_chunk_count,
+        2
+    );
+}
+
+#[test]
+fn failed_seek_is_infinite_unless_no_replica_was_reachable_throughout() {
+    let report = evaluate([(3, finish_seek(2, Some("timeout"))), (6, finish_seek(3, None))]);
+    assert_eq!((report.seek.figures.error_count, report.violations.get_count(Promise::P4)), (1, 2));
+    assert!(serde_json::to_value(&report).unwrap()["seek"]["p99_ms"].is_null());
+
+    let pauses = (0..3).map(|tab| (1, EventKind::TabPaused { tab }));
+    let report = evaluate(
+        pauses.chain([(3, EventKind::TabResumed { tab: 0 }), (9, finish_seek(2, Some("timeout")))]),
+    );
+    assert_eq!((report.seek.figures.unreachable_count, list_violated(&report)), (1, vec![]));
+}
+
+#[test]
+fn rejects_orphans_and_duplicate_replica_sets() {
+    let report = evaluate([(1, store(4, PackSerial(8)))]);
+    assert_eq!(
+        (report.durability.orphan_chunk_count, list_violated(&report)),
+        (2, vec![Promise::P6])
+    );
+    let report = evaluate(
+        (0..3).map(|tab| (1, store(tab, PackSerial(8)))).chain([(2, save(PackSerial(8)))]),
+    );
+    assert_eq!((report.upload.duplicate_set_count, list_violated(&report)), (2, vec![Promise::P6]));
+}
+
+#[test]
+fn scanner_finds_plaintext_and_keys_at_any_offset() {
+    let plan = Plan::new(&load_scenario());
+    let scanner = SecretScanner::new(&plan.catalog);
+    let title = &plan.catalog[1];
+    let track_key = title
+        .get_owner()
+        .derive_title_key(title.get_title_id(), Default::default())
+        .derive_track_key("audio");
+    let chunk_key = track_key.derive_range_key(0..30).derive_chunk_key(SegmentIndex(29));
+    let scan = |secret: &[u8]| scanner.find_secret(&[b"abc", secret, b"d"].concat());
+    assert_eq!(scan(CANARY), Some("plaintext"));
+    assert_eq!(scan(chunk_key.expose_bytes()), Some("a chunk key of title 1"));
+    assert_eq!(scan(&title.get_title_id().0), None);
+}

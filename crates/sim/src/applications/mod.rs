@@ -1,0 +1,14 @@
+//! The disks and event handlers around each kind of node.
+
+mod client;
+mod router;
+mod tab;
+
+pub use self::tab::TabSpecification;
+pub(crate) use self::{
+    client::{
+        AnnouncerApplication, Custom, DeviceApplication, VerifierApplication, ViewerApplication,
+    },
+    router::RouterApplication,
+    tab::{ContentPool, TabApplication},
+};

@@ -1,0 +1,67 @@
+//! The `sim` and `sweep` commands.
+
+use anyhow::ensure;
+use blindcast_harness::ScenarioArguments;
+
+use crate::{Options, generate_scenario, run_sweep, simulate};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Run a scenario in virtual time
+    Sim {
+        #[command(flatten)]
+        scenario: ScenarioArguments,
+        /// Threads to use; the result does not depend on it [default: by scenario size]
+        #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
+        threads: Option<u16>,
+        /// Upload the catalog with real bytes, and scan all traffic for plaintext and keys
+        #[arg(long)]
+        real_bytes: bool,
+        /// Print the state of the cluster on standard error as the run proceeds
+        #[arg(long)]
+        progress: bool,
+    },
+    /// Simulate small randomized fault scenarios, and fail if any breaks a promise
+    Sweep {
+        #[arg(long, value_name = "SEED", default_value_t = 0)]
+        first_seed: u32,
+        /// Number of consecutive seeds
+        #[arg(long, default_value_t = 1000)]
+        count: u32,
+        /// Print the scenario file of one seed instead
+        #[arg(long, value_name = "SEED", conflicts_with_all = ["first_seed", "count"])]
+        print: Option<u32>,
+    },
+}
+
+pub fn run(command: Command, is_json: bool) -> anyhow::Result<()> {
+    match command {
+        Command::Sim { scenario: arguments, threads, real_bytes, progress } => {
+            let options = Options {
+                thread_count: threads.map(usize::from),
+                has_real_bytes: real_bytes,
+                prints_progress: progress,
+            };
+            simulate(&arguments.load_scenario()?, options)?
+                .publish(arguments.report.as_deref(), is_json)?;
+        }
+        Command::Sweep { print: Some(seed), .. } => {
+            print!("{}", toml::to_string(&generate_scenario(seed.into()))?)
+        }
+        Command::Sweep { first_seed, count, print: None } => {
+            let report = run_sweep(first_seed.into()..u64::from(first_seed) + u64::from(count));
+            // With `--json`, the error is the only object on standard output.
+            match (is_json, report.failures.is_empty()) {
+                (true, true) => println!("{}", serde_json::to_string(&report)?),
+                (true, false) => eprint!("{report}"),
+                (false, _) => print!("{report}"),
+            }
+            ensure!(
+                report.failures.is_empty(),
+                "{} of {count} seeds failed",
+                report.failures.len()
+            );
+        }
+    }
+    Ok(())
+}

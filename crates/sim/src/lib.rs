@@ -1,0 +1,24 @@
+//! Runs the router, tab and client state machines in virtual time.
+//!
+//! [`simulate`] runs a scenario. [`World`] is the cluster beneath it, which protocol tests drive
+//! directly. `docs/simulation.md` describes what is modeled.
+
+mod applications;
+mod command;
+mod consensus;
+mod engine;
+mod host;
+mod network;
+mod scenario;
+mod signal;
+mod sweep;
+mod world;
+
+pub use applications::TabSpecification;
+pub use command::{Command, run};
+pub use engine::ActorId;
+pub use network::AccessLink;
+pub use scenario::{Options, model_revision, simulate};
+pub use signal::{Control, START_TIME};
+pub use sweep::{SweepFailure, SweepReport, Theme, generate_scenario, run_sweep};
+pub use world::{NodeHandle, World, WorldConfig};

@@ -1,0 +1,285 @@
+//! Builds the world of a scenario, saves its catalog and schedules its plan.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use anyhow::anyhow;
+use blindcast_catalog::MemoryCatalog;
+use blindcast_harness::{
+    EventKind, Plan, Scenario, TitleContent,
+    plan::{Action, Behavior},
+    random::derive_seed,
+    secrets::SecretScanner,
+};
+use blindcast_owner::OwnerClientConfig;
+use blindcast_protocol::Timestamp;
+
+use super::{
+    Options, Run,
+    preload::{Preload, preload_catalog},
+};
+use crate::{
+    AccessLink, ActorId, Control, START_TIME, TabSpecification, World, WorldConfig,
+    applications::{AnnouncerApplication, DeviceApplication, ViewerApplication},
+    consensus::ConsensusSignal,
+    engine::HistoryBatch,
+    world::create_enrollment,
+};
+
+/// The initial tabs start in this interval, after the routers have found each other.
+const TAB_START_WINDOW: std::ops::Range<Duration> = Duration::from_secs(1)..Duration::from_secs(6);
+
+/// Time for the initial tabs to register and to be measured.
+const WARM_UP_DURATION: Duration = Duration::from_secs(25);
+
+/// A load's viewers connect in the first half of this time before the load starts.
+const VIEWER_LEAD: Duration = Duration::from_secs(20);
+
+/// Tabs per thread below which synchronization costs more than another thread gains.
+const TABS_PER_THREAD: usize = 1250;
+
+impl<'a> Run<'a> {
+    /// Returns a run at the start of its measured period.
+    pub(super) fn set_up(
+        scenario: &'a Scenario,
+        plan: &'a Plan,
+        options: Options,
+        history: mpsc::SyncSender<HistoryBatch>,
+    ) -> anyhow::Result<Self> {
+        let catalog = MemoryCatalog::default();
+        let mut owners = BTreeSet::new();
+        for content in list_contents(plan).filter(|content| owners.insert(content.owner)) {
+            catalog
+                .apply(
+                    START_TIME,
+                    &create_enrollment(content.get_owner().derive_signing_key().get_public_key()),
+                )
+                .result?;
+        }
+        let preload = if options.has_real_bytes {
+            Preload::default()
+        } else {
+            preload_catalog(scenario, plan, &catalog)?
+        };
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let config = WorldConfig {
+            seed: scenario.seed,
+            router_count: scenario.routers.count,
+            router_link: AccessLink::for_router(
+                scenario.routers.uplink_mbit_s,
+                scenario.routers.rtt_ms,
+            ),
+            // One core is left to the evaluator.
+            thread_count: options
+                .thread_count
+                .unwrap_or((scenario.tabs.count / TABS_PER_THREAD).min(core_count - 1))
+                .max(1),
+            min_peer_rtt: Duration::from_micros((get_min_rtt_ms(scenario) * 1e3) as u64),
+        };
+        let world = World::with_catalog(config, catalog);
+        let (tabs, devices, exposures) = (Vec::new(), Vec::new(), mpsc::channel());
+        let mut run = Self {
+            scenario,
+            plan,
+            options,
+            world,
+            history,
+            exposures,
+            tabs,
+            devices,
+            titles: preload.titles,
+        };
+        run.add_tabs(preload.inventories);
+        if options.has_real_bytes {
+            run.scan_traffic();
+        }
+        run.advance(START_TIME + WARM_UP_DURATION);
+        run.record(EventKind::RevisionSaved { packs: preload.packs });
+        if options.has_real_bytes {
+            run.upload_catalog()?;
+        }
+        let start = run.world.get_time() + VIEWER_LEAD;
+        run.schedule_viewers(start);
+        run.schedule_actions(start);
+        run.advance(Timestamp(start.0 - 1));
+        for (tab, &host) in plan.tabs.iter().zip(&run.tabs).take(plan.initial_tab_count) {
+            run.world.set_behavior(host, tab.behavior);
+        }
+        run.sample_traffic();
+        Ok(run)
+    }
+
+    fn add_tabs(&mut self, mut inventories: Vec<Vec<(blindcast_format::PackRef, u32)>>) {
+        let (scenario, initial_count) = (self.scenario, self.plan.initial_tab_count);
+        let archive_packs = inventories.pop().unwrap_or_default();
+        let mut inventories = inventories.into_iter();
+        for (index, tab) in self.plan.tabs.iter().enumerate() {
+            let host = self.world.add_tab(TabSpecification {
+                index: Some(index),
+                seed: tab.seed,
+                access_link: (&scenario.links[tab.link]).into(),
+                quota_bytes: scenario.tabs.get_quota_bytes(),
+                behavior: if index < initial_count { Behavior::Honest } else { tab.behavior },
+                packs: inventories.next().unwrap_or_default(),
+            });
+            self.tabs.push(host);
+            if index < initial_count {
+                let offset = (TAB_START_WINDOW.end - TAB_START_WINDOW.start)
+                    .mul_f64(index as f64 / initial_count as f64);
+                self.world.schedule_control(
+                    START_TIME + TAB_START_WINDOW.start + offset,
+                    host,
+                    Control::Start,
+                );
+            }
+        }
+        if let Some(mbit_s) = scenario.storage.archive_mbit_s {
+            let host = self.world.add_tab(TabSpecification {
+                index: None,
+                seed: derive_seed(scenario.seed, "archive", &[]),
+                access_link: AccessLink::new(mbit_s, get_min_rtt_ms(scenario)),
+                quota_bytes: u64::MAX / 2,
+                behavior: Behavior::Honest,
+                packs: archive_packs,
+            });
+            self.world.schedule_control(START_TIME + TAB_START_WINDOW.start, host, Control::Start);
+        }
+    }
+
+    /// Checks P5 on every message that a router or a tab receives, and so on all that they store.
+    fn scan_traffic(&mut self) {
+        let scanner = Arc::new(SecretScanner::new(list_contents(self.plan)));
+        for host in self.world.list_routers().into_iter().chain(self.tabs.iter().copied()) {
+            let (scanner, exposures) = (scanner.clone(), self.exposures.0.clone());
+            self.world.intercept_received(host, move |_, message| {
+                if let Some(secret) = scanner.find_secret(&message.encode()) {
+                    exposures.send(format!("{host:?} received {secret}")).ok();
+                }
+                true
+            });
+        }
+    }
+
+    fn upload_catalog(&mut self) -> anyhow::Result<()> {
+        let mut hosts = Vec::new();
+        for content in &self.plan.catalog {
+            let seed = derive_seed(self.scenario.seed, "catalog device", &[content.title as u64]);
+            let host = self.add_device(None, content, seed, self.get_harness_link());
+            self.world.control(host, Control::Start);
+            hosts.push(host);
+        }
+        self.wait_for_exit::<DeviceApplication>(&hosts, "the upload of the catalog")?;
+        for (title, host) in hosts.into_iter().enumerate() {
+            let result =
+                self.world.inspect(host, |device: &mut DeviceApplication| device.result.take());
+            let result = result.expect("a device exits with a result");
+            self.titles.push(
+                result.map_err(|reason| {
+                    anyhow!("cannot save title {title} of the catalog: {reason}")
+                })?,
+            );
+        }
+        Ok(())
+    }
+
+    fn add_device(
+        &mut self,
+        index: Option<usize>,
+        content: &TitleContent,
+        seed: [u8; 32],
+        access_link: AccessLink,
+    ) -> ActorId {
+        let client = OwnerClientConfig {
+            router_urls: self.world.get_router_urls(),
+            seed,
+            is_relay_only: false,
+        };
+        let (content, storage) = (content.clone(), self.scenario.storage.clone());
+        self.world.add_host(
+            DeviceApplication { index, content, storage, client, result: None },
+            access_link,
+        )
+    }
+
+    fn schedule_viewers(&mut self, measurement_start: Timestamp) {
+        for viewers in self.plan.viewers.chunk_by(|left, right| left.load == right.load) {
+            let first_seek =
+                viewers.iter().map(|viewer| viewer.seeks[0].0).min().unwrap_or_default();
+            for (index, plan) in viewers.iter().enumerate() {
+                let (title, router_urls) =
+                    (self.titles[plan.title].clone(), self.world.router_urls.clone());
+                let application =
+                    ViewerApplication { plan: plan.clone(), title, router_urls, measurement_start };
+                let host =
+                    self.world.add_host(application, (&self.scenario.links[plan.link]).into());
+                let offset = (VIEWER_LEAD / 2).mul_f64(index as f64 / viewers.len() as f64);
+                self.world.schedule_control(
+                    self.world.get_time() + first_seek + offset,
+                    host,
+                    Control::Start,
+                );
+            }
+        }
+    }
+
+    fn schedule_actions(&mut self, start: Timestamp) {
+        for (index, device) in self.plan.devices.iter().enumerate() {
+            let host = self.add_device(
+                Some(index),
+                &device.content,
+                device.seed,
+                (&self.scenario.links[device.link]).into(),
+            );
+            self.devices.push(host);
+        }
+        for &(offset, action) in &self.plan.actions {
+            let (time, consensus) = (start + offset, self.world.consensus);
+            let (host, control) = match action {
+                Action::StartTab { tab } => (self.tabs[tab], Control::Start),
+                Action::StopTab { tab, is_silent } => (self.tabs[tab], Control::Stop { is_silent }),
+                Action::PauseTab { tab } => (self.tabs[tab], Control::Pause),
+                Action::ResumeTab { tab } => (self.tabs[tab], Control::Resume),
+                Action::StartUpload { device } => (self.devices[device], Control::Start),
+                Action::AbortUpload { device } => {
+                    (self.devices[device], Control::Stop { is_silent: false })
+                }
+                Action::Announce { title } => {
+                    let (content, router_urls) =
+                        (self.plan.catalog[title].clone(), self.world.router_urls.clone());
+                    let application =
+                        AnnouncerApplication { content, router_urls, is_answered: false };
+                    (self.world.add_host(application, self.get_harness_link()), Control::Start)
+                }
+                Action::StartRouterFault { fault } => {
+                    let plan = self.plan.router_faults[fault].clone();
+                    self.world.engine.send(
+                        consensus,
+                        time,
+                        ConsensusSignal::StartFault { fault, plan }.into(),
+                    );
+                    continue;
+                }
+                Action::EndRouterFault { fault } => {
+                    self.world.engine.send(
+                        consensus,
+                        time,
+                        ConsensusSignal::EndFault { fault }.into(),
+                    );
+                    continue;
+                }
+            };
+            self.world.schedule_control(time, host, control);
+        }
+    }
+}
+
+fn list_contents(plan: &Plan) -> impl Iterator<Item = &TitleContent> {
+    plan.catalog.iter().chain(plan.devices.iter().map(|device| &device.content))
+}
+
+pub(super) fn get_min_rtt_ms(scenario: &Scenario) -> f64 {
+    scenario.links.iter().map(|link| link.rtt_ms).fold(f64::INFINITY, f64::min)
+}

@@ -1,0 +1,330 @@
+//! Small randomized fault scenarios with real bytes, one per seed.
+//!
+//! Every scenario is survivable: the system has no excuse for any violation or failed upload.
+
+use std::{collections::BTreeMap, fmt, ops::Range};
+
+use blindcast_harness::{
+    Report, Scenario,
+    random::create_rng,
+    scenario::{
+        Catalog, Direction, Distribution, Fault, LinkClass, Load, PremiereLoad, RouterFault,
+        RouterTarget, Routers, SeekLoad, Storage, TabFault, Tabs, UploadLoad,
+    },
+    workload::LEASE_DURATION,
+};
+use rand::{RngExt, rngs::StdRng};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::{Options, simulate};
+
+const DURATION_S: f64 = 100.0;
+const VIDEO_MBIT_S: f64 = 0.4;
+const TITLE_DURATION_S: f64 = 40.0;
+const TITLE_COUNT: usize = 3;
+const UPLOAD_DURATION_S: f64 = 24.0;
+
+/// Seconds after all routers have restarted in which no seek is planned.
+const RESTART_ALLOWANCE_S: f64 = 5.0;
+
+/// The situation that a scenario provokes, on top of churn, seeks and router faults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Theme {
+    /// Devices reserve the same packs, or commit overlapping revisions, while routers fail.
+    RacingUploads,
+    /// A title is uploaded again just as the packs of its aborted upload are collected.
+    LateCollection,
+    /// Holders depart faster than a slow upload proceeds.
+    LongUpload,
+    /// Tabs return to a nearly full cluster, so coordinators with different views delete replicas.
+    SurplusDeletion,
+    /// The same, with tabs that claim replicas which they have discarded.
+    FalseSurplus,
+    /// Tabs corrupt, stall and discard, also as caches of a premiere.
+    DishonestTabs,
+    /// Many tabs close or pause at once, and later register again.
+    MassAbsence,
+    /// A majority of the routers fails, or all of them do.
+    QuorumLoss,
+}
+
+impl Theme {
+    pub const ALL: [Self; 8] = [
+        Self::RacingUploads,
+        Self::LateCollection,
+        Self::LongUpload,
+        Self::SurplusDeletion,
+        Self::FalseSurplus,
+        Self::DishonestTabs,
+        Self::MassAbsence,
+        Self::QuorumLoss,
+    ];
+
+    fn from_seed(seed: u64) -> Self {
+        Self::ALL[(seed % Self::ALL.len() as u64) as usize]
+    }
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct SweepReport {
+    pub seed_count: usize,
+    /// For each occurrence, the number of seeds in which it happened.
+    pub coverage: BTreeMap<&'static str, usize>,
+    pub failures: Vec<SweepFailure>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct SweepFailure {
+    pub seed: u64,
+    pub theme: Theme,
+    pub problems: Vec<String>,
+}
+
+/// Runs the scenario of each seed, on all cores.
+pub fn run_sweep(seeds: Range<u64>) -> SweepReport {
+    let results: Vec<_> = seeds.into_par_iter().map(|seed| (seed, run_seed(seed))).collect();
+    let mut sweep = SweepReport { seed_count: results.len(), ..SweepReport::default() };
+    for (seed, result) in results {
+        let problems = result.as_ref().map_or_else(|error| vec![error.clone()], list_problems);
+        for (name, has_occurred) in result.iter().flat_map(list_occurrences) {
+            *sweep.coverage.entry(name).or_default() += usize::from(has_occurred);
+        }
+        if !problems.is_empty() {
+            sweep.failures.push(SweepFailure { seed, theme: Theme::from_seed(seed), problems });
+        }
+    }
+    sweep
+}
+
+fn run_seed(seed: u64) -> Result<Report, String> {
+    let options = Options { thread_count: Some(1), has_real_bytes: true, prints_progress: false };
+    match std::panic::catch_unwind(|| simulate(&generate_scenario(seed), options)) {
+        Ok(result) => result.map_err(|error| format!("{error:#}")),
+        Err(_) => Err("a node panicked".into()),
+    }
+}
+
+fn list_problems(report: &Report) -> Vec<String> {
+    let violations = report
+        .violations
+        .iter()
+        .map(|(promise, count, examples)| format!("{promise:?} ({count}): {}", examples[0]));
+    let missing_count = report.harness.missing_seek_count;
+    let incomplete = (missing_count > 0).then(|| format!("{missing_count} seeks did not end"));
+    violations.chain(report.upload.errors.iter().cloned()).chain(incomplete).collect()
+}
+
+fn list_occurrences(report: &Report) -> [(&'static str, bool); 7] {
+    let is_counted = |name: &str| {
+        let routers = report.extra["sim"]["routers"].as_array().into_iter().flatten();
+        routers.filter_map(|router| router["repair"][name].as_u64()).any(|count| count > 0)
+    };
+    [
+        ("surplus replica deleted", is_counted("deleted_replica_count")),
+        ("abandoned pack collected", is_counted("collected_replica_count")),
+        ("challenge failed", is_counted("failed_challenge_count")),
+        ("silent tab answered again", is_counted("false_silent_count")),
+        ("pack lost its last replica", report.durability.last_replica_loss_count > 0),
+        ("pack reconstructed", report.durability.reconstructed_chunk_count > 0),
+        ("seek served from a cache", report.seek.figures.cache_hit_ratio > 0.0),
+    ]
+}
+
+impl fmt::Display for SweepReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for SweepFailure { seed, theme, problems } in &self.failures {
+            writeln!(formatter, "seed {seed} ({theme:?}): {}", problems.join("; "))?;
+            writeln!(
+                formatter,
+                "  replay: blindcast sweep --print {seed} > seed.toml && blindcast sim seed.toml --real-bytes"
+            )?;
+        }
+        for (name, count) in &self.coverage {
+            writeln!(formatter, "{name}: {count} seeds")?;
+        }
+        writeln!(formatter, "{} of {} seeds failed", self.failures.len(), self.seed_count)
+    }
+}
+
+pub fn generate_scenario(seed: u64) -> Scenario {
+    let rng = &mut create_rng(seed, "sweep", &[]);
+    let theme = Theme::from_seed(seed);
+    let mut scenario = generate_base(seed, theme, rng);
+    let mut upload = UploadLoad {
+        start_s: rng.random_range(2.0..20.0),
+        title_count: 2,
+        title_duration_s: UPLOAD_DURATION_S,
+        device_count: rng.random_range(2..=3),
+        abort_ratio: 0.3,
+        changed_segment_ratio: if rng.random() { 0.0 } else { 0.3 },
+        stagger_s: rng.random_range(0.0..0.5),
+    };
+    let mut first_fault_s = upload.start_s + rng.random_range(0.0..3.0);
+    let absence = |rng: &mut StdRng, at_s, ratio| TabFault {
+        at_s,
+        ratio,
+        window_s: rng.random_range(0.0..4.0),
+        suppress_arrivals_s: 0.0,
+        duration_s: Some(rng.random_range(4.0..25.0)),
+    };
+    match theme {
+        Theme::RacingUploads | Theme::QuorumLoss => {}
+        Theme::LateCollection => {
+            (upload.device_count, upload.abort_ratio, upload.title_count) = (2, 0.6, 3);
+            upload.stagger_s = LEASE_DURATION.as_secs_f64() + rng.random_range(-1.0..2.0);
+            first_fault_s = upload.start_s + upload.stagger_s - rng.random_range(0.0..4.0);
+        }
+        Theme::LongUpload => {
+            scenario.tabs.lifetime = Distribution::Exponential { mean_s: 100.0 };
+            scenario.tabs.count += 15;
+            upload.title_duration_s *= 5.0;
+            upload.title_count = 1;
+        }
+        Theme::SurplusDeletion | Theme::FalseSurplus => {
+            scenario.tabs.lifetime = Distribution::Exponential { mean_s: 2000.0 };
+            scenario.tabs.discard_ratio = if theme == Theme::FalseSurplus { 0.1 } else { 0.0 };
+            let catalog_mib = TITLE_COUNT as f64 * TITLE_DURATION_S * VIDEO_MBIT_S / 8.0;
+            scenario.tabs.quota_mib =
+                3.0 * catalog_mib * rng.random_range(2.6..3.2) / scenario.tabs.count as f64;
+            for at_s in [5.0, 25.0, 45.0, 65.0] {
+                scenario.faults.push(Fault::CloseTabs(absence(rng, at_s, 0.25)));
+            }
+            (upload.title_count, first_fault_s) = (0, rng.random_range(15.0..35.0));
+        }
+        Theme::DishonestTabs => {
+            (scenario.tabs.corrupt_ratio, scenario.tabs.stall_ratio, scenario.tabs.discard_ratio) =
+                (0.05, 0.04, 0.03);
+        }
+        Theme::MassAbsence => {
+            let (at_s, ratio) = (rng.random_range(5.0..50.0), rng.random_range(0.2..0.6));
+            let fault = absence(rng, at_s, ratio);
+            scenario.faults.push(if rng.random() {
+                Fault::CloseTabs(fault)
+            } else {
+                Fault::PauseTabs(fault)
+            });
+        }
+    }
+    scenario.loads.push(Load::Upload(upload));
+    add_router_faults(&mut scenario, theme, first_fault_s, rng);
+    scenario
+}
+
+fn generate_base(seed: u64, theme: Theme, rng: &mut StdRng) -> Scenario {
+    let link = |share, uplink_mbit_s, rtt_ms, loss_ratio, relay_only| LinkClass {
+        share,
+        uplink_mbit_s,
+        downlink_mbit_s: 100.0,
+        rtt_ms,
+        loss_ratio,
+        relay_only,
+    };
+    let slow_uplink_mbit_s = if theme == Theme::LongUpload { 2.0 } else { 5.0 };
+    Scenario {
+        name: format!("sweep {theme:?}"),
+        seed,
+        duration_s: DURATION_S,
+        routers: Routers {
+            count: rng.random_range(3..=6),
+            uplink_mbit_s: 100.0,
+            rtt_ms: rng.random_range(0.0..20.0),
+        },
+        tabs: Tabs {
+            count: rng.random_range(20..=36),
+            quota_mib: 8.0,
+            lifetime: Distribution::Weibull {
+                mean_s: rng.random_range(300.0..1000.0),
+                shape: rng.random_range(0.6..1.2),
+            },
+            silent_departure_ratio: rng.random(),
+            return_ratio: rng.random(),
+            return_delay: Some(Distribution::Exponential { mean_s: 10.0 }),
+            corrupt_ratio: 0.0,
+            stall_ratio: 0.0,
+            discard_ratio: 0.0,
+        },
+        links: vec![
+            link(0.55, 30.0, rng.random_range(5.0..40.0), 0.0, false),
+            link(0.4, slow_uplink_mbit_s, rng.random_range(30.0..70.0), 0.0005, false),
+            link(0.05, 15.0, 45.0, 0.0, true),
+        ],
+        catalog: Catalog {
+            owner_count: 2,
+            title_count: TITLE_COUNT,
+            title_duration_s: TITLE_DURATION_S,
+            segment_duration_s: 2.0,
+            video_mbit_s: VIDEO_MBIT_S,
+            video_size_cv: 0.3,
+            audio_kbit_s: 32.0,
+            subtitle_track_count: 1,
+        },
+        storage: Storage { pack_mib: Some(0.25), ..Storage::default() },
+        loads: Vec::new(),
+        faults: Vec::new(),
+    }
+}
+
+/// Adds router faults one after another, and seeks at all times when some router is running.
+fn add_router_faults(scenario: &mut Scenario, theme: Theme, mut at_s: f64, rng: &mut StdRng) {
+    let router_count = scenario.routers.count;
+    let mut seeks_from_s = 0.0;
+    while at_s < DURATION_S - 15.0 {
+        let duration_s = if rng.random_bool(0.25) {
+            rng.random_range(0.1..1.5)
+        } else {
+            rng.random_range(2.0..15.0)
+        };
+        let count = if theme == Theme::QuorumLoss {
+            rng.random_range(router_count / 2 + 1..=router_count)
+        } else {
+            1
+        };
+        let fault = RouterFault {
+            at_s,
+            count,
+            target: if rng.random() { RouterTarget::Leader } else { RouterTarget::Random },
+            direction: [Direction::Both, Direction::Inbound, Direction::Outbound]
+                [rng.random_range(0..3)],
+            duration_s: Some(duration_s),
+        };
+        // Erasing a majority of the disks loses the catalog, which only a backup restores.
+        let kinds =
+            [Fault::KillRouter, Fault::PauseRouter, Fault::PartitionRouter, Fault::WipeRouter];
+        scenario.faults.push(kinds[rng.random_range(0..if count == 1 { 4 } else { 3 })](fault));
+        if count == router_count {
+            add_seeks(scenario, seeks_from_s..at_s - 2.0);
+            seeks_from_s = at_s + duration_s + RESTART_ALLOWANCE_S;
+        }
+        at_s += duration_s + rng.random_range(6.0..25.0);
+    }
+    add_seeks(scenario, seeks_from_s..DURATION_S);
+    if seeks_from_s < DURATION_S - 5.0 {
+        scenario.loads.push(Load::Premiere(PremiereLoad {
+            start_s: rng.random_range(seeks_from_s..DURATION_S - 5.0),
+            window_s: 3.0,
+            viewer_count: 16,
+            play_s: 6.0,
+            title_index: 0,
+            position_ratio: rng.random(),
+            announced: rng.random_bool(0.25),
+            sharing_ratio: 0.3,
+        }));
+    }
+}
+
+fn add_seeks(scenario: &mut Scenario, period_s: Range<f64>) {
+    if period_s.is_empty() {
+        return;
+    }
+    let (start_s, duration_s) = (period_s.start, period_s.end - period_s.start);
+    scenario.loads.push(Load::Seek(SeekLoad {
+        start_s,
+        duration_s,
+        viewer_count: 8,
+        seeks_per_s: 2.0,
+        zipf_exponent: 0.5,
+        play_s: 3.0,
+    }));
+}
