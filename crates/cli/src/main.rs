@@ -3,12 +3,17 @@
 //! It starts no runtime and no thread, because each command has its own memory budget.
 
 mod logging;
+mod runtime;
+mod viewer;
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{io::Write, path::PathBuf, process::ExitCode};
 
 use clap::{CommandFactory, Parser};
 
-use crate::logging::{LogOptions, initialize_logging};
+use crate::{
+    logging::{LogOptions, initialize_logging},
+    runtime::{print_report, run_interruptibly, run_until_signal},
+};
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -34,17 +39,34 @@ struct GlobalOptions {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Write the segment at a time as a playable MP4
+    Seek(viewer::SeekOptions),
+    /// Write everything that a link grants to a file
+    Download(viewer::DownloadOptions),
+    /// Serve a link as a loopback HLS URL for mpv, VLC or ffplay
+    Play(viewer::PlayOptions),
+    #[command(flatten)]
+    Publisher(blindcast_publisher::Command),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
 
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     initialize_logging(&arguments.log, "warn,blindcast=info")?;
+    let (config_path, is_json) = (arguments.global.config.as_deref(), arguments.global.json);
     match arguments.command {
+        Command::Seek(options) => {
+            print_report(&run_interruptibly(viewer::run_seek(options, config_path))?, is_json)
+        }
+        Command::Download(options) => {
+            print_report(&run_interruptibly(viewer::run_download(options, config_path))?, is_json)
+        }
+        Command::Play(options) => run_until_signal(viewer::run_play(options, config_path, is_json)),
+        Command::Publisher(command) => blindcast_publisher::run(command, config_path, is_json),
         Command::Completions { shell } => {
-            let mut command = Arguments::command();
-            clap_complete::generate(shell, &mut command, "blindcast", &mut std::io::stdout());
-            Ok(())
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "blindcast", &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
         }
     }
 }
@@ -61,5 +83,15 @@ fn main() -> ExitCode {
             }
             ExitCode::FAILURE
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn has_no_conflicting_commands_or_options() {
+        Arguments::command().debug_assert();
     }
 }
