@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use blindcast_store::{CLUSTER_NAME, IDENTITY_NAME, parse_record_name};
+use blindcast_store::{CLUSTER_NAME, IDENTITY_NAME, parse_manifest_name, parse_record_name};
 use object_store::{
     ObjectStore, aws::AmazonS3Builder, local::LocalFileSystem, prefix::PrefixStore,
 };
@@ -75,6 +75,7 @@ fn is_staging_name(name: &str) -> bool {
     name.split_once('#').is_some_and(|(target, number)| {
         number.parse::<u32>().is_ok()
             && (parse_record_name(target).is_some()
+                || parse_manifest_name(target).is_some()
                 || [IDENTITY_NAME, CLUSTER_NAME].contains(&target))
     })
 }

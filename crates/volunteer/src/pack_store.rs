@@ -5,18 +5,19 @@
 use std::{error::Error, io};
 
 use anyhow::{Context, bail};
-use blindcast_format::{BlockRange, ClusterId, PackRef, SigningKey, Slice};
+use blindcast_format::{BlockRange, ClusterId, MerkleRoot, PackRef, SigningKey, Slice};
 use blindcast_store::{
-    CLUSTER_NAME, IDENTITY_NAME, RecordError, SlicePlan, create_record_prefix, decode_cluster,
-    decode_identity, encode_cluster, encode_identity, format_record_name, get_record_length,
-    parse_record_name, verify_record,
+    CLUSTER_NAME, IDENTITY_NAME, SlicePlan, create_record_prefix, decode_cluster, decode_identity,
+    encode_cluster, encode_identity, encode_manifest, format_manifest_name, format_record_name,
+    get_record_length, parse_manifest_name, parse_record_name, verify_record,
 };
+use blindcast_tab::{TabConfig, TabLimits};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use object_store::{ObjectMeta, ObjectStoreExt, PutPayload, path::Path};
+use object_store::{ObjectStoreExt, PutPayload, path::Path};
 use tokio::task::spawn_blocking;
 
-use crate::Location;
+use crate::{Location, Store, StoreError};
 
 /// How much of each record is checked when a store opens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,19 +25,6 @@ pub enum InventoryCheck {
     /// Only the listed length, which is the only check that an archive's size permits.
     Length,
     Content,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum StoreError {
-    #[error("the record does not exist")]
-    Missing,
-    #[error("no space is left in the store")]
-    Full,
-    #[error(transparent)]
-    Invalid(#[from] RecordError),
-    /// The record may be intact.
-    #[error(transparent)]
-    Unavailable(object_store::Error),
 }
 
 impl From<object_store::Error> for StoreError {
@@ -49,7 +37,7 @@ impl From<object_store::Error> for StoreError {
         match error {
             object_store::Error::NotFound { .. } => Self::Missing,
             _ if is_full => Self::Full,
-            _ => Self::Unavailable(error),
+            _ => Self::Unavailable(error.into()),
         }
     }
 }
@@ -60,6 +48,18 @@ pub struct Inventory {
     pub cluster: Option<ClusterId>,
     /// Intact packs, by ascending serial.
     pub packs: Vec<PackRef>,
+    pub manifests: Vec<MerkleRoot>,
+}
+
+impl Inventory {
+    pub fn into_tab_config(self, router_urls: Vec<String>, limits: TabLimits) -> TabConfig {
+        TabConfig {
+            cluster: self.cluster,
+            inventory: self.packs,
+            limits,
+            ..TabConfig::new(router_urls, self.identity, rand::random(), limits.quota_bytes)
+        }
+    }
 }
 
 pub struct PackStore {
@@ -96,7 +96,7 @@ impl PackStore {
         let cluster = self.read_file(CLUSTER_NAME).await?;
         let cluster =
             cluster.as_deref().map(decode_cluster).transpose().context("invalid cluster file")?;
-        let records = self.list_records().await?;
+        let (records, manifests) = self.list_files().await?;
         if cluster.is_none() && !records.is_empty() {
             bail!("it has {} packs but no cluster file", records.len());
         }
@@ -116,17 +116,20 @@ impl PackStore {
                 SigningKey::from_seed(&identity_seed)
             }
         };
-        Ok(Inventory { identity, cluster, packs })
+        Ok(Inventory { identity, cluster, packs, manifests })
     }
 
-    async fn list_records(&self) -> Result<Vec<(PackRef, u64)>, StoreError> {
-        let parse =
-            |file: ObjectMeta| Some((parse_record_name(file.location.as_ref())?, file.size));
-        let files = self.location.objects.list(None);
-        let mut records: Vec<_> =
-            files.try_filter_map(|file| std::future::ready(Ok(parse(file)))).try_collect().await?;
+    /// Returns each record with its file length, and the roots of the manifests.
+    async fn list_files(&self) -> Result<(Vec<(PackRef, u64)>, Vec<MerkleRoot>), StoreError> {
+        let (mut records, mut manifests) = (Vec::new(), Vec::new());
+        let mut files = self.location.objects.list(None);
+        while let Some(file) = files.try_next().await? {
+            let name = file.location.as_ref();
+            records.extend(parse_record_name(name).map(|pack| (pack, file.size)));
+            manifests.extend(parse_manifest_name(name));
+        }
         records.sort_unstable();
-        Ok(records)
+        Ok((records, manifests))
     }
 
     /// Returns whether the record is intact.
@@ -145,13 +148,26 @@ impl PackStore {
         Ok(spawn_blocking(move || verify_record(&pack, &record)).await?.is_ok())
     }
 
-    /// Records which cluster's serials the store holds. Must complete before the first pack write.
-    pub async fn bind_cluster(&self, cluster: ClusterId) -> Result<(), StoreError> {
+    async fn read_file(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        match self.location.objects.get(&Path::from(name)).await {
+            Ok(file) => Ok(Some(file.bytes().await?)),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn write_file(&self, name: &str, content: PutPayload) -> Result<(), StoreError> {
+        self.location.objects.put(&Path::from(name), content).await?;
+        Ok(())
+    }
+}
+
+impl Store for PackStore {
+    async fn bind_cluster(&self, cluster: ClusterId) -> Result<(), StoreError> {
         self.write_file(CLUSTER_NAME, encode_cluster(&cluster).into()).await
     }
 
-    /// Recomputes the pack ID and the chunk IDs, then writes the record and flushes it.
-    pub async fn write_pack(&self, pack: PackRef, bytes: Bytes) -> Result<(), StoreError> {
+    async fn write_pack(&self, pack: PackRef, bytes: Bytes) -> Result<(), StoreError> {
         let pack_bytes = bytes.clone();
         let prefix = spawn_blocking(move || create_record_prefix(&pack, &pack_bytes))
             .await
@@ -160,9 +176,7 @@ impl PackStore {
         self.write_file(&format_record_name(&pack), record).await
     }
 
-    /// Returns verified blocks with their proof. Deletes a record that turns out to be damaged and
-    /// reports it as missing.
-    pub async fn read_slice(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
+    async fn read_slice(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
         let plan = SlicePlan::new(pack, blocks)?;
         let path = Path::from(format_record_name(&pack));
         let ranges = [plan.get_prefix_range(), plan.get_payload_range()];
@@ -182,24 +196,14 @@ impl PackStore {
         Err(StoreError::Missing)
     }
 
-    /// Succeeds if the record does not exist.
-    pub async fn delete_pack(&self, pack: PackRef) -> Result<(), StoreError> {
+    async fn delete_pack(&self, pack: PackRef) -> Result<(), StoreError> {
         match self.location.objects.delete(&Path::from(format_record_name(&pack))).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(error.into()),
         }
     }
 
-    async fn read_file(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        match self.location.objects.get(&Path::from(name)).await {
-            Ok(file) => Ok(Some(file.bytes().await?)),
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    async fn write_file(&self, name: &str, content: PutPayload) -> Result<(), StoreError> {
-        self.location.objects.put(&Path::from(name), content).await?;
-        Ok(())
+    async fn write_manifest(&self, root: MerkleRoot, bytes: Bytes) -> Result<(), StoreError> {
+        self.write_file(&format_manifest_name(&root), encode_manifest(&bytes).into()).await
     }
 }

@@ -1,0 +1,62 @@
+//! Runtime and lifetime of a tab or archive process.
+
+use std::{io, sync::Arc, time::Duration};
+
+use blindcast_native::DriverConfig;
+use blindcast_tab::{Tab, TabConfig};
+use tokio::{
+    runtime::{Builder, Runtime},
+    signal::unix::{SignalKind, signal},
+};
+
+use crate::{PackStore, serve_store};
+
+/// Exceeds a tab's usual number of concurrent writes, so that a read rarely waits for an fsync.
+const MAX_DISK_THREAD_COUNT: usize = 24;
+
+/// An idle tab has only its network thread.
+const DISK_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns a runtime with one network thread, and disk threads on demand.
+pub fn create_runtime() -> io::Result<Runtime> {
+    Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(MAX_DISK_THREAD_COUNT)
+        .thread_keep_alive(DISK_THREAD_IDLE_TIMEOUT)
+        .build()
+}
+
+/// Returns a future that completes when the process receives SIGTERM or SIGINT.
+pub fn listen_for_termination() -> io::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// Serves `store` until SIGTERM or SIGINT.
+pub(crate) async fn run_node(
+    config: TabConfig,
+    driver_config: DriverConfig,
+    store: PackStore,
+) -> anyhow::Result<()> {
+    let termination = listen_for_termination()?;
+    tracing::info!(
+        id = %config.identity.get_public_key().to_peer_id(),
+        pack_count = config.inventory.len(),
+        quota_bytes = config.limits.quota_bytes,
+        "opened the store"
+    );
+    let tab = Tab::new(config, blindcast_native::get_time());
+    let (handle, events) = blindcast_native::spawn(tab, driver_config)?;
+    tokio::select! {
+        result = serve_store(handle.clone(), events, Arc::new(store)) => result?,
+        () = termination => {}
+    }
+    handle.shutdown().await;
+    Ok(())
+}
