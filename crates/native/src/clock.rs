@@ -5,7 +5,7 @@ use std::{
         LazyLock,
         atomic::{AtomicU64, Ordering},
     },
-    time::{Instant, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use blindcast_protocol::Timestamp;
@@ -27,6 +27,21 @@ pub fn get_time() -> Timestamp {
         START_OFFSET_US.fetch_max(offset_us, Ordering::Relaxed);
     }
     Timestamp(START_OFFSET_US.load(Ordering::Relaxed) + elapsed_us)
+}
+
+/// One moment on both clocks, for libraries that take an `Instant`.
+static ORIGIN: LazyLock<(Timestamp, Instant)> = LazyLock::new(|| {
+    let now = get_time();
+    (Timestamp(START_OFFSET_US.load(Ordering::Relaxed).min(now.0)), *START)
+});
+
+pub(crate) fn to_instant(time: Timestamp) -> Instant {
+    ORIGIN.1 + (time - ORIGIN.0)
+}
+
+/// Rounds up, so that a library's deadline has passed at the returned time.
+pub(crate) fn to_timestamp(instant: Instant) -> Timestamp {
+    ORIGIN.0 + (instant.saturating_duration_since(ORIGIN.1) + Duration::from_nanos(999))
 }
 
 /// Returns the earliest of the times that are set.

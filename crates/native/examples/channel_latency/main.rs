@@ -28,9 +28,11 @@ struct Arguments {
     rtt_ms: u64,
     #[arg(long, default_value_t = 0.0)]
     loss_ratio: f64,
-    /// Uses the native driver's shaper at this rate instead of the proxy.
+    #[arg(long, default_value_t = 100)]
+    mbit_s: u64,
+    /// Uses the native driver's shaper instead of the proxy.
     #[arg(long)]
-    shaper_mbit_s: Option<u64>,
+    shaper: bool,
     #[arg(long, value_delimiter = ',', default_value = "1,64,256,1024,2048")]
     sizes_kib: Vec<usize>,
     #[arg(long, default_value_t = 5)]
@@ -120,12 +122,11 @@ async fn measure(
     length: usize,
     seed: u64,
 ) -> [Duration; 2] {
-    let &Arguments { rtt_ms, loss_ratio, shaper_mbit_s, trace, .. } = arguments;
+    let &Arguments { rtt_ms, loss_ratio, mbit_s, shaper, .. } = arguments;
     let rtt = Duration::from_millis(rtt_ms);
-    let create_config = |loss_ratio| {
-        shaper_mbit_s
-            .map(|mbit_s| create_shape(rtt_ms, mbit_s, loss_ratio, seed))
-            .unwrap_or_default()
+    let create_config = |loss_ratio| match shaper {
+        true => create_shape(rtt_ms, mbit_s, loss_ratio, seed),
+        false => DriverConfig::default(),
     };
     viewer.reset(create_config(loss_ratio)).await;
     tab.reset(create_config(0.0)).await;
@@ -134,7 +135,7 @@ async fn measure(
     // Lets a browser's pooled candidates complete, and the last connection close.
     tokio::time::sleep(Duration::from_millis(200)).await;
 
-    let proxy = shaper_mbit_s.is_none().then(|| Proxy::start(rtt, loss_ratio, seed, trace));
+    let proxy = (!shaper).then(|| Proxy::start(arguments, seed));
     let signal = |index, description: SessionDescription| {
         let description =
             proxy.as_ref().map_or(description.clone(), |p| p.intercept(index, &description));

@@ -1,4 +1,4 @@
-//! A UDP path with delay and loss that is independent of the driver's shaper.
+//! A UDP path with a rate, a delay and loss that is independent of the driver's shaper.
 
 use std::{
     net::{SocketAddr, UdpSocket},
@@ -11,6 +11,10 @@ use blindcast_protocol::signal::SessionDescription;
 use blindcast_transport::{Candidate, CandidateAddress, CandidateKind, Description};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
+use crate::Arguments;
+
+const BUFFER_DURATION: Duration = Duration::from_millis(50);
+
 /// Stands between peers 0 and 1. Its threads end when it is dropped.
 pub(crate) struct Proxy {
     /// The address that represents each peer to the other one.
@@ -19,7 +23,9 @@ pub(crate) struct Proxy {
 }
 
 impl Proxy {
-    pub(crate) fn start(rtt: Duration, loss_ratio: f64, seed: u64, is_traced: bool) -> Self {
+    pub(crate) fn start(arguments: &Arguments, seed: u64) -> Self {
+        let &Arguments { rtt_ms, mbit_s, loss_ratio, trace: is_traced, .. } = arguments;
+        let rtt = Duration::from_millis(rtt_ms);
         let sockets = [(); 2].map(|()| Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap()));
         let peer_addresses: Arc<[OnceLock<SocketAddr>; 2]> = Arc::default();
         let start = Instant::now();
@@ -32,16 +38,20 @@ impl Proxy {
             thread::spawn(move || {
                 let mut rng = StdRng::seed_from_u64(2 * seed + receiver as u64);
                 let mut buffer = [0; 2048];
+                let mut idle_time = start;
                 while let (result, Some(addresses)) = (input.recv(&mut buffer), addresses.upgrade())
                 {
                     if let (Ok(length), Some(&address)) = (result, addresses[receiver].get())
+                        && idle_time < Instant::now() + BUFFER_DURATION
                         && !rng.random_bool(loss_ratio)
                     {
                         if is_traced {
                             let (time, first) = (start.elapsed(), &buffer[..2]);
                             println!("{time:>8.1?} to {receiver}: {length} bytes, {first:02x?}");
                         }
-                        let due_time = Instant::now() + rtt / 2;
+                        let duration = Duration::from_nanos((length as u64 + 28) * 8000 / mbit_s);
+                        idle_time = idle_time.max(Instant::now()) + duration;
+                        let due_time = idle_time + rtt / 2;
                         queue.send((due_time, address, buffer[..length].to_vec())).unwrap();
                     }
                 }

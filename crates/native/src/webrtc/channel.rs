@@ -6,11 +6,11 @@ use blindcast_protocol::{Input, LinkId, Timestamp};
 use blindcast_transport::{
     Candidate, Description, DescriptionError, DtlsRole, MAX_BUFFERED_LENGTH,
 };
+use is::{IceCreds, stun::StunMessage};
 
 use super::{
     dtls::{BUFFER_LENGTH, DtlsEvent, DtlsSession, Identity},
     ice::{IceAgent, Ufrag},
-    stun::Binding,
     udp::DatagramQueue,
 };
 use crate::{
@@ -86,6 +86,8 @@ pub(super) struct Channel {
     dtls: Option<Box<DtlsSession>>,
     sctp: Option<Association>,
     is_open: bool,
+    /// The time of the last authenticated datagram.
+    last_receive_time: Timestamp,
     close_deadline: Option<Timestamp>,
     /// The multiplexer has no further frames.
     is_sending_finished: bool,
@@ -103,6 +105,7 @@ impl Channel {
             dtls: None,
             sctp: None,
             is_open: false,
+            last_receive_time: Timestamp::default(),
             close_deadline: None,
             is_sending_finished: false,
             armed_time: None,
@@ -118,7 +121,7 @@ impl Channel {
         fingerprint: [u8; 32],
         candidates: Vec<Candidate>,
     ) -> Description {
-        let (ufrag, password) = self.ice.get_credentials();
+        let IceCreds { ufrag, pass: password } = self.ice.get_credentials();
         let role = match &self.remote {
             Some(remote) if remote.is_dtls_client => DtlsRole::Server,
             Some(_) => DtlsRole::Client,
@@ -156,9 +159,13 @@ impl Channel {
         &mut self,
         now: Timestamp,
         source: SocketAddr,
-        message: &Binding<'_>,
+        message: StunMessage<'_>,
     ) -> bool {
-        self.ice.handle_message(now, source, message)
+        let is_authentic = self.ice.handle_message(now, source, message);
+        if is_authentic {
+            self.last_receive_time = now;
+        }
+        is_authentic
     }
 
     pub(super) fn handle_dtls(
@@ -167,7 +174,7 @@ impl Channel {
         source: SocketAddr,
         datagram: &[u8],
     ) -> Result<(), ChannelError> {
-        if !self.ice.list_addresses().any(|address| address == source) {
+        if !self.ice.get_addresses().contains(&source) {
             return Ok(());
         }
         if let Some(dtls) = &mut self.dtls {
@@ -216,7 +223,7 @@ impl Channel {
 
     fn get_failure_deadline(&self) -> Option<Timestamp> {
         if self.is_open {
-            Some(self.ice.get_last_receive_time() + SILENCE_TIMEOUT)
+            Some(self.last_receive_time + SILENCE_TIMEOUT)
         } else {
             self.remote.as_ref().map(|remote| remote.connect_deadline)
         }
@@ -294,7 +301,7 @@ impl Channel {
                 }
                 Some(DtlsEvent::Connected) => drop(start_sctp(&mut self.sctp, now)),
                 Some(DtlsEvent::Received(packet)) => {
-                    self.ice.record_receive(now);
+                    self.last_receive_time = now;
                     let sctp = start_sctp(&mut self.sctp, now);
                     let input_count = context.inputs.len();
                     sctp.handle_packet(now, packet, |frame| context.receive_frame(link, frame))?;

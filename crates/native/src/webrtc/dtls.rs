@@ -2,13 +2,14 @@
 
 use std::{
     sync::{Arc, OnceLock},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use blindcast_protocol::Timestamp;
 use dimpl::{Config, Dtls, DtlsCertificate, NamedGroup, Output, certificate};
 
 use super::channel::ChannelError;
+use crate::clock::{to_instant, to_timestamp};
 
 /// Bytes of a datagram: one full SCTP packet in one record.
 const MTU: usize = 1228;
@@ -69,8 +70,6 @@ pub(super) struct DtlsSession {
     dtls: Dtls,
     remote_fingerprint: [u8; 32],
     is_peer_verified: bool,
-    /// One moment on both clocks.
-    origin: (Timestamp, Instant),
     /// The last time that `dtls` was given.
     clock_time: Timestamp,
     deadline: Timestamp,
@@ -85,7 +84,7 @@ impl DtlsSession {
         is_client: bool,
         rtt: Duration,
     ) -> Result<Self, ChannelError> {
-        let instant = Instant::now();
+        let instant = to_instant(now);
         let mut dtls = Dtls::new_auto(get_config(rtt), identity.certificate.clone(), instant);
         dtls.set_active(is_client);
         dtls.handle_timeout(instant)?;
@@ -93,7 +92,6 @@ impl DtlsSession {
             dtls,
             remote_fingerprint,
             is_peer_verified: false,
-            origin: (now, instant),
             clock_time: now,
             deadline: now,
         })
@@ -105,7 +103,7 @@ impl DtlsSession {
 
     pub(super) fn handle_timeout(&mut self, now: Timestamp) -> Result<(), ChannelError> {
         self.clock_time = now;
-        Ok(self.dtls.handle_timeout(self.origin.1 + (now - self.origin.0))?)
+        Ok(self.dtls.handle_timeout(to_instant(now))?)
     }
 
     pub(super) fn handle_datagram(
@@ -134,8 +132,7 @@ impl DtlsSession {
     ) -> Result<Option<DtlsEvent<'a>>, ChannelError> {
         let event = match self.dtls.poll_output(buffer) {
             Output::Timeout(instant) => {
-                let delay = instant.saturating_duration_since(self.origin.1);
-                self.deadline = self.origin.0 + delay + Duration::from_micros(1);
+                self.deadline = to_timestamp(instant);
                 return Ok(None);
             }
             Output::Packet(datagram) => DtlsEvent::Transmit(datagram),

@@ -11,7 +11,7 @@ use std::{
 use blindcast_protocol::Timestamp;
 use futures_util::future::{BoxFuture, join_all};
 
-use super::stun::{Binding, TransactionId, create_request};
+use super::stun::BindingRequest;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -27,7 +27,7 @@ pub(super) struct Gatherer {
     server_names: Vec<String>,
     resolution: Option<BoxFuture<'static, Vec<SocketAddr>>>,
     servers: Vec<SocketAddr>,
-    transaction: TransactionId,
+    request: Option<BindingRequest>,
     attempt_count: u32,
     deadline: Option<Timestamp>,
     has_finished_once: bool,
@@ -80,32 +80,26 @@ impl Gatherer {
             return self.finish_refresh(now);
         }
         if self.attempt_count == 0 {
-            self.transaction = rand::random();
+            self.request = None;
         } else {
             let shift = SERVERS_PER_ATTEMPT % self.servers.len();
             self.servers.rotate_left(shift);
         }
         self.attempt_count += 1;
         self.deadline = Some(now + RETRY_INTERVAL);
-        let request = create_request(self.transaction);
-        self.servers.iter().take(SERVERS_PER_ATTEMPT).for_each(|server| send(*server, &request));
+        let request = &self.request.get_or_insert_with(BindingRequest::generate).bytes;
+        self.servers.iter().take(SERVERS_PER_ATTEMPT).for_each(|server| send(*server, request));
     }
 
-    /// Returns whether `response` answers this gatherer's request.
-    pub(super) fn handle_response(
-        &mut self,
-        now: Timestamp,
-        source: SocketAddr,
-        response: &Binding<'_>,
-    ) -> bool {
-        if response.get_transaction_id() != self.transaction || !self.servers.contains(&source) {
-            return false;
-        }
-        if let Some(address) = response.get_mapped_address() {
+    pub(super) fn is_server(&self, address: SocketAddr) -> bool {
+        self.servers.contains(&address)
+    }
+
+    pub(super) fn handle_response(&mut self, now: Timestamp, datagram: &[u8]) {
+        if let Some(address) = self.request.as_ref().and_then(|r| r.read_response(datagram)) {
             self.reflexive_addresses[usize::from(address.is_ipv6())] = Some(address);
             self.finish_refresh(now);
         }
-        true
     }
 
     fn finish_refresh(&mut self, now: Timestamp) {

@@ -1,69 +1,71 @@
-//! An ICE agent (RFC 8445) for one local socket, so that a candidate pair is a remote address.
+//! ICE (RFC 8445) for one link on the node's shared socket.
 //!
-//! Like Chromium's agent, it answers checks that arrive before the remote description, and it
-//! sends data on the first path whose check succeeds without waiting for a nomination.
+//! Like Chromium, a link sends data on the first path whose check succeeds. Waiting for the
+//! nomination would cost the answerer a round trip.
 
-use std::{collections::VecDeque, net::SocketAddr, time::Duration};
+use std::{
+    collections::VecDeque,
+    net::{Ipv4Addr, SocketAddr},
+    time::Duration,
+};
 
 use blindcast_protocol::Timestamp;
 use blindcast_transport::Description;
+use is::{
+    Candidate, IceAgentEvent, IceCreds, Protocol,
+    stun::{StunMessage, StunPacket, TransId},
+};
 use rand::distr::{Alphanumeric, SampleString};
 
-use super::stun::{Binding, TransactionId, create_check};
+use super::udp::to_canonical;
+use crate::clock::{to_instant, to_timestamp};
 
-/// Chromium's interval between the checks of a connection that has no working path.
-const CHECK_INTERVAL: Duration = Duration::from_millis(48);
-const FAST_CHECK_COUNT: usize = 40;
-const SLOW_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Silence after which the controlling agent checks the selected path. The controlled agent waits
-/// one slow interval longer, so an idle link carries one exchange per interval.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// Chromium's interval between the first checks. The agent doubles it up to the maximum.
+const INITIAL_CHECK_INTERVAL: Duration = Duration::from_millis(48);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 
 /// Leaves room for peer-reflexive addresses.
-const MAX_PATH_COUNT: usize = Description::MAX_CANDIDATE_COUNT + 8;
-const MAX_PENDING_CHECK_COUNT: usize = 32;
+const MAX_ADDRESS_COUNT: usize = Description::MAX_CANDIDATE_COUNT + 8;
+const MAX_PENDING_CHECK_COUNT: usize = 2 * MAX_ADDRESS_COUNT;
 
-/// Identifies a link in checks, responses and tagged datagrams. Unique within a node.
+/// Stands for the shared socket inside the agent. It is never announced or used as an address.
+const LOCAL_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 9);
+
+/// Identifies a link in checks and in tagged datagrams. Unique within a node.
 pub(super) type Ufrag = [u8; 4];
 
-#[derive(Debug)]
-struct Path {
-    address: SocketAddr,
-    has_received_check: bool,
-    /// Set when a check of ours has succeeded.
-    rtt: Option<Duration>,
-}
-
 pub(super) struct IceAgent {
+    agent: is::IceAgent,
     ufrag: Ufrag,
-    password: String,
-    is_controlling: bool,
-    /// The username and the password of outgoing checks.
-    remote_credentials: Option<(String, String)>,
-    paths: Vec<Path>,
-    selected_index: Option<usize>,
-    /// Transaction, path index and send time.
-    pending_checks: VecDeque<(TransactionId, usize, Timestamp)>,
-    check_count: usize,
-    last_check_time: Timestamp,
-    last_receive_time: Timestamp,
+    /// The remote candidates and the sources of authenticated checks.
+    addresses: Vec<SocketAddr>,
+    /// Transaction, destination and send time.
+    pending_checks: VecDeque<(TransId, SocketAddr, Timestamp)>,
+    /// Address and RTT.
+    selected_path: Option<(SocketAddr, Duration)>,
+    deadline: Option<Timestamp>,
     transmits: VecDeque<(SocketAddr, Vec<u8>)>,
 }
 
 impl IceAgent {
     pub(super) fn new(ufrag: Ufrag, is_controlling: bool) -> Self {
+        let mut agent = is::IceAgent::new(IceCreds {
+            ufrag: ufrag.iter().copied().map(char::from).collect(),
+            pass: Alphanumeric.sample_string(&mut rand::rng(), 24),
+        });
+        agent.set_controlling(is_controlling);
+        agent.set_timing_advance(Duration::from_millis(1));
+        agent.set_initial_stun_rto(INITIAL_CHECK_INTERVAL);
+        agent.set_max_stun_rto(MAX_CHECK_INTERVAL);
+        let local = Candidate::host(LOCAL_ADDRESS, Protocol::Udp);
+        agent.add_local_candidate(local.expect("loopback is a valid host address"));
         Self {
+            agent,
             ufrag,
-            password: Alphanumeric.sample_string(&mut rand::rng(), 24),
-            is_controlling,
-            remote_credentials: None,
-            paths: Vec::new(),
-            selected_index: None,
+            addresses: Vec::new(),
             pending_checks: VecDeque::new(),
-            check_count: 0,
-            last_check_time: Timestamp::default(),
-            last_receive_time: Timestamp::default(),
+            selected_path: None,
+            deadline: None,
             transmits: VecDeque::new(),
         }
     }
@@ -72,28 +74,20 @@ impl IceAgent {
         self.ufrag
     }
 
-    /// Returns the local ufrag and password.
-    pub(super) fn get_credentials(&self) -> (String, String) {
-        (self.ufrag.iter().copied().map(char::from).collect(), self.password.clone())
+    pub(super) fn get_credentials(&self) -> IceCreds {
+        self.agent.local_credentials().clone()
     }
 
-    /// Returns the address and the RTT of the path for data.
     pub(super) fn get_selected_path(&self) -> Option<(SocketAddr, Duration)> {
-        let path = &self.paths[self.selected_index?];
-        Some((path.address, path.rtt?))
+        self.selected_path
     }
 
-    pub(super) fn list_addresses(&self) -> impl Iterator<Item = SocketAddr> {
-        self.paths.iter().map(|path| path.address)
+    pub(super) fn get_addresses(&self) -> &[SocketAddr] {
+        &self.addresses
     }
 
-    /// Returns the time of the last authenticated datagram.
-    pub(super) fn get_last_receive_time(&self) -> Timestamp {
-        self.last_receive_time
-    }
-
-    pub(super) fn record_receive(&mut self, now: Timestamp) {
-        self.last_receive_time = now;
+    pub(super) fn get_deadline(&self) -> Option<Timestamp> {
+        self.deadline
     }
 
     pub(super) fn set_remote(
@@ -102,22 +96,34 @@ impl IceAgent {
         remote: &Description,
         addresses: impl Iterator<Item = SocketAddr>,
     ) {
-        let username = format!("{}:{}", remote.ufrag, self.get_credentials().0);
-        self.remote_credentials = Some((username, remote.password.clone()));
-        self.last_receive_time = now;
+        let (ufrag, pass) = (remote.ufrag.clone(), remote.password.clone());
+        self.agent.set_remote_credentials(IceCreds { ufrag, pass });
         for address in addresses {
-            self.find_or_add_path(address);
+            if let (Ok(candidate), true) =
+                (Candidate::host(address, Protocol::Udp), self.add_address(address))
+            {
+                self.agent.add_remote_candidate(candidate);
+            }
         }
-        self.handle_timeout(now);
+        self.run_agent(now);
     }
 
-    fn find_or_add_path(&mut self, address: SocketAddr) -> Option<usize> {
-        self.paths.iter().position(|path| path.address == address).or_else(|| {
-            (self.paths.len() < MAX_PATH_COUNT).then(|| {
-                self.paths.push(Path { address, has_received_check: false, rtt: None });
-                self.paths.len() - 1
-            })
-        })
+    /// Returns false if `address` is new and the list is full.
+    fn add_address(&mut self, address: SocketAddr) -> bool {
+        if !self.addresses.contains(&address) && self.addresses.len() < MAX_ADDRESS_COUNT {
+            self.addresses.push(address);
+        }
+        self.addresses.contains(&address)
+    }
+
+    /// Returns when the check that `response` answers was sent, if it was sent to `source`.
+    pub(super) fn find_check(
+        &self,
+        source: SocketAddr,
+        response: &StunMessage<'_>,
+    ) -> Option<Timestamp> {
+        let key = (response.trans_id(), source);
+        self.pending_checks.iter().find(|check| (check.0, check.1) == key).map(|check| check.2)
     }
 
     /// Returns whether `message` proves that `source` is the remote peer.
@@ -125,91 +131,59 @@ impl IceAgent {
         &mut self,
         now: Timestamp,
         source: SocketAddr,
-        message: &Binding<'_>,
+        message: StunMessage<'_>,
     ) -> bool {
-        let result = if message.is_request() {
-            self.handle_request(now, source, message)
-        } else {
-            self.handle_response(now, source, message)
-        };
-        result.inspect(|()| self.record_receive(now)).is_some()
-    }
-
-    fn handle_request(
-        &mut self,
-        now: Timestamp,
-        source: SocketAddr,
-        request: &Binding<'_>,
-    ) -> Option<()> {
-        request.verify(&self.password).then_some(())?;
-        let index = self.find_or_add_path(source)?;
-        self.transmits.push_back((source, request.create_response(source, Some(&self.password))));
-        let is_first_check = !std::mem::replace(&mut self.paths[index].has_received_check, true);
-        if self.paths[index].rtt.is_none() {
-            // The peer's check has opened its NAT, so an earlier check of ours may have been lost.
-            if is_first_check {
-                self.send_check(now, index);
-            }
-        } else if request.is_nomination() {
-            self.selected_index = Some(index);
+        if !self.agent.accepts_message(&message) || !self.add_address(source) {
+            return false;
         }
-        Some(())
-    }
-
-    fn handle_response(
-        &mut self,
-        now: Timestamp,
-        source: SocketAddr,
-        response: &Binding<'_>,
-    ) -> Option<()> {
-        let transaction = response.get_transaction_id();
-        let position = self.pending_checks.iter().position(|check| check.0 == transaction)?;
-        let (_, index, send_time) = self.pending_checks[position];
-        let (_, password) = self.remote_credentials.as_ref()?;
-        (self.paths[index].address == source && response.verify(password)).then_some(())?;
-        self.pending_checks.remove(position);
-        self.paths[index].rtt = Some(now - send_time);
-        self.selected_index.get_or_insert(index);
-        Some(())
-    }
-
-    pub(super) fn get_deadline(&self) -> Option<Timestamp> {
-        if self.remote_credentials.is_none() || self.paths.is_empty() {
-            return None;
+        if message.is_successful_binding_response()
+            && let Some(send_time) = self.find_check(source, &message)
+        {
+            self.selected_path.get_or_insert((source, now - send_time));
         }
-        let retry_time = self.last_check_time + SLOW_CHECK_INTERVAL;
-        Some(match self.selected_index {
-            None if self.check_count < FAST_CHECK_COUNT => self.last_check_time + CHECK_INTERVAL,
-            None => retry_time,
-            Some(_) => {
-                let stagger = SLOW_CHECK_INTERVAL * u32::from(!self.is_controlling);
-                retry_time.max(self.last_receive_time + KEEPALIVE_INTERVAL + stagger)
-            }
-        })
+        let packet =
+            StunPacket { proto: Protocol::Udp, source, destination: LOCAL_ADDRESS, message };
+        self.agent.handle_packet(to_instant(now), packet);
+        self.run_agent(now);
+        true
     }
 
     pub(super) fn handle_timeout(&mut self, now: Timestamp) {
-        if self.get_deadline().is_some_and(|deadline| deadline <= now) {
-            // Paths on which checks arrived before the remote description come first in `paths`.
-            self.send_check(
-                now,
-                self.selected_index.unwrap_or(self.check_count % self.paths.len()),
-            );
-            self.check_count += 1;
+        if self.deadline.is_some_and(|deadline| deadline <= now) {
+            self.run_agent(now);
         }
     }
 
-    fn send_check(&mut self, now: Timestamp, index: usize) {
-        let Some((username, password)) = &self.remote_credentials else { return };
-        let mut transaction: TransactionId = rand::random();
-        transaction[..self.ufrag.len()].copy_from_slice(&self.ufrag);
-        let check = create_check(transaction, username, password, self.is_controlling);
-        self.transmits.push_back((self.paths[index].address, check));
-        if self.pending_checks.len() == MAX_PENDING_CHECK_COUNT {
-            self.pending_checks.pop_front();
+    /// Until the remote description arrives, the agent only queues checks and needs no timer.
+    fn run_agent(&mut self, now: Timestamp) {
+        if self.agent.remote_credentials().is_none() {
+            return;
         }
-        self.pending_checks.push_back((transaction, index, now));
-        self.last_check_time = now;
+        // Each call produces one message at most.
+        while self.collect_transmits(now) {}
+        self.deadline = self.agent.poll_timeout().map(to_timestamp).or(Some(now));
+        while let Some(event) = self.agent.poll_event() {
+            if let (IceAgentEvent::NominatedSend { destination, .. }, Some((address, _))) =
+                (event, &mut self.selected_path)
+            {
+                *address = to_canonical(destination);
+            }
+        }
+    }
+
+    /// Advances the agent once and returns whether it has sent anything.
+    fn collect_transmits(&mut self, now: Timestamp) -> bool {
+        self.agent.handle_timeout(to_instant(now));
+        let count = self.transmits.len();
+        while let Some(transmit) = self.agent.poll_transmit() {
+            let message = StunMessage::parse(&transmit.contents);
+            if let Some(check) = message.ok().filter(StunMessage::is_binding_request) {
+                self.pending_checks.push_front((check.trans_id(), transmit.destination, now));
+                self.pending_checks.truncate(MAX_PENDING_CHECK_COUNT);
+            }
+            self.transmits.push_back((transmit.destination, transmit.contents.to_vec()));
+        }
+        self.transmits.len() > count
     }
 
     pub(super) fn poll_transmit(&mut self) -> Option<(SocketAddr, Vec<u8>)> {

@@ -17,7 +17,7 @@ use blindcast_protocol::{Input, LinkId, Timestamp, signal::SessionDescription};
 use blindcast_transport::{Candidate, CandidateAddress, CandidateKind, Description};
 pub use stun::serve_stun;
 
-use self::{gatherer::Gatherer, stun::Binding, table::ChannelTable, udp::DatagramSocket};
+use self::{gatherer::Gatherer, table::ChannelTable, udp::DatagramSocket};
 use crate::{DriverConfig, clock::find_earliest, context::LinkContext};
 
 /// The most recent addresses are kept when the host moves between networks.
@@ -142,10 +142,10 @@ impl Channels {
                 if self.is_udp_blocked {
                 } else if datagram.first().is_some_and(|byte| *byte > 3) {
                     self.table.handle_dtls(context, source, datagram);
-                } else if let Some(message) = Binding::parse(datagram)
-                    && !self.gatherer.handle_response(context.now, source, &message)
-                {
-                    self.table.handle_stun(context, source, &message);
+                } else if self.gatherer.is_server(source) {
+                    self.gatherer.handle_response(context.now, datagram);
+                } else {
+                    self.table.handle_stun(context, source, datagram);
                 }
             })
         });

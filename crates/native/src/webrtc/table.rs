@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 
 use blindcast_protocol::{LinkId, Timestamp};
+use is::stun::StunMessage;
 use rand::{RngExt, distr::Alphanumeric};
 use rustc_hash::FxHashMap;
 
 use super::{
     channel::{Channel, ChannelError, Resources, TAG_MARKER},
     ice::Ufrag,
-    stun::Binding,
 };
 use crate::context::{LinkContext, LinkTimers};
 
@@ -50,9 +50,9 @@ impl ChannelTable {
     pub(super) fn remove(&mut self, context: &mut LinkContext, link: LinkId) {
         let Some(channel) = self.channels.remove(&link) else { return };
         self.links_by_ufrag.remove(&channel.get_ice().get_ufrag());
-        for address in channel.get_ice().list_addresses() {
-            if self.links_by_address.get(&address) == Some(&link) {
-                self.links_by_address.remove(&address);
+        for address in channel.get_ice().get_addresses() {
+            if self.links_by_address.get(address) == Some(&link) {
+                self.links_by_address.remove(address);
             }
         }
         channel.close(context, &mut self.resources);
@@ -94,15 +94,19 @@ impl ChannelTable {
         &mut self,
         context: &mut LinkContext,
         source: SocketAddr,
-        message: &Binding<'_>,
+        datagram: &[u8],
     ) {
-        let ufrag = match message.is_request() {
-            true => message.get_receiver_ufrag(),
-            false => message.get_transaction_id().first_chunk().copied(),
+        let Ok(message) = StunMessage::parse(datagram) else { return };
+        let link = match message.split_username().filter(|_| message.is_binding_request()) {
+            Some((ufrag, _)) => self.links_by_ufrag.get(ufrag.as_bytes()),
+            None => self.channels.iter().find_map(|(link, channel)| {
+                channel.get_ice().find_check(source, &message).map(|_| link)
+            }),
         };
-        let Some(&link) = ufrag.and_then(|ufrag| self.links_by_ufrag.get(&ufrag)) else { return };
-        let channel = self.channels.get_mut(&link).expect("every ufrag names a channel");
-        if channel.handle_stun(context.now, source, message) {
+        if let Some(&link) = link
+            && let Some(channel) = self.channels.get_mut(&link)
+            && channel.handle_stun(context.now, source, message)
+        {
             self.links_by_address.insert(source, link);
             self.update(context, link, |_| Ok(()));
         }
