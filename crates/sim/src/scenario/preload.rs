@@ -177,21 +177,20 @@ pub fn model_revision(
             Stripe { data, parity: (0..plan.parity_count).map(|_| create_pack(length)).collect() }
         })
         .collect();
+    let (owner, title_id) = (content.get_owner(), content.get_title_id());
+    let title_key = owner.derive_title_key(title_id, Epoch(0));
+    let describe_track = |track: &TrackContent| TrackHeader {
+        range_lengths: track.list_range_lengths(),
+        initialization: title_key.derive_track_key(&track.name).derive_initialization_key().encrypt(&[]).into(),
+    };
     let description = RevisionDescription {
-        title_id: content.get_title_id(),
+        title_id,
         epoch: Epoch(0),
         source_fingerprint: Fingerprint::default(),
         cut_fingerprint: Fingerprint::default(),
-        tracks: tracks
-            .iter()
-            .map(|track| TrackHeader {
-                range_lengths: track.list_range_lengths(),
-                ..TrackHeader::default()
-            })
-            .collect(),
-        metadata: Default::default(),
+        tracks: tracks.iter().map(describe_track).collect(),
+        metadata: title_key.derive_metadata_key().encrypt(&[]).into(),
     };
-    let manifest =
-        Manifest::sign(&content.get_owner().derive_signing_key(), description, segments)?;
+    let manifest = Manifest::sign(&owner.derive_signing_key(), description, segments)?;
     Ok(Revision { manifest, packs, locations, stripes })
 }
