@@ -13,7 +13,7 @@ const OUTPUT_DIRECTORIES = {
   player: "dist/storefront/player",
   dashboard: "dist/dashboard",
 };
-const ENTRY_NAMES = ["main.ts", "worker.ts", "embed.ts", "style.css"];
+const ENTRY_NAMES = ["main.ts", "worker.ts", "writer.ts", "embed.ts", "style.css"];
 
 async function buildPage(page) {
   const outputDirectory = OUTPUT_DIRECTORIES[page];
@@ -26,6 +26,7 @@ async function buildPage(page) {
     entryPoints: fileNames
       .filter((name) => ENTRY_NAMES.includes(name))
       .map((name) => join(page, name)),
+    absWorkingDir: import.meta.dirname,
     outdir: outputDirectory,
     assetNames: "[name]",
     loader: { ".svg": "file", ".wasm": "file" },

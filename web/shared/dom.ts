@@ -19,3 +19,11 @@ export function getElement<T extends Element>(id: string, type: new () => T): T 
   }
   return element;
 }
+
+/** Sets the text of element `id`. Skips unchanged text, which a live region would announce again. */
+export function setText(id: string, text: string): void {
+  const element = getElement(id, HTMLElement);
+  if (element.textContent !== text) {
+    element.textContent = text;
+  }
+}

@@ -9,11 +9,12 @@ use std::{
     process::Command,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use wasm_bindgen_cli_support::Bindgen;
 
 use crate::{
-    command::run_command,
+    command::{read_stdout, run_command},
     toolchain::{WASM_TARGET, ensure_wasm_compiler},
 };
 
@@ -55,7 +56,42 @@ fn create_wasm_cargo_command(subcommand: &str) -> Result<Command> {
 fn build_web() -> Result<()> {
     let web_directory = get_workspace_directory().join("web");
     install_npm_packages(&web_directory).context("the pages require Node.js 20.19 and npm")?;
+    ensure_tab_has_no_keys()?;
+    for feature in ["tab", "viewer"] {
+        build_wasm_module(feature, &web_directory.join("generated"))?;
+    }
     run_command(Command::new("node").arg(web_directory.join("build.js")))
+}
+
+fn select_wasm_feature(feature: &str) -> [&str; 5] {
+    ["--package", "blindcast-wasm", "--no-default-features", "--features", feature]
+}
+
+fn ensure_tab_has_no_keys() -> Result<()> {
+    let packages = read_stdout(
+        Command::new(env!("CARGO"))
+            .current_dir(get_workspace_directory())
+            .args(["tree", "--edges", "normal", "--prefix", "none", "--target", WASM_TARGET])
+            .args(select_wasm_feature("tab")),
+    )?;
+    let has_keys = packages.lines().any(|line| line.starts_with("blindcast-keys "));
+    ensure!(!has_keys, "the volunteer's wasm module depends on blindcast-keys");
+    Ok(())
+}
+
+/// Writes `FEATURE.js`, `FEATURE.d.ts` and `FEATURE_bg.wasm` to `output_directory`.
+fn build_wasm_module(feature: &str, output_directory: &Path) -> Result<()> {
+    run_command(
+        create_wasm_cargo_command("build")?.arg("--release").args(select_wasm_feature(feature)),
+    )?;
+    let module_path = format!("target/wasm/{WASM_TARGET}/release/blindcast_wasm.wasm");
+    Bindgen::new()
+        .input_path(get_workspace_directory().join(module_path))
+        .out_name(feature)
+        .web(true)?
+        .typescript(true)
+        .remove_name_section(true)
+        .generate(output_directory)
 }
 
 /// Runs `npm ci` unless the installed packages are newer than the lock file.

@@ -1,0 +1,87 @@
+//! The browser objects that `web/driver/links.ts` operates for the driver.
+
+use blindcast_protocol::{LinkId, Timestamp};
+use wasm_bindgen::prelude::*;
+
+use crate::driver::LinkEvents;
+
+#[wasm_bindgen(typescript_custom_section)]
+const HOST_INTERFACE: &str = r#"
+/** Sockets, data channels, a clock and a timer. No method calls `LinkEvents` synchronously. */
+export interface Host {
+    attach(events: LinkEvents): void;
+    /** Returns non-decreasing milliseconds since the Unix epoch. */
+    getTimeMs(): number;
+    /** Replaces the timer that calls `handleTimeout`. */
+    setTimer(delayMs: number): void;
+    setStunServers(addresses: string[]): void;
+    connect(link: number, url: string): void;
+    /** Creates a data channel and describes it: as an answer to `offerSdp`, or else as an offer. */
+    createChannel(link: number, offerSdp: string | undefined): void;
+    acceptAnswer(link: number, answerSdp: string): void;
+    /** Copies `frame`. Returns false if the link is full until `handleWritable`. */
+    send(link: number, frame: Uint8Array<ArrayBuffer>): boolean;
+    /** Closes the link after the frames that it was given, and reports nothing more about it. */
+    close(link: number): void;
+}
+"#;
+
+#[wasm_bindgen]
+extern "C" {
+    #[wasm_bindgen(typescript_type = "Host")]
+    pub type Host;
+
+    #[wasm_bindgen(method)]
+    pub(crate) fn attach(this: &Host, events: LinkEvents);
+    #[wasm_bindgen(method, js_name = getTimeMs)]
+    fn get_time_ms(this: &Host) -> f64;
+    #[wasm_bindgen(method, js_name = setTimer)]
+    pub(crate) fn set_timer(this: &Host, delay_ms: f64);
+    #[wasm_bindgen(method, js_name = setStunServers)]
+    pub(crate) fn set_stun_servers(this: &Host, addresses: Vec<String>);
+    #[wasm_bindgen(method)]
+    pub(crate) fn connect(this: &Host, link: f64, url: &str);
+    #[wasm_bindgen(method, js_name = createChannel)]
+    pub(crate) fn create_channel(this: &Host, link: f64, offer_sdp: Option<String>);
+    #[wasm_bindgen(method, js_name = acceptAnswer)]
+    pub(crate) fn accept_answer(this: &Host, link: f64, answer_sdp: &str);
+    #[wasm_bindgen(method)]
+    pub(crate) fn send(this: &Host, link: f64, frame: &[u8]) -> bool;
+    #[wasm_bindgen(method)]
+    pub(crate) fn close(this: &Host, link: f64);
+}
+
+impl Host {
+    pub(crate) fn get_time(&self) -> Timestamp {
+        Timestamp((self.get_time_ms() * 1000.0) as u64)
+    }
+}
+
+/// The conversion is exact, because a node's own link IDs are below 2^48.
+pub(crate) fn encode_link(link: LinkId) -> f64 {
+    link.0 as f64
+}
+
+pub(crate) fn decode_link(link: f64) -> LinkId {
+    LinkId(link as u64)
+}
+
+#[wasm_bindgen]
+extern "C" {
+    #[wasm_bindgen(js_namespace = crypto, js_name = getRandomValues)]
+    fn fill_random(bytes: &mut [u8]);
+    #[wasm_bindgen(js_name = reportError)]
+    fn report_error(error: JsValue);
+}
+
+pub(crate) fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    fill_random(&mut bytes);
+    bytes
+}
+
+/// Turns a panic into the worker's `error` event, which the page displays.
+#[wasm_bindgen(start)]
+fn install_panic_hook() {
+    std::panic::set_hook(Box::new(|panic| report_error(JsError::new(&panic.to_string()).into())));
+}

@@ -1,0 +1,123 @@
+// The main thread's half of the driver. Workers have no RTCPeerConnection.
+
+import { transfer } from "comlink";
+
+import { forwardChannel } from "./sockets";
+
+/** Chromium limits a page to 500 connections, and counts closed ones until garbage collection. */
+const CONNECTIONS_PER_COLLECTION = 100;
+
+/** Bytes of an allocation that makes V8 start a full garbage collection. It is never touched. */
+const COLLECTION_TRIGGER_LENGTH = 256 * 1024 * 1024;
+
+export interface ConnectionListener {
+  /** Reports the local description each time it gains a candidate. */
+  handleCandidates(link: number, sdp: string, isSufficient: boolean): void;
+  handleFailed(link: number, reason: string): void;
+}
+
+/** Owns the peer connections of one worker, which calls it through Comlink. */
+export class Connections {
+  readonly #active = new Map<number, RTCPeerConnection>();
+  #iceServers: RTCIceServer[] = [];
+  #isChannelTransferable?: boolean;
+  #constructedCount = 0;
+  #listener?: ConnectionListener;
+
+  setListener(listener: ConnectionListener): void {
+    this.#listener = listener;
+  }
+
+  setStunServers(addresses: string[]): void {
+    this.#iceServers = addresses.map((address) => ({ urls: `stun:${address}` }));
+  }
+
+  /** Returns the link's data channel, or a port that forwards it if it is not transferable. */
+  createChannel(link: number, offerSdp: string | undefined): RTCDataChannel | MessagePort {
+    const connection = this.#createConnection();
+    this.#active.set(link, connection);
+    const channel = connection.createDataChannel("", { negotiated: true, id: 0 });
+    connection.onconnectionstatechange = () => {
+      if (connection.connectionState === "failed") {
+        this.#listener?.handleFailed(link, "ICE or DTLS failed");
+      }
+    };
+    this.#watchNegotiation(link, this.#describe(link, connection, offerSdp));
+    this.#isChannelTransferable ??= detectChannelTransfer();
+    const endpoint = this.#isChannelTransferable ? channel : forwardChannel(channel);
+    return transfer(endpoint, [endpoint]);
+  }
+
+  acceptAnswer(link: number, sdp: string): void {
+    const connection = this.#active.get(link);
+    if (connection !== undefined) {
+      this.#watchNegotiation(link, connection.setRemoteDescription({ type: "answer", sdp }));
+    }
+  }
+
+  close(link: number): void {
+    this.#active.get(link)?.close();
+    this.#active.delete(link);
+  }
+
+  closeAll(): void {
+    [...this.#active.keys()].forEach((link) => {
+      this.close(link);
+    });
+  }
+
+  #watchNegotiation(link: number, negotiation: Promise<void>): void {
+    negotiation.catch((error: unknown) => this.#listener?.handleFailed(link, String(error)));
+  }
+
+  async #describe(link: number, connection: RTCPeerConnection, offerSdp: string | undefined) {
+    const types = new Set<RTCIceCandidateType | null>();
+    const report = (isComplete: boolean) => {
+      // Further candidates come from slower STUN servers or other interfaces.
+      const isSufficient = isComplete || (types.has("host") && types.has("srflx"));
+      this.#listener?.handleCandidates(link, connection.localDescription?.sdp ?? "", isSufficient);
+      if (isSufficient) {
+        connection.onicecandidate = null;
+      }
+    };
+    connection.onicecandidate = ({ candidate }) => {
+      types.add(candidate?.type ?? null);
+      report(candidate === null);
+    };
+    if (offerSdp !== undefined) {
+      await connection.setRemoteDescription({ type: "offer", sdp: offerSdp });
+    }
+    await connection.setLocalDescription();
+    report(false);
+  }
+
+  #createConnection(): RTCPeerConnection {
+    if (++this.#constructedCount % CONNECTIONS_PER_COLLECTION === 0) {
+      requestGarbageCollection();
+    }
+    try {
+      return new RTCPeerConnection({ iceServers: this.#iceServers });
+    } catch (error) {
+      // The link fails, so its transfer uses a router's relay until the collection has run.
+      requestGarbageCollection();
+      throw error;
+    }
+  }
+}
+
+function requestGarbageCollection(): void {
+  new ArrayBuffer(COLLECTION_TRIGGER_LENGTH);
+}
+
+function detectChannelTransfer(): boolean {
+  const connection = new RTCPeerConnection();
+  const channel = connection.createDataChannel("");
+  try {
+    structuredClone(channel, { transfer: [channel] });
+    return true;
+  } catch {
+    return false;
+  } finally {
+    connection.close();
+  }
+}

@@ -1,0 +1,152 @@
+// One interface with backpressure for WebSockets, data channels and forwarded data channels.
+
+/** Bytes. Buffered frames cannot be overtaken by a seek or canceled, so the buffer is short. */
+const MAX_BUFFERED_LENGTH = 64 * 1024;
+
+/** A WebSocket has no event for a drained buffer. */
+const WEBSOCKET_POLL_INTERVAL_MS = 2;
+
+export interface Socket {
+  /** Returns false if the socket is full until `handleWritable`. */
+  send(frame: Uint8Array<ArrayBuffer>): boolean;
+  close(): void;
+}
+
+export interface SocketListener {
+  handleOpened(): void;
+  handleFrame(frame: ArrayBuffer): void;
+  handleWritable(): void;
+  handleClosed(reason: string): void;
+}
+
+function deliverMessage(listener: SocketListener, { data }: MessageEvent<unknown>): void {
+  if (data instanceof ArrayBuffer) {
+    listener.handleFrame(data);
+  } else {
+    listener.handleClosed("received a text message: expected binary frames");
+  }
+}
+
+export function openWebSocket(url: string, listener: SocketListener): Socket {
+  const socket = new WebSocket(url);
+  socket.binaryType = "arraybuffer";
+  socket.onopen = () => listener.handleOpened();
+  socket.onmessage = (event) => deliverMessage(listener, event);
+  socket.onclose = ({ code }) => listener.handleClosed(`WebSocket ${url} closed with code ${code}`);
+  const pollBuffer = () => {
+    if (socket.bufferedAmount < MAX_BUFFERED_LENGTH) {
+      listener.handleWritable();
+    } else if (socket.readyState === WebSocket.OPEN) {
+      setTimeout(pollBuffer, WEBSOCKET_POLL_INTERVAL_MS);
+    }
+  };
+  return {
+    send(frame) {
+      socket.send(frame);
+      const isFull = socket.bufferedAmount >= MAX_BUFFERED_LENGTH;
+      if (isFull) {
+        setTimeout(pollBuffer, WEBSOCKET_POLL_INTERVAL_MS);
+      }
+      return !isFull;
+    },
+    close: () => socket.close(),
+  };
+}
+
+export function wrapChannel(channel: RTCDataChannel, listener: SocketListener): Socket {
+  let isOpened = false;
+  const reportOpened = () => {
+    if (!isOpened) {
+      isOpened = true;
+      listener.handleOpened();
+    }
+  };
+  channel.binaryType = "arraybuffer";
+  channel.bufferedAmountLowThreshold = MAX_BUFFERED_LENGTH / 2;
+  channel.onopen = reportOpened;
+  channel.onmessage = (event) => {
+    reportOpened();
+    deliverMessage(listener, event);
+  };
+  channel.onbufferedamountlow = () => listener.handleWritable();
+  channel.onclose = () => listener.handleClosed("data channel closed");
+  return {
+    send(frame) {
+      // `readyState` changes before the `close` event, and `send` throws in between.
+      if (channel.readyState !== "open") {
+        return false;
+      }
+      channel.send(frame);
+      return channel.bufferedAmount < MAX_BUFFERED_LENGTH;
+    },
+    // Closing the peer connection ends the channel. Native peers have no SCTP stream reset.
+    close: () => (channel.onopen = channel.onmessage = channel.onbufferedamountlow = null),
+  };
+}
+
+/** The worker sends "full" after each window of frames and waits for "writable". */
+type ForwardedMessage = ArrayBuffer | "opened" | "full" | "writable" | "closed";
+
+/** Keeps `channel` on the main thread and returns the port for `wrapPort`. */
+export function forwardChannel(channel: RTCDataChannel): MessagePort {
+  const { port1: port, port2: workerPort } = new MessageChannel();
+  let hasRoom = true;
+  let isWorkerWaiting = false;
+  const resumeWorker = () => {
+    if (hasRoom && isWorkerWaiting) {
+      isWorkerWaiting = false;
+      port.postMessage("writable");
+    }
+  };
+  const socket = wrapChannel(channel, {
+    handleOpened: () => port.postMessage("opened"),
+    handleFrame: (frame) => port.postMessage(frame, [frame]),
+    handleWritable() {
+      hasRoom = true;
+      resumeWorker();
+    },
+    handleClosed() {
+      port.postMessage("closed");
+      port.close();
+    },
+  });
+  port.onmessage = ({ data }: MessageEvent<ForwardedMessage>) => {
+    if (data instanceof ArrayBuffer) {
+      hasRoom = socket.send(new Uint8Array(data));
+    } else {
+      isWorkerWaiting = true;
+      resumeWorker();
+    }
+  };
+  return workerPort;
+}
+
+export function wrapPort(port: MessagePort, listener: SocketListener): Socket {
+  let windowLength = 0;
+  port.onmessage = ({ data }: MessageEvent<ForwardedMessage>) => {
+    if (data instanceof ArrayBuffer) {
+      listener.handleFrame(data);
+    } else if (data === "opened") {
+      listener.handleOpened();
+    } else if (data === "writable") {
+      windowLength = 0;
+      listener.handleWritable();
+    } else {
+      port.close();
+      listener.handleClosed("data channel closed");
+    }
+  };
+  return {
+    send(frame) {
+      const { buffer } = frame.slice();
+      port.postMessage(buffer, [buffer]);
+      windowLength += frame.length;
+      const isFull = windowLength >= MAX_BUFFERED_LENGTH;
+      if (isFull) {
+        port.postMessage("full");
+      }
+      return !isFull;
+    },
+    close: () => port.close(),
+  };
+}

@@ -1,0 +1,12 @@
+import { formatError } from "../shared/format";
+import { renderOverlay } from "./overlay";
+import { Player } from "./player";
+
+// A new link in the address bar changes only the fragment, which does not load a page.
+addEventListener("hashchange", () => location.reload());
+
+try {
+  new Player();
+} catch (error) {
+  renderOverlay({ kind: "error", heading: "The player cannot start", detail: formatError(error) });
+}

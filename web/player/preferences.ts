@@ -1,0 +1,22 @@
+// The viewer's choices about direct connections. Sharing and relay-only mode are both opt-in.
+
+import { getElement } from "../shared/dom";
+
+const STORAGE_KEY = "blindcast.player.connection.v1";
+
+export type ConnectionMode = "direct" | "sharing" | "relay";
+
+const form = getElement("connection", HTMLFormElement);
+const choices = form.elements.namedItem("mode") as RadioNodeList;
+
+export function getConnectionMode(): ConnectionMode {
+  return choices.value as ConnectionMode;
+}
+
+export function initializePreferences(handleChange: () => void): void {
+  choices.value = localStorage.getItem(STORAGE_KEY) ?? "direct";
+  form.addEventListener("change", () => {
+    localStorage.setItem(STORAGE_KEY, choices.value);
+    handleChange();
+  });
+}

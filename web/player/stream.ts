@@ -1,0 +1,167 @@
+// One hls.js instance, which plays a run of consecutive unlocked chapters.
+//
+// A browser presents the last frames of its buffer only after the end of the stream, so a playlist
+// ends where the unlocked chapters end. `timelineOffset` keeps `currentTime` equal to film time.
+
+import type { Remote } from "comlink";
+import Hls, { Events } from "hls.js";
+
+import type { LoadRequest, Viewer } from "../generated/viewer";
+import { BASE_URL, createLoaderClass } from "./loader";
+import { publishMeasure } from "./timing";
+
+/** Seconds kept on each side of the playhead. Every buffered byte costs a volunteer's uplink. */
+const BUFFER_DURATION_S = 30;
+
+/** Selects the first rendition before any segment has been timed. */
+const INITIAL_BANDWIDTH_BIT_S = 10e6;
+
+/** Track indices. Without `video`, the rendition adapts to the bandwidth. */
+export interface TrackSelection {
+  video?: number;
+  audio?: number;
+}
+
+export interface StreamOptions {
+  video: HTMLVideoElement;
+  viewer: Remote<Viewer>;
+  chapters: LoadRequest["chapters"];
+  /** Film time at which the first of `chapters` starts. */
+  offsetS: number;
+  startS: number;
+  tracks: TrackSelection;
+  handleDenial: () => void;
+}
+
+/** Returns the track index in the URL of a media playlist. */
+function parseTrackIndex(url: string): number {
+  return parseInt(url.slice(BASE_URL.length));
+}
+
+export class Stream {
+  readonly chapters: LoadRequest["chapters"];
+  readonly #options: StreamOptions;
+  readonly #hls: Hls;
+  readonly #loadErrors = new Map<object, Error>();
+  #fatalError?: Error;
+  #tracks: TrackSelection;
+
+  constructor(options: StreamOptions) {
+    const { video, viewer, chapters, offsetS, startS } = options;
+    if (!Hls.isSupported()) {
+      throw new Error("This browser has no Media Source Extensions, which the player needs.");
+    }
+    this.chapters = chapters;
+    this.#options = options;
+    this.#tracks = options.tracks;
+    this.#hls = new Hls({
+      loader: createLoaderClass({
+        viewer,
+        chapters,
+        isUrgent: () => video.seeking || video.readyState < video.HAVE_FUTURE_DATA,
+        setError: (loader, error) => this.#setLoadError(loader, error),
+      }),
+      timelineOffset: offsetS,
+      autoStartLoad: false,
+      // CMAF segments pass through unchanged, so a transmuxing worker would only add copies.
+      enableWorker: false,
+      testBandwidth: false,
+      abrEwmaDefaultEstimate: INITIAL_BANDWIDTH_BIT_S,
+      maxMaxBufferLength: BUFFER_DURATION_S,
+      backBufferLength: BUFFER_DURATION_S,
+      // A seek must load the segment that contains its target, which `Viewer.seek` has requested.
+      maxFragLookUpTolerance: 0,
+      // These controllers would reset the text tracks of subtitles.ts.
+      timelineController: undefined,
+      subtitleStreamController: undefined,
+      subtitleTrackController: undefined,
+    });
+    this.#hls.on(Events.MANIFEST_PARSED, () => {
+      this.#hls.loadLevel = this.#findSelectedLevel();
+      this.#hls.startLevel = this.#hls.manualLevel;
+      this.#hls.startLoad(startS - offsetS);
+      this.fetchSeekTarget(startS);
+    });
+    this.#hls.on(Events.AUDIO_TRACKS_UPDATED, () => this.#applyAudioTrack());
+    this.#hls.on(Events.ERROR, (_, { fatal, error }) => {
+      this.#fatalError ??= fatal ? error : undefined;
+    });
+    this.#hls.attachMedia(video);
+    this.#hls.loadSource(`${BASE_URL}master.m3u8`);
+  }
+
+  /** Returns the error that ended the stream. */
+  getFatalError(): Error | undefined {
+    return this.#fatalError;
+  }
+
+  /** Returns the error of a load that is being repeated. */
+  getLoadError(): Error | undefined {
+    return this.#loadErrors.values().next().value;
+  }
+
+  /** Reads video and audio at `timeS` together, before hls.js asks for one and then the other. */
+  fetchSeekTarget(timeS: number): void {
+    const start = performance.now();
+    if (this.#hls.autoLevelEnabled) {
+      // Pins the next segment to the rendition that is read here.
+      this.#hls.nextAutoLevel = this.#hls.nextLoadLevel;
+    }
+    void this.#options.viewer.seek(timeS, this.#listNextTracks()).then((report) => {
+      if (report !== undefined) {
+        publishMeasure("seek-to-verified-segment", start, report);
+      }
+    });
+  }
+
+  prepareSeek(timeS: number): void {
+    void this.#options.viewer.prepare(timeS, this.#listNextTracks());
+  }
+
+  selectTracks(tracks: TrackSelection): void {
+    const isVideoChanged = tracks.video !== this.#tracks.video;
+    this.#tracks = tracks;
+    if (isVideoChanged) {
+      this.#hls.nextLevel = this.#findSelectedLevel();
+    }
+    this.#applyAudioTrack();
+  }
+
+  destroy(): void {
+    this.#hls.destroy();
+  }
+
+  #setLoadError(loader: object, error: Error | undefined): void {
+    if (error === undefined) {
+      this.#loadErrors.delete(loader);
+      return;
+    }
+    const isNewDenial = error.name === "DeniedError" && !this.#loadErrors.has(loader);
+    this.#loadErrors.set(loader, error);
+    if (isNewDenial) {
+      this.#options.handleDenial();
+    }
+  }
+
+  /** Returns -1, the value for adaptive selection, if no rendition is selected. */
+  #findSelectedLevel(): number {
+    return this.#hls.levels.findIndex(({ uri }) => parseTrackIndex(uri) === this.#tracks.video);
+  }
+
+  #applyAudioTrack(): void {
+    const { audioTracks } = this.#hls;
+    const index = audioTracks.findIndex(({ url }) => parseTrackIndex(url) === this.#tracks.audio);
+    if (index >= 0 && index !== this.#hls.audioTrack) {
+      this.#hls.audioTrack = index;
+    }
+  }
+
+  #listNextTracks(): Uint16Array {
+    const level = this.#hls.levels[this.#hls.nextLoadLevel];
+    if (level === undefined) {
+      return new Uint16Array();
+    }
+    const audio = level.audioGroups === undefined ? undefined : this.#tracks.audio;
+    return Uint16Array.of(parseTrackIndex(level.uri), ...(audio === undefined ? [] : [audio]));
+  }
+}

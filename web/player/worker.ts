@@ -1,0 +1,19 @@
+// The worker that holds the link's keys, and fetches, verifies and decrypts segments.
+
+import { expose, proxy, type Remote } from "comlink";
+
+import type { Connections } from "../driver/connections";
+import { Links } from "../driver/links";
+import initialize, { Viewer, type ViewerOptions } from "../generated/viewer";
+import moduleUrl from "../generated/viewer_bg.wasm";
+
+const api = {
+  async startViewer(connections: Remote<Connections>, options: ViewerOptions) {
+    await initialize({ module_or_path: moduleUrl });
+    return proxy(new Viewer(new Links(connections), options));
+  },
+};
+
+export type ViewerWorker = typeof api;
+
+expose(api);
