@@ -1,0 +1,135 @@
+//! The public catalog.
+
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+    http::header,
+    response::IntoResponse,
+};
+use blindcast_format::TitleId;
+use blindcast_title::{Metadata, Track};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::{SharedState, parse_id};
+use crate::{
+    access::TitleIssuer,
+    error::{ApiError, ApiResult},
+    listing::{Offer, OfferId, Scope, detect_poster_type},
+    server::Storefront,
+    store::StoredTitle,
+};
+
+const PAGE_TITLE_COUNT: usize = 48;
+
+#[derive(Serialize)]
+pub(super) struct TitleSummary {
+    id: TitleId,
+    name: String,
+    poster_url: Option<String>,
+    /// The lowest price of the film or of a chapter; `None` if one is free.
+    lowest_price: Option<String>,
+}
+
+impl From<&StoredTitle> for TitleSummary {
+    fn from(title: &StoredTitle) -> Self {
+        let StoredTitle { id, listing, published_at, .. } = title;
+        let offers =
+            listing.offers.iter().filter(|offer| !matches!(offer.scope, Scope::Subtitle(_)));
+        Self {
+            id: *id,
+            name: listing.name.clone(),
+            poster_url: title
+                .has_poster
+                .then(|| format!("/api/titles/{id}/poster?v={published_at}")),
+            lowest_price: listing.format_price(offers.map(|offer| offer.price).min().flatten()),
+        }
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Search {
+    query: String,
+    offset: u32,
+}
+
+pub(super) async fn list_titles(
+    State(storefront): SharedState,
+    Query(Search { query, offset }): Query<Search>,
+) -> ApiResult<Json<Value>> {
+    let search = storefront
+        .database
+        .transact(move |store| store.search_titles(&query, offset, PAGE_TITLE_COUNT + 1));
+    let titles = search.await?;
+    let page: Vec<_> = titles.iter().take(PAGE_TITLE_COUNT).map(TitleSummary::from).collect();
+    let next_offset = (titles.len() > page.len()).then(|| offset as usize + page.len());
+    Ok(Json(json!({ "titles": page, "next_offset": next_offset })))
+}
+
+pub(super) async fn get_title(
+    State(storefront): SharedState,
+    Path(title_id): Path<String>,
+) -> ApiResult<Json<Value>> {
+    let title = storefront.get_available_title(parse_id(&title_id, "title")?).await?;
+    describe_title(&storefront, &title).map(Json)
+}
+
+pub(super) fn describe_title(storefront: &Storefront, title: &StoredTitle) -> ApiResult<Value> {
+    let metadata = TitleIssuer::open(&title.delegated, &storefront.signing_key)?.metadata;
+    let list_labels = |has_kind: fn(&Track) -> bool| -> Vec<_> {
+        metadata.tracks.iter().filter(|track| has_kind(track)).map(|track| &track.label).collect()
+    };
+    let offers = title.listing.offers.iter().filter(|_| title.is_listed);
+    let offers: Vec<_> =
+        offers.map(|offer| describe_offer(storefront, title, &metadata, offer)).collect();
+    let TitleSummary { id, name, poster_url, .. } = title.into();
+    Ok(json!({
+        "id": id,
+        "name": name,
+        "description": title.listing.description,
+        "poster_url": poster_url,
+        "duration_s": metadata.timeline.get_duration_ms() / 1000,
+        "chapter_count": metadata.chapters.len(),
+        "audio_labels": list_labels(Track::is_audio),
+        "subtitle_labels": list_labels(Track::is_subtitle),
+        "rental_period_s": title.listing.rental_period_s,
+        "offers": offers,
+    }))
+}
+
+fn describe_offer(
+    storefront: &Storefront,
+    title: &StoredTitle,
+    metadata: &Metadata,
+    offer: &Offer,
+) -> Value {
+    let id = OfferId { title_id: title.id, scope: offer.scope.clone() };
+    let scope = match &offer.scope {
+        Scope::Film => json!({ "kind": "film" }),
+        Scope::Chapter(number) => {
+            let times_ms = metadata.get_chapter_times_ms(number - 1);
+            let duration_s = (times_ms.end - times_ms.start) / 1000;
+            json!({ "kind": "chapter", "chapter": number, "duration_s": duration_s })
+        }
+        Scope::Subtitle(track) => json!({ "kind": "subtitle", "track": track }),
+    };
+    let is_payable = offer.price.is_some() && storefront.checkout_url.is_some();
+    json!({
+        "id": id.to_string(),
+        "label": offer.scope.create_label(metadata),
+        "scope": scope,
+        "price": title.listing.format_price(offer.price),
+        "checkout_url": is_payable.then(|| format!("/api/offers/{id}/checkout")),
+    })
+}
+
+pub(super) async fn get_poster(
+    State(storefront): SharedState,
+    Path(title_id): Path<String>,
+) -> ApiResult<impl IntoResponse> {
+    let title_id = parse_id(&title_id, "title")?;
+    let image = storefront.database.transact(move |store| store.get_poster(title_id)).await?;
+    let content_type = detect_poster_type(&image).map_err(ApiError::Internal)?;
+    Ok(([(header::CONTENT_TYPE, content_type), (header::CACHE_CONTROL, "max-age=3600")], image))
+}

@@ -1,0 +1,96 @@
+//! Routes and the headers of every response.
+
+mod browse;
+mod owner;
+mod payment;
+mod rent;
+mod session;
+
+use std::{path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+
+use axum::{
+    Json, Router,
+    extract::{DefaultBodyLimit, State},
+    http::{HeaderValue, StatusCode, header},
+    middleware,
+    response::Response,
+    routing::{get, post},
+};
+pub(crate) use payment::WebhookSecret;
+use serde_json::{Value, json};
+use tower_http::{services::ServeDir, timeout::TimeoutLayer};
+
+use crate::{
+    error::{ApiError, ApiResult},
+    listing::MAX_POSTER_LENGTH,
+    server::Storefront,
+};
+
+const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; \
+    style-src 'self'; img-src 'self' data:; media-src blob:; worker-src 'self'; \
+    connect-src 'self' ws: wss:; base-uri 'none'; form-action 'self'; frame-ancestors 'none'";
+
+/// Bytes of a claim or a payment event.
+const MAX_BODY_LENGTH: usize = 64 << 10;
+
+/// Bytes of an owner's request: a poster, the longest revision header and a listing.
+const MAX_OWNER_BODY_LENGTH: usize = MAX_POSTER_LENGTH + (2 << 20);
+
+/// Covers an owner's upload of a poster and a request to the routers.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
+
+type SharedState = State<Arc<Storefront>>;
+
+pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<PathBuf>) -> Router {
+    let owner_route =
+        post(owner::handle_request).layer(DefaultBodyLimit::max(MAX_OWNER_BODY_LENGTH));
+    let router = Router::new()
+        .route("/healthz", get(async || "ok"))
+        .route("/config.json", get(get_config))
+        .route("/api/titles", get(browse::list_titles))
+        .route("/api/titles/{title}", get(browse::get_title))
+        .route("/api/titles/{title}/poster", get(browse::get_poster))
+        .route("/api/titles/{title}/access", get(rent::get_access))
+        .route("/api/rentals", get(rent::list_rentals))
+        .route("/api/offers/{offer}/claim", post(rent::claim_offer))
+        .route("/api/offers/{offer}/checkout", get(payment::start_checkout))
+        .route("/api/webhooks/payment", post(payment::handle_event))
+        .route("/api/owner", owner_route);
+    let router = match web_directory {
+        Some(directory) => router.fallback_service(ServeDir::new(directory)),
+        None => router.fallback(async || {
+            (StatusCode::NOT_FOUND, "No pages: run `cargo xtask build-web` and pass --web-dir.")
+        }),
+    };
+    router
+        .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))
+        .layer(TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, REQUEST_TIMEOUT))
+        .layer(middleware::map_response(add_headers))
+        .with_state(storefront)
+}
+
+async fn add_headers(mut response: Response) -> Response {
+    // Pages are revalidated. API responses hold keys and are never stored.
+    let is_file = response.headers().contains_key(header::LAST_MODIFIED);
+    for (name, value) in [
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "no-referrer"),
+        (header::CACHE_CONTROL, if is_file { "no-cache" } else { "no-store" }),
+    ] {
+        response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
+    }
+    response
+}
+
+async fn get_config(State(storefront): SharedState) -> Json<Value> {
+    Json(json!({
+        "router_urls": storefront.client_config.router_urls,
+        "public_key": storefront.signing_key.get_public_key(),
+    }))
+}
+
+/// Parses the ID of a `kind` of resource in a URL path.
+fn parse_id<T: FromStr>(text: &str, kind: &'static str) -> ApiResult<T> {
+    text.parse().map_err(|_| ApiError::NotFound(kind))
+}

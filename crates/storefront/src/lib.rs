@@ -1,0 +1,47 @@
+//! The storefront holds delegated title keys and turns entitlements into links.
+//!
+//! It is the only server that can decrypt a film, so it shares no process, disk or origin with a
+//! router.
+
+mod access;
+mod cluster;
+mod error;
+mod http;
+mod listing;
+mod owner;
+mod server;
+mod store;
+
+use std::path::Path;
+
+use crate::owner::commands;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run the storefront until SIGTERM
+    Storefront(server::ServerOptions),
+    /// Offer a title in the storefront, or replace its listing
+    Publish(commands::PublishOptions),
+    /// Withdraw a title's offers; current rentals continue
+    Unpublish(commands::TitleOptions),
+    /// Create single-use voucher codes for an offer
+    Voucher(commands::VoucherOptions),
+    /// List a title's rentals, or revoke one
+    Rentals(commands::RentalOptions),
+}
+
+pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyhow::Result<()> {
+    let report = match command {
+        Command::Storefront(options) => return server::run_server(options, config_path),
+        Command::Publish(options) => commands::publish_title(options, config_path)?,
+        Command::Unpublish(options) => commands::unpublish_title(options, config_path)?,
+        Command::Voucher(options) => commands::create_vouchers(options, config_path)?,
+        Command::Rentals(options) => commands::manage_rentals(options, config_path)?,
+    };
+    println!("{}", if is_json { report.json.to_string() } else { report.text });
+    Ok(())
+}
+
+fn get_unix_seconds() -> u64 {
+    blindcast_native::get_time().to_unix_seconds()
+}

@@ -1,0 +1,202 @@
+//! What an owner publishes: a description and offers.
+
+use std::{fmt, str::FromStr};
+
+use blindcast_format::TitleId;
+use blindcast_keys::TrackSelection;
+use blindcast_title::{Metadata, SelectError};
+use serde::{Deserialize, Serialize};
+
+const MAX_NAME_LENGTH: usize = 500;
+const MAX_DESCRIPTION_LENGTH: usize = 20_000;
+pub(crate) const MAX_POSTER_LENGTH: usize = 8 << 20;
+const MAX_RENTAL_PERIOD_S: u64 = 100 * 366 * 24 * 3600;
+
+/// What one offer unlocks. The text forms are `film`, `chapter:2` and `subtitle:fr`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Scope {
+    /// Video and audio, without subtitles.
+    Film,
+    /// Video and audio of the chapter with this number, from 1.
+    Chapter(usize),
+    /// The whole subtitle track with this name.
+    Subtitle(String),
+}
+
+impl fmt::Display for Scope {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Film => formatter.write_str("film"),
+            Self::Chapter(number) => write!(formatter, "chapter:{number}"),
+            Self::Subtitle(track) => formatter.write_str(track),
+        }
+    }
+}
+
+impl FromStr for Scope {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.split_once(':').map(|(kind, rest)| (kind, rest.parse())) {
+            None if text == "film" => Ok(Self::Film),
+            Some(("chapter", Ok(number))) => Ok(Self::Chapter(number)),
+            Some(("subtitle", _)) => Ok(Self::Subtitle(text.into())),
+            _ => Err(format!("invalid scope {text:?}: expected film, chapter:N or subtitle:LANG")),
+        }
+    }
+}
+
+impl Scope {
+    pub(crate) fn select_grant(
+        &self,
+        metadata: &Metadata,
+    ) -> Result<Vec<TrackSelection>, SelectError> {
+        let pictures_and_sound = metadata.tracks.iter().filter(|track| !track.is_subtitle());
+        let names: Vec<_> = pictures_and_sound.map(|track| track.name.clone()).collect();
+        match self {
+            Self::Film => metadata.select_grant(&names, &[]),
+            Self::Chapter(number) => metadata.select_grant(&names, &[*number]),
+            Self::Subtitle(track) => metadata.select_grant(std::slice::from_ref(track), &[]),
+        }
+    }
+
+    pub(crate) fn create_label(&self, metadata: &Metadata) -> String {
+        let label = match self {
+            Self::Film => Some("Whole film".into()),
+            Self::Chapter(number) => (metadata.chapters.get(number.wrapping_sub(1)))
+                .map(|chapter| format!("{number}. {}", chapter.title)),
+            Self::Subtitle(name) => (metadata.tracks.iter().find(|track| track.name == *name))
+                .map(|track| format!("{} subtitles", track.label)),
+        };
+        label.unwrap_or_else(|| self.to_string())
+    }
+}
+
+/// Names an offer in URLs. It stays the same when a listing is replaced.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct OfferId {
+    pub(crate) title_id: TitleId,
+    pub(crate) scope: Scope,
+}
+
+impl fmt::Display for OfferId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}", self.title_id, self.scope)
+    }
+}
+
+impl FromStr for OfferId {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let (title_id, scope) = text.split_once(':').ok_or(())?;
+        Ok(Self { title_id: title_id.parse().map_err(drop)?, scope: scope.parse().map_err(drop)? })
+    }
+}
+
+/// An amount in hundredths of a currency unit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Amount(pub(crate) u32);
+
+impl fmt::Display for Amount {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{:02}", self.0 / 100, self.0 % 100)
+    }
+}
+
+impl FromStr for Amount {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (units, fraction) = text.split_once('.').unwrap_or((text, ""));
+        let digits = format!("{units}{fraction:0<2}");
+        let is_valid = !units.is_empty() && fraction.len() <= 2 && !digits.starts_with('+');
+        (digits.parse().ok().filter(|_| is_valid).map(Self))
+            .ok_or_else(|| format!("invalid amount {text:?}: expected a number such as 3.50"))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub(crate) scope: Scope,
+    /// `None` for a free offer.
+    pub(crate) price: Option<Amount>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    pub(crate) name: String,
+    pub(crate) description: String,
+    /// ISO 4217 code.
+    pub(crate) currency: String,
+    pub(crate) rental_period_s: u64,
+    /// Ordered by scope, one for each.
+    pub(crate) offers: Vec<Offer>,
+}
+
+impl Listing {
+    pub(crate) fn validate(&self, metadata: &Metadata) -> Result<(), String> {
+        let check = |is_valid: bool, cause: String| if is_valid { Ok(()) } else { Err(cause) };
+        check(!metadata.is_raw(), "a raw file cannot be played, so it cannot be published".into())?;
+        let name_length = self.name.trim().chars().count();
+        check(
+            (1..=MAX_NAME_LENGTH).contains(&name_length),
+            format!("the name has {name_length} characters: expected 1 to {MAX_NAME_LENGTH}"),
+        )?;
+        check(
+            self.description.chars().count() <= MAX_DESCRIPTION_LENGTH,
+            format!("the description is longer than {MAX_DESCRIPTION_LENGTH} characters"),
+        )?;
+        check(
+            self.currency.len() == 3 && self.currency.bytes().all(|byte| byte.is_ascii_uppercase()),
+            format!("invalid currency {:?}: expected a code such as EUR", self.currency),
+        )?;
+        check(
+            (1..=MAX_RENTAL_PERIOD_S).contains(&self.rental_period_s),
+            "the rental period must be between 1 second and 100 years".into(),
+        )?;
+        check(
+            !self.offers.is_empty() && self.offers.is_sorted_by(|a, b| a.scope < b.scope),
+            "expected at least one offer, and at most one for each scope".into(),
+        )?;
+        for offer in &self.offers {
+            offer.scope.select_grant(metadata).map_err(|error| error.to_string())?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn find_offer(&self, scope: &Scope) -> Option<&Offer> {
+        self.offers.iter().find(|offer| offer.scope == *scope)
+    }
+
+    pub(crate) fn format_price(&self, price: Option<Amount>) -> Option<String> {
+        price.map(|amount| format!("{amount} {}", self.currency))
+    }
+}
+
+/// Returns the media type of a poster. SVG is refused, because it can carry scripts.
+pub(crate) fn detect_poster_type(bytes: &[u8]) -> Result<&'static str, String> {
+    if bytes.len() > MAX_POSTER_LENGTH {
+        return Err(format!("the poster is larger than {MAX_POSTER_LENGTH} bytes"));
+    }
+    match bytes {
+        [0xff, 0xd8, 0xff, ..] => Ok("image/jpeg"),
+        [0x89, b'P', b'N', b'G', ..] => Ok("image/png"),
+        [b'R', b'I', b'F', b'F', _, _, _, _, b'W', b'E', b'B', b'P', ..] => Ok("image/webp"),
+        _ => Err("the poster is not a JPEG, PNG or WebP image".into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_amounts_exactly() {
+        let amounts = ["3", "3.5", "3.05", "0.99"].map(|text| text.parse::<Amount>().unwrap().0);
+        assert_eq!(amounts, [300, 350, 305, 99]);
+        for text in ["", "3,50", "1.234", "-1", "+1", ".5", "1e3", "1.2.3", "99999999999"] {
+            assert!(text.parse::<Amount>().is_err(), "{text}");
+        }
+    }
+}
