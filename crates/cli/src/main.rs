@@ -49,6 +49,8 @@ enum Command {
     Publisher(blindcast_publisher::Command),
     #[command(flatten)]
     Volunteer(blindcast_volunteer::Command),
+    #[command(flatten)]
+    Sim(blindcast_sim::Command),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -66,6 +68,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Play(options) => run_until_signal(viewer::run_play(options, config_path, is_json)),
         Command::Publisher(command) => blindcast_publisher::run(command, config_path, is_json),
         Command::Volunteer(command) => blindcast_volunteer::run(command),
+        Command::Sim(command) => blindcast_sim::run(command, is_json),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "blindcast", &mut script);

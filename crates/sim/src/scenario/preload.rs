@@ -181,7 +181,11 @@ pub fn model_revision(
     let title_key = owner.derive_title_key(title_id, Epoch(0));
     let describe_track = |track: &TrackContent| TrackHeader {
         range_lengths: track.list_range_lengths(),
-        initialization: title_key.derive_track_key(&track.name).derive_initialization_key().encrypt(&[]).into(),
+        initialization: title_key
+            .derive_track_key(&track.name)
+            .derive_initialization_key()
+            .encrypt(&[])
+            .into(),
     };
     let description = RevisionDescription {
         title_id,
