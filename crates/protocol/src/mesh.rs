@@ -24,8 +24,10 @@ pub enum MeshMessage {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
-    /// Routers whose heartbeats the sender receives, which exposes one-way and partial partitions.
+    /// Routers whose heartbeats the sender receives, which exposes a one-way partition.
     pub heard: Vec<RouterId>,
+    /// Those of them that hear the sender too, which exposes a partial partition.
+    pub live: Vec<RouterId>,
     pub is_degraded: bool,
 }
 

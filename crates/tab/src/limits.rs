@@ -8,7 +8,7 @@ use blindcast_protocol::{
 };
 use bytes::Bytes;
 
-use crate::{Tab, TabState, TabStatistics};
+use crate::{Tab, TabState};
 
 const VOLUME_PERIOD: Duration = Duration::from_secs(24 * 3600);
 
@@ -55,14 +55,25 @@ impl Tab {
         }
     }
 
+    /// Returns the bytes that the tab may still transfer in the current period.
+    pub(crate) fn get_remaining_volume(&self) -> u64 {
+        let subtract_used = |limit: u64| {
+            limit.saturating_sub(self.get_transferred_bytes() - self.volume.earlier_bytes)
+        };
+        self.limits.daily_volume_bytes.map_or(u64::MAX, subtract_used)
+    }
+
+    fn get_transferred_bytes(&self) -> u64 {
+        let totals = self.endpoint.get_totals();
+        totals.served_bytes.iter().sum::<u64>() + totals.received_bytes
+    }
+
     pub(crate) fn check_volume(&mut self, now: Timestamp) {
-        let is_limit_reached = self.limits.daily_volume_bytes.is_some_and(|limit| {
-            let TabStatistics { sent_bytes, received_bytes, .. } = self.get_statistics();
-            if now - self.volume.start >= VOLUME_PERIOD {
-                (self.volume.start, self.volume.earlier_bytes) = (now, sent_bytes + received_bytes);
-            }
-            sent_bytes + received_bytes - self.volume.earlier_bytes >= limit
-        });
+        if now - self.volume.start >= VOLUME_PERIOD {
+            (self.volume.start, self.volume.earlier_bytes) = (now, self.get_transferred_bytes());
+            self.report_status();
+        }
+        let is_limit_reached = self.get_remaining_volume() == 0;
         if std::mem::replace(&mut self.volume.is_limit_reached, is_limit_reached)
             != is_limit_reached
         {

@@ -75,7 +75,11 @@ impl Tab {
             && self.inventory.get_pack_count() + self.copies.len() >= MAX_INVENTORY_LENGTH;
         let free_bytes = self.limits.quota_bytes.saturating_sub(self.inventory.get_stored_bytes());
         Capacity {
-            free_bytes: if is_inventory_full { 0 } else { free_bytes },
+            free_bytes: if is_inventory_full {
+                0
+            } else {
+                free_bytes.min(self.get_remaining_volume())
+            },
             // A reconstruction uses the whole downlink.
             slot_count: if self.is_reconstructing() { 0 } else { self.slots.get_count() },
         }

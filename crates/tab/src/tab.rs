@@ -103,7 +103,7 @@ impl Tab {
 
     /// Answers [`TabEvent::ReadSlice`]. `None` tells the reader that the pack is missing.
     pub fn complete_read(&mut self, now: Timestamp, token: StoreToken, slice: Option<Slice>) {
-        self.endpoint.complete_read(token.0, slice);
+        self.endpoint.complete_read(token.0, slice.filter(|_| self.is_serving()));
         self.check_volume(now);
         self.process_events(now);
     }

@@ -32,13 +32,17 @@ pub(super) struct Remote {
     pub(super) last_heard: Timestamp,
     pub(super) heartbeat: Option<Heartbeat>,
     is_live: bool,
-    /// Since when this router is dead here while a live router hears it.
+    /// Since when this router is dead here while it is live for a live router.
     unreachable_since: Option<Timestamp>,
 }
 
 impl Remote {
     fn is_heard(&self, now: Timestamp, timeout: Duration) -> bool {
         self.is_open && now - self.last_heard <= timeout
+    }
+
+    fn reaches(&self, router: RouterId) -> bool {
+        self.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.live.contains(&router))
     }
 
     fn hears(&self, router: RouterId) -> bool {
@@ -163,6 +167,7 @@ impl Network {
         let heard = self.remotes.iter().filter(|(_, remote)| remote.is_heard(now, timeout));
         let heartbeat = Heartbeat {
             heard: heard.map(|(router, _)| *router).collect(),
+            live: self.list_live_routers().collect(),
             is_degraded: self.is_degraded(),
         };
         let links: Vec<_> = self.remotes.keys().filter_map(|id| self.get_mesh_link(*id)).collect();
@@ -216,7 +221,7 @@ impl Network {
             .filter(|(_, remote)| !remote.is_live)
             .map(|(router, _)| *router)
             .filter(|router| {
-                self.remotes.values().any(|other| other.is_live && other.hears(*router))
+                self.remotes.values().any(|other| other.is_live && other.reaches(*router))
             })
             .collect();
         let mut is_partitioned = false;

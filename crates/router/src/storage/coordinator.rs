@@ -32,7 +32,8 @@ use crate::deadlines::DeadlineQueue;
 const DEPARTURE_DELAY: Duration = Duration::from_millis(400);
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
+const MAX_FAILURE_DELAY: Duration = Duration::from_secs(8);
+const MAX_REJECTION_DELAY: Duration = Duration::from_secs(1);
 
 /// Time for which an uploader remains a source after its latest offer.
 const OFFER_LIFETIME: Duration = Duration::from_secs(3);
@@ -69,6 +70,7 @@ struct Task {
     replica_count: u8,
     attempt_count: u8,
     rejection_count: u8,
+    rejected_by: Option<RouterId>,
 }
 
 #[derive(Default)]
@@ -181,7 +183,13 @@ impl Coordinator {
                 let is_departure =
                     existing.is_none() && select_queue(entry, 0) == Queue::ThirdReplica;
                 let stage = Stage::Delayed(scope.now);
-                let task = Task { stage, replica_count, attempt_count: 0, rejection_count: 0 };
+                let task = Task {
+                    stage,
+                    replica_count,
+                    attempt_count: 0,
+                    rejection_count: 0,
+                    rejected_by: None,
+                };
                 self.tasks.insert(serial, task);
                 if is_departure {
                     self.delay_task(serial, scope.now + DEPARTURE_DELAY);
@@ -203,15 +211,18 @@ impl Coordinator {
         let Some(task) = task.filter(|task| task.stage == Stage::Dispatched(gateway)) else {
             return;
         };
-        let failure_count = match outcome {
+        let (failure_count, max_delay) = match outcome {
             PlacementOutcome::Stored => {
                 self.tasks.remove(&serial);
                 return self.evaluate(scope, serial);
             }
-            PlacementOutcome::Failed => &mut task.attempt_count,
-            PlacementOutcome::Busy | PlacementOutcome::NoSpace => &mut task.rejection_count,
+            PlacementOutcome::Failed => (&mut task.attempt_count, MAX_FAILURE_DELAY),
+            PlacementOutcome::Busy | PlacementOutcome::NoSpace => {
+                task.rejected_by = Some(gateway);
+                (&mut task.rejection_count, MAX_REJECTION_DELAY)
+            }
         };
-        let delay = (MIN_RETRY_DELAY * (1 << (*failure_count).min(8))).min(MAX_RETRY_DELAY);
+        let delay = (MIN_RETRY_DELAY * (1 << (*failure_count).min(8))).min(max_delay);
         // The count alternates between its two highest values, because its parity selects the method.
         *failure_count = failure_count.checked_add(1).unwrap_or(u8::MAX - 1);
         self.delay_task(serial, scope.now + delay);
@@ -268,7 +279,8 @@ impl Coordinator {
             self.tasks.remove(&serial);
             return true;
         };
-        let choice = self.scheduler.choose_gateway(scope, &placement);
+        let rejected_by = self.tasks.get(&serial).and_then(|task| task.rejected_by);
+        let choice = self.scheduler.choose_gateway(scope, &placement, rejected_by);
         let is_costly = choice == GatewayChoice::NoSpace
             || matches!(placement.method, PlacementMethod::Reconstruct);
         if choice == GatewayChoice::NoCredit || (is_costly && self.costly_task_budget == 0) {

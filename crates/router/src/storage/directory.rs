@@ -5,7 +5,7 @@
 
 use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
-    RouterId, Timestamp,
+    PeerAddress, RouterId, Timestamp,
     mesh::{DirectoryUpdate, TabRecord},
     signal::Source,
 };
@@ -124,15 +124,10 @@ impl Directory {
         }
     }
 
-    /// Removes the tabs that were detached before `cutoff`, unless `is_retained` accepts their gateway.
-    pub(super) fn remove_detached(
-        &mut self,
-        cutoff: Timestamp,
-        is_retained: impl Fn(RouterId) -> bool,
-    ) {
+    /// Removes the detached tabs for which `is_expired` accepts the address and the time of detachment.
+    pub(super) fn remove_detached(&mut self, is_expired: impl Fn(PeerAddress, Timestamp) -> bool) {
         let is_expired = |tab: &TabEntry| {
-            tab.detached_at.is_some_and(|time| time < cutoff)
-                && !is_retained(tab.record.address.gateway)
+            tab.detached_at.is_some_and(|time| is_expired(tab.record.address, time))
         };
         let expired: Vec<_> = (self.detached.iter().copied())
             .filter(|peer| self.get_tab(*peer).is_some_and(is_expired))

@@ -8,8 +8,8 @@ use rand::RngExt;
 
 use super::Scope;
 
-/// Factor by which a gateway that has no holder of the pack is preferred.
-const DISTINCT_GATEWAY_WEIGHT: u64 = 64;
+/// Factor by which a preferred gateway is more likely to be chosen.
+const PREFERENCE_WEIGHT: u64 = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum GatewayChoice {
@@ -48,6 +48,7 @@ impl GatewayScheduler {
         &mut self,
         scope: &mut Scope,
         placement: &Placement,
+        rejected_by: Option<RouterId>,
     ) -> GatewayChoice {
         let length = u64::from(placement.pack.length);
         let allows_relay_only_tab = placement.allows_relay_only_tab
@@ -59,18 +60,17 @@ impl GatewayScheduler {
         if !self.credits.iter().any(has_space) {
             return GatewayChoice::NoSpace;
         }
-        // After a rejection, a replica on any gateway is better than none.
         let holders = scope.directory.list_counted(placement.pack.serial);
         let mut used_gateways = holders.map(|holder| holder.address.gateway);
         let used_gateways = [used_gateways.next(), used_gateways.next()];
         let get_weight = |credit: &Credit| {
-            let is_distinct = !used_gateways.contains(&Some(credit.router));
-            let is_usable = has_space(credit) && scope.network.is_router_live(credit.router);
-            let factor = if is_distinct && !placement.allows_relay_only_tab {
-                DISTINCT_GATEWAY_WEIGHT
-            } else {
-                1
+            // After a rejection, a replica on any other gateway is better than none.
+            let is_preferred = match rejected_by {
+                None => !used_gateways.contains(&Some(credit.router)),
+                Some(router) => router != credit.router,
             };
+            let is_usable = has_space(credit) && scope.network.is_router_live(credit.router);
+            let factor = if is_preferred { PREFERENCE_WEIGHT } else { 1 };
             u64::from(is_usable) * u64::from(credit.remaining) * factor
         };
         let total_weight: u64 = self.credits.iter().map(get_weight).sum();

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{PeerAddress, Timestamp};
 
 use super::Scope;
 
 /// Time in which the tabs of a failed gateway register elsewhere before their packs are repaired.
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
+
+/// The same for a tab whose standby failed too. It learns of that only from its own timeouts.
+const RECONNECTION_GRACE_PERIOD: Duration = Duration::from_secs(20);
 
 /// After a restart of all routers, repair waits until no inventory has arrived for this long.
 const REGISTRATION_QUIET_PERIOD: Duration = Duration::from_secs(4);
@@ -87,11 +90,18 @@ impl Synchronization {
             && has_all_snapshots(scope)
             && !scope.network.is_recovering(now);
         if self.allows_repair {
-            // A gateway whose link is open again is about to send its snapshot.
             let (network, replication) = (&*scope.network, &*scope.replication);
-            let cutoff = Timestamp(now.0.saturating_sub(GRACE_PERIOD.as_micros() as u64));
-            scope.directory.remove_detached(cutoff, |gateway| {
-                network.get_mesh_link(gateway).is_some() && replication.get_load(gateway).is_none()
+            scope.directory.remove_detached(|PeerAddress { gateway, standby, .. }, detached_at| {
+                // A gateway whose link is open again is about to send its snapshot.
+                let is_snapshot_pending = network.get_mesh_link(gateway).is_some()
+                    && replication.get_load(gateway).is_none();
+                let has_live_router = [Some(gateway), standby]
+                    .into_iter()
+                    .flatten()
+                    .any(|router| network.is_router_live(router));
+                let grace_period =
+                    if has_live_router { GRACE_PERIOD } else { RECONNECTION_GRACE_PERIOD };
+                !is_snapshot_pending && now - detached_at >= grace_period
             });
         }
     }

@@ -1,0 +1,94 @@
+//! Router failures, none of which may cause a repair storm or stop repair.
+
+use blindcast_harness::scenario::Direction;
+use blindcast_sim::Control;
+
+use crate::fixture::{Cluster, seconds};
+
+const FAULTS: [(Control, Control); 7] = [
+    (Control::Stop { is_silent: false }, Control::Start),
+    (Control::Stop { is_silent: true }, Control::Start),
+    (Control::Wipe, Control::Start),
+    (Control::Pause, Control::Resume),
+    (Control::Partition(Direction::Both), Control::Heal),
+    (Control::Partition(Direction::Inbound), Control::Heal),
+    (Control::Partition(Direction::Outbound), Control::Heal),
+];
+
+#[test]
+fn copies_nothing_because_of_a_router_failure() {
+    for (fault, recovery) in FAULTS {
+        let mut cluster = Cluster::start_with_title(3, 15);
+        let copy_count = cluster.count_copies();
+        for (router, duration_ms) in [(0, 500), (1, 2000), (2, 20_000), (0, 90_000)] {
+            cluster.world.control(cluster.routers[router], fault);
+            cluster.world.run_for(seconds(duration_ms) / 1000);
+            cluster.world.control(cluster.routers[router], recovery);
+            cluster.world.run_for(seconds(20));
+            assert_eq!(cluster.count_copies(), copy_count, "{fault:?} for {duration_ms} ms");
+            cluster.assert_directories_complete();
+        }
+    }
+}
+
+#[test]
+fn repairs_a_departure_that_coincides_with_the_failure_of_its_gateway() {
+    for (fault, _) in FAULTS {
+        let mut cluster = Cluster::start_with_title(3, 15);
+        let tab = cluster.find_fullest_tab();
+        let gateway =
+            cluster.world.call_tab(tab, |tab, _| tab.get_statistics().gateway).flatten().unwrap();
+        cluster.world.control(cluster.routers[usize::from(gateway)], fault);
+        cluster.remove_tabs(&[tab], Control::Stop { is_silent: true });
+        cluster.wait_for_three_replicas(seconds(12));
+    }
+}
+
+#[test]
+fn repairs_with_one_router_of_three() {
+    let mut cluster = Cluster::start_with_title(3, 15);
+    let copy_count = cluster.count_copies();
+    for router in 0..2 {
+        cluster.world.control(cluster.routers[router], Control::Stop { is_silent: true });
+    }
+    cluster.world.run_for(seconds(30));
+    assert_eq!(cluster.count_copies(), copy_count);
+    let tab = cluster.find_fullest_tab();
+    cluster.close_tabs(&[tab]);
+    cluster.wait_for_three_replicas(seconds(5));
+}
+
+#[test]
+fn rebuilds_the_directory_after_a_restart_of_all_routers() {
+    let mut cluster = Cluster::start_with_title(3, 15);
+    let tab = cluster.find_fullest_tab();
+    let departed_count = cluster.world.list_stored_packs(tab).len() as u64;
+    for router in cluster.routers.clone() {
+        cluster.world.control(router, Control::Stop { is_silent: false });
+    }
+    cluster.close_tabs(&[tab]);
+    let copy_count = cluster.count_copies();
+    cluster.world.run_for(seconds(30));
+    for (index, router) in (0..).zip(cluster.routers.clone()) {
+        cluster.world.schedule_control(
+            cluster.world.get_time() + seconds(index),
+            router,
+            Control::Start,
+        );
+    }
+    cluster.world.run_for(seconds(20));
+    assert_eq!(cluster.count_copies() - copy_count, departed_count);
+    cluster.assert_directories_complete();
+}
+
+#[test]
+fn drains_a_router_without_copies() {
+    let mut cluster = Cluster::start_with_title(3, 15);
+    let copy_count = cluster.count_copies();
+    assert!(cluster.get_statistics(1).tabs.local_count > 0);
+    cluster.world.call_router(cluster.routers[1], |router, now| router.start_drain(now));
+    cluster.world.run_for(seconds(10));
+    assert_eq!(cluster.get_statistics(1).network.session_count, 0);
+    assert_eq!(cluster.get_statistics(0).tabs.counted_count, 15);
+    assert_eq!(cluster.count_copies(), copy_count);
+}

@@ -1,0 +1,9 @@
+//! Repair, audits, deletion and router failover, with real bytes in virtual time.
+
+mod archive;
+mod audits;
+mod deletion;
+mod failover;
+mod fixture;
+mod repair;
+mod volunteers;
