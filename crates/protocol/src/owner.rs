@@ -62,7 +62,8 @@ pub enum Request {
     /// copies it from `source`.
     ConfirmPack {
         pack: PackRef,
-        nonce: [u8; 16],
+        /// `None` asks for an answer without receipts once the pack has its first replica.
+        nonce: Option<[u8; 16]>,
         source: Option<PeerAddress>,
     },
     /// Saves `revision` if the title has `expected_revision_count` revisions, and ends the lease.

@@ -72,13 +72,14 @@ impl Context<'_> {
 
     /// Obtains receipts for `nonce` from three distinct counted holders that pass a challenge.
     ///
+    /// Without a nonce it succeeds, with no receipts, as soon as the pack has one holder.
     /// While the pack has no holder, tabs copy it from `uploader`. The result goes to
     /// `Owner::handle_confirmation`, unless `Storage::cancel_confirmation` is called first.
     pub(crate) fn confirm_pack(
         &mut self,
         pack: PackRef,
         uploader: Option<Source>,
-        nonce: [u8; 16],
+        nonce: Option<[u8; 16]>,
     ) -> ConfirmationId {
         let environment =
             &mut Environment { now: self.now, network: self.network, catalog: self.catalog };

@@ -58,6 +58,7 @@ pub(super) enum Purpose {
     Preparation,
     Reservation,
     Renewal,
+    Placement { pack: PackRef },
     Confirmation { pack: PackRef, nonce: [u8; 16] },
     Commit,
     Release,
@@ -185,10 +186,16 @@ impl Uploader {
         );
     }
 
+    fn place_pack(&mut self, now: Timestamp, pack: PackRef) {
+        let request = Request::ConfirmPack { pack, nonce: None, source: self.client.get_address() };
+        self.send_request(now, Purpose::Placement { pack }, request);
+    }
+
+    /// An offered pack is sent again if it loses its replicas before the receipts.
     fn confirm_pack(&mut self, now: Timestamp, pack: PackRef, is_offered: bool) {
         let nonce = self.rng.random();
-        let source = is_offered.then(|| self.client.get_address()).flatten();
-        let request = Request::ConfirmPack { pack, nonce, source };
+        let source = self.client.get_address().filter(|_| is_offered);
+        let request = Request::ConfirmPack { pack, nonce: Some(nonce), source };
         self.send_request(now, Purpose::Confirmation { pack, nonce }, request);
     }
 
@@ -213,6 +220,14 @@ impl Uploader {
                 Stage::Sending { pipeline, .. },
             ) => {
                 pipeline.add_reserved_packs(packs)?;
+            }
+            (
+                Purpose::Placement { pack },
+                Ok(Response::Receipts(_)),
+                Stage::Sending { pipeline, .. },
+            ) => {
+                pipeline.record_placement(now, pack.serial);
+                self.confirm_pack(now, pack, true);
             }
             (Purpose::Confirmation { pack, nonce }, Ok(Response::Receipts(receipts)), stage) => {
                 let cluster = self.client.get_cluster_id().ok_or(UploadError::InvalidResponse)?;
@@ -246,7 +261,7 @@ impl Uploader {
                 self.restart(now, "the revision was saved concurrently")?;
             }
             (_, Err(RequestError::RevisionConflict), _) => self.release_lease(now, None),
-            (_, Err(error @ RequestError::PackRemoved), _) => {
+            (_, Err(error @ (RequestError::PackRemoved | RequestError::NoReplica)), _) => {
                 self.restart(now, &error.to_string())?
             }
             (_, Err(error), _) => return Err(error.into()),
@@ -440,9 +455,9 @@ impl Uploader {
         }
         while let Stage::Sending { pipeline, .. } = &mut self.stage
             && self.client.get_address().is_some()
-            && let Some(pack) = pipeline.poll_offer()
+            && let Some(pack) = pipeline.poll_offer(now)
         {
-            self.confirm_pack(now, pack, true);
+            self.place_pack(now, pack);
         }
         while let Stage::Confirming(confirmation) = &mut self.stage
             && confirmation.pending_count < MAX_CONFIRMING_COUNT

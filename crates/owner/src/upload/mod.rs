@@ -148,7 +148,7 @@ impl Uploader {
         blocks: BlockRange,
     ) -> Option<Arc<SpooledPack>> {
         let Stage::Sending { pipeline, .. } = &mut self.stage else { return None };
-        let (content, is_progress) = pipeline.record_read(now, pack, blocks)?;
+        let (content, is_progress) = pipeline.record_read(pack, blocks)?;
         if is_progress {
             self.record_progress(now);
         }

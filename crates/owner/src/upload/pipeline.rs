@@ -25,13 +25,18 @@ const MAX_SPOOLED_COUNT: usize = 64;
 /// Packs that are built before the uplink is free for them.
 const MAX_READY_COUNT: usize = 8;
 
-/// Bounds of the number of packs that tabs fetch from the uploader at once.
-const MIN_SENDING_COUNT: usize = 4;
-const MAX_SENDING_COUNT: usize = 24;
+/// The number of packs that tabs fetch from the uploader at once. More fetches hide handshakes and
+/// per-connection limits; each queues a few megabytes.
+const MIN_WINDOW: usize = 2;
+const INITIAL_WINDOW: usize = 4;
+const MAX_WINDOW: usize = 16;
 
-/// Each such share of the measured rate admits one more fetch, so no fetch starves on a slow link.
-const BYTES_PER_S_PER_FETCH: u64 = 1_000_000;
-const RATE_INTERVAL: Duration = Duration::from_secs(1);
+/// The window grows after a fetch that reached this rate, and shrinks after a slower one. It is
+/// below the rate of one lossy data channel, and far above that at which a tab gives up.
+const MIN_FETCH_BYTES_PER_S: f64 = 250e3;
+
+/// The part of a fetch's duration that is not attributed to its rate.
+const FETCH_SETUP_DURATION: Duration = Duration::from_secs(2);
 
 /// Reads beyond this many times a pack's length are not progress: its copies keep failing.
 const MAX_USEFUL_COPY_COUNT: u64 = 4;
@@ -66,7 +71,9 @@ pub(super) struct Pipeline {
     offered: BTreeMap<PackSerial, OfferedPack>,
     acknowledged_bytes: u64,
     pub(super) total_bytes: u64,
-    rate_meter: RateMeter,
+    window: usize,
+    /// When each offered pack that has no replica yet was offered.
+    sending: BTreeMap<PackSerial, Timestamp>,
 }
 
 impl Pipeline {
@@ -92,7 +99,8 @@ impl Pipeline {
             reserved: VecDeque::new(),
             offered: BTreeMap::new(),
             acknowledged_bytes: 0,
-            rate_meter: RateMeter::default(),
+            window: INITIAL_WINDOW,
+            sending: BTreeMap::new(),
         }
     }
 
@@ -180,14 +188,9 @@ impl Pipeline {
     }
 
     /// Returns the next pack to offer, if the uplink has room for it.
-    pub(super) fn poll_offer(&mut self) -> Option<PackRef> {
-        let is_sending = |offered: &&OfferedPack| offered.served_bytes < offered.pack.length.into();
-        let extra_count = (self.rate_meter.bytes_per_s / BYTES_PER_S_PER_FETCH) as usize;
-        let limit = MAX_SENDING_COUNT.min(MIN_SENDING_COUNT + extra_count);
-        if self.reserved.is_empty() || self.offered.values().filter(is_sending).count() >= limit {
-            return None;
-        }
-        let (pack, content) = self.reserved.pop_front()?;
+    pub(super) fn poll_offer(&mut self, now: Timestamp) -> Option<PackRef> {
+        let (pack, content) = self.reserved.pop_front_if(|_| self.sending.len() < self.window)?;
+        self.sending.insert(pack.serial, now);
         self.offered
             .insert(pack.serial, OfferedPack { pack, content: content.into(), served_bytes: 0 });
         Some(pack)
@@ -196,7 +199,6 @@ impl Pipeline {
     /// Returns the content of an offered pack, and whether the read counts as progress.
     pub(super) fn record_read(
         &mut self,
-        now: Timestamp,
         pack: PackRef,
         blocks: BlockRange,
     ) -> Option<(Arc<SpooledPack>, bool)> {
@@ -204,9 +206,26 @@ impl Pipeline {
             .filter(|offered| offered.pack == pack && pack.get_all_blocks().contains(blocks))?;
         let length = blocks.to_byte_range(pack.length).len() as u64;
         offered.served_bytes += length;
-        self.rate_meter.add_bytes(now, length);
+
         let is_progress = offered.served_bytes <= MAX_USEFUL_COPY_COUNT * u64::from(pack.length);
         Some((offered.content.clone(), is_progress))
+    }
+
+    /// Records that a tab holds the pack, which frees its share of the uplink.
+    pub(super) fn record_placement(&mut self, now: Timestamp, serial: PackSerial) {
+        let (Some(start), Some(offered)) =
+            (self.sending.remove(&serial), self.offered.get(&serial))
+        else {
+            return;
+        };
+        // A pack that came from elsewhere says nothing about the uplink.
+        if offered.served_bytes > 0 {
+            let transfer_duration =
+                Duration::from_secs_f64(offered.served_bytes as f64 / MIN_FETCH_BYTES_PER_S);
+            let is_fast = now - start <= FETCH_SETUP_DURATION + transfer_duration;
+            self.window = if is_fast { self.window + 1 } else { self.window - 1 }
+                .clamp(MIN_WINDOW, MAX_WINDOW);
+        }
     }
 
     pub(super) fn acknowledge_pack(&mut self, serial: PackSerial) {
@@ -226,24 +245,5 @@ impl Pipeline {
     pub(super) fn get_result(&self) -> Option<Vec<PackRef>> {
         let is_complete = self.acknowledged_count == self.slots.len();
         is_complete.then(|| self.packs.iter().flatten().copied().collect())
-    }
-}
-
-/// The rate of the latest completed interval.
-#[derive(Default)]
-struct RateMeter {
-    interval_start: Timestamp,
-    interval_bytes: u64,
-    bytes_per_s: u64,
-}
-
-impl RateMeter {
-    fn add_bytes(&mut self, now: Timestamp, length: u64) {
-        let elapsed = now - self.interval_start;
-        if elapsed >= RATE_INTERVAL {
-            self.bytes_per_s = (self.interval_bytes as f64 / elapsed.as_secs_f64()) as u64;
-            (self.interval_start, self.interval_bytes) = (now, 0);
-        }
-        self.interval_bytes += length;
     }
 }

@@ -19,7 +19,7 @@ use crate::{context::Context, storage::ConfirmationError};
 pub(super) enum Action {
     Respond(Response),
     Propose(Command),
-    Confirm { pack: PackRef, uploader: Option<Source>, nonce: [u8; 16] },
+    Confirm { pack: PackRef, uploader: Option<Source>, nonce: Option<[u8; 16]> },
     Announce(MerkleRoot),
 }
 

@@ -61,7 +61,7 @@ struct Probe {
 struct Confirmation {
     pack: PackRef,
     uploader: Option<Source>,
-    nonce: [u8; 16],
+    nonce: Option<[u8; 16]>,
     probes: Vec<Probe>,
     started: Timestamp,
     /// When there last were enough tabs and a source.
@@ -85,7 +85,7 @@ impl Confirmations {
         coordinator: &Coordinator,
         pack: PackRef,
         uploader: Option<Source>,
-        nonce: [u8; 16],
+        nonce: Option<[u8; 16]>,
     ) -> ConfirmationId {
         self.last_id += 1;
         let (id, now) = (ConfirmationId(self.last_id), scope.now);
@@ -174,6 +174,12 @@ impl Confirmations {
         {
             scope.send_request(router, RouterRequest::Offer { serial: pack.serial, uploader });
         }
+        let Some(nonce) = nonce else {
+            if !holders.is_empty() {
+                self.finish(id, Ok(Vec::new()));
+            }
+            return;
+        };
         let probes = &mut confirmation.probes;
         let is_stale = |probe: &mut Probe| {
             probe.expiry <= scope.now || holders.iter().all(|holder| holder.id != probe.tab)

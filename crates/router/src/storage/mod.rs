@@ -197,7 +197,7 @@ impl Storage {
         environment: &mut Environment,
         pack: PackRef,
         uploader: Option<Source>,
-        nonce: [u8; 16],
+        nonce: Option<[u8; 16]>,
     ) -> ConfirmationId {
         let scope = &mut self.shared.create_scope(environment);
         self.confirmations.start(scope, &self.coordinator, pack, uploader, nonce)
