@@ -1,0 +1,114 @@
+//! Commands that prepare the data directory of a stopped router.
+
+use std::{collections::BTreeSet, fs::File, io::BufReader, path::Path, sync::Arc};
+
+use anyhow::{Context, ensure};
+use blindcast_catalog::{
+    Cluster, Command, apply, preload_revision, prepare_restored_catalog, schema::Clusters,
+    table::ReadTables,
+};
+use blindcast_format::{ClusterId, PublicKey, Revision};
+use blindcast_native::get_time;
+use openraft::Membership;
+
+use crate::{
+    RouterConfig,
+    raft::{LogId, StoredMembership, Vote},
+    store::{
+        Store,
+        backup::read_backup,
+        snapshot::SnapshotFile,
+        tables::{CatalogMeta, History, PROPOSAL_TABLE},
+    },
+};
+
+/// Revisions per transaction of [`bootstrap_with_revisions`].
+const PRELOAD_BATCH_COUNT: usize = 256;
+
+/// Creates a cluster whose only router is this one. Other routers join it when they start.
+pub fn bootstrap(config: &RouterConfig, operator: PublicKey) -> anyhow::Result<ClusterId> {
+    bootstrap_with_revisions(config, operator, std::iter::empty())
+}
+
+/// Like [`bootstrap`], with `revisions` already saved. See `preload_revision` for their serials.
+pub fn bootstrap_with_revisions(
+    config: &RouterConfig,
+    operator: PublicKey,
+    revisions: impl Iterator<Item = Arc<Revision>>,
+) -> anyhow::Result<ClusterId> {
+    start_history(config, |file| {
+        let command = Command::SetCluster(Cluster { id: ClusterId(rand::random()), operator });
+        file.write(|tables| Ok(apply(tables, get_time(), &command)?.result?))?;
+        let mut revisions = revisions.peekable();
+        while revisions.peek().is_some() {
+            file.write(|tables| {
+                for revision in revisions.by_ref().take(PRELOAD_BATCH_COUNT) {
+                    preload_revision(tables, get_time(), &revision)?.result?;
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    })
+}
+
+/// Like [`bootstrap`], with the cluster ID and the content of a backup.
+pub fn restore(config: &RouterConfig, backup_path: &Path) -> anyhow::Result<ClusterId> {
+    start_history(config, |file| {
+        File::open(backup_path)
+            .map_err(anyhow::Error::from)
+            .and_then(|input| read_backup(BufReader::new(input), |batch| file.append(&batch)))
+            .with_context(|| format!("cannot restore {}", backup_path.display()))?;
+        file.write(|tables| {
+            tables.read_meta()?;
+            tables.get_raw_table_mut(PROPOSAL_TABLE)?.retain(|_, _| false)?;
+            Ok(prepare_restored_catalog(tables, get_time())?)
+        })
+    })
+}
+
+/// Declares that a copied data directory has everything that its router ever acknowledged.
+pub(crate) fn confirm_directory(config: &RouterConfig) -> anyhow::Result<()> {
+    open_existing_store(config)?.mark_original()
+}
+
+pub(crate) fn open_existing_store(config: &RouterConfig) -> anyhow::Result<Store> {
+    let store = Store::open(config)?;
+    let has_catalog = store.catalog.get_version().read_meta()?.history.is_some();
+    ensure!(has_catalog, "data directory {} has no catalog", config.data_directory.display());
+    Ok(store)
+}
+
+/// Installs the catalog that `fill` writes, as the first entry of a new Raft history.
+fn start_history(
+    config: &RouterConfig,
+    fill: impl FnOnce(&mut SnapshotFile) -> anyhow::Result<()>,
+) -> anyhow::Result<ClusterId> {
+    config.validate()?;
+    let store = Store::open(config)?;
+    ensure!(
+        store.catalog.get_version().read_meta()?.history.is_none(),
+        "data directory {} already has a catalog: move it away to replace it",
+        config.data_directory.display()
+    );
+    let mut file = SnapshotFile::create(&config.data_directory)?;
+    fill(&mut file)?;
+    // Not committed, so that the first start is an ordinary election.
+    let vote = Vote::new(1, config.id.0);
+    let log_id = Some(LogId::new(vote.leader_id, 0));
+    let membership = Membership::new_with_defaults(vec![BTreeSet::from([config.id.0])], []);
+    let cluster = file.write(|tables| {
+        let cluster = tables.get::<Clusters>(&())?.context("the catalog has no cluster ID")?.id;
+        apply(tables, get_time(), &Command::SetRouter(config.to_record()?))?.result?;
+        tables.write_meta(&CatalogMeta {
+            history: Some(History { cluster, created: get_time() }),
+            last_applied: log_id,
+            membership: StoredMembership::new(log_id, membership),
+        })?;
+        Ok(cluster)
+    })?;
+    store.log.reset(vote)?;
+    store.catalog.install(file)?;
+    store.mark_original()?;
+    Ok(cluster)
+}

@@ -1,0 +1,71 @@
+//! `blindcast member`.
+
+use anyhow::Context;
+use blindcast_catalog::Command;
+use blindcast_format::PublicKey;
+use bytesize::ByteSize;
+use serde_json::json;
+
+use super::Report;
+use crate::{OperatorClient, operator::MemberEntry};
+
+/// About 100 feature films.
+const DEFAULT_QUOTA: ByteSize = ByteSize::gb(500);
+
+#[derive(clap::Subcommand)]
+pub enum MemberCommand {
+    /// Enroll an owner, or change a member's name or quota
+    Add {
+        /// The public key that the owner's `keygen` printed
+        key: PublicKey,
+        #[arg(long)]
+        name: Option<String>,
+        /// Size of one copy of everything that the owner may store [default for a new member: 500GB]
+        #[arg(long, value_name = "SIZE")]
+        quota: Option<ByteSize>,
+    },
+    /// Stop a member's uploads; its titles remain until they are deleted
+    Remove { key: PublicKey },
+    /// List the members with their usage
+    List,
+}
+
+fn format_member(MemberEntry { key, member }: &MemberEntry) -> String {
+    let [used, quota] =
+        [member.used_bytes, member.quota_bytes].map(|bytes| ByteSize(bytes).display().si());
+    let state = if member.is_enrolled { "" } else { " (removed)" };
+    format!("{key}  {used} of {quota}  {:?}{state}", member.name)
+}
+
+impl MemberCommand {
+    pub(super) async fn execute(self, client: &OperatorClient) -> anyhow::Result<Report> {
+        let members = client.list_members().await?;
+        let find_member =
+            |key| members.iter().find(|entry| entry.key == key).map(|entry| &entry.member);
+        match self {
+            Self::Add { key, name, quota } => {
+                let current = find_member(key);
+                let mut member = current.cloned().unwrap_or_default();
+                member.name = name.unwrap_or(member.name);
+                member.quota_bytes = (quota.map(|quota| quota.0))
+                    .or(current.map(|member| member.quota_bytes))
+                    .unwrap_or(DEFAULT_QUOTA.0);
+                member.is_enrolled = true;
+                client.set_member(key, &member.name, member.quota_bytes).await?;
+                let entry = MemberEntry { key, member };
+                Ok(Report { text: format_member(&entry), json: json!(entry) })
+            }
+            Self::Remove { key } => {
+                find_member(key).with_context(|| format!("{key} is not a member"))?;
+                client.execute(&Command::RemoveMember { key }).await?;
+                Ok(Report { text: format!("Removed member {key}."), json: json!({ "key": key }) })
+            }
+            Self::List => {
+                let lines: Vec<_> = members.iter().map(format_member).collect();
+                let text =
+                    if lines.is_empty() { "No members.".to_owned() } else { lines.join("\n") };
+                Ok(Report { text, json: json!({ "members": members }) })
+            }
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! The command line of routers and of the operator.
+
+mod catalog;
+mod members;
+mod routers;
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::Context;
+use serde_json::{Value, json};
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::{catalog::CatalogCommand, members::MemberCommand, routers::RoutersCommand};
+use crate::{
+    OperatorClient, OperatorConfig, RouterConfig, config::load_toml, create_runtime, start_router,
+};
+
+const OPERATOR_FILE_NAME: &str = "operator.toml";
+const SYSTEM_OPERATOR_FILE: &str = "/etc/blindcast/operator.toml";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a router until SIGTERM, which drains it
+    Router(RouterOptions),
+    /// Enroll owners and set their quotas (operator)
+    Member {
+        #[command(flatten)]
+        operator: OperatorOptions,
+        #[command(subcommand)]
+        command: MemberCommand,
+    },
+    /// List, add and remove the cluster's routers (operator)
+    Routers {
+        #[command(flatten)]
+        operator: OperatorOptions,
+        #[command(subcommand)]
+        command: RoutersCommand,
+    },
+    /// Create, back up, restore and moderate the catalog (operator)
+    Catalog {
+        #[command(flatten)]
+        operator: OperatorOptions,
+        #[command(subcommand)]
+        command: CatalogCommand,
+    },
+    /// Print the dashboard's URL and a read-only token for it and for /metrics (operator)
+    Dashboard {
+        #[command(flatten)]
+        operator: OperatorOptions,
+        /// Validity of the token
+        #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = humantime::parse_duration)]
+        expires: Duration,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct RouterOptions {
+    /// The router's configuration file
+    #[arg(long, value_name = "FILE", default_value = "/etc/blindcast/router.toml")]
+    config_file: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct OperatorOptions {
+    /// The operator's credentials [default: operator.toml beside the client configuration, or in
+    /// /etc/blindcast]
+    #[arg(long, global = true, env = "BLINDCAST_OPERATOR_FILE", value_name = "FILE")]
+    operator_file: Option<PathBuf>,
+}
+
+impl OperatorOptions {
+    fn resolve_path(self, client_config_path: Option<&Path>) -> PathBuf {
+        self.operator_file
+            .or(client_config_path.map(|path| path.with_file_name(OPERATOR_FILE_NAME)))
+            .unwrap_or_else(|| SYSTEM_OPERATOR_FILE.into())
+    }
+}
+
+fn load_client(path: &Path) -> anyhow::Result<OperatorClient> {
+    let mut config: OperatorConfig = load_toml(path)
+        .context("this command needs the operator's credentials (--operator-file)")?;
+    let directory = path.parent().unwrap_or(Path::new(""));
+    config.trusted_certificates_file.iter_mut().for_each(|file| *file = directory.join(&file));
+    OperatorClient::from_config(&config)
+}
+
+/// A command's result in both output formats.
+struct Report {
+    text: String,
+    json: Value,
+}
+
+/// Runs `command`. `client_config_path` only locates the operator's credentials.
+pub fn run(
+    command: Command,
+    client_config_path: Option<&Path>,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let runtime = create_runtime()?;
+    let result = runtime.block_on(execute(command, client_config_path));
+    // A snapshot transfer may still block a thread, and leaves nothing that needs a flush.
+    runtime.shutdown_timeout(Duration::from_secs(1));
+    let report = result?;
+    println!("{}", if is_json { report.json.to_string() } else { report.text });
+    Ok(())
+}
+
+async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow::Result<Report> {
+    let connect = |options: OperatorOptions| load_client(&options.resolve_path(client_config_path));
+    match command {
+        Command::Router(options) => run_router(&options.config_file).await,
+        Command::Member { operator, command } => command.execute(&connect(operator)?).await,
+        Command::Routers { operator, command } => command.execute(&connect(operator)?).await,
+        Command::Catalog { operator, command } => {
+            command.execute(&operator.resolve_path(client_config_path)).await
+        }
+        Command::Dashboard { operator, expires } => {
+            let url = connect(operator)?.get_dashboard_url(expires)?;
+            let token = url.rsplit('#').next();
+            Ok(Report { json: json!({ "url": url, "token": token }), text: url })
+        }
+    }
+}
+
+async fn run_router(config_path: &Path) -> anyhow::Result<Report> {
+    let config = RouterConfig::load(config_path)?;
+    let id = config.id.0;
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        tracing::warn!(%error, "cannot raise the limit of open files");
+    }
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut router = start_router(config).await?;
+    tokio::select! {
+        result = router.wait() => result?,
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    router.drain().await;
+    Ok(Report { text: format!("Router {id} has stopped."), json: json!({ "id": id }) })
+}

@@ -1,0 +1,89 @@
+//! `blindcast routers`.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use blindcast_catalog::{Command, RouterRecord};
+use blindcast_protocol::RouterId;
+use futures_util::future::join_all;
+use serde_json::json;
+
+use super::Report;
+use crate::{OperatorClient, RouterStatus};
+
+#[derive(clap::Subcommand)]
+pub enum RoutersCommand {
+    /// List the routers with their roles and states
+    List,
+    /// Readmit a removed router; a router with a new ID joins by itself when it starts
+    Add { id: u16 },
+    /// Remove a router for good; if it runs, it drains and exits
+    Remove { id: u16 },
+    /// Wait until every router is ready, as between the steps of a rolling restart
+    Wait {
+        #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
+        timeout: Duration,
+    },
+}
+
+fn format_router(router: &RouterRecord, status: &anyhow::Result<RouterStatus>) -> String {
+    let state = match status {
+        Err(error) => format!("unavailable: {}", error.root_cause()),
+        Ok(status) => {
+            let role = match status {
+                _ if status.is_leader => "leader",
+                _ if status.voters.contains(&status.id) => "voter",
+                _ => "learner",
+            };
+            let readiness = status.reason.as_deref().unwrap_or("ready");
+            format!(
+                "{role}, version {}, {} connections, {readiness}",
+                status.version, status.connection_count
+            )
+        }
+    };
+    format!("{:>3}  {}  {state}", router.id.0, router.url)
+}
+
+impl RoutersCommand {
+    pub(super) async fn execute(self, client: &OperatorClient) -> anyhow::Result<Report> {
+        match self {
+            Self::List => {
+                let routers = client.list_routers().await?;
+                let statuses =
+                    join_all(routers.iter().map(|router| client.get_status(&router.url))).await;
+                let (lines, entries): (Vec<_>, Vec<_>) = (routers.iter().zip(&statuses))
+                    .map(|(router, status)| {
+                        let entry = json!({
+                            "id": router.id,
+                            "url": router.url,
+                            "status": status.as_ref().ok(),
+                            "error": status.as_ref().err().map(|error| format!("{error:#}")),
+                        });
+                        (format_router(router, status), entry)
+                    })
+                    .unzip();
+                Ok(Report { text: lines.join("\n"), json: json!({ "routers": entries }) })
+            }
+            Self::Add { id } => {
+                client.execute(&Command::AllowRouter { id: RouterId(id) }).await?;
+                Ok(Report { text: format!("Router {id} may join."), json: json!({ "id": id }) })
+            }
+            Self::Remove { id } => {
+                let routers = client.list_routers().await?;
+                let ids: Vec<_> = routers.iter().map(|router| router.id.0).collect();
+                ensure!(
+                    ids.contains(&id),
+                    "router {id} is not in the cluster: expected one of {ids:?}"
+                );
+                client.execute(&Command::RemoveRouter { id: RouterId(id) }).await?;
+                Ok(Report { text: format!("Removed router {id}."), json: json!({ "id": id }) })
+            }
+            Self::Wait { timeout } => {
+                let count = client.wait_for_all_routers(timeout).await?;
+                let text = format!("All {count} routers are ready.");
+                Ok(Report { text, json: json!({ "router_count": count }) })
+            }
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! The router's configuration file. `packaging/router.toml` documents every key.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use blindcast_catalog::RouterRecord;
+use blindcast_protocol::RouterId;
+use reqwest::Url;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::Secret;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RouterConfig {
+    pub id: RouterId,
+    pub data_directory: PathBuf,
+    /// TCP for WebSockets, replication and HTTP; UDP for STUN.
+    pub listen_address: SocketAddr,
+    pub cluster_secret: Secret,
+    /// The `ws://` or `wss://` URL of this router. Defaults to `listen_address`.
+    pub public_url: Option<String>,
+    /// Routers to contact while the local catalog is empty or its addresses are outdated.
+    #[serde(default)]
+    pub router_urls: Vec<String>,
+    /// The rate to which the router paces its egress.
+    pub uplink_mbit_s: Option<f64>,
+    /// The directory that contains the built `volunteer` and `dashboard` pages.
+    pub web_directory: Option<PathBuf>,
+    /// PEM file of certificate authorities that are trusted in addition to the system's.
+    pub trusted_certificates_file: Option<PathBuf>,
+    pub tls: Option<TlsConfig>,
+    #[serde(default)]
+    pub limits: Limits,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    pub certificate_file: PathBuf,
+    pub private_key_file: PathBuf,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub max_connection_count: usize,
+    /// Connections from one IPv4 address or IPv6 /64 network. Loopback is exempt.
+    pub max_connection_count_per_address: usize,
+    /// Memory for decoded revisions.
+    pub revision_cache_mib: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_connection_count: 50_000,
+            max_connection_count_per_address: 4096,
+            revision_cache_mib: 256,
+        }
+    }
+}
+
+impl RouterConfig {
+    pub fn new(
+        id: RouterId,
+        data_directory: PathBuf,
+        listen_address: SocketAddr,
+        cluster_secret: Secret,
+    ) -> Self {
+        Self {
+            id,
+            data_directory,
+            listen_address,
+            cluster_secret,
+            public_url: None,
+            router_urls: Vec::new(),
+            uplink_mbit_s: None,
+            web_directory: None,
+            trusted_certificates_file: None,
+            tls: None,
+            limits: Limits::default(),
+        }
+    }
+
+    /// Reads and validates a file. Relative paths in it are relative to its directory.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let mut config: Self = load_toml(path)?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        let tls_files = config
+            .tls
+            .iter_mut()
+            .flat_map(|tls| [&mut tls.certificate_file, &mut tls.private_key_file]);
+        let paths = tls_files
+            .chain([&mut config.data_directory])
+            .chain(&mut config.web_directory)
+            .chain(&mut config.trusted_certificates_file);
+        paths.for_each(|path| *path = directory.join(&path));
+        config.validate().with_context(|| format!("invalid configuration {}", path.display()))?;
+        Ok(config)
+    }
+
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        if let Some(rate) = self.uplink_mbit_s {
+            ensure!(rate.is_finite() && rate > 0.0, "uplink_mbit_s is {rate}: expected over 0");
+        }
+        ensure!(self.listen_address.port() != 0, "listen_address must name a port other than 0");
+        for url in &self.router_urls {
+            to_http_url(url, "/")?;
+        }
+        self.to_record().map(drop)
+    }
+
+    /// Returns the addresses that this router publishes.
+    pub fn to_record(&self) -> anyhow::Result<RouterRecord> {
+        let url = match &self.public_url {
+            Some(url) => url.clone(),
+            None if self.listen_address.ip().is_unspecified() => {
+                bail!("public_url is required when listen_address is {}", self.listen_address)
+            }
+            None if self.tls.is_some() => format!("wss://{}", self.listen_address),
+            None => format!("ws://{}", self.listen_address),
+        };
+        let http_url = to_http_url(&url, "/")?;
+        ensure!(
+            self.tls.is_none() || http_url.scheme() == "https",
+            "public_url {url:?} must start with wss:// when [tls] is set"
+        );
+        let port = self.listen_address.port();
+        let stun_address = http_url.host_str().map(|host| format!("{host}:{port}"));
+        Ok(RouterRecord { id: self.id, url, stun_address })
+    }
+}
+
+/// Returns the HTTP URL of `path` on the router whose WebSocket URL is `router_url`.
+pub(crate) fn to_http_url(router_url: &str, path: &str) -> anyhow::Result<Url> {
+    let create_error =
+        || anyhow!("invalid router URL {router_url:?}: expected ws:// or wss://HOST");
+    let mut url = Url::parse(router_url).map_err(|_| create_error())?;
+    let scheme = match url.scheme() {
+        "ws" => "http",
+        "wss" => "https",
+        _ => return Err(create_error()),
+    };
+    url.set_scheme(scheme).map_err(|()| create_error())?;
+    url.set_path(path);
+    Ok(url)
+}
+
+pub(crate) fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
+    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Parses a file that holds secrets, so an error gives the line number but not the line.
+pub(crate) fn load_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    let bytes = read_file(path)?;
+    toml::from_slice(&bytes).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line = 1 + bytes.iter().take(offset).filter(|byte| **byte == b'\n').count();
+        anyhow!("invalid configuration {}, line {line}: {}", path.display(), error.message())
+    })
+}

@@ -1,0 +1,131 @@
+//! The endpoints that need an operator token.
+
+use std::{
+    io::{self, BufWriter, Write},
+    sync::Arc,
+};
+
+use axum::{
+    Json, Router,
+    body::Body,
+    extract::FromRequestParts,
+    http::{StatusCode, request::Parts},
+    routing::{get, post},
+};
+use blindcast_catalog::{CatalogView, Command, Outcome, Rejection, RouterRecord};
+use blindcast_native::get_time;
+use bytes::Bytes;
+use tokio::sync::mpsc;
+
+use super::{metrics::format_metrics, routes::get_bearer_token};
+use crate::{
+    RouterStatus,
+    operator::{MemberEntry, Scope, verify_token},
+    process::Server,
+    store::backup::write_backup,
+};
+
+type ApiResult<T> = Result<T, (StatusCode, String)>;
+
+pub(super) fn create_routes() -> Router<Arc<Server>> {
+    Router::new()
+        .route("/metrics", get(get_metrics))
+        .route("/api/v1/status", get(get_status))
+        .route("/api/v1/routers", get(list_routers))
+        .route("/api/v1/members", get(list_members))
+        .route("/api/v1/commands", post(execute_command))
+        .route("/api/v1/backup", get(get_backup))
+}
+
+/// Proof that a request has a token of any scope.
+struct Monitor(Arc<Server>, Scope);
+
+/// Proof that a request has a token of [`Scope::Administer`].
+struct Administrator(Arc<Server>);
+
+impl FromRequestParts<Arc<Server>> for Monitor {
+    type Rejection = (StatusCode, String);
+
+    async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> ApiResult<Self> {
+        let cluster = server.replica.store.catalog.get_cluster().ok_or_else(|| {
+            let reason = server.describe_unreadiness().unwrap_or_default();
+            (StatusCode::SERVICE_UNAVAILABLE, format!("the router has no catalog: {reason}"))
+        })?;
+        let token = get_bearer_token(&parts.headers).unwrap_or_default();
+        let scope = verify_token(token, cluster.operator, get_time())
+            .map_err(|error| (StatusCode::UNAUTHORIZED, error.to_string()))?;
+        Ok(Self(server.clone(), scope))
+    }
+}
+
+impl FromRequestParts<Arc<Server>> for Administrator {
+    type Rejection = (StatusCode, String);
+
+    async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> ApiResult<Self> {
+        match Monitor::from_request_parts(parts, server).await? {
+            Monitor(server, Scope::Administer) => Ok(Self(server)),
+            _ => Err((StatusCode::FORBIDDEN, "the token permits only monitoring".to_owned())),
+        }
+    }
+}
+
+fn to_api_error(rejection: Rejection) -> (StatusCode, String) {
+    let is_unavailable = matches!(rejection, Rejection::Unavailable { .. });
+    let status =
+        if is_unavailable { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::CONFLICT };
+    (status, rejection.to_string())
+}
+
+async fn get_metrics(Monitor(server, _): Monitor) -> String {
+    format_metrics(&server.get_status())
+}
+
+async fn get_status(Monitor(server, _): Monitor) -> Json<RouterStatus> {
+    Json(server.get_status())
+}
+
+async fn list_routers(Monitor(server, _): Monitor) -> Json<Vec<RouterRecord>> {
+    Json(server.replica.store.catalog.list_routers())
+}
+
+async fn list_members(Administrator(server): Administrator) -> ApiResult<Json<Vec<MemberEntry>>> {
+    server.replica.wait_for_barrier().await.map_err(to_api_error)?;
+    let members = server.replica.store.catalog.list_members().into_iter();
+    Ok(Json(members.map(|(key, member)| MemberEntry { key, member }).collect()))
+}
+
+async fn execute_command(
+    Administrator(server): Administrator,
+    Json(command): Json<Command>,
+) -> ApiResult<Json<Outcome>> {
+    let outcome = server.replica.propose(command.clone()).await.map_err(to_api_error)?;
+    tracing::info!(?command, "executed an operator command");
+    Ok(Json(outcome))
+}
+
+/// Streams a backup that has every command committed before the request.
+async fn get_backup(Administrator(server): Administrator) -> ApiResult<Body> {
+    server.replica.wait_for_barrier().await.map_err(to_api_error)?;
+    let version = server.replica.store.catalog.get_version();
+    let (sender, mut receiver) = mpsc::channel(2);
+    tokio::task::spawn_blocking(move || {
+        // The client detects the missing last frame.
+        if let Err(error) = write_backup(&version, BufWriter::new(ChannelWriter(sender))) {
+            tracing::warn!(%error, "a backup was interrupted");
+        }
+    });
+    Ok(Body::from_stream(futures_util::stream::poll_fn(move |context| receiver.poll_recv(context))))
+}
+
+struct ChannelWriter(mpsc::Sender<io::Result<Bytes>>);
+
+impl Write for ChannelWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.blocking_send(Ok(Bytes::copy_from_slice(bytes))).map_err(io::Error::other)?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

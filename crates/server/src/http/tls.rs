@@ -1,0 +1,81 @@
+//! TLS for the listener, and the HTTP client of routers and of the operator.
+
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use tokio_rustls::{
+    TlsAcceptor,
+    rustls::{
+        ServerConfig,
+        crypto::aws_lc_rs::default_provider,
+        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    },
+};
+
+use super::listener::REQUEST_TIMEOUT;
+use crate::{TlsConfig, config::read_file};
+
+/// A renewed certificate is in use after at most this time, without a restart.
+const RELOAD_INTERVAL: Duration = Duration::from_secs(60);
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) struct ReloadingAcceptor {
+    config: TlsConfig,
+    acceptor: TlsAcceptor,
+    loaded: Instant,
+}
+
+impl ReloadingAcceptor {
+    pub(super) fn new(config: TlsConfig) -> anyhow::Result<Self> {
+        Ok(Self { acceptor: load_acceptor(&config)?, config, loaded: Instant::now() })
+    }
+
+    pub(super) fn get_acceptor(&mut self) -> TlsAcceptor {
+        if self.loaded.elapsed() >= RELOAD_INTERVAL {
+            self.loaded = Instant::now();
+            match load_acceptor(&self.config) {
+                Ok(acceptor) => self.acceptor = acceptor,
+                Err(error) => tracing::error!("keeping the previous certificate: {error:#}"),
+            }
+        }
+        self.acceptor.clone()
+    }
+}
+
+fn load_acceptor(config: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
+    let (chain_path, key_path) = (&config.certificate_file, &config.private_key_file);
+    let chain = CertificateDer::pem_slice_iter(&read_file(chain_path)?)
+        .collect::<Result<_, _>>()
+        .with_context(|| format!("invalid certificate file {}", chain_path.display()))?;
+    let key = PrivateKeyDer::from_pem_slice(&read_file(key_path)?)
+        .with_context(|| format!("invalid private key file {}", key_path.display()))?;
+    let server_config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .with_context(|| {
+            format!("cannot use {} with {}", chain_path.display(), key_path.display())
+        })?;
+    Ok(Arc::new(server_config).into())
+}
+
+/// Returns a client that trusts the system's certificate authorities and those in the given file.
+pub(crate) fn create_client(certificates_file: Option<&Path>) -> anyhow::Result<reqwest::Client> {
+    let mut builder = reqwest::Client::builder()
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
+        .connect_timeout(CONNECT_TIMEOUT)
+        // A connection that the server is about to close is not reused.
+        .pool_idle_timeout(REQUEST_TIMEOUT / 2);
+    if let Some(path) = certificates_file {
+        let certificates = reqwest::Certificate::from_pem_bundle(&read_file(path)?)
+            .with_context(|| format!("invalid certificate file {}", path.display()))?;
+        builder = builder.tls_certs_merge(certificates);
+    }
+    Ok(builder.build()?)
+}

@@ -1,0 +1,194 @@
+//! Requests to the operator's API, with failover between routers.
+
+use std::{
+    io::{BufReader, Write},
+    path::Path,
+    time::Duration,
+};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use blindcast_catalog::{Command, RouterRecord};
+use blindcast_format::{PublicKey, SigningKey};
+use blindcast_native::get_time;
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{MemberEntry, OperatorConfig, Scope, token::create_token};
+use crate::{
+    MAX_VOTER_COUNT, RouterStatus,
+    config::to_http_url,
+    http::create_client,
+    store::backup::{read_backup, write_atomically},
+};
+
+/// Validity of a command's token. It also covers the error of the operator's clock.
+const TOKEN_LIFETIME: Duration = Duration::from_secs(600);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// Exceeds the time for which a router waits for a leader.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(25);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub struct OperatorClient {
+    router_urls: Vec<String>,
+    key: SigningKey,
+    client: reqwest::Client,
+}
+
+async fn send(request: RequestBuilder) -> anyhow::Result<Response> {
+    let response = timeout(RESPONSE_TIMEOUT, request.send()).await.context("no response")??;
+    match response.status() {
+        StatusCode::OK => Ok(response),
+        _ => Err(anyhow!(response.text().await?)),
+    }
+}
+
+impl OperatorClient {
+    pub fn new(router_urls: Vec<String>, key: SigningKey) -> anyhow::Result<Self> {
+        Self::with_certificates(router_urls, key, None)
+    }
+
+    pub fn from_config(config: &OperatorConfig) -> anyhow::Result<Self> {
+        let key = config.operator_secret.to_signing_key();
+        let certificates_file = config.trusted_certificates_file.as_deref();
+        Self::with_certificates(config.router_urls.clone(), key, certificates_file)
+    }
+
+    fn with_certificates(
+        router_urls: Vec<String>,
+        key: SigningKey,
+        certificates_file: Option<&Path>,
+    ) -> anyhow::Result<Self> {
+        ensure!(!router_urls.is_empty(), "router_urls is empty");
+        router_urls.iter().try_for_each(|url| to_http_url(url, "/").map(drop))?;
+        Ok(Self { router_urls, key, client: create_client(certificates_file)? })
+    }
+
+    pub fn get_public_key(&self) -> PublicKey {
+        self.key.get_public_key()
+    }
+
+    fn create_request(
+        &self,
+        method: Method,
+        url: &str,
+        path: &str,
+    ) -> anyhow::Result<RequestBuilder> {
+        let token = create_token(&self.key, Scope::Administer, get_time() + TOKEN_LIFETIME);
+        Ok(self.client.request(method, to_http_url(url, path)?).bearer_auth(token))
+    }
+
+    async fn get<T: DeserializeOwned>(&self, url: &str, path: &str) -> anyhow::Result<T> {
+        Ok(send(self.create_request(Method::GET, url, path)?).await?.json().await?)
+    }
+
+    pub async fn get_status(&self, url: &str) -> anyhow::Result<RouterStatus> {
+        let status = timeout(STATUS_TIMEOUT, self.get(url, "/api/v1/status")).await;
+        status.unwrap_or_else(|_| Err(anyhow!("no response within {STATUS_TIMEOUT:?}")))
+    }
+
+    /// Returns the first router that answers and has a leader, or else any that answers.
+    async fn find_router(&self) -> anyhow::Result<&str> {
+        let mut statuses: FuturesUnordered<_> = self
+            .router_urls
+            .iter()
+            .map(|url| async move { (url, self.get_status(url).await) })
+            .collect();
+        let (mut fallback, mut errors) = (None, Vec::new());
+        while let Some((url, status)) = statuses.next().await {
+            match status {
+                Ok(status) if status.has_leader => return Ok(url),
+                Ok(_) => fallback = Some(url.as_str()),
+                Err(error) => errors.push(format!("{url}: {}", error.root_cause())),
+            }
+        }
+        fallback.with_context(|| format!("no router accepted the request ({})", errors.join("; ")))
+    }
+
+    async fn check_readiness(&self, url: &str) -> anyhow::Result<()> {
+        let status = self.get_status(url).await?;
+        ensure!(status.is_ready, "{}", status.reason.unwrap_or_default());
+        ensure!(status.has_leader, "it has no leader");
+        let router_count = status.voters.len() + status.learners.len();
+        let expected = router_count.max(self.router_urls.len()).min(MAX_VOTER_COUNT);
+        let actual = status.voters.len();
+        ensure!(actual == expected, "voter count mismatch: expected {expected}, actual {actual}");
+        let live_count = status.statistics.unwrap_or_default().network.live_routers.len();
+        ensure!(live_count >= self.router_urls.len(), "it reaches only {live_count} routers");
+        Ok(())
+    }
+
+    /// Waits until every router in `router_urls` is ready and they agree on a full set of voters.
+    pub async fn wait_until_ready(&self, limit: Duration) -> anyhow::Result<()> {
+        let deadline = Instant::now() + limit;
+        loop {
+            let results =
+                join_all(self.router_urls.iter().map(|url| self.check_readiness(url))).await;
+            let Some(index) = results.iter().position(Result::is_err) else { return Ok(()) };
+            if let (true, Err(error)) = (Instant::now() >= deadline, &results[index]) {
+                bail!("router {} is not ready after {limit:?}: {error:#}", self.router_urls[index]);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Like [`Self::wait_until_ready`] for the routers in the catalog, whose number it returns.
+    pub async fn wait_for_all_routers(&self, limit: Duration) -> anyhow::Result<usize> {
+        let deadline = Instant::now() + limit;
+        let routers = loop {
+            match self.list_routers().await {
+                Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                result => break result?,
+            }
+        };
+        let router_urls = routers.into_iter().map(|router| router.url).collect();
+        let cluster = Self { router_urls, key: self.key.clone(), client: self.client.clone() };
+        cluster.wait_until_ready(limit).await?;
+        Ok(cluster.router_urls.len())
+    }
+
+    /// Commits `command` to the catalog.
+    pub async fn execute(&self, command: &Command) -> anyhow::Result<()> {
+        let url = self.find_router().await?;
+        send(self.create_request(Method::POST, url, "/api/v1/commands")?.json(command)).await?;
+        Ok(())
+    }
+
+    pub async fn set_member(
+        &self,
+        key: PublicKey,
+        name: &str,
+        quota_bytes: u64,
+    ) -> anyhow::Result<()> {
+        self.execute(&Command::SetMember { key, name: name.to_owned(), quota_bytes }).await
+    }
+
+    pub async fn list_members(&self) -> anyhow::Result<Vec<MemberEntry>> {
+        self.get(self.find_router().await?, "/api/v1/members").await
+    }
+
+    pub async fn list_routers(&self) -> anyhow::Result<Vec<RouterRecord>> {
+        self.get(self.find_router().await?, "/api/v1/routers").await
+    }
+
+    /// Downloads and verifies a backup, and returns its length in bytes.
+    pub async fn save_backup(&self, path: &Path) -> anyhow::Result<u64> {
+        let url = self.find_router().await?;
+        let mut response = send(self.create_request(Method::GET, url, "/api/v1/backup")?).await?;
+        write_atomically(path, async |file| {
+            while let Some(bytes) = timeout(RESPONSE_TIMEOUT, response.chunk()).await?? {
+                file.write_all(&bytes)?;
+            }
+            read_backup(BufReader::new(file.reopen()?), |_| Ok(()))
+        })
+        .await
+    }
+
+    /// Returns the first router's dashboard URL. Its fragment is a token that permits only the
+    /// dashboard and the metrics.
+    pub fn get_dashboard_url(&self, lifetime: Duration) -> anyhow::Result<String> {
+        let url = to_http_url(&self.router_urls[0], "/dashboard/")?;
+        Ok(format!("{url}#{}", create_token(&self.key, Scope::Monitor, get_time() + lifetime)))
+    }
+}

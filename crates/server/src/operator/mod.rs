@@ -1,0 +1,31 @@
+//! The operator's credentials and API client.
+
+mod client;
+mod token;
+
+use std::path::PathBuf;
+
+use blindcast_catalog::Member;
+use blindcast_format::PublicKey;
+use serde::{Deserialize, Serialize};
+
+pub use self::client::OperatorClient;
+pub(crate) use self::token::{Scope, verify_token};
+use crate::Secret;
+
+/// The content of `operator.toml`. Routers know only the public key of `operator_secret`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorConfig {
+    pub router_urls: Vec<String>,
+    pub operator_secret: Secret,
+    /// PEM file of certificate authorities that are trusted in addition to the system's.
+    pub trusted_certificates_file: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberEntry {
+    pub key: PublicKey,
+    #[serde(flatten)]
+    pub member: Member,
+}

@@ -1,0 +1,60 @@
+//! Bearer tokens for the operator's API: claims signed with the operator's key, in hexadecimal.
+
+use anyhow::{Context, ensure};
+use blindcast_format::{PublicKey, Signable, Signed, SigningKey};
+use blindcast_protocol::Timestamp;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Scope {
+    /// The dashboard and the metrics.
+    Monitor,
+    Administer,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Claims {
+    scope: Scope,
+    expires: Timestamp,
+}
+
+impl Signable for Claims {
+    const DOMAIN: &'static str = "blindcast v1 operator token";
+}
+
+pub(super) fn create_token(operator: &SigningKey, scope: Scope, expires: Timestamp) -> String {
+    let claims = operator.sign(Claims { scope, expires });
+    hex::encode(postcard::to_vec(&claims).expect("claims have an encoding"))
+}
+
+pub(crate) fn verify_token(
+    token: &str,
+    operator: PublicKey,
+    now: Timestamp,
+) -> anyhow::Result<Scope> {
+    let signed: Signed<Claims> = (hex::decode(token).ok())
+        .and_then(|bytes| postcard::from_bytes(&bytes).ok())
+        .context("the operator token is missing or malformed")?;
+    ensure!(signed.get_signer() == operator, "the token is not signed by this cluster's operator");
+    let claims = signed.verify()?;
+    ensure!(now < claims.expires, "the operator token has expired");
+    Ok(claims.scope)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_only_unexpired_unaltered_tokens_of_the_operator() {
+        let (operator, other) = (SigningKey::from_seed(&[1; 32]), SigningKey::from_seed(&[2; 32]));
+        let verify =
+            |token: &str, now| verify_token(token, operator.get_public_key(), Timestamp(now)).ok();
+        let token = create_token(&operator, Scope::Monitor, Timestamp(100));
+        assert_eq!(verify(&token, 99), Some(Scope::Monitor));
+        assert_eq!(verify(&token, 100), None);
+        assert_eq!(verify(&format!("01{}", &token[2..]), 99), None);
+        assert_eq!(verify(&create_token(&other, Scope::Monitor, Timestamp(100)), 99), None);
+        assert_eq!(verify("", 99), None);
+    }
+}

@@ -1,0 +1,248 @@
+//! The life cycle of a router: recovery, joining, serving and draining.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use anyhow::{Context, anyhow, bail};
+use blindcast_catalog::{CatalogView, Rejection};
+use blindcast_native::{Driver, DriverConfig, Handle, bind_listener, get_time, serve_stun};
+use blindcast_router::{Router, RouterEvent};
+use tokio::{
+    net::UdpSocket,
+    runtime::Runtime,
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    RouterConfig, RouterStatus,
+    config::read_file,
+    http::{self, ConnectionLimiter},
+    raft::Replica,
+    store::{DiskState, Store, run_blocking},
+};
+
+/// The router core runs on one thread at a time; the others do TLS, framing and replication.
+const MAX_WORKER_THREAD_COUNT: usize = 4;
+/// Time for which a restarted router tries to catch up before it serves the catalog that it has.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const REGISTRATION_INTERVAL: Duration = Duration::from_millis(500);
+/// A removed voter keeps voting for this long, because its removal needs the old quorum too.
+const REMOVAL_DELAY: Duration = Duration::from_secs(5);
+/// Time for peers to move to other routers.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The state that a router's tasks and HTTP handlers share.
+pub(crate) struct Server {
+    pub(crate) replica: Arc<Replica>,
+    /// Set once the catalog can be served.
+    pub(crate) core: OnceLock<Handle<Router>>,
+    pub(crate) connections: Arc<ConnectionLimiter>,
+    pub(crate) started: Instant,
+}
+
+/// A running router. Dropping it stops its tasks without a drain.
+pub struct RouterHandle {
+    server: Arc<Server>,
+    tasks: JoinSet<anyhow::Result<()>>,
+}
+
+/// Returns the runtime of a router process.
+pub fn create_runtime() -> std::io::Result<Runtime> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let thread_count = core_count.clamp(2, MAX_WORKER_THREAD_COUNT);
+    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
+}
+
+/// Opens the data directory and the sockets, and returns while the router joins its cluster.
+pub async fn start_router(config: RouterConfig) -> anyhow::Result<RouterHandle> {
+    start_router_with(config, DriverConfig::default()).await
+}
+
+/// Like [`start_router`], for benchmarks that shape or record the router's traffic.
+pub async fn start_router_with(
+    config: RouterConfig,
+    mut driver_config: DriverConfig,
+) -> anyhow::Result<RouterHandle> {
+    config.validate()?;
+    if let Some(path) = &config.trusted_certificates_file {
+        driver_config.trusted_certificates_pem = Some(read_file(path)?);
+    }
+    let started = Instant::now();
+    let store_config = config.clone();
+    let store = run_blocking(move || Store::open(&store_config)).await?;
+    let address = config.listen_address;
+    let listener = bind_listener(address).with_context(|| format!("cannot bind TCP {address}"))?;
+    let stun_socket =
+        UdpSocket::bind(address).await.with_context(|| format!("cannot bind UDP {address}"))?;
+    tracing::info!(id = config.id.0, %address, disk = ?store.initial_state, "starting the router");
+    let connections = Arc::new(ConnectionLimiter::new(&config.limits));
+    let replica = Replica::start(config, store).await?;
+    let server = Arc::new(Server { replica, core: OnceLock::new(), connections, started });
+    let mut tasks = JoinSet::new();
+    tasks.spawn(http::serve(server.clone(), listener)?);
+    tasks.spawn(server.clone().run(driver_config, stun_socket));
+    Ok(RouterHandle { server, tasks })
+}
+
+impl RouterHandle {
+    pub fn get_status(&self) -> RouterStatus {
+        self.server.get_status()
+    }
+
+    /// Blocks the traffic of peers and of other routers without closing a socket, as a network
+    /// partition does. The operator's API keeps working.
+    pub fn set_blocked(&self, is_inbound_blocked: bool, is_outbound_blocked: bool) {
+        let rpc = &self.server.replica.rpc;
+        rpc.is_inbound_blocked.send_replace(is_inbound_blocked);
+        rpc.is_outbound_blocked.send_replace(is_outbound_blocked);
+        if let Some(core) = self.server.core.get() {
+            core.set_blocked(is_inbound_blocked, is_outbound_blocked);
+        }
+    }
+
+    /// Returns when the router fails, or with `Ok` when the operator has removed it.
+    pub async fn wait(&mut self) -> anyhow::Result<()> {
+        self.tasks.join_next().await.context("the router has stopped")??
+    }
+
+    /// Hands the leadership and the sessions to other routers, then stops.
+    pub async fn drain(mut self) {
+        let Server { replica, core, .. } = &*self.server;
+        tracing::info!("draining");
+        let drain_sessions = async {
+            let Some(core) = core.get() else { return };
+            core.call(|router, now| router.start_drain(now));
+            loop {
+                let network = core.call(|router, _| router.get_statistics().network);
+                if network.session_count == 0 || network.live_routers.len() == 1 {
+                    break;
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let _ = tokio::join!(replica.resign(), timeout(DRAIN_TIMEOUT, drain_sessions));
+        self.tasks.shutdown().await;
+        replica.shutdown().await;
+    }
+}
+
+impl Server {
+    async fn run(
+        self: Arc<Self>,
+        driver: DriverConfig,
+        stun_socket: UdpSocket,
+    ) -> anyhow::Result<()> {
+        let replica = &self.replica;
+        let membership = async {
+            replica.recover().await?;
+            self.maintain_registration().await
+        };
+        tokio::select! {
+            result = membership => result,
+            result = self.serve_peers(driver) => result,
+            error = replica.wait_for_failure() => Err(error),
+            () = replica.run_leader_duties() => Err(anyhow!("the leader's duties ended")),
+            _ = serve_stun(stun_socket) => Err(anyhow!("the STUN server stopped")),
+        }
+    }
+
+    fn is_registered(&self) -> anyhow::Result<bool> {
+        let record = self.replica.config.to_record()?;
+        Ok(self.replica.store.catalog.list_routers().contains(&record))
+    }
+
+    /// Keeps this router's addresses in the catalog. Returns when the router has been removed.
+    async fn maintain_registration(&self) -> anyhow::Result<()> {
+        let replica = &self.replica;
+        loop {
+            // A router that was removed while it was down learns it only by asking.
+            if replica.get_live_leader().is_none() || !self.is_registered()? {
+                replica.probe_routers().await?;
+                let result = replica.register(replica.config.to_record()?).await;
+                if let Err(rejection @ Rejection::RouterRemoved { id }) = result {
+                    if self.core.get().is_none() {
+                        bail!("{rejection}; to readmit it, run `blindcast routers add {}`", id.0);
+                    }
+                    tracing::info!("the operator has removed this router");
+                    sleep(REMOVAL_DELAY).await;
+                    return Ok(());
+                }
+            }
+            sleep(REGISTRATION_INTERVAL).await;
+        }
+    }
+
+    /// Waits until the catalog is current, or is an original one and cannot be made current.
+    async fn wait_for_catalog(&self) -> anyhow::Result<()> {
+        let replica = &self.replica;
+        while !replica.is_admitted() {
+            sleep(POLL_INTERVAL).await;
+        }
+        loop {
+            let barrier = timeout(CATCH_UP_TIMEOUT, replica.wait_for_barrier()).await;
+            let is_stale_allowed = replica.store.initial_state == DiskState::Original
+                && replica.get_live_leader().is_none();
+            if (matches!(barrier, Ok(Ok(_))) || is_stale_allowed) && self.is_registered()? {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Runs the router core, and answers its catalog requests.
+    async fn serve_peers(self: &Arc<Self>, driver_config: DriverConfig) -> anyhow::Result<()> {
+        self.wait_for_catalog().await?;
+        let server = self.clone();
+        let (driver, core) = run_blocking(move || server.create_core(driver_config)).await?;
+        let (sender, mut events) = mpsc::unbounded_channel();
+        let mut tasks = JoinSet::new();
+        let driver_task = tasks.spawn(driver.run(move |_, _, event| drop(sender.send(event)))).id();
+        self.core.get_or_init(|| core.clone());
+        tracing::info!(elapsed_ms = self.started.elapsed().as_millis() as u64, "serving");
+        loop {
+            tokio::select! {
+                Some(event) = events.recv() => {
+                    tasks.spawn(answer_event(self.replica.clone(), core.clone(), event));
+                }
+                Some(result) = tasks.join_next_with_id() => {
+                    if result.context("the router core failed")?.0 == driver_task {
+                        bail!("the router core stopped");
+                    }
+                }
+            }
+        }
+    }
+
+    /// Loads the catalog into a new core. The listener lock delays later changes until then.
+    fn create_core(
+        &self,
+        driver: DriverConfig,
+    ) -> anyhow::Result<(Driver<Router>, Handle<Router>)> {
+        let Replica { config, store, listener, .. } = &*self.replica;
+        let secret = *config.cluster_secret.as_bytes();
+        let mut core_config =
+            blindcast_router::RouterConfig::new(config.id, secret, rand::random());
+        core_config.uplink_bytes_per_s = config.uplink_mbit_s.map(|rate| (rate * 1e6 / 8.0) as u64);
+        let mut listener = listener.lock().expect("no listener panicked");
+        let router = Router::new(core_config, store.catalog.clone(), get_time());
+        let (driver, core) = Driver::new(router, driver)?;
+        let listener_core = core.clone();
+        *listener = Some(Box::new(move |changes| {
+            listener_core.call(|router, now| router.handle_catalog_changes(now, &changes));
+        }));
+        Ok((driver, core))
+    }
+}
+
+async fn answer_event(replica: Arc<Replica>, core: Handle<Router>, event: RouterEvent) {
+    let (token, result) = match event {
+        RouterEvent::Propose { token, command } => (token, replica.propose(command).await),
+        RouterEvent::ReadBarrier { token } => (token, replica.wait_for_barrier().await),
+    };
+    core.call(|router, now| router.handle_catalog_result(now, token, result));
+}

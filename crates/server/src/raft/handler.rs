@@ -1,0 +1,118 @@
+//! Requests from other routers.
+
+use anyhow::{Context, bail, ensure};
+use blindcast_catalog::Command;
+
+use super::{
+    Replica, Vote,
+    rpc::{Envelope, Request, Response},
+    state_machine::{SnapshotData, to_snapshot},
+};
+use crate::store::{
+    run_blocking,
+    snapshot::{RowBatch, SnapshotFile},
+};
+
+pub(super) struct SnapshotTransfer {
+    id: u64,
+    file: SnapshotFile,
+}
+
+impl Replica {
+    pub(crate) async fn handle_request(
+        &self,
+        envelope: &Envelope,
+        request: Request,
+    ) -> anyhow::Result<Response> {
+        let id = self.get_id();
+        ensure!(envelope.receiver.is_none_or(|receiver| receiver == id), "this is router {id}");
+        let histories = self.rpc.get_history()?.zip(envelope.history);
+        if histories.is_none_or(|(own, other)| own == other) {
+            self.rpc.learn_url(envelope.sender, &envelope.sender_url);
+        } else {
+            let is_probe = matches!(request, Request::Probe);
+            ensure!(is_probe, "router {id} has the catalog of another bootstrap or restore");
+        }
+        Ok(match request {
+            Request::Append(request) => {
+                self.admit_leader(&request.vote)?;
+                Response::Append(self.raft.append_entries(request).await?.into())
+            }
+            Request::Vote(request) => {
+                self.admit_candidate(&request)?;
+                Response::Vote(self.raft.vote(request).await?)
+            }
+            Request::PreVote(request) => {
+                self.admit_candidate(&request)?;
+                Response::Vote(self.raft.pre_vote(request).await?)
+            }
+            Request::TransferLeader(request) => {
+                ensure!(self.is_admitted(), "router {id} has not caught up");
+                Response::TransferLeader(self.raft.handle_transfer_leader(request).await?)
+            }
+            Request::SnapshotBatch { vote, transfer, index, batch } => {
+                self.admit_snapshot(&vote)?;
+                self.receive_batch(transfer, index, batch).await?;
+                Response::SnapshotBatch
+            }
+            Request::SnapshotEnd { vote, transfer, batch_count } => {
+                self.admit_snapshot(&vote)?;
+                self.install_snapshot(vote, transfer, batch_count).await?
+            }
+            Request::Probe => Response::Probe(Box::new(self.create_probe().await?)),
+            Request::Propose { id, command } => self.commit_as_leader(id, command).await?,
+            Request::Register(router) => {
+                self.commit_as_leader(self.create_proposal_id(), Command::SetRouter(router)).await?
+            }
+            Request::ReadIndex => self.confirm_leadership().await?,
+            Request::Status => bail!("a status request is not for the replica"),
+        })
+    }
+
+    /// Keeps a deposed leader from interrupting the current leader's transfer.
+    fn admit_snapshot(&self, vote: &Vote) -> anyhow::Result<()> {
+        self.admit_leader(vote)?;
+        let own_vote = self.get_metrics().vote;
+        ensure!(vote.leader_id >= own_vote.leader_id, "vote {vote} is below {own_vote}");
+        Ok(())
+    }
+
+    async fn receive_batch(&self, id: u64, index: u64, batch: RowBatch) -> std::io::Result<()> {
+        let (slot, directory) =
+            (self.transfer.clone(), self.store.catalog.get_directory().to_owned());
+        run_blocking(move || {
+            let mut slot = slot.lock().expect("no thread panics with the transfer lock");
+            if index == 0 {
+                *slot = None;
+                *slot = Some(SnapshotTransfer { id, file: SnapshotFile::create(&directory)? });
+            }
+            let mut transfer = take_transfer(&mut slot, id, index)?;
+            let result = transfer.file.append(&batch);
+            result.inspect_err(|error| tracing::error!(%error, "cannot write the snapshot"))?;
+            *slot = Some(transfer);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn install_snapshot(&self, vote: Vote, id: u64, count: u64) -> anyhow::Result<Response> {
+        let slot = self.transfer.clone();
+        let snapshot = run_blocking(move || {
+            let mut slot = slot.lock().expect("no thread panics with the transfer lock");
+            let file = take_transfer(&mut slot, id, count)?.file;
+            Ok(to_snapshot(file.finish()?, SnapshotData::Received(Box::new(file))))
+        })
+        .await?;
+        tracing::info!(batch_count = count, "installing a catalog snapshot");
+        Ok(Response::SnapshotEnd(self.raft.install_full_snapshot(vote, snapshot).await?))
+    }
+}
+
+fn take_transfer(
+    slot: &mut Option<SnapshotTransfer>,
+    id: u64,
+    batch_count: u64,
+) -> anyhow::Result<SnapshotTransfer> {
+    slot.take_if(|transfer| transfer.id == id && transfer.file.get_batch_count() == batch_count)
+        .with_context(|| format!("no snapshot transfer {id:x} with {batch_count} batches"))
+}

@@ -1,0 +1,186 @@
+//! The leader's duties: Raft membership follows the catalog's router list, and leases expire.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use blindcast_catalog::{CatalogView, Command};
+use blindcast_native::get_time;
+use openraft::{ChangeMembers, EmptyNode, Instant as _};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Metrics, NodeId, Replica, replica::POLL_INTERVAL};
+
+/// Five voters survive two failures; more would only add to each commit's cost.
+pub const MAX_VOTER_COUNT: usize = 5;
+
+const DUTY_INTERVAL: Duration = Duration::from_millis(200);
+const DUTY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Time without an acknowledgement after which a router is no longer responsive.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Time without an acknowledgement after which a learner replaces a voter. Exceeds a reboot.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(120);
+/// Entries by which a responsive router may trail the leader.
+const MAX_LAG_ENTRY_COUNT: u64 = 64;
+
+/// Time for which a new leader expires no lease, since uploaders could not renew without a leader.
+const LEASE_GRACE_PERIOD: Duration = Duration::from_secs(15);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Returns the voters that the cluster should have, if a quorum of them is responsive.
+fn choose_voters(
+    current: &BTreeSet<NodeId>,
+    routers: &BTreeSet<NodeId>,
+    responsive: &BTreeSet<NodeId>,
+    failed: &BTreeSet<NodeId>,
+) -> Option<BTreeSet<NodeId>> {
+    let (failed_voters, kept): (Vec<NodeId>, Vec<NodeId>) =
+        current.intersection(routers).partition(|id| failed.contains(id));
+    let learners = responsive.intersection(routers).filter(|id| !current.contains(id)).copied();
+    let voters: BTreeSet<_> =
+        kept.into_iter().chain(learners).chain(failed_voters).take(MAX_VOTER_COUNT).collect();
+    (2 * voters.intersection(responsive).count() > voters.len()).then_some(voters)
+}
+
+/// Returns the time since each other node's last acknowledgement, if it has sent one.
+fn list_silences(metrics: &Metrics) -> BTreeMap<NodeId, Option<Duration>> {
+    let heartbeats = metrics.heartbeat.iter().flatten().filter(|(id, _)| **id != metrics.id);
+    heartbeats.map(|(id, time)| (*id, time.map(|time| time.elapsed()))).collect()
+}
+
+/// Returns the leader, and the nodes that answer it and have nearly all of its log.
+fn list_responsive(metrics: &Metrics) -> BTreeSet<NodeId> {
+    let silences = list_silences(metrics);
+    let is_responsive = |id: &NodeId, index: u64| {
+        index + MAX_LAG_ENTRY_COUNT >= metrics.last_log_index.unwrap_or(0)
+            && silences.get(id).copied().flatten().is_some_and(|silence| silence < RESPONSE_TIMEOUT)
+    };
+    let followers = metrics.replication.iter().flatten();
+    let followers = followers
+        .filter(|(id, matched)| matched.is_some_and(|matched| is_responsive(id, matched.index)));
+    followers.map(|(id, _)| *id).chain([metrics.id]).collect()
+}
+
+impl Replica {
+    /// Performs the duties whenever this router leads. Never returns.
+    pub(crate) async fn run_leader_duties(&self) {
+        let mut leadership_start = None;
+        loop {
+            sleep(DUTY_INTERVAL).await;
+            if self.get_live_leader() != Some(self.get_id()) {
+                leadership_start = None;
+                continue;
+            }
+            let started = *leadership_start.get_or_insert_with(|| {
+                tracing::info!(term = self.get_metrics().current_term, "leading the catalog");
+                Instant::now()
+            });
+            let duties = async {
+                self.update_membership(started.elapsed()).await?;
+                let expiry = self.store.catalog.get_next_lease_expiry();
+                if started.elapsed() >= LEASE_GRACE_PERIOD
+                    && expiry.is_some_and(|time| time <= get_time())
+                {
+                    self.propose(Command::ExpireLeases).await?;
+                }
+                anyhow::Ok(())
+            };
+            if let Ok(Err(error)) = timeout(DUTY_TIMEOUT, duties).await {
+                tracing::warn!(%error, "a membership change or lease expiry failed");
+            }
+        }
+    }
+
+    /// Makes at most one change toward the catalog's router list.
+    async fn update_membership(&self, leadership_duration: Duration) -> anyhow::Result<()> {
+        let metrics = self.get_metrics();
+        let membership = metrics.membership_config.membership();
+        // Until it has applied the last change, a new leader's router list may be outdated.
+        let applied = metrics.last_applied;
+        if applied < *metrics.membership_config.log_id()
+            || applied.is_none_or(|log_id| log_id.leader_id != metrics.vote.leader_id)
+        {
+            return Ok(());
+        }
+        let routers: BTreeSet<_> =
+            self.store.catalog.list_routers().iter().map(|router| router.id.0).collect();
+        let current: BTreeSet<_> = membership.voter_ids().collect();
+        let added: BTreeMap<_, _> = (routers.iter())
+            .filter(|id| membership.get_node(id).is_none())
+            .map(|id| (*id, EmptyNode::default()))
+            .collect();
+        let removed: BTreeSet<_> =
+            membership.non_write_voter_ids().filter(|id| !routers.contains(id)).collect();
+        let failed = (list_silences(&metrics).into_iter())
+            .filter(|(_, silence)| silence.unwrap_or(leadership_duration) >= REPLACEMENT_TIMEOUT)
+            .map(|(id, _)| id)
+            .collect();
+        let voters = choose_voters(&current, &routers, &list_responsive(&metrics), &failed);
+        let change = match (membership.get_joint_config().as_slice(), voters) {
+            // An earlier leader stopped in the middle of a change.
+            ([_, next], _) => ChangeMembers::ReplaceAllVoters(next.clone()),
+            _ if !added.is_empty() => ChangeMembers::AddNodes(added),
+            (_, Some(voters)) if voters != current => ChangeMembers::ReplaceAllVoters(voters),
+            _ if !removed.is_empty() && !routers.is_empty() => ChangeMembers::RemoveNodes(removed),
+            _ => return Ok(()),
+        };
+        tracing::info!(?change, "changing the Raft membership");
+        self.raft.change_membership(change, true).await?;
+        Ok(())
+    }
+
+    /// Stops campaigning and, if this router leads, transfers the leadership to another voter.
+    pub(crate) async fn resign(&self) {
+        self.raft.runtime_config().elect(false);
+        let metrics = self.get_metrics();
+        let responsive = list_responsive(&metrics);
+        let successor = (metrics.membership_config.voter_ids())
+            .filter(|id| *id != self.get_id() && responsive.contains(id))
+            .max_by_key(|id| metrics.replication.as_ref().and_then(|matched| matched.get(id)));
+        let Some(successor) = successor.filter(|_| self.raft.is_leader()) else { return };
+        let handover = async {
+            self.raft.trigger().transfer_leader(successor).await.ok();
+            while self.get_live_leader().is_none_or(|leader| leader == self.get_id()) {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        timeout(HANDOVER_TIMEOUT, handover).await.ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn choose(
+        current: &[u16],
+        routers: &[u16],
+        responsive: &[u16],
+        failed: &[u16],
+    ) -> Option<Vec<u16>> {
+        let to_set = |ids: &[u16]| ids.iter().copied().collect();
+        choose_voters(&to_set(current), &to_set(routers), &to_set(responsive), &to_set(failed))
+            .map(Vec::from_iter)
+    }
+
+    #[test]
+    fn promotes_responsive_learners_up_to_the_limit() {
+        let routers = [0, 1, 2, 3, 4, 5, 6];
+        assert_eq!(choose(&[6], &routers, &[0, 2, 3, 4, 5, 6], &[]), Some(vec![0, 2, 3, 4, 6]));
+    }
+
+    #[test]
+    fn replaces_a_failed_voter_only_with_a_responsive_learner() {
+        let (current, routers) = ([0, 1, 2, 3, 4], [0, 1, 2, 3, 4, 5]);
+        assert_eq!(choose(&current, &routers, &[0, 2, 3, 4, 5], &[1]), Some(vec![0, 2, 3, 4, 5]));
+        assert_eq!(choose(&current, &routers, &[0, 2, 3, 4], &[1, 5]), Some(current.to_vec()));
+    }
+
+    #[test]
+    fn postpones_a_removal_that_would_end_the_quorum() {
+        assert_eq!(choose(&[0, 1, 2], &[0, 2], &[0, 1], &[]), None);
+        assert_eq!(choose(&[0, 1, 2], &[0, 1], &[0, 1], &[]), Some(vec![0, 1]));
+    }
+}

@@ -1,0 +1,142 @@
+//! Proposals and read barriers, forwarded to whichever router leads.
+
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use blindcast_catalog::{Command, Outcome, Rejection, RouterRecord};
+use blindcast_native::get_time;
+use openraft::{ReadPolicy, async_runtime::WatchReceiver};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{
+    CatalogResult, NodeId, Replica,
+    replica::POLL_INTERVAL,
+    rpc::{Request, Response},
+    state_machine::{Proposal, ProposalId},
+};
+
+/// Long enough for several elections.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Long enough for one election.
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub(super) struct Barrier {
+    started: Instant,
+    result: CatalogResult,
+}
+
+impl Replica {
+    pub(super) fn create_proposal_id(&self) -> ProposalId {
+        let last_applied = self.raft.metrics().borrow_watched().last_applied;
+        ProposalId { base_index: last_applied.map_or(0, |id| id.index), nonce: rand::random() }
+    }
+
+    /// Commits `command` at most once. When this returns an outcome, the local catalog shows it.
+    pub(crate) async fn propose(&self, command: Command) -> CatalogResult {
+        let request = Request::Propose { id: self.create_proposal_id(), command };
+        self.execute(&request, PROPOSAL_TIMEOUT).await
+    }
+
+    /// Adds this router to the catalog, which makes the leader replicate to it.
+    pub(crate) async fn register(&self, router: RouterRecord) -> CatalogResult {
+        self.execute(&Request::Register(router), BARRIER_TIMEOUT).await
+    }
+
+    /// Waits until the local catalog shows every command that was committed before this call.
+    ///
+    /// Concurrent callers share one request, so their number does not load the leader.
+    pub(crate) async fn wait_for_barrier(&self) -> CatalogResult {
+        let requested = Instant::now();
+        let mut last_barrier = self.last_barrier.lock().await;
+        if let Some(barrier) = last_barrier.as_ref().filter(|barrier| barrier.started > requested) {
+            return barrier.result.clone();
+        }
+        let started = Instant::now();
+        let result = self.execute(&Request::ReadIndex, BARRIER_TIMEOUT).await;
+        // A failure also answers the callers that queued behind it, so none waits twice.
+        let started = if result.is_ok() { started } else { Instant::now() };
+        *last_barrier = Some(Barrier { started, result: result.clone() });
+        result
+    }
+
+    async fn execute(&self, request: &Request, timeout: Duration) -> CatalogResult {
+        let deadline = Instant::now() + timeout;
+        let mut last_error = anyhow!("no leader answered within {timeout:?}");
+        let attempts = async {
+            loop {
+                match self.send_to_leader(request, timeout).await {
+                    Ok(committed) => break committed,
+                    Err(error) => last_error = error,
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let Ok((index, result)) = timeout_at(deadline, attempts).await else {
+            let reason = format!("no leader with a quorum of routers ({last_error:#})");
+            return Err(Rejection::Unavailable { reason });
+        };
+        // A rejected router is never replicated to.
+        if matches!(result, Err(Rejection::RouterRemoved { .. })) {
+            return result;
+        }
+        let wait = self.raft.wait(Some(timeout));
+        wait.applied_index_at_least(Some(index), "forwarded request").await.map_err(|_| {
+            Rejection::Unavailable { reason: format!("this router has not reached entry {index}") }
+        })?;
+        result
+    }
+
+    fn find_leader(&self) -> Option<NodeId> {
+        let probed_leader = *self.probed_leader.lock().expect("no thread panics with the lock");
+        self.get_live_leader().or(probed_leader)
+    }
+
+    /// Makes one attempt. It ends when another leader is known, since this one may be paused.
+    async fn send_to_leader(
+        &self,
+        request: &Request,
+        timeout: Duration,
+    ) -> anyhow::Result<(u64, CatalogResult)> {
+        let leader = self.find_leader().context("none is known")?;
+        let attempt = async {
+            match request {
+                _ if leader != self.get_id() => self.rpc.call(leader, request, timeout).await,
+                Request::Propose { id, command } => {
+                    self.commit_as_leader(*id, command.clone()).await
+                }
+                Request::Register(router) => {
+                    let command = Command::SetRouter(router.clone());
+                    self.commit_as_leader(self.create_proposal_id(), command).await
+                }
+                _ => self.confirm_leadership().await,
+            }
+        };
+        let leader_change = async {
+            while self.find_leader().is_none_or(|current| current == leader) {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            response = attempt => match response? {
+                Response::Committed { index, result } => Ok((index, result)),
+                _ => bail!("unexpected response type"),
+            },
+            () = leader_change => bail!("router {leader} is no longer the leader"),
+        }
+    }
+
+    pub(super) async fn commit_as_leader(
+        &self,
+        id: ProposalId,
+        command: Command,
+    ) -> anyhow::Result<Response> {
+        let response = self.raft.client_write(Proposal { id, time: get_time(), command }).await?;
+        Ok(Response::Committed { index: response.log_id.index, result: response.data })
+    }
+
+    /// Confirms with a quorum that this router leads, and returns the index that a read waits for.
+    pub(super) async fn confirm_leadership(&self) -> anyhow::Result<Response> {
+        let (read_log_id, _) = self.raft.get_read_log_id(ReadPolicy::ReadIndex).await?;
+        Ok(Response::Committed { index: read_log_id.index(), result: Ok(Outcome::Done) })
+    }
+}

@@ -1,0 +1,282 @@
+//! Admission of a starting router to Raft.
+//!
+//! Raft assumes that a node remembers every vote and entry that it acknowledged. A router with an
+//! empty or restored disk does not, and a restored disk can look like any other. So every start
+//! has three phases:
+//!
+//! 1. `Closed`: the router answers only probes. It probes the others until a leader confirms its
+//!    leadership, necessarily without this router, or until every other voter has answered. Either
+//!    result is an upper bound of the votes and committed entries that it may have forgotten.
+//! 2. `CatchingUp`: it accepts entries from leaders at or above that bound, and does not campaign.
+//! 3. `Open`: its log has reached the bound, and it is an ordinary node.
+//!
+//! A router whose disk is [`DiskState::Original`] also opens after a timeout, so that restarts
+//! survive a minority of dead voters. `journal/router-recovery.md` has the alternatives.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{bail, ensure};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use openraft::{async_runtime::WatchReceiver, raft::VoteRequest, storage::RaftLogStorage};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    LogId, NodeId, Replica, StoredMembership, TypeConfig, Vote,
+    replica::POLL_INTERVAL,
+    rpc::{Request, Response},
+};
+use crate::store::{DiskState, run_blocking, tables::History};
+
+/// Exceeds the time for which a leader without a quorum tries to confirm its leadership.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Time without a bound, or without a leader, after which a phase is abandoned.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(3);
+
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A router's Raft state, as it reports it to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    id: NodeId,
+    url: String,
+    history: Option<History>,
+    disk: DiskState,
+    vote: Vote,
+    last_log_id: Option<LogId>,
+    membership: StoredMembership,
+    /// A quorum acknowledged the router as leader after the probe arrived.
+    is_confirmed_leader: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Bound {
+    vote: Vote,
+    last_log_id: Option<LogId>,
+    /// Whether candidates whose log reaches the bound get this router's vote. False for an
+    /// unverified disk, unless the other voters cannot form a quorum at all.
+    is_vote_required: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Admission {
+    Closed { reason: String },
+    CatchingUp(Bound),
+    Open,
+}
+
+/// Returns the bound that the answers of `others` establish, or the reason why there is none.
+fn compute_bound(own: &Probe, others: &BTreeMap<NodeId, Probe>) -> Result<Bound, String> {
+    let is_original = own.disk == DiskState::Original;
+    if let Some(leader) = others.values().find(|probe| probe.is_confirmed_leader) {
+        let Probe { vote, last_log_id, .. } = *leader;
+        return Ok(Bound { vote, last_log_id, is_vote_required: is_original });
+    }
+    let probes = || others.values().chain([own]);
+    let newest = probes().max_by_key(|probe| probe.last_log_id).unwrap_or(own);
+    if newest.history.is_none() {
+        return Err("the data directory is empty and no router in router_urls has a catalog; \
+                    for a new cluster, run `blindcast catalog bootstrap` on one router"
+            .to_owned());
+    }
+    let voters = newest.membership.voter_ids();
+    let missing: Vec<_> = voters.filter(|id| *id != own.id && !others.contains_key(id)).collect();
+    if !missing.is_empty() {
+        return Err(format!("there is no leader, and voters {missing:?} do not answer"));
+    }
+    let unverified: BTreeSet<_> = probes()
+        .filter(|probe| probe.disk == DiskState::Unverified)
+        .map(|probe| probe.id)
+        .collect();
+    let mut is_vote_required = is_original;
+    for voters in newest.membership.get_joint_config() {
+        let unverified_count = voters.intersection(&unverified).count();
+        if 2 * unverified_count > voters.len() {
+            return Err(format!(
+                "routers {unverified:?}, a majority of the voters, have empty or copied data \
+                 directories; run `blindcast catalog confirm-directory` on each whose directory \
+                 is current, or else `blindcast catalog restore`"
+            ));
+        }
+        is_vote_required |= 2 * unverified_count == voters.len();
+    }
+    let vote =
+        probes().map(|probe| probe.vote).max_by_key(|vote| vote.leader_id).unwrap_or(own.vote);
+    Ok(Bound { vote, last_log_id: newest.last_log_id, is_vote_required })
+}
+
+impl Replica {
+    pub(crate) fn is_admitted(&self) -> bool {
+        matches!(*self.admission.borrow(), Admission::Open)
+    }
+
+    /// Returns what the router waits for, unless it is admitted.
+    pub(crate) fn describe_recovery(&self) -> Option<String> {
+        match &*self.admission.borrow() {
+            Admission::Closed { reason } => Some(reason.clone()),
+            Admission::CatchingUp(_) => Some("copying the catalog from the leader".to_owned()),
+            Admission::Open => None,
+        }
+    }
+
+    pub(super) fn admit_leader(&self, vote: &Vote) -> anyhow::Result<()> {
+        match *self.admission.borrow() {
+            Admission::Open => Ok(()),
+            Admission::CatchingUp(bound) if vote.leader_id >= bound.vote.leader_id => Ok(()),
+            _ => bail!("router {} is recovering and does not accept vote {vote}", self.get_id()),
+        }
+    }
+
+    pub(super) fn admit_candidate(&self, request: &VoteRequest<TypeConfig>) -> anyhow::Result<()> {
+        self.admit_leader(&request.vote)?;
+        if let Admission::CatchingUp(bound) = *self.admission.borrow() {
+            let is_eligible = bound.is_vote_required && request.last_log_id >= bound.last_log_id;
+            ensure!(is_eligible, "router {} does not vote until it has caught up", self.get_id());
+        }
+        Ok(())
+    }
+
+    fn get_last_log_id(&self) -> Option<LogId> {
+        self.raft.data_metrics().borrow_watched().last_log
+    }
+
+    pub(super) async fn create_probe(&self) -> anyhow::Result<Probe> {
+        let vote = self.get_metrics().vote;
+        let is_confirmed = self.raft.is_leader() && self.confirm_leadership().await.is_ok();
+        let metrics = self.get_metrics();
+        Ok(Probe {
+            id: self.get_id(),
+            url: self.config.to_record()?.url,
+            history: self.rpc.get_history()?,
+            disk: if self.is_admitted() { DiskState::Original } else { self.store.initial_state },
+            vote: metrics.vote,
+            last_log_id: self.get_last_log_id(),
+            membership: (*metrics.membership_config).clone(),
+            is_confirmed_leader: is_confirmed && metrics.vote == vote,
+        })
+    }
+
+    /// Probes every known router, until one is a confirmed leader. Also learns their URLs.
+    pub(crate) async fn probe_routers(&self) -> anyhow::Result<BTreeMap<NodeId, Probe>> {
+        let own_url = self.config.to_record()?.url;
+        let history = self.rpc.get_history()?;
+        let mut urls: BTreeSet<_> = self.rpc.list_urls().into_values().collect();
+        urls.extend(self.config.router_urls.iter().cloned());
+        urls.remove(&own_url);
+        let request = Request::Probe;
+        let mut calls: FuturesUnordered<_> =
+            urls.iter().map(|url| self.rpc.call_url(url, None, &request, PROBE_TIMEOUT)).collect();
+        let (mut probes, mut leader) = (BTreeMap::new(), None);
+        while leader.is_none()
+            && let Some(response) = calls.next().await
+        {
+            let probe = match response {
+                Ok(Response::Probe(probe)) => *probe,
+                Ok(_) => continue,
+                Err(error) => {
+                    *self.lock_probe_error() = Some(format!("{error:#}"));
+                    continue;
+                }
+            };
+            let url = &probe.url;
+            if let Some((own, other)) =
+                history.zip(probe.history).filter(|(own, other)| own != other)
+            {
+                ensure!(
+                    own.cluster != other.cluster || own.created > other.created,
+                    "router {url} has a catalog that was restored after this one was created; \
+                     empty this router's data directory, then start it again"
+                );
+                *self.lock_probe_error() = Some(format!("router {url} has another catalog"));
+            } else if probe.id == self.get_id() {
+                let is_self = *url == own_url;
+                ensure!(is_self || self.is_admitted(), "router {url} also has id {}", probe.id);
+            } else {
+                self.rpc.learn_url(probe.id, url);
+                leader = probe.is_confirmed_leader.then_some(probe.id);
+                probes.insert(probe.id, probe);
+            }
+        }
+        *self.probed_leader.lock().expect("no thread panics with the lock") = leader;
+        Ok(probes)
+    }
+
+    fn lock_probe_error(&self) -> std::sync::MutexGuard<'_, Option<String>> {
+        self.probe_error.lock().expect("no thread panics with the lock")
+    }
+
+    /// Returns when this router may vote and campaign.
+    pub(crate) async fn recover(self: &Arc<Self>) -> anyhow::Result<()> {
+        let is_original = self.store.initial_state == DiskState::Original;
+        while let Some(bound) = self.find_bound(is_original).await? {
+            self.admission.send_replace(Admission::CatchingUp(bound));
+            if self.wait_for_log(bound).await? || is_original {
+                break;
+            }
+            self.admission.send_replace(Admission::Closed { reason: "no leader".to_owned() });
+        }
+        if !is_original {
+            let replica = self.clone();
+            run_blocking(move || replica.store.mark_original()).await?;
+        }
+        self.admission.send_replace(Admission::Open);
+        self.raft.runtime_config().elect(true);
+        if self.get_metrics().membership_config.voter_ids().eq([self.get_id()]) {
+            self.raft.trigger().elect(false).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` after the phase's timeout, if `has_timeout`.
+    async fn find_bound(&self, has_timeout: bool) -> anyhow::Result<Option<Bound>> {
+        let started = Instant::now();
+        let mut next_warning = started + PHASE_TIMEOUT;
+        loop {
+            let others = self.probe_routers().await?;
+            let mut reason = match compute_bound(&self.create_probe().await?, &others) {
+                Ok(bound) => return Ok(Some(bound)),
+                Err(_) if has_timeout && started.elapsed() >= PHASE_TIMEOUT => return Ok(None),
+                Err(reason) => reason,
+            };
+            if let Some(error) = self.lock_probe_error().take() {
+                reason = format!("{reason} ({error})");
+            }
+            if Instant::now() >= next_warning {
+                tracing::warn!(reason, "waiting to join the cluster");
+                next_warning += WARNING_INTERVAL;
+            }
+            self.admission.send_replace(Admission::Closed { reason });
+            sleep(PROBE_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether the log and the vote reached `bound` before the leader's contact ended.
+    async fn wait_for_log(&self, bound: Bound) -> anyhow::Result<bool> {
+        let mut last_contact = Instant::now();
+        while last_contact.elapsed() < PHASE_TIMEOUT {
+            // Raft's own view includes a snapshot that is not on disk yet.
+            let last_log_id = self.store.log.clone().get_log_state().await?.last_log_id;
+            let last_applied = self.store.catalog.get_version().read_meta()?.last_applied;
+            if last_log_id.max(last_applied) >= bound.last_log_id {
+                if self.get_metrics().vote.leader_id >= bound.vote.leader_id {
+                    self.store.log.flush().await?;
+                    return Ok(true);
+                }
+                // Raft stores the bound's vote as if its candidate had asked for it.
+                let vote = Vote { committed: false, ..bound.vote };
+                self.raft.vote(VoteRequest::new(vote, bound.last_log_id)).await.ok();
+            }
+            if self.get_live_leader().is_some() {
+                last_contact = Instant::now();
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,130 @@
+//! One router's Raft node and the state around it.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use openraft::{Instant, SnapshotPolicy, async_runtime::WatchReceiver};
+use tokio::sync::watch;
+
+use super::{
+    Metrics, NodeId, Raft,
+    handler::SnapshotTransfer,
+    network::NetworkFactory,
+    proposals::Barrier,
+    recovery::Admission,
+    rpc::Rpc,
+    state_machine::{ChangeListener, StateMachine},
+};
+use crate::{RouterConfig, store::Store};
+
+/// A follower campaigns after the maximum (the leader's lease) plus a random time in the range.
+const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 450..750;
+const HEARTBEAT_INTERVAL_MS: u64 = 150;
+
+/// Applied entries that the log keeps, so that a router which was down needs no snapshot.
+const RETAINED_ENTRY_COUNT: u64 = 10_000;
+
+/// How often conditions on the Raft state are evaluated while something waits for them.
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(crate) struct Replica {
+    pub(crate) config: RouterConfig,
+    pub(crate) store: Store,
+    pub(crate) rpc: Arc<Rpc>,
+    pub(crate) listener: Arc<ChangeListener>,
+    pub(super) raft: Raft,
+    pub(super) admission: watch::Sender<Admission>,
+    /// The leader that the last probe found, for a router that Raft does not replicate to.
+    pub(super) probed_leader: Mutex<Option<NodeId>>,
+    pub(super) probe_error: Mutex<Option<String>>,
+    pub(super) transfer: Arc<Mutex<Option<SnapshotTransfer>>>,
+    pub(super) last_barrier: tokio::sync::Mutex<Option<Barrier>>,
+}
+
+impl Replica {
+    /// Starts a node that neither votes nor campaigns until [`Self::recover`] admits it.
+    pub(crate) async fn start(config: RouterConfig, store: Store) -> anyhow::Result<Arc<Self>> {
+        let raft_config = openraft::Config {
+            cluster_name: "blindcast".to_owned(),
+            heartbeat_interval: HEARTBEAT_INTERVAL_MS,
+            election_timeout_min: ELECTION_TIMEOUT_MS.start,
+            election_timeout_max: ELECTION_TIMEOUT_MS.end,
+            enable_elect: false,
+            enable_leader_restore: Some(false),
+            enable_pre_vote: Some(true),
+            // A leader that can send but not receive stops its heartbeats, so the others elect.
+            quorum_loss_probe_interval: Some(3 * ELECTION_TIMEOUT_MS.end),
+            // Safe because of the admission rules in `recovery`.
+            allow_log_reversion: Some(true),
+            backoff: Some("20ms 40ms ...250ms".to_owned()),
+            snapshot_policy: SnapshotPolicy::LogsSinceLast(1000),
+            max_in_snapshot_log_to_keep: RETAINED_ENTRY_COUNT,
+            ..Default::default()
+        };
+        let rpc = Arc::new(Rpc::new(&config, store.catalog.clone())?);
+        let listener = Arc::<ChangeListener>::default();
+        let raft = Raft::new(
+            config.id.0,
+            Arc::new(raft_config.validate()?),
+            NetworkFactory(rpc.clone()),
+            store.log.clone(),
+            StateMachine { catalog: store.catalog.clone(), listener: listener.clone() },
+        )
+        .await?;
+        Ok(Arc::new(Self {
+            config,
+            store,
+            rpc,
+            listener,
+            raft,
+            admission: watch::Sender::new(Admission::Closed { reason: "starting".to_owned() }),
+            probed_leader: Mutex::default(),
+            probe_error: Mutex::default(),
+            transfer: Arc::default(),
+            last_barrier: tokio::sync::Mutex::default(),
+        }))
+    }
+
+    pub(crate) fn get_id(&self) -> NodeId {
+        self.config.id.0
+    }
+
+    pub(crate) fn get_metrics(&self) -> Metrics {
+        self.raft.metrics().borrow_watched().clone()
+    }
+
+    /// Returns the leader, if it is this router with a quorum or has made contact recently.
+    pub(crate) fn get_live_leader(&self) -> Option<NodeId> {
+        let receiver = self.raft.metrics();
+        let metrics = receiver.borrow_watched();
+        let leader = metrics.current_leader?;
+        let is_sole_voter = metrics.membership_config.voter_ids().eq([self.get_id()]);
+        let last_contact = if leader == self.get_id() {
+            metrics.last_quorum_acked
+        } else {
+            metrics.last_leader_contact
+        };
+        let timeout = Duration::from_millis(2 * ELECTION_TIMEOUT_MS.end);
+        (is_sole_voter || last_contact?.elapsed() < timeout).then_some(leader)
+    }
+
+    /// Returns when Raft stops, which it does after any storage error.
+    pub(crate) async fn wait_for_failure(&self) -> anyhow::Error {
+        let mut metrics = self.raft.metrics();
+        loop {
+            let is_closed = metrics.changed().await.is_err();
+            if let Err(error) = &metrics.borrow_watched().running_state {
+                return anyhow::anyhow!("catalog replication stopped: {error}");
+            }
+            if is_closed {
+                return anyhow::anyhow!("catalog replication stopped");
+            }
+        }
+    }
+
+    pub(crate) async fn shutdown(&self) {
+        self.raft.shutdown().await.ok();
+    }
+}

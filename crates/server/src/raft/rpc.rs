@@ -1,0 +1,277 @@
+//! Authenticated requests between routers, over HTTP.
+//!
+//! The `Authorization` header holds an [`Envelope`] and its MAC under the cluster secret, so a
+//! router refuses a stranger before it reads the body. A response's MAC covers the request's, so
+//! an old response cannot be replayed. A replayed request is a duplicate, which Raft tolerates.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use anyhow::{Context, anyhow, ensure};
+use blindcast_catalog::{CatalogView, Command, RouterRecord};
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::{
+    CatalogResult, LogId, NodeId, TypeConfig, Vote, recovery::Probe, state_machine::ProposalId,
+};
+use crate::{
+    RouterConfig,
+    config::to_http_url,
+    http::create_client,
+    store::{catalog::DiskCatalog, snapshot::RowBatch, tables::History},
+};
+
+/// The number is the version of the messages below.
+pub(crate) const RPC_PATH: &str = "/replication/v1";
+
+/// Bytes of a request: a batch limit plus the largest revision.
+pub(crate) const MAX_REQUEST_LENGTH: usize = 128 << 20;
+
+/// A request's timeout is extended by its length at this rate.
+const MIN_BYTES_PER_S: f64 = 1e6;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    Append(AppendEntriesRequest<TypeConfig>),
+    Vote(VoteRequest<TypeConfig>),
+    PreVote(VoteRequest<TypeConfig>),
+    TransferLeader(TransferLeaderRequest<TypeConfig>),
+    /// Batch `index` of a snapshot. Index 0 abandons any other transfer.
+    SnapshotBatch {
+        vote: Vote,
+        transfer: u64,
+        index: u64,
+        batch: RowBatch,
+    },
+    SnapshotEnd {
+        vote: Vote,
+        transfer: u64,
+        batch_count: u64,
+    },
+    Probe,
+    /// To the leader, as are the next two.
+    Propose {
+        id: ProposalId,
+        command: Command,
+    },
+    /// Proposes `Command::SetRouter` for a router that may have no log yet.
+    Register(RouterRecord),
+    ReadIndex,
+    /// For the dashboard.
+    Status,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Response {
+    Append(AppendResponse),
+    Vote(VoteResponse<TypeConfig>),
+    TransferLeader(TransferLeaderResponse<TypeConfig>),
+    SnapshotBatch,
+    SnapshotEnd(SnapshotResponse<TypeConfig>),
+    Probe(Box<Probe>),
+    /// The requester observes `result` once it has applied the entry at `index`.
+    Committed {
+        index: u64,
+        result: CatalogResult,
+    },
+    /// A `RouterStatus` in JSON, which tolerates fields of a later version.
+    Status(String),
+}
+
+/// openraft's `AppendResult`, which has no encoding of its own.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum AppendResponse {
+    Matched(Option<LogId>),
+    Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<TypeConfig>> for AppendResponse {
+    fn from(result: AppendResult<TypeConfig>) -> Self {
+        match result {
+            Ok(log_id) => Self::Matched(log_id),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<AppendResponse> for AppendResult<TypeConfig> {
+    fn from(response: AppendResponse) -> Self {
+        match response {
+            AppendResponse::Matched(log_id) => Ok(log_id),
+            AppendResponse::Conflict { log_id, hint } => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub(crate) sender: NodeId,
+    pub(crate) sender_url: String,
+    /// `None` if the sender knows only the receiver's URL.
+    pub(crate) receiver: Option<NodeId>,
+    pub(crate) history: Option<History>,
+    nonce: u128,
+    body_hash: [u8; 32],
+}
+
+impl Envelope {
+    pub(crate) fn decode_request(&self, body: &[u8]) -> anyhow::Result<Request> {
+        ensure!(blake3::hash(body) == self.body_hash, "the request body does not match its MAC");
+        Ok(postcard::from_bytes(body)?)
+    }
+}
+
+pub(crate) struct Rpc {
+    id: NodeId,
+    url: String,
+    request_key: [u8; 32],
+    response_key: [u8; 32],
+    client: reqwest::Client,
+    catalog: Arc<DiskCatalog>,
+    /// URLs that routers reported themselves. They take precedence over the catalog's.
+    learned_urls: Mutex<BTreeMap<NodeId, String>>,
+    /// Benchmarks set these to model a partition. Messages wait while their direction is blocked.
+    pub(crate) is_inbound_blocked: watch::Sender<bool>,
+    pub(crate) is_outbound_blocked: watch::Sender<bool>,
+}
+
+impl Rpc {
+    pub(crate) fn new(config: &RouterConfig, catalog: Arc<DiskCatalog>) -> anyhow::Result<Self> {
+        let secret = config.cluster_secret.as_bytes();
+        Ok(Self {
+            id: config.id.0,
+            url: config.to_record()?.url,
+            request_key: blake3::derive_key("blindcast v1 replication request", secret),
+            response_key: blake3::derive_key("blindcast v1 replication response", secret),
+            client: create_client(config.trusted_certificates_file.as_deref())?,
+            catalog,
+            learned_urls: Mutex::default(),
+            is_inbound_blocked: watch::Sender::new(false),
+            is_outbound_blocked: watch::Sender::new(false),
+        })
+    }
+
+    fn lock_urls(&self) -> MutexGuard<'_, BTreeMap<NodeId, String>> {
+        self.learned_urls.lock().expect("no thread panics with the URL lock")
+    }
+
+    pub(crate) fn learn_url(&self, id: NodeId, url: &str) {
+        self.lock_urls().insert(id, url.to_owned());
+    }
+
+    /// Returns the URL of every other router that is in the catalog or has made contact.
+    pub(crate) fn list_urls(&self) -> BTreeMap<NodeId, String> {
+        let routers = self.catalog.list_routers().into_iter();
+        let mut urls: BTreeMap<_, _> = routers.map(|router| (router.id.0, router.url)).collect();
+        urls.extend(self.lock_urls().clone());
+        urls.remove(&self.id);
+        urls
+    }
+
+    pub(crate) fn get_history(&self) -> anyhow::Result<Option<History>> {
+        Ok(self.catalog.get_version().read_meta()?.history)
+    }
+
+    pub(crate) async fn wait_for_inbound(&self) {
+        self.is_inbound_blocked.subscribe().wait_for(|is_blocked| !is_blocked).await.ok();
+    }
+
+    pub(crate) async fn wait_for_outbound(&self) {
+        self.is_outbound_blocked.subscribe().wait_for(|is_blocked| !is_blocked).await.ok();
+    }
+
+    pub(crate) async fn call(
+        &self,
+        target: NodeId,
+        request: &Request,
+        timeout: Duration,
+    ) -> anyhow::Result<Response> {
+        let url = self.lock_urls().get(&target).cloned();
+        let url = url.or_else(|| self.list_urls().remove(&target));
+        let url = url.with_context(|| format!("the URL of router {target} is unknown"))?;
+        self.call_url(&url, Some(target), request, timeout).await
+    }
+
+    pub(crate) async fn call_url(
+        &self,
+        url: &str,
+        receiver: Option<NodeId>,
+        request: &Request,
+        timeout: Duration,
+    ) -> anyhow::Result<Response> {
+        let body = postcard::to_vec(request)?;
+        let timeout = timeout + Duration::from_secs_f64(body.len() as f64 / MIN_BYTES_PER_S);
+        let result = tokio::time::timeout(timeout, self.exchange(url, receiver, body)).await;
+        let result = result.unwrap_or_else(|_| Err(anyhow!("no response within {timeout:.1?}")));
+        result.with_context(|| format!("request to router {url} failed"))
+    }
+
+    async fn exchange(
+        &self,
+        url: &str,
+        receiver: Option<NodeId>,
+        body: Vec<u8>,
+    ) -> anyhow::Result<Response> {
+        let envelope = postcard::to_vec(&Envelope {
+            sender: self.id,
+            sender_url: self.url.clone(),
+            receiver,
+            history: self.get_history()?,
+            nonce: rand::random(),
+            body_hash: blake3::hash(&body).into(),
+        })?;
+        let mac = blake3::keyed_hash(&self.request_key, &envelope);
+        let request = self.client.post(to_http_url(url, RPC_PATH)?);
+        let request = request.bearer_auth(format!("{mac}{}", hex::encode(envelope))).body(body);
+        self.wait_for_outbound().await;
+        let response = request.send().await?;
+        let status = response.status();
+        ensure!(status != reqwest::StatusCode::UNAUTHORIZED, "it has another cluster_secret");
+        let bytes = response.error_for_status()?.bytes().await?;
+        self.wait_for_inbound().await;
+        let (actual, body) = bytes.split_first_chunk::<32>().context("truncated response")?;
+        ensure!(self.compute_response_mac(mac, body) == *actual, "invalid response MAC");
+        postcard::from_bytes::<Result<Response, String>>(body)?.map_err(|reason| anyhow!(reason))
+    }
+
+    /// Returns the envelope in a bearer token and its MAC, if the MAC is valid.
+    pub(crate) fn authenticate(&self, token: &str) -> Option<(Envelope, blake3::Hash)> {
+        let bytes = hex::decode(token).ok()?;
+        let (actual, envelope) = bytes.split_first_chunk::<32>()?;
+        // Comparison with a `blake3::Hash` takes constant time.
+        let mac =
+            Some(blake3::keyed_hash(&self.request_key, envelope)).filter(|mac| mac == actual)?;
+        Some((postcard::from_bytes(envelope).ok()?, mac))
+    }
+
+    pub(crate) fn encode_response(
+        &self,
+        request_mac: blake3::Hash,
+        result: anyhow::Result<Response>,
+    ) -> Bytes {
+        let result = result.map_err(|error| format!("{error:#}"));
+        let body = postcard::to_vec(&result).expect("responses have an encoding");
+        [self.compute_response_mac(request_mac, &body).as_bytes(), &*body].concat().into()
+    }
+
+    fn compute_response_mac(&self, request_mac: blake3::Hash, body: &[u8]) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new_keyed(&self.response_key);
+        hasher.update(request_mac.as_bytes()).update(body).finalize()
+    }
+}

@@ -1,0 +1,81 @@
+//! The backup file: a header, one frame per row batch, and an empty frame.
+//!
+//! A frame is a 32-bit little-endian length, the postcard encoding of the batch, and the BLAKE3
+//! hash of all batch encodings so far. Damage, reordering and truncation are therefore detected.
+
+use std::{
+    io::{Read, Write},
+    path::Path,
+};
+
+use anyhow::{Context, ensure};
+use tempfile::NamedTempFile;
+
+use super::{
+    snapshot::{RowBatch, read_batches},
+    sync_directory,
+    tables::CatalogVersion,
+};
+
+const HEADER: &[u8; 28] = b"blindcast catalog backup v1\n";
+
+/// Writes `version` to `output`. Blocks.
+pub(crate) fn write_backup(version: &CatalogVersion, mut output: impl Write) -> anyhow::Result<()> {
+    output.write_all(HEADER)?;
+    let mut hasher = blake3::Hasher::new();
+    let mut write_frame = |body: &[u8]| {
+        output.write_all(&u32::try_from(body.len())?.to_le_bytes())?;
+        output.write_all(body)?;
+        Ok(output.write_all(hasher.update(body).finalize().as_bytes())?)
+    };
+    read_batches(version, |batch| write_frame(&postcard::to_vec(&batch)?))?;
+    write_frame(&[])?;
+    Ok(output.flush()?)
+}
+
+/// Calls `consume` for each verified batch. Fails unless the backup is complete. Blocks.
+pub(crate) fn read_backup(
+    mut input: impl Read,
+    mut consume: impl FnMut(RowBatch) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let header = read_array(&mut input).ok();
+    ensure!(header.as_ref() == Some(HEADER), "the file is not a version 1 catalog backup");
+    let mut hasher = blake3::Hasher::new();
+    for frame_index in 0.. {
+        let length = u32::from_le_bytes(read_array(&mut input)?);
+        let mut body = Vec::new();
+        input.by_ref().take(length.into()).read_to_end(&mut body)?;
+        let expected: [u8; 32] = read_array(&mut input)?;
+        let actual = hasher.update(&body).finalize();
+        ensure!(actual == expected, "the backup is damaged: hash mismatch in frame {frame_index}");
+        if body.is_empty() {
+            break;
+        }
+        consume(postcard::from_bytes(&body)?)?;
+    }
+    Ok(())
+}
+
+fn read_array<const LENGTH: usize>(input: &mut impl Read) -> anyhow::Result<[u8; LENGTH]> {
+    let mut bytes = [0; LENGTH];
+    input.read_exact(&mut bytes).context("the backup is truncated or unreadable")?;
+    Ok(bytes)
+}
+
+/// Creates `path`, readable only by its owner, once `write` has succeeded. Returns its length.
+pub(crate) async fn write_atomically(
+    path: &Path,
+    write: impl AsyncFnOnce(&mut NamedTempFile) -> anyhow::Result<()>,
+) -> anyhow::Result<u64> {
+    let result = async {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().context("the path names no file")?;
+        let mut file = NamedTempFile::new_in(directory)?;
+        write(&mut file).await?;
+        file.as_file().sync_all()?;
+        let length = file.persist(&path)?.metadata()?.len();
+        sync_directory(directory)?;
+        anyhow::Ok(length)
+    };
+    result.await.with_context(|| format!("cannot write {}", path.display()))
+}

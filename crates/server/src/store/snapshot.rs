@@ -1,0 +1,129 @@
+//! Copies of the whole catalog as a sequence of row batches, in bounded memory.
+//!
+//! Raft snapshots and backups both use this representation.
+
+use std::{fs, io, path::Path, sync::Arc};
+
+use bytes::Bytes;
+use redb::{Database, Durability, ReadableTable};
+use serde::{Deserialize, Serialize};
+use tempfile::TempPath;
+
+use super::{
+    catalog::open_database,
+    tables::{CatalogMeta, CatalogVersion, WritableTables, list_table_names, write_durably},
+};
+
+/// Bytes after which a batch ends. At an RTT of 80 ms, one batch per round trip is 50 MB/s.
+const BATCH_LENGTH: usize = 4 << 20;
+
+/// Batches between flushes, which keeps the last flush and the kernel's dirty pages small.
+const BATCHES_PER_FLUSH: u64 = 32;
+
+const PARTIAL_FILE_PREFIX: &str = "partial-snapshot-";
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RowBatch {
+    table: String,
+    rows: Vec<(Bytes, Bytes)>,
+}
+
+/// Calls `consume` for every batch of `version`. Blocks.
+pub(crate) fn read_batches(
+    version: &CatalogVersion,
+    mut consume: impl FnMut(RowBatch) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    for name in list_table_names() {
+        let mut rows = version.tables.get_raw_table(name).iter()?.peekable();
+        while rows.peek().is_some() {
+            let mut batch = RowBatch { table: name.to_owned(), rows: Vec::new() };
+            let mut length = 0;
+            while length < BATCH_LENGTH
+                && let Some((key, value)) = rows.next().transpose()?
+            {
+                let (key, value) = (key.value(), value.value());
+                length += key.len() + value.len();
+                batch.rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+            }
+            consume(batch)?;
+        }
+    }
+    Ok(())
+}
+
+/// Reads `version` on a blocking thread, one batch ahead of the receiver.
+pub(crate) fn stream_batches(
+    version: Arc<CatalogVersion>,
+) -> tokio::sync::mpsc::Receiver<anyhow::Result<RowBatch>> {
+    let (sender, receiver) = tokio::sync::mpsc::channel(1);
+    tokio::task::spawn_blocking(move || {
+        if let Err(error) = read_batches(&version, |batch| Ok(sender.blocking_send(Ok(batch))?)) {
+            // Fails only if the receiver is gone, which is then the error itself.
+            sender.blocking_send(Err(error)).ok();
+        }
+    });
+    receiver
+}
+
+/// A catalog under construction. Dropping it deletes its file.
+pub(crate) struct SnapshotFile {
+    database: Database,
+    path: TempPath,
+    batch_count: u64,
+}
+
+impl SnapshotFile {
+    pub(crate) fn create(directory: &Path) -> anyhow::Result<Self> {
+        let file = tempfile::Builder::new().prefix(PARTIAL_FILE_PREFIX).tempfile_in(directory)?;
+        let path = file.into_temp_path();
+        Ok(Self { database: open_database(&path)?, path, batch_count: 0 })
+    }
+
+    pub(crate) fn get_batch_count(&self) -> u64 {
+        self.batch_count
+    }
+
+    pub(crate) fn append(&mut self, batch: &RowBatch) -> anyhow::Result<()> {
+        self.batch_count += 1;
+        let mut transaction = self.database.begin_write()?;
+        if !self.batch_count.is_multiple_of(BATCHES_PER_FLUSH) {
+            transaction.set_durability(Durability::None)?;
+        }
+        let mut tables = WritableTables::open_for_write(&transaction)?;
+        let table = tables.get_raw_table_mut(&batch.table)?;
+        for (key, value) in &batch.rows {
+            table.insert(&**key, &**value)?;
+        }
+        drop(tables);
+        Ok(transaction.commit()?)
+    }
+
+    /// Runs `operation` in one transaction, and flushes it with all earlier batches.
+    pub(crate) fn write<R>(
+        &self,
+        operation: impl FnOnce(&mut WritableTables<'_>) -> anyhow::Result<R>,
+    ) -> anyhow::Result<R> {
+        write_durably(&self.database, operation)
+    }
+
+    /// Flushes the file and returns the replication state that it contains.
+    pub(crate) fn finish(&self) -> anyhow::Result<CatalogMeta> {
+        self.write(|tables| tables.read_meta())
+    }
+
+    pub(super) fn persist(self, path: &Path) -> anyhow::Result<Database> {
+        self.path.persist(path)?;
+        Ok(self.database)
+    }
+}
+
+/// Deletes the snapshot files that a killed process left.
+pub(super) fn remove_partial_files(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_name().as_encoded_bytes().starts_with(PARTIAL_FILE_PREFIX.as_bytes()) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,163 @@
+//! Routers in one process, for the faults that need control of their traffic or certificates.
+//! `crates/cli/tests/routers.rs` has those that need real processes.
+
+use std::{net::TcpListener, path::Path, time::Duration};
+
+use blindcast_format::PublicKey;
+use blindcast_protocol::RouterId;
+use blindcast_server::{
+    OperatorClient, OperatorConfig, RouterConfig, RouterHandle, Secret, TlsConfig, bootstrap,
+    start_router,
+};
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+struct Cluster {
+    routers: Vec<RouterHandle>,
+    configs: Vec<RouterConfig>,
+    operator: OperatorConfig,
+    _directory: TempDir,
+}
+
+fn create_config(directory: &Path, id: u16, secret: &Secret) -> RouterConfig {
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    RouterConfig::new(RouterId(id), directory.join(id.to_string()), address, secret.clone())
+}
+
+fn create_certificate(directory: &Path) -> TlsConfig {
+    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let config = TlsConfig {
+        certificate_file: directory.join("certificate.pem"),
+        private_key_file: directory.join("key.pem"),
+    };
+    std::fs::write(&config.certificate_file, certified.cert.pem()).unwrap();
+    std::fs::write(&config.private_key_file, certified.signing_key.serialize_pem()).unwrap();
+    config
+}
+
+async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+impl Cluster {
+    async fn start(router_count: u16, has_tls: bool) -> Self {
+        let (directory, secret) = (TempDir::new().unwrap(), Secret::generate());
+        let tls = has_tls.then(|| create_certificate(directory.path()));
+        let certificates_file = tls.as_ref().map(|tls| tls.certificate_file.clone());
+        let mut configs: Vec<_> = (0..router_count)
+            .map(|id| RouterConfig {
+                tls: tls.clone(),
+                trusted_certificates_file: certificates_file.clone(),
+                ..create_config(directory.path(), id, &secret)
+            })
+            .collect();
+        let router_urls: Vec<_> =
+            configs.iter().map(|config| config.to_record().unwrap().url).collect();
+        let operator = OperatorConfig {
+            router_urls,
+            operator_secret: Secret::generate(),
+            trusted_certificates_file: certificates_file,
+        };
+        let client = OperatorClient::from_config(&operator).unwrap();
+        bootstrap(&configs[0], client.get_public_key()).unwrap();
+        let mut routers = Vec::new();
+        for config in &mut configs {
+            config.router_urls.clone_from(&operator.router_urls);
+            routers.push(start_router(config.clone()).await.unwrap());
+        }
+        client.wait_until_ready(TIMEOUT).await.unwrap();
+        Self { routers, configs, operator, _directory: directory }
+    }
+
+    /// Returns a client that reaches only the router at `index`.
+    fn connect(&self, index: usize) -> OperatorClient {
+        let router_urls = vec![self.operator.router_urls[index].clone()];
+        OperatorClient::from_config(&OperatorConfig { router_urls, ..self.operator.clone() })
+            .unwrap()
+    }
+
+    fn find_leader(&self) -> usize {
+        self.routers.iter().position(|router| router.get_status().is_leader).expect("a leader")
+    }
+
+    async fn assert_member_count(&self, expected: usize) {
+        OperatorClient::from_config(&self.operator)
+            .unwrap()
+            .wait_until_ready(TIMEOUT)
+            .await
+            .unwrap();
+        for index in 0..self.routers.len() {
+            assert_eq!(self.connect(index).list_members().await.unwrap().len(), expected);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commits_through_a_learner_over_tls() {
+    let cluster = Cluster::start(7, true).await;
+    let status = cluster.routers[0].get_status();
+    assert_eq!((status.voters.len(), status.learners.len()), (5, 2));
+    let learner = cluster.connect(status.learners[0].0.into());
+    learner.set_member(PublicKey([1; 32]), "owner", 1).await.unwrap();
+    cluster.assert_member_count(1).await;
+
+    let key = cluster.operator.operator_secret.to_signing_key();
+    let untrusting = OperatorClient::new(cluster.operator.router_urls.clone(), key).unwrap();
+    let error = untrusting.list_routers().await.unwrap_err().to_string();
+    assert!(error.contains("certificate"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commits_while_the_leader_is_partitioned_in_any_direction() {
+    let cluster = Cluster::start(3, false).await;
+    for (round, (is_inbound, is_outbound)) in
+        (1..).zip([(true, true), (true, false), (false, true)])
+    {
+        let leader = cluster.find_leader();
+        cluster.routers[leader].set_blocked(is_inbound, is_outbound);
+        let started = Instant::now();
+        cluster.connect((leader + 1) % 3).set_member(PublicKey([round; 32]), "", 1).await.unwrap();
+        println!(
+            "inbound {is_inbound}, outbound {is_outbound}: commit after {:?}",
+            started.elapsed()
+        );
+        cluster.routers[leader].set_blocked(false, false);
+        cluster.assert_member_count(round.into()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn partitioned_leader_refuses_reads_that_would_be_stale() {
+    let cluster = Cluster::start(3, false).await;
+    let leader = cluster.find_leader();
+    cluster.routers[leader].set_blocked(true, true);
+    cluster.connect((leader + 1) % 3).set_member(PublicKey([1; 32]), "", 1).await.unwrap();
+    let error = cluster.connect(leader).list_members().await.unwrap_err().to_string();
+    assert!(error.contains("no leader"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refuses_another_cluster_secret_and_another_operator() {
+    let cluster = Cluster::start(1, false).await;
+    let directory = TempDir::new().unwrap();
+    let mut config = create_config(directory.path(), 1, &Secret::generate());
+    config.router_urls.clone_from(&cluster.configs[0].router_urls);
+    let stranger = start_router(config).await.unwrap();
+    wait_until("the router reports the cause", || {
+        stranger.get_status().reason.is_some_and(|reason| reason.contains("cluster_secret"))
+    })
+    .await;
+    assert_eq!(cluster.connect(0).list_routers().await.unwrap().len(), 1);
+
+    let key = Secret::generate().to_signing_key();
+    let client = OperatorClient::new(cluster.operator.router_urls.clone(), key).unwrap();
+    let error = client.set_member(PublicKey([1; 32]), "", 1).await.unwrap_err().to_string();
+    assert!(error.contains("not signed by this cluster's operator"), "{error}");
+    cluster.assert_member_count(0).await;
+}
