@@ -51,6 +51,8 @@ enum Command {
     Volunteer(blindcast_volunteer::Command),
     #[command(flatten)]
     Sim(blindcast_sim::Command),
+    #[command(flatten)]
+    Server(blindcast_server::Command),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -69,6 +71,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Publisher(command) => blindcast_publisher::run(command, config_path, is_json),
         Command::Volunteer(command) => blindcast_volunteer::run(command),
         Command::Sim(command) => blindcast_sim::run(command, is_json),
+        Command::Server(command) => blindcast_server::run(command, config_path, is_json),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "blindcast", &mut script);

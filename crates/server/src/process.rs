@@ -29,7 +29,7 @@ use crate::{
 const MAX_WORKER_THREAD_COUNT: usize = 4;
 /// Time for which a restarted router tries to catch up before it serves the catalog that it has.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
-const REGISTRATION_INTERVAL: Duration = Duration::from_millis(500);
+const REGISTRATION_INTERVAL: Duration = Duration::from_millis(250);
 /// A removed voter keeps voting for this long, because its removal needs the old quorum too.
 const REMOVAL_DELAY: Duration = Duration::from_secs(5);
 /// Time for peers to move to other routers.
@@ -138,12 +138,9 @@ impl Server {
         stun_socket: UdpSocket,
     ) -> anyhow::Result<()> {
         let replica = &self.replica;
-        let membership = async {
-            replica.recover().await?;
-            self.maintain_registration().await
-        };
         tokio::select! {
-            result = membership => result,
+            Err(error) = replica.recover() => Err(error),
+            result = self.maintain_registration() => result,
             result = self.serve_peers(driver) => result,
             error = replica.wait_for_failure() => Err(error),
             () = replica.run_leader_duties() => Err(anyhow!("the leader's duties ended")),
@@ -161,8 +158,8 @@ impl Server {
         let replica = &self.replica;
         loop {
             // A router that was removed while it was down learns it only by asking.
-            if replica.get_live_leader().is_none() || !self.is_registered()? {
-                replica.probe_routers().await?;
+            let is_current = replica.get_live_leader().is_some() && self.is_registered()?;
+            if !is_current && replica.discover_leader().await? {
                 let result = replica.register(replica.config.to_record()?).await;
                 if let Err(rejection @ Rejection::RouterRemoved { id }) = result {
                     if self.core.get().is_none() {

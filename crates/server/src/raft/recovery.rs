@@ -162,8 +162,14 @@ impl Replica {
         })
     }
 
-    /// Probes every known router, until one is a confirmed leader. Also learns their URLs.
-    pub(crate) async fn probe_routers(&self) -> anyhow::Result<BTreeMap<NodeId, Probe>> {
+    /// Probes the other routers, and returns whether a leader is known afterwards.
+    pub(crate) async fn discover_leader(&self) -> anyhow::Result<bool> {
+        self.probe_routers().await?;
+        Ok(self.find_leader().is_some())
+    }
+
+    /// Probes every known router, and learns their URLs.
+    async fn probe_routers(&self) -> anyhow::Result<BTreeMap<NodeId, Probe>> {
         let own_url = self.config.to_record()?.url;
         let history = self.rpc.get_history()?;
         let mut urls: BTreeSet<_> = self.rpc.list_urls().into_values().collect();
@@ -173,7 +179,8 @@ impl Replica {
         let mut calls: FuturesUnordered<_> =
             urls.iter().map(|url| self.rpc.call_url(url, None, &request, PROBE_TIMEOUT)).collect();
         let (mut probes, mut leader) = (BTreeMap::new(), None);
-        while leader.is_none()
+        // A router without a catalog awaits every answer, to notice another that has its ID.
+        while (leader.is_none() || history.is_none())
             && let Some(response) = calls.next().await
         {
             let probe = match response {
@@ -199,7 +206,7 @@ impl Replica {
                 ensure!(is_self || self.is_admitted(), "router {url} also has id {}", probe.id);
             } else {
                 self.rpc.learn_url(probe.id, url);
-                leader = probe.is_confirmed_leader.then_some(probe.id);
+                leader = leader.or(probe.is_confirmed_leader.then_some(probe.id));
                 probes.insert(probe.id, probe);
             }
         }
