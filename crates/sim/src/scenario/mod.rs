@@ -34,8 +34,8 @@ const TIMELINE_SAMPLE_COUNT: u32 = 60;
 /// Virtual time that is allowed for uploading the catalog, and for the final read.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(3600);
 
-/// The final read covers every title with real bytes, and modeled titles up to this many packs.
-const MAX_VERIFIED_PACK_COUNT: usize = 20_000;
+/// The final read covers every title with real bytes, and modeled titles up to this many bytes.
+const MAX_VERIFIED_BYTES: u64 = 10_000_000_000;
 
 /// Rate of the harness's own clients, which upload the catalog and read it back.
 const HARNESS_LINK_MBIT_S: f64 = 1000.0;
@@ -124,10 +124,11 @@ impl Run<'_> {
         });
         let mut titles: Vec<_> = uploads.collect();
         titles.dedup_by_key(|title| title.revision.get_root());
-        let mut pack_count = 0;
+        let mut byte_count = 0;
         titles.extend(self.titles.iter().cloned().take_while(|title| {
-            pack_count += title.revision.packs.len();
-            self.options.has_real_bytes || pack_count <= MAX_VERIFIED_PACK_COUNT
+            byte_count +=
+                title.revision.packs.iter().map(|pack| u64::from(pack.length)).sum::<u64>();
+            self.options.has_real_bytes || byte_count <= MAX_VERIFIED_BYTES
         }));
         let mut verifiers = Vec::new();
         for (index, title) in (0..).zip(&titles) {
