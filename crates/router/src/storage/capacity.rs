@@ -14,9 +14,15 @@ const REPAIR_RESERVE_PERCENT: u64 = 6;
 /// Share of free space below which surplus replicas are deleted.
 const LOW_SPACE_PERCENT: u64 = 15;
 
-/// Bytes. Smaller packs are repaired sooner, but the control message rate grows with their number.
+/// Bytes. Smaller packs are repaired sooner; see `journal/pack-length.md`.
 const MAX_RECOMMENDED_PACK_LENGTH: u64 = 16 << 20;
 const MIN_RECOMMENDED_PACK_LENGTH: u64 = 256 << 10;
+
+/// Packs in the median quota. Control messages and data channels per tab grow with this number.
+const PACKS_PER_QUOTA: u64 = 256;
+
+/// Bytes. Shorter packs hold about one segment, so playback needs a new channel for each.
+const SMALL_PACK_LENGTH: u64 = 2 << 20;
 
 /// Packs that fit in the median quota, at least, which bounds the space lost to fragmentation.
 const MIN_PACKS_PER_QUOTA: u64 = 8;
@@ -30,8 +36,10 @@ const MAX_SAMPLE_COUNT: usize = 90;
 pub(super) struct Capacity {
     pub(super) statistics: CapacityStatistics,
     pub(super) mean_pack_length: u32,
-    /// Packs with one replica for which no tab has space.
+    /// Replicas whose space the packs with one replica need.
     pub(super) space_deficit: u64,
+    /// The free space is kept for those packs.
+    pub(super) is_space_reserved: bool,
     /// Some missing replicas do not fit, or little space is left.
     pub(super) is_space_low: bool,
     samples: VecDeque<(Timestamp, i64)>,
@@ -44,6 +52,7 @@ impl Default for Capacity {
             statistics: CapacityStatistics { recommended_pack_length, ..Default::default() },
             mean_pack_length: recommended_pack_length,
             space_deficit: 0,
+            is_space_reserved: false,
             is_space_low: false,
             samples: VecDeque::new(),
         }
@@ -79,7 +88,9 @@ impl Capacity {
 
         let counts = scope.directory.get_packs().get_histogram(PackState::Saved);
         let free_pack_count: u64 = scope.list_loads().map(|load| load.direct.free_pack_count).sum();
-        self.space_deficit = counts[1].saturating_sub(free_pack_count);
+        // The factors allow for free space that is on a pack's own holder, or too short for it.
+        self.space_deficit = (2 * counts[1]).saturating_sub(free_pack_count);
+        self.is_space_reserved = free_pack_count < 4 * counts[1];
         self.is_space_low = free_bytes < quota_bytes / 100 * LOW_SPACE_PERCENT
             || free_pack_count < 2 * counts[1] + counts[2];
     }
@@ -107,6 +118,7 @@ impl Capacity {
 pub fn recommend_pack_length(quotas: impl IntoIterator<Item = u64>) -> u32 {
     let mut quotas: Vec<_> = quotas.into_iter().filter(|quota| *quota > 0).collect();
     quotas.sort_unstable();
-    let length = quotas.get(quotas.len() / 2).map_or(u64::MAX, |quota| quota / MIN_PACKS_PER_QUOTA);
+    let quota = quotas.get(quotas.len() / 2).copied().unwrap_or(u64::MAX);
+    let length = (quota / PACKS_PER_QUOTA).max(SMALL_PACK_LENGTH).min(quota / MIN_PACKS_PER_QUOTA);
     1 << length.clamp(MIN_RECOMMENDED_PACK_LENGTH, MAX_RECOMMENDED_PACK_LENGTH).ilog2()
 }

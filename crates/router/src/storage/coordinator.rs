@@ -28,9 +28,6 @@ use super::{
 };
 use crate::deadlines::DeadlineQueue;
 
-/// Delay of the repair of a third replica, in which a tab that reconnects counts again.
-const DEPARTURE_DELAY: Duration = Duration::from_millis(400);
-
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_FAILURE_DELAY: Duration = Duration::from_secs(8);
 const MAX_REJECTION_DELAY: Duration = Duration::from_secs(1);
@@ -179,9 +176,7 @@ impl Coordinator {
                     self.send_placement(scope, serial, gateway);
                 }
             }
-            existing => {
-                let is_departure =
-                    existing.is_none() && select_queue(entry, 0) == Queue::ThirdReplica;
+            _ => {
                 let stage = Stage::Delayed(scope.now);
                 let task = Task {
                     stage,
@@ -191,11 +186,7 @@ impl Coordinator {
                     rejected_by: None,
                 };
                 self.tasks.insert(serial, task);
-                if is_departure {
-                    self.delay_task(serial, scope.now + DEPARTURE_DELAY);
-                } else {
-                    self.queue_task(serial, entry);
-                }
+                self.queue_task(serial, entry);
             }
         }
     }
@@ -235,7 +226,7 @@ impl Coordinator {
         capacity: &Capacity,
     ) {
         self.allows_repair = allows_repair;
-        self.is_space_reserved = capacity.space_deficit > 0;
+        self.is_space_reserved = capacity.is_space_reserved;
         self.costly_task_budget = COSTLY_TASKS_PER_TICK;
         self.scheduler.refill_credits(scope);
         self.uploaders.retain(|_, uploaders| {

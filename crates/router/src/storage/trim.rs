@@ -14,6 +14,7 @@ use blindcast_protocol::{
     mesh::{ProbeKind, ProbeOutcome, RouterRequest},
     storage::{DeletionNonce, REPLICA_COUNT},
 };
+use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
 use super::{Scope, capacity::Capacity, coordinator::Coordinator, pack_table::PackState};
@@ -92,7 +93,9 @@ impl Trimmer {
                     && partitions.is_own(*serial)
                     && !self.deletions.contains_key(serial)
             });
-            serials = packs.map(|(serial, _)| serial).take(share.min(MAX_DELETION_COUNT)).collect();
+            // At random, because the space that one deletion frees may be on an unsuitable tab.
+            serials =
+                packs.map(|(serial, _)| serial).sample(scope.random, share.min(MAX_DELETION_COUNT));
             (retained_count, self.deficit_since) = (REPLICA_COUNT - 1, None);
         }
         serials.into_iter().for_each(|serial| self.start_deletion(scope, serial, retained_count));
