@@ -53,6 +53,8 @@ enum Command {
     Sim(blindcast_sim::Command),
     #[command(flatten)]
     Server(blindcast_server::Command),
+    #[command(flatten)]
+    Bench(blindcast_bench::Command),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -72,6 +74,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Volunteer(command) => blindcast_volunteer::run(command),
         Command::Sim(command) => blindcast_sim::run(command, is_json),
         Command::Server(command) => blindcast_server::run(command, config_path, is_json),
+        Command::Bench(command) => blindcast_bench::run(command, is_json),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "blindcast", &mut script);
