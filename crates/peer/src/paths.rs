@@ -91,12 +91,9 @@ impl PathBuilder<'_> {
             }
         }
         if sources.is_hot {
-            // A reader without lanes uses both routers at once, to halve the time in slow start.
-            let delay = if sources.lanes.is_empty() && sources.holders.is_empty() {
-                SECOND_ROUTER_DELAY
-            } else {
-                Duration::ZERO
-            };
+            // A viewer uses both routers at once, to shorten slow start. A cache prefers its gateway.
+            let delay =
+                if sources.holders.is_empty() { SECOND_ROUTER_DELAY } else { Duration::ZERO };
             for (rank, session) in (0..).zip(self.sessions.list()) {
                 paths.push(build_router_path(session, None, relay_at + rank * delay));
             }

@@ -115,8 +115,13 @@ impl Proxy {
         if waiter.missing.is_empty() {
             return None;
         }
-        let is_shared_seek = origin == ReadOrigin::Upstream && priority == Priority::Seek;
-        let priority = if is_shared_seek { Priority::Fill } else { priority };
+        // A fill outranks its readers. Otherwise readers that hedge around a late fill would delay it
+        // further, and all readers would end up on the router.
+        let priority = match (origin, priority) {
+            (ReadOrigin::Upstream, Priority::Seek) => Priority::Fill,
+            (ReadOrigin::Upstream, Priority::Playback) => Priority::Prefill,
+            _ => priority,
+        };
         let flight = self.flights.entry((pack, origin)).or_default();
         let mut units = waiter.missing.clone();
         for fill in flight.fills.iter().filter(|fill| fill.priority <= priority) {

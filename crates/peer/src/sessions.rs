@@ -17,8 +17,9 @@ const SESSION_COUNT: usize = 2;
 /// Covers TCP, TLS, the WebSocket upgrade and authentication on a slow link.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// While no session exists, a further router is tried after this delay.
-const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// While no session exists, a further router is tried after this delay times the square of the
+/// attempt count. The head start of the first, random choice balances the routers.
+const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(100);
 
 /// Silence after which the gateway, and the standby, is pinged.
 const PING_INTERVALS: [Duration; SESSION_COUNT] = [Duration::from_secs(5), Duration::from_secs(30)];
@@ -320,14 +321,16 @@ impl Sessions {
     /// Starts attempts until there are enough, and sets `connect_at`.
     pub(crate) fn connect(&mut self, now: Timestamp, outbox: &mut Outbox) {
         loop {
-            let get_hedge_time = |attempt: &Attempt| attempt.started_at + CONNECT_HEDGE_DELAY;
-            let counted_attempts = self
+            let hedge_delay = CONNECT_HEDGE_DELAY * (self.attempts.len() as u32).pow(2);
+            let hedge_at = self
                 .attempts
-                .iter()
-                .filter(|attempt| !self.sessions.is_empty() || get_hedge_time(attempt) > now);
-            if self.sessions.len() + counted_attempts.clone().count() >= SESSION_COUNT {
-                self.connect_at =
-                    counted_attempts.map(get_hedge_time).min().filter(|_| self.sessions.is_empty());
+                .last()
+                .map(|attempt| attempt.started_at + hedge_delay)
+                .filter(|_| self.sessions.is_empty());
+            self.connect_at = hedge_at.filter(|hedge_at| *hedge_at > now);
+            let is_complete = !self.sessions.is_empty()
+                && self.sessions.len() + self.attempts.len() >= SESSION_COUNT;
+            if is_complete || self.connect_at.is_some() {
                 return;
             }
             let ready = self.list_unused_candidates().filter(|candidate| candidate.retry_at <= now);

@@ -67,6 +67,8 @@ pub enum LocateMessage {
     Share {
         rtt_ms: u16,
     },
+    /// From a router to a cache: fill from this cache of the same lane, or from the router.
+    SetParent(Option<Source>),
     /// Asks for tabs with which to test whether data channels work.
     FindProbeTargets,
     ProbeTargets(Vec<PeerAddress>),

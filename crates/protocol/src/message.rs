@@ -14,9 +14,11 @@ pub const WIRE_VERSION: u8 = 1;
 pub enum Priority {
     /// Pings, signaling, orders and requests.
     Control,
-    /// Blocks that a cache fetches for many waiting viewers.
+    /// Blocks that a cache fetches for the seeks of many viewers.
     Fill,
     Seek,
+    /// Blocks that a cache fetches for the playback of many viewers.
+    Prefill,
     /// Playback, downloads, and repair of a pack's last replica.
     Playback,
     /// Other repair, uploads and probes.
@@ -24,7 +26,8 @@ pub enum Priority {
 }
 
 impl Priority {
-    pub const ALL: [Self; 5] = [Self::Control, Self::Fill, Self::Seek, Self::Playback, Self::Bulk];
+    pub const ALL: [Self; 6] =
+        [Self::Control, Self::Fill, Self::Seek, Self::Prefill, Self::Playback, Self::Bulk];
 }
 
 /// Matches replies to a request. Unique among the sender's outstanding requests of one kind.

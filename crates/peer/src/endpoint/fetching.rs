@@ -19,8 +19,9 @@ use crate::{
 const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const BULK_TIMEOUT: Duration = Duration::from_secs(40);
 
-/// A cache fill turns to the standby router if the gateway is predicted to take longer.
-const FILL_HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// A cache fill turns from its parent to the routers, or from the gateway to the standby, if it is
+/// predicted to take longer.
+const FILL_HEDGE_DELAY: Duration = Duration::from_millis(700);
 
 /// Units per fetch other than a seek: enough to balance the sources, few enough to be cheap.
 const TARGET_UNIT_COUNT: u32 = 12;
@@ -126,7 +127,10 @@ impl Endpoint {
     }
 
     pub(super) fn start_fill(&mut self, now: Timestamp, read: UpstreamRead) {
-        let sources = SourceSet { is_hot: true, ..SourceSet::default() };
+        // A handshake with the parent would double the latency of the seeks that wait for the fill.
+        let is_seek = read.priority <= Priority::Seek;
+        let lanes = self.parent.filter(|_| !is_seek).map(Some).into_iter().collect();
+        let sources = SourceSet { holders: Vec::new(), lanes, is_hot: true };
         let fetch =
             self.launch_fetch(now, read.to_fetch_spec(), sources, Some(now + FILL_HEDGE_DELAY));
         self.proxy.register_fill(fetch, read);

@@ -13,7 +13,7 @@ use blindcast_protocol::{
     Input, LinkId, Message, Node, Outbox, Output, PeerAddress, Priority, RouterId, Timestamp,
     locate::LocateMessage,
     session::Role,
-    signal::{OfferId, PreparedOffer},
+    signal::{OfferId, PreparedOffer, Source},
     transfer::{SourceFault, TransferMessage},
 };
 use rand::{SeedableRng, rngs::StdRng};
@@ -130,6 +130,8 @@ pub struct Endpoint {
     reachability: Reachability,
     fetcher: Fetcher,
     proxy: Proxy,
+    /// The cache from which this one is filled, if not from a router.
+    parent: Option<Source>,
     fetches: BTreeMap<FetchId, ActiveFetch>,
     unreachable_peers: RecentFailures,
     faulty_peers: RecentFailures,
@@ -157,6 +159,7 @@ impl Endpoint {
             reachability: Reachability::new(config.is_relay_only),
             fetcher: Fetcher::default(),
             proxy: Proxy::new(CACHE_CAPACITY),
+            parent: None,
             fetches: BTreeMap::new(),
             unreachable_peers: RecentFailures::default(),
             faulty_peers: RecentFailures::default(),
@@ -321,6 +324,7 @@ impl Endpoint {
                     }
                 }
             }
+            (Message::Locate(LocateMessage::SetParent(parent)), Some(_)) => self.parent = parent,
             (message, Some(router)) => {
                 self.events.push_back(EndpointEvent::Message { router, message })
             }

@@ -7,7 +7,11 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::{MerkleRoot, PeerId, TitleId};
-use blindcast_protocol::{LinkId, PeerAddress, Timestamp, locate::LANE_COUNT, signal::Source};
+use blindcast_protocol::{
+    LinkId, PeerAddress, Timestamp,
+    locate::{LANE_COUNT, LocateMessage},
+    signal::Source,
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +32,9 @@ const VIEWER_TIMEOUT: Duration = Duration::from_secs(8);
 /// Round trips of a seek from a new cache, which weigh its latency against its uplink.
 const SEEK_RTT_COUNT: f64 = 5.0;
 
+/// Caches that one cache fills. Only the first cache of a lane is filled by the router.
+const MAX_CHILD_COUNT: usize = 4;
+
 /// A cache that was dropped is not used again for this long.
 const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
 
@@ -45,6 +52,8 @@ struct Cache {
     busy_until: Timestamp,
     /// The first of the two viewers whose reports retire the cache.
     reporter: Option<PeerId>,
+    /// An earlier cache of the lane, or `None` for the router.
+    parent: Option<PeerId>,
 }
 
 struct TitleLanes {
@@ -99,7 +108,7 @@ impl Lanes {
     /// A lane that another router assigned stays as it is, and has no entry.
     pub(super) fn assign(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         request: &LaneRequest,
     ) -> Option<[Option<Assignment>; LANE_COUNT]> {
         let now = context.now;
@@ -127,11 +136,14 @@ impl Lanes {
                         .get_or_insert_with(|| self.list_recruits(context, request))
                         .pop()?;
                     self.unavailable.insert(source.get_id(), None);
+                    // The cache may remember a parent from an earlier title.
+                    let parent = Some(source.get_id());
                     caches.push(Cache {
                         source,
                         viewers: Vec::new(),
                         busy_until: now,
                         reporter: None,
+                        parent,
                     });
                     Some(caches.len() - 1)
                 });
@@ -140,6 +152,7 @@ impl Lanes {
                 is_complete = false;
                 break;
             };
+            link_caches(context, caches);
             let cache = &mut caches[index];
             cache.viewers.retain(|(link, _)| *link != request.link);
             cache.viewers.push((request.link, now));
@@ -235,6 +248,25 @@ impl Lanes {
             cache_count: title.lanes.iter().map(|caches| caches.len() as u64).sum(),
         };
         self.titles.values().map(summarize).collect()
+    }
+}
+
+/// Gives each cache without a valid parent an earlier cache as its parent, which excludes cycles.
+fn link_caches(context: &mut Context, caches: &mut [Cache]) {
+    for index in 0..caches.len() {
+        let mut earlier = caches[..index].iter().map(|cache| cache.source);
+        if caches[index]
+            .parent
+            .map_or(index == 0, |parent| earlier.clone().any(|source| source.get_id() == parent))
+        {
+            continue;
+        }
+        let count_children = |id| caches.iter().filter(|cache| cache.parent == Some(id)).count();
+        let parent = earlier.find(|source| count_children(source.get_id()) < MAX_CHILD_COUNT);
+        caches[index].parent = parent.map(|source| source.get_id());
+        if let Some(link) = context.network.get_peer_link(caches[index].source.get_id()) {
+            context.network.send_control(link, LocateMessage::SetParent(parent));
+        }
     }
 }
 
