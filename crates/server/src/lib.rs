@@ -7,6 +7,7 @@ mod bootstrap;
 mod commands;
 mod config;
 mod http;
+mod monitor;
 mod operator;
 mod process;
 mod raft;

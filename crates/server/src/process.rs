@@ -21,6 +21,7 @@ use crate::{
     RouterConfig, RouterStatus,
     config::read_file,
     http::{self, ConnectionLimiter},
+    monitor::Monitor,
     raft::Replica,
     store::{DiskState, Store, run_blocking},
 };
@@ -42,6 +43,7 @@ pub(crate) struct Server {
     /// Set once the catalog can be served.
     pub(crate) core: OnceLock<Handle<Router>>,
     pub(crate) connections: Arc<ConnectionLimiter>,
+    pub(crate) monitor: Monitor,
     pub(crate) started: Instant,
 }
 
@@ -82,7 +84,8 @@ pub async fn start_router_with(
     tracing::info!(id = config.id.0, %address, disk = ?store.initial_state, "starting the router");
     let connections = Arc::new(ConnectionLimiter::new(&config.limits));
     let replica = Replica::start(config, store).await?;
-    let server = Arc::new(Server { replica, core: OnceLock::new(), connections, started });
+    let (core, monitor) = (OnceLock::new(), Monitor::default());
+    let server = Arc::new(Server { replica, core, connections, monitor, started });
     let mut tasks = JoinSet::new();
     tasks.spawn(http::serve(server.clone(), listener)?);
     tasks.spawn(server.clone().run(driver_config, stun_socket));
@@ -144,6 +147,7 @@ impl Server {
             result = self.serve_peers(driver) => result,
             error = replica.wait_for_failure() => Err(error),
             () = replica.run_leader_duties() => Err(anyhow!("the leader's duties ended")),
+            () = self.run_monitor() => Err(anyhow!("the monitor stopped")),
             _ = serve_stun(stun_socket) => Err(anyhow!("the STUN server stopped")),
         }
     }

@@ -8,8 +8,9 @@ use std::{
 use axum::{
     Json, Router,
     body::Body,
-    extract::FromRequestParts,
+    extract::{FromRequestParts, Query},
     http::{StatusCode, request::Parts},
+    response::{IntoResponse, Response},
     routing::{get, post},
 };
 use blindcast_catalog::{CatalogView, Command, Outcome, Rejection, RouterRecord};
@@ -20,17 +21,27 @@ use tokio::sync::mpsc;
 use super::{metrics::format_metrics, routes::get_bearer_token};
 use crate::{
     RouterStatus,
+    monitor::{Overview, Span},
     operator::{MemberEntry, Scope, verify_token},
     process::Server,
     store::backup::write_backup,
 };
 
-type ApiResult<T> = Result<T, (StatusCode, String)>;
+type ApiResult<T> = Result<T, ApiError>;
+
+struct ApiError(StatusCode, String);
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        (self.0, Json(serde_json::json!({ "error": self.1 }))).into_response()
+    }
+}
 
 pub(super) fn create_routes() -> Router<Arc<Server>> {
     Router::new()
         .route("/metrics", get(get_metrics))
         .route("/api/v1/status", get(get_status))
+        .route("/api/v1/overview", get(get_overview))
         .route("/api/v1/routers", get(list_routers))
         .route("/api/v1/members", get(list_members))
         .route("/api/v1/commands", post(execute_command))
@@ -38,53 +49,71 @@ pub(super) fn create_routes() -> Router<Arc<Server>> {
 }
 
 /// Proof that a request has a token of any scope.
-struct Monitor(Arc<Server>, Scope);
+struct Observer(Arc<Server>, Scope);
 
 /// Proof that a request has a token of [`Scope::Administer`].
 struct Administrator(Arc<Server>);
 
-impl FromRequestParts<Arc<Server>> for Monitor {
-    type Rejection = (StatusCode, String);
+impl FromRequestParts<Arc<Server>> for Observer {
+    type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> ApiResult<Self> {
         let cluster = server.replica.store.catalog.get_cluster().ok_or_else(|| {
             let reason = server.describe_unreadiness().unwrap_or_default();
-            (StatusCode::SERVICE_UNAVAILABLE, format!("the router has no catalog: {reason}"))
+            ApiError(
+                StatusCode::SERVICE_UNAVAILABLE,
+                format!("the router has no catalog: {reason}"),
+            )
         })?;
         let token = get_bearer_token(&parts.headers).unwrap_or_default();
         let scope = verify_token(token, cluster.operator, get_time())
-            .map_err(|error| (StatusCode::UNAUTHORIZED, error.to_string()))?;
+            .map_err(|error| ApiError(StatusCode::UNAUTHORIZED, error.to_string()))?;
         Ok(Self(server.clone(), scope))
     }
 }
 
 impl FromRequestParts<Arc<Server>> for Administrator {
-    type Rejection = (StatusCode, String);
+    type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> ApiResult<Self> {
-        match Monitor::from_request_parts(parts, server).await? {
-            Monitor(server, Scope::Administer) => Ok(Self(server)),
-            _ => Err((StatusCode::FORBIDDEN, "the token permits only monitoring".to_owned())),
+        match Observer::from_request_parts(parts, server).await? {
+            Observer(server, Scope::Administer) => Ok(Self(server)),
+            _ => {
+                Err(ApiError(StatusCode::FORBIDDEN, "the token permits only monitoring".to_owned()))
+            }
         }
     }
 }
 
-fn to_api_error(rejection: Rejection) -> (StatusCode, String) {
+fn to_api_error(rejection: Rejection) -> ApiError {
     let is_unavailable = matches!(rejection, Rejection::Unavailable { .. });
     let status =
         if is_unavailable { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::CONFLICT };
-    (status, rejection.to_string())
+    ApiError(status, rejection.to_string())
 }
 
-async fn get_metrics(Monitor(server, _): Monitor) -> String {
+async fn get_metrics(Observer(server, _): Observer) -> String {
     format_metrics(&server.get_status())
 }
 
-async fn get_status(Monitor(server, _): Monitor) -> Json<RouterStatus> {
+async fn get_status(Observer(server, _): Observer) -> Json<RouterStatus> {
     Json(server.get_status())
 }
 
-async fn list_routers(Monitor(server, _): Monitor) -> Json<Vec<RouterRecord>> {
+#[derive(serde::Deserialize)]
+struct OverviewQuery {
+    #[serde(default)]
+    span: Span,
+}
+
+async fn get_overview(
+    Observer(server, _): Observer,
+    Query(query): Query<OverviewQuery>,
+) -> Json<Overview> {
+    Json(server.monitor.get_overview(query.span))
+}
+
+async fn list_routers(Observer(server, _): Observer) -> Json<Vec<RouterRecord>> {
     Json(server.replica.store.catalog.list_routers())
 }
 

@@ -40,7 +40,10 @@ async fn send(request: RequestBuilder) -> anyhow::Result<Response> {
     let response = timeout(RESPONSE_TIMEOUT, request.send()).await.context("no response")??;
     match response.status() {
         StatusCode::OK => Ok(response),
-        _ => Err(anyhow!(response.text().await?)),
+        status => {
+            let body: serde_json::Value = response.json().await.unwrap_or_default();
+            bail!("{}", body["error"].as_str().unwrap_or(&format!("HTTP status {status}")))
+        }
     }
 }
 

@@ -1,0 +1,335 @@
+//! The state machine through its public interface, on the in-memory backend.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use blindcast_catalog::{
+    AccessError, CatalogView, Change, Cluster, Command, LeaseId, MemoryCatalog, Outcome,
+    PackReservation, PackStatus, Rejection, RevocationTarget, iterate_packs,
+    prepare_restored_catalog,
+};
+use blindcast_format::{
+    ChunkId, ChunkLocation, ClusterId, Delegation, Manifest, PackId, PackRef, PackSerial,
+    PublicKey, Revision, RevisionDescription, Segment, SigningKey, Stripe, Ticket, TicketClaims,
+    TicketId, TitleId, TrackHeader, get_parity_pack_length,
+};
+use blindcast_protocol::Timestamp;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+const TITLE: TitleId = TitleId([7; 16]);
+const OPERATOR: PublicKey = PublicKey([9; 32]);
+const PACK_LENGTH: u32 = 1000;
+const LEASE_DURATION: Duration = Duration::from_secs(60);
+
+#[derive(Clone)]
+struct Fixture {
+    catalog: MemoryCatalog,
+    key: SigningKey,
+    owner: PublicKey,
+    now: Timestamp,
+}
+
+fn create_reservation(number: u8) -> PackReservation {
+    PackReservation { id: PackId([number; 32]), length: PACK_LENGTH, is_parity: false }
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let key = SigningKey::from_seed(&[1; 32]);
+        let (owner, now) = (key.get_public_key(), Timestamp::from_unix_seconds(1_000_000_000));
+        let fixture = Self { catalog: MemoryCatalog::default(), key, owner, now };
+        let cluster = Cluster { id: ClusterId([0; 16]), operator: OPERATOR };
+        fixture.apply(Command::SetCluster(cluster)).unwrap();
+        fixture.enroll(owner, 100);
+        fixture
+    }
+
+    fn apply(&self, command: Command) -> Result<Outcome, Rejection> {
+        self.catalog.apply(self.now, &command).result
+    }
+
+    fn enroll(&self, key: PublicKey, quota_pack_count: u64) {
+        let quota_bytes = quota_pack_count * u64::from(PACK_LENGTH);
+        self.apply(Command::SetMember { key, name: String::new(), quota_bytes }).unwrap();
+    }
+
+    fn create_reserve(&self, lease: u128, packs: Vec<PackReservation>) -> Command {
+        let (owner, lease) = (self.owner, LeaseId(lease));
+        Command::Reserve { owner, lease, title: TITLE, duration: LEASE_DURATION, packs }
+    }
+
+    fn reserve_packs(
+        &self,
+        lease: u128,
+        packs: Vec<PackReservation>,
+    ) -> Result<Vec<PackRef>, Rejection> {
+        match self.apply(self.create_reserve(lease, packs))? {
+            Outcome::Reserved { packs, .. } => Ok(packs),
+            outcome => panic!("unexpected outcome {outcome:?}"),
+        }
+    }
+
+    fn reserve(&self, lease: u128, numbers: &[u8]) -> Result<Vec<PackRef>, Rejection> {
+        self.reserve_packs(lease, numbers.iter().copied().map(create_reservation).collect())
+    }
+
+    /// Returns a revision with one chunk in each of `packs`.
+    fn create_revision(&self, packs: &[PackRef]) -> Revision {
+        let track = TrackHeader { range_lengths: vec![packs.len() as u32], ..Default::default() };
+        let description = RevisionDescription {
+            title_id: TITLE,
+            epoch: Default::default(),
+            source_fingerprint: Default::default(),
+            cut_fingerprint: Default::default(),
+            tracks: vec![track],
+            metadata: Default::default(),
+        };
+        let to_segment = |pack: &PackRef| Segment {
+            start_ms: 0,
+            duration_ms: 1,
+            length: 1,
+            chunk_id: ChunkId(pack.id.0),
+        };
+        let segments = packs.iter().map(to_segment).collect();
+        let indices = 0..packs.len() as u32;
+        Revision {
+            manifest: Manifest::sign(&self.key, description, segments).unwrap(),
+            packs: packs.to_vec(),
+            locations: indices.map(|pack_index| ChunkLocation { pack_index, offset: 0 }).collect(),
+            stripes: Vec::new(),
+        }
+    }
+
+    fn create_commit(
+        &self,
+        lease: u128,
+        expected_revision_count: u32,
+        revision: Revision,
+    ) -> Command {
+        let (owner, lease, revision) = (self.owner, LeaseId(lease), Arc::new(revision));
+        Command::Commit { owner, lease, expected_revision_count, revision }
+    }
+
+    fn commit(&self, lease: u128, expected: u32, packs: &[PackRef]) -> Result<Outcome, Rejection> {
+        self.apply(self.create_commit(lease, expected, self.create_revision(packs)))
+    }
+
+    fn release(&self, lease: u128) {
+        self.apply(Command::Release { owner: self.owner, lease: LeaseId(lease) }).unwrap();
+    }
+
+    fn list_live_packs(&self) -> Vec<PackRef> {
+        iterate_packs(&self.catalog).map(|live| live.pack).collect()
+    }
+
+    fn get_used_bytes(&self) -> u64 {
+        self.catalog.get_member(self.owner).map_or(0, |member| member.used_bytes)
+    }
+}
+
+#[test]
+fn concurrent_uploads_share_packs_and_survive_each_other() {
+    let fixture = Fixture::new();
+    let packs = fixture.reserve(1, &[1, 2]).unwrap();
+    assert_eq!(fixture.reserve(2, &[1, 2]).unwrap(), packs);
+    assert_eq!(fixture.reserve(3, &[1, 2]).unwrap(), packs);
+    fixture.release(1);
+    assert!(matches!(fixture.commit(2, 0, &packs), Ok(Outcome::Committed { is_new: true, .. })));
+    assert!(matches!(fixture.commit(3, 0, &packs), Ok(Outcome::Committed { is_new: false, .. })));
+    assert_eq!(fixture.reserve(4, &[1, 2]).unwrap(), packs);
+    fixture.release(4);
+    assert_eq!(fixture.list_live_packs(), packs);
+    assert_eq!(fixture.get_used_bytes(), 2 * u64::from(PACK_LENGTH));
+    assert_eq!(fixture.catalog.get_next_lease_expiry(), None);
+}
+
+#[test]
+fn loser_of_a_commit_replans_and_its_unused_packs_are_removed() {
+    let fixture = Fixture::new();
+    let winner = fixture.reserve(1, &[1, 2]).unwrap();
+    let loser = fixture.reserve(2, &[1, 3]).unwrap();
+    fixture.commit(1, 0, &winner).unwrap();
+    assert_eq!(
+        fixture.commit(2, 0, &loser),
+        Err(Rejection::RevisionConflict { expected: 0, actual: 1 })
+    );
+    let replanned = fixture.reserve(2, &[1, 4]).unwrap();
+    fixture.commit(2, 1, &replanned).unwrap();
+    assert_eq!(fixture.list_live_packs(), [winner[0], winner[1], replanned[1]]);
+    assert_eq!(fixture.catalog.get_pack(loser[1].serial), PackStatus::Removed);
+}
+
+#[test]
+fn expired_lease_cannot_commit_and_its_serials_are_not_reused() {
+    let mut fixture = Fixture::new();
+    let packs = fixture.reserve(1, &[1]).unwrap();
+    fixture.now += LEASE_DURATION / 2;
+    fixture.reserve(1, &[]).unwrap();
+    fixture.now += LEASE_DURATION / 2;
+    fixture.apply(Command::ExpireLeases).unwrap();
+    assert_eq!(fixture.list_live_packs(), packs, "the renewal extends the lease");
+    fixture.now = fixture.catalog.get_next_lease_expiry().unwrap();
+    fixture.apply(Command::ExpireLeases).unwrap();
+    assert_ne!(fixture.reserve(1, &[1]).unwrap(), packs);
+    assert_eq!(fixture.commit(1, 0, &packs), Err(Rejection::PackNotReserved { pack: packs[0] }));
+}
+
+#[test]
+fn enforces_enrollment_quota_and_ownership() {
+    let fixture = Fixture::new();
+    let key = SigningKey::from_seed(&[2; 32]);
+    let (owner, requester) = (fixture.owner, key.get_public_key());
+    fixture.enroll(owner, 2);
+    assert!(matches!(fixture.reserve(1, &[1, 2, 3]), Err(Rejection::QuotaExceeded { .. })));
+    let packs = fixture.reserve(1, &[1, 2, 2]).unwrap();
+
+    let mut other = Fixture { key, owner: requester, ..fixture.clone() };
+    assert_eq!(other.reserve(1, &[1]), Err(Rejection::NotEnrolled { owner: requester }));
+    other.enroll(requester, 2);
+    assert_eq!(other.commit(1, 0, &packs[..2]), Err(Rejection::PackNotReserved { pack: packs[0] }));
+
+    fixture.commit(1, 0, &packs[..2]).unwrap();
+    fixture.enroll(requester, 2);
+    other.catalog = fixture.catalog.clone();
+    let denied = Rejection::NotAuthorized { requester, title: TITLE };
+    assert_eq!(other.reserve(1, &[5]), Err(denied.clone()));
+    assert_eq!(other.apply(Command::DeleteTitle { requester, title: TITLE }), Err(denied));
+
+    fixture.apply(Command::RemoveMember { key: owner }).unwrap();
+    assert_eq!(fixture.reserve(2, &[]), Err(Rejection::NotEnrolled { owner }));
+    fixture.apply(Command::DeleteTitle { requester: OPERATOR, title: TITLE }).unwrap();
+    assert_eq!((fixture.list_live_packs(), fixture.catalog.get_member(owner)), (vec![], None));
+    assert_eq!(other.list_live_packs().len(), 2, "a clone is independent");
+}
+
+#[test]
+fn finds_the_stripe_of_data_and_parity_packs() {
+    let fixture = Fixture::new();
+    let data = fixture.reserve(1, &[1, 2]).unwrap();
+    let length = get_parity_pack_length([PACK_LENGTH].into_iter());
+    let reservation = PackReservation { length, is_parity: true, ..create_reservation(3) };
+    let parity = fixture.reserve_packs(1, vec![reservation]).unwrap();
+    let stripe = Stripe { data: data.clone(), parity };
+    let revision = Revision { stripes: vec![stripe.clone()], ..fixture.create_revision(&data) };
+    fixture.apply(fixture.create_commit(1, 0, revision)).unwrap();
+    for pack in stripe.list_packs() {
+        assert_eq!(fixture.catalog.get_stripe(pack.serial).as_ref(), Some(&stripe));
+    }
+}
+
+#[test]
+fn denies_revoked_tickets_even_after_a_new_upload() {
+    let fixture = Fixture::new();
+    let Ok(Outcome::Committed { root, .. }) =
+        fixture.commit(1, 0, &fixture.reserve(1, &[1]).unwrap())
+    else {
+        panic!("the commit failed");
+    };
+    let delegate = SigningKey::from_seed(&[3; 32]);
+    let delegation =
+        Delegation { delegate: delegate.get_public_key(), title_id: TITLE, expiry_s: None };
+    let claims = |id| TicketClaims { id: TicketId(id), root, ranges: Vec::new(), expiry_s: None };
+    let tickets = [
+        Ticket::issue(&fixture.key, None, claims(1)),
+        Ticket::issue(&fixture.key, None, claims(2)),
+        Ticket::issue(&delegate, Some(fixture.key.sign(delegation)), claims(3)),
+    ];
+    let check =
+        || tickets.each_ref().map(|ticket| fixture.catalog.check_ticket(fixture.now, ticket).err());
+    assert_eq!(check(), [None, None, None]);
+    let (requester, title) = (fixture.owner, TITLE);
+    for target in [
+        RevocationTarget::Ticket(TicketId(1)),
+        RevocationTarget::Delegate(delegate.get_public_key()),
+    ] {
+        fixture.apply(Command::Revoke { requester, title, target }).unwrap();
+    }
+    fixture.apply(Command::DeleteTitle { requester, title }).unwrap();
+    assert_eq!(check()[1], Some(AccessError::NotFound { root }));
+    fixture.commit(2, 0, &fixture.reserve(2, &[1]).unwrap()).unwrap();
+    assert_eq!(check(), [Some(AccessError::Revoked), None, Some(AccessError::Revoked)]);
+    fixture.apply(Command::SetTakedown { title, is_taken_down: true }).unwrap();
+    assert_eq!(check()[1], Some(AccessError::TakenDown { title }));
+    assert_eq!(fixture.reserve(3, &[2]), Err(Rejection::TakenDown { title }));
+}
+
+#[test]
+fn restored_catalog_neither_removes_nor_reuses_later_serials() {
+    let fixture = Fixture::new();
+    let abandoned = fixture.reserve(1, &[1]).unwrap()[0];
+    fixture.release(1);
+    let in_progress = fixture.reserve(2, &[2]).unwrap()[0];
+    let restored = fixture.clone();
+    let later = fixture.reserve(2, &[3]).unwrap()[0];
+
+    let mut second = restored.clone();
+    restored.catalog.write(|tables| prepare_restored_catalog(tables, fixture.now));
+    let get_statuses =
+        || [abandoned, in_progress, later].map(|pack| restored.catalog.get_pack(pack.serial));
+    let after_restore = restored.reserve(3, &[4]).unwrap()[0];
+    assert!(after_restore.serial > later.serial);
+    assert_eq!(get_statuses(), [PackStatus::Removed, PackStatus::Unknown, PackStatus::Unknown]);
+    restored.apply(Command::CollectUnknownPacks).unwrap();
+    assert_eq!(get_statuses(), [PackStatus::Removed; 3]);
+
+    second.now += Duration::from_secs(5);
+    second.catalog.write(|tables| prepare_restored_catalog(tables, second.now));
+    assert!(second.reserve(3, &[4]).unwrap()[0].serial > after_restore.serial);
+    assert_eq!(second.catalog.get_pack(after_restore.serial), PackStatus::Unknown);
+}
+
+fn generate_command(fixture: &Fixture, random: &mut StdRng, plans: &mut [Vec<PackRef>]) -> Command {
+    let lease = random.random_range(0..plans.len());
+    let owner = fixture.owner;
+    match random.random_range(0..10) {
+        0 => Command::Release { owner, lease: LeaseId(lease as u128) },
+        1 => Command::ExpireLeases,
+        2 => Command::DeleteTitle { requester: owner, title: TITLE },
+        3..6 if !plans[lease].is_empty() => {
+            let revision = fixture.create_revision(&plans[lease]);
+            fixture.create_commit(lease as u128, random.random_range(0..3), revision)
+        }
+        _ => {
+            let packs: Vec<_> =
+                (0..2).map(|_| create_reservation(random.random_range(0..12))).collect();
+            plans[lease] =
+                fixture.clone().reserve_packs(lease as u128, packs.clone()).unwrap_or_default();
+            fixture.create_reserve(lease as u128, packs)
+        }
+    }
+}
+
+#[test]
+fn random_commands_keep_the_invariants() {
+    for seed in 0..40 {
+        let (mut fixture, mut random) = (Fixture::new(), StdRng::seed_from_u64(seed));
+        fixture.enroll(fixture.owner, 8);
+        let (mut plans, mut expected) = (vec![Vec::new(); 4], BTreeSet::<PackSerial>::new());
+        for _ in 0..200 {
+            fixture.now += LEASE_DURATION / 10;
+            let command = generate_command(&fixture, &mut random, &mut plans);
+            let applied = fixture.catalog.apply(fixture.now, &command);
+            assert!(applied.result.is_ok() || applied.changes.is_empty(), "seed {seed}");
+            for change in applied.changes {
+                match change {
+                    Change::PackAdded(live) => assert!(expected.insert(live.pack.serial)),
+                    Change::PackRemoved(serial) => assert!(expected.remove(&serial)),
+                    _ => {}
+                }
+            }
+            assert_eq!(fixture.catalog.apply(fixture.now, &command).changes, [], "seed {seed}");
+            let packs = fixture.list_live_packs();
+            assert!(packs.iter().map(|pack| &pack.serial).eq(&expected), "seed {seed}");
+            let ids: BTreeSet<_> = packs.iter().map(|pack| pack.id).collect();
+            assert_eq!(ids.len(), packs.len(), "seed {seed}: a pack has two serials");
+            assert_eq!(fixture.get_used_bytes(), packs.len() as u64 * u64::from(PACK_LENGTH));
+            assert_eq!(fixture.catalog.get_totals().pack_bytes, fixture.get_used_bytes());
+        }
+        fixture.now += LEASE_DURATION;
+        fixture.apply(Command::ExpireLeases).unwrap();
+        let roots = fixture.catalog.list_revision_roots();
+        let revisions = roots.iter().map(|root| fixture.catalog.get_revision(*root).unwrap());
+        let referenced: BTreeSet<_> =
+            revisions.flat_map(|revision| revision.packs.clone()).collect();
+        assert_eq!(fixture.list_live_packs(), Vec::from_iter(referenced), "seed {seed}");
+    }
+}

@@ -1,0 +1,62 @@
+// The response of /api/v1/overview, reduced to the fields that the page shows.
+
+export interface Gauges {
+  tabs: {
+    counted_count: number;
+    unresponsive_count: number;
+    relay_only_count: number;
+    archive_count: number;
+    archived_pack_count: number;
+  };
+  health: {
+    pack_count: number;
+    /** Saved packs with 0, 1, 2, 3, and more than 3 counted holders. */
+    pack_counts_by_replica_count: [number, number, number, number, number];
+    under_replicated_pack_count: number;
+    unavailable_pack_count: number;
+    backlog_replica_count: number;
+  };
+  capacity: {
+    quota_bytes: number;
+    required_bytes: number;
+    headroom_bytes: number;
+    exhaustion_s: number | null;
+  };
+}
+
+export interface Point {
+  time_s: number;
+  gauges: Gauges | null;
+  repair_bytes_per_s: number;
+  seek_p50_ms: number | null;
+  seek_p99_ms: number | null;
+}
+
+export interface RouterStatus {
+  version: string;
+  uptime_s: number;
+  reason: string | null;
+  is_leader: boolean;
+  voters: number[];
+  connection_count: number;
+  catalog: { totals: { title_count: number } };
+  statistics: { tabs: { local_count: number }; delivery: { viewer_count: number } } | null;
+}
+
+export interface RouterEntry {
+  id: number;
+  url: string;
+  status: RouterStatus | null;
+}
+
+export interface HotTitle {
+  title_id: string;
+  viewer_count: number;
+  cache_count: number;
+}
+
+export interface Overview {
+  routers: RouterEntry[];
+  hot_titles: HotTitle[];
+  points: Point[];
+}
