@@ -128,16 +128,13 @@ impl OwnerClient {
         self.senders = senders;
     }
 
-    /// Returns the most likely reason why requests are unanswered, for a timeout's message.
-    pub fn describe_delay(&self) -> String {
-        match (self.gateway, &self.last_error) {
-            (None, _) => {
-                let cause = self.endpoint.get_last_error().unwrap_or("no answer");
-                format!("no router is reachable: {cause}")
-            }
-            (_, Some(error)) => error.to_string(),
-            (Some(gateway), None) => format!("router {} has not answered", gateway.0),
+    /// Returns the known reason why requests are unanswered, for a timeout's message.
+    pub fn describe_delay(&self) -> Option<String> {
+        if self.gateway.is_some() {
+            return self.last_error.as_ref().map(RequestError::to_string);
         }
+        let cause = self.endpoint.get_last_error().unwrap_or("no answer");
+        Some(format!("no router is reachable: {cause}"))
     }
 
     fn send_due_requests(&mut self, now: Timestamp) {

@@ -37,6 +37,7 @@ pub async fn send_request(
     });
     let result = response.await.unwrap_or_else(|_| {
         let cause = handle.call(|client, _| client.describe_delay());
+        let cause = cause.as_deref().unwrap_or("the router has not answered");
         Err(anyhow!("no result within {} s: {cause}", REQUEST_TIMEOUT.as_secs()))
     });
     handle.shutdown().await;

@@ -225,7 +225,12 @@ impl Uploader {
         if let Some(timeout) = self.get_stall_timeout()
             && self.last_progress + timeout <= now
         {
-            return Err(UploadError::Stalled { timeout, cause: self.client.describe_delay() });
+            let default_cause = match self.stage {
+                Stage::Sending { .. } | Stage::Confirming(_) => "a pack has not reached 3 tabs",
+                _ => "the router has not answered",
+            };
+            let cause = self.client.describe_delay().unwrap_or_else(|| default_cause.into());
+            return Err(UploadError::Stalled { timeout, cause });
         }
         if self.next_renewal.is_some_and(|renewal| renewal <= now) {
             self.reserve_packs(now, Purpose::Renewal, Vec::new(), 0);
