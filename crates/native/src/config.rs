@@ -1,6 +1,6 @@
 //! Driver settings.
 
-use std::net::IpAddr;
+use std::{net::IpAddr, sync::Arc};
 
 use blindcast_transport::{Limits, Tap};
 
@@ -20,9 +20,19 @@ pub struct DriverConfig {
     pub udp_port: u16,
     /// Root certificates for `wss` URLs, in addition to the system's.
     pub trusted_certificates_pem: Option<Vec<u8>>,
+    /// Without a tap, the `blindcast_messages` log target at trace level gets each message as hex.
     pub tap: Option<Tap>,
     /// Bytes. A longer received message closes its link.
     pub max_websocket_message_length: usize,
+}
+
+impl DriverConfig {
+    pub(crate) fn create_tap(&self) -> Option<Tap> {
+        const TARGET: &str = "blindcast_messages";
+        let log_message = |bytes: &[u8]| tracing::trace!(target: TARGET, "{}", hex::encode(bytes));
+        let is_logged = tracing::enabled!(target: TARGET, tracing::Level::TRACE);
+        self.tap.clone().or(is_logged.then(|| Arc::new(log_message) as Tap))
+    }
 }
 
 impl Default for DriverConfig {

@@ -208,7 +208,7 @@ impl Network {
             max_websocket_message_length: config.max_websocket_message_length,
             ..Limits::default()
         });
-        multiplexer.set_tap(config.tap.clone());
+        multiplexer.set_tap(config.create_tap());
         let context = LinkContext {
             now: get_time(),
             multiplexer,

@@ -1,0 +1,191 @@
+//! Scheduling, pacing and limits of the multiplexer.
+
+mod support;
+
+use std::time::Duration;
+
+use blindcast_protocol::{LinkId, Priority, RequestId, Timestamp};
+use blindcast_transport::{
+    FrameError, Limits, LinkError, LinkKind, MAX_FRAME_LENGTH, Multiplexer, Transmit,
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use support::{LINKS, START, create_data, create_multiplexer, create_ping, drain_frames};
+
+/// Returns the link and the encoding of each message that `frames` complete.
+fn receive_all(frames: &[(LinkId, Vec<u8>)]) -> Vec<(LinkId, Vec<u8>)> {
+    let (mut receiver, mut messages) = (create_multiplexer(Limits::default()), Vec::new());
+    for (link, frame) in frames {
+        receiver.receive_frame(*link, frame, |message| messages.push((*link, message.encode())));
+    }
+    assert!(receiver.poll_failure().is_none());
+    messages
+}
+
+fn poll_frame(multiplexer: &mut Multiplexer) -> (LinkId, Vec<u8>) {
+    match multiplexer.poll_transmit(START) {
+        Some(Transmit::Frame { link, frame }) => (link, frame),
+        other => panic!("expected a frame, actual {other:?}"),
+    }
+}
+
+#[test]
+fn keeps_order_within_each_link_and_priority() {
+    for seed in 0..50 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut sender = create_multiplexer(Limits::default());
+        let (mut sent, mut frames) = (Vec::new(), Vec::new());
+        for request in 0..200 {
+            let link = LINKS[rng.random_range(0..LINKS.len())];
+            let priority = Priority::ALL[rng.random_range(0..Priority::ALL.len())];
+            let length = match rng.random_range(0..3) {
+                0 => rng.random_range(0..100),
+                1 => MAX_FRAME_LENGTH - rng.random_range(0..40),
+                _ => rng.random_range(0..4 * MAX_FRAME_LENGTH),
+            };
+            let message = create_data(request, length);
+            sent.push((link, priority, message.encode()));
+            sender.send(link, priority, message);
+            sender.set_writable(link, rng.random_bool(0.7));
+            if let Some(Transmit::Frame { link, frame }) = sender.poll_transmit(START) {
+                frames.push((link, frame));
+            }
+        }
+        LINKS.into_iter().for_each(|link| sender.set_writable(link, true));
+        frames.extend(drain_frames(&mut sender, START));
+        for (link, bytes) in receive_all(&frames) {
+            let priority = sent.iter().find(|entry| entry.2 == bytes).expect("a sent message").1;
+            let oldest = sent.iter().position(|entry| (entry.0, entry.1) == (link, priority));
+            assert!(sent.remove(oldest.unwrap()).2 == bytes, "seed {seed}");
+        }
+        assert!(sent.is_empty(), "seed {seed}");
+    }
+}
+
+#[test]
+fn higher_priority_interrupts_a_started_message() {
+    let mut sender = create_multiplexer(Limits::default());
+    sender.send(LINKS[0], Priority::Bulk, create_data(1, 100_000));
+    let mut frames = vec![poll_frame(&mut sender)];
+    sender.send(LINKS[0], Priority::Control, create_ping());
+    frames.push(poll_frame(&mut sender));
+    assert_eq!(receive_all(&frames), [(LINKS[0], create_ping().encode())]);
+}
+
+#[test]
+fn links_of_one_priority_alternate_and_full_links_wait() {
+    let mut sender = create_multiplexer(Limits::default());
+    LINKS.into_iter().for_each(|link| sender.send(link, Priority::Seek, create_data(1, 20_000)));
+    sender.set_writable(LINKS[1], false);
+    let links: Vec<_> =
+        drain_frames(&mut sender, START).into_iter().map(|(link, _)| link).collect();
+    assert_eq!(links, [LINKS[0], LINKS[2], LINKS[0], LINKS[2]]);
+    sender.set_writable(LINKS[1], true);
+    assert_eq!(receive_all(&drain_frames(&mut sender, START)).len(), 1);
+}
+
+#[test]
+fn coalesces_small_messages() {
+    let mut sender = create_multiplexer(Limits::default());
+    (0..100).for_each(|_| sender.send(LINKS[0], Priority::Control, create_ping()));
+    let frames = drain_frames(&mut sender, START);
+    assert_eq!((frames.len(), receive_all(&frames).len()), (1, 100));
+    assert_eq!(sender.get_traffic().channel_sent.control_message_count, 100);
+}
+
+#[test]
+fn discard_spares_started_messages_and_other_requests() {
+    let mut sender = create_multiplexer(Limits::default());
+    for request in [1, 1, 2, 1] {
+        sender.send(LINKS[0], Priority::Seek, create_data(request, 20_000));
+    }
+    let mut frames = vec![poll_frame(&mut sender)];
+    sender.discard(LINKS[0], RequestId(1));
+    frames.extend(drain_frames(&mut sender, START));
+    let expected = [1, 2].map(|request| (LINKS[0], create_data(request, 20_000).encode()));
+    assert!(receive_all(&frames) == expected);
+    assert_eq!(sender.get_traffic().channel_sent.payload_bytes[Priority::Seek as usize], 40_000);
+}
+
+#[test]
+fn close_sends_only_control_messages() {
+    let mut sender = create_multiplexer(Limits::default());
+    sender.send(LINKS[0], Priority::Seek, create_data(1, 10));
+    sender.send(LINKS[0], Priority::Control, create_ping());
+    sender.close_link(LINKS[0]);
+    assert_eq!(receive_all(&[poll_frame(&mut sender)]), [(LINKS[0], create_ping().encode())]);
+    assert_eq!(sender.poll_transmit(START), Some(Transmit::Close { link: LINKS[0] }));
+    assert_eq!(sender.poll_transmit(START), None);
+}
+
+#[test]
+fn pacing_keeps_the_rate_and_charges_unpaced_traffic() {
+    let mut sender = create_multiplexer(Limits::default());
+    sender.set_egress_rate(START, 1_000_000, Priority::Playback);
+    sender.send(LINKS[0], Priority::Bulk, create_data(1, 800_000));
+    sender.send(LINKS[1], Priority::Seek, create_data(2, 200_000));
+    let mut frames = drain_frames(&mut sender, START);
+    assert_eq!(receive_all(&frames).len(), 1);
+    assert!(frames.iter().all(|(link, _)| *link == LINKS[1]));
+    let mut now = START;
+    while let Some(deadline) = sender.poll_timeout() {
+        assert!(deadline > now);
+        now = deadline;
+        frames.extend(drain_frames(&mut sender, now));
+    }
+    frames.pop();
+    let get_wire_length = |frame: &[u8]| LinkKind::DataChannel.estimate_wire_length(frame.len());
+    let wire_length: usize = frames.iter().map(|(_, frame)| get_wire_length(frame)).sum();
+    assert!((now - START).abs_diff(Duration::from_micros(wire_length as u64)).as_micros() < 100);
+}
+
+#[test]
+fn idle_time_and_rate_changes_grant_no_burst() {
+    let mut sender = create_multiplexer(Limits::default());
+    sender.set_egress_rate(Timestamp(0), 1_000_000, Priority::Fill);
+    sender.send(LINKS[0], Priority::Seek, create_data(1, 800_000));
+    assert_eq!(drain_frames(&mut sender, START).len(), 1);
+    sender.set_egress_rate(START, 1_100_000, Priority::Fill);
+    assert_eq!(drain_frames(&mut sender, START).len(), 0);
+}
+
+#[test]
+fn refuses_oversized_message_at_its_first_frame() {
+    let mut sender = create_multiplexer(Limits::default());
+    sender.send(LINKS[0], Priority::Seek, create_data(1, 4 << 20));
+    let mut receiver = create_multiplexer(Limits::default());
+    receiver.receive_frame(LINKS[0], &poll_frame(&mut sender).1, |_| panic!("delivered"));
+    let (_, error) = receiver.poll_failure().unwrap();
+    assert!(matches!(error, LinkError::Frame(FrameError::MessageTooLong { .. })), "{error}");
+}
+
+#[test]
+fn reassembly_limit_fails_the_largest_link_only() {
+    let mut sender = create_multiplexer(Limits::default());
+    sender.send(LINKS[0], Priority::Seek, create_data(1, 2_000_000));
+    sender.send(LINKS[1], Priority::Seek, create_data(2, 300_000));
+    let limits = Limits { max_reassembly_length: 600_000, ..Limits::default() };
+    let (mut receiver, mut delivered_links) = (create_multiplexer(limits), Vec::new());
+    for (link, frame) in drain_frames(&mut sender, START) {
+        receiver.receive_frame(link, &frame, |_| delivered_links.push(link));
+    }
+    assert_eq!(delivered_links, [LINKS[1]]);
+    let (link, error) = receiver.poll_failure().unwrap();
+    assert!(link == LINKS[0] && matches!(error, LinkError::ReassemblyLimit { .. }), "{error}");
+}
+
+#[test]
+fn link_that_never_drains_fails_at_the_queue_limit() {
+    let limits = Limits {
+        max_queued_payload_length: 1000,
+        max_channel_message_length: 1000,
+        ..Limits::default()
+    };
+    for message in [create_data(1, 10), create_ping()] {
+        let mut sender = create_multiplexer(limits);
+        (0..100).for_each(|_| sender.send(LINKS[0], Priority::Seek, message.clone()));
+        assert!(sender.poll_failure().is_none());
+        (0..1000).for_each(|_| sender.send(LINKS[0], Priority::Seek, message.clone()));
+        assert!(matches!(sender.poll_failure(), Some((_, LinkError::QueueLimit { limit: 1000 }))));
+        assert_eq!(sender.poll_transmit(START), None);
+    }
+}
