@@ -209,6 +209,20 @@ async fn connects_to_peer_with_only_mdns_candidates() {
 }
 
 #[tokio::test]
+async fn repeated_answer_adds_candidates() {
+    let [mut offerer, mut answerer] = [(); 2].map(|()| Peer::start(DriverConfig::default()));
+    let remove_candidates = |encoded: &SessionDescription| {
+        Description { candidates: Vec::new(), ..Description::decode(encoded).unwrap() }.encode()
+    };
+    let (link, offer) = offerer.create_offer().await;
+    let answer = answerer.accept_offer(remove_candidates(&offer)).await;
+    offerer.push(Output::AcceptAnswer { link, answer: remove_candidates(&answer) });
+    assert!(timeout(OBSERVATION_TIME, offerer.receive_input()).await.is_err());
+    offerer.push(Output::AcceptAnswer { link, answer });
+    offerer.expect_open().await;
+}
+
+#[tokio::test]
 async fn malformed_offer_closes_its_link() {
     let mut peer = Peer::start(DriverConfig::default());
     let offer = SessionDescription(Bytes::from_static(&[9]));

@@ -130,17 +130,17 @@ impl Channel {
         Description { ufrag, password, fingerprint, role, is_socket_shared: true, candidates }
     }
 
-    /// Starts the connectivity checks. A second description is ignored.
+    /// Starts the connectivity checks. A later description only adds candidates.
     pub(super) fn set_remote(
         &mut self,
         now: Timestamp,
         description: &Description,
         addresses: impl Iterator<Item = SocketAddr>,
     ) {
+        self.ice.add_remote(now, description, addresses);
         if self.remote.is_some() {
             return;
         }
-        self.ice.set_remote(now, description, addresses);
         let tag = [&[TAG_MARKER], &description.ufrag.as_bytes()[..size_of::<Ufrag>()]].concat();
         self.remote = Some(Remote {
             fingerprint: description.fingerprint,

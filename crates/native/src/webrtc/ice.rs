@@ -90,14 +90,16 @@ impl IceAgent {
         self.deadline
     }
 
-    pub(super) fn set_remote(
+    pub(super) fn add_remote(
         &mut self,
         now: Timestamp,
         remote: &Description,
         addresses: impl Iterator<Item = SocketAddr>,
     ) {
-        let (ufrag, pass) = (remote.ufrag.clone(), remote.password.clone());
-        self.agent.set_remote_credentials(IceCreds { ufrag, pass });
+        if self.agent.remote_credentials().is_none() {
+            let (ufrag, pass) = (remote.ufrag.clone(), remote.password.clone());
+            self.agent.set_remote_credentials(IceCreds { ufrag, pass });
+        }
         for address in addresses {
             if let (Ok(candidate), true) =
                 (Candidate::host(address, Protocol::Udp), self.add_address(address))
