@@ -2,6 +2,7 @@
 //!
 //! It starts no runtime and no thread, because each command has its own memory budget.
 
+mod demo;
 mod logging;
 mod runtime;
 mod viewer;
@@ -50,11 +51,15 @@ enum Command {
     #[command(flatten)]
     Volunteer(blindcast_volunteer::Command),
     #[command(flatten)]
+    Storefront(blindcast_storefront::Command),
+    #[command(flatten)]
     Sim(blindcast_sim::Command),
     #[command(flatten)]
     Server(blindcast_server::Command),
     #[command(flatten)]
     Bench(blindcast_bench::Command),
+    /// Start a local cluster, upload a film, kill tabs and seek it
+    Demo(demo::DemoOptions),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -72,9 +77,11 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Play(options) => run_until_signal(viewer::run_play(options, config_path, is_json)),
         Command::Publisher(command) => blindcast_publisher::run(command, config_path, is_json),
         Command::Volunteer(command) => blindcast_volunteer::run(command),
+        Command::Storefront(command) => blindcast_storefront::run(command, config_path, is_json),
         Command::Sim(command) => blindcast_sim::run(command, is_json),
         Command::Server(command) => blindcast_server::run(command, config_path, is_json),
         Command::Bench(command) => blindcast_bench::run(command, is_json),
+        Command::Demo(options) => run_until_signal(demo::run_demo(options, is_json)),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "blindcast", &mut script);
