@@ -10,6 +10,8 @@ mod congestion;
 mod packet;
 mod receiver;
 mod sender;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::VecDeque, time::Duration};
 

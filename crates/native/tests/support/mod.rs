@@ -176,7 +176,9 @@ impl Peer {
         self.send(link, Priority::Control, create_request(length));
         let mut received_length = 0;
         while received_length < length {
-            received_length += self.expect_data().await.1.len();
+            let (_, bytes) = self.expect_data().await;
+            assert!(bytes.iter().all(|byte| *byte == 7));
+            received_length += bytes.len();
         }
         assert_eq!(received_length, length);
     }
