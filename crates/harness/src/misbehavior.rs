@@ -1,6 +1,7 @@
-//! What the store of a dishonest tab does with a read.
+//! What dishonest tabs and routers do with a read.
 
-use blindcast_format::{BLOCK_LENGTH, Payload, Slice};
+use blindcast_format::{BLOCK_LENGTH, Payload, Revision, SegmentIndex, Slice};
+use blindcast_protocol::{Message, locate::LocateMessage};
 
 use crate::plan::Behavior;
 
@@ -14,6 +15,22 @@ pub fn apply_behavior(behavior: Behavior, slice: Slice) -> Option<Slice> {
         Behavior::Corrupt => {
             let corruption = Corruption::ALL[slice.blocks.start as usize % Corruption::ALL.len()];
             Some(Slice { payload: corruption.apply(&slice.payload), ..slice })
+        }
+    }
+}
+
+/// If `message` locates chunks of `revision`, replaces each with an adjacent segment's valid leaf,
+/// proof and location. A segment in the same pack is preferred, since its sources are at hand.
+pub fn substitute_proofs(revision: &Revision, message: &mut Message) {
+    let Message::Locate(LocateMessage::Located(located)) = message else { return };
+    for chunk in &mut located.chunks {
+        let (track, index) = (chunk.leaf.track, chunk.leaf.segment.0);
+        let neighbors = [index.wrapping_sub(1), index + 1]
+            .map(|index| revision.locate(track, SegmentIndex(index)));
+        if let Some(neighbor) =
+            neighbors.into_iter().flatten().max_by_key(|other| other.pack == chunk.pack)
+        {
+            *chunk = neighbor;
         }
     }
 }

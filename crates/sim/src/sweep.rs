@@ -42,7 +42,7 @@ pub enum Theme {
     SurplusDeletion,
     /// The same, with tabs that claim replicas which they have discarded.
     FalseSurplus,
-    /// Tabs corrupt, stall and discard, also as caches of a premiere.
+    /// Tabs corrupt, stall and discard, also as caches of a premiere. Routers send wrong proofs.
     DishonestTabs,
     /// Many tabs close or pause at once, and later register again.
     MassAbsence,
@@ -230,6 +230,7 @@ fn generate_base(seed: u64, theme: Theme, rng: &mut StdRng) -> Scenario {
             count: rng.random_range(3..=6),
             uplink_mbit_s: 100.0,
             rtt_ms: rng.random_range(0.0..20.0),
+            wrong_proof_ratio: if theme == Theme::DishonestTabs { 0.05 } else { 0.0 },
         },
         tabs: Tabs {
             count: rng.random_range(20..=36),

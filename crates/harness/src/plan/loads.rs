@@ -90,6 +90,7 @@ impl LoadPlanner<'_> {
             seed: self.rng.random(),
             title,
             play_duration: Duration::from_secs_f64(play_s),
+            wrong_proof_ratio: self.scenario.routers.wrong_proof_ratio,
             seeks,
         });
     }

@@ -105,6 +105,8 @@ pub struct ViewerPlan {
     pub title: usize,
     /// Playback time after each seek.
     pub play_duration: Duration,
+    /// See `Routers::wrong_proof_ratio`.
+    pub wrong_proof_ratio: f64,
     /// In order of time. Never empty.
     pub seeks: Vec<(Duration, SegmentIndex)>,
 }

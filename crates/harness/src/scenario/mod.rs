@@ -34,6 +34,9 @@ pub struct Routers {
     /// Round-trip time between two routers.
     #[serde(default)]
     pub rtt_ms: f64,
+    /// Share of the answers to viewers that carry another segment's valid proof and location.
+    #[serde(default)]
+    pub wrong_proof_ratio: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -8,8 +8,12 @@ use blindcast_reader::{
     ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode, ReadReport, Reader, ReaderEvent,
 };
 
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
 use super::{SavedTitle, configure_client, playback::Playback};
-use crate::{Event, EventKind, history::SeekRecord, plan::ViewerPlan};
+use crate::{
+    Event, EventKind, history::SeekRecord, misbehavior::substitute_proofs, plan::ViewerPlan,
+};
 
 /// Delay before a title that failed to open is opened again.
 const REOPEN_DELAY: Duration = Duration::from_secs(1);
@@ -26,6 +30,7 @@ pub struct Viewer {
     reader: Reader,
     plan: ViewerPlan,
     title: Arc<SavedTitle>,
+    rng: StdRng,
     is_open: bool,
     reopen_at: Option<Timestamp>,
     /// Start of the measured period.
@@ -53,6 +58,7 @@ impl Viewer {
         reader.open_title(now, title.link.ticket.clone());
         Self {
             reader,
+            rng: StdRng::from_seed(plan.seed),
             plan,
             title,
             is_open: false,
@@ -225,7 +231,12 @@ impl Viewer {
 impl Node for Viewer {
     type Event = Event;
 
-    fn handle_input(&mut self, now: Timestamp, input: Input) {
+    fn handle_input(&mut self, now: Timestamp, mut input: Input) {
+        if let Input::Received { message, .. } = &mut input
+            && self.rng.random_bool(self.plan.wrong_proof_ratio)
+        {
+            substitute_proofs(&self.title.revision, message);
+        }
         self.reader.handle_input(now, input);
         self.advance(now);
     }

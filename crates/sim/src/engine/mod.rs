@@ -24,8 +24,11 @@ use self::queue::{Envelope, Queue};
 /// Bits of a signal's order that hold the sender's send count.
 const SEND_COUNT_BITS: u32 = 38;
 
-/// Polls of the other shards' clocks before a waiting thread yields its core.
-const SPIN_COUNT: u32 = 64;
+/// Polls of another shard's clock, about a millisecond in all, before a waiting thread sleeps.
+/// Yielding instead would give the core away for a whole time slice, and stall every shard.
+const SPIN_COUNT: u32 = 40_000;
+
+const SLEEP_DURATION: Duration = Duration::from_micros(20);
 
 /// Identifies a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -282,7 +285,7 @@ impl<S: 'static> Shard<S> {
                     } else if has_panicked.load(Ordering::Relaxed) {
                         return;
                     } else {
-                        std::thread::yield_now();
+                        std::thread::sleep(SLEEP_DURATION);
                     }
                 }
             }

@@ -18,11 +18,11 @@ pub(super) const CHANNEL_SETUP_ROUND_TRIPS: f64 = 3.0;
 /// Seconds of processing in a data channel's handshake, both ends together.
 pub(super) const CHANNEL_SETUP_CPU_S: f64 = 0.003;
 
-/// Packets in a data channel's handshake whose loss waits for a retransmission timer.
-pub(super) const CHANNEL_SETUP_PACKET_COUNT: f64 = 10.0;
+/// Packets in a data channel's handshake whose loss delays it.
+pub(super) const CHANNEL_SETUP_PACKET_COUNT: f64 = 6.0;
 
-/// Seconds that a lost handshake packet costs.
-pub(super) const CHANNEL_SETUP_RETRANSMISSION_S: f64 = 1.0;
+/// Round trips that a lost handshake packet costs.
+pub(super) const CHANNEL_SETUP_LOSS_ROUND_TRIPS: f64 = 2.0;
 
 /// Time until ICE gives up on a peer that does not answer.
 pub(super) const CHANNEL_FAILURE_TIMEOUT: Duration = Duration::from_secs(24);

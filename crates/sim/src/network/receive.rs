@@ -9,8 +9,8 @@ use rand::RngExt;
 use super::{
     AccessLink, Deferred, Interface, Link, Packet, URL_PREFIX,
     model::{
-        CHANNEL_FAILURE_TIMEOUT, CHANNEL_SETUP_CPU_S, CHANNEL_SETUP_PACKET_COUNT,
-        CHANNEL_SETUP_RETRANSMISSION_S, CHANNEL_SETUP_ROUND_TRIPS, MIN_LATENCY,
+        CHANNEL_FAILURE_TIMEOUT, CHANNEL_SETUP_CPU_S, CHANNEL_SETUP_LOSS_ROUND_TRIPS,
+        CHANNEL_SETUP_PACKET_COUNT, CHANNEL_SETUP_ROUND_TRIPS, MIN_LATENCY,
         WEBSOCKET_ACCEPT_ROUND_TRIPS, get_congestion, to_duration,
     },
     packet::{Caller, Socket},
@@ -174,9 +174,9 @@ impl Interface {
             caller.queue_delay_s + self.uplink.get_queue_delay_s(to_seconds(context.now));
         let is_lossless =
             self.rng.random_bool((1.0 - path.loss_ratio).powf(CHANNEL_SETUP_PACKET_COUNT));
-        let duration_s = CHANNEL_SETUP_ROUND_TRIPS * (2.0 * path.latency_s + queue_delay_s)
-            + CHANNEL_SETUP_CPU_S
-            + if is_lossless { 0.0 } else { CHANNEL_SETUP_RETRANSMISSION_S };
+        let round_trips = CHANNEL_SETUP_ROUND_TRIPS
+            + if is_lossless { 0.0 } else { CHANNEL_SETUP_LOSS_ROUND_TRIPS };
+        let duration_s = round_trips * (2.0 * path.latency_s + queue_delay_s) + CHANNEL_SETUP_CPU_S;
         let elapsed_s = caller.access_link.get_latency(&caller.access_link).as_secs_f64();
         let open_time = context.now + to_duration(duration_s - elapsed_s - path.latency_s);
         self.deliver(context, self.get_socket(context, link), open_time, Deferred::Open);

@@ -87,7 +87,9 @@ impl Window {
                 let is_fast = following >= DUPLICATE_ACK_COUNT * congestion.packet_length;
                 recovered_s =
                     time_s + if is_fast { rtt_s } else { congestion.retransmission_timeout_s };
-                self.slow_start_threshold = (self.length * congestion.backoff_ratio)
+                // The window grows for one more round trip before the sender notices the loss.
+                let peak_length = self.length + self.get_growth(self.length, congestion);
+                self.slow_start_threshold = (peak_length * congestion.backoff_ratio)
                     .max(MIN_WINDOW_PACKET_COUNT * congestion.packet_length);
                 self.length = if is_fast {
                     self.slow_start_threshold
