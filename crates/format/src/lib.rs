@@ -1,5 +1,6 @@
 //! Data formats that need no decryption key. Routers, tabs and clients all depend on this crate.
 
+mod code;
 mod field;
 mod header;
 mod ids;
@@ -16,6 +17,7 @@ mod slice;
 mod stripe;
 mod ticket;
 
+pub use code::ParityCode;
 pub use header::{
     Epoch, Fingerprint, HeaderError, MAX_HEADER_LENGTH, MAX_LEAF_COUNT, MAX_TRACK_COUNT,
     ProofError, RevisionDescription, RevisionHeader, SignedHeader, TrackHeader, VerifiedHeader,
@@ -37,7 +39,7 @@ pub use plan::{ChunkShape, MAX_TARGET_PACK_LENGTH, PackPlan, PlannedChunk, plan_
 pub use revision::{ChunkLocation, LocatedChunk, Revision, RevisionError};
 pub use signing::{PublicKey, Signable, SignatureError, Signed, SigningKey};
 pub use slice::{BLOCK_LENGTH, BlockRange, PackTree, Slice, SliceError, VerifiedSlice};
-pub use stripe::{Stripe, StripeGeometry, StripePlan, get_parity_pack_length};
+pub use stripe::{Stripe, StripeGeometry, StripePlan, get_parity_pack_length, limit_pack_length};
 pub use ticket::{
     Delegation, MAX_TICKET_RANGE_COUNT, SegmentRange, Ticket, TicketClaims, TicketError, TicketId,
     VerifiedTicket,

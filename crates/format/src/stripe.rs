@@ -9,10 +9,16 @@ use crate::{PackRef, get_pack_header_length};
 /// Bytes to which a parity shard is padded: the unit of the field arithmetic.
 pub(crate) const SHARD_ALIGNMENT: u32 = 64;
 
+/// Data packs below which the parity of a stripe exceeds about 5%.
+const MIN_STRIPE_DATA_COUNT: u64 = 64;
+
+/// Bytes. Shorter packs hold about one segment, so playback needs a new channel for each.
+const MIN_LIMITED_PACK_LENGTH: u32 = 2 << 20;
+
 const MAX_DATA_PACK_COUNT: usize = 1024;
 const MAX_PARITY_PACK_COUNT: usize = 16;
 
-/// Any `data.len()` packs of a stripe determine the others.
+/// Packs that [`crate::ParityCode`] protects together.
 ///
 /// Rows number the data packs from 0, and then the parity packs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,20 +48,29 @@ pub fn get_parity_pack_length(data_lengths: impl Iterator<Item = u32>) -> u32 {
     unit_count.saturating_mul(SHARD_ALIGNMENT).saturating_add(get_pack_header_length(1))
 }
 
+/// Returns the target pack length for `total_bytes` of new chunks.
+///
+/// A short title gets packs of down to a quarter of `target_length`, because its parity is a
+/// few whole packs.
+pub fn limit_pack_length(target_length: u32, total_bytes: u64) -> u32 {
+    let length = 1 << (total_bytes / MIN_STRIPE_DATA_COUNT).clamp(1, u32::MAX.into()).ilog2();
+    length.max(target_length / 4).max(MIN_LIMITED_PACK_LENGTH).min(target_length)
+}
+
 /// Parameters of [`StripeGeometry::plan_stripes`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StripeGeometry {
-    /// Data packs per stripe. Reconstruction of one pack reads this many.
+    /// Data packs per stripe.
     pub max_data_count: u16,
-    /// Parity packs per 1,000 data packs, rounded to the nearest in each stripe.
+    /// Further parity packs per 1,000 data packs, rounded to the nearest in each stripe.
     pub parity_per_mille: u16,
-    /// Parity packs of the shortest stripe.
+    /// Parity packs that every stripe has.
     pub min_parity_count: u16,
 }
 
 impl Default for StripeGeometry {
     fn default() -> Self {
-        Self { max_data_count: 128, parity_per_mille: 40, min_parity_count: 2 }
+        Self { max_data_count: 256, parity_per_mille: 23, min_parity_count: 2 }
     }
 }
 
@@ -67,8 +82,8 @@ pub struct StripePlan {
 }
 
 impl StripeGeometry {
-    /// No parity: saves about 4% of storage, but churn then loses packs for good. It exists to
-    /// measure that loss; see `journal/parity-code.md`.
+    /// No parity: saves about 3% of storage, but churn then loses packs for good. It exists to
+    /// measure that loss; see `journal/stripe-geometry.md`.
     pub const DISABLED: Self = Self { max_data_count: 1, parity_per_mille: 0, min_parity_count: 0 };
 
     /// Splits `data_count` consecutive packs into the fewest stripes, of near-equal width.
@@ -80,7 +95,7 @@ impl StripeGeometry {
             .map(|index| {
                 let data = get_start(index) as usize..get_start(index + 1) as usize;
                 let share = (data.len() * usize::from(self.parity_per_mille) + 500) / 1000;
-                let parity_count = share.max(self.min_parity_count.into());
+                let parity_count = share + usize::from(self.min_parity_count);
                 StripePlan { data, parity_count: parity_count.min(MAX_PARITY_PACK_COUNT) }
             })
             .filter(|plan| plan.parity_count > 0)

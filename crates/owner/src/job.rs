@@ -6,18 +6,21 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use blindcast_format::{BlockRange, ChunkId, PackBuilder, ParityEncoder, Payload, Slice};
+use blindcast_format::{
+    BlockRange, ChunkId, PackBuilder, ParityCode, ParityEncoder, Payload, Slice,
+};
 use blindcast_peer::ReadToken;
 
 use crate::{Spool, SpooledPack, source::EncryptedSource};
 
 /// The parity encoders of one stripe, which the jobs of its data packs share.
+#[derive(Default)]
 pub(crate) struct SharedEncoders(Vec<Mutex<Option<ParityEncoder>>>);
 
 impl SharedEncoders {
-    pub(crate) fn new(parity_count: usize, pack_length: u32) -> Self {
-        let create_encoder = |index| Mutex::new(Some(ParityEncoder::new(index, pack_length)));
-        Self((0..parity_count).map(create_encoder).collect())
+    pub(crate) fn new(code: ParityCode, pack_length: u32) -> Self {
+        let create_encoder = |index| Mutex::new(Some(ParityEncoder::new(code, index, pack_length)));
+        Self((0..code.parity_count).map(create_encoder).collect())
     }
 
     fn lock(&self, index: usize) -> MutexGuard<'_, Option<ParityEncoder>> {

@@ -1,5 +1,7 @@
 //! Copies and reconstructions, from the gateway's order to the store's acknowledgement.
 
+use std::collections::BTreeMap;
+
 use blindcast_format::{MAX_PACK_LENGTH, PackRef, PackSerial, Payload};
 use blindcast_peer::{FetchId, FetchRequest};
 use blindcast_protocol::{
@@ -61,7 +63,7 @@ impl Tab {
 
     /// Returns false if there is no such copy, or if the store is already writing it.
     pub(crate) fn cancel_copy(&mut self, serial: PackSerial) -> bool {
-        match self.copies.get(&serial).map(|copy| &copy.stage) {
+        match self.copies.get_mut(&serial).map(|copy| &mut copy.stage) {
             Some(Stage::Fetching { fetch, .. }) => self.endpoint.cancel_fetch(*fetch),
             Some(Stage::Reconstructing(rows)) => rows.cancel(&mut self.endpoint),
             Some(Stage::Writing { .. }) | None => return false,
@@ -85,7 +87,7 @@ impl Tab {
         received_bytes: u64,
     ) {
         let active_count = self.copies.len();
-        let Some(copy) = self.find_copy(fetch) else { return };
+        let Some(copy) = find_copy(&mut self.copies, fetch) else { return };
         let pack = copy.pack;
         match &mut copy.stage {
             Stage::Fetching { is_upload: true, .. } => self.start_write(pack, payload, false),
@@ -103,20 +105,11 @@ impl Tab {
         }
     }
 
-    pub(crate) fn handle_starved(&mut self, now: Timestamp, fetch: FetchId) {
-        if let Some(PendingCopy { stage: Stage::Reconstructing(rows), .. }) = self.find_copy(fetch)
-            && rows.has_spare_row()
-        {
-            self.endpoint.cancel_fetch(fetch);
-            self.handle_fetch_failure(now, fetch);
-        }
-    }
-
     pub(crate) fn handle_fetch_failure(&mut self, now: Timestamp, fetch: FetchId) {
-        let Some(copy) = self.find_copy(fetch) else { return };
+        let Some(copy) = find_copy(&mut self.copies, fetch) else { return };
         let serial = copy.pack.serial;
         if let Stage::Reconstructing(rows) = &mut copy.stage {
-            rows.remove_row(fetch);
+            rows.replace_row(fetch, &mut self.endpoint);
             self.advance_reconstruction(now, serial);
         } else {
             self.report_failure(serial, CopyFailure::Sources);
@@ -181,7 +174,6 @@ impl Tab {
             self.copies.insert(serial, PendingCopy { pack, stage: Stage::Reconstructing(rows) });
             return;
         }
-        rows.cancel(&mut self.endpoint);
         match rows.finish() {
             Some(payload) => self.start_write(pack, payload, true),
             None => self.report_failure(serial, CopyFailure::Sources),
@@ -199,12 +191,15 @@ impl Tab {
         self.statistics.failed_copy_count += 1;
         self.send(TabMessage::CopyFailed { serial, reason, capacity: self.get_capacity() });
     }
+}
 
-    fn find_copy(&mut self, fetch: FetchId) -> Option<&mut PendingCopy> {
-        self.copies.values_mut().find(|copy| match &copy.stage {
-            Stage::Fetching { fetch: own_fetch, .. } => *own_fetch == fetch,
-            Stage::Reconstructing(rows) => rows.has_fetch(fetch),
-            Stage::Writing { .. } => false,
-        })
-    }
+fn find_copy(
+    copies: &mut BTreeMap<PackSerial, PendingCopy>,
+    fetch: FetchId,
+) -> Option<&mut PendingCopy> {
+    copies.values_mut().find(|copy| match &copy.stage {
+        Stage::Fetching { fetch: own_fetch, .. } => *own_fetch == fetch,
+        Stage::Reconstructing(rows) => rows.has_fetch(fetch),
+        Stage::Writing { .. } => false,
+    })
 }

@@ -1,86 +1,103 @@
-//! Fetches the other packs of a stripe, a few at a time, to reconstruct one that has no replica.
+//! Fetches other packs of a stripe, a few at a time, to reconstruct one that has no replica.
 
 use std::collections::BTreeMap;
 
-use blindcast_format::{PackRef, PackSerial, Payload, Reconstruction};
+use blindcast_format::{PackRef, Payload, Reconstruction};
 use blindcast_peer::{Endpoint, FetchId, FetchRequest};
 use blindcast_protocol::{Priority, Timestamp, signal::Source, storage::ReconstructionOrder};
 
 /// Rows in progress. Each occupies a pack's length of memory and a data channel per source.
-const MAX_FETCH_COUNT: usize = 10;
+const MAX_FETCH_COUNT: usize = 12;
 
 pub(crate) struct RowFetches {
     reconstruction: Reconstruction,
-    /// Rows that have not been tried, the next one last.
-    waiting: Vec<(PackRef, Vec<Source>)>,
-    fetches: BTreeMap<FetchId, PackSerial>,
+    /// By row. A row that has no source, or that failed, has an empty list.
+    rows: Vec<(PackRef, Vec<Source>)>,
+    /// Required rows that have not started, the one with the slowest sources last.
+    waiting: Vec<usize>,
+    fetches: BTreeMap<FetchId, usize>,
 }
 
 impl RowFetches {
     /// Returns `None` for a malformed order.
     pub(crate) fn new(order: ReconstructionOrder) -> Option<Self> {
         let ReconstructionOrder { pack, stripe, sources } = order;
-        stripe.list_packs().find(|row| **row == pack)?;
+        if stripe.list_packs().count() != sources.len()
+            || stripe.list_packs().all(|row| *row != pack)
+        {
+            return None;
+        }
         let reconstruction = Reconstruction::new(&stripe, pack.serial).ok()?;
-        let rows = stripe.list_packs().copied().zip(sources);
-        let mut waiting: Vec<_> =
-            rows.filter(|(row, sources)| *row != pack && !sources.is_empty()).collect();
-        // The slowest rows are the spares. The others start slowest first, so that none trails.
-        waiting.sort_by_key(|(_, sources)| {
-            let counted = sources.iter().filter(|source| !source.is_fallback && source.is_direct);
-            counted.map(|source| u64::from(source.uplink_kbit_s)).sum::<u64>()
-        });
-        let spare_count = waiting.len().saturating_sub(reconstruction.get_required_count());
-        waiting[spare_count..].reverse();
-        Some(Self { reconstruction, waiting, fetches: BTreeMap::new() })
+        let rows = stripe.list_packs().copied().zip(sources).collect();
+        let mut fetches =
+            Self { reconstruction, rows, waiting: Vec::new(), fetches: BTreeMap::new() };
+        fetches.plan_rows().then_some(fetches)
     }
 
     pub(crate) fn has_fetch(&self, fetch: FetchId) -> bool {
         self.fetches.contains_key(&fetch)
     }
 
-    pub(crate) fn has_spare_row(&self) -> bool {
-        self.waiting.len() + self.fetches.len() > self.reconstruction.get_required_count()
-    }
-
-    /// Returns false once the reconstruction is complete or has too few rows left.
+    /// Returns false once no row is left to fetch.
     pub(crate) fn start_fetches(&mut self, now: Timestamp, endpoint: &mut Endpoint) -> bool {
-        let required_count = self.reconstruction.get_required_count();
-        if required_count == 0 || self.waiting.len() + self.fetches.len() < required_count {
-            return false;
-        }
-        while self.fetches.len() < required_count.min(MAX_FETCH_COUNT)
-            && let Some((pack, sources)) = self.waiting.pop()
+        while self.fetches.len() < MAX_FETCH_COUNT
+            && let Some(row) = self.waiting.pop()
         {
+            let (pack, sources) = self.rows[row].clone();
             let request = FetchRequest {
                 pack,
                 blocks: pack.get_all_blocks(),
                 sources,
                 priority: Priority::Playback,
             };
-            self.fetches.insert(endpoint.start_fetch(now, request), pack.serial);
+            self.fetches.insert(endpoint.start_fetch(now, request), row);
         }
-        true
+        !self.fetches.is_empty()
     }
 
     pub(crate) fn add_row(&mut self, fetch: FetchId, payload: &Payload) {
-        if let Some(serial) = self.fetches.remove(&fetch) {
-            self.reconstruction
-                .add_pack(serial, payload)
-                .expect("each row is fetched once and whole");
+        if let Some(row) = self.fetches.remove(&fetch) {
+            let result = self.reconstruction.add_pack(self.rows[row].0.serial, payload);
+            result.expect("each row is fetched once and whole");
         }
     }
 
-    pub(crate) fn remove_row(&mut self, fetch: FetchId) {
-        self.fetches.remove(&fetch);
+    /// Replaces a failed row by others, or gives up if they do not suffice.
+    pub(crate) fn replace_row(&mut self, fetch: FetchId, endpoint: &mut Endpoint) {
+        if let Some(row) = self.fetches.remove(&fetch) {
+            self.rows[row].1.clear();
+            if !self.plan_rows() {
+                self.cancel(endpoint);
+            }
+        }
     }
 
-    pub(crate) fn cancel(&self, endpoint: &mut Endpoint) {
-        self.fetches.keys().for_each(|fetch| endpoint.cancel_fetch(*fetch));
+    pub(crate) fn cancel(&mut self, endpoint: &mut Endpoint) {
+        self.waiting.clear();
+        std::mem::take(&mut self.fetches)
+            .into_keys()
+            .for_each(|fetch| endpoint.cancel_fetch(fetch));
     }
 
     /// Returns the pack, verified against its ID.
     pub(crate) fn finish(self) -> Option<Payload> {
         self.reconstruction.finish().ok()
+    }
+
+    /// Returns false if the available rows do not determine the pack.
+    fn plan_rows(&mut self) -> bool {
+        let is_available = |row: usize| !self.rows[row].1.is_empty();
+        let Some(required) = self.reconstruction.list_required_rows(is_available) else {
+            return false;
+        };
+        self.waiting = required;
+        self.waiting.retain(|row| self.fetches.values().all(|started| started != row));
+        // Slow rows start first, so that none trails, and they are also the likeliest to vanish.
+        self.waiting.sort_by_key(|row| {
+            let counted =
+                self.rows[*row].1.iter().filter(|source| !source.is_fallback && source.is_direct);
+            std::cmp::Reverse(counted.map(|source| u64::from(source.uplink_kbit_s)).sum::<u64>())
+        });
+        true
     }
 }

@@ -196,7 +196,7 @@ impl Tab {
                 } if Some(router) == self.gateway => {
                     self.handle_gateway_message(now, message);
                 }
-                EndpointEvent::Message { .. } => {}
+                EndpointEvent::Message { .. } | EndpointEvent::FetchStarved { .. } => {}
                 EndpointEvent::FetchCompleted { fetch, payload, report } => {
                     self.handle_fetched(
                         now,
@@ -205,7 +205,7 @@ impl Tab {
                         report.direct_bytes + report.relayed_bytes,
                     );
                 }
-                EndpointEvent::FetchStarved { fetch } => self.handle_starved(now, fetch),
+
                 EndpointEvent::FetchFailed { fetch, .. } => self.handle_fetch_failure(now, fetch),
                 EndpointEvent::SourceFailed { peer, pack, .. } => {
                     self.send(TabMessage::Report { peer, serial: pack.serial });

@@ -1,6 +1,6 @@
 use blindcast_format::{
-    EncodedPack, ParityEncoder, Payload, Reconstruction, ReconstructionError, Stripe,
-    StripeGeometry, encode_pack, get_parity_pack_length,
+    EncodedPack, ParityCode, ParityEncoder, Payload, Reconstruction, ReconstructionError, Stripe,
+    StripeGeometry, encode_pack, get_parity_pack_length, limit_pack_length,
 };
 use proptest::prelude::*;
 
@@ -11,8 +11,9 @@ fn create_stripe(chunk_lengths: &[usize], parity_count: usize) -> (Stripe, Vec<P
     let create_pack = |(seed, length): (u64, &usize)| encode_pack(&[generate_bytes(seed, *length)]);
     let mut packs: Vec<EncodedPack> = (0..).zip(chunk_lengths).map(create_pack).collect();
     let length = get_parity_pack_length(packs.iter().map(|pack| pack.bytes.len() as u32));
+    let code = ParityCode { data_count: chunk_lengths.len(), parity_count };
     for parity_index in 0..parity_count {
-        let mut encoder = ParityEncoder::new(parity_index, length);
+        let mut encoder = ParityEncoder::new(code, parity_index, length);
         (0..chunk_lengths.len()).rev().for_each(|row| encoder.add_row(row, &packs[row].bytes));
         packs.push(encoder.finish());
     }
@@ -56,20 +57,53 @@ proptest! {
             prop_assert_eq!(result.as_ref(), Ok(&payloads[target]));
         }
         let result = reconstruct_row(&stripe, &payloads, target, &inputs[..data_count - 1]);
-        prop_assert_eq!(result, Err(ReconstructionError::Incomplete(1)));
+        prop_assert_eq!(result, Err(ReconstructionError::Incomplete));
     }
 }
 
+/// Reconstructs the first of `lost_rows` from the rows that the code selects, and returns their number.
+fn reconstruct_first(stripe: &Stripe, payloads: &[Payload], lost_rows: &[usize]) -> Option<usize> {
+    let target = stripe.list_packs().nth(lost_rows[0]).unwrap().serial;
+    let reconstruction = Reconstruction::new(stripe, target).unwrap();
+    let rows = reconstruction.list_required_rows(|row| !lost_rows.contains(&row))?;
+    assert!(rows.iter().all(|row| !lost_rows.contains(row)));
+    assert_eq!(
+        reconstruct_row(stripe, payloads, lost_rows[0], &rows).as_ref(),
+        Ok(&payloads[lost_rows[0]])
+    );
+    Some(rows.len())
+}
+
 #[test]
-fn wide_stripe_survives_as_many_losses_as_it_has_parity() {
-    let (stripe, payloads) = create_stripe(&[300; 256], 12);
-    let inputs: Vec<_> = (0..268).filter(|row| row % 23 != 0).collect();
-    for target in (0..268).step_by(23) {
-        assert_eq!(
-            reconstruct_row(&stripe, &payloads, target, &inputs).as_ref(),
-            Ok(&payloads[target])
-        );
-    }
+fn wide_stripe_reads_one_group_for_a_single_loss() {
+    let (stripe, payloads) = create_stripe(&[70; 228], 7);
+    let count_inputs = |lost_rows: &[usize]| reconstruct_first(&stripe, &payloads, lost_rows);
+    assert_eq!(count_inputs(&[100]), Some(76));
+    assert_eq!(count_inputs(&[100, 0, 1, 227, 231]), Some(76));
+    assert_eq!(count_inputs(&[229]), Some(76), "a local parity pack");
+    assert_eq!(count_inputs(&[231]), Some(228), "a global parity pack");
+    assert_eq!(count_inputs(&[100, 101]), Some(228));
+    assert!(count_inputs(&[0, 1, 2, 100, 101, 200, 201]).is_some());
+    assert_eq!(count_inputs(&[0, 1, 2, 3, 4, 5]), None);
+}
+
+#[test]
+fn wide_stripe_survives_any_five_losses() {
+    let (stripe, payloads) = create_stripe(&[70; 229], 7);
+    // Rows at the edges of the groups, and the parity rows, are the hardest cases.
+    let rows = [0, 1, 2, 3, 76, 77, 78, 152, 153, 228, 229, 230, 231, 232, 233, 234, 235];
+    let strategy = prop::sample::subsequence(rows.to_vec(), 5).prop_shuffle();
+    proptest!(create_config(300), |(lost_rows in strategy)| {
+        prop_assert!(reconstruct_first(&stripe, &payloads, &lost_rows).is_some());
+    });
+}
+
+#[test]
+fn short_titles_get_shorter_packs() {
+    let lengths =
+        [0, 30 << 20, 600 << 20, 4000 << 20].map(|total| limit_pack_length(16 << 20, total) >> 20);
+    assert_eq!(lengths, [4, 4, 8, 16]);
+    assert_eq!(limit_pack_length(1 << 20, 0), 1 << 20);
 }
 
 #[test]
@@ -92,8 +126,7 @@ fn reconstructs_modeled_payloads() {
 
 #[test]
 fn stripes_partition_the_packs_evenly() {
-    let geometry =
-        StripeGeometry { max_data_count: 128, parity_per_mille: 40, min_parity_count: 2 };
+    let geometry = StripeGeometry::default();
     let summarize = |count| -> Vec<_> {
         geometry
             .plan_stripes(count)
@@ -103,7 +136,7 @@ fn stripes_partition_the_packs_evenly() {
     };
     assert_eq!(summarize(0), []);
     assert_eq!(summarize(1), [(0..1, 2)]);
-    assert_eq!(summarize(128), [(0..128, 5)]);
-    assert_eq!(summarize(129), [(0..64, 3), (64..129, 3)]);
+    assert_eq!(summarize(229), [(0..229, 7)]);
+    assert_eq!(summarize(257), [(0..128, 5), (128..257, 5)]);
     assert_eq!(StripeGeometry::DISABLED.plan_stripes(10), []);
 }

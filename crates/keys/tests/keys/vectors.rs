@@ -1,7 +1,7 @@
 //! `docs/test-vectors.json` pins the stored formats. A difference here breaks saved titles.
 
 use blindcast_format::{
-    Epoch, ParityEncoder, SegmentIndex, TrackIndex, encode_pack, get_parity_pack_length,
+    Epoch, ParityCode, ParityEncoder, SegmentIndex, TrackIndex, encode_pack, get_parity_pack_length,
 };
 use hex::encode;
 use serde_json::{Value, json};
@@ -19,7 +19,8 @@ fn matches_the_published_vectors() {
     let packs = [encode_pack(&film.ciphertexts[..2]), encode_pack(&film.ciphertexts[2..3])];
     let parity_length = get_parity_pack_length(packs.iter().map(|pack| pack.bytes.len() as u32));
     let encode_parity = |index| {
-        let mut encoder = ParityEncoder::new(index, parity_length);
+        let mut encoder =
+            ParityEncoder::new(ParityCode { data_count: 2, parity_count: 2 }, index, parity_length);
         packs.iter().enumerate().for_each(|(row, pack)| encoder.add_row(row, &pack.bytes));
         encode(encoder.finish().bytes)
     };

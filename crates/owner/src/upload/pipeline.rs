@@ -93,7 +93,7 @@ impl Pipeline {
             started_count: 0,
             building_count: 0,
             acknowledged_count: 0,
-            encoders: Arc::new(SharedEncoders::new(0, 0)),
+            encoders: Arc::default(),
             built: Vec::new(),
             reserving: Vec::new(),
             reserved: VecDeque::new(),
@@ -120,7 +120,7 @@ impl Pipeline {
         }
         if row == 0 {
             self.encoders =
-                Arc::new(SharedEncoders::new(group.parity_count, group.get_parity_length()));
+                Arc::new(SharedEncoders::new(group.get_code(), group.get_parity_length()));
         }
         let content = if is_parity {
             PackContent::Parity { index: row - group.data.len() }

@@ -6,8 +6,9 @@ use std::{
 };
 
 use blindcast_format::{
-    ChunkId, ChunkLocation, Manifest, PackRef, PackSerial, Revision, Segment, SigningKey, Stripe,
-    StripeGeometry, get_pack_header_length, get_parity_pack_length, plan_packs,
+    ChunkId, ChunkLocation, Manifest, PackRef, PackSerial, ParityCode, Revision, Segment,
+    SigningKey, Stripe, StripeGeometry, get_pack_header_length, get_parity_pack_length,
+    limit_pack_length, plan_packs,
 };
 
 use super::{UploadError, history::History};
@@ -27,6 +28,10 @@ pub(super) struct PackGroup {
 impl PackGroup {
     pub(super) fn get_parity_length(&self) -> u32 {
         get_parity_pack_length(self.data.iter().map(|pack| pack.length))
+    }
+
+    pub(super) fn get_code(&self) -> ParityCode {
+        ParityCode { data_count: self.data.len(), parity_count: self.parity_count }
     }
 
     pub(super) fn get_pack_count(&self) -> usize {
@@ -127,7 +132,9 @@ impl Plan {
         let leaf_indices: Vec<_> = self.list_new_leaves().collect();
         let shapes: Vec<_> =
             leaf_indices.iter().map(|index| self.source.chunks[*index].shape).collect();
-        let mut packs = plan_packs(&shapes, target_pack_length).into_iter().map(|pack| DataPack {
+        let total_bytes = shapes.iter().map(|shape| u64::from(shape.length)).sum();
+        let pack_length = limit_pack_length(target_pack_length, total_bytes);
+        let mut packs = plan_packs(&shapes, pack_length).into_iter().map(|pack| DataPack {
             leaf_indices: pack.chunks.iter().map(|chunk| leaf_indices[chunk.index]).collect(),
             length: pack.length,
         });

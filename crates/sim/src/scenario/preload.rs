@@ -7,7 +7,7 @@ use blindcast_catalog::{MemoryCatalog, preload_revision};
 use blindcast_format::{
     ChunkId, ChunkLocation, ChunkShape, Epoch, Fingerprint, Manifest, PackId, PackPlan, PackRef,
     PackSerial, Payload, Revision, RevisionDescription, Segment, Stripe, StripeGeometry,
-    TrackHeader, TrackIndex, get_parity_pack_length, plan_packs,
+    TrackHeader, TrackIndex, get_parity_pack_length, limit_pack_length, plan_packs,
 };
 use blindcast_harness::{
     Plan, Scenario, TitleContent,
@@ -125,7 +125,9 @@ fn plan_title(tracks: &[TrackContent], pack_length: u32) -> Vec<PackPlan> {
             length: segment.length + CIPHERTEXT_OVERHEAD as u32,
         })
     });
-    plan_packs(&shapes.collect::<Vec<_>>(), pack_length)
+    let shapes: Vec<_> = shapes.collect();
+    let total_bytes = shapes.iter().map(|shape| u64::from(shape.length)).sum();
+    plan_packs(&shapes, limit_pack_length(pack_length, total_bytes))
 }
 
 /// Returns a revision of `content` whose packs are modeled, for `preload_revision`.

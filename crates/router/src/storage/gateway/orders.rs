@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindcast_catalog::PackStatus;
-use blindcast_format::{PackRef, PackSerial, PeerId};
+use blindcast_format::{PackRef, PackSerial, PeerId, Reconstruction};
 use blindcast_protocol::{
     Priority, RouterId, Timestamp,
     mesh::{DirectoryUpdate, Placement, PlacementMethod, PlacementOutcome, RouterRequest},
@@ -291,11 +291,13 @@ fn create_message(scope: &Scope, placement: &Placement) -> Option<GatewayMessage
                 if is_available { directory.get_sources(row.serial) } else { Vec::new() }
             };
             let sources: Vec<_> = stripe.list_packs().map(get_sources).collect();
-            let is_feasible =
-                sources.iter().filter(|row| !row.is_empty()).count() >= stripe.data.len();
-            is_feasible.then(|| {
-                GatewayMessage::Reconstruct(Box::new(ReconstructionOrder { pack, stripe, sources }))
-            })
+            let reconstruction = Reconstruction::new(&stripe, pack.serial).ok()?;
+            reconstruction.list_required_rows(|row| !sources[row].is_empty())?;
+            Some(GatewayMessage::Reconstruct(Box::new(ReconstructionOrder {
+                pack,
+                stripe,
+                sources,
+            })))
         }
     }
 }
