@@ -50,7 +50,8 @@ struct Arguments {
 }
 
 fn generate_revision(title_index: u32, next_serial: &mut u64, random: &mut StdRng) -> Revision {
-    let track = TrackHeader { range_lengths: vec![SEGMENT_COUNT], initialization: vec![0; 800].into() };
+    let track =
+        TrackHeader { range_lengths: vec![SEGMENT_COUNT], initialization: vec![0; 800].into() };
     let description = RevisionDescription {
         title_id: TitleId(random.random()),
         epoch: Default::default(),
@@ -61,7 +62,8 @@ fn generate_revision(title_index: u32, next_serial: &mut u64, random: &mut StdRn
     };
     let segments_per_pack = SEGMENT_COUNT / DATA_PACK_COUNT;
     let length = PACK_LENGTH / segments_per_pack / TRACK_COUNT;
-    let positions = (0..TRACK_COUNT).flat_map(|track| (0..SEGMENT_COUNT).map(move |index| (track, index)));
+    let positions =
+        (0..TRACK_COUNT).flat_map(|track| (0..SEGMENT_COUNT).map(move |index| (track, index)));
     let (segments, locations) = positions
         .map(|(track, index)| {
             let chunk_id = ChunkId(random.random());
@@ -75,15 +77,26 @@ fn generate_revision(title_index: u32, next_serial: &mut u64, random: &mut StdRn
     let mut create_packs = |count: usize, length: u32| -> Vec<_> {
         let serials = *next_serial..*next_serial + count as u64;
         *next_serial = serials.end;
-        serials.map(|serial| PackRef { serial: PackSerial(serial), id: PackId(random.random()), length }).collect()
+        serials
+            .map(|serial| PackRef {
+                serial: PackSerial(serial),
+                id: PackId(random.random()),
+                length,
+            })
+            .collect()
     };
     let packs = create_packs(DATA_PACK_COUNT as usize, PACK_LENGTH);
     let parity_length = get_parity_pack_length([PACK_LENGTH].into_iter());
     let stripes = (StripeGeometry::default().plan_stripes(packs.len()).into_iter())
-        .map(|plan| Stripe { data: packs[plan.data].to_vec(), parity: create_packs(plan.parity_count, parity_length) })
+        .map(|plan| Stripe {
+            data: packs[plan.data].to_vec(),
+            parity: create_packs(plan.parity_count, parity_length),
+        })
         .collect();
-    let owner = SigningKey::from_seed(blake3::hash(&(title_index % OWNER_COUNT).to_le_bytes()).as_bytes());
-    let manifest = Manifest::sign(&owner, description, segments).expect("the manifest is within the limits");
+    let owner =
+        SigningKey::from_seed(blake3::hash(&(title_index % OWNER_COUNT).to_le_bytes()).as_bytes());
+    let manifest =
+        Manifest::sign(&owner, description, segments).expect("the manifest is within the limits");
     Revision { manifest, packs, locations, stripes }
 }
 
@@ -114,11 +127,18 @@ impl Drop for RouterProcess {
 }
 
 /// Returns the seconds from `started` until the router at `url` is ready with all packs.
-async fn wait_for_router(client: &OperatorClient, url: &str, pack_count: u64, started: Instant) -> anyhow::Result<f64> {
+async fn wait_for_router(
+    client: &OperatorClient,
+    url: &str,
+    pack_count: u64,
+    started: Instant,
+) -> anyhow::Result<f64> {
     loop {
         if let Ok(status) = client.get_status(url).await
             && status.is_ready
-            && status.statistics.is_some_and(|statistics| statistics.health.pack_count == pack_count)
+            && status
+                .statistics
+                .is_some_and(|statistics| statistics.health.pack_count == pack_count)
         {
             return Ok(started.elapsed().as_secs_f64());
         }
@@ -143,7 +163,8 @@ async fn main() -> anyhow::Result<()> {
     let client = OperatorClient::new(urls.clone(), Secret::generate().to_signing_key())?;
 
     let (mut pack_count, mut random) = (0, StdRng::seed_from_u64(1));
-    let revisions = (0..title_count).map(|index| Arc::new(generate_revision(index, &mut pack_count, &mut random)));
+    let revisions = (0..title_count)
+        .map(|index| Arc::new(generate_revision(index, &mut pack_count, &mut random)));
     bootstrap_with_revisions(&configs[0], client.get_public_key(), revisions)?;
 
     let started = Instant::now();
