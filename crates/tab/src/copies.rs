@@ -1,6 +1,6 @@
 //! Copies and reconstructions, from the gateway's order to the store's acknowledgement.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::{MAX_PACK_LENGTH, PackRef, PackSerial, Payload};
 use blindcast_peer::{FetchId, FetchRequest};
@@ -9,7 +9,7 @@ use blindcast_protocol::{
     storage::{CopyFailure, CopyOrder, MAX_SLOT_COUNT, ReconstructionOrder, TabMessage},
 };
 
-use crate::{Tab, TabEvent, WriteError, reconstruction::RowFetches};
+use crate::{Tab, TabEvent, WriteError, reconstruction::RowFetches, slots::estimate_copy_duration};
 
 pub(crate) struct PendingCopy {
     pack: PackRef,
@@ -17,7 +17,7 @@ pub(crate) struct PendingCopy {
 }
 
 enum Stage {
-    Fetching { fetch: FetchId, started: Timestamp, is_upload: bool },
+    Fetching { fetch: FetchId, started: Timestamp, expected_duration: Duration, is_upload: bool },
     Reconstructing(Box<RowFetches>),
     Writing { is_reconstructed: bool },
 }
@@ -35,10 +35,12 @@ impl Tab {
             self.endpoint.set_fetch_priority(*fetch, priority);
             self.endpoint.add_sources(now, *fetch, sources);
         } else if self.admit_order(pack) {
+            let expected_duration = estimate_copy_duration(pack.length, &sources);
             let request = FetchRequest { pack, blocks: pack.get_all_blocks(), sources, priority };
             let stage = Stage::Fetching {
                 fetch: self.endpoint.start_fetch(now, request),
                 started: now,
+                expected_duration,
                 is_upload,
             };
             self.copies.insert(pack.serial, PendingCopy { pack, stage });
@@ -91,9 +93,9 @@ impl Tab {
         let pack = copy.pack;
         match &mut copy.stage {
             Stage::Fetching { is_upload: true, .. } => self.start_write(pack, payload, false),
-            &mut Stage::Fetching { started, .. } => {
+            &mut Stage::Fetching { started, expected_duration, .. } => {
                 self.statistics.repair_received_bytes += received_bytes;
-                self.slots.record_copy(pack.length, now - started, active_count);
+                self.slots.record_copy(expected_duration, now - started, active_count);
                 self.start_write(pack, payload, false);
             }
             Stage::Reconstructing(rows) => {

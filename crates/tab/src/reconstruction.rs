@@ -6,6 +6,8 @@ use blindcast_format::{PackRef, Payload, Reconstruction};
 use blindcast_peer::{Endpoint, FetchId, FetchRequest};
 use blindcast_protocol::{Priority, Timestamp, signal::Source, storage::ReconstructionOrder};
 
+use crate::slots::sum_uplinks_kbit_s;
+
 /// Rows in progress. Each occupies a pack's length of memory and a data channel per source.
 const MAX_FETCH_COUNT: usize = 12;
 
@@ -93,11 +95,7 @@ impl RowFetches {
         self.waiting = required;
         self.waiting.retain(|row| self.fetches.values().all(|started| started != row));
         // Slow rows start first, so that none trails, and they are also the likeliest to vanish.
-        self.waiting.sort_by_key(|row| {
-            let counted =
-                self.rows[*row].1.iter().filter(|source| !source.is_fallback && source.is_direct);
-            std::cmp::Reverse(counted.map(|source| u64::from(source.uplink_kbit_s)).sum::<u64>())
-        });
+        self.waiting.sort_by_key(|row| std::cmp::Reverse(sum_uplinks_kbit_s(&self.rows[*row].1)));
         true
     }
 }

@@ -6,13 +6,15 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::storage::MAX_SLOT_COUNT;
+use blindcast_protocol::{signal::Source, storage::MAX_SLOT_COUNT};
 
 const MIN_SLOT_COUNT: f32 = 3.0;
 const INITIAL_SLOT_COUNT: f32 = 4.0;
 
-/// About half of what two typical sources deliver to a free downlink.
-const TARGET_COPY_BYTES_PER_S: f32 = 2_000_000.0;
+/// The rate that a copy is expected to reach unless the downlink is full: a share of its sources'
+/// uplinks, which serve other copies too, up to a limit. See `journal/copy-slots.md`.
+const TARGET_SOURCE_SHARE: f32 = 0.25;
+const MAX_TARGET_BYTES_PER_S: f32 = 3_000_000.0;
 
 /// Part of a copy's duration that signaling, handshakes and slow start take.
 const SETUP_DURATION: Duration = Duration::from_millis(500);
@@ -33,11 +35,27 @@ impl Slots {
     }
 
     /// `active_count` includes the copy that finished.
-    pub(crate) fn record_copy(&mut self, length: u32, duration: Duration, active_count: usize) {
-        let target_s = SETUP_DURATION.as_secs_f32() + length as f32 / TARGET_COPY_BYTES_PER_S;
-        let step = (1.0 - duration.as_secs_f32() / target_s).max(-0.5);
+    pub(crate) fn record_copy(
+        &mut self,
+        expected: Duration,
+        actual: Duration,
+        active_count: usize,
+    ) {
+        let step = (1.0 - actual.div_duration_f32(expected)).max(-0.5);
         if step < 0.0 || 2 * active_count >= usize::from(self.get_count()) {
             self.count = (self.count + 2.0 * step).clamp(MIN_SLOT_COUNT, MAX_SLOT_COUNT.into());
         }
     }
+}
+
+pub(crate) fn estimate_copy_duration(length: u32, sources: &[Source]) -> Duration {
+    let source_bytes_per_s = sum_uplinks_kbit_s(sources).max(1) as f32 * 125.0;
+    let bytes_per_s = (TARGET_SOURCE_SHARE * source_bytes_per_s).min(MAX_TARGET_BYTES_PER_S);
+    SETUP_DURATION + Duration::from_secs_f32(length as f32 / bytes_per_s)
+}
+
+/// Leaves out the sources that a fetch uses only when the others fail.
+pub(crate) fn sum_uplinks_kbit_s(sources: &[Source]) -> u64 {
+    let preferred = sources.iter().filter(|source| source.is_direct && !source.is_fallback);
+    preferred.map(|source| u64::from(source.uplink_kbit_s)).sum()
 }
