@@ -1,12 +1,20 @@
 //! Detection of plaintext and keys in bytes that a router or a tab sees.
 
-use aho_corasick::AhoCorasick;
 use blindcast_format::{Epoch, SegmentIndex};
+
+use rustc_hash::FxHashMap;
 
 use crate::{TitleContent, content::CANARY};
 
+const WORD_LENGTH: usize = 8;
+
+/// Only one word in this many bytes is looked up. Every secret is long enough to contain one.
+const STRIDE: usize = CANARY.len() - WORD_LENGTH;
+
 pub struct SecretScanner {
-    automaton: AhoCorasick,
+    /// For each word in a secret, the index of the secret and the offset of the word.
+    words: FxHashMap<[u8; WORD_LENGTH], (usize, usize)>,
+    patterns: Vec<Vec<u8>>,
     /// What each pattern is.
     descriptions: Vec<String>,
 }
@@ -40,13 +48,21 @@ impl SecretScanner {
                 }
             }
         }
-        let automaton =
-            AhoCorasick::new(patterns).expect("the patterns are within the automaton's limits");
-        Self { automaton, descriptions }
+        let mut words = FxHashMap::default();
+        for (index, pattern) in patterns.iter().enumerate() {
+            let windows = pattern.array_windows().take(STRIDE).enumerate();
+            words.extend(windows.map(|(offset, word)| (*word, (index, offset))));
+        }
+        Self { words, patterns, descriptions }
     }
 
     /// Returns a description of the first secret in `bytes`.
     pub fn find_secret(&self, bytes: &[u8]) -> Option<&str> {
-        self.automaton.find(bytes).map(|found| self.descriptions[found.pattern()].as_str())
+        (0..bytes.len()).step_by(STRIDE).find_map(|position| {
+            let &(index, offset) = self.words.get(bytes[position..].first_chunk()?)?;
+            let is_match =
+                bytes[position.checked_sub(offset)?..].starts_with(&self.patterns[index]);
+            is_match.then(|| self.descriptions[index].as_str())
+        })
     }
 }

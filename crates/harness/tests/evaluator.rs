@@ -159,8 +159,10 @@ fn scanner_finds_plaintext_and_keys_at_any_offset() {
         .derive_title_key(title.get_title_id(), Default::default())
         .derive_track_key("audio");
     let chunk_key = track_key.derive_range_key(0..30).derive_chunk_key(SegmentIndex(29));
-    let scan = |secret: &[u8]| scanner.find_secret(&[b"abc", secret, b"d"].concat());
-    assert_eq!(scan(CANARY), Some("plaintext"));
-    assert_eq!(scan(chunk_key.expose_bytes()), Some("a chunk key of title 1"));
-    assert_eq!(scan(&title.get_title_id().0), None);
+    for offset in 0..40 {
+        let scan = |secret: &[u8]| scanner.find_secret(&[&vec![0; offset], secret].concat());
+        assert_eq!(scan(CANARY), Some("plaintext"));
+        assert_eq!(scan(chunk_key.expose_bytes()), Some("a chunk key of title 1"));
+        assert_eq!(scan(&title.get_title_id().0), None);
+    }
 }

@@ -55,6 +55,9 @@ pub(super) fn summarize_seeks(
             .map(|(name, times)| (name.to_owned(), Percentiles::new(times).summarize()))
             .collect(),
         distribution_ms: latencies.list_quantiles(),
+        over_2s_at_s: (reachable.iter().take_while(|sample| sample.latency_ms > SEEK_DEADLINE_MS))
+            .map(|sample| (sample.record.scheduled_at - start).as_secs_f64())
+            .collect(),
         slowest: reachable.iter().take(SLOWEST_SEEK_COUNT).map(describe).collect(),
     }
 }

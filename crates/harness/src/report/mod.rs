@@ -69,6 +69,8 @@ pub struct SeekReport {
     /// Pairs of quantile and latency.
     pub distribution_ms: Vec<(f64, f64)>,
     pub slowest: Vec<SlowSeek>,
+    /// The scheduled time of each seek that `over_2s_count` counts, slowest first.
+    pub over_2s_at_s: Vec<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

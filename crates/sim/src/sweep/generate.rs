@@ -1,11 +1,9 @@
-//! Small randomized fault scenarios with real bytes, one per seed.
-//!
-//! Every scenario is survivable: the system has no excuse for any violation or failed upload.
+//! The scenario of each seed.
 
-use std::{collections::BTreeMap, fmt, ops::Range};
+use std::ops::Range;
 
 use blindcast_harness::{
-    Report, Scenario,
+    Scenario,
     random::create_rng,
     scenario::{
         Catalog, Direction, Distribution, Fault, LinkClass, Load, PremiereLoad, RouterFault,
@@ -14,10 +12,7 @@ use blindcast_harness::{
     workload::LEASE_DURATION,
 };
 use rand::{RngExt, rngs::StdRng};
-use rayon::prelude::*;
 use serde::Serialize;
-
-use crate::{Options, simulate};
 
 const DURATION_S: f64 = 100.0;
 const VIDEO_MBIT_S: f64 = 0.4;
@@ -27,6 +22,9 @@ const UPLOAD_DURATION_S: f64 = 24.0;
 
 /// Seconds after all routers have restarted in which no seek is planned.
 const RESTART_ALLOWANCE_S: f64 = 5.0;
+
+/// Seconds before a fault in which a seek may start and still be in progress when it strikes.
+pub(super) const IN_FLIGHT_S: f64 = 2.0;
 
 /// The situation that a scenario provokes, on top of churn, seeks and router faults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -62,89 +60,8 @@ impl Theme {
         Self::QuorumLoss,
     ];
 
-    fn from_seed(seed: u64) -> Self {
+    pub(super) fn from_seed(seed: u64) -> Self {
         Self::ALL[(seed % Self::ALL.len() as u64) as usize]
-    }
-}
-
-#[derive(Debug, Default, Serialize)]
-pub struct SweepReport {
-    pub seed_count: usize,
-    /// For each occurrence, the number of seeds in which it happened.
-    pub coverage: BTreeMap<&'static str, usize>,
-    pub failures: Vec<SweepFailure>,
-}
-
-#[derive(Debug, Serialize)]
-pub struct SweepFailure {
-    pub seed: u64,
-    pub theme: Theme,
-    pub problems: Vec<String>,
-}
-
-/// Runs the scenario of each seed, on all cores.
-pub fn run_sweep(seeds: Range<u64>) -> SweepReport {
-    let results: Vec<_> = seeds.into_par_iter().map(|seed| (seed, run_seed(seed))).collect();
-    let mut sweep = SweepReport { seed_count: results.len(), ..SweepReport::default() };
-    for (seed, result) in results {
-        let problems = result.as_ref().map_or_else(|error| vec![error.clone()], list_problems);
-        for (name, has_occurred) in result.iter().flat_map(list_occurrences) {
-            *sweep.coverage.entry(name).or_default() += usize::from(has_occurred);
-        }
-        if !problems.is_empty() {
-            sweep.failures.push(SweepFailure { seed, theme: Theme::from_seed(seed), problems });
-        }
-    }
-    sweep
-}
-
-fn run_seed(seed: u64) -> Result<Report, String> {
-    let options = Options { thread_count: Some(1), has_real_bytes: true, prints_progress: false };
-    match std::panic::catch_unwind(|| simulate(&generate_scenario(seed), options)) {
-        Ok(result) => result.map_err(|error| format!("{error:#}")),
-        Err(_) => Err("a node panicked".into()),
-    }
-}
-
-fn list_problems(report: &Report) -> Vec<String> {
-    let violations = report
-        .violations
-        .iter()
-        .map(|(promise, count, examples)| format!("{promise:?} ({count}): {}", examples[0]));
-    let missing_count = report.harness.missing_seek_count;
-    let incomplete = (missing_count > 0).then(|| format!("{missing_count} seeks did not end"));
-    violations.chain(report.upload.errors.iter().cloned()).chain(incomplete).collect()
-}
-
-fn list_occurrences(report: &Report) -> [(&'static str, bool); 7] {
-    let is_counted = |name: &str| {
-        let routers = report.extra["sim"]["routers"].as_array().into_iter().flatten();
-        routers.filter_map(|router| router["repair"][name].as_u64()).any(|count| count > 0)
-    };
-    [
-        ("surplus replica deleted", is_counted("deleted_replica_count")),
-        ("abandoned pack collected", is_counted("collected_replica_count")),
-        ("challenge failed", is_counted("failed_challenge_count")),
-        ("silent tab answered again", is_counted("false_silent_count")),
-        ("pack lost its last replica", report.durability.last_replica_loss_count > 0),
-        ("pack reconstructed", report.durability.reconstructed_chunk_count > 0),
-        ("seek served from a cache", report.seek.figures.cache_hit_ratio > 0.0),
-    ]
-}
-
-impl fmt::Display for SweepReport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for SweepFailure { seed, theme, problems } in &self.failures {
-            writeln!(formatter, "seed {seed} ({theme:?}): {}", problems.join("; "))?;
-            writeln!(
-                formatter,
-                "  replay: blindcast sweep --print {seed} > seed.toml && blindcast sim seed.toml --real-bytes"
-            )?;
-        }
-        for (name, count) in &self.coverage {
-            writeln!(formatter, "{name}: {count} seeds")?;
-        }
-        writeln!(formatter, "{} of {} seeds failed", self.failures.len(), self.seed_count)
     }
 }
 
@@ -295,7 +212,7 @@ fn add_router_faults(scenario: &mut Scenario, theme: Theme, mut at_s: f64, rng: 
             [Fault::KillRouter, Fault::PauseRouter, Fault::PartitionRouter, Fault::WipeRouter];
         scenario.faults.push(kinds[rng.random_range(0..if count == 1 { 4 } else { 3 })](fault));
         if count == router_count {
-            add_seeks(scenario, seeks_from_s..at_s - 2.0);
+            add_seeks(scenario, seeks_from_s..at_s - IN_FLIGHT_S);
             seeks_from_s = at_s + duration_s + RESTART_ALLOWANCE_S;
         }
         at_s += duration_s + rng.random_range(6.0..25.0);
