@@ -104,7 +104,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             scenario.tabs.discard_ratio = if theme == Theme::FalseSurplus { 0.1 } else { 0.0 };
             let catalog_mib = TITLE_COUNT as f64 * TITLE_DURATION_S * VIDEO_MBIT_S / 8.0;
             scenario.tabs.quota_mib =
-                3.0 * catalog_mib * rng.random_range(2.6..3.2) / scenario.tabs.count as f64;
+                3.0 * catalog_mib * rng.random_range(1.9..2.2) / scenario.tabs.count as f64;
             for at_s in [5.0, 25.0, 45.0, 65.0] {
                 scenario.faults.push(Fault::CloseTabs(absence(rng, at_s, 0.25)));
             }
