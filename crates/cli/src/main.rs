@@ -65,7 +65,9 @@ enum Command {
 }
 
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    initialize_logging(&arguments.log, "warn,blindcast=info")?;
+    // A simulation runs thousands of nodes, whose log lines carry no virtual time.
+    let is_simulation = matches!(arguments.command, Command::Sim(_));
+    initialize_logging(&arguments.log, if is_simulation { "off" } else { "warn,blindcast=info" })?;
     let (config_path, is_json) = (arguments.global.config.as_deref(), arguments.global.json);
     match arguments.command {
         Command::Seek(options) => {
