@@ -286,10 +286,10 @@ impl Channels {
         else {
             return None;
         };
-        if peer.id != from.id || *is_answered {
+        if peer.id != from.id {
             return None;
         }
-        let Some(answer) = answer else { return Some(link) };
+        let Some(answer) = answer else { return (!*is_answered).then_some(link) };
         (*is_answered, *resend_at) = (true, None);
         outbox.push(Output::AcceptAnswer { link, answer });
         None

@@ -82,7 +82,7 @@ impl PathBuilder<'_> {
         let relay_at = deadline.unwrap_or(self.now + UNLIMITED_DURATION);
         let mut paths = Vec::new();
         for (lane, source) in sources.lanes.iter().enumerate() {
-            let affinity = Affinity::for_lane(lane, sources.lanes.len());
+            let affinity = Affinity::for_lane(lane, sources.lanes.len(), relay_at);
             if let Some(source) = source
                 .as_ref()
                 .filter(|source| !self.faulty_peers.contains(self.now, source.get_id()))

@@ -21,7 +21,7 @@ pub const MAX_LOCATE_CHUNK_COUNT: usize = 32;
 pub const MAX_LOCATE_PEER_COUNT: usize = 64;
 
 /// Caches over which hot content is striped. Each lane carries every `LANE_COUNT`th unit.
-pub const LANE_COUNT: usize = 6;
+pub const LANE_COUNT: usize = 12;
 
 pub type ChunkPosition = (TrackIndex, SegmentIndex);
 
@@ -114,6 +114,8 @@ pub struct Located {
     /// Replacements for the request's lanes, by lane index.
     pub lanes: Vec<Option<Source>>,
     pub forwarded_offers: Vec<(OfferId, PeerAddress)>,
+    /// A seek may relay the bytes that its data channels would deliver later than this.
+    pub seek_deadline: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -39,7 +39,8 @@ pub enum Input {
         link: LinkId,
         remote_ip: IpAddr,
     },
-    /// The local description that `CreateOffer` or `AcceptOffer` requested is complete.
+    /// The local description that `CreateOffer` or `AcceptOffer` requested. An answer may be
+    /// described again with more candidates, so that the handshake need not wait for STUN.
     Described {
         link: LinkId,
         description: SessionDescription,
@@ -75,6 +76,7 @@ pub enum Output {
         link: LinkId,
         offer: SessionDescription,
     },
+    /// Repeated for each version of the answer. The driver adds the new candidates.
     AcceptAnswer {
         link: LinkId,
         answer: SessionDescription,

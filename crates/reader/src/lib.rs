@@ -23,7 +23,7 @@ use crate::{read::ActiveRead, titles::Title};
 
 /// Channels that one seek can open. Several to one holder shorten slow start
 /// (journal/cold-seek.md).
-const PREPARED_OFFER_COUNT: usize = 8;
+const PREPARED_OFFER_COUNT: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReadId(pub u64);

@@ -15,9 +15,8 @@ use blindcast_protocol::{
 
 use crate::{ReadError, ReadId, ReadReport, Reader, ReaderEvent};
 
-/// Routers relay the bytes that data channels would deliver later than this after the start. A
-/// shorter deadline trades router egress for tail latency (journal/relay-deadline.md).
-const SEEK_DEADLINE: Duration = Duration::from_millis(520);
+/// Bounds the deadline that a router names for a seek.
+const MAX_SEEK_DEADLINE: Duration = Duration::from_millis(1200);
 
 /// Shorter than the two seconds that the previous segment plays.
 const PLAYBACK_DEADLINE: Duration = Duration::from_millis(1500);
@@ -127,7 +126,10 @@ impl ActiveRead {
             let sources = get_sources(&span.pack);
             self.report.is_cached |= sources.is_hot;
             let (priority, deadline) = match self.mode {
-                ReadMode::Seek => (Priority::Seek, Some(self.started_at + SEEK_DEADLINE)),
+                ReadMode::Seek => (
+                    Priority::Seek,
+                    Some(self.started_at + located.seek_deadline.min(MAX_SEEK_DEADLINE)),
+                ),
                 ReadMode::Playback => {
                     (Priority::Playback, Some(self.started_at + PLAYBACK_DEADLINE))
                 }

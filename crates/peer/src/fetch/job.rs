@@ -328,6 +328,10 @@ impl Job {
             .flat_map(|batch| batch.chunks((MAX_READ_BLOCK_COUNT / max_unit_length) as usize))
         {
             let path_index = batch[0].0;
+            // A hedge yields to cache fills and to viewers that have no path but the router.
+            let is_hedge = self.priority == Priority::Seek
+                && self.paths[path_index].path.is_through_router
+                && self.paths.iter().any(|state| !state.is_failed && !state.path.is_through_router);
             let state = &mut self.paths[path_index];
             batch.iter().for_each(|&(_, unit_index)| state.record_request(now, unit_index));
             let read = Read {
@@ -337,7 +341,11 @@ impl Job {
                     .iter()
                     .map(|&(_, unit_index)| self.units[unit_index as usize].blocks)
                     .collect(),
-                priority: self.priority,
+                priority: if is_hedge {
+                    self.priority.max(Priority::Prefill)
+                } else {
+                    self.priority
+                },
                 origin: state.path.origin,
             };
             outbox.send_control(state.path.link, TransferMessage::Read(Box::new(read)));

@@ -15,6 +15,9 @@ const INITIAL_WINDOW: f64 = 12_000.0;
 const SCTP_WINDOW_GAIN: f64 = 0.5;
 const TCP_WINDOW_GAIN: f64 = 1.0;
 
+/// Least round trips over which a path's rate is measured.
+const CHECKPOINT_RTT_COUNT: f64 = 1.5;
+
 /// Assigns to a path the units whose index modulo `period` is in `residues`.
 ///
 /// Nodes that use the same affinities request the same blocks from the same server, which then
@@ -23,17 +26,14 @@ const TCP_WINDOW_GAIN: f64 = 1.0;
 pub struct Affinity {
     pub period: u32,
     pub residues: Range<u32>,
-    /// If false, the path may also take over the late units of other paths.
-    pub is_exclusive: bool,
+    /// The path takes over another path's unit only if that would arrive after this time. Its server
+    /// then fetches the unit too, which costs router egress.
+    pub exclusive_until: Timestamp,
 }
 
 impl Affinity {
-    pub fn for_lane(lane: usize, lane_count: usize) -> Self {
-        Self {
-            period: lane_count as u32,
-            residues: lane as u32..lane as u32 + 1,
-            is_exclusive: true,
-        }
+    pub fn for_lane(lane: usize, lane_count: usize, exclusive_until: Timestamp) -> Self {
+        Self { period: lane_count as u32, residues: lane as u32..lane as u32 + 1, exclusive_until }
     }
 
     pub fn contains(&self, blocks: BlockRange) -> bool {
@@ -71,11 +71,13 @@ pub(super) struct PathState {
     pub(super) delivered_bytes: u64,
     /// Time of the latest delivery, or of the request that ended an idle period.
     pub(super) progress_at: Timestamp,
-    /// The current period in which `queue` was never empty.
-    period_start: Timestamp,
+    /// Bytes and first window of the current period in which `queue` was never empty.
     period_bytes: f64,
     period_window: f64,
-    /// Observed over modeled transfer time.
+    /// Two earlier deliveries of the period, the older first: time and modeled duration.
+    checkpoints: [(Timestamp, f64); 2],
+    /// Observed over modeled transfer time since the older checkpoint. After a packet loss the
+    /// window stays small, so the recent rate predicts better than the period's mean.
     slowdown: f64,
 }
 
@@ -96,15 +98,15 @@ impl PathState {
             queue: Vec::new(),
             delivered_bytes: 0,
             progress_at: now,
-            period_start: now,
             period_bytes: 0.0,
+            checkpoints: [(now, 0.0); 2],
             slowdown: 1.0,
         }
     }
 
     pub(super) fn record_request(&mut self, now: Timestamp, unit_index: u32) {
         if self.queue.is_empty() {
-            (self.period_start, self.progress_at) = (now, now);
+            (self.checkpoints, self.progress_at) = ([(now, 0.0); 2], now);
             self.period_window +=
                 std::mem::take(&mut self.period_bytes) * self.path.get_window_gain();
         }
@@ -115,9 +117,14 @@ impl PathState {
         self.progress_at = now;
         self.delivered_bytes += byte_count as u64;
         self.period_bytes += byte_count as f64;
-        let elapsed = (now - self.period_start).as_secs_f64();
         let modeled = self.model_duration(self.period_window, self.period_bytes);
-        self.slowdown = (elapsed / modeled).max(0.1);
+        // Deliveries come in one burst per round trip, so a shorter interval would be noise.
+        if now - self.checkpoints[1].0 >= self.path.rtt.mul_f64(CHECKPOINT_RTT_COUNT) {
+            self.checkpoints = [self.checkpoints[1], (now, modeled)];
+        }
+        let (since, modeled_before) = self.checkpoints[0];
+        self.slowdown =
+            ((now - since).as_secs_f64() / (modeled - modeled_before).max(1e-6)).max(0.1);
     }
 
     /// Seconds from a request until `byte_count` bytes have arrived, with slow start from `window`.
@@ -150,15 +157,22 @@ impl PathState {
                 slowdown: self.slowdown,
             };
         }
-        let elapsed = (now - self.period_start).as_secs_f64();
-        let next_modeled =
-            self.model_duration(self.period_window, self.period_bytes + next_unit_bytes);
-        let overdue = (elapsed - next_modeled * self.slowdown).max(0.0);
+        let get_modeled = |byte_count| self.model_duration(self.period_window, byte_count);
+        let delivered_modeled =
+            if self.period_bytes > 0.0 { get_modeled(self.period_bytes) } else { 0.0 };
+        let next_modeled = get_modeled(self.period_bytes + next_unit_bytes);
+        let (since, modeled_before) = self.checkpoints[0];
+        let least_slowdown =
+            (now - since).as_secs_f64() / (next_modeled - modeled_before).max(1e-6);
+        let slowdown = self.slowdown.max(least_slowdown);
+        // The longer the next unit is overdue, the later it is expected.
+        let due_in = self.slowdown * (next_modeled - delivered_modeled)
+            - (now - self.progress_at).as_secs_f64();
         Forecast {
-            offset: overdue - elapsed,
+            offset: due_in.abs() - slowdown * next_modeled,
             window: self.period_window,
             base_bytes: self.period_bytes,
-            slowdown: self.slowdown.max(elapsed / next_modeled),
+            slowdown,
         }
     }
 

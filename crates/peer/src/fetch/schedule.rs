@@ -54,6 +54,7 @@ struct Candidate<'a> {
     state: &'a PathState,
     forecast: Forecast,
     reserved_s: f64,
+    exclusive_s: f64,
     planned_bytes: f64,
     queue_length: usize,
     /// Cleared once a planned unit is left unrequested, to keep requests in plan order.
@@ -63,6 +64,13 @@ struct Candidate<'a> {
 impl Candidate<'_> {
     fn predict_arrival(&self, unit: &Unit) -> f64 {
         self.state.predict_arrival(&self.forecast, self.planned_bytes + unit.get_byte_count())
+    }
+
+    /// A server that is still busy with its own units is as likely to be late as the other.
+    fn may_take_over(&self, current: Choice) -> bool {
+        current.arrival_s > self.exclusive_s
+            && self.state.delivered_bytes > 0
+            && self.state.queue.len() <= MIN_QUEUE_LENGTH
     }
 
     fn is_owner(&self, unit: &Unit) -> bool {
@@ -95,6 +103,7 @@ pub(super) fn plan_requests(
 ) -> Vec<(usize, u32)> {
     let mut planner =
         Planner { candidates: Vec::with_capacity(paths.len()), timing, requests: Vec::new() };
+    let get_offset_s = |time: Timestamp| (time.0 as f64 - now.0 as f64) / 1e6;
     let mut outstanding: Vec<Option<(Choice, u8)>> = vec![None; units.len()];
     for (path_index, state) in paths.iter().enumerate().filter(|(_, state)| !state.is_failed) {
         let next_unit_bytes =
@@ -103,7 +112,12 @@ pub(super) fn plan_requests(
             path_index,
             state,
             forecast: state.forecast(now, next_unit_bytes),
-            reserved_s: (state.path.reserved_until.0 as f64 - now.0 as f64) / 1e6,
+            reserved_s: get_offset_s(state.path.reserved_until),
+            exclusive_s: state
+                .path
+                .affinity
+                .as_ref()
+                .map_or(0.0, |affinity| get_offset_s(affinity.exclusive_until)),
             planned_bytes: 0.0,
             queue_length: state.queue.len(),
             can_request: state.path.expected_open_at.is_none() && state.paused_until <= now,
@@ -184,10 +198,9 @@ impl Planner<'_> {
             outstanding.or_else(|| owner.map(|(index, candidate)| create_choice(index, candidate)));
         let mut is_committed = best.is_some();
         for (index, candidate) in self.candidates.iter().enumerate() {
-            let affinity = candidate.state.path.affinity.as_ref();
-            let is_excluded = affinity
-                .is_some_and(|affinity| affinity.is_exclusive && !affinity.contains(unit.blocks));
-            if is_excluded || (outstanding.is_some() && candidate.state.queue.contains(&unit_index))
+            let is_foreign = candidate.state.path.affinity.is_some() && !candidate.is_owner(unit);
+            if (is_foreign && best.is_some_and(|current| !candidate.may_take_over(current)))
+                || (outstanding.is_some() && candidate.state.queue.contains(&unit_index))
             {
                 continue;
             }

@@ -23,8 +23,12 @@ const MAX_VIEWER_COUNT: usize = 48;
 /// Share of a cache's uplink that steady playback may use. The rest absorbs seeks.
 const PLAYBACK_SHARE: f64 = 0.45;
 
-/// A cache with more queued seek work than this takes no new viewer.
+/// A cache with more queued seek work, or more work in all, takes no new viewer.
+const MAX_BACKLOG: Duration = Duration::from_millis(150);
 const MAX_SEEK_BACKLOG: Duration = Duration::from_millis(60);
+
+/// Backlog that a cache may have beyond the limits, for each second of the router's own fills.
+const FILL_BACKLOG_WEIGHT: u32 = 2;
 
 /// A viewer that has not located a chunk for this long no longer counts toward a cache's load.
 const VIEWER_TIMEOUT: Duration = Duration::from_secs(8);
@@ -48,7 +52,8 @@ pub struct HotTitle {
 struct Cache {
     source: Source,
     viewers: Vec<(LinkId, Timestamp)>,
-    /// When the cache would finish the seeks that were sent to it.
+    /// When the cache would finish the seeks, and all reads, that were sent to it.
+    seeks_until: Timestamp,
     busy_until: Timestamp,
     /// The first of the two viewers whose reports retire the cache.
     reporter: Option<PeerId>,
@@ -71,8 +76,9 @@ pub(super) struct LaneRequest<'a> {
     pub(super) excluded_peers: &'a [PeerId],
     /// Holders of the hot pack. Their uplinks are needed to fill the caches.
     pub(super) holders: &'a [Source],
-    /// Bytes that the viewer needs at once, over all lanes.
-    pub(super) seek_bytes: u64,
+    /// Bytes that the viewer reads now, over all lanes.
+    pub(super) byte_count: u64,
+    pub(super) is_seek: bool,
     pub(super) playback_bytes_per_s: u64,
 }
 
@@ -83,8 +89,10 @@ pub(super) struct Assignment {
     pub(super) is_new: bool,
 }
 
-#[derive(Default)]
 pub(super) struct Lanes {
+    uplink_bytes_per_s: f64,
+    /// When this router would finish filling the caches that it has recruited for seeks.
+    fills_until: Timestamp,
     titles: BTreeMap<MerkleRoot, TitleLanes>,
     /// Peers that are not available as new caches: those in use, and retired ones until a time.
     unavailable: FxHashMap<PeerId, Option<Timestamp>>,
@@ -92,6 +100,20 @@ pub(super) struct Lanes {
 }
 
 impl Lanes {
+    pub(super) fn new(uplink_bytes_per_s: u64) -> Self {
+        Self {
+            uplink_bytes_per_s: uplink_bytes_per_s as f64,
+            fills_until: Timestamp::default(),
+            titles: BTreeMap::new(),
+            unavailable: FxHashMap::default(),
+            sharers: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn get_fill_backlog(&self, now: Timestamp) -> Duration {
+        self.fills_until - now
+    }
+
     pub(super) fn add_sharer(&mut self, context: &Context, id: PeerId, rtt_ms: u16) {
         let address = PeerAddress { id, gateway: context.network.get_router_id(), standby: None };
         self.sharers.insert(
@@ -119,6 +141,11 @@ impl Lanes {
         let mut recruits: Option<Vec<Source>> = None;
         let mut assignments = [None; LANE_COUNT];
         let mut is_complete = true;
+        // A new cache's fill competes with the fills in progress, so a busy cache may be the faster one.
+        let slack = FILL_BACKLOG_WEIGHT * self.get_fill_backlog(now);
+        let fill_duration = Duration::from_secs_f64(
+            request.byte_count as f64 / LANE_COUNT as f64 / self.uplink_bytes_per_s,
+        );
         for (lane, caches) in title.lanes.iter_mut().enumerate() {
             self.refresh_caches(context, caches);
             let current = request.current_lanes.get(lane).copied().flatten();
@@ -130,25 +157,26 @@ impl Lanes {
                 continue;
             }
             let index = current_index
-                .or_else(|| find_cache(now, caches, request, MAX_SEEK_BACKLOG))
+                .or_else(|| find_cache(now, caches, request, Some(slack)))
                 .or_else(|| {
                     let source = recruits
                         .get_or_insert_with(|| self.list_recruits(context, request))
                         .pop()?;
                     self.unavailable.insert(source.get_id(), None);
+                    self.fills_until = self.fills_until.max(now) + fill_duration;
                     // The cache may remember a parent from an earlier title.
                     let parent = Some(source.get_id());
                     caches.push(Cache {
                         source,
                         viewers: Vec::new(),
+                        seeks_until: now,
                         busy_until: now,
                         reporter: None,
                         parent,
                     });
                     Some(caches.len() - 1)
                 });
-            let Some(index) = index.or_else(|| find_cache(now, caches, request, Duration::MAX))
-            else {
+            let Some(index) = index.or_else(|| find_cache(now, caches, request, None)) else {
                 is_complete = false;
                 break;
             };
@@ -156,10 +184,15 @@ impl Lanes {
             let cache = &mut caches[index];
             cache.viewers.retain(|(link, _)| *link != request.link);
             cache.viewers.push((request.link, now));
-            let seek_s = request.seek_bytes as f64
-                / LANE_COUNT as f64
-                / cache.source.get_payload_bytes_per_s() as f64;
-            cache.busy_until = cache.busy_until.max(now) + Duration::from_secs_f64(seek_s);
+            let duration = Duration::from_secs_f64(
+                request.byte_count as f64
+                    / LANE_COUNT as f64
+                    / cache.source.get_payload_bytes_per_s() as f64,
+            );
+            cache.busy_until = cache.busy_until.max(now) + duration;
+            if request.is_seek {
+                cache.seeks_until = cache.seeks_until.max(now) + duration;
+            }
             assignments[lane] =
                 Some(Assignment { source: cache.source, is_new: current_index.is_none() });
         }
@@ -197,7 +230,7 @@ impl Lanes {
                 let is_holder =
                     request.holders.iter().any(|holder| holder.get_id() == source.get_id());
                 // Seconds for a seek while the cache serves a few others.
-                let transfer_s = request.playback_bytes_per_s.max(request.seek_bytes) as f64
+                let transfer_s = request.playback_bytes_per_s.max(request.byte_count) as f64
                     / source.get_payload_bytes_per_s() as f64;
                 let seek_s = SEEK_RTT_COUNT * source.get_rtt().as_secs_f64() + transfer_s;
                 // A sharing viewer's uplink is not measured, and its own playback has priority.
@@ -270,12 +303,13 @@ fn link_caches(context: &mut Context, caches: &mut [Cache]) {
     }
 }
 
-/// Returns the least busy cache that has room for the viewer.
+/// Returns the least busy cache that has room for the viewer, and whose backlog exceeds the limits
+/// by at most `slack`.
 fn find_cache(
     now: Timestamp,
     caches: &[Cache],
     request: &LaneRequest,
-    max_backlog: Duration,
+    slack: Option<Duration>,
 ) -> Option<usize> {
     let lane_bytes_per_s = request.playback_bytes_per_s as f64 / LANE_COUNT as f64;
     let has_room = |cache: &Cache| {
@@ -283,12 +317,17 @@ fn find_cache(
         viewer_count <= MAX_VIEWER_COUNT
             && viewer_count as f64 * lane_bytes_per_s
                 <= PLAYBACK_SHARE * cache.source.get_payload_bytes_per_s() as f64
-            && cache.busy_until - now <= max_backlog
+            && slack.is_none_or(|slack| {
+                cache.seeks_until - now <= MAX_SEEK_BACKLOG + slack
+                    && cache.busy_until - now <= MAX_BACKLOG + slack
+            })
             && id != request.viewer
             && !request.excluded_peers.contains(&id)
     };
     let candidates = caches.iter().enumerate().filter(|(_, cache)| has_room(cache));
     candidates
-        .min_by_key(|(_, cache)| (cache.busy_until.max(now), cache.viewers.len()))
+        .min_by_key(|(_, cache)| {
+            (cache.seeks_until.max(now), cache.busy_until.max(now), cache.viewers.len())
+        })
         .map(|(index, _)| index)
 }

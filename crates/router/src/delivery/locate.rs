@@ -16,7 +16,7 @@ use super::{Delivery, lanes::LaneRequest};
 use crate::{context::Context, network::Sender};
 
 /// A new channel delivers this much in four round trips, so a further one would gain little.
-const MIN_CHANNEL_BYTES: u32 = 96 * 1024;
+const MIN_CHANNEL_BYTES: u64 = 96 * 1024;
 const MAX_HOLDER_CHANNEL_COUNT: u64 = 4;
 
 impl Delivery {
@@ -108,7 +108,12 @@ impl Delivery {
             packs,
             lanes: Vec::new(),
             forwarded_offers: Vec::new(),
+            seek_deadline: self.relay.budget.get_seek_deadline(context.now)
+                + self.lanes.get_fill_backlog(context.now),
         };
+        if locate.mode != ReadMode::Prepare {
+            self.relay.budget.record_demand(count_bytes(&located.chunks));
+        }
         if !locate.lanes.is_empty() {
             self.assign_lanes(context, (link, peer), locate, &revision, &spans, &mut located);
         }
@@ -131,7 +136,8 @@ impl Delivery {
         located: &mut Located,
     ) {
         let Some(hot_index) = located.packs.iter().position(|pack| pack.is_hot) else { return };
-        let byte_count = located.chunks.iter().map(|chunk| u64::from(chunk.leaf.length)).sum();
+        let byte_count =
+            if locate.mode == ReadMode::Prepare { 0 } else { count_bytes(&located.chunks) };
         let request = LaneRequest {
             title_id: revision.get_header().get_title_id(),
             root: locate.root,
@@ -140,7 +146,8 @@ impl Delivery {
             current_lanes: &locate.lanes,
             excluded_peers: &locate.excluded_peers,
             holders: &located.packs[hot_index].holders,
-            seek_bytes: if locate.mode == ReadMode::Seek { byte_count } else { 0 },
+            byte_count,
+            is_seek: locate.mode == ReadMode::Seek,
             playback_bytes_per_s: estimate_bytes_per_s(revision),
         };
         let Some(assignments) = self.lanes.assign(context, &request) else {
@@ -177,7 +184,7 @@ fn choose_offer_targets(locate: &Locate, located: &Located) -> Vec<PeerAddress> 
             holders.push((source, 1));
         }
     }
-    let byte_count: u32 = located.chunks.iter().map(|chunk| chunk.leaf.length).sum();
+    let byte_count = count_bytes(&located.chunks);
     let is_seek = matches!(locate.mode, ReadMode::Seek | ReadMode::Prepare);
     let channel_count = if is_seek {
         locate.offers.len().min((byte_count / MIN_CHANNEL_BYTES) as usize)
@@ -195,6 +202,10 @@ fn choose_offer_targets(locate: &Locate, located: &Located) -> Vec<PeerAddress> 
         targets.push(source.address);
     }
     targets
+}
+
+fn count_bytes(chunks: &[LocatedChunk]) -> u64 {
+    chunks.iter().map(|chunk| u64::from(chunk.leaf.length)).sum()
 }
 
 fn check_limits(locate: &Locate) -> Result<(), Denial> {
@@ -251,7 +262,7 @@ fn send_prefetch(
     (pack, blocks): (PackRef, BlockRange),
 ) {
     let Some(link) = context.network.get_peer_link(cache.get_id()) else { return };
-    let affinity = Affinity::for_lane(lane, LANE_COUNT);
+    let affinity = Affinity::for_lane(lane, LANE_COUNT, context.now);
     let units = blocks.split_aligned(UNIT_BLOCK_COUNT).filter(|&unit| affinity.contains(unit));
     let slices = units.take((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize).collect();
     let read = Read {

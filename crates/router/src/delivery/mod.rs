@@ -2,6 +2,7 @@
 
 mod access;
 mod announce;
+mod budget;
 mod heat;
 mod lanes;
 mod locate;
@@ -20,6 +21,9 @@ use self::{
     signaling::ProbeTargets,
 };
 use crate::{CatalogToken, RouterConfig, context::Context, network::Sender};
+
+/// Sizes the cache and the relay limits if no uplink is configured: 1 Gbit/s.
+const DEFAULT_UPLINK_BYTES_PER_S: u64 = 125_000_000;
 
 /// Period at which expired heat, lanes and announcements are removed.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -64,13 +68,15 @@ pub(crate) struct Delivery {
 
 impl Delivery {
     pub(crate) fn new(config: &RouterConfig) -> Self {
+        let uplink_bytes_per_s =
+            config.uplink_bytes_per_s.unwrap_or(DEFAULT_UPLINK_BYTES_PER_S).max(1);
         Self {
             access: Access::default(),
             announcements: Announcements::default(),
             heat: Heat::default(),
-            lanes: Lanes::default(),
+            lanes: Lanes::new(uplink_bytes_per_s),
             probe_targets: ProbeTargets::default(),
-            relay: Relay::new(config.uplink_bytes_per_s),
+            relay: Relay::new(uplink_bytes_per_s),
             sweep_at: Timestamp::default(),
             statistics: DeliveryStatistics::default(),
         }

@@ -1,21 +1,21 @@
 //! Relays blocks for peers that have no data channel, and caches hot blocks in memory.
 //!
-//! A holder is always read through its gateway, which merges equal reads. All routers stripe a hot
-//! range over the holders in the same way, so each block leaves a holder once for the cluster.
+//! A holder is read through its own routers, which merge equal reads. All routers stripe a hot
+//! range over those paths in the same way, so each block leaves a holder once for the cluster.
 
 use std::time::Duration;
 
 use blindcast_format::{BLOCK_LENGTH, PackRef};
 use blindcast_peer::{Affinity, FetchEvent, FetchId, Fetcher, Path, Proxy};
 use blindcast_protocol::{
-    LinkId, Message, Outbox, Output, PeerAddress, Priority, Timestamp,
+    LinkId, Message, Outbox, Output, Priority, RouterId, Timestamp,
     session::Role,
     signal::Source,
     transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 use rustc_hash::FxHashMap;
 
-use super::access::Access;
+use super::{access::Access, budget::EgressBudget};
 use crate::context::Context;
 
 /// Carries this router's own reads of its tabs to its proxy, where they merge with other routers'.
@@ -24,14 +24,15 @@ const LOOPBACK: LinkId = LinkId(0);
 /// The cache holds this many seconds of egress.
 const CACHE_DURATION_S: u64 = 2;
 
-/// Sizes the cache and the relay limits if no uplink is configured: 1 Gbit/s.
-const DEFAULT_UPLINK_BYTES_PER_S: u64 = 125_000_000;
-
 /// Concurrent fetches above which reads are refused as `Busy`.
 const MAX_FILL_COUNT: usize = 8192;
 
 /// Units over which a hot range is divided among its holders.
-const HOLDER_STRIPE_PERIOD: u32 = 16;
+const HOLDER_STRIPE_PERIOD: u32 = 32;
+
+/// A hot block is read from a second holder only if it would arrive later than this, because the
+/// copy costs another router its egress.
+const HOLDER_HEDGE_DELAY: Duration = Duration::from_millis(400);
 
 /// A fill that makes no progress for this long fails. Its reader usually cancels it earlier.
 const FILL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -77,19 +78,20 @@ pub(super) struct Relay {
     outbox: Outbox,
     uplink_bytes_per_s: u64,
     allowances: FxHashMap<LinkId, SessionAllowances>,
+    pub(super) budget: EgressBudget,
     pub(super) viewer_bytes: u64,
     pub(super) repair_bytes: u64,
 }
 
 impl Relay {
-    pub(super) fn new(uplink_bytes_per_s: Option<u64>) -> Self {
-        let uplink_bytes_per_s = uplink_bytes_per_s.unwrap_or(DEFAULT_UPLINK_BYTES_PER_S).max(1);
+    pub(super) fn new(uplink_bytes_per_s: u64) -> Self {
         Self {
             proxy: Proxy::new((CACHE_DURATION_S * uplink_bytes_per_s) as usize),
             fetcher: Fetcher::default(),
             outbox: Outbox::default(),
             uplink_bytes_per_s,
             allowances: FxHashMap::default(),
+            budget: EgressBudget::new(uplink_bytes_per_s),
             viewer_bytes: 0,
             repair_bytes: 0,
         }
@@ -176,6 +178,9 @@ impl Relay {
         {
             read.priority = Priority::Playback;
         }
+        // A block for another router serves all of that router's caches, so it must not share the
+        // uplink equally with each cache here.
+        read.priority = read.priority.max(Priority::Seek);
         // A tab that reads one holder is repairing, which must not delay viewers.
         if session.role == Role::Tab && read.origin != ReadOrigin::Upstream {
             read.priority = Priority::Bulk;
@@ -230,12 +235,13 @@ impl Relay {
                         ..
                     } = &output
                     {
-                        let total = if *priority == Priority::Bulk {
-                            &mut self.repair_bytes
+                        let byte_count = slice.payload.len();
+                        if *priority == Priority::Bulk {
+                            self.repair_bytes += byte_count as u64;
                         } else {
-                            &mut self.viewer_bytes
-                        };
-                        *total += slice.payload.len() as u64;
+                            self.viewer_bytes += byte_count as u64;
+                            self.budget.record_egress(context.now, byte_count);
+                        }
                     }
                     context.network.push_output(output);
                 }
@@ -305,36 +311,35 @@ fn build_paths(
         holders.retain(|holder| !holder.is_fallback);
     }
     holders.sort_by_key(Source::get_id);
-    let total_rate: u64 = holders.iter().map(Source::get_payload_bytes_per_s).sum();
+    // Both routers of a holder carry a part of its share, which spreads their egress.
+    let mut paths = Vec::new();
+    for holder in &holders {
+        let routers = [Some(holder.address.gateway), holder.address.standby].into_iter().flatten();
+        let links: Vec<LinkId> = routers.filter_map(|router| find_link(context, router)).collect();
+        paths.extend(links.iter().map(|&link| Path {
+            bytes_per_s: holder.get_payload_bytes_per_s() / links.len() as u64,
+            ..create_path(link, ReadOrigin::Relay(holder.address), holder)
+        }));
+    }
+    let total_rate: u64 = paths.iter().map(|path| path.bytes_per_s).sum();
     let get_residue = |rate: u64| {
         ((rate * u64::from(HOLDER_STRIPE_PERIOD) + total_rate / 2) / total_rate.max(1)) as u32
     };
     let mut preceding_rate = 0;
-    let paths = holders.iter().filter_map(|holder| {
+    for path in &mut paths {
         let start = get_residue(preceding_rate);
-        preceding_rate += holder.get_payload_bytes_per_s();
-        let affinity = Affinity {
-            period: HOLDER_STRIPE_PERIOD,
-            residues: start..get_residue(preceding_rate),
-            is_exclusive: false,
-        };
-        let link = find_gateway_link(context, &holder.address)?;
-        Some(Path {
-            affinity: Some(affinity),
-            ..create_path(link, ReadOrigin::Relay(holder.address), holder)
-        })
-    });
-    paths.collect()
+        preceding_rate += path.bytes_per_s;
+        let (residues, exclusive_until) =
+            (start..get_residue(preceding_rate), context.now + HOLDER_HEDGE_DELAY);
+        path.affinity = Some(Affinity { period: HOLDER_STRIPE_PERIOD, residues, exclusive_until });
+    }
+    paths
 }
 
-/// Returns the link to the peer's gateway, or to its standby if the gateway is dead.
-fn find_gateway_link(context: &Context, address: &PeerAddress) -> Option<LinkId> {
-    let get_link = |router| {
-        if router == context.network.get_router_id() {
-            Some(LOOPBACK)
-        } else {
-            context.network.get_router_link(router)
-        }
-    };
-    get_link(address.gateway).or_else(|| get_link(address.standby?))
+fn find_link(context: &Context, router: RouterId) -> Option<LinkId> {
+    if router == context.network.get_router_id() {
+        Some(LOOPBACK)
+    } else {
+        context.network.get_router_link(router)
+    }
 }

@@ -1,0 +1,60 @@
+//! Rations router egress among the viewers who could also use data channels.
+//!
+//! A viewer relays the bytes that its channels would deliver after a deadline. The router raises
+//! that deadline as its egress exceeds a share of the demand, so the share goes to the slowest
+//! seeks, whatever the links and bitrates are (journal/relay-deadline.md).
+
+use std::time::Duration;
+
+use blindcast_protocol::Timestamp;
+
+/// Bytes that the router may send for each byte that its viewers request.
+const EGRESS_SHARE: f64 = 0.07;
+
+/// The credit is limited to this much egress, which averages over many seeks.
+const MAX_CREDIT_DURATION: Duration = Duration::from_secs(2);
+
+/// The deadline with full credit, and its increase as the credit runs out.
+const MIN_DEADLINE: Duration = Duration::from_millis(420);
+const DEADLINE_RANGE: Duration = Duration::from_millis(200);
+
+/// A queue at the router makes a relay slower, and delays the viewers that have no other path.
+const MAX_BACKLOG: Duration = Duration::from_millis(500);
+
+pub(super) struct EgressBudget {
+    uplink_bytes_per_s: f64,
+    /// From 0 to 1.
+    credit: f64,
+    /// When the uplink will have sent the bytes so far.
+    busy_until: Timestamp,
+}
+
+impl EgressBudget {
+    pub(super) fn new(uplink_bytes_per_s: u64) -> Self {
+        Self {
+            uplink_bytes_per_s: uplink_bytes_per_s as f64,
+            credit: 0.5,
+            busy_until: Timestamp::default(),
+        }
+    }
+
+    fn add_credit(&mut self, byte_count: f64) {
+        let max_credit_bytes = self.uplink_bytes_per_s * MAX_CREDIT_DURATION.as_secs_f64();
+        self.credit = (self.credit + byte_count / max_credit_bytes).clamp(0.0, 1.0);
+    }
+
+    pub(super) fn record_demand(&mut self, byte_count: u64) {
+        self.add_credit(EGRESS_SHARE * byte_count as f64);
+    }
+
+    pub(super) fn record_egress(&mut self, now: Timestamp, byte_count: usize) {
+        self.add_credit(-(byte_count as f64));
+        let duration = Duration::from_secs_f64(byte_count as f64 / self.uplink_bytes_per_s);
+        self.busy_until = (self.busy_until.max(now) + duration).min(now + MAX_BACKLOG);
+    }
+
+    /// Returns the time from the start of a seek after which its bytes may be relayed.
+    pub(super) fn get_seek_deadline(&self, now: Timestamp) -> Duration {
+        MIN_DEADLINE + DEADLINE_RANGE.mul_f64(1.0 - self.credit) + (self.busy_until - now)
+    }
+}
