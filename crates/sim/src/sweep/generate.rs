@@ -24,7 +24,7 @@ const UPLOAD_DURATION_S: f64 = 24.0;
 const RESTART_ALLOWANCE_S: f64 = 5.0;
 
 /// Seconds before a fault in which a seek may start and still be in progress when it strikes.
-pub(super) const IN_FLIGHT_S: f64 = 2.0;
+const IN_FLIGHT_S: f64 = 2.0;
 
 /// The situation that a scenario provokes, on top of churn, seeks and router faults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]

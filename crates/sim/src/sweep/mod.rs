@@ -1,24 +1,17 @@
 //! Small randomized fault scenarios with real bytes, one per seed.
 //!
-//! Any violation and any failed upload fails the seed, with one exception: see
-//! [`SILENT_MAJORITY_ALLOWANCE_S`].
+//! Any violation and any failed upload fails the seed.
 
 mod generate;
 
 use std::{collections::BTreeMap, fmt, ops::Range};
 
-use blindcast_harness::{Report, Scenario, report::Promise, scenario::Fault};
+use blindcast_harness::Report;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use self::generate::IN_FLIGHT_S;
 pub use self::generate::{Theme, generate_scenario};
 use crate::{Options, simulate};
-
-/// Seconds after a majority of the routers goes silent in which a late seek is reported without
-/// failing the seed. A pack's holders may have lost both of their routers, and only their ping
-/// timeouts tell them. This is a known limit of P4.
-const SILENT_MAJORITY_ALLOWANCE_S: f64 = 12.0;
 
 #[derive(Debug, Default, Serialize)]
 pub struct SweepReport {
@@ -26,8 +19,6 @@ pub struct SweepReport {
     /// For each occurrence, the number of seeds in which it happened.
     pub coverage: BTreeMap<&'static str, usize>,
     pub seek_count: usize,
-    /// Seeks that broke P4 just after a majority of the routers went silent.
-    pub tolerated_seek_count: usize,
     pub failures: Vec<SweepFailure>,
 }
 
@@ -43,15 +34,8 @@ pub fn run_sweep(seeds: Range<u64>) -> SweepReport {
     let results: Vec<_> = seeds.into_par_iter().map(|seed| (seed, run_seed(seed))).collect();
     let mut sweep = SweepReport { seed_count: results.len(), ..SweepReport::default() };
     for (seed, result) in results {
-        let problems = match &result {
-            Ok(report) => {
-                let tolerated_count = count_tolerated_seeks(&generate_scenario(seed), report);
-                sweep.seek_count += report.seek.figures.count;
-                sweep.tolerated_seek_count += tolerated_count;
-                list_problems(report, tolerated_count)
-            }
-            Err(error) => vec![error.clone()],
-        };
+        let problems = result.as_ref().map_or_else(|error| vec![error.clone()], list_problems);
+        sweep.seek_count += result.as_ref().map_or(0, |report| report.seek.figures.count);
         for (name, has_occurred) in result.iter().flat_map(list_occurrences) {
             *sweep.coverage.entry(name).or_default() += usize::from(has_occurred);
         }
@@ -70,26 +54,10 @@ fn run_seed(seed: u64) -> Result<Report, String> {
     }
 }
 
-fn count_tolerated_seeks(scenario: &Scenario, report: &Report) -> usize {
-    let is_tolerated = |at_s: &&f64| {
-        scenario.faults.iter().any(|fault| match fault {
-            Fault::PauseRouter(fault) | Fault::PartitionRouter(fault) => {
-                2 * fault.count > scenario.routers.count
-                    && (-IN_FLIGHT_S..SILENT_MAJORITY_ALLOWANCE_S).contains(&(**at_s - fault.at_s))
-            }
-            _ => false,
-        })
-    };
-    report.seek.over_2s_at_s.iter().filter(is_tolerated).count()
-}
-
-fn list_problems(report: &Report, tolerated_seek_count: usize) -> Vec<String> {
+fn list_problems(report: &Report) -> Vec<String> {
     let violations = report
         .violations
         .iter()
-        .filter(|(promise, count, _)| {
-            *promise != Promise::P4 || *count > tolerated_seek_count as u64
-        })
         .map(|(promise, count, examples)| format!("{promise:?} ({count}): {}", examples[0]));
     let missing_count = report.harness.missing_seek_count;
     let incomplete = (missing_count > 0).then(|| format!("{missing_count} seeks did not end"));
@@ -124,11 +92,10 @@ impl fmt::Display for SweepReport {
         for (name, count) in &self.coverage {
             writeln!(formatter, "{name}: {count} seeds")?;
         }
-        let (late_count, seek_count) = (self.tolerated_seek_count, self.seek_count);
+        let (failure_count, Self { seed_count, seek_count, .. }) = (self.failures.len(), self);
         writeln!(
             formatter,
-            "{late_count} of {seek_count} seeks broke P4 after most routers went silent"
-        )?;
-        writeln!(formatter, "{} of {} seeds failed", self.failures.len(), self.seed_count)
+            "{failure_count} of {seed_count} seeds failed, with {seek_count} seeks in all"
+        )
     }
 }
