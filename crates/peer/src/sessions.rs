@@ -23,10 +23,14 @@ const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(100);
 
 /// Silence after which the gateway, and the standby, is pinged.
 const PING_INTERVALS: [Duration; SESSION_COUNT] = [Duration::from_secs(5), Duration::from_secs(30)];
-const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Ping timeout for a router that has already left a request unanswered.
-const SUSPECT_PING_TIMEOUT: Duration = Duration::from_secs(1);
+/// Added to a router's own ping interval, for its timer's granularity.
+const PING_INTERVAL_MARGIN: Duration = Duration::from_millis(150);
+
+/// A ping is overdue after two round trips and this margin. If every session's ping is overdue, all
+/// other routers are tried at once, and the first that answers replaces the sessions.
+const PING_OVERDUE_MARGIN: Duration = Duration::from_millis(100);
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A degraded standby is replaced after this time if another router is known.
 const DEGRADED_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,8 +62,11 @@ pub(crate) struct Session {
     pub(crate) rtt: Duration,
     url: String,
     received_at: Timestamp,
-    /// Send time and deadline of the unanswered ping.
-    ping: Option<(Timestamp, Timestamp)>,
+    /// The router's promise from `SessionMessage::PingInterval`.
+    router_ping_interval: Option<Duration>,
+    /// Send time of the unanswered ping.
+    pinged_at: Option<Timestamp>,
+    is_overdue: bool,
     /// When a degraded session is next considered for replacement.
     degraded_check_at: Option<Timestamp>,
 }
@@ -136,15 +143,13 @@ impl Sessions {
     /// Records traffic on `link`. Returns its router if it belongs to a session.
     pub(crate) fn record_traffic(&mut self, now: Timestamp, link: LinkId) -> Option<RouterId> {
         let session = self.sessions.iter_mut().find(|session| session.link == link)?;
-        session.received_at = now;
+        (session.received_at, session.is_overdue) = (now, false);
         Some(session.router)
     }
 
-    /// Pings `router` with a short timeout.
-    pub(crate) fn suspect_router(&mut self, now: Timestamp, router: RouterId, outbox: &mut Outbox) {
-        if let Some(session) = self.sessions.iter_mut().find(|session| session.router == router) {
-            session.send_ping(now, SUSPECT_PING_TIMEOUT + 2 * session.rtt, outbox);
-        }
+    /// Pings both routers, because they may have failed together.
+    pub(crate) fn check_routers(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        self.sessions.iter_mut().for_each(|session| session.send_ping(now, outbox));
     }
 
     /// Returns the router's reason if `message` refuses the session.
@@ -174,9 +179,13 @@ impl Sessions {
             }
             SessionMessage::Pong { .. } => {
                 let session = self.sessions.iter_mut().find(|session| session.link == link)?;
-                let (sent_at, _) = session.ping.take()?;
+                let sent_at = session.pinged_at.take()?;
                 // The lowest recent sample excludes queueing delay; the factor forgets old routes.
                 session.rtt = (now - sent_at).min(session.rtt.mul_f64(1.25));
+            }
+            SessionMessage::PingInterval(interval) => {
+                let session = self.sessions.iter_mut().find(|session| session.link == link)?;
+                session.router_ping_interval = Some(interval);
             }
             SessionMessage::Hello(_) => {}
         }
@@ -194,6 +203,9 @@ impl Sessions {
             && let Some((router, hello_at)) = self.attempts[index].hello
         {
             let Attempt { url, .. } = self.attempts.remove(index);
+            while let Some(overdue) = self.sessions.iter().find(|session| session.is_overdue) {
+                self.close(now, overdue.link, "ping timed out", outbox);
+            }
             if self.sessions.len() == SESSION_COUNT
                 || self.sessions.iter().any(|session| session.router == router)
             {
@@ -217,7 +229,9 @@ impl Sessions {
                 rtt,
                 url,
                 received_at: now,
-                ping: None,
+                router_ping_interval: None,
+                pinged_at: None,
+                is_overdue: false,
                 degraded_check_at: None,
             });
         }
@@ -307,10 +321,16 @@ impl Sessions {
         }
     }
 
+    fn is_cut_off(&self) -> bool {
+        !self.sessions.is_empty() && self.sessions.iter().all(|session| session.is_overdue)
+    }
+
     fn list_unused_candidates(&self) -> impl Iterator<Item = &Candidate> {
         // With no healthy session, no report of a dead router is trustworthy.
-        let is_view_trusted =
-            self.sessions.iter().any(|session| session.degraded_check_at.is_none());
+        let is_view_trusted = self
+            .sessions
+            .iter()
+            .any(|session| session.degraded_check_at.is_none() && !session.is_overdue);
         self.candidates.iter().filter(move |candidate| {
             (candidate.is_live || !is_view_trusted)
                 && !self.sessions.iter().any(|session| session.url == candidate.url)
@@ -330,7 +350,7 @@ impl Sessions {
             self.connect_at = hedge_at.filter(|hedge_at| *hedge_at > now);
             let is_complete = !self.sessions.is_empty()
                 && self.sessions.len() + self.attempts.len() >= SESSION_COUNT;
-            if is_complete || self.connect_at.is_some() {
+            if (is_complete && !self.is_cut_off()) || self.connect_at.is_some() {
                 return;
             }
             let ready = self.list_unused_candidates().filter(|candidate| candidate.retry_at <= now);
@@ -356,18 +376,16 @@ impl Sessions {
             expired_attempts.map(|attempt| (attempt.link, "connection timed out")).collect();
         let has_alternative = self.list_unused_candidates().next().is_some();
         for (index, session) in self.sessions.iter_mut().enumerate() {
-            match session.ping {
-                // Any message that arrived after the ping shows that the router is running.
-                Some((sent_at, deadline)) if deadline <= now && session.received_at > sent_at => {
-                    session.ping = None
+            if session.get_ping_timeout(index) <= now {
+                match session.pinged_at {
+                    None => session.send_ping(now, outbox),
+                    // Any message that arrived after the ping shows that the router is running.
+                    Some(pinged_at) if session.received_at > pinged_at => session.pinged_at = None,
+                    Some(_) if session.is_overdue => {
+                        failures.push((session.link, "ping timed out"))
+                    }
+                    Some(_) => session.is_overdue = true,
                 }
-                Some((_, deadline)) if deadline <= now => {
-                    failures.push((session.link, "ping timed out"))
-                }
-                None if session.received_at + PING_INTERVALS[index] <= now => {
-                    session.send_ping(now, PING_TIMEOUT, outbox)
-                }
-                _ => {}
             }
             if session.degraded_check_at.is_some_and(|check_at| check_at <= now) {
                 session.degraded_check_at = Some(now + DEGRADED_TIMEOUT);
@@ -375,6 +393,9 @@ impl Sessions {
                     failures.push((session.link, "router is degraded"));
                 }
             }
+        }
+        if self.sessions.iter().any(|session| session.is_overdue) {
+            self.check_routers(now, outbox);
         }
         for (link, reason) in failures {
             self.close(now, link, reason, outbox);
@@ -388,15 +409,10 @@ impl Sessions {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
-        let session_timeouts =
-            self.sessions.iter().zip(PING_INTERVALS).map(|(session, ping_interval)| {
-                let ping_timeout = session
-                    .ping
-                    .map_or(session.received_at + ping_interval, |(_, deadline)| deadline);
-                session
-                    .degraded_check_at
-                    .map_or(ping_timeout, |check_at| check_at.min(ping_timeout))
-            });
+        let session_timeouts = self.sessions.iter().enumerate().map(|(index, session)| {
+            let ping_timeout = session.get_ping_timeout(index);
+            session.degraded_check_at.map_or(ping_timeout, |check_at| check_at.min(ping_timeout))
+        });
         let attempt_timeouts =
             self.attempts.iter().map(|attempt| attempt.started_at + CONNECT_TIMEOUT);
         session_timeouts.chain(attempt_timeouts).chain(self.connect_at).min()
@@ -404,10 +420,20 @@ impl Sessions {
 }
 
 impl Session {
-    fn send_ping(&mut self, now: Timestamp, timeout: Duration, outbox: &mut Outbox) {
-        if self.ping.is_none() {
-            self.ping = Some((now, now + timeout));
+    fn send_ping(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        if self.pinged_at.is_none() {
+            self.pinged_at = Some(now);
             outbox.send_control(self.link, SessionMessage::Ping { sequence: 0 });
+        }
+    }
+
+    /// Returns when the next ping is due, overdue or failed. `index` is 0 for the gateway.
+    fn get_ping_timeout(&self, index: usize) -> Timestamp {
+        match (self.pinged_at, self.router_ping_interval.filter(|_| index == 0)) {
+            (Some(pinged_at), _) if self.is_overdue => pinged_at + PING_TIMEOUT + 2 * self.rtt,
+            (Some(pinged_at), _) => pinged_at + PING_OVERDUE_MARGIN + 2 * self.rtt,
+            (None, Some(interval)) => self.received_at + interval + PING_INTERVAL_MARGIN + self.rtt,
+            (None, None) => self.received_at + PING_INTERVALS[index],
         }
     }
 }

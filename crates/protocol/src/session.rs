@@ -3,6 +3,8 @@
 //! A peer (tab, archive node, viewer or uploader) keeps sessions with two routers: its gateway and
 //! a standby. Both deliver signaling and reads to it.
 
+use std::time::Duration;
+
 use blindcast_format::{ClusterId, PeerId, Signable, Signed};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +49,8 @@ pub enum SessionMessage {
     Pong {
         sequence: u32,
     },
+    /// From a router: it pings this session after that much silence, so longer silence is a failure.
+    PingInterval(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -101,8 +101,8 @@ impl Reader {
                 self.fail_read(read, error);
                 continue;
             }
-            if let Some((router, _)) = active.asked_router {
-                self.endpoint.suspect_router(now, router);
+            if active.asked_router.is_some() {
+                self.endpoint.check_routers(now);
             }
             self.send_locate(now, read);
         }

@@ -22,7 +22,7 @@ const MAX_SEEK_DEADLINE: Duration = Duration::from_millis(1200);
 const PLAYBACK_DEADLINE: Duration = Duration::from_millis(1500);
 
 /// A failed attempt is repeated until this time after the start.
-const INTERACTIVE_RETRY_DURATION: Duration = Duration::from_secs(4);
+const INTERACTIVE_RETRY_DURATION: Duration = Duration::from_secs(6);
 const DOWNLOAD_RETRY_DURATION: Duration = Duration::from_secs(20);
 
 /// Chunks that are at most this many blocks apart in a pack are fetched as one range.

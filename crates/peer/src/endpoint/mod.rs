@@ -241,9 +241,9 @@ impl Endpoint {
         self.outbox.push(output);
     }
 
-    /// Replaces `router` unless it answers a ping soon.
-    pub fn suspect_router(&mut self, now: Timestamp, router: RouterId) {
-        self.sessions.suspect_router(now, router, &mut self.outbox);
+    /// Replaces the routers that do not answer a ping soon.
+    pub fn check_routers(&mut self, now: Timestamp) {
+        self.sessions.check_routers(now, &mut self.outbox);
     }
 
     /// Keeps `offer_count` offers ready, so that a seek does not wait for their creation.

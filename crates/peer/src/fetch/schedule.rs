@@ -15,6 +15,10 @@ use super::path::{Forecast, PathState};
 /// Paths that may have one unit outstanding at once.
 const MAX_COPY_COUNT: u8 = 3;
 
+/// A path that is silent for this many times the least gain no longer counts toward that limit.
+/// Otherwise several channels to one departed holder would block a unit until they time out.
+const SILENCE_GAIN_COUNT: u32 = 10;
+
 /// Units that a path may always have outstanding, so that it is never idle for a round trip.
 const MIN_QUEUE_LENGTH: usize = 2;
 
@@ -129,7 +133,7 @@ pub(super) fn plan_requests(
             let choice =
                 Choice { arrival_s, reserved_s: candidate.reserved_s, candidate_index: None };
             let (best, copy_count) = outstanding[unit_index as usize].get_or_insert((choice, 0));
-            *copy_count += 1;
+            *copy_count += u8::from(now - state.progress_at < SILENCE_GAIN_COUNT * timing.min_gain);
             if arrival_s < best.arrival_s {
                 *best = choice;
             }

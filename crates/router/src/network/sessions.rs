@@ -11,8 +11,11 @@ use blindcast_protocol::{
 
 use super::{Link, Network, NetworkEvent, Sender};
 
-/// Idle time after which a monitored session is pinged. Pings are a third of the control messages.
-const MONITORED_PING_INTERVAL: Duration = Duration::from_millis(1500);
+/// Idle time after which a monitored session is pinged, for each started thousand of sessions and
+/// at most. A tab notices that both of its routers are silent only after this interval, and pings
+/// are a third of the control messages.
+const MONITORED_PING_INTERVAL_STEP: Duration = Duration::from_millis(250);
+const MAX_MONITORED_PING_INTERVAL: Duration = Duration::from_millis(1500);
 
 /// Idle time after which any other session is pinged, only to release those of vanished peers.
 const PING_INTERVAL: Duration = Duration::from_secs(60);
@@ -36,6 +39,8 @@ pub(crate) struct Session {
     /// Lowest recent round-trip time; `None` until the first pong.
     pub(crate) rtt: Option<Duration>,
     is_monitored: bool,
+    /// The value in the latest `SessionMessage::PingInterval`.
+    ping_interval: Duration,
     is_silent: bool,
     last_received: Timestamp,
     last_ping: Timestamp,
@@ -53,7 +58,7 @@ impl Network {
         session.is_monitored = is_monitored;
         if is_monitored {
             self.send_ping(now, link);
-            self.schedule_check(link, now + MONITORED_PING_INTERVAL);
+            self.schedule_check(link, now + MONITORED_PING_INTERVAL_STEP);
         }
     }
 
@@ -84,6 +89,7 @@ impl Network {
             remote_ip,
             rtt: None,
             is_monitored: false,
+            ping_interval: PING_INTERVAL,
             is_silent: false,
             last_received: now,
             last_ping: now,
@@ -125,7 +131,7 @@ impl Network {
         }
         if std::mem::take(&mut session.is_silent) {
             self.events.push_back(NetworkEvent::SilenceChanged { link, is_silent: false });
-            self.schedule_check(link, now + MONITORED_PING_INTERVAL);
+            self.schedule_check(link, now + MONITORED_PING_INTERVAL_STEP);
         }
         match message {
             Message::Session(SessionMessage::Ping { sequence }) => {
@@ -138,11 +144,17 @@ impl Network {
     }
 
     pub(super) fn check_session(&mut self, now: Timestamp, link: LinkId) {
+        let step_count = self.peer_links.len().div_ceil(1000) as u32;
+        let monitored_interval =
+            (MONITORED_PING_INTERVAL_STEP * step_count).min(MAX_MONITORED_PING_INTERVAL);
         let Some(Link::Session(session)) = self.links.get_mut(&link) else { return };
         if now < session.next_check {
             return;
         }
-        let interval = if session.is_monitored { MONITORED_PING_INTERVAL } else { PING_INTERVAL };
+        let interval = if session.is_monitored { monitored_interval } else { PING_INTERVAL };
+        if std::mem::replace(&mut session.ping_interval, interval) != interval {
+            self.outbox.send_control(link, SessionMessage::PingInterval(interval));
+        }
         // Pongs that arrived while this process did not run are still unread.
         let wait_start = session.last_ping.max(self.last_stall.unwrap_or_default());
         let next_check = if !session.is_pong_pending {
@@ -151,10 +163,10 @@ impl Network {
                 due
             } else {
                 self.send_ping(now, link);
-                now + PONG_TIMEOUT
+                now + interval.min(PONG_TIMEOUT)
             }
         } else if now - wait_start < PONG_TIMEOUT {
-            wait_start + PONG_TIMEOUT
+            (wait_start + PONG_TIMEOUT).min(now + interval)
         } else if now - wait_start < CLOSE_TIMEOUT {
             if session.is_monitored && !std::mem::replace(&mut session.is_silent, true) {
                 self.events.push_back(NetworkEvent::SilenceChanged { link, is_silent: true });
