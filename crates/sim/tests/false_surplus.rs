@@ -60,9 +60,9 @@ fn no_honest_replica_is_deleted_in_favor_of_discarded_ones() {
         kind: EventKind::RevisionSaved { packs: describe_saved_packs(&revision, false) },
     });
 
-    for index in HONEST_COUNT..HONEST_COUNT + DISCARDING_COUNT {
-        plan.tabs[index].behavior = Behavior::Discard;
-        world.set_behavior(hosts[index], Behavior::Discard);
+    for (tab, &host) in plan.tabs.iter_mut().zip(&hosts).skip(HONEST_COUNT).take(DISCARDING_COUNT) {
+        tab.behavior = Behavior::Discard;
+        world.set_behavior(host, Behavior::Discard);
     }
     world.control(hosts[HONEST_COUNT + DISCARDING_COUNT], Control::Stop { is_silent: false });
     world.run_for(Duration::from_secs(120));
