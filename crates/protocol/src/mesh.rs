@@ -167,7 +167,8 @@ pub struct Placement {
     pub method: PlacementMethod,
     /// The pack is saved and has at most one counted holder.
     pub is_urgent: bool,
-    pub allows_relay_only_tab: bool,
+    /// Better tabs are lacking: a relay-only tab may copy the pack, and a slow one reconstruct it.
+    pub allows_any_tab: bool,
     /// Failed attempts so far. Each one doubles the timeout.
     pub attempt_count: u8,
 }

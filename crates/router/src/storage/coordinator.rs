@@ -13,7 +13,7 @@ use blindcast_catalog::PackStatus;
 use blindcast_format::PackSerial;
 use blindcast_protocol::{
     RouterId, Timestamp,
-    mesh::{Placement, PlacementMethod, PlacementOutcome, RouterRequest},
+    mesh::{Placement, PlacementMethod, PlacementOutcome, RouterRequest, TabRecord},
     signal::Source,
     storage::REPLICA_COUNT,
 };
@@ -24,6 +24,7 @@ use super::{
     capacity::Capacity,
     pack_table::{PackEntry, PackState},
     partitions::Partitions,
+    placement::UplinkProfile,
     scheduler::{GatewayChoice, GatewayScheduler},
 };
 use crate::deadlines::DeadlineQueue;
@@ -36,8 +37,8 @@ const MAX_REJECTION_DELAY: Duration = Duration::from_secs(1);
 const OFFER_LIFETIME: Duration = Duration::from_secs(3);
 const MAX_UPLOADER_COUNT: usize = 4;
 
-/// Placements that found no tab, after which a relay-only tab is acceptable.
-const RELAY_REJECTION_COUNT: u8 = 4;
+/// Placements that found no tab, after which any tab is acceptable.
+const MAX_SELECTIVE_REJECTION_COUNT: u8 = 4;
 
 /// Failed attempts after which a pack with no replica no longer precedes the others.
 const MAX_LEADING_ATTEMPT_COUNT: u8 = 3;
@@ -45,13 +46,19 @@ const MAX_LEADING_ATTEMPT_COUNT: u8 = 3;
 /// Tasks per tick that find no space, or that need a stripe from the catalog.
 const COSTLY_TASKS_PER_TICK: u32 = 64;
 
-/// Queues in order of precedence.
+/// Wait of a third replica from which the backlog is deep, so that weak pairs go first. Packs then
+/// lose their second replica while they wait, and the last one must be quick to copy.
+const DEEP_BACKLOG_WAIT: Duration = Duration::from_secs(60);
+
+/// Queues in order of precedence. The last two are served in order of arrival unless the backlog is deep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Queue {
     NoReplica,
     LastReplica,
     Upload,
-    ThirdReplica,
+    /// Third replicas of packs with a slow or relay-only holder.
+    WeakPair,
+    StrongPair,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,7 +83,8 @@ pub(super) struct Coordinator {
     scheduler: GatewayScheduler,
     tasks: FxHashMap<PackSerial, Task>,
     /// An entry is valid only while its task's stage names its queue.
-    queues: [VecDeque<PackSerial>; 4],
+    queues: [VecDeque<(PackSerial, Timestamp)>; 5],
+    slow_threshold_kbit_s: u32,
     delayed: DeadlineQueue<PackSerial>,
     uploaders: FxHashMap<PackSerial, Vec<(Source, Timestamp)>>,
     /// Packs that had more than three counted holders when they last changed.
@@ -186,7 +194,7 @@ impl Coordinator {
                     rejected_by: None,
                 };
                 self.tasks.insert(serial, task);
-                self.queue_task(serial, entry);
+                self.queue_task(scope, serial);
             }
         }
     }
@@ -224,7 +232,9 @@ impl Coordinator {
         scope: &mut Scope,
         allows_repair: bool,
         capacity: &Capacity,
+        profile: &UplinkProfile,
     ) {
+        self.slow_threshold_kbit_s = profile.get_slow_threshold_kbit_s();
         self.allows_repair = allows_repair;
         self.is_space_reserved = capacity.is_space_reserved;
         self.costly_task_budget = COSTLY_TASKS_PER_TICK;
@@ -236,7 +246,7 @@ impl Coordinator {
         while let Some(serial) = self.delayed.pop_expired(scope.now) {
             let stage = self.tasks.get(&serial).map(|task| task.stage);
             if matches!(stage, Some(Stage::Delayed(deadline)) if deadline <= scope.now) {
-                self.queue_task(serial, scope.directory.get_pack(serial));
+                self.queue_task(scope, serial);
             }
         }
         self.needs_dispatch = true;
@@ -247,21 +257,35 @@ impl Coordinator {
         if !std::mem::take(&mut self.needs_dispatch) {
             return;
         }
-        for queue in [Queue::NoReplica, Queue::LastReplica, Queue::Upload, Queue::ThirdReplica] {
-            let is_enabled = match queue {
-                Queue::NoReplica | Queue::LastReplica => self.allows_repair,
-                Queue::Upload => !self.is_space_reserved,
-                Queue::ThirdReplica => self.allows_repair && !self.is_space_reserved,
-            };
-            while is_enabled && let Some(&serial) = self.queues[queue as usize].front() {
-                let is_valid =
-                    self.tasks.get(&serial).is_some_and(|task| task.stage == Stage::Queued(queue));
-                if is_valid && !self.dispatch_task(scope, serial) {
-                    break;
-                }
-                self.queues[queue as usize].pop_front();
+        let (allows_repair, has_space) = (self.allows_repair, !self.is_space_reserved);
+        while allows_repair && self.dispatch_next(scope, Queue::NoReplica) {}
+        while allows_repair && self.dispatch_next(scope, Queue::LastReplica) {}
+        while has_space && self.dispatch_next(scope, Queue::Upload) {}
+        while allows_repair
+            && has_space
+            && self.dispatch_next(scope, self.select_pair_queue(scope.now))
+        {}
+    }
+
+    fn select_pair_queue(&self, now: Timestamp) -> Queue {
+        let get_wait =
+            |queue: Queue| self.queues[queue as usize].front().map(|(_, time)| now - *time);
+        match (get_wait(Queue::WeakPair), get_wait(Queue::StrongPair)) {
+            (Some(weak), Some(strong)) if weak < strong && strong < DEEP_BACKLOG_WAIT => {
+                Queue::StrongPair
             }
+            (Some(_), _) => Queue::WeakPair,
+            (None, _) => Queue::StrongPair,
         }
+    }
+
+    /// Returns whether it removed the first entry of `queue`.
+    fn dispatch_next(&mut self, scope: &mut Scope, queue: Queue) -> bool {
+        let Some(&(serial, _)) = self.queues[queue as usize].front() else { return false };
+        let is_valid =
+            self.tasks.get(&serial).is_some_and(|task| task.stage == Stage::Queued(queue));
+        (!is_valid || self.dispatch_task(scope, serial))
+            && self.queues[queue as usize].pop_front().is_some()
     }
 
     /// Returns false if the task must stay at the head of its queue.
@@ -279,11 +303,11 @@ impl Coordinator {
         }
         self.costly_task_budget -= u32::from(is_costly);
         let Some(task) = self.tasks.get_mut(&serial) else { return true };
-        if let GatewayChoice::Gateway { router, allows_relay_only_tab } = choice {
+        if let GatewayChoice::Gateway { router, allows_any_tab } = choice {
             task.stage = Stage::Dispatched(router);
             scope.send_request(
                 router,
-                RouterRequest::Place(Placement { allows_relay_only_tab, ..placement }),
+                RouterRequest::Place(Placement { allows_any_tab, ..placement }),
             );
         } else {
             self.delay_task(serial, scope.now + super::SCAN_INTERVAL);
@@ -327,7 +351,7 @@ impl Coordinator {
             pack,
             method,
             is_urgent: is_saved && entry.counted_count < 2,
-            allows_relay_only_tab: task.rejection_count >= RELAY_REJECTION_COUNT,
+            allows_any_tab: task.rejection_count >= MAX_SELECTIVE_REJECTION_COUNT,
             attempt_count: task.attempt_count,
         })
     }
@@ -346,21 +370,21 @@ impl Coordinator {
         }
     }
 
-    fn queue_task(&mut self, serial: PackSerial, entry: PackEntry) {
-        if let Some(task) = self.tasks.get_mut(&serial) {
-            let queue = select_queue(entry, task.attempt_count);
-            task.stage = Stage::Queued(queue);
-            self.queues[queue as usize].push_back(serial);
-            self.needs_dispatch = true;
-        }
-    }
-}
-
-fn select_queue(entry: PackEntry, attempt_count: u8) -> Queue {
-    match (entry.state, entry.counted_count) {
-        (PackState::Unsaved, _) => Queue::Upload,
-        (_, 0) if attempt_count <= MAX_LEADING_ATTEMPT_COUNT => Queue::NoReplica,
-        (_, 0 | 1) => Queue::LastReplica,
-        _ => Queue::ThirdReplica,
+    fn queue_task(&mut self, scope: &Scope, serial: PackSerial) {
+        let Some(task) = self.tasks.get_mut(&serial) else { return };
+        let entry = scope.directory.get_pack(serial);
+        let is_weak = |holder: &TabRecord| {
+            !holder.is_direct || holder.uplink_kbit_s < self.slow_threshold_kbit_s
+        };
+        let queue = match (entry.state, entry.counted_count) {
+            (PackState::Unsaved, _) => Queue::Upload,
+            (_, 0) if task.attempt_count <= MAX_LEADING_ATTEMPT_COUNT => Queue::NoReplica,
+            (_, 0 | 1) => Queue::LastReplica,
+            _ if scope.directory.list_counted(serial).any(is_weak) => Queue::WeakPair,
+            _ => Queue::StrongPair,
+        };
+        task.stage = Stage::Queued(queue);
+        self.queues[queue as usize].push_back((serial, scope.now));
+        self.needs_dispatch = true;
     }
 }

@@ -331,7 +331,7 @@ impl Storage {
         scope.replication.set_own_load(GatewayLoad { is_established, ..load });
         self.capacity.update(scope);
         let allows_repair = self.synchronization.allows_repair();
-        self.coordinator.handle_tick(scope, allows_repair, &self.capacity);
+        self.coordinator.handle_tick(scope, allows_repair, &self.capacity, &self.gateway.profile);
         self.confirmations.handle_tick(scope, &self.coordinator);
         if allows_repair && is_scan_due {
             self.trimmer.scan(scope, &mut self.coordinator, &self.capacity);

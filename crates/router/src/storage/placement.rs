@@ -31,6 +31,13 @@ const TARGET_SPACE_FACTOR: f32 = 1.4;
 /// Lower bound of their share of all space, so that a small catalog is not put on a few tabs.
 const MIN_TARGET_SHARE: f32 = 0.6;
 
+/// Packs for which a fast tab keeps space. In a full cluster the only other tabs with space are new
+/// ones, whose downlinks are too busy for a reconstruction.
+const RESERVED_PACK_COUNT: u64 = 2;
+
+/// A tab keeps that reserve only if its quota is this many times larger.
+const MIN_QUOTA_PER_RESERVE: u64 = 100;
+
 /// The uplinks that placement can expect, in kbit/s.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct UplinkProfile {
@@ -74,9 +81,25 @@ impl UplinkProfile {
         }
     }
 
-    /// Returns whether a tab is among the fastest, which reconstruct packs.
-    pub(super) fn is_fast(&self, uplink_kbit_s: u32) -> bool {
-        get_useful_uplink(uplink_kbit_s) >= 0.75 * self.fast
+    /// Returns the bytes of a tab's quota that only reconstructions may use.
+    pub(super) fn get_reserved_bytes(
+        &self,
+        uplink_kbit_s: u32,
+        quota_bytes: u64,
+        mean_pack_length: u32,
+    ) -> u64 {
+        let reserved_bytes = RESERVED_PACK_COUNT * u64::from(mean_pack_length);
+        let is_fast = get_useful_uplink(uplink_kbit_s) >= 0.75 * self.fast;
+        if is_fast && quota_bytes >= MIN_QUOTA_PER_RESERVE * reserved_bytes {
+            reserved_bytes
+        } else {
+            0
+        }
+    }
+
+    /// Returns half of the mean uplink. A last replica on a slower tab takes long to copy.
+    pub(super) fn get_slow_threshold_kbit_s(&self) -> u32 {
+        (self.target_sum / (2 * REPLICA_COUNT) as f32) as u32
     }
 
     pub(super) fn compute_cost(&self, holders: &HolderSet, candidate: &Candidate) -> f32 {

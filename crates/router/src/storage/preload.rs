@@ -29,10 +29,15 @@ pub fn plan_placement(tabs: &[PlannedTab], pack_lengths: &[u32], seed: u64) -> V
         direct_tabs.map(|tab| (tab.uplink_kbit_s, tab.capacity_bytes)).collect(),
         pack_bytes * REPLICA_COUNT as u64,
     );
-    let mut free_bytes: Vec<_> = tabs.iter().map(|tab| tab.capacity_bytes).collect();
+    let mean_pack_length = (pack_bytes / pack_lengths.len().max(1) as u64) as u32;
+    let get_placeable_bytes = |tab: &PlannedTab| {
+        tab.capacity_bytes
+            - profile.get_reserved_bytes(tab.uplink_kbit_s, tab.capacity_bytes, mean_pack_length)
+    };
+    let mut free_bytes: Vec<_> = tabs.iter().map(get_placeable_bytes).collect();
     let mut pools = [Pool::default(), Pool::default()];
     for (index, tab) in tabs.iter().enumerate() {
-        pools[usize::from(!tab.is_direct)].set(index, tab.capacity_bytes);
+        pools[usize::from(!tab.is_direct)].set(index, free_bytes[index]);
     }
     let mut inventories = vec![Vec::new(); tabs.len()];
     let mut packs: Vec<_> = (0..).zip(pack_lengths.iter().copied()).collect();

@@ -13,7 +13,7 @@ const PREFERENCE_WEIGHT: u64 = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum GatewayChoice {
-    Gateway { router: RouterId, allows_relay_only_tab: bool },
+    Gateway { router: RouterId, allows_any_tab: bool },
     NoCredit,
     NoSpace,
 }
@@ -51,11 +51,11 @@ impl GatewayScheduler {
         rejected_by: Option<RouterId>,
     ) -> GatewayChoice {
         let length = u64::from(placement.pack.length);
-        let allows_relay_only_tab = placement.allows_relay_only_tab
+        let allows_any_tab = placement.allows_any_tab
             || self.credits.iter().all(|credit| credit.max_direct_bytes < length);
         let has_space = |credit: &Credit| {
             credit.max_direct_bytes >= length
-                || (allows_relay_only_tab && credit.max_relay_only_bytes >= length)
+                || (allows_any_tab && credit.max_relay_only_bytes >= length)
         };
         if !self.credits.iter().any(has_space) {
             return GatewayChoice::NoSpace;
@@ -81,7 +81,7 @@ impl GatewayScheduler {
         for credit in &mut self.credits {
             let Some(rest) = position.checked_sub(get_weight(credit)) else {
                 credit.remaining -= 1;
-                return GatewayChoice::Gateway { router: credit.router, allows_relay_only_tab };
+                return GatewayChoice::Gateway { router: credit.router, allows_any_tab };
             };
             position = rest;
         }

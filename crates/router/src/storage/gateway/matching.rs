@@ -124,8 +124,8 @@ impl Gateway {
         let mut best: Option<(f32, usize, PeerId)> = None;
         for (position, queued) in queue.iter().enumerate().take(WINDOW_LENGTH) {
             let pack = queued.placement.pack;
-            let allows_relay = queued.placement.allows_relay_only_tab
-                && self.relay_order_count < MAX_RELAY_ORDER_COUNT;
+            let allows_relay =
+                queued.placement.allows_any_tab && self.relay_order_count < MAX_RELAY_ORDER_COUNT;
             let wait_bonus = WAIT_WEIGHT * (scope.now - queued.queued_at).as_secs_f32();
             for pool in self.pools.iter().take(1 + usize::from(allows_relay)) {
                 pool.sample(scope.random, pack.length, |peer| {
@@ -152,12 +152,12 @@ impl Gateway {
 
     /// Returns the fastest idle tab, with its uplink as the estimate of its downlink.
     fn find_reconstructor(&self, scope: &Scope, placement: &Placement) -> Option<PeerId> {
-        let pack = placement.pack;
+        let (pack, min_uplink_kbit_s) = (placement.pack, self.profile.get_slow_threshold_kbit_s());
         let candidates = self.tabs.iter().filter(|(peer, tab)| {
             tab.get_free_bytes() >= u64::from(pack.length)
                 && tab.accepts_orders()
-                && tab.has_free_slot()
-                && (tab.record.is_direct || placement.allows_relay_only_tab)
+                && (tab.record.is_direct || self.load.direct.quota_bytes == 0)
+                && (tab.record.uplink_kbit_s >= min_uplink_kbit_s || placement.allows_any_tab)
                 && tab.orders.iter().all(|order| !order.is_reconstruction)
                 && !scope.directory.is_holder(**peer, pack.serial)
         });

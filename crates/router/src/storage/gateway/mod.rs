@@ -89,11 +89,10 @@ pub(super) struct Gateway {
     tabs: FxHashMap<PeerId, LocalTab>,
     /// Tabs with a free slot: the direct ones, then the relay-only ones.
     pools: [Pool<PeerId>; 2],
-    profile: UplinkProfile,
+    pub(super) profile: UplinkProfile,
     /// Result of the latest scan.
     load: GatewayLoad,
-    /// Bytes that fast tabs keep free for reconstructions.
-    reconstruction_reserve: u64,
+    mean_pack_length: u32,
     /// Placements that wait for a tab: the urgent ones, then the others.
     queues: [VecDeque<QueuedPlacement>; 2],
     needs_matching: bool,
@@ -116,7 +115,7 @@ impl Gateway {
             pools: Default::default(),
             profile: UplinkProfile::default(),
             load: GatewayLoad::default(),
-            reconstruction_reserve: 0,
+            mean_pack_length: 0,
             queues: Default::default(),
             needs_matching: false,
             placements: FxHashMap::default(),
@@ -237,13 +236,12 @@ impl Gateway {
 
     /// Returns the free space that ordinary placements may use.
     fn get_placeable_bytes(&self, tab: &LocalTab) -> u64 {
-        let has_reserve = self.profile.is_fast(tab.record.uplink_kbit_s)
-            && tab.get_quota_bytes() >= scan::MIN_QUOTA_PER_RESERVE * self.reconstruction_reserve;
-        tab.get_free_bytes().saturating_sub(if has_reserve {
-            self.reconstruction_reserve
-        } else {
-            0
-        })
+        let reserved_bytes = self.profile.get_reserved_bytes(
+            tab.record.uplink_kbit_s,
+            tab.get_quota_bytes(),
+            self.mean_pack_length,
+        );
+        tab.get_free_bytes().saturating_sub(reserved_bytes)
     }
 
     fn send_to_tab(&self, scope: &mut Scope, peer: PeerId, message: GatewayMessage) {

@@ -19,6 +19,9 @@ const MIN_COPY_BYTES_PER_S: u64 = 300_000;
 const MIN_UPLOAD_BYTES_PER_S: u64 = 30_000;
 const MIN_RECONSTRUCTION_BYTES_PER_S: u64 = 3_000_000;
 
+/// Transfers among which slow sources may be shared before a copy from them times out.
+const MAX_SOURCE_SHARE_COUNT: u64 = 24;
+
 /// Time for which a tab gets no order after it fails one. It doubles with each further failure.
 const MIN_COOLDOWN: Duration = Duration::from_millis(500);
 
@@ -65,7 +68,13 @@ impl Gateway {
             (_, PlacementMethod::Copy { uploaders }) if !uploaders.is_empty() => {
                 (pack.length.into(), MIN_UPLOAD_BYTES_PER_S)
             }
-            _ => (pack.length.into(), MIN_COPY_BYTES_PER_S),
+            _ => {
+                let holders = scope.directory.list_counted(pack.serial);
+                let source_bytes_per_s: u64 =
+                    holders.map(|holder| u64::from(holder.uplink_kbit_s) * 125).sum();
+                let rate = source_bytes_per_s / MAX_SOURCE_SHARE_COUNT;
+                (pack.length.into(), rate.clamp(MIN_UPLOAD_BYTES_PER_S, MIN_COPY_BYTES_PER_S))
+            }
         };
         tab.orders.push(Order {
             coordinator: Some(queued.coordinator),

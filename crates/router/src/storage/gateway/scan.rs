@@ -5,13 +5,6 @@ use blindcast_protocol::mesh::GatewayLoad;
 use super::{Gateway, UplinkProfile};
 use crate::storage::Scope;
 
-/// Mean pack lengths that a fast tab keeps free. In a full cluster the only other tabs with space
-/// are new ones, whose downlinks are busy.
-const RESERVED_PACK_COUNT: u64 = 2;
-
-/// A tab keeps that reserve only if its quota is this many times larger.
-pub(super) const MIN_QUOTA_PER_RESERVE: u64 = 100;
-
 /// Placements that a tab with a free slot is assumed to take per tick.
 const CREDIT_PER_OPEN_TAB: usize = 2;
 
@@ -24,7 +17,7 @@ const UNKNOWN_SERIALS_PER_SCAN: usize = 256;
 impl Gateway {
     pub(in crate::storage) fn scan_tabs(&mut self, scope: &mut Scope, mean_pack_length: u32) {
         let now = scope.now;
-        self.reconstruction_reserve = RESERVED_PACK_COUNT * u64::from(mean_pack_length);
+        self.mean_pack_length = mean_pack_length;
         let (mut load, mut due_tabs, mut uplinks) =
             (GatewayLoad::default(), Vec::new(), Vec::new());
         for (&peer, tab) in &self.tabs {
