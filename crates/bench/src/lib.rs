@@ -21,6 +21,7 @@ use anyhow::Context;
 use blindcast_volunteer::create_runtime;
 
 use crate::arguments::{BenchArguments, BenchCommand};
+pub use crate::ports::find_free_ports;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

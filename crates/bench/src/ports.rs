@@ -11,7 +11,7 @@ const SERVER_PORTS: Range<u16> = 10_000..32_000;
 const MAX_ATTEMPT_COUNT: usize = 10_000;
 
 /// Returns `count` distinct ports that are free for both TCP and UDP.
-pub(crate) fn find_free_ports(count: usize) -> anyhow::Result<Vec<u16>> {
+pub fn find_free_ports(count: usize) -> anyhow::Result<Vec<u16>> {
     let sockets: Vec<_> = std::iter::repeat_with(|| rand::random_range(SERVER_PORTS))
         .take(MAX_ATTEMPT_COUNT)
         .filter_map(|port| {

@@ -10,7 +10,10 @@ use std::{
 use anyhow::{Context, bail};
 use blindcast_store::{CLUSTER_NAME, IDENTITY_NAME, parse_manifest_name, parse_record_name};
 use object_store::{
-    ObjectStore, aws::AmazonS3Builder, local::LocalFileSystem, prefix::PrefixStore,
+    ObjectStore,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    local::LocalFileSystem,
+    prefix::PrefixStore,
 };
 
 const LOCK_NAME: &str = "lock";
@@ -40,10 +43,12 @@ impl Location {
         if bucket.is_empty() {
             bail!("invalid bucket URL {url:?}: expected s3://BUCKET or s3://BUCKET/PREFIX");
         }
-        let objects = AmazonS3Builder::from_env()
-            .with_bucket_name(bucket)
-            .build()
-            .with_context(|| format!("cannot configure bucket {url}"))?;
+        let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+        // Without a key the client would wait for a cloud's instance metadata service.
+        if builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() {
+            bail!("bucket {url} needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+        }
+        let objects = builder.build().with_context(|| format!("cannot configure bucket {url}"))?;
         let objects = Arc::new(PrefixStore::new(objects, prefix));
         Ok(Self { objects, name: url.to_owned(), _lock: None })
     }

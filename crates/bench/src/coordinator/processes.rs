@@ -117,11 +117,12 @@ impl Processes {
     fn assign_udp_ports(&mut self, role: &Role) -> anyhow::Result<Option<u16>> {
         let (name, count) = (role.get_name(), role.get_udp_port_count());
         let Some(ports) = self.udp_ports.as_mut().filter(|_| count > 0) else { return Ok(None) };
-        if !self.assigned_udp_ports.contains_key(&name) {
-            self.assigned_udp_ports.insert(name, ports.start);
+        let next_port = ports.start;
+        let port = *self.assigned_udp_ports.entry(name).or_insert(next_port);
+        if port == next_port {
             ports.nth(count - 1).with_context(|| format!("no UDP port is left for {name}"))?;
         }
-        Ok(self.assigned_udp_ports.get(&name).copied())
+        Ok(Some(port))
     }
 
     pub(super) fn send_signal(&mut self, name: ProcessName, signal: Signal) {
