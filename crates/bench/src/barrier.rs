@@ -18,8 +18,8 @@ use crate::topology::MachineAddress;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Bytes. The longest line lists every title of the catalog.
-const MAX_LINE_LENGTH: u64 = 1 << 30;
+/// Bytes. The longest line has one timestamp per machine.
+const MAX_LINE_LENGTH: u64 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Arrival<T> {

@@ -11,7 +11,11 @@ use blindcast_harness::{Scenario, workload::SavedTitle};
 use blindcast_protocol::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::{files::read_json, nodes::ProcessName, topology::MachineAddress};
+use crate::{
+    files::{read_json, write_file},
+    nodes::ProcessName,
+    topology::MachineAddress,
+};
 
 /// Processes notice the start of the measured period within this time of its publication.
 const START_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -45,8 +49,12 @@ impl RunDirectory {
     }
 
     /// Holds the revision that `saver` saved, with its link.
-    pub(crate) fn get_title_path(&self, saver: ProcessName) -> PathBuf {
+    fn get_title_path(&self, saver: ProcessName) -> PathBuf {
         self.0.join(format!("{saver}.title"))
+    }
+
+    pub(crate) fn write_title(&self, saver: ProcessName, title: &SavedTitle) -> anyhow::Result<()> {
+        write_file(&self.get_title_path(saver), &postcard::to_vec(title)?)
     }
 
     pub(crate) fn read_title(&self, saver: ProcessName) -> anyhow::Result<SavedTitle> {
@@ -55,7 +63,8 @@ impl RunDirectory {
         read().with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// The link fragment of each title of the catalog, for viewers that are not part of the plan.
+    /// The link fragment of each title of the catalog that this machine knows, or null, for viewers
+    /// that are not part of the plan.
     pub(crate) fn get_links_path(&self) -> PathBuf {
         self.0.join("links.json")
     }

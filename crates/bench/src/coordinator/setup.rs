@@ -3,14 +3,19 @@
 //! Tabs and routers are shaped from their first packet, so the uplinks that routers measure are the
 //! scenario's. Only the catalog's uploaders are unshaped.
 
-use std::{fs, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Context, ensure};
-use blindcast_harness::content::derive_owner_secret;
+use anyhow::{Context, bail, ensure};
+use blindcast_harness::{content::derive_owner_secret, workload::SavedTitle};
 use blindcast_keys::RootSecret;
 use blindcast_native::get_time;
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{
+    Timestamp,
+    owner::{Request, Response},
+};
+use blindcast_publisher::{ClientConfig, send_request};
 use blindcast_server::OperatorClient;
+use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::{Coordinator, get_core_count};
 use crate::{
@@ -26,6 +31,8 @@ const STAGE_TIMEOUT: Duration = Duration::from_secs(1800);
 
 /// Tabs per core that register at the same time.
 const STARTING_TABS_PER_CORE: usize = 4;
+
+const CONCURRENT_FETCH_COUNT: usize = 4;
 
 /// Viewers that share one thread, unless that makes more than `MAX_HOSTS_PER_CORE` processes.
 const VIEWERS_PER_HOST: usize = 8;
@@ -45,7 +52,9 @@ impl Coordinator {
         self.start_initial_tabs().await?;
         self.pass_barrier("tabs are ready", ()).await?;
         self.upload_catalog().await?;
-        self.exchange_titles().await?;
+        self.pass_barrier("the catalog is saved", ()).await?;
+        self.fetch_titles().await?;
+        self.write_links()?;
         self.start_viewers().await?;
         self.pass_barrier("viewers are ready", ()).await?;
         let proposal = (get_time() + START_DELAY).max(earliest_start.unwrap_or_default());
@@ -140,19 +149,42 @@ impl Coordinator {
         Ok(())
     }
 
-    /// Gives every machine the links of the titles that other machines saved.
-    async fn exchange_titles(&mut self) -> anyhow::Result<()> {
-        let mut titles = Vec::new();
-        for saver in self.processes.observations.savers.clone() {
-            titles.push((saver, hex::encode(fs::read(self.directory.get_title_path(saver))?)));
-        }
-        for (saver, title) in self.pass_barrier("the catalog is saved", titles).await?.concat() {
-            fs::write(self.directory.get_title_path(saver), hex::decode(title)?)?;
-        }
-        let read_link =
-            |title| Ok(self.directory.read_title(ProcessName::Uploader(title))?.link.to_fragment());
-        let links: Vec<_> =
-            (0..self.plan.catalog.len()).map(read_link).collect::<anyhow::Result<_>>()?;
+    /// Fetches the titles that this machine's viewers open and that other machines saved.
+    async fn fetch_titles(&mut self) -> anyhow::Result<()> {
+        let viewers = self.topology.clients.list_nodes(self.machine, self.plan.viewers.len());
+        let titles: BTreeSet<_> =
+            viewers.iter().map(|viewer| self.plan.viewers[*viewer].title).collect();
+        let client =
+            ClientConfig { router_urls: self.config.list_router_urls(), ..ClientConfig::default() };
+        let fetch_title = async |title: usize| {
+            let (saver, content) = (ProcessName::Uploader(title), &self.plan.catalog[title]);
+            let request = Request::PrepareUpload { title: content.get_title_id() };
+            let response =
+                send_request(&client, content.get_owner().derive_signing_key(), request).await;
+            let Response::UploadContext(mut context) =
+                response.context("cannot fetch a saved title")?
+            else {
+                bail!("the response for title {title} has the wrong type");
+            };
+            let revision = context
+                .revisions
+                .pop()
+                .with_context(|| format!("title {title} was saved but has no revision"))?;
+            self.directory.write_title(saver, &SavedTitle::new(content.clone(), revision))
+        };
+        let remote_titles = titles
+            .into_iter()
+            .filter(|title| self.topology.clients.get_machine(*title) != self.machine);
+        let fetches =
+            stream::iter(remote_titles).map(fetch_title).buffer_unordered(CONCURRENT_FETCH_COUNT);
+        self.processes.wait_for(fetches.try_collect()).await?
+    }
+
+    fn write_links(&self) -> anyhow::Result<()> {
+        let read_link = |title| {
+            Some(self.directory.read_title(ProcessName::Uploader(title)).ok()?.link.to_fragment())
+        };
+        let links: Vec<_> = (0..self.plan.catalog.len()).map(read_link).collect();
         write_json(&self.directory.get_links_path(), &links)
     }
 

@@ -14,7 +14,7 @@ use blindcast_protocol::Node;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{ProcessContext, ProcessName};
-use crate::{files::write_file, history::EntryKind};
+use crate::history::EntryKind;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -110,10 +110,7 @@ async fn upload_title(
                 });
             }
             DeviceEvent::Finished(Ok(title)) => {
-                write_file(
-                    &context.directory.get_title_path(context.name),
-                    &postcard::to_vec(&title)?,
-                )?;
+                context.directory.write_title(context.name, &title)?;
                 context.history.append(EntryKind::TitleSaved(context.name));
                 return Ok(Ok(()));
             }
