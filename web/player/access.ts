@@ -23,8 +23,6 @@ export interface Listing {
 export interface Access {
   /** One link to everything that the viewer may watch. */
   link: string | null;
-  /** Unix time in seconds at which the link's ticket must have been renewed. */
-  expires_at?: number | null;
   /** Whether a rental of this title has expired. */
   expired?: boolean;
 }

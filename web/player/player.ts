@@ -18,10 +18,6 @@ import { showOffers } from "./unlock";
 
 const RENDER_INTERVAL_MS = 200;
 
-/** Bounds of the time between two requests for a storefront's link. */
-const MIN_RENEWAL_DELAY_MS = 1000;
-const MAX_RENEWAL_DELAY_MS = 5 * 60_000;
-
 export class Player {
   readonly #video = getElement("video", HTMLVideoElement);
   readonly #subtitles = new Subtitles(this.#video);
@@ -47,9 +43,9 @@ export class Player {
   #playback?: Playback;
   /** Until the first play or seek only routers are contacted, so relay-only mode can be chosen. */
   #isActivated = false;
+  #hasPlayed = false;
   #error?: string;
   #latestRefresh = Promise.resolve();
-  #renewalTimer?: number;
 
   constructor() {
     attachControls(this.#video, {
@@ -84,22 +80,26 @@ export class Player {
     this.#render();
   }
 
-  /** Fetches the current link and opens it. Calls run one at a time and never reject. */
-  #refresh(): Promise<void> {
+  /**
+   * Fetches the current link and opens it. Calls run one at a time and never reject.
+   *
+   * The link of playback in progress outlives its rental by a grace period. It is replaced after
+   * that rental has expired only if `isLinkObsolete`.
+   */
+  #refresh({ isLinkObsolete = false } = {}): Promise<void> {
     this.#latestRefresh = this.#latestRefresh.then(async () => {
       try {
-        await this.#applyAccess();
+        await this.#applyAccess(isLinkObsolete);
         this.#error = undefined;
       } catch (error) {
         this.#error = formatError(error);
       }
-      this.#scheduleRenewal();
       this.#render();
     });
     return this.#latestRefresh;
   }
 
-  async #applyAccess(): Promise<void> {
+  async #applyAccess(isLinkObsolete: boolean): Promise<void> {
     const mode = this.#isActivated ? getConnectionMode() : "relay";
     // The old mode ends first, so that a storefront outage cannot delay relay-only mode.
     if (this.#session?.mode !== mode) {
@@ -107,7 +107,9 @@ export class Player {
     }
     this.#listing ??= await fetchListing();
     this.#renderHeading();
-    const access = await fetchAccess();
+    const fetched = await fetchAccess();
+    const isInGracePeriod = fetched.expired && this.#hasPlayed && !isLinkObsolete;
+    const access = isInGracePeriod && this.#access?.link ? this.#access : fetched;
     if (access.link === null) {
       this.#access = access;
       this.#closeSession();
@@ -122,6 +124,7 @@ export class Player {
     this.#access = access;
     if (this.#isActivated && this.#viewer === undefined && mode === getConnectionMode()) {
       this.#viewer = await session.viewer;
+      this.#hasPlayed = true;
       this.#playback?.setViewer(this.#viewer);
     }
   }
@@ -134,7 +137,7 @@ export class Player {
       return;
     }
     this.#title = title;
-    this.#playback ??= new Playback(this.#video, title, () => void this.#refresh());
+    this.#playback ??= new Playback(this.#video, title, () => void this.#refresh({ isLinkObsolete: true }));
     this.#menus.setTitle(title);
     this.#playback.setTitle(title);
     this.#scrubber.setTitle(title);
@@ -150,19 +153,9 @@ export class Player {
     this.#subtitles.update(undefined, undefined, 0);
   }
 
-  #scheduleRenewal(): void {
-    clearTimeout(this.#renewalTimer);
-    const expiresAtS = this.#access?.expires_at;
-    if (typeof expiresAtS === "number") {
-      const delayMs = Math.max((expiresAtS * 1000 - Date.now()) / 2, MIN_RENEWAL_DELAY_MS);
-      const renew = () => void this.#refresh();
-      this.#renewalTimer = setTimeout(renew, Math.min(delayMs, MAX_RENEWAL_DELAY_MS));
-    }
-  }
-
   #showOffers(heading: string, isRelevant: (scope: OfferScope) => boolean): void {
     const offers = this.#listing?.offers.filter(({ scope }) => isRelevant(scope)) ?? [];
-    showOffers(heading, offers, () => this.#refresh());
+    showOffers(heading, offers, () => this.#refresh({ isLinkObsolete: true }));
   }
 
   #renderHeading(): void {
@@ -228,7 +221,7 @@ export class Player {
   #restartSession(): void {
     this.#error = undefined;
     this.#latestRefresh = this.#latestRefresh.then(() => this.#closeSession());
-    void this.#refresh();
+    void this.#refresh({ isLinkObsolete: true });
   }
 
   #describeMissingAccess(): OverlayContent {

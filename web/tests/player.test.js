@@ -1,0 +1,166 @@
+// The player with a link in its URL fragment.
+
+import assert from "node:assert/strict";
+import { after, afterEach, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { countReceivedBytes, getReceivedBytes, instrumentWorkers, launchProfile, openPage } from "./support/browser.js";
+import { Cluster } from "./support/cluster.js";
+import { generateFilm } from "./support/film.js";
+import { configureNetwork } from "./support/network.js";
+import { getTime, seekTo, startWatching, waitForPlayback } from "./support/player.js";
+import { waitUntil } from "./support/wait.js";
+
+let cluster, context, film, url;
+
+function waitForHeight(page, height) {
+  return page.waitForFunction((height) => document.querySelector("video").videoHeight === height, height);
+}
+
+/** Returns the strongest frequency of the audio that is playing, in Hz. */
+function measureTone() {
+  window.analyser ??= (() => {
+    const audioContext = new AudioContext();
+    const analyser = new AnalyserNode(audioContext, { fftSize: 8192, smoothingTimeConstant: 0 });
+    audioContext.createMediaElementSource(document.querySelector("video")).connect(analyser);
+    return analyser;
+  })();
+  const levels = new Float32Array(window.analyser.frequencyBinCount);
+  window.analyser.getFloatFrequencyData(levels);
+  return (levels.indexOf(Math.max(...levels)) * window.analyser.context.sampleRate) / 8192;
+}
+
+before(async () => {
+  cluster = await Cluster.start({ tabCount: 4 });
+  const path = await generateFilm(cluster.directory, { videoKbitS: 1500 });
+  film = await cluster.runCommand("upload", path, "--rendition", "144p");
+  url = cluster.getPlayerUrl(film.link);
+  context = await launchProfile(cluster, "viewer");
+  await instrumentWorkers(context, countReceivedBytes);
+  await context.addInitScript(() => {
+    window.connectionCount = 0;
+    window.RTCPeerConnection = class extends RTCPeerConnection {
+      constructor(configuration) {
+        super(configuration);
+        window.connectionCount++;
+      }
+    };
+  });
+});
+
+afterEach(async () => {
+  assert.deepEqual(context.pageErrors, []);
+  await Promise.all(context.pages().slice(1).map((page) => page.close()));
+});
+
+after(() => cluster?.stop());
+
+test("the keyboard plays, pauses and seeks", async () => {
+  const page = await openPage(context, url);
+  await page.getByRole("button", { name: "Start watching" }).waitFor();
+  await page.keyboard.press("k");
+  await waitForPlayback(page);
+  await page.keyboard.press(" ");
+  await page.getByRole("button", { name: "Play", exact: true }).waitFor();
+  const pausedS = await getTime(page);
+  await page.keyboard.press("l");
+  await page.getByRole("slider", { name: "Position" }).press("ArrowLeft");
+  assert.ok(Math.abs((await getTime(page)) - pausedS - 25) < 0.2);
+  await page.getByRole("button", { name: /Three/ }).press("Enter");
+  assert.ok(Math.abs((await getTime(page)) - 80) < 0.2);
+  await page.locator("#overlay").waitFor({ state: "hidden" });
+});
+
+test("the menus switch the audio track and the rendition", async () => {
+  const page = await startWatching(context, url);
+  const waitForTone = (expectedHz) =>
+    waitUntil(`${expectedHz} Hz plays`, async () => Math.abs((await page.evaluate(measureTone)) - expectedHz) < 20);
+  await waitForTone(440);
+  await page.getByLabel("Audio").selectOption({ index: 1 });
+  await waitForTone(880);
+  await page.getByLabel("Quality").selectOption("video:144p");
+  await waitForHeight(page, 144);
+  await page.getByLabel("Quality").selectOption("video");
+  await waitForHeight(page, 360);
+});
+
+test("a burst of seeks ends at the last target", async () => {
+  const page = await startWatching(context, url);
+  await page.evaluate(async () => {
+    const slider = document.querySelector("#position");
+    for (let timeS = 40; timeS < 100; timeS += 3) {
+      slider.valueAsNumber = timeS;
+      slider.dispatchEvent(new Event("input"));
+      await new Promise((resolve) => setTimeout(resolve, 5));
+    }
+  });
+  await seekTo(page, 105);
+  await waitForPlayback(page);
+  assert.ok((await getTime(page)) > 105);
+});
+
+test("a browser that cannot transfer data channels forwards them", async () => {
+  const page = await context.newPage();
+  await page.addInitScript(() => {
+    window.structuredClone = () => {
+      throw new DOMException("not transferable", "DataCloneError");
+    };
+    const { get, set } = Object.getOwnPropertyDescriptor(RTCDataChannel.prototype, "onmessage");
+    Object.defineProperty(RTCDataChannel.prototype, "onmessage", {
+      get,
+      set(handler) {
+        set.call(this, handler);
+        this.addEventListener("message", ({ data }) => (window.hasForwarded ||= data.byteLength === 0));
+      },
+    });
+  });
+  await page.goto(url);
+  await page.getByRole("button", { name: "Start watching" }).click();
+  await waitForPlayback(page);
+  // The handler has transferred the buffer to the worker, which leaves it empty.
+  await page.waitForFunction(() => window.hasForwarded);
+  await seekTo(page, 90);
+});
+
+test("relay-only mode creates no peer connection", async () => {
+  const page = await openPage(context, url);
+  await page.getByRole("button", { name: "Start watching" }).waitFor();
+  await page.getByLabel("Relay only").check();
+  await page.getByRole("button", { name: "Start watching" }).click();
+  await waitForPlayback(page);
+  await seekTo(page, 90);
+  assert.equal(await page.evaluate(() => window.connectionCount), 0);
+  assert.ok((await getReceivedBytes(page)).WebSocket > 500_000);
+
+  await page.getByLabel(/^\s*Direct\s+Fastest/).check();
+  await page.waitForFunction(() => window.connectionCount > 0);
+  await waitForPlayback(page);
+  assert.ok((await getTime(page)) > 90, "playback continues from its position");
+});
+
+test("the rendition adapts to a slow link", async (t) => {
+  const page = await startWatching(context, url);
+  await waitForHeight(page, 360);
+  await configureNetwork("tc qdisc add dev lo root tbf rate 1200kbit burst 70kb latency 200ms");
+  t.after(() => configureNetwork("tc qdisc del dev lo root"));
+  await seekTo(page, 60);
+  await waitForHeight(page, 144);
+});
+
+test("a missing, altered, expired or revoked link gets a message", async () => {
+  const expectMessage = async (pageUrl, message) => {
+    const page = await openPage(context, pageUrl);
+    await page.locator("#overlay").getByText(message).waitFor();
+  };
+  await expectMessage(url.split("#")[0], "No film is selected");
+  await expectMessage(url.slice(0, -30), /truncated or altered/);
+  const expiring = await cluster.runCommand("grant", film.title_id, "--expires", "1s");
+  await sleep(2000);
+  await expectMessage(cluster.getPlayerUrl(expiring.link), /link expired/);
+
+  const { link } = await cluster.runCommand("grant", film.title_id);
+  const page = await startWatching(context, cluster.getPlayerUrl(link));
+  await cluster.runCommand("revoke", "--link", link);
+  await page.getByRole("button", { name: /Three/ }).click();
+  await page.locator("#overlay").getByText(/revoked/).waitFor();
+});

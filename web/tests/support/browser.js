@@ -1,0 +1,91 @@
+// Chromium processes with their own profiles and default WebRTC settings.
+
+import { spawn } from "node:child_process";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+
+import { chromium } from "playwright-core";
+
+import { stopProcess } from "./cluster.js";
+import { TIMEOUT_MS, waitUntil } from "./wait.js";
+
+export const CHROMIUM = process.env.CHROMIUM_BINARY ?? "/usr/bin/chromium";
+
+/** Collects uncaught errors and content security policy violations in `context.pageErrors`. */
+function configureContext(context) {
+  context.setDefaultTimeout(TIMEOUT_MS);
+  context.pageErrors = [];
+  context.on("weberror", (webError) => context.pageErrors.push(webError.error().stack));
+  context.on("console", (message) => {
+    if (/Content Security Policy/i.test(message.text())) {
+      context.pageErrors.push(message.text());
+    }
+  });
+  return context;
+}
+
+/** Starts a browser on the profile `name`. It ends with the cluster. */
+export async function launchProfile(cluster, name, options = {}) {
+  const context = await chromium.launchPersistentContext(join(cluster.directory, `profile-${name}`), {
+    executablePath: CHROMIUM,
+    ...options,
+  });
+  cluster.addCleanup(() => context.close());
+  return configureContext(context);
+}
+
+/**
+ * Starts a browser whose background tabs are hidden and throttled as a user's are. Playwright's own
+ * launcher disables throttling and makes every page believe that it has the focus.
+ */
+export async function launchThrottlingProfile(cluster, name) {
+  const profileDirectory = join(cluster.directory, `profile-${name}`);
+  const flags = "--headless --no-sandbox --no-first-run --remote-debugging-port=0 about:blank";
+  const child = spawn(CHROMIUM, [`--user-data-dir=${profileDirectory}`, ...flags.split(" ")], {
+    stdio: "ignore",
+  });
+  cluster.addCleanup(() => stopProcess(child));
+  const portFile = await waitUntil("Chromium listens", () =>
+    readFile(join(profileDirectory, "DevToolsActivePort"), "utf8").catch(() => undefined),
+  );
+  const browser = await chromium.connectOverCDP(`http://127.0.0.1:${parseInt(portFile)}`, {
+    noDefaults: true,
+  });
+  return configureContext(browser.contexts()[0]);
+}
+
+export async function openPage(context, url) {
+  const page = await context.newPage();
+  await page.goto(url);
+  return page;
+}
+
+/** Makes every `worker.js` of `context` run `prelude`, a function without free variables, first. */
+export async function instrumentWorkers(context, prelude) {
+  await context.route("**/worker.js", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: `(${prelude})();\n${await response.text()}` });
+  });
+}
+
+/** A prelude for `instrumentWorkers` that counts the bytes received on each transport. */
+export function countReceivedBytes() {
+  self.receivedBytes = { WebSocket: 0, RTCDataChannel: 0 };
+  for (const type of [WebSocket, RTCDataChannel]) {
+    const { set } = Object.getOwnPropertyDescriptor(type.prototype, "onmessage");
+    Object.defineProperty(type.prototype, "onmessage", {
+      set(handler) {
+        set.call(this, (event) => {
+          self.receivedBytes[type.name] += event.data.byteLength;
+          handler?.(event);
+        });
+      },
+    });
+  }
+}
+
+/** Requires `instrumentWorkers(context, countReceivedBytes)`. */
+export function getReceivedBytes(page) {
+  const worker = page.workers().findLast((candidate) => candidate.url().endsWith("worker.js"));
+  return worker.evaluate(() => self.receivedBytes);
+}

@@ -1,0 +1,90 @@
+// Networks inside the namespace that tests/isolate creates.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+
+import { CHROMIUM, launchProfile } from "./browser.js";
+import { runProgram, stopProcess } from "./cluster.js";
+
+/** The address that tests/isolate assigns, which namespaces created here can reach. */
+export const PUBLIC_IP = "10.200.0.2";
+
+/** Where `launchInNamespace` serves web/dist. */
+export const VOLUNTEER_URL = "http://localhost/volunteer/";
+export const PLAYER_URL = "http://localhost/storefront/player/";
+
+/** Runs shell commands in `namespace`, or in this one. Refuses to touch the host's network. */
+export function configureNetwork(script, namespace) {
+  if (process.env.BLINDCAST_IS_ISOLATED !== "1") {
+    throw new Error("this needs its own network namespace: run it through tests/isolate");
+  }
+  const target = String(namespace ?? process.pid);
+  return runProgram("nsenter", ["--net", "--target", target, "sh", "-ec", script]);
+}
+
+/** Returns the ID of a process that keeps a new network namespace until `owner` stops. */
+export async function createNamespace(owner) {
+  const script = "ip link set lo up && echo && exec cat";
+  const child = spawn("unshare", ["--net", "sh", "-c", script], { stdio: ["pipe", "pipe", "inherit"] });
+  owner.addCleanup(() => stopProcess(child));
+  await once(child.stdout, "data");
+  return child.pid;
+}
+
+/** Returns the namespaces of a port-restricted NAT and of the host behind it. */
+export async function createNat(owner, index) {
+  const [gateway, host] = [await createNamespace(owner), await createNamespace(owner)];
+  const [wan, lan] = [`10.210.${index}`, `192.168.${index}`];
+  await configureNetwork(`
+    echo 1 > /proc/sys/net/ipv4/ip_forward
+    ip link add nat${index} up type veth peer name wan netns ${gateway}
+    ip address add ${wan}.1/24 dev nat${index}`);
+  await configureNetwork(
+    `echo 1 > /proc/sys/net/ipv4/ip_forward
+    ip link add lan up type veth peer name uplink netns ${host}
+    ip link set wan up
+    ip address add ${wan}.2/24 dev wan
+    ip address add ${lan}.1/24 dev lan
+    ip route add default via ${wan}.1
+    nft 'add table ip home
+      add chain ip home outbound { type nat hook postrouting priority srcnat; }
+      add rule ip home outbound oifname wan masquerade
+      add chain ip home inbound { type filter hook input priority filter; policy drop; }
+      add chain ip home transit { type filter hook forward priority filter; }
+      add rule ip home transit iifname wan ct state new drop'`,
+    gateway,
+  );
+  await configureNetwork(
+    `ip link set uplink up
+    ip address add ${lan}.2/24 dev uplink
+    ip route add default via ${lan}.1`,
+    host,
+  );
+  return { gateway, host, publicIp: `${wan}.2` };
+}
+
+/**
+ * Starts Chromium in `namespace`, where no server listens on loopback. Playwright therefore serves
+ * the built pages, which use `owner.routerUrls`. `workerPrelude` is as for `instrumentWorkers`.
+ */
+export async function launchInNamespace(owner, name, namespace, workerPrelude = () => {}) {
+  const context = await launchProfile(owner, name, {
+    executablePath: join(import.meta.dirname, "run-in-namespace"),
+    env: { ...process.env, NAMESPACE_PID: String(namespace), PROGRAM: CHROMIUM },
+  });
+  await context.route("http://localhost/**", async (route) => {
+    const { pathname } = new URL(route.request().url());
+    const path = join(import.meta.dirname, "../../dist", pathname.replace(/\/$/, "/index.html"));
+    if (path.endsWith("config.json")) {
+      await route.fulfill({ json: { router_urls: owner.routerUrls } });
+    } else if (path.endsWith("worker.js")) {
+      const body = `(${workerPrelude})();\n${await readFile(path, "utf8")}`;
+      await route.fulfill({ body, contentType: "text/javascript" });
+    } else {
+      await route.fulfill({ path });
+    }
+  });
+  return context;
+}

@@ -1,0 +1,79 @@
+// Operates the player page.
+
+import { openPage } from "./browser.js";
+
+export async function startWatching(context, url) {
+  const page = await openPage(context, url);
+  await page.getByRole("button", { name: "Start watching" }).click();
+  await waitForPlayback(page);
+  return page;
+}
+
+export function getTime(page) {
+  return page.evaluate(() => document.querySelector("video").currentTime);
+}
+
+/** Waits until the browser has presented frames that span `durationS` of the film. */
+export async function waitForPlayback(page, durationS = 0.5) {
+  await page.evaluate(() => {
+    const video = document.querySelector("video");
+    const times = (window.frameTimes = []);
+    const recordFrame = (_, { mediaTime }) => {
+      times.push(mediaTime);
+      if (window.frameTimes === times) {
+        video.requestVideoFrameCallback(recordFrame);
+      }
+    };
+    video.requestVideoFrameCallback(recordFrame);
+  });
+  await page.waitForFunction(
+    (durationS) => window.frameTimes.at(-1) - window.frameTimes[0] >= durationS,
+    durationS,
+    { polling: 50 },
+  );
+}
+
+/** Clicks the chapter bar at `ratio` of the film's duration. */
+export async function clickPosition(page, ratio) {
+  const slider = page.getByRole("slider", { name: "Position" });
+  const { width, height } = await slider.boundingBox();
+  await slider.click({ position: { x: width * ratio, y: height / 2 } });
+}
+
+/**
+ * Seeks and waits for the first frame. Returns the player's measures of that seek in milliseconds;
+ * `verifiedMs` and `report` are absent if the target was buffered. Throws if the player fails.
+ */
+export function seekTo(page, timeS) {
+  return page.evaluate(
+    (timeS) =>
+      new Promise((resolve, reject) => {
+        const result = {};
+        const overlay = document.querySelector("#overlay");
+        const poller = setInterval(() => {
+          if (overlay.dataset.kind === "error") {
+            finish(() => reject(new Error(`seek to ${timeS} s: ${overlay.textContent.trim()}`)));
+          }
+        }, 200);
+        const finish = (settle) => {
+          clearInterval(poller);
+          observer.disconnect();
+          settle();
+        };
+        const observer = new PerformanceObserver((entries) => {
+          for (const { name, duration, detail } of entries.getEntries()) {
+            if (name === "seek-to-verified-segment") {
+              Object.assign(result, { verifiedMs: duration, report: detail });
+            } else if (name === "seek-to-first-frame" && detail.targetS === timeS) {
+              finish(() => resolve({ ...result, firstFrameMs: duration }));
+            }
+          }
+        });
+        observer.observe({ type: "measure" });
+        const slider = document.querySelector("#position");
+        slider.valueAsNumber = timeS;
+        slider.dispatchEvent(new Event("input"));
+      }),
+    timeS,
+  );
+}

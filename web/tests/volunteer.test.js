@@ -1,0 +1,140 @@
+// The volunteer page beside two native tabs, so that it must hold every pack.
+
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { join } from "node:path";
+import { after, afterEach, before, test } from "node:test";
+
+import { launchProfile, openPage } from "./support/browser.js";
+import { Cluster } from "./support/cluster.js";
+import { damageRecord, getFigure, listRecordNames, startVolunteer, waitForState } from "./support/volunteer.js";
+import { waitUntil } from "./support/wait.js";
+
+let cluster, context, page, title, packs;
+
+async function uploadRandomFile(length) {
+  const path = join(cluster.directory, "file.bin");
+  await writeFile(path, randomBytes(length));
+  return cluster.runCommand("upload", "--raw", path);
+}
+
+function waitUntilCounted() {
+  return cluster.waitForHolder(title.title_id, page.tabId);
+}
+
+before(async () => {
+  cluster = await Cluster.start({ tabCount: 2 });
+  context = await launchProfile(cluster, "volunteer");
+});
+
+afterEach(() => assert.deepEqual(context.pageErrors, []));
+after(() => cluster?.stop());
+
+test("states its cost, and neither connects nor stores before consent", async () => {
+  const preview = await openPage(context, cluster.urls.volunteer);
+  await preview.getByRole("button", { name: "Start volunteering" }).waitFor();
+  assert.match(await preview.locator("#consent").innerText(), /Disk.*7 GB an hour.*IP address/s);
+  assert.equal(preview.workers().length, 0);
+  const listStorage = async () => [
+    ...Object.keys(localStorage),
+    ...(await Array.fromAsync((await navigator.storage.getDirectory()).keys())),
+  ];
+  assert.deepEqual(await preview.evaluate(listStorage), []);
+  await preview.close();
+});
+
+test("packs count again after a reload, without being copied again", async () => {
+  page = await startVolunteer(context, cluster.urls.volunteer);
+  title = await uploadRandomFile(3_000_000);
+  packs = await waitUntilCounted();
+  await page.goto("about:blank");
+  await cluster.waitForTabCount(2);
+  await page.goto(cluster.urls.volunteer);
+  await waitForState(page, "Volunteering");
+  await waitUntilCounted();
+  assert.equal(await getFigure(page, "pack-count"), packs.length);
+  assert.equal(await getFigure(page, "copied-count"), 0);
+});
+
+test("a damaged record is found after a reload and is copied again", async () => {
+  await damageRecord(page, packs[0].id, "invert");
+  await page.reload();
+  await waitUntil("the pack is copied", async () => (await getFigure(page, "copied-count")) === 1);
+  await waitUntilCounted();
+});
+
+test("two tabs of one profile are one holder, and the second takes over", async () => {
+  const second = await openPage(context, cluster.urls.volunteer);
+  await waitForState(second, "Standing by");
+  assert.equal((await cluster.runCommand("status")).tab_count, 3);
+  await page.close();
+  await waitForState(second, "Volunteering");
+  assert.equal(await second.locator("#tab-id").textContent(), page.tabId);
+  page = Object.assign(second, { tabId: page.tabId });
+  await waitUntilCounted();
+});
+
+test("a paused tab stops counting, and counts again when it resumes", async () => {
+  await page.getByRole("button", { name: "Pause" }).press("Enter");
+  await waitForState(page, "Paused");
+  await cluster.waitForTabCount(2);
+  await page.getByRole("button", { name: "Resume" }).press("Enter");
+  await waitUntilCounted();
+});
+
+test("the daily traffic limit stops the tab until it is lifted", async () => {
+  const limit = page.getByLabel("Traffic a day (GB)");
+  await uploadRandomFile(1_000_000);
+  await limit.fill("0.001");
+  await limit.blur();
+  await waitForState(page, "Daily limit reached");
+  await limit.fill("");
+  await limit.blur();
+  await waitUntilCounted();
+});
+
+test("at the browser's storage quota, the tab keeps its packs and lowers its offer", async () => {
+  await waitForState(page, "Volunteering");
+  const names = await listRecordNames(page);
+  const { usage } = await page.evaluate(() => navigator.storage.estimate());
+  const session = await context.newCDPSession(page);
+  const origin = new URL(page.url()).origin;
+  await session.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: usage + 500_000 });
+  const upload = uploadRandomFile(2_000_000);
+  await page.locator("#quota-bytes").getByText(/ MB$/).waitFor();
+  cluster.startNativeTab("spare");
+  await upload;
+  assert.deepEqual((await listRecordNames(page)).sort(), names.sort());
+  await waitUntilCounted();
+  await waitForState(page, "Volunteering");
+  await session.send("Storage.overrideQuotaForOrigin", { origin });
+});
+
+test("erasing deletes the store and withdraws the consent", async () => {
+  await page.getByRole("button", { name: "Stop and erase" }).click();
+  await page.getByRole("button", { name: "Erase", exact: true }).click();
+  await page.getByText("Everything that this page stored is erased.").waitFor();
+  const listDirectories = async () => Array.fromAsync((await navigator.storage.getDirectory()).keys());
+  assert.deepEqual(await page.evaluate(listDirectories), []);
+  await cluster.waitForTabCount(3);
+  await page.reload();
+  await page.getByRole("button", { name: "Start volunteering" }).waitFor();
+});
+
+test("one script tag embeds the page on another site", async (t) => {
+  const scriptUrl = new URL("embed.js", cluster.urls.volunteer);
+  const server = createServer((_, response) =>
+    response.end(`<!doctype html><h1>Fan site</h1><script src="${scriptUrl}" async></script>`),
+  ).listen(0, "127.0.0.2");
+  t.after(() => server.close());
+  await once(server, "listening");
+  const site = await openPage(context, `http://127.0.0.2:${server.address().port}/`);
+  const frame = site.frameLocator("iframe");
+  await frame.getByRole("button", { name: "Start volunteering" }).click();
+  await waitForState(frame, "Volunteering");
+  await cluster.waitForTabCount(4);
+  await site.close();
+});
