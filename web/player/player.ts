@@ -137,7 +137,11 @@ export class Player {
       return;
     }
     this.#title = title;
-    this.#playback ??= new Playback(this.#video, title, () => void this.#refresh({ isLinkObsolete: true }));
+    this.#playback ??= new Playback(
+      this.#video,
+      title,
+      () => void this.#refresh({ isLinkObsolete: true }),
+    );
     this.#menus.setTitle(title);
     this.#playback.setTitle(title);
     this.#scrubber.setTitle(title);

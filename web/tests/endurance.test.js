@@ -8,7 +8,8 @@ import { join } from "node:path";
 import { test } from "node:test";
 
 import { launchProfile, launchThrottlingProfile, openPage } from "./support/browser.js";
-import { Cluster, stopProcess } from "./support/cluster.js";
+import { Cluster } from "./support/cluster.js";
+import { stopProcess } from "./support/fixture.js";
 import { generateFilm } from "./support/film.js";
 import { seekTo, startWatching } from "./support/player.js";
 import { getPercentile, measureUsage, summarizeLatencies } from "./support/usage.js";
@@ -55,13 +56,17 @@ test(`${SEEK_COUNT} consecutive seeks in one page`, async (t) => {
   const [seeks, samplesMib] = [[], []];
   for (let index = 1; index <= SEEK_COUNT; index++) {
     // Multiples of the golden ratio spread evenly, and each is far from the previous one.
-    seeks.push(await seekTo(page, Math.floor(((index * 0.618034) % 1) * (durationS - 5) * 10) / 10));
+    seeks.push(
+      await seekTo(page, Math.floor(((index * 0.618034) % 1) * (durationS - 5) * 10) / 10),
+    );
     samplesMib.push(measureUsage(cluster, "viewer").pageMib);
   }
   const fetched = seeks.filter((seek) => seek.verifiedMs !== undefined);
   assert.ok(fetched.length > 0.8 * SEEK_COUNT, `only ${fetched.length} seeks missed the buffer`);
   for (const name of ["verifiedMs", "firstFrameMs"]) {
-    t.diagnostic(`${name}: ${JSON.stringify(summarizeLatencies(fetched.map((seek) => seek[name])))}`);
+    t.diagnostic(
+      `${name}: ${JSON.stringify(summarizeLatencies(fetched.map((seek) => seek[name])))}`,
+    );
   }
   t.diagnostic(`peer connections: ${await page.evaluate(() => window.connectionCount)}`);
   assert.deepEqual(context.pageErrors, []);

@@ -6,7 +6,14 @@ import { after, before, test } from "node:test";
 import { countReceivedBytes, getReceivedBytes } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
-import { configureNetwork, createNat, launchInNamespace, PLAYER_URL, PUBLIC_IP, VOLUNTEER_URL } from "./support/network.js";
+import {
+  configureNetwork,
+  createNat,
+  launchInNamespace,
+  PLAYER_URL,
+  PUBLIC_IP,
+  VOLUNTEER_URL,
+} from "./support/network.js";
 import { seekTo, startWatching, waitForPlayback } from "./support/player.js";
 import { startVolunteer } from "./support/volunteer.js";
 import { waitUntil } from "./support/wait.js";
@@ -57,7 +64,10 @@ test("peers behind separate NATs connect directly through the routers' STUN", as
 });
 
 test("with UDP blocked, open and new players use the relay", async () => {
-  await configureNetwork("nft insert rule ip home transit meta l4proto udp drop", viewerNat.gateway);
+  await configureNetwork(
+    "nft insert rule ip home transit meta l4proto udp drop",
+    viewerNat.gateway,
+  );
   await seekTo(page, 110);
   await page.close();
   page = await startWatching(context, url);

@@ -4,7 +4,14 @@ import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { countReceivedBytes, getReceivedBytes, instrumentWorkers, launchProfile, openPage } from "./support/browser.js";
+import {
+  countReceivedBytes,
+  disableChannelTransfer,
+  getReceivedBytes,
+  instrumentWorkers,
+  launchProfile,
+  openPage,
+} from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
 import { configureNetwork } from "./support/network.js";
@@ -14,7 +21,10 @@ import { waitUntil } from "./support/wait.js";
 let cluster, context, film, url;
 
 function waitForHeight(page, height) {
-  return page.waitForFunction((height) => document.querySelector("video").videoHeight === height, height);
+  return page.waitForFunction(
+    (height) => document.querySelector("video").videoHeight === height,
+    height,
+  );
 }
 
 /** Returns the strongest frequency of the audio that is playing, in Hz. */
@@ -50,7 +60,12 @@ before(async () => {
 
 afterEach(async () => {
   assert.deepEqual(context.pageErrors, []);
-  await Promise.all(context.pages().slice(1).map((page) => page.close()));
+  await Promise.all(
+    context
+      .pages()
+      .slice(1)
+      .map((page) => page.close()),
+  );
 });
 
 after(() => cluster?.stop());
@@ -74,7 +89,10 @@ test("the keyboard plays, pauses and seeks", async () => {
 test("the menus switch the audio track and the rendition", async () => {
   const page = await startWatching(context, url);
   const waitForTone = (expectedHz) =>
-    waitUntil(`${expectedHz} Hz plays`, async () => Math.abs((await page.evaluate(measureTone)) - expectedHz) < 20);
+    waitUntil(
+      `${expectedHz} Hz plays`,
+      async () => Math.abs((await page.evaluate(measureTone)) - expectedHz) < 20,
+    );
   await waitForTone(440);
   await page.getByLabel("Audio").selectOption({ index: 1 });
   await waitForTone(880);
@@ -101,16 +119,17 @@ test("a burst of seeks ends at the last target", async () => {
 
 test("a browser that cannot transfer data channels forwards them", async () => {
   const page = await context.newPage();
+  await page.addInitScript(disableChannelTransfer);
   await page.addInitScript(() => {
-    window.structuredClone = () => {
-      throw new DOMException("not transferable", "DataCloneError");
-    };
     const { get, set } = Object.getOwnPropertyDescriptor(RTCDataChannel.prototype, "onmessage");
     Object.defineProperty(RTCDataChannel.prototype, "onmessage", {
       get,
       set(handler) {
         set.call(this, handler);
-        this.addEventListener("message", ({ data }) => (window.hasForwarded ||= data.byteLength === 0));
+        this.addEventListener(
+          "message",
+          ({ data }) => (window.hasForwarded ||= data.byteLength === 0),
+        );
       },
     });
   });
@@ -162,5 +181,8 @@ test("a missing, altered, expired or revoked link gets a message", async () => {
   const page = await startWatching(context, cluster.getPlayerUrl(link));
   await cluster.runCommand("revoke", "--link", link);
   await page.getByRole("button", { name: /Three/ }).click();
-  await page.locator("#overlay").getByText(/revoked/).waitFor();
+  await page
+    .locator("#overlay")
+    .getByText(/revoked/)
+    .waitFor();
 });

@@ -45,7 +45,9 @@ function listWindows(bytes) {
 /** Returns the encoded keys of a grant: the suffix that links with different tickets share. */
 async function getGrantBytes(...selection) {
   const issueLink = async (expiry) =>
-    decodeLink((await cluster.runCommand("grant", titleId, "--expires", expiry, ...selection)).link);
+    decodeLink(
+      (await cluster.runCommand("grant", titleId, "--expires", expiry, ...selection)).link,
+    );
   const [first, second] = [await issueLink("1h"), await issueLink("2h")];
   let length = 0;
   while (first.at(-length - 1) === second.at(-length - 1)) {
@@ -56,7 +58,8 @@ async function getGrantBytes(...selection) {
 
 /** Returns the runs of key bytes in `grant` that are no part of `allowedGrant`. */
 function listExclusiveKeys(grant, allowedGrant) {
-  const isAllowed = (key) => [0, 12, 24].some((at) => allowedGrant.includes(key.subarray(at, at + 8)));
+  const isAllowed = (key) =>
+    [0, 12, 24].some((at) => allowedGrant.includes(key.subarray(at, at + 8)));
   const keys = listWindows(grant).filter((key) => !isAllowed(key));
   assert.ok(keys.length > 0);
   return keys;
@@ -97,7 +100,8 @@ before(async () => {
   await context.addInitScript(() => {
     window.sentFrames = { WebSocket: [], RTCDataChannel: [] };
     window.frameChannel = new BroadcastChannel("sent frames");
-    window.frameChannel.onmessage = ({ data: [type, bytes] }) => window.sentFrames[type].push(bytes);
+    window.frameChannel.onmessage = ({ data: [type, bytes] }) =>
+      window.sentFrames[type].push(bytes);
   });
   context.on("request", (request) => httpRequests.push(request.url() + (request.postData() ?? "")));
   await context.route("**/access", async (route) => {
@@ -115,14 +119,19 @@ after(() => cluster?.stop());
 
 test("a rented chapter plays to its last frame", async () => {
   await page.getByRole("button", { name: "See offers" }).click();
-  await getOffer(page, /Chapter 2/).getByRole("button", { name: "Unlock" }).click();
+  await getOffer(page, /Chapter 2/)
+    .getByRole("button", { name: "Unlock" })
+    .click();
   await page.getByRole("button", { name: "Start watching" }).click();
   await waitForPlayback(page);
   await page.getByRole("heading", { name: "Chapter 3 is locked" }).waitFor();
   const frameTimes = await page.evaluate(() => window.frameTimes);
   const lastFrameS = 2 * CHAPTER_DURATION_S - 1 / FRAME_RATE;
   assert.ok(frameTimes[0] >= CHAPTER_DURATION_S - 0.02, `first frame at ${frameTimes[0]} s`);
-  assert.ok(Math.abs(frameTimes.at(-1) - lastFrameS) < 0.02, `last frame at ${frameTimes.at(-1)} s`);
+  assert.ok(
+    Math.abs(frameTimes.at(-1) - lastFrameS) < 0.02,
+    `last frame at ${frameTimes.at(-1)} s`,
+  );
   assert.equal(await page.locator("#chapters").getByText("Locked").count(), 2);
 });
 
@@ -145,7 +154,10 @@ test("one subtitle track unlocks in place, and the other stays locked", async ()
     [...document.querySelector("video").textTracks]
       .filter((track) => track.mode === "showing")
       .flatMap((track) => [...(track.activeCues ?? [])])
-      .map((cue) => ({ text: cue.getCueAsHTML().textContent, hasImage: !!cue.getCueAsHTML().querySelector("img") }));
+      .map((cue) => ({
+        text: cue.getCueAsHTML().textContent,
+        hasImage: !!cue.getCueAsHTML().querySelector("img"),
+      }));
   const cue = await waitUntil("a cue is active", async () => (await page.evaluate(listCues))[0]);
   assert.ok(cue.text.startsWith(FRENCH_CUE) && !cue.hasImage, JSON.stringify(cue));
   assert.equal(await menu.inputValue(), "subtitle:fr");
@@ -164,11 +176,22 @@ test("a voucher unlocks the next chapter without a reload", async () => {
   const offer = getOffer(page, /Chapter 3/);
   await offer.getByRole("textbox").fill("WRONG-CODE");
   await offer.getByRole("button", { name: "Redeem" }).click();
-  await page.getByRole("dialog").getByText(/voucher/i).first().waitFor();
+  await page
+    .getByRole("dialog")
+    .getByText(/voucher/i)
+    .first()
+    .waitFor();
   await offer.getByRole("textbox").fill(codes[0]);
   await offer.getByRole("button", { name: "Redeem" }).click();
-  await page.waitForFunction((startS) => document.querySelector("video").currentTime > startS, 2 * CHAPTER_DURATION_S + 1);
-  assert.equal(await page.evaluate(() => window.frameTimes.length > 0), true, "the page did not reload");
+  await page.waitForFunction(
+    (startS) => document.querySelector("video").currentTime > startS,
+    2 * CHAPTER_DURATION_S + 1,
+  );
+  assert.equal(
+    await page.evaluate(() => window.frameTimes.length > 0),
+    true,
+    "the page did not reload",
+  );
 });
 
 test("markup in a title stays text, and the policy blocks inline scripts", async () => {
@@ -198,17 +221,33 @@ test("nothing that the page has sent contains a key or plaintext", async () => {
   const frames = await page.evaluate(() => window.sentFrames);
   assert.ok(frames.WebSocket.length > 0 && frames.RTCDataChannel.length > 0);
   // Without its one-byte header, a frame continues the message of the one before.
-  const bodies = Object.values(frames).flatMap((list) => list.map((frame) => Buffer.from(frame.slice(1))));
-  const sentBytes = Buffer.concat([...bodies, ...httpRequests.map((request) => Buffer.from(request))]);
+  const bodies = Object.values(frames).flatMap((list) =>
+    list.map((frame) => Buffer.from(frame.slice(1))),
+  );
+  const sentBytes = Buffer.concat([
+    ...bodies,
+    ...httpRequests.map((request) => Buffer.from(request)),
+  ]);
 
   const link = receivedLinks.at(-1);
-  const grantStart = decodeLink(link).indexOf((await getGrantBytes("--chapter", 2)).subarray(4, KEY_LENGTH));
+  const grantStart = decodeLink(link).indexOf(
+    (await getGrantBytes("--chapter", 2)).subarray(4, KEY_LENGTH),
+  );
   assert.ok(grantStart > 0);
-  assert.ok(sentBytes.includes(decodeLink(link).subarray(1, grantStart - 8)), "the ticket was sent");
+  assert.ok(
+    sentBytes.includes(decodeLink(link).subarray(1, grantStart - 8)),
+    "the ticket was sent",
+  );
   const film = await readFile(filmPath);
-  const samples = [0.4, 0.5, 0.6, 0.7].map((ratio) => film.subarray(film.length * ratio).subarray(0, 64));
+  const samples = [0.4, 0.5, 0.6, 0.7].map((ratio) =>
+    film.subarray(film.length * ratio).subarray(0, 64),
+  );
   const texts = [link.slice(-40), NAME, FRENCH_CUE, ...CHAPTER_TITLES];
-  for (const secret of [...listWindows(decodeLink(link).subarray(grantStart)), ...samples, ...texts]) {
+  for (const secret of [
+    ...listWindows(decodeLink(link).subarray(grantStart)),
+    ...samples,
+    ...texts,
+  ]) {
     assert.ok(!sentBytes.includes(secret), `sent ${secret.toString("hex")}`);
   }
 });
@@ -217,11 +256,16 @@ test("playback outlasts its rental, and an expired rental is refused with a mess
   await publishOffers("8s");
   const latecomer = await openPage(await launchProfile(cluster, "expiring"), getPlayerUrl());
   await latecomer.getByRole("button", { name: "See offers" }).click();
-  await getOffer(latecomer, /Chapter 2/).getByRole("button", { name: "Unlock" }).click();
+  await getOffer(latecomer, /Chapter 2/)
+    .getByRole("button", { name: "Unlock" })
+    .click();
   await latecomer.getByRole("button", { name: "Start watching" }).click();
   await waitForPlayback(latecomer);
   const accessUrl = new URL(`api/titles/${titleId}/access`, cluster.urls.storefront).href;
-  await waitUntil("the rental has expired", async () => (await (await latecomer.request.get(accessUrl)).json()).expired);
+  await waitUntil(
+    "the rental has expired",
+    async () => (await (await latecomer.request.get(accessUrl)).json()).expired,
+  );
   await latecomer.evaluate(() => dispatchEvent(new Event("focus")));
   await latecomer.getByRole("heading", { name: "Chapter 3 is locked" }).waitFor();
   await seekTo(latecomer, CHAPTER_DURATION_S + 1);

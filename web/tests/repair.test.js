@@ -3,11 +3,29 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
-import { countReceivedBytes, getReceivedBytes, instrumentWorkers, launchProfile } from "./support/browser.js";
-import { Cluster, stopProcess } from "./support/cluster.js";
+import {
+  countReceivedBytes,
+  getReceivedBytes,
+  instrumentWorkers,
+  launchProfile,
+} from "./support/browser.js";
+import { Cluster } from "./support/cluster.js";
+import { stopProcess } from "./support/fixture.js";
 import { generateFilm } from "./support/film.js";
-import { clickPosition, getTime, seekTo, startWatching, waitForPlayback } from "./support/player.js";
-import { damageRecord, getFigure, listRecordNames, startVolunteer, waitForState } from "./support/volunteer.js";
+import {
+  clickPosition,
+  getTime,
+  seekTo,
+  startWatching,
+  waitForPlayback,
+} from "./support/player.js";
+import {
+  damageRecord,
+  getFigure,
+  listRecordNames,
+  startVolunteer,
+  waitForState,
+} from "./support/volunteer.js";
 import { waitUntil } from "./support/wait.js";
 
 const departedIds = [];
@@ -84,7 +102,9 @@ test("a browser reconstructs a pack from parity", async () => {
   }
   await Promise.all(volunteers.map((page) => page.getByRole("button", { name: "Resume" }).click()));
   await waitUntil("a browser reports a reconstruction", async () => {
-    const counts = await Promise.all(volunteers.map((page) => getFigure(page, "reconstructed-count")));
+    const counts = await Promise.all(
+      volunteers.map((page) => getFigure(page, "reconstructed-count")),
+    );
     return counts.some((count) => count > 0);
   });
   await waitUntil("every browser stores the lost pack", async () => {

@@ -10,7 +10,13 @@ import { after, afterEach, before, test } from "node:test";
 
 import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
-import { damageRecord, getFigure, listRecordNames, startVolunteer, waitForState } from "./support/volunteer.js";
+import {
+  damageRecord,
+  getFigure,
+  listRecordNames,
+  startVolunteer,
+  waitForState,
+} from "./support/volunteer.js";
 import { waitUntil } from "./support/wait.js";
 
 let cluster, context, page, title, packs;
@@ -117,7 +123,8 @@ test("erasing deletes the store and withdraws the consent", async () => {
   await page.getByRole("button", { name: "Stop and erase" }).click();
   await page.getByRole("button", { name: "Erase", exact: true }).click();
   await page.getByText("Everything that this page stored is erased.").waitFor();
-  const listDirectories = async () => Array.fromAsync((await navigator.storage.getDirectory()).keys());
+  const listDirectories = async () =>
+    Array.fromAsync((await navigator.storage.getDirectory()).keys());
   assert.deepEqual(await page.evaluate(listDirectories), []);
   await cluster.waitForTabCount(3);
   await page.reload();

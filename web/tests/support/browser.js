@@ -6,7 +6,7 @@ import { join } from "node:path";
 
 import { chromium } from "playwright-core";
 
-import { stopProcess } from "./cluster.js";
+import { stopProcess } from "./fixture.js";
 import { TIMEOUT_MS, waitUntil } from "./wait.js";
 
 export const CHROMIUM = process.env.CHROMIUM_BINARY ?? "/usr/bin/chromium";
@@ -24,13 +24,16 @@ function configureContext(context) {
   return context;
 }
 
-/** Starts a browser on the profile `name`. It ends with the cluster. */
-export async function launchProfile(cluster, name, options = {}) {
-  const context = await chromium.launchPersistentContext(join(cluster.directory, `profile-${name}`), {
-    executablePath: CHROMIUM,
-    ...options,
-  });
-  cluster.addCleanup(() => context.close());
+/** Starts a browser on the profile `name`. It ends with the fixture. */
+export async function launchProfile(fixture, name, options = {}) {
+  const context = await chromium.launchPersistentContext(
+    join(fixture.directory, `profile-${name}`),
+    {
+      executablePath: CHROMIUM,
+      ...options,
+    },
+  );
+  fixture.addCleanup(() => context.close());
   return configureContext(context);
 }
 
@@ -38,13 +41,13 @@ export async function launchProfile(cluster, name, options = {}) {
  * Starts a browser whose background tabs are hidden and throttled as a user's are. Playwright's own
  * launcher disables throttling and makes every page believe that it has the focus.
  */
-export async function launchThrottlingProfile(cluster, name) {
-  const profileDirectory = join(cluster.directory, `profile-${name}`);
+export async function launchThrottlingProfile(fixture, name) {
+  const profileDirectory = join(fixture.directory, `profile-${name}`);
   const flags = "--headless --no-sandbox --no-first-run --remote-debugging-port=0 about:blank";
   const child = spawn(CHROMIUM, [`--user-data-dir=${profileDirectory}`, ...flags.split(" ")], {
     stdio: "ignore",
   });
-  cluster.addCleanup(() => stopProcess(child));
+  fixture.addCleanup(() => stopProcess(child));
   const portFile = await waitUntil("Chromium listens", () =>
     readFile(join(profileDirectory, "DevToolsActivePort"), "utf8").catch(() => undefined),
   );
@@ -88,4 +91,11 @@ export function countReceivedBytes() {
 export function getReceivedBytes(page) {
   const worker = page.workers().findLast((candidate) => candidate.url().endsWith("worker.js"));
   return worker.evaluate(() => self.receivedBytes);
+}
+
+/** An initialization script that makes the page's test for transferable data channels fail. */
+export function disableChannelTransfer() {
+  window.structuredClone = () => {
+    throw new DOMException("not transferable", "DataCloneError");
+  };
 }

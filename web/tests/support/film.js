@@ -3,7 +3,7 @@
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 
-import { runProgram } from "./cluster.js";
+import { runProgram } from "./fixture.js";
 
 export const FRAME_RATE = 25;
 
@@ -25,7 +25,10 @@ export async function generateFilm(directory, options = {}) {
       `END=${(index + 1) * chapterDurationS}\ntitle=${escapeMetadata(title)}\n`,
   );
   const metadataPath = join(directory, "film.ffmetadata");
-  await writeFile(metadataPath, `;FFMETADATA1\ntitle=${escapeMetadata(name)}\n${chapters.join("")}`);
+  await writeFile(
+    metadataPath,
+    `;FFMETADATA1\ntitle=${escapeMetadata(name)}\n${chapters.join("")}`,
+  );
   const path = join(directory, "film.mp4");
   const encoding =
     `-map 0 -map 1 -map 2 -map_metadata 3 -t ${chapterTitles.length * chapterDurationS} ` +

@@ -6,7 +6,7 @@ import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 
 import { CHROMIUM, launchProfile } from "./browser.js";
-import { runProgram, stopProcess } from "./cluster.js";
+import { runProgram, stopProcess } from "./fixture.js";
 
 /** The address that tests/isolate assigns, which namespaces created here can reach. */
 export const PUBLIC_IP = "10.200.0.2";
@@ -24,18 +24,20 @@ export function configureNetwork(script, namespace) {
   return runProgram("nsenter", ["--net", "--target", target, "sh", "-ec", script]);
 }
 
-/** Returns the ID of a process that keeps a new network namespace until `owner` stops. */
-export async function createNamespace(owner) {
+/** Returns the ID of a process that keeps a new network namespace until `fixture` stops. */
+export async function createNamespace(fixture) {
   const script = "ip link set lo up && echo && exec cat";
-  const child = spawn("unshare", ["--net", "sh", "-c", script], { stdio: ["pipe", "pipe", "inherit"] });
-  owner.addCleanup(() => stopProcess(child));
+  const child = spawn("unshare", ["--net", "sh", "-c", script], {
+    stdio: ["pipe", "pipe", "inherit"],
+  });
+  fixture.addCleanup(() => stopProcess(child));
   await once(child.stdout, "data");
   return child.pid;
 }
 
 /** Returns the namespaces of a port-restricted NAT and of the host behind it. */
-export async function createNat(owner, index) {
-  const [gateway, host] = [await createNamespace(owner), await createNamespace(owner)];
+export async function createNat(fixture, index) {
+  const [gateway, host] = [await createNamespace(fixture), await createNamespace(fixture)];
   const [wan, lan] = [`10.210.${index}`, `192.168.${index}`];
   await configureNetwork(`
     echo 1 > /proc/sys/net/ipv4/ip_forward
@@ -67,10 +69,10 @@ export async function createNat(owner, index) {
 
 /**
  * Starts Chromium in `namespace`, where no server listens on loopback. Playwright therefore serves
- * the built pages, which use `owner.routerUrls`. `workerPrelude` is as for `instrumentWorkers`.
+ * the built pages, which use `fixture.routerUrls`. `workerPrelude` is as for `instrumentWorkers`.
  */
-export async function launchInNamespace(owner, name, namespace, workerPrelude = () => {}) {
-  const context = await launchProfile(owner, name, {
+export async function launchInNamespace(fixture, name, namespace, workerPrelude = () => {}) {
+  const context = await launchProfile(fixture, name, {
     executablePath: join(import.meta.dirname, "run-in-namespace"),
     env: { ...process.env, NAMESPACE_PID: String(namespace), PROGRAM: CHROMIUM },
   });
@@ -78,7 +80,7 @@ export async function launchInNamespace(owner, name, namespace, workerPrelude = 
     const { pathname } = new URL(route.request().url());
     const path = join(import.meta.dirname, "../../dist", pathname.replace(/\/$/, "/index.html"));
     if (path.endsWith("config.json")) {
-      await route.fulfill({ json: { router_urls: owner.routerUrls } });
+      await route.fulfill({ json: { router_urls: fixture.routerUrls } });
     } else if (path.endsWith("worker.js")) {
       const body = `(${workerPrelude})();\n${await readFile(path, "utf8")}`;
       await route.fulfill({ body, contentType: "text/javascript" });

@@ -21,8 +21,8 @@ function readProcess(pid) {
 }
 
 /** Returns CPU seconds and resident anonymous memory of all processes of the profile `name`. */
-export function measureUsage(cluster, name) {
-  const option = `--user-data-dir=${join(cluster.directory, `profile-${name}`)}`;
+export function measureUsage(fixture, name) {
+  const option = `--user-data-dir=${join(fixture.directory, `profile-${name}`)}`;
   const processes = readdirSync("/proc")
     .filter((entry) => /^\d+$/.test(entry))
     .map(readProcess)

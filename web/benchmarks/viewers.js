@@ -1,0 +1,178 @@
+// Runs `blindcast bench` with one Chromium per link class among its native viewers.
+// Usage: npm run benchmark:viewers -- SCENARIO_FILE [BENCH_OPTION]...
+//
+// Generated titles are not playable, so the player's worker reads and verifies without a video.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { build } from "esbuild";
+
+import { openPage } from "../tests/support/browser.js";
+import { BINARY, Fixture, runProgram, stopProcess } from "../tests/support/fixture.js";
+import {
+  configureNetwork,
+  createNamespace,
+  launchInNamespace,
+  PLAYER_URL,
+  PUBLIC_IP,
+} from "../tests/support/network.js";
+import { summarizeLatencies } from "../tests/support/usage.js";
+
+const SETUP_TIMEOUT_MS = 600_000;
+
+/** The viewers of one browser share a link, so they seek in turn. */
+const SEEK_INTERVAL_S = 1.25;
+const VIEWERS_PER_LOAD = 12;
+
+async function createShapedNamespace(fixture, index, link) {
+  const namespace = await createNamespace(fixture);
+  const script = join(import.meta.dirname, "shape_link.py");
+  const shaper = spawn(
+    "python3",
+    [script, `inner${index}`, `outer${index}`, JSON.stringify(link)],
+    {
+      stdio: ["pipe", "pipe", "inherit"],
+    },
+  );
+  fixture.addCleanup(() => stopProcess(shaper));
+  await once(shaper.stdout, "data");
+  await configureNetwork(`
+    ip link set inner${index} netns ${namespace}
+    ip link set outer${index} up
+    ip address add 10.220.${index}.1/24 dev outer${index}`);
+  await configureNetwork(
+    `ip link set inner${index} up
+    ip address add 10.220.${index}.2/24 dev inner${index}
+    ip route add default via 10.220.${index}.1`,
+    namespace,
+  );
+  shaper.stdin.write("\n");
+  return namespace;
+}
+
+async function openViewerPage(fixture, index, link) {
+  const namespace = await createShapedNamespace(fixture, index, link);
+  const page = await openPage(await launchInNamespace(fixture, index, namespace), PLAYER_URL);
+  const entryPoints = [join(import.meta.dirname, "../player/session.ts")];
+  const { outputFiles } = await build({ entryPoints, bundle: true, format: "esm", write: false });
+  await page.route("**/session.js", (route) =>
+    route.fulfill({ body: outputFiles[0].text, contentType: "text/javascript" }),
+  );
+  return page;
+}
+
+/** Returns the seeks of one browser. Each has a viewer, which opens its title beforehand. */
+function planSeeks({ duration_s: durationS, loads, catalog }) {
+  const seeks = [];
+  for (let timeS = SEEK_INTERVAL_S; timeS < durationS; timeS += SEEK_INTERVAL_S) {
+    const isActive = (load) =>
+      load.start_s <= timeS && timeS < load.start_s + (load.window_s ?? load.duration_s ?? 0);
+    const loadIndex = loads.findLastIndex(isActive);
+    const load = loads[loadIndex];
+    const turn = seeks.filter((seek) => seek.loadIndex === loadIndex).length;
+    if (load?.kind === "seek" || (load?.kind === "premiere" && turn < VIEWERS_PER_LOAD)) {
+      const viewer = turn % VIEWERS_PER_LOAD;
+      const titleIndex = load.title_index ?? viewer % catalog.title_count;
+      const positionS = (load.position_ratio ?? Math.random()) * catalog.title_duration_s;
+      seeks.push({ timeS, loadIndex, viewerName: `${loadIndex}-${viewer}`, titleIndex, positionS });
+    }
+  }
+  return seeks;
+}
+
+async function openViewers({ seeks, links, mode }) {
+  const { Session } = await import(new URL("session.js", location.href));
+  window.viewers = new Map();
+  for (const { viewerName, titleIndex } of seeks) {
+    if (!window.viewers.has(viewerName)) {
+      const session = new Session(mode, (message) => reportError(new Error(message)));
+      window.viewers.set(
+        viewerName,
+        session.open(links[titleIndex]).then(() => session.viewer),
+      );
+    }
+  }
+  await Promise.all(window.viewers.values());
+}
+
+async function runSeek({ viewerName, positionS }) {
+  const viewer = await window.viewers.get(viewerName);
+  const startMs = performance.now();
+  const report = await viewer.seek(positionS, new Uint16Array());
+  return { latencyMs: report === undefined ? Infinity : performance.now() - startMs, report };
+}
+
+async function runBrowser(fixture, child, scenario, link, index) {
+  const page = await openViewerPage(fixture, index, link);
+  const seeks = planSeeks(scenario);
+  const links = await fixture.waitForFile("run/links.json", child, SETUP_TIMEOUT_MS);
+  await page.evaluate(openViewers, { seeks, links, mode: link.relay_only ? "relay" : "direct" });
+  const startMs = (await fixture.waitForFile("run/start.json", child, SETUP_TIMEOUT_MS)) / 1000;
+  const runScheduledSeek = async (seek) => {
+    await sleep(startMs + seek.timeS * 1000 - Date.now());
+    return { ...seek, linkIndex: index, ...(await page.evaluate(runSeek, seek)) };
+  };
+  // Titles must be open for a few seconds before a seek, as those of the native viewers are.
+  const isInTime = (seek) => startMs + seek.timeS * 1000 > Date.now() + 3000;
+  const results = await Promise.all(seeks.filter(isInTime).map(runScheduledSeek));
+  await page.context().close();
+  return results;
+}
+
+function printComparison(results, report) {
+  const rows = [];
+  report.loads.forEach((load, loadIndex) => {
+    load.seek?.by_link.forEach((native, linkIndex) => {
+      const seeks = results.filter(
+        (seek) => seek.loadIndex === loadIndex && seek.linkIndex === linkIndex,
+      );
+      const { count, p50, max } = summarizeLatencies(seeks.map((seek) => seek.latencyMs));
+      const sumBytes = (name) => seeks.reduce((sum, seek) => sum + (seek.report?.[name] ?? 0), 0);
+      const relayedBytes = sumBytes("relayed_bytes");
+      rows.push({
+        load: loadIndex,
+        link: linkIndex,
+        count,
+        p50_ms: p50,
+        max_ms: max,
+        relayed: Number((relayedBytes / (relayedBytes + sumBytes("direct_bytes"))).toFixed(2)),
+        native_p50_ms: Math.round(native.p50_ms),
+        native_p99_ms: Math.round(native.p99_ms),
+        p50_ratio: Number((p50 / native.p50_ms).toFixed(2)),
+      });
+    });
+  });
+  console.table(rows);
+  console.log("Chromium, all seeks:", summarizeLatencies(results.map((seek) => seek.latencyMs)));
+}
+
+const [scenarioPath, ...benchOptions] = process.argv.slice(2);
+const fixture = new Fixture();
+try {
+  const [historyPath, reportPath] = ["history", "report.json"].map((name) =>
+    join(fixture.directory, name),
+  );
+  const child = fixture.spawnCommand(
+    ...["bench", resolve(process.env.INIT_CWD ?? ".", scenarioPath), ...benchOptions],
+    ...["--machines", `${PUBLIC_IP}:7000`, "--history", historyPath],
+    ...["--data-dir", join(fixture.directory, "run")],
+  );
+  const exit = once(child, "exit");
+  const { scenario, router_addresses: addresses } = await fixture.waitForFile(
+    "run/run.json",
+    child,
+  );
+  fixture.routerUrls = addresses.map(({ host, port }) => `ws://${host}:${port}`);
+  const results = await Promise.all(
+    scenario.links.map((link, index) => runBrowser(fixture, child, scenario, link, index)),
+  );
+  await exit;
+  await runProgram(BINARY, ["bench", "merge", historyPath, "--report", reportPath]);
+  printComparison(results.flat(), JSON.parse(await readFile(reportPath, "utf8")));
+} finally {
+  await fixture.stop();
+}
