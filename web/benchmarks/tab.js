@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import {
   disableChannelTransfer,
-  launchThrottlingProfile,
+  launchDefaultProfile,
   openPage,
 } from "../tests/support/browser.js";
 import { Cluster } from "../tests/support/cluster.js";
@@ -44,7 +44,7 @@ try {
   await writeFile(path, randomBytes(FILE_LENGTH));
   const { title_id: titleId, link } = await cluster.runCommand("upload", "--raw", path);
 
-  const context = await launchThrottlingProfile(cluster, "tab");
+  const context = await launchDefaultProfile(cluster, "tab");
   if (process.argv.includes("--forwarded")) {
     await context.addInitScript(disableChannelTransfer);
   }

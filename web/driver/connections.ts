@@ -19,6 +19,7 @@ export interface ConnectionListener {
 /** Owns the peer connections of one worker, which calls it through Comlink. */
 export class Connections {
   readonly #active = new Map<number, RTCPeerConnection>();
+  readonly #answered = new WeakSet<RTCPeerConnection>();
   #iceServers: RTCIceServer[] = [];
   #isChannelTransferable?: boolean;
   #constructedCount = 0;
@@ -48,10 +49,19 @@ export class Connections {
     return transfer(endpoint, [endpoint]);
   }
 
+  /** A repeated answer adds its candidates. */
   acceptAnswer(link: number, sdp: string): void {
     const connection = this.#active.get(link);
-    if (connection !== undefined) {
+    if (connection === undefined) {
+      return;
+    }
+    if (!this.#answered.has(connection)) {
+      this.#answered.add(connection);
       this.#watchNegotiation(link, connection.setRemoteDescription({ type: "answer", sdp }));
+      return;
+    }
+    for (const candidate of sdp.match(/(?<=^a=)candidate:.*$/gm) ?? []) {
+      this.#watchNegotiation(link, connection.addIceCandidate({ candidate, sdpMLineIndex: 0 }));
     }
   }
 

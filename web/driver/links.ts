@@ -17,8 +17,8 @@ const MAX_CLOCK_LAG_MS = 1000;
 
 interface Link {
   socket?: Socket;
-  /** The local description, until the driver gets it. */
-  gathering?: { sdp?: string; isOverdue: boolean };
+  /** The local description, until the driver gets its final version. */
+  gathering?: { sdp?: string; isOverdue: boolean; isAnswer: boolean };
   /** Releases the peer connection of a data channel. */
   release?: () => void;
 }
@@ -73,7 +73,7 @@ export class Links implements Host {
   }
 
   createChannel(id: number, offerSdp: string | undefined): void {
-    const gathering: Link["gathering"] = { isOverdue: false };
+    const gathering: Link["gathering"] = { isOverdue: false, isAnswer: offerSdp !== undefined };
     const link: Link = {
       gathering,
       release: () => {
@@ -134,9 +134,12 @@ export class Links implements Host {
     if (link?.gathering === undefined || sdp === undefined) {
       return;
     }
-    link.gathering.sdp = sdp;
-    if (isSufficient || link.gathering.isOverdue) {
-      link.gathering = undefined;
+    // An answer also leaves at once, without candidates. Its connectivity checks reveal an address
+    // to the offerer, which saves the round trip to the STUN server unless a NAT drops them.
+    const isEarlyAnswer = link.gathering.isAnswer && link.gathering.sdp === undefined;
+    const isFinal = isSufficient || link.gathering.isOverdue;
+    link.gathering = isFinal ? undefined : Object.assign(link.gathering, { sdp });
+    if (isFinal || isEarlyAnswer) {
       this.#events?.handleDescribed(id, sdp);
     }
   }

@@ -7,7 +7,7 @@ import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { launchProfile, launchThrottlingProfile, openPage } from "./support/browser.js";
+import { launchProfile, launchDefaultProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { stopProcess } from "./support/fixture.js";
 import { generateFilm } from "./support/film.js";
@@ -76,7 +76,7 @@ test(`${SEEK_COUNT} consecutive seeks in one page`, async (t) => {
 test(`${REPAIR_COUNT} repairs in one hidden tab`, async (t) => {
   const cluster = await Cluster.start({ routerCount: 1 });
   t.after(() => cluster.stop());
-  const context = await launchThrottlingProfile(cluster, "volunteer");
+  const context = await launchDefaultProfile(cluster, "volunteer");
   await context.addInitScript(countConnections);
   const page = await startVolunteer(context, cluster.urls.volunteer);
   await (await openPage(context, "about:blank")).bringToFront();

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
-import { countReceivedBytes, getReceivedBytes } from "./support/browser.js";
+import { countReceivedBytes, getReceivedBytes, instrumentWorkers } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
 import {
@@ -38,7 +38,8 @@ before(async () => {
   }
   const { link } = await cluster.runCommand("upload", await generateFilm(cluster.directory));
   url = `${PLAYER_URL}#${link.split("#")[1]}`;
-  context = await launchInNamespace(cluster, "viewer", viewerNat.host, countReceivedBytes);
+  context = await launchInNamespace(cluster, "viewer", viewerNat.host);
+  await instrumentWorkers(context, countReceivedBytes);
   await context.addInitScript(() => {
     window.connections = [];
     window.RTCPeerConnection = class extends RTCPeerConnection {

@@ -104,11 +104,9 @@ before(async () => {
       window.sentFrames[type].push(bytes);
   });
   context.on("request", (request) => httpRequests.push(request.url() + (request.postData() ?? "")));
-  await context.route("**/access", async (route) => {
-    const response = await route.fetch();
-    const { link } = await response.json();
+  context.on("response", async (response) => {
+    const link = response.url().endsWith("/access") ? (await response.json()).link : null;
     receivedLinks.push(...(link === null ? [] : [link]));
-    await route.fulfill({ response });
   });
   page = await openPage(context, getPlayerUrl());
   await page.getByLabel("Direct, and share").check();
@@ -119,7 +117,7 @@ after(() => cluster?.stop());
 
 test("a rented chapter plays to its last frame", async () => {
   await page.getByRole("button", { name: "See offers" }).click();
-  await getOffer(page, /Chapter 2/)
+  await getOffer(page, /^2\. /)
     .getByRole("button", { name: "Unlock" })
     .click();
   await page.getByRole("button", { name: "Start watching" }).click();
@@ -173,7 +171,7 @@ test("a voucher unlocks the next chapter without a reload", async () => {
   const { codes } = await cluster.runCommand("voucher", titleId, "--offer", "chapter:3");
   await page.getByRole("button", { name: "Play", exact: true }).click();
   await page.getByRole("button", { name: "See offers" }).click();
-  const offer = getOffer(page, /Chapter 3/);
+  const offer = getOffer(page, /^3\. /);
   await offer.getByRole("textbox").fill("WRONG-CODE");
   await offer.getByRole("button", { name: "Redeem" }).click();
   await page
@@ -256,15 +254,14 @@ test("playback outlasts its rental, and an expired rental is refused with a mess
   await publishOffers("8s");
   const latecomer = await openPage(await launchProfile(cluster, "expiring"), getPlayerUrl());
   await latecomer.getByRole("button", { name: "See offers" }).click();
-  await getOffer(latecomer, /Chapter 2/)
+  await getOffer(latecomer, /^2\. /)
     .getByRole("button", { name: "Unlock" })
     .click();
   await latecomer.getByRole("button", { name: "Start watching" }).click();
   await waitForPlayback(latecomer);
   const accessUrl = new URL(`api/titles/${titleId}/access`, cluster.urls.storefront).href;
-  await waitUntil(
-    "the rental has expired",
-    async () => (await (await latecomer.request.get(accessUrl)).json()).expired,
+  await waitUntil("the rental has expired", () =>
+    latecomer.evaluate(async (url) => (await (await fetch(url)).json()).expired, accessUrl),
   );
   await latecomer.evaluate(() => dispatchEvent(new Event("focus")));
   await latecomer.getByRole("heading", { name: "Chapter 3 is locked" }).waitFor();

@@ -8,7 +8,7 @@ import { createServer } from "node:http";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 
-import { launchProfile, openPage } from "./support/browser.js";
+import { launchProfile, launchDefaultProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import {
   damageRecord,
@@ -138,7 +138,11 @@ test("one script tag embeds the page on another site", async (t) => {
   ).listen(0, "127.0.0.2");
   t.after(() => server.close());
   await once(server, "listening");
-  const site = await openPage(context, `http://127.0.0.2:${server.address().port}/`);
+  // Playwright's own launcher disables the partitioned storage that a frame needs.
+  const site = await openPage(
+    await launchDefaultProfile(cluster, "embedding"),
+    `http://127.0.0.2:${server.address().port}/`,
+  );
   const frame = site.frameLocator("iframe");
   await frame.getByRole("button", { name: "Start volunteering" }).click();
   await waitForState(frame, "Volunteering");

@@ -93,6 +93,14 @@ async function startPage(): Promise<void> {
   if (!isSecureContext) {
     throw new Error("This page needs HTTPS, because browsers give storage only to secure pages.");
   }
+  try {
+    await navigator.storage.getDirectory();
+    loadSettings();
+  } catch {
+    limitsForm.hidden = true;
+    getElement(parent === window ? "no-storage" : "no-frame-storage", HTMLElement).hidden = false;
+    return;
+  }
   const handlersByButton = {
     start: startVolunteering,
     pause: togglePause,

@@ -9,6 +9,7 @@ import { chromium } from "playwright-core";
 import { stopProcess } from "./fixture.js";
 import { TIMEOUT_MS, waitUntil } from "./wait.js";
 
+export const PAGE_DIRECTORY = join(import.meta.dirname, "../../dist");
 export const CHROMIUM = process.env.CHROMIUM_BINARY ?? "/usr/bin/chromium";
 
 /** Collects uncaught errors and content security policy violations in `context.pageErrors`. */
@@ -38,10 +39,10 @@ export async function launchProfile(fixture, name, options = {}) {
 }
 
 /**
- * Starts a browser whose background tabs are hidden and throttled as a user's are. Playwright's own
- * launcher disables throttling and makes every page believe that it has the focus.
+ * Starts a browser that throttles hidden tabs and partitions storage, as a user's does. The
+ * launcher of Playwright disables both, and makes every page believe that it has the focus.
  */
-export async function launchThrottlingProfile(fixture, name) {
+export async function launchDefaultProfile(fixture, name) {
   const profileDirectory = join(fixture.directory, `profile-${name}`);
   const flags = "--headless --no-sandbox --no-first-run --remote-debugging-port=0 about:blank";
   const child = spawn(CHROMIUM, [`--user-data-dir=${profileDirectory}`, ...flags.split(" ")], {
@@ -65,9 +66,12 @@ export async function openPage(context, url) {
 
 /** Makes every `worker.js` of `context` run `prelude`, a function without free variables, first. */
 export async function instrumentWorkers(context, prelude) {
+  // Chromium treats a script that Playwright supplies as coming from a public address.
+  await context.grantPermissions(["local-network-access"]);
   await context.route("**/worker.js", async (route) => {
-    const response = await route.fetch();
-    await route.fulfill({ response, body: `(${prelude})();\n${await response.text()}` });
+    const page = route.request().url().includes("/player/") ? "storefront/player" : "volunteer";
+    const script = await readFile(join(PAGE_DIRECTORY, page, "worker.js"), "utf8");
+    await route.fulfill({ body: `(${prelude})();\n${script}`, contentType: "text/javascript" });
   });
 }
 

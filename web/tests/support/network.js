@@ -2,10 +2,9 @@
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 
-import { CHROMIUM, launchProfile } from "./browser.js";
+import { CHROMIUM, launchProfile, PAGE_DIRECTORY } from "./browser.js";
 import { runProgram, stopProcess } from "./fixture.js";
 
 /** The address that tests/isolate assigns, which namespaces created here can reach. */
@@ -69,21 +68,19 @@ export async function createNat(fixture, index) {
 
 /**
  * Starts Chromium in `namespace`, where no server listens on loopback. Playwright therefore serves
- * the built pages, which use `fixture.routerUrls`. `workerPrelude` is as for `instrumentWorkers`.
+ * the built pages, which use `fixture.routerUrls`.
  */
-export async function launchInNamespace(fixture, name, namespace, workerPrelude = () => {}) {
+export async function launchInNamespace(fixture, name, namespace) {
   const context = await launchProfile(fixture, name, {
     executablePath: join(import.meta.dirname, "run-in-namespace"),
     env: { ...process.env, NAMESPACE_PID: String(namespace), PROGRAM: CHROMIUM },
   });
+  await context.grantPermissions(["local-network-access"]);
   await context.route("http://localhost/**", async (route) => {
     const { pathname } = new URL(route.request().url());
-    const path = join(import.meta.dirname, "../../dist", pathname.replace(/\/$/, "/index.html"));
+    const path = join(PAGE_DIRECTORY, pathname.replace(/\/$/, "/index.html"));
     if (path.endsWith("config.json")) {
       await route.fulfill({ json: { router_urls: fixture.routerUrls } });
-    } else if (path.endsWith("worker.js")) {
-      const body = `(${workerPrelude})();\n${await readFile(path, "utf8")}`;
-      await route.fulfill({ body, contentType: "text/javascript" });
     } else {
       await route.fulfill({ path });
     }
