@@ -144,9 +144,7 @@ export class Playback {
   }
 
   #hasPosition(): boolean {
-    return (
-      this.#stream !== undefined && this.#video.played.length + this.#video.buffered.length > 0
-    );
+    return this.#stream?.hasPosition() ?? false;
   }
 
   #isBuffered(timeS: number): boolean {

@@ -44,6 +44,7 @@ export class Stream {
   readonly #hls: Hls;
   readonly #loadErrors = new Map<object, Error>();
   #fatalError?: Error;
+  #hasPosition = false;
   #tracks: TrackSelection;
 
   constructor(options: StreamOptions) {
@@ -75,6 +76,8 @@ export class Stream {
       timelineController: undefined,
       subtitleStreamController: undefined,
       subtitleTrackController: undefined,
+      // The playlists have no interstitials, and this controller would reset the start position.
+      interstitialsController: undefined,
     });
     this.#hls.on(Events.MANIFEST_PARSED, () => {
       this.#hls.loadLevel = this.#findSelectedLevel();
@@ -86,8 +89,18 @@ export class Stream {
     this.#hls.on(Events.ERROR, (_, { fatal, error }) => {
       this.#fatalError ??= fatal ? error : undefined;
     });
+    // hls.js does not seek to a start position that equals the offset.
+    video.onloadedmetadata = () => {
+      video.currentTime = startS;
+      this.#hasPosition = true;
+    };
     this.#hls.attachMedia(video);
     this.#hls.loadSource(`${BASE_URL}master.m3u8`);
+  }
+
+  /** Returns whether the `currentTime` of the video element belongs to this stream. */
+  hasPosition(): boolean {
+    return this.#hasPosition;
   }
 
   /** Returns the error that ended the stream. */

@@ -179,7 +179,7 @@ test("a missing, altered, expired or revoked link gets a message", async () => {
 
   const { link } = await cluster.runCommand("grant", film.title_id);
   const page = await startWatching(context, cluster.getPlayerUrl(link));
-  await cluster.runCommand("revoke", "--link", link);
+  await cluster.runCommand("revoke", film.title_id, "--link", link);
   await page.getByRole("button", { name: /Three/ }).click();
   await page
     .locator("#overlay")

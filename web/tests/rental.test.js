@@ -145,7 +145,7 @@ test("the page has received no key of chapters 1 and 3, and no track key", async
 test("one subtitle track unlocks in place, and the other stays locked", async () => {
   await seekTo(page, CHAPTER_DURATION_S + 1);
   await page.getByRole("button", { name: "Pause" }).click();
-  const menu = page.getByLabel("Subtitles");
+  const menu = page.getByRole("combobox", { name: "Subtitles", includeHidden: true });
   await menu.selectOption("subtitle:fr");
   await page.getByRole("dialog").getByRole("button", { name: "Unlock" }).click();
   const listCues = () =>
