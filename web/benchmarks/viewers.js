@@ -19,6 +19,7 @@ import {
   launchInNamespace,
   PLAYER_URL,
   PUBLIC_IP,
+  servePages,
 } from "../tests/support/network.js";
 import { summarizeLatencies } from "../tests/support/usage.js";
 
@@ -56,6 +57,7 @@ async function createShapedNamespace(fixture, index, link) {
 
 async function openViewerPage(fixture, index, link) {
   const namespace = await createShapedNamespace(fixture, index, link);
+  await servePages(fixture, namespace);
   const page = await openPage(await launchInNamespace(fixture, index, namespace), PLAYER_URL);
   const entryPoints = [join(import.meta.dirname, "../player/session.ts")];
   const { outputFiles } = await build({ entryPoints, bundle: true, format: "esm", write: false });

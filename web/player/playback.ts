@@ -137,10 +137,15 @@ export class Playback {
       return { kind: "ready" };
     }
     this.#stallStartMs ??= performance.now();
-    const isTimedOut = performance.now() - this.#stallStartMs > STALL_TIMEOUT_MS;
-    const timeoutMessage = `nothing playable has arrived for ${STALL_TIMEOUT_MS / 1000} seconds`;
-    const message = this.#stream.getLoadError()?.message ?? (isTimedOut ? timeoutMessage : "");
-    return message === "" ? { kind: "loading" } : { kind: "failed", message, isRetrying: true };
+    const loadError = this.#stream.getLoadError();
+    if (loadError !== undefined) {
+      return { kind: "failed", message: loadError.message, isRetrying: true };
+    }
+    if (performance.now() - this.#stallStartMs > STALL_TIMEOUT_MS) {
+      const message = `nothing playable has arrived for ${STALL_TIMEOUT_MS / 1000} seconds`;
+      return { kind: "failed", message, isRetrying: false };
+    }
+    return { kind: "loading" };
   }
 
   #hasPosition(): boolean {

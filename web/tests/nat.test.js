@@ -12,6 +12,7 @@ import {
   launchInNamespace,
   PLAYER_URL,
   PUBLIC_IP,
+  servePages,
   VOLUNTEER_URL,
 } from "./support/network.js";
 import { seekTo, startWatching, waitForPlayback } from "./support/player.js";
@@ -33,6 +34,7 @@ function listRemoteAddresses() {
 before(async () => {
   cluster = await Cluster.start({ extraArguments: ["--listen-ip", PUBLIC_IP] });
   [volunteerNat, viewerNat] = [await createNat(cluster, 1), await createNat(cluster, 2)];
+  await Promise.all([volunteerNat, viewerNat].map(({ host }) => servePages(cluster, host)));
   for (const name of ["a", "b", "c"]) {
     await startVolunteer(await launchInNamespace(cluster, name, volunteerNat.host), VOLUNTEER_URL);
   }

@@ -117,9 +117,7 @@ after(() => cluster?.stop());
 
 test("a rented chapter plays to its last frame", async () => {
   await page.getByRole("button", { name: "See offers" }).click();
-  await getOffer(page, /^2\. /)
-    .getByRole("button", { name: "Unlock" })
-    .click();
+  await getOffer(page, /^2\. /).getByRole("button", { name: "Unlock" }).click();
   await page.getByRole("button", { name: "Start watching" }).click();
   await waitForPlayback(page);
   await page.getByRole("heading", { name: "Chapter 3 is locked" }).waitFor();
@@ -254,9 +252,7 @@ test("playback outlasts its rental, and an expired rental is refused with a mess
   await publishOffers("8s");
   const latecomer = await openPage(await launchProfile(cluster, "expiring"), getPlayerUrl());
   await latecomer.getByRole("button", { name: "See offers" }).click();
-  await getOffer(latecomer, /^2\. /)
-    .getByRole("button", { name: "Unlock" })
-    .click();
+  await getOffer(latecomer, /^2\. /).getByRole("button", { name: "Unlock" }).click();
   await latecomer.getByRole("button", { name: "Start watching" }).click();
   await waitForPlayback(latecomer);
   const accessUrl = new URL(`api/titles/${titleId}/access`, cluster.urls.storefront).href;

@@ -9,7 +9,7 @@ import { chromium } from "playwright-core";
 import { stopProcess } from "./fixture.js";
 import { TIMEOUT_MS, waitUntil } from "./wait.js";
 
-export const PAGE_DIRECTORY = join(import.meta.dirname, "../../dist");
+const PAGE_DIRECTORY = join(import.meta.dirname, "../../dist");
 export const CHROMIUM = process.env.CHROMIUM_BINARY ?? "/usr/bin/chromium";
 
 /** Collects uncaught errors and content security policy violations in `context.pageErrors`. */

@@ -4,13 +4,13 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { join } from "node:path";
 
-import { CHROMIUM, launchProfile, PAGE_DIRECTORY } from "./browser.js";
+import { CHROMIUM, launchProfile } from "./browser.js";
 import { runProgram, stopProcess } from "./fixture.js";
 
 /** The address that tests/isolate assigns, which namespaces created here can reach. */
 export const PUBLIC_IP = "10.200.0.2";
 
-/** Where `launchInNamespace` serves web/dist. */
+/** Where `servePages` serves web/dist. */
 export const VOLUNTEER_URL = "http://localhost/volunteer/";
 export const PLAYER_URL = "http://localhost/storefront/player/";
 
@@ -66,24 +66,18 @@ export async function createNat(fixture, index) {
   return { gateway, host, publicIp: `${wan}.2` };
 }
 
-/**
- * Starts Chromium in `namespace`, where no server listens on loopback. Playwright therefore serves
- * the built pages, which use `fixture.routerUrls`.
- */
-export async function launchInNamespace(fixture, name, namespace) {
-  const context = await launchProfile(fixture, name, {
+/** Serves the pages on the loopback interface of `namespace`, where they are a secure context. */
+export async function servePages(fixture, namespace) {
+  const script = join(import.meta.dirname, "serve-pages.js");
+  const command = ["--net", "--target", namespace, process.execPath, script, ...fixture.routerUrls];
+  const child = spawn("nsenter", command, { stdio: ["ignore", "pipe", "inherit"] });
+  fixture.addCleanup(() => stopProcess(child));
+  await once(child.stdout, "data");
+}
+
+export function launchInNamespace(fixture, name, namespace) {
+  return launchProfile(fixture, name, {
     executablePath: join(import.meta.dirname, "run-in-namespace"),
     env: { ...process.env, NAMESPACE_PID: String(namespace), PROGRAM: CHROMIUM },
   });
-  await context.grantPermissions(["local-network-access"]);
-  await context.route("http://localhost/**", async (route) => {
-    const { pathname } = new URL(route.request().url());
-    const path = join(PAGE_DIRECTORY, pathname.replace(/\/$/, "/index.html"));
-    if (path.endsWith("config.json")) {
-      await route.fulfill({ json: { router_urls: fixture.routerUrls } });
-    } else {
-      await route.fulfill({ path });
-    }
-  });
-  return context;
 }
