@@ -10,7 +10,7 @@ import {
   LoadStats,
 } from "hls.js";
 
-import type { LoadRequest, Viewer } from "../generated/viewer";
+import type { Loaded, LoadRequest, Viewer } from "../generated/viewer";
 
 const RETRY_DELAY_MS = 1000;
 
@@ -76,7 +76,7 @@ export function createLoaderClass(source: LoaderSource): HlsConfig["loader"] {
       }
       const { viewer, chapters } = source;
       viewer.load({ id: this.#id, url: context.url, chapters, is_urgent: source.isUrgent() }).then(
-        (bytes) => this.#complete(context, bytes as Uint8Array<ArrayBuffer>),
+        (loaded) => this.#complete(context, loaded),
         (error: unknown) => this.#retry(context, error as Error),
       );
     }
@@ -91,13 +91,13 @@ export function createLoaderClass(source: LoaderSource): HlsConfig["loader"] {
       }
     }
 
-    #complete(context: LoaderContext, bytes: Uint8Array<ArrayBuffer>): void {
+    #complete(context: LoaderContext, { bytes, transfer_ms: transferMs }: Loaded): void {
       const { stats } = this;
       const callbacks = this.#callbacks;
       this.#callbacks = undefined;
       source.setError(this, undefined);
-      stats.loading.first = stats.loading.start;
       stats.loading.end = performance.now();
+      stats.loading.first = Math.max(stats.loading.end - transferMs, stats.loading.start);
       stats.loaded = stats.total = bytes.length;
       const data = context.responseType === "text" ? new TextDecoder().decode(bytes) : bytes.buffer;
       callbacks?.onSuccess({ url: context.url, data }, stats, context, null);

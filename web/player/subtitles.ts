@@ -56,9 +56,14 @@ export class Subtitles {
     this.#elements.set(url, element);
     try {
       const chapters = { start: 0, end: 0 };
-      const bytes = await viewer.load({ id: allocateRequestId(), url, chapters, is_urgent: true });
+      const { bytes } = await viewer.load({
+        id: allocateRequestId(),
+        url,
+        chapters,
+        is_urgent: true,
+      });
       if (this.#elements.get(url) === element) {
-        const blob = new Blob([bytes as Uint8Array<ArrayBuffer>], { type: "text/vtt" });
+        const blob = new Blob([bytes], { type: "text/vtt" });
         element.src = URL.createObjectURL(blob);
         this.#video.append(element);
         element.track.mode = "showing";

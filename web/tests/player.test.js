@@ -14,7 +14,14 @@ import {
 } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
-import { configureNetwork } from "./support/network.js";
+import {
+  configureNetwork,
+  createNat,
+  launchInNamespace,
+  PLAYER_URL,
+  PUBLIC_IP,
+  servePages,
+} from "./support/network.js";
 import { getTime, seekTo, startWatching, waitForPlayback } from "./support/player.js";
 import { waitUntil } from "./support/wait.js";
 
@@ -41,7 +48,7 @@ function measureTone() {
 }
 
 before(async () => {
-  cluster = await Cluster.start({ tabCount: 4 });
+  cluster = await Cluster.start({ tabCount: 4, extraArguments: ["--listen-ip", PUBLIC_IP] });
   const path = await generateFilm(cluster.directory, { videoKbitS: 1500 });
   film = await cluster.runCommand("upload", path, "--rendition", "144p");
   url = cluster.getPlayerUrl(film.link);
@@ -157,13 +164,20 @@ test("relay-only mode creates no peer connection", async () => {
   assert.ok((await getTime(page)) > 90, "playback continues from its position");
 });
 
-test("the rendition adapts to a slow link", async (t) => {
-  const page = await startWatching(context, url);
+test("the rendition adapts to a slow downlink", async () => {
+  const { gateway, host } = await createNat(cluster, 1);
+  await servePages(cluster, host);
+  const slowContext = await launchInNamespace(cluster, "slow", host);
+  const page = await startWatching(slowContext, `${PLAYER_URL}#${film.link.split("#")[1]}`);
   await waitForHeight(page, 360);
-  await configureNetwork("tc qdisc add dev lo root tbf rate 1200kbit burst 70kb latency 200ms");
-  t.after(() => configureNetwork("tc qdisc del dev lo root"));
-  await seekTo(page, 60);
+  await configureNetwork(
+    "tc qdisc add dev lan root tbf rate 1200kbit burst 8kb latency 200ms",
+    gateway,
+  );
+  await page.getByRole("button", { name: /Three/ }).click();
   await waitForHeight(page, 144);
+  await waitForPlayback(page, 4);
+  await slowContext.close();
 });
 
 test("a missing, altered, expired or revoked link gets a message", async () => {

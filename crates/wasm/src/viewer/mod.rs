@@ -6,12 +6,12 @@
 mod client;
 mod views;
 
-use std::{cell::RefCell, collections::BTreeMap, ops::Range, rc::Rc};
+use std::{cell::RefCell, collections::BTreeMap, ops::Range, rc::Rc, time::Duration};
 
 use blindcast_format::{SigningKey, TrackIndex, VerifiedChunk};
 use blindcast_keys::Link;
 use blindcast_protocol::session::Role;
-use blindcast_reader::{ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode};
+use blindcast_reader::{ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode, ReadReport};
 use blindcast_title::{OpenTitle, Playlists, Resource, SegmentFormat};
 use serde::Deserialize;
 use tsify::{Ts, Tsify};
@@ -19,7 +19,7 @@ use wasm_bindgen::prelude::*;
 
 use self::{
     client::{Client, Read},
-    views::{SeekReport, TitleView, TransferView},
+    views::{Loaded, SeekReport, TitleView, TransferView},
 };
 use crate::host::{Host, generate_random_bytes};
 
@@ -120,7 +120,7 @@ impl Viewer {
     }
 
     /// Returns a playlist or verified plaintext. A router's denial has the name `DeniedError`.
-    pub async fn load(&self, request: Ts<LoadRequest>) -> Result<Vec<u8>, JsValue> {
+    pub async fn load(&self, request: Ts<LoadRequest>) -> Result<Ts<Loaded>, JsValue> {
         let request = request.to_rust().map_err(JsError::from)?;
         let title = self.get_title()?;
         let create_unknown_error = || JsError::new(&format!("unknown resource {}", request.url));
@@ -131,6 +131,7 @@ impl Viewer {
             includes_subtitles: false,
             window: Some(get_segment_window(&title, request.chapters.clone())),
         };
+        let mut transfer_duration = Duration::ZERO;
         let plaintext = match Resource::parse(&request.url).ok_or_else(create_unknown_error)? {
             Resource::MasterPlaylist => Ok(playlists.create_master_playlist().into()),
             Resource::MediaPlaylist(track) => {
@@ -138,10 +139,14 @@ impl Viewer {
             }
             Resource::Initialization(track) => title.decrypt_initialization(track),
             Resource::Segment(track, segment, _) | Resource::SubtitleSegment(track, segment) => {
-                title.decrypt_chunk(&self.read_chunk(&title, &request, (track, segment)).await?)
+                let (chunk, report) = self.read_chunk(&title, &request, (track, segment)).await?;
+                transfer_duration = report.completed.saturating_sub(report.first_slice);
+                title.decrypt_chunk(&chunk)
             }
         };
-        Ok(plaintext.map_err(JsError::from)?)
+        let bytes = plaintext.map_err(JsError::from)?.into();
+        let loaded = Loaded { bytes, transfer_ms: transfer_duration.as_secs_f64() * 1000.0 };
+        Ok(loaded.into_ts().map_err(JsError::from)?)
     }
 
     pub fn abort(&self, request_id: u32) {
@@ -172,7 +177,7 @@ impl Viewer {
         title: &OpenTitle,
         request: &LoadRequest,
         position: ChunkPosition,
-    ) -> Result<VerifiedChunk, JsValue> {
+    ) -> Result<(VerifiedChunk, ReadReport), JsValue> {
         let seek_read = self.latest_seek.borrow().as_ref().and_then(|seek| {
             let index = seek.chunks.iter().position(|&chunk| chunk == position)?;
             let has_failed = matches!(seek.read.result.peek(), Some(Ok(Err(_))));
@@ -188,7 +193,8 @@ impl Viewer {
         self.reads_by_request.borrow_mut().remove(&request.id);
         let result =
             result.map_err(|_| create_named_error("AbortError", "the read was canceled"))?;
-        Ok(result.map_err(convert_error)?.0.swap_remove(index))
+        let (mut chunks, report) = result.map_err(convert_error)?;
+        Ok((chunks.swap_remove(index), report))
     }
 }
 

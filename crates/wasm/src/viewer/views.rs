@@ -5,6 +5,7 @@ use std::time::Duration;
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_reader::ReadReport;
 use blindcast_title::{OpenTitle, Track, TrackKind};
+use bytes::Bytes;
 use serde::Serialize;
 use tsify::Tsify;
 
@@ -81,6 +82,14 @@ impl TrackView {
             is_unlocked_by_chapter: (0..metadata.chapters.len()).map(is_unlocked).collect(),
         }
     }
+}
+
+#[derive(Serialize, Tsify)]
+pub struct Loaded {
+    #[tsify(type = "Uint8Array<ArrayBuffer>")]
+    pub(super) bytes: Bytes,
+    /// From the first slice to the last. It excludes handshakes, which say nothing about bandwidth.
+    pub(super) transfer_ms: f64,
 }
 
 /// The phases of a seek, in milliseconds from its start.
