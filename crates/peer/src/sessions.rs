@@ -17,8 +17,8 @@ const SESSION_COUNT: usize = 2;
 /// Covers TCP, TLS, the WebSocket upgrade and authentication on a slow link.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// While no session exists, a further router is tried after this delay times the square of the
-/// attempt count. The head start of the first, random choice balances the routers.
+/// While no session exists, a further router is tried after this delay, and later ones after twice
+/// as long. The head start of the first, random choice balances the routers.
 const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(100);
 
 /// Silence after which the gateway, and the standby, is pinged.
@@ -341,7 +341,7 @@ impl Sessions {
     /// Starts attempts until there are enough, and sets `connect_at`.
     pub(crate) fn connect(&mut self, now: Timestamp, outbox: &mut Outbox) {
         loop {
-            let hedge_delay = CONNECT_HEDGE_DELAY * (self.attempts.len() as u32).pow(2);
+            let hedge_delay = CONNECT_HEDGE_DELAY * self.attempts.len().min(2) as u32;
             let hedge_at = self
                 .attempts
                 .last()
