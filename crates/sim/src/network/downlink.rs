@@ -5,7 +5,7 @@
 
 use blindcast_protocol::Priority;
 
-use super::model::STANDING_QUEUE_S;
+use super::model::{BUFFER_S, STANDING_QUEUE_S};
 
 /// Seconds of unused capacity that bulk messages may use, since they overlap for that long.
 const BULK_HORIZON_S: f64 = 2.0;
@@ -31,6 +31,7 @@ impl Downlink {
         priority: Priority,
         length: f64,
         span_s: f64,
+        rtt_s: f64,
     ) -> f64 {
         let duration_s = length / self.capacity;
         let queue_delay_s = (self.busy_until_s.max(self.foreground_busy_until_s) - now_s)
@@ -42,7 +43,10 @@ impl Downlink {
             Priority::Fill | Priority::Seek | Priority::Prefill | Priority::Playback => {
                 self.foreground_busy_until_s =
                     self.foreground_busy_until_s.max(now_s - span_s) + duration_s;
-                (self.foreground_busy_until_s - now_s).max(queue_delay_s)
+                let backlog_s = self.foreground_busy_until_s - now_s;
+                // Beyond the buffer, packets are dropped and sent again.
+                backlog_s.max(queue_delay_s)
+                    + if backlog_s > BUFFER_S + duration_s { rtt_s + BUFFER_S } else { 0.0 }
             }
         }
     }

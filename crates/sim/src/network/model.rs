@@ -33,6 +33,12 @@ pub(super) const DESCRIPTION_LENGTH: usize = 110;
 /// Seconds of standing queue in an access link that congestion control keeps full.
 pub(super) const STANDING_QUEUE_S: f64 = 0.04;
 
+/// Seconds of backlog beyond which an access link drops packets.
+pub(super) const BUFFER_S: f64 = 0.05;
+
+/// Bytes of acknowledgements that a receiver sends per received byte: one for two packets.
+pub(super) const ACKNOWLEDGEMENT_RATIO: f64 = 0.036;
+
 /// Seconds of queueing delay that a saturated link gains per second.
 pub(super) const QUEUE_GROWTH_RATIO: f64 = 0.5;
 

@@ -2,7 +2,7 @@
 
 use std::net::Ipv4Addr;
 
-use blindcast_protocol::{Input, LinkId, Timestamp};
+use blindcast_protocol::{Input, LinkId, Priority, Timestamp};
 use blindcast_transport::LinkKind;
 use rand::RngExt;
 
@@ -41,7 +41,7 @@ impl Interface {
         None
     }
 
-    /// Creates a data channel. Its description needs one round trip to a STUN server.
+    /// Creates a data channel. An offer waits for a STUN server, and an answer does not.
     pub(super) fn describe(
         &mut self,
         context: &mut Context<'_>,
@@ -49,7 +49,7 @@ impl Interface {
         remote: Option<Socket>,
     ) -> Option<Input> {
         self.links.insert(link, Link::new(LinkKind::DataChannel, remote));
-        if !self.has_stun_server {
+        if !self.has_stun_server || remote.is_some() {
             return self.handle_deferred(context, self.incarnation, link, Deferred::Describe);
         }
         let delay_s =
@@ -104,8 +104,17 @@ impl Interface {
                 self.handle_deferred(context, to.incarnation, to.link, Deferred::Open)
             }
             Packet::Message { to, priority, length, span_s, message } => {
-                let delay_s =
-                    self.downlink.receive(to_seconds(now), priority, length.into(), span_s.into());
+                let rtt_s = 2.0 * self.find_link(to)?.path.latency_s;
+                let delay_s = self.downlink.receive(
+                    to_seconds(now),
+                    priority,
+                    length.into(),
+                    span_s.into(),
+                    rtt_s,
+                );
+                if priority != Priority::Control {
+                    self.uplink.acknowledge(to_seconds(now), length.into());
+                }
                 self.deliver(context, to, now + to_duration(delay_s), Deferred::Deliver(message))
             }
             Packet::Close { to } => self.deliver(context, to, now, Deferred::Close),
@@ -200,7 +209,7 @@ impl Interface {
         let link = self.links.get_mut(&id).expect("the link is being set up");
         link.remote = Some(remote);
         link.path = self.access_link.get_path(access_link);
-        link.window = Window::new(get_congestion(link.kind), &link.path, &mut self.rng);
+        link.window = Window::new(get_congestion(link.kind), &mut self.rng);
         link.path
     }
 

@@ -96,12 +96,18 @@ impl Interface {
             };
             let progress = *queued.progress.get_or_insert_with(|| {
                 let paced_rate = self.uplink.get_paced_rate(queued.priority);
+                let congestion = get_congestion(link.kind);
                 let path = Path {
                     latency_s: link.path.latency_s + self.uplink.get_queue_delay_s(now_s) / 2.0,
                     bottleneck_bytes_per_s: link.path.bottleneck_bytes_per_s.min(paced_rate),
-                    ..link.path
+                    loss_ratio: link.path.loss_ratio
+                        + self.uplink.get_congestion_loss_ratio(
+                            now_s,
+                            2.0 * link.path.latency_s,
+                            congestion.packet_length,
+                        ),
                 };
-                let congestion = get_congestion(link.kind);
+
                 let transmission = link.window.transmit(
                     now_s,
                     queued.length,

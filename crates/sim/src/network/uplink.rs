@@ -6,13 +6,19 @@
 
 use blindcast_protocol::{LinkId, Priority};
 
-use super::model::{QUEUE_GROWTH_RATIO, STANDING_QUEUE_S};
+use super::{
+    model::{ACKNOWLEDGEMENT_RATIO, QUEUE_GROWTH_RATIO, STANDING_QUEUE_S},
+    window::MIN_WINDOW_PACKET_COUNT,
+};
 
 /// A message that would finish within this many seconds finishes now, which saves an event.
 const FINISH_TOLERANCE_S: f64 = 100e-6;
 
 /// Share of the capacity from which a link counts as saturated.
 const SATURATION_RATIO: f64 = 0.99;
+
+/// Seconds over which the rate of acknowledgements is averaged.
+const ACKNOWLEDGEMENT_AVERAGING_S: f64 = 1.0;
 
 /// The message that a link is sending.
 #[derive(Clone, Copy)]
@@ -36,6 +42,8 @@ pub(super) struct Uplink {
     /// Bytes of short messages since `updated_s`, which the flows have yet to make room for.
     short_length: f64,
     short_busy_until_s: f64,
+    /// The mean rate of acknowledgements, which bypass the pacer, and when it was computed.
+    acknowledgements: (f64, f64),
     total_rate: f64,
     saturated_since_s: Option<f64>,
     is_allocated: bool,
@@ -50,6 +58,7 @@ impl Uplink {
             updated_s: 0.0,
             short_length: 0.0,
             short_busy_until_s: 0.0,
+            acknowledgements: (0.0, 0.0),
             total_rate: 0.0,
             saturated_since_s: None,
             is_allocated: true,
@@ -59,6 +68,31 @@ impl Uplink {
     pub(super) fn get_queue_delay_s(&self, now_s: f64) -> f64 {
         let saturated_s = self.saturated_since_s.map_or(0.0, |since_s| now_s - since_s);
         (saturated_s * QUEUE_GROWTH_RATIO).min(STANDING_QUEUE_S)
+    }
+
+    /// Returns the loss ratio at which Reno fills a full queue with one more flow, or else 0.
+    pub(super) fn get_congestion_loss_ratio(
+        &self,
+        now_s: f64,
+        rtt_s: f64,
+        packet_length: f64,
+    ) -> f64 {
+        if self.get_queue_delay_s(now_s) < STANDING_QUEUE_S {
+            return 0.0;
+        }
+        let packet_count = self.capacity * (rtt_s + STANDING_QUEUE_S) / packet_length;
+        1.5 / (packet_count / (self.flows.len() + 1) as f64).max(MIN_WINDOW_PACKET_COUNT).powi(2)
+    }
+
+    /// Charges the acknowledgements of `received_length` bytes.
+    pub(super) fn acknowledge(&mut self, now_s: f64, received_length: f64) {
+        let added_rate = received_length * ACKNOWLEDGEMENT_RATIO / ACKNOWLEDGEMENT_AVERAGING_S;
+        self.acknowledgements = (self.get_acknowledgement_rate(now_s) + added_rate, now_s);
+    }
+
+    fn get_acknowledgement_rate(&self, now_s: f64) -> f64 {
+        let (rate, updated_s) = self.acknowledgements;
+        rate * ((updated_s - now_s).min(0.0) / ACKNOWLEDGEMENT_AVERAGING_S).exp()
     }
 
     /// Returns the highest rate that the pacer allows for `priority`.
@@ -134,8 +168,10 @@ impl Uplink {
             }
             self.flows.iter_mut().for_each(|flow| flow.demand = flow.rate);
         }
-        self.total_rate = share_equally(&mut self.flows, self.capacity);
-        let is_saturated = self.total_rate >= SATURATION_RATIO * self.capacity;
+        let capacity = (self.capacity - self.get_acknowledgement_rate(self.updated_s))
+            .max(self.capacity / 2.0);
+        self.total_rate = share_equally(&mut self.flows, capacity);
+        let is_saturated = self.total_rate >= SATURATION_RATIO * capacity;
         self.saturated_since_s =
             is_saturated.then(|| self.saturated_since_s.unwrap_or(self.updated_s));
         let active_flows = self.flows.iter().filter(|flow| flow.rate > 0.0);

@@ -7,7 +7,7 @@ use super::model::{Congestion, Path};
 /// Packets that must follow a lost one for a fast retransmission.
 const DUPLICATE_ACK_COUNT: f64 = 3.0;
 
-const MIN_WINDOW_PACKET_COUNT: f64 = 4.0;
+pub(super) const MIN_WINDOW_PACKET_COUNT: f64 = 4.0;
 
 /// Times are seconds on the owner's clock, and lengths are bytes on the wire.
 #[derive(Default)]
@@ -21,7 +21,8 @@ pub(super) struct Window {
     /// What the window still admits in the current round trip.
     credit: f64,
     round_end_s: f64,
-    length_until_loss: f64,
+    /// Each packet subtracts its loss ratio, and the one that exhausts this is lost.
+    loss_budget: f64,
 }
 
 /// What a message would experience if it were alone on its path.
@@ -32,7 +33,7 @@ pub(super) struct Transmission {
 }
 
 impl Window {
-    pub(super) fn new(congestion: &Congestion, path: &Path, rng: &mut SmallRng) -> Self {
+    pub(super) fn new(congestion: &Congestion, rng: &mut SmallRng) -> Self {
         Self {
             length: congestion.initial_window,
             slow_start_threshold: congestion.max_window,
@@ -40,7 +41,7 @@ impl Window {
             active_s: 0.0,
             credit: congestion.initial_window,
             round_end_s: f64::NEG_INFINITY,
-            length_until_loss: sample_loss_distance(congestion, path, rng),
+            loss_budget: sample_loss_budget(rng),
         }
     }
 
@@ -65,23 +66,28 @@ impl Window {
         }
         while remaining > 0.0 {
             if self.credit <= 0.0 || time_s >= self.round_end_s {
+                // A window grows only while data waits for it.
+                if time_s <= self.round_end_s || time_s > now_s || now_s <= self.active_s {
+                    self.grow(rate * rtt_s, congestion);
+                }
                 time_s = time_s.max(self.round_end_s);
-                self.start_round(time_s + rtt_s, rate * rtt_s, congestion);
+                (self.credit, self.round_end_s) = (self.length, time_s + rtt_s);
             }
             // A window that exceeds the bandwidth-delay product limits nothing until a loss.
             let is_open = self.length >= rate * rtt_s;
             let allowance = if is_open { f64::INFINITY } else { self.credit };
-            let sent = remaining.min(allowance).min(self.length_until_loss);
+            let length_until_loss = self.loss_budget / path.loss_ratio * congestion.packet_length;
+            let sent = remaining.min(allowance).min(length_until_loss);
             time_s += sent / rate;
             remaining -= sent;
             self.credit -= if is_open { 0.0 } else { sent };
-            self.length_until_loss -= sent;
+            self.loss_budget -= sent / congestion.packet_length * path.loss_ratio;
             if is_open {
                 self.length = (self.length + self.get_growth(sent, congestion))
                     .min(2.0 * rate * rtt_s)
                     .max(self.length);
             }
-            if self.length_until_loss <= 0.0 {
+            if sent >= length_until_loss || self.loss_budget <= 0.0 {
                 let following =
                     (remaining + backlog_length).min(self.length - congestion.packet_length);
                 let is_fast = following >= DUPLICATE_ACK_COUNT * congestion.packet_length;
@@ -97,7 +103,7 @@ impl Window {
                     MIN_WINDOW_PACKET_COUNT * congestion.packet_length
                 };
                 (self.credit, self.restart_target) = (self.credit.min(self.length), 0.0);
-                self.length_until_loss = sample_loss_distance(congestion, path, rng);
+                self.loss_budget = sample_loss_budget(rng);
             }
         }
         Transmission { duration_s: time_s - now_s, recovery_s: (recovered_s - time_s).max(0.0) }
@@ -111,27 +117,19 @@ impl Window {
         path: &Path,
         rng: &mut SmallRng,
     ) -> f64 {
-        self.length_until_loss -= length.max(congestion.packet_length);
-        if self.length_until_loss > 0.0 {
+        self.loss_budget -= (length / congestion.packet_length).ceil() * path.loss_ratio;
+        if self.loss_budget > 0.0 {
             return 0.0;
         }
-        self.length_until_loss = sample_loss_distance(congestion, path, rng);
+        self.loss_budget = sample_loss_budget(rng);
         congestion.retransmission_timeout_s
     }
 
-    fn start_round(
-        &mut self,
-        round_end_s: f64,
-        bandwidth_delay_product: f64,
-        congestion: &Congestion,
-    ) {
-        // A window grows only while the sender uses most of it.
-        let acknowledged = self.length - self.credit.max(0.0);
-        if acknowledged >= self.length / 2.0 && self.length < bandwidth_delay_product {
-            self.length += self.get_growth(acknowledged, congestion);
+    fn grow(&mut self, bandwidth_delay_product: f64, congestion: &Congestion) {
+        if self.credit <= congestion.packet_length && self.length < bandwidth_delay_product {
+            self.length =
+                (self.length + self.get_growth(self.length, congestion)).min(congestion.max_window);
         }
-        self.length = self.length.min(congestion.max_window);
-        (self.credit, self.round_end_s) = (self.length, round_end_s);
     }
 
     fn get_growth(&self, acknowledged: f64, congestion: &Congestion) -> f64 {
@@ -148,12 +146,9 @@ impl Window {
     }
 }
 
-fn sample_loss_distance(congestion: &Congestion, path: &Path, rng: &mut SmallRng) -> f64 {
-    if path.loss_ratio == 0.0 {
-        return f64::INFINITY;
-    }
-    let packet_count = (1.0 - rng.random::<f64>()).ln() / (1.0 - path.loss_ratio).ln();
-    (packet_count * congestion.packet_length).max(1.0)
+/// Samples the standard exponential distribution, which makes losses independent.
+fn sample_loss_budget(rng: &mut SmallRng) -> f64 {
+    -(1.0 - rng.random::<f64>()).ln() + f64::EPSILON
 }
 
 #[cfg(test)]
@@ -168,9 +163,7 @@ mod tests {
         let path = Path { latency_s: 0.02, bottleneck_bytes_per_s: 1e9, loss_ratio };
         let (congestion, rng) =
             (get_congestion(LinkKind::DataChannel), &mut SmallRng::seed_from_u64(1));
-        Window::new(congestion, &path, rng)
-            .transmit(0.0, length, 0.0, congestion, &path, rng)
-            .duration_s
+        Window::new(congestion, rng).transmit(0.0, length, 0.0, congestion, &path, rng).duration_s
     }
 
     #[test]
