@@ -16,8 +16,8 @@ pub const REPLICA_COUNT: usize = 3;
 /// Serials per message, and therefore packs per tab. An archive node sends several messages.
 pub const MAX_INVENTORY_LENGTH: usize = 131_072;
 
-/// Concurrent copies per tab. Each needs a data channel per source, and browsers allow few.
-pub const MAX_SLOT_COUNT: u8 = 20;
+/// Concurrent copies per tab, those from slow sources included. Each needs a data channel per source, and browsers allow few.
+pub const MAX_SLOT_COUNT: u8 = 28;
 
 /// Messages of equal length in which a tab answers `MeasureUplink`.
 pub const PADDING_MESSAGE_COUNT: u32 = 16;
@@ -96,6 +96,8 @@ pub enum GatewayMessage {
     /// Repeating an order adds its sources and sets its priority.
     Copy(Box<CopyOrder>),
     Reconstruct(Box<ReconstructionOrder>),
+    /// Replaces the sources of a reconstruction in progress.
+    UpdateSources { serial: PackSerial, sources: Vec<Vec<Source>> },
     CancelCopy {
         serial: PackSerial,
     },

@@ -6,10 +6,15 @@ use blindcast_format::{MAX_PACK_LENGTH, PackRef, PackSerial, Payload};
 use blindcast_peer::{FetchId, FetchRequest};
 use blindcast_protocol::{
     Timestamp,
+    signal::Source,
     storage::{CopyFailure, CopyOrder, MAX_SLOT_COUNT, ReconstructionOrder, TabMessage},
 };
 
-use crate::{Tab, TabEvent, WriteError, reconstruction::RowFetches, slots::estimate_copy_duration};
+use crate::{
+    Tab, TabEvent, WriteError,
+    reconstruction::RowFetches,
+    slots::{are_sources_slow, estimate_copy_duration},
+};
 
 pub(crate) struct PendingCopy {
     pack: PackRef,
@@ -17,14 +22,29 @@ pub(crate) struct PendingCopy {
 }
 
 enum Stage {
-    Fetching { fetch: FetchId, started: Timestamp, expected_duration: Duration, is_upload: bool },
+    Fetching {
+        fetch: FetchId,
+        started: Timestamp,
+        expected_duration: Duration,
+        is_slow: bool,
+        is_upload: bool,
+    },
     Reconstructing(Box<RowFetches>),
-    Writing { is_reconstructed: bool },
+    Writing {
+        is_reconstructed: bool,
+    },
 }
 
 impl Tab {
     pub(crate) fn is_reconstructing(&self) -> bool {
         self.copies.values().any(|copy| matches!(copy.stage, Stage::Reconstructing(_)))
+    }
+
+    /// Returns the copies whose sources are so slow that they occupy no slot.
+    pub(crate) fn count_slow_copies(&self) -> usize {
+        let is_slow =
+            |copy: &&PendingCopy| matches!(copy.stage, Stage::Fetching { is_slow: true, .. });
+        self.copies.values().filter(is_slow).count()
     }
 
     pub(crate) fn start_copy(&mut self, now: Timestamp, order: CopyOrder) {
@@ -36,14 +56,19 @@ impl Tab {
             self.endpoint.add_sources(now, *fetch, sources);
         } else if self.admit_order(pack) {
             let expected_duration = estimate_copy_duration(pack.length, &sources);
+            let is_slow = !is_upload && are_sources_slow(&sources);
             let request = FetchRequest { pack, blocks: pack.get_all_blocks(), sources, priority };
             let stage = Stage::Fetching {
                 fetch: self.endpoint.start_fetch(now, request),
                 started: now,
+                is_slow,
                 expected_duration,
                 is_upload,
             };
             self.copies.insert(pack.serial, PendingCopy { pack, stage });
+            if is_slow {
+                self.report_status();
+            }
         }
     }
 
@@ -61,6 +86,20 @@ impl Tab {
         );
         self.report_status();
         self.advance_reconstruction(now, pack.serial);
+    }
+
+    pub(crate) fn update_sources(
+        &mut self,
+        now: Timestamp,
+        serial: PackSerial,
+        sources: Vec<Vec<Source>>,
+    ) {
+        if let Some(PendingCopy { stage: Stage::Reconstructing(rows), .. }) =
+            self.copies.get_mut(&serial)
+        {
+            rows.update_sources(now, sources, &mut self.endpoint);
+            self.advance_reconstruction(now, serial);
+        }
     }
 
     /// Returns false if there is no such copy, or if the store is already writing it.
@@ -88,14 +127,16 @@ impl Tab {
         payload: Payload,
         received_bytes: u64,
     ) {
-        let active_count = self.copies.len();
+        let active_count = self.copies.len() - self.count_slow_copies();
         let Some(copy) = find_copy(&mut self.copies, fetch) else { return };
         let pack = copy.pack;
         match &mut copy.stage {
             Stage::Fetching { is_upload: true, .. } => self.start_write(pack, payload, false),
-            &mut Stage::Fetching { started, expected_duration, .. } => {
+            &mut Stage::Fetching { started, expected_duration, is_slow, .. } => {
                 self.statistics.repair_received_bytes += received_bytes;
-                self.slots.record_copy(expected_duration, now - started, active_count);
+                if !is_slow {
+                    self.slots.record_copy(expected_duration, now - started, active_count);
+                }
                 self.start_write(pack, payload, false);
             }
             Stage::Reconstructing(rows) => {

@@ -15,7 +15,7 @@ pub(crate) struct RowFetches {
     reconstruction: Reconstruction,
     /// By row. A row that has no source, or that failed, has an empty list.
     rows: Vec<(PackRef, Vec<Source>)>,
-    /// Required rows that have not started, the one with the slowest sources last.
+    /// Required rows that have not started, the next one last.
     waiting: Vec<usize>,
     fetches: BTreeMap<FetchId, usize>,
 }
@@ -68,9 +68,32 @@ impl RowFetches {
     pub(crate) fn replace_row(&mut self, fetch: FetchId, endpoint: &mut Endpoint) {
         if let Some(row) = self.fetches.remove(&fetch) {
             self.rows[row].1.clear();
-            if !self.plan_rows() {
-                self.cancel(endpoint);
-            }
+            self.replan_rows(endpoint);
+        }
+    }
+
+    /// Takes the gateway's current view of the stripe.
+    pub(crate) fn update_sources(
+        &mut self,
+        now: Timestamp,
+        sources: Vec<Vec<Source>>,
+        endpoint: &mut Endpoint,
+    ) {
+        for ((_, known), current) in self.rows.iter_mut().zip(sources) {
+            *known = current;
+        }
+        for (fetch, _) in self.fetches.extract_if(.., |_, row| self.rows[*row].1.is_empty()) {
+            endpoint.cancel_fetch(fetch);
+        }
+        for (fetch, row) in &self.fetches {
+            endpoint.add_sources(now, *fetch, self.rows[*row].1.clone());
+        }
+        self.replan_rows(endpoint);
+    }
+
+    fn replan_rows(&mut self, endpoint: &mut Endpoint) {
+        if !self.plan_rows() {
+            self.cancel(endpoint);
         }
     }
 
@@ -94,8 +117,11 @@ impl RowFetches {
         };
         self.waiting = required;
         self.waiting.retain(|row| self.fetches.values().all(|started| started != row));
-        // Slow rows start first, so that none trails, and they are also the likeliest to vanish.
-        self.waiting.sort_by_key(|row| std::cmp::Reverse(sum_uplinks_kbit_s(&self.rows[*row].1)));
+        // Slow rows start first, so that none trails, unless repair is about to add a source.
+        self.waiting.sort_by_key(|row| {
+            let sources = &self.rows[*row].1;
+            (sources.len() > 1, std::cmp::Reverse(sum_uplinks_kbit_s(sources)))
+        });
         true
     }
 }

@@ -81,7 +81,11 @@ impl Tab {
                 free_bytes.min(self.get_remaining_volume())
             },
             // A reconstruction uses the whole downlink.
-            slot_count: if self.is_reconstructing() { 0 } else { self.slots.get_count() },
+            slot_count: if self.is_reconstructing() {
+                0
+            } else {
+                self.slots.get_count() + self.count_slow_copies() as u8
+            },
         }
     }
 

@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::{signal::Source, storage::MAX_SLOT_COUNT};
+use blindcast_protocol::signal::Source;
 
 const MIN_SLOT_COUNT: f32 = 3.0;
+const MAX_SLOT_COUNT: f32 = 20.0;
 const INITIAL_SLOT_COUNT: f32 = 4.0;
 
 /// The rate that a copy is expected to reach unless the downlink is full: a share of its sources'
@@ -43,9 +44,15 @@ impl Slots {
     ) {
         let step = (1.0 - actual.div_duration_f32(expected)).max(-0.5);
         if step < 0.0 || 2 * active_count >= usize::from(self.get_count()) {
-            self.count = (self.count + 2.0 * step).clamp(MIN_SLOT_COUNT, MAX_SLOT_COUNT.into());
+            self.count = (self.count + 2.0 * step).clamp(MIN_SLOT_COUNT, MAX_SLOT_COUNT);
         }
     }
+}
+
+/// Returns whether a copy from `sources` uses too little of a downlink to occupy a slot. Such
+/// copies last longest, and would otherwise end up in all slots.
+pub(crate) fn are_sources_slow(sources: &[Source]) -> bool {
+    sum_uplinks_kbit_s(sources) * 125 < MAX_TARGET_BYTES_PER_S as u64
 }
 
 pub(crate) fn estimate_copy_duration(length: u32, sources: &[Source]) -> Duration {

@@ -227,6 +227,9 @@ impl Tab {
             }
             GatewayMessage::Copy(order) => self.start_copy(now, *order),
             GatewayMessage::Reconstruct(order) => self.start_reconstruction(now, *order),
+            GatewayMessage::UpdateSources { serial, sources } => {
+                self.update_sources(now, serial, sources)
+            }
             GatewayMessage::CancelCopy { serial } => {
                 if self.cancel_copy(serial) {
                     self.report_status();

@@ -3,7 +3,10 @@
 //! Each gateway advertises how many placements it can take, and each coordinator spends its share
 //! once per tick. The backlog thus waits at the coordinators, where it is ordered by urgency.
 
-use blindcast_protocol::{RouterId, mesh::Placement};
+use blindcast_protocol::{
+    RouterId,
+    mesh::{Placement, PlacementMethod},
+};
 use rand::RngExt;
 
 use super::Scope;
@@ -80,7 +83,9 @@ impl GatewayScheduler {
         let mut position = scope.random.random_range(0..total_weight);
         for credit in &mut self.credits {
             let Some(rest) = position.checked_sub(get_weight(credit)) else {
-                credit.remaining -= 1;
+                // A reconstruction takes no slot and is never queued.
+                credit.remaining -=
+                    u32::from(matches!(placement.method, PlacementMethod::Copy { .. }));
                 return GatewayChoice::Gateway { router: credit.router, allows_any_tab };
             };
             position = rest;

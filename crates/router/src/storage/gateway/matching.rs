@@ -26,6 +26,11 @@ const WINDOW_LENGTH: usize = 12;
 /// Cost per second of waiting that is deducted from a placement, so that none starves.
 const WAIT_WEIGHT: f32 = 1.0;
 
+/// Tabs per concurrent reconstruction, each of which takes a fast tab's whole downlink from the
+/// holders' uplinks. After a mass closure, more at once would only starve ordinary repair.
+const TABS_PER_RECONSTRUCTION: usize = 40;
+const MIN_RECONSTRUCTION_LIMIT: usize = 3;
+
 /// Concurrent copies to relay-only tabs, whose bytes use this router's egress.
 const MAX_RELAY_ORDER_COUNT: usize = 2;
 
@@ -152,13 +157,18 @@ impl Gateway {
 
     /// Returns the fastest idle tab, with its uplink as the estimate of its downlink.
     fn find_reconstructor(&self, scope: &Scope, placement: &Placement) -> Option<PeerId> {
+        if self.reconstruction_count
+            >= (self.tabs.len() / TABS_PER_RECONSTRUCTION).max(MIN_RECONSTRUCTION_LIMIT)
+        {
+            return None;
+        }
         let (pack, min_uplink_kbit_s) = (placement.pack, self.profile.get_slow_threshold_kbit_s());
         let candidates = self.tabs.iter().filter(|(peer, tab)| {
             tab.get_free_bytes() >= u64::from(pack.length)
                 && tab.accepts_orders()
                 && (tab.record.is_direct || self.load.direct.quota_bytes == 0)
                 && (tab.record.uplink_kbit_s >= min_uplink_kbit_s || placement.allows_any_tab)
-                && tab.orders.iter().all(|order| !order.is_reconstruction)
+                && tab.orders.iter().all(|order| !order.is_reconstruction())
                 && !scope.directory.is_holder(**peer, pack.serial)
         });
         let get_rank = |tab: &LocalTab| {

@@ -1,7 +1,8 @@
 //! Measurement of a tab's uplink and round-trip time.
 //!
-//! The tab sends a burst of padding, and the gateway times the arrival of its later part, by which
-//! TCP has left slow start. The burst is repeated, larger, until it lasts long enough.
+//! The tab sends bursts of padding, larger each time, until two have lasted long enough. Bytes over
+//! the time since their request cannot overstate the uplink, whatever delays this process, and is
+//! close to it once TCP has left slow start. The highest such rate is the result.
 
 use std::time::Duration;
 
@@ -17,12 +18,9 @@ use crate::storage::Scope;
 
 const FIRST_BURST_LENGTH: u32 = 256 << 10;
 
-/// Messages of a burst that precede the timed part.
-const UNTIMED_MESSAGE_COUNT: u32 = 5;
-
-/// Minimum duration of the timed part, and its minimum in round trips.
-const MIN_TIMED_DURATION: Duration = Duration::from_millis(100);
-const MIN_TIMED_RTT_COUNT: u32 = 3;
+/// Duration from which a burst is long enough, and the number of such bursts.
+const MIN_BURST_DURATION: Duration = Duration::from_millis(120);
+const LONG_BURST_COUNT: u32 = 2;
 
 /// A tab that does not finish a burst in this time gets the rate of what it has sent.
 const BURST_TIMEOUT: Duration = Duration::from_secs(8);
@@ -36,11 +34,14 @@ const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(3600);
 /// Time after its registration for which a tab that has not tested data channels gets no order.
 const CONNECTIVITY_TEST_TIMEOUT: Duration = Duration::from_secs(8);
 
+#[derive(Clone, Copy, Default)]
 struct Burst {
     length: u32,
     requested_at: Timestamp,
     received_count: u32,
-    timed_since: Timestamp,
+    /// Results of this burst and the earlier ones.
+    max_kbit_s: u32,
+    long_burst_count: u32,
 }
 
 pub(super) struct Measurement {
@@ -104,7 +105,11 @@ impl Gateway {
                 burst.filter(|burst| scope.now - burst.requested_at >= BURST_TIMEOUT)
             {
                 let byte_count = burst.length / PADDING_MESSAGE_COUNT * burst.received_count.max(1);
-                self.finish_measurement(scope, peer, compute_rate(byte_count, BURST_TIMEOUT));
+                self.finish_measurement(
+                    scope,
+                    peer,
+                    compute_rate(byte_count, BURST_TIMEOUT).max(burst.max_kbit_s),
+                );
             }
         }
         while self.measured_tabs.len() < MAX_MEASUREMENT_COUNT
@@ -116,7 +121,11 @@ impl Gateway {
             };
             if tab.record.is_responsive {
                 self.measured_tabs.push(peer);
-                self.request_burst(scope, peer, FIRST_BURST_LENGTH);
+                self.request_burst(
+                    scope,
+                    peer,
+                    Burst { length: FIRST_BURST_LENGTH, ..Burst::default() },
+                );
             } else {
                 tab.measurement.next_burst = scope.now;
             }
@@ -128,38 +137,46 @@ impl Gateway {
         let Some(burst) = &mut tab.measurement.burst else { return };
         let message_length = burst.length / PADDING_MESSAGE_COUNT;
         burst.received_count += u32::from(length == message_length as usize);
-        if burst.received_count <= UNTIMED_MESSAGE_COUNT {
-            burst.timed_since = scope.now;
+        let rtt =
+            scope.network.get_session(tab.link).and_then(|session| session.rtt).unwrap_or_default();
+        // The second term limits the effect of an overstated round-trip time.
+        let elapsed = scope.now - burst.requested_at;
+        let duration = elapsed.saturating_sub(rtt).max(elapsed / 3);
+        if burst.received_count >= PADDING_MESSAGE_COUNT / 2 {
+            burst.max_kbit_s =
+                burst.max_kbit_s.max(compute_rate(message_length * burst.received_count, duration));
         }
         if burst.received_count < PADDING_MESSAGE_COUNT {
             return;
         }
-        let rtt =
-            scope.network.get_session(tab.link).and_then(|session| session.rtt).unwrap_or_default();
-        let (duration, min_duration) =
-            (scope.now - burst.timed_since, MIN_TIMED_DURATION.max(rtt * MIN_TIMED_RTT_COUNT));
-        // A delay in this process makes messages appear to arrive together, so the mean rate of
-        // the whole burst bounds the result.
-        let mean_rate =
-            compute_rate(burst.length, (scope.now - burst.requested_at).saturating_sub(rtt));
-        let timed_length = message_length * (PADDING_MESSAGE_COUNT - UNTIMED_MESSAGE_COUNT);
-        let kbit_s = compute_rate(timed_length, duration).min(mean_rate.saturating_mul(2));
-        if duration >= min_duration || burst.length >= MAX_PADDING_LENGTH {
-            self.finish_measurement(scope, peer, kbit_s);
-            self.start_measurements(scope);
+        let min_duration = MIN_BURST_DURATION.max(2 * rtt);
+        burst.long_burst_count +=
+            u32::from(duration >= min_duration || burst.length == MAX_PADDING_LENGTH);
+        let burst = *burst;
+        if burst.long_burst_count < LONG_BURST_COUNT {
+            let length =
+                (f64::from(burst.max_kbit_s) * 125.0 * 1.5 * min_duration.as_secs_f64()) as u32;
+            self.request_burst(
+                scope,
+                peer,
+                Burst {
+                    length: length.max(burst.length + burst.length / 8).min(MAX_PADDING_LENGTH),
+                    ..burst
+                },
+            );
         } else {
-            let length = (f64::from(kbit_s) * 125.0 * 2.0 * min_duration.as_secs_f64()) as u32;
-            let length = length.max(burst.length * 2).min(MAX_PADDING_LENGTH);
-            self.request_burst(scope, peer, length);
+            self.finish_measurement(scope, peer, burst.max_kbit_s);
+            self.start_measurements(scope);
         }
     }
 
-    fn request_burst(&mut self, scope: &mut Scope, peer: PeerId, length: u32) {
+    fn request_burst(&mut self, scope: &mut Scope, peer: PeerId, burst: Burst) {
         if let Some(tab) = self.tabs.get_mut(&peer) {
-            let now = scope.now;
             tab.measurement.burst =
-                Some(Burst { length, requested_at: now, received_count: 0, timed_since: now });
-            scope.network.send_control(tab.link, GatewayMessage::MeasureUplink { length });
+                Some(Burst { requested_at: scope.now, received_count: 0, ..burst });
+            scope
+                .network
+                .send_control(tab.link, GatewayMessage::MeasureUplink { length: burst.length });
         }
     }
 

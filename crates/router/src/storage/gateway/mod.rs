@@ -99,6 +99,7 @@ pub(super) struct Gateway {
     /// The tab that carries out each placement.
     placements: FxHashMap<PackSerial, PeerId>,
     relay_order_count: usize,
+    reconstruction_count: usize,
     challenges: FxHashMap<RequestId, Challenge>,
     forwarded_probes: FxHashMap<RequestId, ForwardedProbe>,
     request_deadlines: DeadlineQueue<RequestId>,
@@ -120,6 +121,7 @@ impl Gateway {
             needs_matching: false,
             placements: FxHashMap::default(),
             relay_order_count: 0,
+            reconstruction_count: 0,
             challenges: FxHashMap::default(),
             forwarded_probes: FxHashMap::default(),
             request_deadlines: DeadlineQueue::default(),

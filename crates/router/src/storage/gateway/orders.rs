@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use blindcast_catalog::PackStatus;
-use blindcast_format::{PackRef, PackSerial, PeerId, Reconstruction};
+use blindcast_format::{PackRef, PackSerial, PeerId, Reconstruction, Stripe};
 use blindcast_protocol::{
     Priority, RouterId, Timestamp,
     mesh::{DirectoryUpdate, Placement, PlacementMethod, PlacementOutcome, RouterRequest},
+    signal::Source,
     storage::{CopyFailure, CopyOrder, GatewayMessage, ReconstructionOrder},
 };
 
@@ -15,12 +16,15 @@ use crate::storage::{Scope, pack_table::PackState};
 
 /// A first attempt times out after this time plus its bytes at the minimum rate.
 const BASE_TIMEOUT: Duration = Duration::from_secs(10);
-const MIN_COPY_BYTES_PER_S: u64 = 300_000;
+const MIN_COPY_BYTES_PER_S: u64 = 150_000;
 const MIN_UPLOAD_BYTES_PER_S: u64 = 30_000;
 const MIN_RECONSTRUCTION_BYTES_PER_S: u64 = 3_000_000;
 
 /// Transfers among which slow sources may be shared before a copy from them times out.
 const MAX_SOURCE_SHARE_COUNT: u64 = 24;
+
+/// A reconstruction outlasts many of the holders that it starts with.
+const SOURCE_UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Time for which a tab gets no order after it fails one. It doubles with each further failure.
 const MIN_COOLDOWN: Duration = Duration::from_millis(500);
@@ -33,19 +37,24 @@ pub(super) struct Order {
     /// `None` for a copy to an archive node, and for one that another gateway ordered.
     coordinator: Option<RouterId>,
     pub(super) deadline: Timestamp,
-    pub(super) is_reconstruction: bool,
+    /// For a reconstruction, the stripe and the time at which its sources are next sent.
+    reconstruction: Option<Box<(Stripe, Timestamp)>>,
     is_relayed: bool,
     /// The tab has reported the pack as stored, and a challenge is pending.
     pub(super) is_written: bool,
 }
 
 impl Order {
+    pub(super) fn is_reconstruction(&self) -> bool {
+        self.reconstruction.is_some()
+    }
+
     pub(super) fn new(now: Timestamp, pack: PackRef) -> Self {
         Self {
             pack,
             coordinator: None,
             deadline: now + compute_timeout(pack.length.into(), MIN_UPLOAD_BYTES_PER_S, 0),
-            is_reconstruction: false,
+            reconstruction: None,
             is_relayed: false,
             is_written: false,
         }
@@ -79,11 +88,17 @@ impl Gateway {
         tab.orders.push(Order {
             coordinator: Some(queued.coordinator),
             deadline: scope.now + compute_timeout(byte_count, min_rate, attempt_count),
-            is_reconstruction: matches!(message, GatewayMessage::Reconstruct(_)),
+            reconstruction: match &message {
+                GatewayMessage::Reconstruct(order) => {
+                    Some(Box::new((order.stripe.clone(), scope.now + SOURCE_UPDATE_INTERVAL)))
+                }
+                _ => None,
+            },
             is_relayed: !tab.record.is_direct,
             ..Order::new(scope.now, pack)
         });
         self.relay_order_count += usize::from(!tab.record.is_direct);
+        self.reconstruction_count += usize::from(matches!(message, GatewayMessage::Reconstruct(_)));
         self.placements.insert(pack.serial, peer);
         scope.network.send_control(tab.link, message);
         self.refresh_tab(scope, peer);
@@ -101,7 +116,7 @@ impl Gateway {
             && let Some(&peer) = self.placements.get(&serial)
             && self
                 .find_order(peer, serial)
-                .is_some_and(|order| !order.is_reconstruction && !order.is_written)
+                .is_some_and(|order| !order.is_reconstruction() && !order.is_written)
         {
             // The sources of the copy are gone. The coordinator places the pack again.
             self.abort_order(scope, peer, serial);
@@ -143,6 +158,21 @@ impl Gateway {
         for serial in self.list_orders(peer, |order| order.deadline <= now) {
             self.send_to_tab(scope, peer, GatewayMessage::CancelCopy { serial });
             self.handle_copy_failure(scope, peer, serial, CopyFailure::Sources);
+        }
+    }
+
+    pub(super) fn update_reconstruction_sources(&mut self, scope: &mut Scope, peer: PeerId) {
+        let Some(tab) = self.tabs.get_mut(&peer) else { return };
+        for order in tab.orders.iter_mut().filter(|order| !order.is_written) {
+            if let Some((stripe, due)) =
+                order.reconstruction.as_deref_mut().filter(|(_, due)| *due <= scope.now)
+            {
+                *due = scope.now + SOURCE_UPDATE_INTERVAL;
+                let (serial, sources) = (order.pack.serial, list_row_sources(scope, stripe));
+                scope
+                    .network
+                    .send_control(tab.link, GatewayMessage::UpdateSources { serial, sources });
+            }
         }
     }
 
@@ -207,13 +237,13 @@ impl Gateway {
         let (Some(order), Some(tab)) = (self.find_order(peer, serial), self.tabs.get(&peer)) else {
             return;
         };
-        tracing::debug!(?peer, serial = serial.0, ?reason, order.is_reconstruction, "copy failed");
+        tracing::debug!(?peer, serial = serial.0, ?reason, "copy failed");
         let is_refused = reason == CopyFailure::Refused;
         let failed_order_count = tab.failed_order_count.saturating_add(1);
         let tolerated_count =
             if reason == CopyFailure::Store { 0 } else { MAX_SOURCE_FAILURE_COUNT };
-        scope.statistics.failed_reconstruction_count += u64::from(order.is_reconstruction);
-        scope.statistics.failed_copy_count += u64::from(!order.is_reconstruction);
+        scope.statistics.failed_reconstruction_count += u64::from(order.is_reconstruction());
+        scope.statistics.failed_copy_count += u64::from(!order.is_reconstruction());
         if let Some(tab) = self.tabs.get_mut(&peer) {
             tab.failed_order_count = failed_order_count;
             if let Some(excess) = failed_order_count.checked_sub(tolerated_count + 1) {
@@ -237,13 +267,14 @@ impl Gateway {
         };
         let order = tab.orders.swap_remove(index);
         self.relay_order_count -= usize::from(order.is_relayed);
+        self.reconstruction_count -= usize::from(order.is_reconstruction());
         if let Some(coordinator) = order.coordinator {
             self.placements.remove(&serial);
             scope.send_request(coordinator, RouterRequest::Placed { serial, outcome });
         }
         if outcome != PlacementOutcome::Stored {
             self.requeue_archive_pack(peer, serial);
-        } else if order.is_reconstruction {
+        } else if order.is_reconstruction() {
             scope.statistics.reconstructed_pack_count += 1;
         } else {
             scope.statistics.copied_pack_count += 1;
@@ -294,12 +325,7 @@ fn create_message(scope: &Scope, placement: &Placement) -> Option<GatewayMessage
         }
         PlacementMethod::Reconstruct => {
             let stripe = scope.catalog.get_stripe(pack.serial)?;
-            let get_sources = |row: &PackRef| {
-                let is_available = row.serial != pack.serial
-                    && directory.list_holders(row.serial).any(|holder| holder.is_responsive);
-                if is_available { directory.get_sources(row.serial) } else { Vec::new() }
-            };
-            let sources: Vec<_> = stripe.list_packs().map(get_sources).collect();
+            let sources = list_row_sources(scope, &stripe);
             let reconstruction = Reconstruction::new(&stripe, pack.serial).ok()?;
             reconstruction.list_required_rows(|row| !sources[row].is_empty())?;
             Some(GatewayMessage::Reconstruct(Box::new(ReconstructionOrder {
@@ -309,4 +335,23 @@ fn create_message(scope: &Scope, placement: &Placement) -> Option<GatewayMessage
             })))
         }
     }
+}
+
+fn list_row_sources(scope: &Scope, stripe: &Stripe) -> Vec<Vec<Source>> {
+    let get_sources = |row: &PackRef| {
+        if scope.directory.list_holders(row.serial).all(|holder| !holder.is_responsive) {
+            return Vec::new();
+        }
+        // Many rows run at once, so slow holders add little, and other packs need their uplinks.
+        let mut sources = scope.directory.get_sources(row.serial);
+        let min_uplink_kbit_s = sources
+            .iter()
+            .find(|source| source.is_direct)
+            .map_or(0, |fastest| fastest.uplink_kbit_s / 2);
+        sources
+            .iter_mut()
+            .for_each(|source| source.is_fallback |= source.uplink_kbit_s < min_uplink_kbit_s);
+        sources
+    };
+    stripe.list_packs().map(get_sources).collect()
 }

@@ -25,7 +25,7 @@ impl Gateway {
                 || !tab.unknown_serials.is_empty()
                 || tab.reputation.is_due(now)
                 || tab.measurement.is_due(now)
-                || tab.orders.iter().any(|order| order.deadline <= now)
+                || tab.orders.iter().any(|order| order.deadline <= now || order.is_reconstruction())
             {
                 due_tabs.push(peer);
             }
@@ -61,6 +61,7 @@ impl Gateway {
             let serials = tab.unknown_serials.drain(..lookup_count).collect();
             self.add_claims(scope, peer, serials);
             self.expire_orders(scope, peer);
+            self.update_reconstruction_sources(scope, peer);
             self.check_reputation(scope, peer);
             self.check_measurements(scope, peer);
             self.refresh_tab(scope, peer);
