@@ -53,8 +53,9 @@ impl Export {
         let directory = tempfile::tempdir()?;
         let metadata_path = directory.path().join("metadata");
         std::fs::write(&metadata_path, write_metadata(request))?;
+        // With an input thread, ffmpeg 5 sleeps for 10 ms whenever its short queue is empty.
         let mut invocation = Invocation::new_ffmpeg()
-            .add_options("-copyts -f mp4 -i pipe:0 -f ffmetadata")
+            .add_options("-copyts -thread_queue_size 0 -f mp4 -i pipe:0 -f ffmetadata")
             .add_input(&metadata_path, "ffmetadata");
         for (position, subtitle) in request.subtitles.iter().enumerate() {
             let path = directory.path().join(position.to_string());

@@ -6,6 +6,20 @@ use isolang::Language;
 const BIBLIOGRAPHIC_CODES: &str = "alb=sq arm=hy baq=eu bur=my chi=zh cze=cs dut=nl fre=fr geo=ka \
     ger=de gre=el ice=is mac=mk mao=mi may=ms per=fa rum=ro slo=sk tib=bo wel=cy";
 
+/// Languages whose legacy encoding is not Windows-1252, with the domain of a country that used it.
+const COUNTRY_DOMAINS: &str = "ar=sa be=by bg=bg bs=ba cs=cz el=gr fa=ir he=il hr=hr hu=hu ja=jp \
+    ko=kr lt=lt lv=lv mk=mk pl=pl ro=ro ru=ru sk=sk sl=si sr=rs th=th tr=tr uk=ua vi=vn zh=cn";
+
+fn look_up_code(table: &'static str, key: &str) -> Option<&'static str> {
+    table.split(' ').find_map(|pair| pair.strip_prefix(key)?.strip_prefix('='))
+}
+
+/// Returns the top-level domain that tells the encoding detector which encodings to expect.
+pub(crate) fn get_country_domain(tag: &str) -> &'static str {
+    let code = parse_tag(tag).and_then(|(language, _)| language.to_639_1());
+    code.and_then(|code| look_up_code(COUNTRY_DOMAINS, code)).unwrap_or("fr")
+}
+
 /// Checks the syntax of a BCP 47 tag, which also makes it safe in a track name.
 pub(crate) fn is_language_tag(text: &str) -> bool {
     let is_subtag = |subtag: &str| {
@@ -20,8 +34,7 @@ pub(crate) fn is_language_tag(text: &str) -> bool {
 fn parse_tag(tag: &str) -> Option<(Language, &str)> {
     let (primary, suffix) = tag.split_at(tag.find('-').unwrap_or(tag.len()));
     let primary = primary.to_ascii_lowercase();
-    let mut pairs = BIBLIOGRAPHIC_CODES.split(' ').filter_map(|pair| pair.split_once('='));
-    let code = pairs.find(|(code, _)| *code == primary).map_or(&*primary, |(_, code)| code);
+    let code = look_up_code(BIBLIOGRAPHIC_CODES, &primary).unwrap_or(&primary);
     Some((Language::from_639_1(code).or_else(|| Language::from_639_3(code))?, suffix))
 }
 

@@ -16,6 +16,9 @@ use super::{POLL_INTERVAL, ROUTER_COUNT, TAB_COUNT};
 /// MiB of each tab's quota, unless the film needs more.
 const MIN_TAB_QUOTA_MIB: u64 = 1024;
 
+/// The demo kills tabs on purpose, so the warnings about them are noise.
+const NODE_LOG_OPTION: &str = "--log=error";
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct PageUrls {
     pub(super) volunteer: String,
@@ -50,6 +53,7 @@ impl Cluster {
             .args(["cluster", &format!("--routers={ROUTER_COUNT}"), &format!("--tabs={TAB_COUNT}")])
             .args([&format!("--tab-quota-mib={quota_mib}"), "--data-dir"])
             .arg(directory)
+            .args(std::env::var_os("BLINDCAST_LOG").is_none().then_some(NODE_LOG_OPTION))
             .stdout(Stdio::null())
             .spawn()?;
         let config_path = directory.join("client.toml");

@@ -105,7 +105,10 @@ pub(crate) async fn run_demo(options: DemoOptions, is_json: bool) -> anyhow::Res
     let directory = tempfile::Builder::new().prefix("blindcast-demo-").tempdir()?;
     let film = match &options.film {
         Some(path) => film::describe_film(path, directory.path()).await?,
-        None => film::generate_film(directory.path()).await?,
+        None => {
+            print_step("Generating a one-minute film with ffmpeg.".into());
+            film::generate_film(directory.path()).await?
+        }
     };
     let started_at = Instant::now();
     let cluster = Cluster::start(&directory.path().join("cluster"), film.length).await?;

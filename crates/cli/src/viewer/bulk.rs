@@ -10,10 +10,10 @@ use tokio::task::JoinHandle;
 use super::session::{Session, SessionConfig};
 
 /// Bytes per read, by the upper bounds of its chunks.
-const BATCH_LENGTH: u64 = 6 << 20;
+const BATCH_LENGTH: u64 = 4 << 20;
 
 /// Reads in flight. With `BATCH_LENGTH` it bounds memory.
-const MAX_PENDING_BATCH_COUNT: usize = 16;
+const MAX_PENDING_BATCH_COUNT: usize = 12;
 
 /// One session's transport runs on one core, so a large download uses several.
 const MAX_SESSION_COUNT: usize = 4;

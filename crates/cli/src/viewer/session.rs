@@ -51,8 +51,7 @@ impl SessionConfig {
         let link = link.parse()?;
         let mut driver = DriverConfig::default();
         if router_urls.is_empty() {
-            let config = ClientConfig::load(config_path)
-                .context("name a router with --router, or a client configuration with --config")?;
+            let config = ClientConfig::load(config_path).context("no --router was given")?;
             driver = config.create_driver_config()?;
             router_urls = config.router_urls;
             is_relay_only |= config.relay_only;

@@ -17,6 +17,7 @@ use crate::{
     MediaError,
     error::check_limit,
     ffmpeg::{FILM_FORMATS, Invocation},
+    language::get_country_domain,
     mux::MPEGTS_OFFSET_S,
     probe::Stream,
     rescale,
@@ -33,7 +34,7 @@ fn is_text_codec(stream: &Stream) -> bool {
 }
 
 /// Returns the cues of an SRT, WebVTT or ASS file, and the name of its character encoding.
-fn read_file(path: &Path) -> Result<(Vec<Cue>, &'static str), MediaError> {
+fn read_file(path: &Path, language: &str) -> Result<(Vec<Cue>, &'static str), MediaError> {
     let mut bytes = Vec::new();
     File::open(path)
         .and_then(|file| file.take(MAX_FILE_LENGTH + 1).read_to_end(&mut bytes))
@@ -44,7 +45,8 @@ fn read_file(path: &Path) -> Result<(Vec<Cue>, &'static str), MediaError> {
     }
     let mut detector = chardetng::EncodingDetector::new();
     detector.feed(&bytes, true);
-    let (text, encoding, _) = detector.guess(None, true).decode(&bytes);
+    let (text, encoding, _) =
+        detector.guess(Some(get_country_domain(language).as_bytes()), true).decode(&bytes);
     let cues = match text.find("[Script Info]") {
         Some(start) => parse_cues(&convert_ass(&text[start..], path)?),
         None => parse_cues(&text),
@@ -60,7 +62,7 @@ fn read_file(path: &Path) -> Result<(Vec<Cue>, &'static str), MediaError> {
 
 fn convert_ass(text: &str, path: &Path) -> Result<String, MediaError> {
     let mut input = tempfile::tempfile()?;
-    input.write_all(text.as_bytes())?;
+    input.write_all(text.replace('\r', "\n").as_bytes())?;
     input.rewind()?;
     let output = Invocation::new_ffmpeg()
         .add_options("-f ass -i pipe:0 -f webvtt pipe:1")

@@ -20,7 +20,7 @@ pub(crate) fn read_files(files: &[SubtitleFile]) -> Result<SubtitleTracks, Media
     let mut tracks = SubtitleTracks::new();
     for SubtitleFile { language, path } in files {
         let name = format!("subtitle:{language}");
-        let (cues, encoding) = read_file(path)?;
+        let (cues, encoding) = read_file(path, language)?;
         let origin = format!("{path:?} ({encoding})");
         let track = SubtitleTrack { language: Some(language.clone()), title: None, cues, origin };
         if tracks.insert(name.clone(), track).is_some() {

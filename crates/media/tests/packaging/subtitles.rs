@@ -25,7 +25,8 @@ fn reads_files_in_every_format_and_encoding() {
     let workspace = Workspace::new();
     let source = workspace.generate_source("a.mp4", &format!("{VIDEO} {H264}"));
     let mut subtitles = Vec::new();
-    for text in [SRT, WEBVTT, ASS].map(|text| text.replace('\n', "\r\n")) {
+    let texts = [SRT, WEBVTT, ASS].map(|text| ["\r\n", "\r"].map(|end| text.replace('\n', end)));
+    for text in texts.concat() {
         let marked = format!("\u{feff}{text}");
         for bytes in [
             text.clone().into_bytes(),
@@ -44,6 +45,26 @@ fn reads_files_in_every_format_and_encoding() {
     for SubtitleFile { language, .. } in &options.subtitles {
         let segments = read_segments(&film, &format!("subtitle:{language}"));
         assert_eq!(join_subtitle_segments(&segments, 0).unwrap(), WEBVTT, "{language}");
+    }
+}
+
+#[test]
+fn decodes_short_legacy_text_by_its_language() {
+    let workspace = Workspace::new();
+    let source = workspace.generate_source("a.mp4", &format!("{VIDEO} {H264}"));
+    for (language, encoding, text) in [
+        ("en", encoding_rs::WINDOWS_1252, "naïve"),
+        ("en", encoding_rs::WINDOWS_1252, "£5"),
+        ("pol", encoding_rs::WINDOWS_1250, "Łódź"),
+        ("ru", encoding_rs::WINDOWS_1251, "Привет, море"),
+    ] {
+        let document = format!("WEBVTT\n\n00:00:01.000 --> 00:00:02.000\n{text}\n");
+        let path = workspace.write_file("a.srt", encoding.encode(&document).0);
+        let subtitles = vec![SubtitleFile { language: language.into(), path }];
+        let options = PackageOptions { subtitles, ..Default::default() };
+        let film = package_film(&source, &options, &|_| {}).unwrap();
+        let segments = read_segments(&film, &format!("subtitle:{language}"));
+        assert_eq!(join_subtitle_segments(&segments, 0).unwrap(), document);
     }
 }
 

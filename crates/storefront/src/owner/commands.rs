@@ -126,7 +126,7 @@ pub(crate) fn publish_title(
     json["url"] = json!(url);
     json["delegate"] = json!(client.public_key);
     let text =
-        format!("Published {offer_count} offers at {url}\nDelegate key: {}", client.public_key);
+        format!("Published at {url}\nOffers: {offer_count}\nDelegate key: {}", client.public_key);
     Ok(Report { json, text })
 }
 
