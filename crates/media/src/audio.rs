@@ -46,7 +46,7 @@ pub(crate) fn check_copy(
     let last_start = plan.get_segment_starts().last().copied().unwrap_or(0);
     let (start, end) = (scan.first_time - origin, scan.end_time - origin);
     if start > MAX_GAP || end < last_start + MAX_GAP.min((plan.get_duration() - last_start) / 2) {
-        let [start_s, end_s] = [start, end].map(to_seconds);
+        let [start_s, end_s] = [start.max(0), end].map(to_seconds);
         return Err(format!("it covers only {start_s:.1} s to {end_s:.1} s of the film"));
     }
     if scan.max_gap > MAX_GAP {

@@ -7,7 +7,7 @@ use crate::{
     ffmpeg::Invocation,
     language::convert_to_container_code,
     mp4::{
-        Sample, TrackHeader, parse_fragment, parse_initialization, write_fragment_header,
+        TrackHeader, parse_fragment, parse_initialization, write_fragment_header,
         write_initialization,
     },
 };
@@ -46,7 +46,7 @@ impl Muxer {
         let mut states = Vec::new();
         for track in tracks {
             let input = parse_initialization(track.initialization)?;
-            let (samples, _) = parse_fragment(&input, track.first_segment)?;
+            let (mut samples, _) = parse_fragment(&input, track.first_segment)?;
             let first_time = input.to_microseconds(samples[0].get_presentation_time());
             // An edit list that starts even one tick late would hide the first frame.
             if input.is_video
@@ -55,8 +55,10 @@ impl Muxer {
                 start = first_time;
             }
             let start = input.to_ticks(start);
+            // ffmpeg delays a track that has negative composition offsets, so they are undone.
+            samples[0].shift_decode_time(-input.composition_shift);
             let media_time = start.saturating_sub(samples[0].decode_time).max(0);
-            let output = TrackHeader { media_time, ..input.clone() };
+            let output = TrackHeader { media_time, composition_shift: 0, ..input.clone() };
             let language = convert_to_container_code(track.language);
             states.push(TrackState { input, output, language, start });
         }
@@ -78,8 +80,9 @@ impl Muxer {
     ) -> Result<(), MediaError> {
         let track = &self.tracks[position];
         let (mut samples, data) = parse_fragment(&track.input, segment)?;
-        for Sample { decode_time, .. } in &mut samples {
-            *decode_time = decode_time.saturating_sub(track.start);
+        for sample in &mut samples {
+            sample.shift_decode_time(-track.input.composition_shift);
+            sample.decode_time = sample.decode_time.saturating_sub(track.start);
         }
         self.fragment_count += 1;
         let track_id = position as u32 + 1;
@@ -107,8 +110,8 @@ pub fn mux_clip(tracks: &[MuxTrack], start_ms: u64) -> Result<Vec<u8>, MediaErro
 /// Converts an H.264 or AAC segment for players that cannot seek in CMAF over HLS.
 pub fn convert_to_mpegts(initialization: &[u8], segment: &[u8]) -> Result<Vec<u8>, MediaError> {
     let mut input = tempfile::tempfile()?;
-    input.write_all(initialization)?;
-    input.write_all(segment)?;
+    let track = MuxTrack { initialization, first_segment: segment, language: None };
+    input.write_all(&mux_clip(&[track], 0)?)?;
     input.rewind()?;
     Invocation::new_ffmpeg()
         .add_options("-copyts -f mp4 -i pipe:0 -c copy -avoid_negative_ts disabled -muxdelay 0")

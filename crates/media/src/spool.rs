@@ -192,6 +192,10 @@ fn join_runs(runs: Vec<SampleRun>) -> Result<SampleRun, MediaError> {
             MediaError::MalformedMp4(format!("the decode time decreases at sample {index}"))
         })?;
     }
+    // hls.js ignores edit lists, so reordered video uses negative composition offsets instead.
+    let shift = joined.samples[0].composition_offset.max(0);
+    joined.samples.iter_mut().for_each(|sample| sample.shift_decode_time(shift));
+    joined.header.composition_shift = shift;
     joined.header.media_time = (-joined.samples[0].decode_time).max(0);
     Ok(joined)
 }

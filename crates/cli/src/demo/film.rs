@@ -19,7 +19,7 @@ const SOURCE_OPTIONS: &str = "-f lavfi \
     -f lavfi -i testsrc=s=640x360:r=25 \
     -f lavfi -i aevalsrc=0.03*(sin(1382*t)+sin(1741*t)+sin(2071*t))*(1+sin(t)):s=48000 \
     -i chapters.txt -map_metadata 3 -map 2:a -filter_complex \
-    [0]format=yuv420p,scale=1280:720,noise=c0s=6[back];[1]crop=112:68:452:146[clock];[back][clock]overlay=1136:32 \
+    [0]format=yuv420p,scale=960:540,noise=c0s=6[back];[1]crop=144:88:444:136[clock];[back][clock]overlay=792:24 \
     -c:v libx264 -preset ultrafast -crf 22 -g 50 -c:a aac -metadata:s:a language=eng";
 
 pub(super) struct Film {

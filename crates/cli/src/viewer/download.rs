@@ -178,7 +178,10 @@ impl Download<'_> {
             bail!("the link grants only subtitles; name an output that ends in .vtt");
         };
         let start_ms = metadata.timeline.get_start_ms(*first);
+        let spans_chapters = metadata.find_chapter(start_ms)
+            != metadata.find_chapter(metadata.timeline.get_start_ms(*last));
         let chapters: Vec<_> = (metadata.chapters.iter().enumerate())
+            .filter(|_| spans_chapters)
             .filter(|(_, chapter)| (*first..=*last).contains(&chapter.first_segment))
             .map(|(index, chapter)| {
                 let times_ms = metadata.get_chapter_times_ms(index);

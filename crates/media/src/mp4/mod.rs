@@ -22,6 +22,8 @@ pub(crate) struct TrackHeader {
     pub(crate) sample_description: Vec<u8>,
     /// The edit list: ticks that are added to stored times to keep them non-negative.
     pub(crate) media_time: i64,
+    /// Ticks that, added to every composition offset, make them all non-negative.
+    pub(crate) composition_shift: i32,
 }
 
 /// Times are in ticks, with the edit list applied.
@@ -37,6 +39,12 @@ pub(crate) struct Sample {
 impl Sample {
     pub(crate) fn get_presentation_time(&self) -> i64 {
         self.decode_time.saturating_add(self.composition_offset.into())
+    }
+
+    /// Moves the decode time by `ticks` and keeps the presentation time.
+    pub(crate) fn shift_decode_time(&mut self, ticks: i32) {
+        self.decode_time = self.decode_time.saturating_add(ticks.into());
+        self.composition_offset = self.composition_offset.saturating_sub(ticks);
     }
 }
 

@@ -80,7 +80,12 @@ pub(crate) fn parse_initialization(bytes: &[u8]) -> Result<TrackHeader, MediaErr
         let _segment_duration = get_versioned_field(&mut elst, version)?;
         media_time = get_versioned_field(&mut elst, version)?;
     }
+    let composition_shift = match find_box(track, "mdia/minf/stbl/cslg") {
+        Ok(cslg) => skip_bytes(cslg, 4)?.try_get_i32()?.max(0),
+        Err(_) => 0,
+    };
     Ok(TrackHeader {
+        composition_shift,
         is_video: skip_bytes(find_box(track, "mdia/hdlr")?, 8)?.starts_with(b"vide"),
         timescale: mdhd.try_get_u32()?,
         display_size: [size.try_get_u32()?, size.try_get_u32()?],
@@ -174,6 +179,7 @@ mod tests {
             display_size: [640 << 16, 360 << 16],
             sample_description: vec![7; 20],
             media_time: 1024,
+            composition_shift: 512,
         };
         let samples = [(-1024, 1024, true), (-512, 2048, false)].map(
             |(decode_time, composition_offset, is_sync)| Sample {

@@ -85,6 +85,10 @@ fn put_media_information(minf: &mut Vec<u8>, header: &TrackHeader) {
     put_box(minf, b"stbl", |stbl| {
         put_box(stbl, b"stsd", |stsd| stsd.put_slice(&header.sample_description));
         put_word_box(stbl, b"stts", &[&[0, 0]]);
+        if let shift @ 1.. = header.composition_shift {
+            let offset_bounds = [-shift as u32, i32::MAX as u32];
+            put_word_box(stbl, b"cslg", &[&[0, shift as u32], &offset_bounds, &[0, 0]]);
+        }
         put_word_box(stbl, b"stsc", &[&[0, 0]]);
         put_word_box(stbl, b"stsz", &[&[0, 0, 0]]);
         put_word_box(stbl, b"stco", &[&[0, 0]]);
