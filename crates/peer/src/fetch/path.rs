@@ -32,12 +32,16 @@ pub struct Affinity {
 }
 
 impl Affinity {
-    pub fn for_lane(lane: usize, lane_count: usize, exclusive_until: Timestamp) -> Self {
+    pub(crate) fn for_lane(lane: usize, lane_count: usize, exclusive_until: Timestamp) -> Self {
         Self { period: lane_count as u32, residues: lane as u32..lane as u32 + 1, exclusive_until }
     }
 
-    pub fn contains(&self, blocks: BlockRange) -> bool {
-        self.residues.contains(&(blocks.start / UNIT_BLOCK_COUNT % self.period))
+    pub fn get_residue(unit: BlockRange, period: u32) -> u32 {
+        unit.start / UNIT_BLOCK_COUNT % period
+    }
+
+    pub(super) fn contains(&self, unit: BlockRange) -> bool {
+        self.residues.contains(&Self::get_residue(unit, self.period))
     }
 }
 

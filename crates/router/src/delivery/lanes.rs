@@ -76,8 +76,8 @@ pub(super) struct LaneRequest<'a> {
     pub(super) excluded_peers: &'a [PeerId],
     /// Holders of the hot pack. Their uplinks are needed to fill the caches.
     pub(super) holders: &'a [Source],
-    /// Bytes that the viewer reads now, over all lanes.
-    pub(super) byte_count: u64,
+    /// Bytes that the viewer reads now from each lane. A short segment touches only some lanes.
+    pub(super) lane_bytes: [u64; LANE_COUNT],
     pub(super) is_seek: bool,
     pub(super) playback_bytes_per_s: u64,
 }
@@ -143,9 +143,7 @@ impl Lanes {
         let mut is_complete = true;
         // A new cache's fill competes with the fills in progress, so a busy cache may be the faster one.
         let slack = FILL_BACKLOG_WEIGHT * self.get_fill_backlog(now);
-        let fill_duration = Duration::from_secs_f64(
-            request.byte_count as f64 / LANE_COUNT as f64 / self.uplink_bytes_per_s,
-        );
+
         for (lane, caches) in title.lanes.iter_mut().enumerate() {
             self.refresh_caches(context, caches);
             let current = request.current_lanes.get(lane).copied().flatten();
@@ -156,6 +154,11 @@ impl Lanes {
             {
                 continue;
             }
+            let byte_count = request.lane_bytes[lane] as f64;
+            // A seek does not pay for the handshakes of lanes that only later segments need.
+            if request.is_seek && byte_count == 0.0 && current_index.is_none() {
+                continue;
+            }
             let index = current_index
                 .or_else(|| find_cache(now, caches, request, Some(slack)))
                 .or_else(|| {
@@ -163,7 +166,8 @@ impl Lanes {
                         .get_or_insert_with(|| self.list_recruits(context, request))
                         .pop()?;
                     self.unavailable.insert(source.get_id(), None);
-                    self.fills_until = self.fills_until.max(now) + fill_duration;
+                    self.fills_until = self.fills_until.max(now)
+                        + Duration::from_secs_f64(byte_count / self.uplink_bytes_per_s);
                     // The cache may remember a parent from an earlier title.
                     let parent = Some(source.get_id());
                     caches.push(Cache {
@@ -184,11 +188,8 @@ impl Lanes {
             let cache = &mut caches[index];
             cache.viewers.retain(|(link, _)| *link != request.link);
             cache.viewers.push((request.link, now));
-            let duration = Duration::from_secs_f64(
-                request.byte_count as f64
-                    / LANE_COUNT as f64
-                    / cache.source.get_payload_bytes_per_s() as f64,
-            );
+            let duration =
+                Duration::from_secs_f64(byte_count / cache.source.get_payload_bytes_per_s() as f64);
             cache.busy_until = cache.busy_until.max(now) + duration;
             if request.is_seek {
                 cache.seeks_until = cache.seeks_until.max(now) + duration;
@@ -230,7 +231,8 @@ impl Lanes {
                 let is_holder =
                     request.holders.iter().any(|holder| holder.get_id() == source.get_id());
                 // Seconds for a seek while the cache serves a few others.
-                let transfer_s = request.playback_bytes_per_s.max(request.byte_count) as f64
+                let transfer_s = request.playback_bytes_per_s.max(request.lane_bytes.iter().sum())
+                    as f64
                     / source.get_payload_bytes_per_s() as f64;
                 let seek_s = SEEK_RTT_COUNT * source.get_rtt().as_secs_f64() + transfer_s;
                 // A sharing viewer's uplink is not measured, and its own playback has priority.

@@ -1,6 +1,6 @@
 //! Answers a reader's request with proofs and sources, and forwards its offers to those sources.
 
-use blindcast_format::{BlockRange, LocatedChunk, PackRef, PeerId, Revision};
+use blindcast_format::{BLOCK_LENGTH, BlockRange, LocatedChunk, PackRef, PeerId, Revision};
 use blindcast_peer::{Affinity, UNIT_BLOCK_COUNT};
 use blindcast_protocol::{
     LinkId, PeerAddress, Priority, RequestId,
@@ -136,8 +136,16 @@ impl Delivery {
         located: &mut Located,
     ) {
         let Some(hot_index) = located.packs.iter().position(|pack| pack.is_hot) else { return };
-        let byte_count =
-            if locate.mode == ReadMode::Prepare { 0 } else { count_bytes(&located.chunks) };
+        let (pack, blocks) = spans[hot_index];
+        let mut lane_units: [Vec<BlockRange>; LANE_COUNT] = Default::default();
+        if locate.mode != ReadMode::Prepare {
+            for unit in blocks.split_aligned(UNIT_BLOCK_COUNT) {
+                lane_units[Affinity::get_residue(unit, LANE_COUNT as u32) as usize].push(unit);
+            }
+        }
+        let count_lane_bytes = |units: &Vec<BlockRange>| {
+            units.iter().map(|unit| u64::from(unit.len() * BLOCK_LENGTH)).sum()
+        };
         let request = LaneRequest {
             title_id: revision.get_header().get_title_id(),
             root: locate.root,
@@ -146,14 +154,14 @@ impl Delivery {
             current_lanes: &locate.lanes,
             excluded_peers: &locate.excluded_peers,
             holders: &located.packs[hot_index].holders,
-            byte_count,
+            lane_bytes: lane_units.each_ref().map(count_lane_bytes),
             is_seek: locate.mode == ReadMode::Seek,
             playback_bytes_per_s: estimate_bytes_per_s(revision),
         };
         let Some(assignments) = self.lanes.assign(context, &request) else {
             return located.packs.iter_mut().for_each(|pack| pack.is_hot = false);
         };
-        for (lane, assignment) in assignments.into_iter().enumerate() {
+        for (assignment, units) in assignments.into_iter().zip(lane_units) {
             located.lanes.push(
                 assignment
                     .filter(|assignment| assignment.is_new)
@@ -162,7 +170,7 @@ impl Delivery {
             if let Some(assignment) =
                 assignment.filter(|assignment| assignment.is_new && locate.mode == ReadMode::Seek)
             {
-                send_prefetch(context, &assignment.source, lane, spans[hot_index]);
+                send_prefetch(context, &assignment.source, pack, units);
             }
         }
     }
@@ -258,13 +266,11 @@ fn estimate_bytes_per_s(revision: &Revision) -> u64 {
 fn send_prefetch(
     context: &mut Context,
     cache: &Source,
-    lane: usize,
-    (pack, blocks): (PackRef, BlockRange),
+    pack: PackRef,
+    mut slices: Vec<BlockRange>,
 ) {
     let Some(link) = context.network.get_peer_link(cache.get_id()) else { return };
-    let affinity = Affinity::for_lane(lane, LANE_COUNT, context.now);
-    let units = blocks.split_aligned(UNIT_BLOCK_COUNT).filter(|&unit| affinity.contains(unit));
-    let slices = units.take((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize).collect();
+    slices.truncate((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize);
     let read = Read {
         request: RequestId(0),
         pack,
