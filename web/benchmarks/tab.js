@@ -8,15 +8,16 @@ import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import {
-  disableChannelTransfer,
-  launchDefaultProfile,
-  openPage,
-} from "../tests/support/browser.js";
+import { disableChannelTransfer } from "../tests/support/browser.js";
 import { Cluster } from "../tests/support/cluster.js";
+import {
+  giveConsent,
+  hidePage,
+  launchDefaultBrowser,
+  openDefaultPage,
+} from "../tests/support/default-browser.js";
 import { stopProcess } from "../tests/support/fixture.js";
 import { measureUsage } from "../tests/support/usage.js";
-import { startVolunteer } from "../tests/support/volunteer.js";
 
 const FILE_LENGTH = 400e6;
 
@@ -44,17 +45,19 @@ try {
   await writeFile(path, randomBytes(FILE_LENGTH));
   const { title_id: titleId, link } = await cluster.runCommand("upload", "--raw", path);
 
-  const context = await launchDefaultProfile(cluster, "tab");
-  if (process.argv.includes("--forwarded")) {
-    await context.addInitScript(disableChannelTransfer);
-  }
-  const page = await startVolunteer(context, cluster.urls.volunteer);
-  await (await openPage(context, "about:blank")).bringToFront();
+  const script = process.argv.includes("--forwarded") ? disableChannelTransfer : undefined;
+  const page = await openDefaultPage(
+    await launchDefaultBrowser(cluster, "tab"),
+    cluster.urls.volunteer,
+    script,
+  );
+  const tabId = await giveConsent(page);
+  await hidePage(page);
   await sleep(10_000);
   await measurePhase("idle, empty", () => sleep(10_000, 0));
   await measurePhase("copying from 2 tabs", async () => {
     await stopProcess(nativeTabs.pop(), "SIGKILL");
-    await cluster.waitForHolder(titleId, page.tabId);
+    await cluster.waitForHolder(titleId, tabId);
     return page.evaluate(async () => (await navigator.storage.estimate()).usage);
   });
   await Promise.all(nativeTabs.map((child) => stopProcess(child, "SIGKILL")));

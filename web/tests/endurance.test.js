@@ -7,13 +7,19 @@ import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { launchProfile, launchDefaultProfile, openPage } from "./support/browser.js";
+import { launchProfile } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
+import {
+  getText,
+  giveConsent,
+  hidePage,
+  launchDefaultBrowser,
+  openDefaultPage,
+} from "./support/default-browser.js";
 import { stopProcess } from "./support/fixture.js";
 import { generateFilm } from "./support/film.js";
 import { seekTo, startWatching } from "./support/player.js";
 import { getPercentile, measureUsage, summarizeLatencies } from "./support/usage.js";
-import { startVolunteer } from "./support/volunteer.js";
 
 const SEEK_COUNT = Number(process.env.SEEK_COUNT ?? 100);
 const REPAIR_COUNT = Number(process.env.REPAIR_COUNT ?? 80);
@@ -76,11 +82,10 @@ test(`${SEEK_COUNT} consecutive seeks in one page`, async (t) => {
 test(`${REPAIR_COUNT} repairs in one hidden tab`, async (t) => {
   const cluster = await Cluster.start({ routerCount: 1 });
   t.after(() => cluster.stop());
-  const context = await launchDefaultProfile(cluster, "volunteer");
-  await context.addInitScript(countConnections);
-  const page = await startVolunteer(context, cluster.urls.volunteer);
-  await (await openPage(context, "about:blank")).bringToFront();
-  assert.equal(await page.evaluate(() => document.visibilityState), "hidden");
+  const browser = await launchDefaultBrowser(cluster, "volunteer");
+  const page = await openDefaultPage(browser, cluster.urls.volunteer, countConnections);
+  const tabId = await giveConsent(page);
+  await hidePage(page);
   const togglePause = () => page.evaluate(() => document.querySelector("#pause").click());
 
   const uploadTitle = async (_, index) => {
@@ -102,7 +107,7 @@ test(`${REPAIR_COUNT} repairs in one hidden tab`, async (t) => {
     await cluster.waitForTabCount(4);
     await stopProcess(nativeTabs.shift(), "SIGKILL");
     for (const { title_id: titleId, link } of titles) {
-      repairCount += (await cluster.waitForHolder(titleId, page.tabId)).length;
+      repairCount += (await cluster.waitForHolder(titleId, tabId)).length;
       // Each download is a new peer, and therefore a new connection.
       await cluster.runCommand("download", link, "--output", join(cluster.directory, "output.bin"));
       await cluster.runCommand("delete", titleId);
@@ -112,7 +117,7 @@ test(`${REPAIR_COUNT} repairs in one hidden tab`, async (t) => {
   t.diagnostic(`repairs: ${repairCount}`);
   t.diagnostic(`peer connections: ${await page.evaluate(() => window.connectionCount)}`);
   assert.equal(await page.evaluate(() => document.visibilityState), "hidden");
-  assert.equal(await page.locator("#error").textContent(), "");
-  assert.deepEqual(context.pageErrors, []);
+  assert.equal(await getText(page, "error"), "");
+  assert.deepEqual(page.errors, []);
   assertFlatMemory(t, samplesMib);
 });

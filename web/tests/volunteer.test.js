@@ -8,8 +8,9 @@ import { createServer } from "node:http";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 
-import { launchProfile, launchDefaultProfile, openPage } from "./support/browser.js";
+import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
+import { giveConsent, launchDefaultBrowser, openDefaultPage } from "./support/default-browser.js";
 import {
   damageRecord,
   getFigure,
@@ -138,14 +139,9 @@ test("one script tag embeds the page on another site", async (t) => {
   ).listen(0, "127.0.0.2");
   t.after(() => server.close());
   await once(server, "listening");
-  // Playwright's own launcher disables the partitioned storage that a frame needs.
-  const site = await openPage(
-    await launchDefaultProfile(cluster, "embedding"),
-    `http://127.0.0.2:${server.address().port}/`,
-  );
-  const frame = site.frameLocator("iframe");
-  await frame.getByRole("button", { name: "Start volunteering" }).click();
-  await waitForState(frame, "Volunteering");
+  const browser = await launchDefaultBrowser(cluster, "embedding");
+  const site = await openDefaultPage(browser, `http://127.0.0.2:${server.address().port}/`);
+  await giveConsent(await site.waitForFrame(cluster.urls.volunteer));
   await cluster.waitForTabCount(4);
-  await site.close();
+  assert.deepEqual(site.errors, []);
 });

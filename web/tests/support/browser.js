@@ -1,13 +1,11 @@
 // Chromium processes with their own profiles and default WebRTC settings.
 
-import { spawn } from "node:child_process";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 
 import { chromium } from "playwright-core";
 
-import { stopProcess } from "./fixture.js";
-import { TIMEOUT_MS, waitUntil } from "./wait.js";
+import { TIMEOUT_MS } from "./wait.js";
 
 const PAGE_DIRECTORY = join(import.meta.dirname, "../../dist");
 export const CHROMIUM = process.env.CHROMIUM_BINARY ?? "/usr/bin/chromium";
@@ -36,26 +34,6 @@ export async function launchProfile(fixture, name, options = {}) {
   );
   fixture.addCleanup(() => context.close());
   return configureContext(context);
-}
-
-/**
- * Starts a browser that throttles hidden tabs and partitions storage, as a user's does. The
- * launcher of Playwright disables both, and makes every page believe that it has the focus.
- */
-export async function launchDefaultProfile(fixture, name) {
-  const profileDirectory = join(fixture.directory, `profile-${name}`);
-  const flags = "--headless --no-sandbox --no-first-run --remote-debugging-port=0 about:blank";
-  const child = spawn(CHROMIUM, [`--user-data-dir=${profileDirectory}`, ...flags.split(" ")], {
-    stdio: "ignore",
-  });
-  fixture.addCleanup(() => stopProcess(child));
-  const portFile = await waitUntil("Chromium listens", () =>
-    readFile(join(profileDirectory, "DevToolsActivePort"), "utf8").catch(() => undefined),
-  );
-  const browser = await chromium.connectOverCDP(`http://127.0.0.1:${parseInt(portFile)}`, {
-    noDefaults: true,
-  });
-  return configureContext(browser.contexts()[0]);
 }
 
 export async function openPage(context, url) {

@@ -1,6 +1,7 @@
 // Operates the player page.
 
 import { openPage } from "./browser.js";
+import { waitUntil } from "./wait.js";
 
 export async function startWatching(context, url) {
   const page = await openPage(context, url);
@@ -26,10 +27,10 @@ export async function waitForPlayback(page, durationS = 0.5) {
     };
     video.requestVideoFrameCallback(recordFrame);
   });
-  await page.waitForFunction(
-    (durationS) => window.frameTimes.at(-1) - window.frameTimes[0] >= durationS,
-    durationS,
-    { polling: 50 },
+  const getSpan = () => window.frameTimes.at(-1) - window.frameTimes[0];
+  await waitUntil(
+    `${durationS} s have played`,
+    async () => (await page.evaluate(getSpan)) >= durationS,
   );
 }
 

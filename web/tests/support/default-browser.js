@@ -1,0 +1,53 @@
+// Browsers with a user's default settings, through Puppeteer. Playwright makes every page visible,
+// disables timer throttling and storage partitioning, and cannot start Debian's Firefox.
+
+import { join } from "node:path";
+
+import puppeteer from "puppeteer-core";
+
+import { CHROMIUM } from "./browser.js";
+import { TIMEOUT_MS, waitUntil } from "./wait.js";
+
+const FIREFOX = process.env.FIREFOX_BINARY ?? "/usr/bin/firefox-esr";
+
+export async function launchDefaultBrowser(fixture, name, product = "chromium") {
+  const userDataDir = join(fixture.directory, `profile-${name}`);
+  const flags = ["--headless", "--no-sandbox", "--no-first-run", `--user-data-dir=${userDataDir}`];
+  const browser = await puppeteer.launch({
+    timeout: TIMEOUT_MS,
+    ...(product === "firefox"
+      ? { browser: "firefox", executablePath: FIREFOX, userDataDir }
+      : { executablePath: CHROMIUM, ignoreDefaultArgs: true, args: flags }),
+  });
+  fixture.addCleanup(() => browser.connected && browser.close());
+  return browser;
+}
+
+/** Collects uncaught errors in `page.errors`. */
+export async function openDefaultPage(browser, url, initializationScript = () => {}) {
+  const page = Object.assign(await browser.newPage(), { errors: [] });
+  page.setDefaultTimeout(TIMEOUT_MS);
+  page.on("pageerror", (error) => page.errors.push(error.stack));
+  await page.evaluateOnNewDocument(initializationScript);
+  await page.goto(url);
+  return page;
+}
+
+export function getText(frame, id) {
+  return frame.evaluate((id) => document.getElementById(id).textContent, id);
+}
+
+/** Consents in `frame`, which shows the volunteer page, and returns the tab's ID. */
+export async function giveConsent(frame) {
+  await frame.locator("#start").click();
+  await waitUntil(
+    "the tab volunteers",
+    async () => (await getText(frame, "state")) === "Volunteering",
+  );
+  return getText(frame, "tab-id");
+}
+
+export async function hidePage(page) {
+  await (await page.browser().newPage()).bringToFront();
+  await waitUntil("the page is hidden", () => page.evaluate(() => document.hidden));
+}
