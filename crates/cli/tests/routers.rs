@@ -75,7 +75,7 @@ impl Router {
         entries.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
     }
 
-    /// Overwrites the files that exist in place, as the rollback of a volume does.
+    /// Writes the files back, over those that exist.
     fn write_disk(&self, disk: &Disk) {
         fs::create_dir_all(&self.config.data_directory).unwrap();
         disk.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
@@ -206,13 +206,16 @@ fn router_rejoins_with_an_empty_or_rolled_back_disk() {
     fixture.assert_recovery(3);
     fixture.routers[follower].stop(Signal::KILL);
     fixture.routers[follower].write_disk(&old_disk);
+    // The router now takes the old files for its own, as after the rollback of a whole volume.
+    let argument = fixture.get_config_argument(follower);
+    fixture.cluster.run_command(&["catalog", "confirm-directory", &argument]);
     fixture.routers[follower].start();
     fixture.assert_recovery(3);
 }
 
 /// Commits a title on two of three routers, then stops one of them and damages the other's disk.
 /// A vote of the damaged router would elect the third, which lacks the title.
-fn check_that_damaged_router_does_not_vote(is_old_disk_restored: bool) {
+fn check_that_damaged_router_does_not_vote(damage: impl Fn(&Router, &Disk)) {
     let mut fixture = Fixture::start(3);
     let [leader, damaged, lagging] = fixture.list_roles();
     fixture.routers[damaged].stop(Signal::KILL);
@@ -224,10 +227,7 @@ fn check_that_damaged_router_does_not_vote(is_old_disk_restored: bool) {
 
     fixture.routers[leader].stop(Signal::KILL);
     fixture.routers[damaged].stop(Signal::KILL);
-    fixture.routers[damaged].wipe();
-    if is_old_disk_restored {
-        fixture.routers[damaged].write_disk(&old_disk);
-    }
+    damage(&fixture.routers[damaged], &old_disk);
     fixture.routers[damaged].start();
     fixture.routers[lagging].start();
     sleep(OBSERVATION_TIME);
@@ -240,12 +240,20 @@ fn check_that_damaged_router_does_not_vote(is_old_disk_restored: bool) {
 
 #[test]
 fn router_with_an_empty_disk_does_not_elect_a_lagging_leader() {
-    check_that_damaged_router_does_not_vote(false);
+    check_that_damaged_router_does_not_vote(|router, _| router.wipe());
 }
 
 #[test]
 fn router_with_an_old_disk_does_not_elect_a_lagging_leader() {
-    check_that_damaged_router_does_not_vote(true);
+    check_that_damaged_router_does_not_vote(|router, old_disk| {
+        router.wipe();
+        router.write_disk(old_disk);
+    });
+}
+
+#[test]
+fn router_with_overwritten_files_does_not_elect_a_lagging_leader() {
+    check_that_damaged_router_does_not_vote(Router::write_disk);
 }
 
 #[test]
@@ -344,6 +352,53 @@ fn copied_directories_of_all_routers_need_confirmation() {
     fixture.routers[0].stop(Signal::TERM);
     fixture.cluster.run_command(&["catalog", "confirm-directory", &fixture.get_config_argument(0)]);
     fixture.routers[0].start();
+    fixture.assert_recovery(1);
+}
+
+#[test]
+fn lost_operator_key_is_replaced_from_a_stopped_router() {
+    let mut fixture = Fixture::start(1);
+    fixture.routers[0].stop(Signal::TERM);
+    let (operator_path, argument) =
+        (fixture.cluster.get_path("cluster/operator.toml"), fixture.get_config_argument(0));
+    fs::rename(operator_path, fixture.cluster.get_path("old.toml")).unwrap();
+    fixture.cluster.run_command(&["catalog", "backup", "--output=catalog.backup", &argument]);
+    fixture.routers[0].wipe();
+    fixture.cluster.run_command(&[
+        "catalog",
+        "restore",
+        "catalog.backup",
+        "--replace-operator",
+        &argument,
+    ]);
+    fixture.routers[0].start();
+    fixture.assert_recovery(1);
+    fixture
+        .cluster
+        .assert_failure(&["member", "list", "--operator-file=old.toml"], "not signed by");
+}
+
+#[test]
+fn operator_manages_members_and_titles() {
+    let mut fixture = Fixture::start(1);
+    let (cluster, upload) = (&fixture.cluster, fixture.files[0].0.clone());
+    let member = cluster.run_command(&["member", "list"])["members"][0].clone();
+    let key = member["key"].as_str().unwrap();
+    assert!(member["used_bytes"].as_u64().unwrap() > FILE_LENGTH as u64);
+    fs::write(cluster.get_path("other.bin"), "other").unwrap();
+    assert_eq!(cluster.run_command(&["member", "add", key, "--quota=1kB"])["name"], member["name"]);
+    cluster.assert_failure(&["upload", "other.bin", "--raw"], "quota");
+    cluster.run_command(&["member", "remove", key]);
+    cluster.assert_failure(&["upload", "other.bin", "--raw"], "enroll");
+
+    cluster.run_command(&["catalog", "takedown", &upload.title_id]);
+    cluster.assert_failure(&["download", &upload.link, "--output=denied"], "down");
+    cluster.run_command(&["catalog", "takedown", &upload.title_id, "--lift"]);
+    fixture.assert_files_are_readable();
+    cluster.run_command(&["catalog", "delete", &upload.title_id]);
+    assert_eq!(cluster.run_command(&["member", "list"])["members"], serde_json::json!([]));
+    cluster.assert_failure(&["routers", "remove", "0"], "only router");
+    fixture.files.clear();
     fixture.assert_recovery(1);
 }
 

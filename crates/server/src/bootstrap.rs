@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, fs::File, io::BufReader, path::Path, sync::Arc}
 
 use anyhow::{Context, ensure};
 use blindcast_catalog::{
-    Cluster, Command, apply, preload_revision, prepare_restored_catalog, schema::Clusters,
-    table::ReadTables,
+    CatalogView, Cluster, Command, apply, preload_revision, prepare_restored_catalog,
+    schema::Clusters, table::ReadTables,
 };
 use blindcast_format::{ClusterId, PublicKey, Revision};
 use blindcast_native::get_time;
@@ -53,7 +53,13 @@ pub fn bootstrap_with_revisions(
 }
 
 /// Like [`bootstrap`], with the cluster ID and the content of a backup.
-pub fn restore(config: &RouterConfig, backup_path: &Path) -> anyhow::Result<ClusterId> {
+///
+/// `new_operator` replaces the backup's operator key.
+pub fn restore(
+    config: &RouterConfig,
+    backup_path: &Path,
+    new_operator: Option<PublicKey>,
+) -> anyhow::Result<ClusterId> {
     start_history(config, |file| {
         File::open(backup_path)
             .map_err(anyhow::Error::from)
@@ -62,6 +68,10 @@ pub fn restore(config: &RouterConfig, backup_path: &Path) -> anyhow::Result<Clus
         file.write(|tables| {
             tables.read_meta()?;
             tables.get_raw_table_mut(PROPOSAL_TABLE)?.retain(|_, _| false)?;
+            if let Some((cluster, operator)) = tables.get::<Clusters>(&())?.zip(new_operator) {
+                let command = Command::SetCluster(Cluster { operator, ..cluster });
+                apply(tables, get_time(), &command)?.result?;
+            }
             Ok(prepare_restored_catalog(tables, get_time())?)
         })
     })
@@ -70,6 +80,11 @@ pub fn restore(config: &RouterConfig, backup_path: &Path) -> anyhow::Result<Clus
 /// Declares that a copied data directory has everything that its router ever acknowledged.
 pub(crate) fn confirm_directory(config: &RouterConfig) -> anyhow::Result<()> {
     open_existing_store(config)?.mark_original()
+}
+
+/// Opens the catalog of a stopped router.
+pub fn open_catalog(config: &RouterConfig) -> anyhow::Result<Arc<dyn CatalogView>> {
+    Ok(open_existing_store(config)?.catalog)
 }
 
 pub(crate) fn open_existing_store(config: &RouterConfig) -> anyhow::Result<Store> {

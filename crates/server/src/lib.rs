@@ -15,7 +15,7 @@ mod secret;
 mod status;
 mod store;
 
-pub use bootstrap::{bootstrap, bootstrap_with_revisions, restore};
+pub use bootstrap::{bootstrap, bootstrap_with_revisions, open_catalog, restore};
 pub use commands::{Command, run};
 pub use config::{Limits, RouterConfig, TlsConfig};
 pub use operator::{MemberEntry, OperatorClient, OperatorConfig};

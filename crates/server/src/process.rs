@@ -142,7 +142,7 @@ impl Server {
     ) -> anyhow::Result<()> {
         let replica = &self.replica;
         tokio::select! {
-            Err(error) = replica.recover() => Err(error),
+            Err(error) = replica.run_recovery() => Err(error),
             result = self.maintain_registration() => result,
             result = self.serve_peers(driver) => result,
             error = replica.wait_for_failure() => Err(error),

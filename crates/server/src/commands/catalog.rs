@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Context;
 use blindcast_catalog::Command;
-use blindcast_format::{ClusterId, TitleId};
+use blindcast_format::{ClusterId, PublicKey, TitleId};
 use bytesize::ByteSize;
 use serde_json::json;
 
@@ -36,6 +36,9 @@ pub enum CatalogCommand {
     /// Recreate the cluster from a backup, on one stopped router with an empty data directory
     Restore {
         backup: PathBuf,
+        /// Make the key in --operator-file, which is created if it is missing, the operator's
+        #[arg(long)]
+        replace_operator: bool,
         #[command(flatten)]
         router: RouterOptions,
     },
@@ -56,11 +59,16 @@ pub enum CatalogCommand {
     ArchiveToken(RouterOptions),
 }
 
-/// Creates the operator's file, readable only by its owner, unless it exists.
-fn create_operator_file(path: &Path, config: &RouterConfig) -> anyhow::Result<()> {
-    if path.try_exists()? {
-        return Ok(());
+fn load_or_create_operator(path: &Path, config: &RouterConfig) -> anyhow::Result<PublicKey> {
+    if !path.exists() {
+        create_operator_file(path, config)
+            .with_context(|| format!("cannot create {}", path.display()))?;
     }
+    Ok(load_client(path)?.get_public_key())
+}
+
+/// Creates the operator's file, readable only by its owner.
+fn create_operator_file(path: &Path, config: &RouterConfig) -> anyhow::Result<()> {
     let mut router_urls = config.router_urls.clone();
     let own_url = config.to_record()?.url;
     if !router_urls.contains(&own_url) {
@@ -87,9 +95,7 @@ impl CatalogCommand {
         match self {
             Self::Bootstrap(router) => {
                 let config = RouterConfig::load(&router.config_file)?;
-                create_operator_file(operator_path, &config)
-                    .with_context(|| format!("cannot create {}", operator_path.display()))?;
-                let cluster = bootstrap(&config, load_client(operator_path)?.get_public_key())?;
+                let cluster = bootstrap(&config, load_or_create_operator(operator_path, &config)?)?;
                 let mut report = report_cluster("Created", cluster);
                 report.text += &format!("\nKeep a copy of {}.", operator_path.display());
                 Ok(report)
@@ -110,8 +116,11 @@ impl CatalogCommand {
                     format!("Saved {} to {}.", ByteSize(length).display().si(), output.display());
                 Ok(Report { text, json: json!({ "length": length }) })
             }
-            Self::Restore { backup, router } => {
-                let cluster = restore(&RouterConfig::load(&router.config_file)?, &backup)?;
+            Self::Restore { backup, replace_operator, router } => {
+                let config = RouterConfig::load(&router.config_file)?;
+                let operator =
+                    replace_operator.then(|| load_or_create_operator(operator_path, &config));
+                let cluster = restore(&config, &backup, operator.transpose()?)?;
                 Ok(report_cluster("Restored", cluster))
             }
             Self::ConfirmDirectory(router) => {

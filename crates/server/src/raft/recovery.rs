@@ -15,11 +15,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     sync::Arc,
     time::Duration,
 };
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use openraft::{async_runtime::WatchReceiver, raft::VoteRequest, storage::RaftLogStorage};
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Time without a bound, or without a leader, after which a phase is abandoned.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A copy of the directory is recognized once it lacks a log change that is older than this.
+const MARKER_INTERVAL: Duration = Duration::from_secs(2);
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -218,8 +222,28 @@ impl Replica {
         self.probe_error.lock().expect("no thread panics with the lock")
     }
 
+    /// Admits this router, then replaces the directory's marker whenever the log has changed.
+    /// Returns only after a failure.
+    pub(crate) async fn run_recovery(self: &Arc<Self>) -> anyhow::Result<Infallible> {
+        self.recover().await?;
+        let mut marked_state = None;
+        loop {
+            sleep(MARKER_INTERVAL).await;
+            let state = Some((self.get_metrics().vote, self.get_last_log_id()));
+            if std::mem::replace(&mut marked_state, state) != state {
+                self.mark_original().await?;
+            }
+        }
+    }
+
+    async fn mark_original(self: &Arc<Self>) -> anyhow::Result<()> {
+        let replica = self.clone();
+        let result = run_blocking(move || replica.store.mark_original()).await;
+        result.context("cannot write to the data directory")
+    }
+
     /// Returns when this router may vote and campaign.
-    pub(crate) async fn recover(self: &Arc<Self>) -> anyhow::Result<()> {
+    async fn recover(self: &Arc<Self>) -> anyhow::Result<()> {
         let is_original = self.store.initial_state == DiskState::Original;
         while let Some(bound) = self.find_bound(is_original).await? {
             self.admission.send_replace(Admission::CatchingUp(bound));
@@ -228,10 +252,7 @@ impl Replica {
             }
             self.admission.send_replace(Admission::Closed { reason: "no leader".to_owned() });
         }
-        if !is_original {
-            let replica = self.clone();
-            run_blocking(move || replica.store.mark_original()).await?;
-        }
+        self.mark_original().await?;
         self.admission.send_replace(Admission::Open);
         self.raft.runtime_config().elect(true);
         if self.get_metrics().membership_config.voter_ids().eq([self.get_id()]) {

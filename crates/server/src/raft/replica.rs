@@ -44,7 +44,7 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    /// Starts a node that neither votes nor campaigns until [`Self::recover`] admits it.
+    /// Starts a node that neither votes nor campaigns until [`Self::run_recovery`] admits it.
     pub(crate) async fn start(config: RouterConfig, store: Store) -> anyhow::Result<Arc<Self>> {
         let raft_config = openraft::Config {
             cluster_name: "blindcast".to_owned(),

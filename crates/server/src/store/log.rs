@@ -22,7 +22,7 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTran
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::oneshot;
 
-use super::{LogIdentity, run_blocking};
+use super::{marker::Marker, run_blocking};
 use crate::raft::{Entry, LogId, TypeConfig, Vote};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -30,7 +30,7 @@ const STATE: TableDefinition<&str, &[u8]> = TableDefinition::new("state");
 const VERSION_KEY: &str = "version";
 const VOTE_KEY: &str = "vote";
 const PURGED_KEY: &str = "purged";
-const IDENTITY_KEY: &str = "identity";
+const MARKER_KEY: &str = "marker";
 
 const PAGE_CACHE_LENGTH: usize = 16 << 20;
 
@@ -82,13 +82,13 @@ impl LogStore {
         Ok(Self { shared, operations })
     }
 
-    pub(super) fn read_identity(&self) -> anyhow::Result<Option<LogIdentity>> {
-        self.shared.read_state(IDENTITY_KEY)
+    pub(super) fn read_marker(&self) -> anyhow::Result<Option<Marker>> {
+        self.shared.read_state(MARKER_KEY)
     }
 
-    pub(super) fn write_identity(&self, identity: LogIdentity) -> anyhow::Result<()> {
+    pub(super) fn write_marker(&self, marker: &Marker) -> anyhow::Result<()> {
         let transaction = self.shared.database.begin_write()?;
-        write_state(&transaction, IDENTITY_KEY, &identity)?;
+        write_state(&transaction, MARKER_KEY, marker)?;
         Ok(transaction.commit()?)
     }
 

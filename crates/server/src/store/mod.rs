@@ -3,16 +3,21 @@
 pub(crate) mod backup;
 pub(crate) mod catalog;
 pub(crate) mod log;
+mod marker;
 pub(crate) mod snapshot;
 pub(crate) mod tables;
 
-use std::{fs, io, os::unix::fs::MetadataExt, path::Path, sync::Arc, time::SystemTime};
+use std::{fs, io, os::unix::fs::DirBuilderExt, path::Path, sync::Arc};
 
 use anyhow::{Context, ensure};
 use blindcast_protocol::RouterId;
 use serde::{Deserialize, Serialize};
 
-use self::{catalog::DiskCatalog, log::LogStore};
+use self::{
+    catalog::DiskCatalog,
+    log::LogStore,
+    marker::{MARKER_PREFIX, Marker},
+};
 use crate::RouterConfig;
 
 pub(crate) const CATALOG_FILE_NAME: &str = "catalog.redb";
@@ -21,25 +26,17 @@ const LOG_FILE_NAME: &str = "raft.redb";
 /// What a router can tell about its Raft state without asking the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum DiskState {
-    /// The log file is the one in which this router last caught up.
+    /// The directory is the one in which this router last caught up.
     Original,
     /// The directory is empty, a copy, or has not caught up since it was either.
     Unverified,
-}
-
-/// Binds the log to one router and one file. A copy of the file has another creation time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct LogIdentity {
-    router: RouterId,
-    inode: u64,
-    created: Option<SystemTime>,
 }
 
 pub(crate) struct Store {
     pub(crate) catalog: Arc<DiskCatalog>,
     pub(crate) log: LogStore,
     pub(crate) initial_state: DiskState,
-    identity: LogIdentity,
+    router: RouterId,
 }
 
 impl Store {
@@ -51,17 +48,18 @@ impl Store {
 
     fn open_files(config: &RouterConfig) -> anyhow::Result<Self> {
         let directory = &config.data_directory;
-        fs::create_dir_all(directory)?;
+        // Pack IDs are read capabilities.
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
         // Opening the catalog locks the directory against a second process.
         let catalog = DiskCatalog::open(directory, config.limits.revision_cache_mib << 20)?;
-        snapshot::remove_partial_files(directory)?;
+        remove_files(directory, |name| name.starts_with(snapshot::PARTIAL_FILE_PREFIX))?;
         let log_path = directory.join(LOG_FILE_NAME);
         let mut log = LogStore::open(&log_path)?;
-        if let Some(LogIdentity { router, .. }) = log.read_identity()? {
+        if let Some(Marker { router, .. }) = log.read_marker()? {
             ensure!(router == config.id, "it belongs to router {}, not {}", router.0, config.id.0);
         }
         let meta = catalog.get_version().read_meta()?;
-        let is_catalog_missing = meta.history.is_none() && log.read_identity()?.is_some();
+        let is_catalog_missing = meta.history.is_none() && log.read_marker()?.is_some();
         if is_catalog_missing || log.read_purged_log_id()? > meta.last_applied {
             tracing::warn!("discarding the Raft log, because the catalog file is older than it");
             drop(log);
@@ -69,21 +67,31 @@ impl Store {
             log = LogStore::open(&log_path)?;
         }
         sync_directory(directory)?;
-        let metadata = fs::metadata(&log_path)?;
-        let identity = LogIdentity {
-            router: config.id,
-            inode: metadata.ino(),
-            created: metadata.created().ok(),
-        };
-        let is_original = log.read_identity()? == Some(identity);
+        let is_original = log.read_marker()?.is_some_and(|marker| marker.is_present(directory));
         let initial_state = if is_original { DiskState::Original } else { DiskState::Unverified };
-        Ok(Self { catalog: Arc::new(catalog), log, initial_state, identity })
+        Ok(Self { catalog: Arc::new(catalog), log, initial_state, router: config.id })
     }
 
-    /// Records that the log contains everything that this router has acknowledged.
+    /// Records that the log contains everything that this router has acknowledged, and that
+    /// earlier copies of it may not. Blocks.
     pub(crate) fn mark_original(&self) -> anyhow::Result<()> {
-        self.log.write_identity(self.identity)
+        let directory = self.catalog.get_directory();
+        let marker = Marker::create(directory, self.router)?;
+        self.log.write_marker(&marker)?;
+        Ok(remove_files(directory, |name| {
+            name.starts_with(MARKER_PREFIX) && name != marker.file_name
+        })?)
     }
+}
+
+fn remove_files(directory: &Path, is_obsolete: impl Fn(&str) -> bool) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(&is_obsolete) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {

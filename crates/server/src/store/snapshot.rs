@@ -2,7 +2,7 @@
 //!
 //! Raft snapshots and backups both use this representation.
 
-use std::{fs, io, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 use bytes::Bytes;
 use redb::{Database, Durability, ReadableTable};
@@ -20,7 +20,7 @@ const BATCH_LENGTH: usize = 4 << 20;
 /// Batches between flushes, which keeps the last flush and the kernel's dirty pages small.
 const BATCHES_PER_FLUSH: u64 = 32;
 
-const PARTIAL_FILE_PREFIX: &str = "partial-snapshot-";
+pub(super) const PARTIAL_FILE_PREFIX: &str = "partial-snapshot-";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct RowBatch {
@@ -115,15 +115,4 @@ impl SnapshotFile {
         self.path.persist(path)?;
         Ok(self.database)
     }
-}
-
-/// Deletes the snapshot files that a killed process left.
-pub(super) fn remove_partial_files(directory: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        if entry.file_name().as_encoded_bytes().starts_with(PARTIAL_FILE_PREFIX.as_bytes()) {
-            fs::remove_file(entry.path())?;
-        }
-    }
-    Ok(())
 }
