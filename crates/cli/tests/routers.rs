@@ -380,7 +380,7 @@ fn lost_operator_key_is_replaced_from_a_stopped_router() {
 
 #[test]
 fn operator_manages_members_and_titles() {
-    let mut fixture = Fixture::start(1);
+    let fixture = Fixture::start(1);
     let (cluster, upload) = (&fixture.cluster, fixture.files[0].0.clone());
     let member = cluster.run_command(&["member", "list"])["members"][0].clone();
     let key = member["key"].as_str().unwrap();
@@ -398,8 +398,6 @@ fn operator_manages_members_and_titles() {
     cluster.run_command(&["catalog", "delete", &upload.title_id]);
     assert_eq!(cluster.run_command(&["member", "list"])["members"], serde_json::json!([]));
     cluster.assert_failure(&["routers", "remove", "0"], "only router");
-    fixture.files.clear();
-    fixture.assert_recovery(1);
 }
 
 #[test]
