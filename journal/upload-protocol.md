@@ -1,0 +1,68 @@
+# The upload protocol
+
+## Problem
+
+An upload must survive its router, the Raft leader, its first holders, its own process and other devices of its owner, and
+still end with one replica set (P6) that the client has checked (P1).
+
+## One recovery path
+
+Every step is deterministic or idempotent: the same source gives the same packs, the same pack gets the same serial, and a
+pack that a tab holds is not fetched again. So there is one reaction to every setback: start the attempt again.
+
+| Setback | What the next attempt finds |
+| --- | --- |
+| The process was killed | its packs, under the old lease |
+| The lease expired | nothing; it sends everything |
+| An acknowledged pack lost its replicas before the commit | all other packs |
+| Another device committed the same source | a saved revision, whose packs it confirms |
+| Another device committed other content | chunks to deduplicate against |
+| A saved pack has no replica | a lost pack that it can rebuild |
+
+We considered a progress file for resumption. It would save rebuilding the packs, which costs far less than sending them,
+but it would be a second source of truth, and would not help another device.
+
+Routers keep no upload state. A request carries the owner's signature over the session's peer ID, so it can be repeated on
+any router, and concurrent devices of one owner have distinct peer IDs.
+
+Two cases were not in the starting design:
+
+- A commit of a root that exists succeeds, but the catalog keeps the earlier commit's packs, which this client has not
+  confirmed. Reporting success there would break P1, so the client starts again and confirms the stored packs.
+- A lost pack may be impossible to rebuild, because another ffmpeg version encodes the source differently, or because
+  the pack also holds chunks of an earlier revision. The root may then be the same, and a root has one layout. The client
+  saves the source under a new epoch instead, and warns.
+
+## Reading the source once
+
+A ciphertext's length follows from the plaintext's, so packs and stripes are planned before any encryption. For a new title
+or epoch each segment is then encrypted once, into its pack, and added to the parity. Only a revision needs an earlier pass
+for its chunk IDs.
+
+## Where packs wait
+
+A pack is needed until three tabs hold it, which takes over 25 s behind a 10 Mbit/s holder: 300 MB at 100 Mbit/s. Keeping
+these in memory breaks the 256 MiB limit, and encrypting again on demand does not work for parity. They wait in unlinked
+files, at most 64 of them.
+
+## How many tabs fetch at once
+
+The first version counted a pack as sent once all of its bytes had been requested. A test that interrupted an upload
+"halfway" found no pack stored at all: a tab requests 4 MiB at once, so every small pack counted as sent immediately, and
+all of them shared the uplink until the end. The uploader now asks the router to answer at a pack's first replica.
+
+Goodput over the uplink rate, simulated, one run each; 100 tabs and the uploader on one link class with 40 ms RTT, 4 Mbit/s
+titles, with the stripe geometry of the time (128 + 5):
+
+| Window | 100 Mbit/s, 60 min title | 2 Mbit/s, 5 min | 100 Mbit/s with 0.5% loss, 30 min | 30 Mbit/s, 2 min, 64 MiB quotas |
+| --- | --- | --- | --- | --- |
+| 2 | 0.71 | 0.63 | did not end in 900 s | 0.53 |
+| 4 | 0.81 | 0.63 | 0.10 | 0.56 |
+| 16 | 0.87 | failed | 0.30 | 0.57 |
+| 64 | 0.86 | failed | 0.39 | 0.57 |
+| **2 to 16, adaptive** | 0.87 | 0.63 | 0.25 | 0.56 |
+
+A wide window on a slow link starves every fetch, and the upload times out. A narrow one cannot fill a lossy link, where one
+data channel carries 0.45 MB/s. The window grows after each fetch that ran at 250 kB/s or more and shrinks otherwise. It stops
+at 16 because each fetch queues 4 MiB in the uploader. Short titles are limited by parity and by the second and third copy
+of the last packs, not by the window.
