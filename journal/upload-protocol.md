@@ -66,3 +66,19 @@ A wide window on a slow link starves every fetch, and the upload times out. A na
 data channel carries 0.45 MB/s. The window grows after each fetch that ran at 250 kB/s or more and shrinks otherwise. It stops
 at 16 because each fetch queues 4 MiB in the uploader. Short titles are limited by parity and by the second and third copy
 of the last packs, not by the window.
+
+## Memory
+
+The budget was 5 parity encoders and 3 packs under construction, 128 MiB, plus network queues. The first measurement of a
+2 GB upload was 297 MiB. After glibc frees a large block it raises its mmap and trim thresholds to that size and twice that
+size, so every thread's arena kept up to 32 MiB of free memory.
+
+| Change | Peak RSS |
+| --- | --- |
+| 2 GB, default allocator settings | 297 MiB |
+| 2 GB, mmap threshold fixed at 256 KiB | 192 MiB, but system time doubled, because every 1 MiB slice was mapped |
+| 4 GB, both thresholds fixed at 3 MiB | 222 MiB |
+
+One run each, on 8 cores of a busy machine. The last row is a wider stripe and includes a second change that we did not
+measure alone: a local parity pack is finished right after its last input, so 5 encoders of a full stripe's 8 are in memory
+at a time, which saves 48 MiB by arithmetic.

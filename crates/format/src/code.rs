@@ -27,6 +27,12 @@ impl ParityCode {
         self.data_count.div_ceil(MAX_GROUP_LENGTH).min(max_count).max(1)
     }
 
+    /// Returns the last data pack that contributes to a parity pack.
+    pub fn find_last_column(&self, parity_index: usize) -> Option<usize> {
+        let row = self.data_count + parity_index;
+        (0..self.data_count).rfind(|column| self.get_coefficient(row, *column) != 0)
+    }
+
     /// Returns the factor of data pack `column` in `row`.
     pub(crate) fn get_coefficient(&self, row: usize, column: usize) -> u16 {
         let Some(parity_index) = row.checked_sub(self.data_count) else {

@@ -30,8 +30,10 @@ impl SharedEncoders {
     fn add_row(&self, row: usize, pack_bytes: &[u8]) {
         // Concurrent rows start at different encoders, so they rarely wait for each other.
         for index in (0..self.0.len()).map(|offset| (row + offset) % self.0.len()) {
-            let mut encoder = self.lock(index);
-            encoder.as_mut().expect("rows precede the parity packs").add_row(row, pack_bytes);
+            // A finished encoder is a local one that does not cover this row.
+            if let Some(encoder) = self.lock(index).as_mut() {
+                encoder.add_row(row, pack_bytes);
+            }
         }
     }
 }

@@ -2,11 +2,10 @@
 
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
-use anyhow::Context;
 use blindcast_format::{Fingerprint, TitleId};
 use blindcast_keys::{LinkIssuer, RootSecret};
 use blindcast_media::{PackageOptions, package_film};
-use blindcast_owner::{SavedUpload, Source, UploadConfig};
+use blindcast_owner::{SavedUpload, Source, UploadConfig, UploadError};
 use serde_json::json;
 
 use crate::{
@@ -38,6 +37,7 @@ pub struct UploadOptions {
 }
 
 pub(crate) fn upload_file(config: &ClientConfig, options: UploadOptions) -> anyhow::Result<Report> {
+    release_large_buffers_promptly();
     let display = ProgressDisplay::new();
     let result = save_file(config, options, &display);
     display.clear();
@@ -67,6 +67,17 @@ pub(crate) fn upload_file(config: &ClientConfig, options: UploadOptions) -> anyh
             "epoch": header.get_description().epoch,
         }),
     })
+}
+
+/// After the first pack is freed, glibc would raise its thresholds and keep up to two packs in each
+/// thread's arena. Fixed thresholds save about 100 MiB; see `journal/upload-protocol.md`.
+#[allow(unsafe_code, reason = "the allocator's parameters have no safe interface")]
+fn release_large_buffers_promptly() {
+    #[cfg(target_env = "gnu")]
+    for parameter in [libc::M_MMAP_THRESHOLD, libc::M_TRIM_THRESHOLD] {
+        // SAFETY: `mallopt` takes no pointer, and no other thread has been started.
+        unsafe { libc::mallopt(parameter, 3 << 20) };
+    }
 }
 
 fn save_file(
@@ -105,7 +116,13 @@ fn save_file(
         display.show_upload(progress);
     }));
     runtime.shutdown_background();
-    result.context("the upload is not saved")
+    result.map_err(|error| match error.downcast_ref() {
+        // A commit without an answer may still have taken effect.
+        Some(UploadError::Stalled { .. }) => {
+            error.context("the upload is not confirmed; run it again to resume")
+        }
+        _ => error.context("the upload is not saved"),
+    })
 }
 
 /// Returns the title ID, and a fingerprint of everything that determines the revision but for

@@ -47,6 +47,8 @@ struct Slot {
     group: usize,
     row: usize,
     is_parity: bool,
+    /// The data row after which the pack can be built.
+    last_input_row: Option<usize>,
 }
 
 struct OfferedPack {
@@ -58,6 +60,8 @@ struct OfferedPack {
 pub(super) struct Pipeline {
     pub(super) plan: Plan,
     slots: Vec<Slot>,
+    /// The slots in the order in which they are built.
+    build_order: Vec<usize>,
     /// By slot, once reserved.
     packs: Vec<Option<PackRef>>,
     started_count: usize,
@@ -80,12 +84,20 @@ impl Pipeline {
     pub(super) fn new(plan: Plan) -> Self {
         let slots: Vec<_> = (plan.list_groups().enumerate())
             .flat_map(|(group, packs)| {
-                let create_slot =
-                    move |row| Slot { group, row, is_parity: row >= packs.data.len() };
+                let create_slot = move |row: usize| {
+                    let parity_index = row.checked_sub(packs.data.len());
+                    let last_input_row = parity_index
+                        .map_or(Some(row), |index| packs.get_code().find_last_column(index));
+                    Slot { group, row, is_parity: parity_index.is_some(), last_input_row }
+                };
                 (0..packs.get_pack_count()).map(create_slot)
             })
             .collect();
+        // A local parity pack follows its last input, which frees its encoder early.
+        let mut build_order: Vec<_> = (0..slots.len()).collect();
+        build_order.sort_by_key(|slot| (slots[*slot].group, slots[*slot].last_input_row));
         Self {
+            build_order,
             total_bytes: plan.list_groups().map(|group| group.get_total_length()).sum(),
             plan,
             packs: vec![None; slots.len()],
@@ -106,12 +118,12 @@ impl Pipeline {
 
     /// Returns the next pack to build, if the windows permit it.
     pub(super) fn poll_task(&mut self, spool: &Arc<dyn Spool>) -> Option<Task> {
-        let slot = self.started_count;
-        let Slot { group, row, is_parity } = *self.slots.get(slot)?;
+        let slot = *self.build_order.get(self.started_count)?;
+        let Slot { group, row, is_parity, .. } = self.slots[slot];
         let group = self.plan.list_groups().nth(group)?;
         let spooled_count = self.started_count - self.acknowledged_count;
-        // Parity needs every row, and two stripes' encoders would double the memory.
-        let is_barrier = group.parity_count > 0 && (row == 0 || row == group.data.len());
+        // Parity needs all of its inputs, and two stripes' encoders would double the memory.
+        let is_barrier = is_parity || (row == 0 && group.parity_count > 0);
         if spooled_count >= MAX_SPOOLED_COUNT
             || spooled_count - self.offered.len() >= MAX_READY_COUNT
             || (is_barrier && self.building_count > 0)
@@ -245,5 +257,99 @@ impl Pipeline {
     pub(super) fn get_result(&self) -> Option<Vec<PackRef>> {
         let is_complete = self.acknowledged_count == self.slots.len();
         is_complete.then(|| self.packs.iter().flatten().copied().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use blindcast_format::{
+        Epoch, Fingerprint, ParityCode, Payload, Reconstruction, SegmentIndex, StripeGeometry,
+        TitleId, TrackIndex,
+    };
+    use blindcast_keys::RootSecret;
+    use blindcast_protocol::owner::UploadContext;
+
+    use super::*;
+    use crate::{
+        Job, MemorySpool, Source, SourceSegment, SourceTrack, job::TaskOutput,
+        source::EncryptedSource, upload::history::History,
+    };
+
+    /// Plans one pack per segment, in two stripes that have local groups.
+    fn create_plan(owner: &RootSecret) -> Plan {
+        let create_segment =
+            |index| SourceSegment { start_ms: index, duration_ms: 1, length: 100 + index };
+        let track = SourceTrack {
+            name: "raw".into(),
+            initialization: Vec::new(),
+            range_lengths: vec![400],
+            segments: (0..400).map(create_segment).collect(),
+        };
+        let reader = Arc::new(|_: TrackIndex, _: SegmentIndex, _: &mut [u8]| Ok(()));
+        let source = Source { metadata: Vec::new(), cut: Vec::new(), tracks: vec![track], reader };
+        let source = EncryptedSource::new(
+            &source,
+            owner,
+            TitleId([1; 16]),
+            Epoch(0),
+            Fingerprint::default(),
+        );
+        let geometry =
+            StripeGeometry { max_data_count: 200, parity_per_mille: 0, min_parity_count: 7 };
+        let context = UploadContext {
+            revisions: Vec::new(),
+            target_pack_length: 1,
+            geometry,
+            free_quota_bytes: 0,
+        };
+        let mut plan =
+            Plan::new(source.into(), vec![None; 400], &History(context), &BTreeSet::new());
+        plan.add_new_groups(1, geometry);
+        plan
+    }
+
+    #[test]
+    fn parity_is_right_when_jobs_finish_out_of_order() {
+        let owner = RootSecret::from_bytes([1; 32]);
+        let mut pipeline = Pipeline::new(create_plan(&owner));
+        let (spool, now): (Arc<dyn Spool>, _) = (Arc::new(MemorySpool), Timestamp(0));
+        let (mut payloads, mut serials) = (BTreeMap::new(), (0..).map(PackSerial));
+        while pipeline.get_result().is_none() {
+            let tasks: Vec<_> = std::iter::from_fn(|| pipeline.poll_task(&spool)).collect();
+            for task in tasks.into_iter().rev() {
+                let Ok(TaskOutput::Pack { slot, pack, chunk_ids }) =
+                    (Job { attempt: 0, task }).run().output
+                else {
+                    panic!("no pack")
+                };
+                pipeline.add_built_pack(slot, pack, chunk_ids).unwrap();
+            }
+            let packs = pipeline.poll_reservation().unwrap().into_iter().zip(&mut serials);
+            let packs =
+                packs.map(|(NewPack { id, length, .. }, serial)| PackRef { serial, id, length });
+            pipeline.add_reserved_packs(packs.collect()).unwrap();
+            while let Some(pack) = pipeline.poll_offer(now) {
+                let (content, _) = pipeline.record_read(pack, pack.get_all_blocks()).unwrap();
+                payloads.insert(pack, content.read_slice(pack.get_all_blocks()).unwrap().payload);
+                pipeline.record_placement(now, pack.serial);
+                pipeline.acknowledge_pack(pack.serial);
+            }
+        }
+        let packs = pipeline.get_result().unwrap();
+        let revision = pipeline.plan.create_revision(&owner.derive_signing_key(), &packs).unwrap();
+        assert_eq!((revision.validate(), revision.stripes.len()), (Ok(()), 2));
+        assert!(ParityCode { data_count: 200, parity_count: 7 }.get_group_count() > 1);
+        for stripe in &revision.stripes {
+            for parity in &stripe.parity {
+                let mut reconstruction = Reconstruction::new(stripe, parity.serial).unwrap();
+                stripe.data.iter().for_each(|pack| {
+                    reconstruction.add_pack(pack.serial, &payloads[pack]).unwrap()
+                });
+                let expected: &Payload = &payloads[parity];
+                assert_eq!(reconstruction.finish().as_ref(), Ok(expected));
+            }
+        }
     }
 }
