@@ -149,6 +149,11 @@ function printComparison(results, report) {
     });
   });
   console.table(rows);
+  const reports = results.flatMap((seek) => seek.report ?? []);
+  for (const phase of ["located_ms", "connected_ms", "first_slice_ms", "completed_ms"]) {
+    console.log(phase, summarizeLatencies(reports.flatMap((report) => report[phase] ?? [])));
+  }
+  console.log("Native phases:", JSON.stringify(report.seek.phases));
   console.log("Chromium, all seeks:", summarizeLatencies(results.map((seek) => seek.latencyMs)));
 }
 

@@ -1,7 +1,10 @@
 // One interface with backpressure for WebSockets, data channels and forwarded data channels.
 
-/** Bytes. Buffered frames cannot be overtaken by a seek or canceled, so the buffer is short. */
-const MAX_BUFFERED_LENGTH = 64 * 1024;
+/**
+ * Bytes. Buffered frames cannot be overtaken by a seek or canceled, so the buffer is short. Chromium
+ * releases four packets per `send` on an idle channel, so half of this would cost a round trip.
+ */
+const MAX_BUFFERED_LENGTH = 128 * 1024;
 
 /** A WebSocket has no event for a drained buffer. */
 const WEBSOCKET_POLL_INTERVAL_MS = 2;
@@ -62,7 +65,7 @@ export function wrapChannel(channel: RTCDataChannel, listener: SocketListener): 
     }
   };
   channel.binaryType = "arraybuffer";
-  channel.bufferedAmountLowThreshold = MAX_BUFFERED_LENGTH / 2;
+  channel.bufferedAmountLowThreshold = MAX_BUFFERED_LENGTH - 1;
   channel.onopen = reportOpened;
   channel.onmessage = (event) => {
     reportOpened();

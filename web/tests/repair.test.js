@@ -85,6 +85,7 @@ test("browsers repair each other while playback continues", async () => {
   const { direct, relayed } = await sumReceivedBytes(survivors);
   assert.ok(direct - before.direct > relayed - before.relayed, "repair bytes go tab to tab");
   await seekTo(player, 60);
+  await player.getByRole("button", { name: "Pause" }).click();
   assert.deepEqual(player.context().pageErrors, []);
 });
 
@@ -138,7 +139,6 @@ test("native and browser tabs repair each other", async () => {
 });
 
 test("the player reports that no replica is reachable, and resumes when one returns", async () => {
-  await player.getByRole("button", { name: "Pause" }).click();
   await Promise.all(volunteers.map((page) => page.goto("about:blank")));
   await clickPosition(player, 0.7);
   await player.getByRole("heading", { name: "Playback stopped" }).waitFor();
