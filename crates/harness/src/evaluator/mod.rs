@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, time::Duration};
 use blindcast_protocol::Timestamp;
 
 use self::{
-    replicas::Replicas,
+    replicas::{REPLICA_COUNT, Replicas},
     seeks::{SEEK_DEADLINE_MS, SeekSample, summarize_seeks},
     traffic::Traffic,
 };
@@ -133,12 +133,26 @@ impl<'a> Evaluator<'a> {
 
     pub fn finish(mut self) -> Report {
         let start = self.start.unwrap_or_default();
-        let durability = self.replicas.summarize_durability();
+        let mut durability = self.replicas.summarize_durability();
+        let is_direct = |tab: &usize| !self.scenario.links[self.plan.tabs[*tab].link].relay_only;
+        let tab_count = self.replicas.list_honest_running_tabs().filter(is_direct).count();
+        let required_bytes =
+            REPLICA_COUNT as u64 * (durability.saved_bytes + durability.parity_bytes);
+        durability.required_quota_ratio = compute_ratio(
+            required_bytes as f64,
+            tab_count as f64 * self.scenario.tabs.get_quota_bytes() as f64,
+        );
+        // No repair can restore replicas that do not fit.
+        let repairable_count = if durability.required_quota_ratio > 1.0 {
+            0
+        } else {
+            durability.under_replicated_pack_count
+        };
         self.violations.set_time(None);
         for (promise, count, subject) in [
             (Promise::P2, durability.lost_chunk_count, "saved chunks are lost"),
             (Promise::P6, durability.orphan_chunk_count, "stored chunks are unreferenced"),
-            (Promise::P7, durability.under_replicated_pack_count, "saved packs lack a replica"),
+            (Promise::P7, repairable_count, "saved packs lack a replica"),
         ] {
             if count > 0 {
                 self.violations.add(promise, format!("{count} {subject} at the end of the run"));

@@ -14,7 +14,7 @@ use crate::{
     report::{DurabilityReport, Promise, Violations},
 };
 
-const REPLICA_COUNT: usize = 3;
+pub(super) const REPLICA_COUNT: usize = 3;
 
 /// How long after a replica disappeared a router may still rely on it: no router can know of a
 /// silent departure at once.
@@ -217,6 +217,10 @@ impl Replicas {
             let is_responsive = tab.responsive_since.is_some_and(|time| time <= since);
             tab.is_honest && is_responsive && stored_at <= since
         })
+    }
+
+    pub(super) fn list_honest_running_tabs(&self) -> impl Iterator<Item = usize> {
+        (0..self.tabs.len()).filter(|tab| self.tabs[*tab].is_honest && self.tabs[*tab].is_running)
     }
 
     /// Returns the departure times of the packs that still lack a replica.

@@ -121,6 +121,8 @@ pub struct DurabilityReport {
     pub parity_bytes: u64,
     pub stored_bytes: u64,
     pub lost_bytes: u64,
+    /// Three replicas of every saved pack, over the quota of the honest tabs with data channels.
+    pub required_quota_ratio: f64,
     /// The lowest serials among the lost packs.
     pub lost_packs: Vec<PackSerial>,
 }

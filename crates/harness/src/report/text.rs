@@ -39,12 +39,13 @@ impl Display for Report {
         write_row(
             "durability",
             format!(
-                "{} chunks saved, {} lost, {} reconstructed, {} orphans, {} packs under-replicated",
+                "{} chunks saved, {} lost, {} reconstructed, {} orphans, {} packs under-replicated, {:.0}% of the quota needed",
                 durability.saved_chunk_count,
                 durability.lost_chunk_count,
                 durability.reconstructed_chunk_count,
                 durability.orphan_chunk_count,
                 durability.under_replicated_pack_count,
+                durability.required_quota_ratio * 100.0,
             ),
         )?;
         write_row(

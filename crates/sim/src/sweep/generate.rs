@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use blindcast_harness::{
-    Scenario,
+    Plan, Scenario,
+    plan::{Behavior, TabPlan},
     random::create_rng,
     scenario::{
         Catalog, Direction, Distribution, Fault, LinkClass, Load, PremiereLoad, RouterFault,
@@ -103,8 +104,14 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             scenario.tabs.lifetime = Distribution::Exponential { mean_s: 2000.0 };
             scenario.tabs.discard_ratio = if theme == Theme::FalseSurplus { 0.1 } else { 0.0 };
             let catalog_mib = TITLE_COUNT as f64 * TITLE_DURATION_S * VIDEO_MBIT_S / 8.0;
+            // Only these tabs keep replicas, and the catalog must fit on them.
+            let is_useful = |tab: &&TabPlan| {
+                tab.behavior == Behavior::Honest && !scenario.links[tab.link].relay_only
+            };
+            let useful_count =
+                Plan::new(&scenario).tabs[..scenario.tabs.count].iter().filter(is_useful).count();
             scenario.tabs.quota_mib =
-                3.0 * catalog_mib * rng.random_range(1.9..2.2) / scenario.tabs.count as f64;
+                3.0 * catalog_mib * rng.random_range(1.75..2.05) / useful_count as f64;
             for at_s in [5.0, 25.0, 45.0, 65.0] {
                 scenario.faults.push(Fault::CloseTabs(absence(rng, at_s, 0.25)));
             }
