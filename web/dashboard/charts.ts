@@ -58,7 +58,7 @@ const CHARTS: ChartDefinition[] = [
   },
   {
     title: "Seek latency",
-    description: "As viewers report it. Values above 2 s show as 2 s.",
+    description: "Estimated from viewers' reports, in steps of 100 ms or more, up to 2 s.",
     formatValue: (value) => `${formatCount(value)} ms`,
     series: [
       { label: "Median", color: "info", getValue: (point) => point.seek_p50_ms },
@@ -117,6 +117,15 @@ function getColor(name: string): string {
   return getComputedStyle(document.documentElement).getPropertyValue(`--color-${name}`);
 }
 
+/** Labels the time axis with the precision that the `increment` between ticks, in seconds, needs. */
+const formatTimeTicks: uPlot.Axis.DynamicValues = (_plot, ticks, _axis, _space, increment) => {
+  const options: Intl.DateTimeFormatOptions =
+    increment < 12 * 3600
+      ? { timeStyle: increment < 60 ? "medium" : "short", hourCycle: "h23" }
+      : { weekday: "short", hour: "2-digit", minute: "2-digit", hourCycle: "h23" };
+  return ticks.map((seconds) => new Date(seconds * 1000).toLocaleString("en", options));
+};
+
 function createOptions({ formatValue, series }: ChartDefinition): uPlot.Options {
   const grid = { stroke: getColor("border"), width: 1 };
   const axis = { stroke: getColor("text-muted"), grid, ticks: { show: false } };
@@ -133,7 +142,7 @@ function createOptions({ formatValue, series }: ChartDefinition): uPlot.Options 
       y: { range: (_, min, max) => [Math.min(0, min * 1.1), Math.max(4, max * 1.1)] },
     },
     axes: [
-      { ...axis, grid: { show: false }, space: 80, size: 44 },
+      { ...axis, grid: { show: false }, space: 80, size: 32, values: formatTimeTicks },
       { ...axis, size: 72, space: 36, values: (_, ticks) => ticks.map(formatValue) },
     ],
     series: [

@@ -90,7 +90,7 @@ function formatExhaustion(capacity: Gauges["capacity"]): string {
   if (capacity.headroom_bytes <= 0) {
     return "Now";
   }
-  return capacity.exhaustion_s === null ? "No decline" : formatDuration(capacity.exhaustion_s);
+  return capacity.exhaustion_s === null ? "No forecast" : formatDuration(capacity.exhaustion_s);
 }
 
 /** Creates a table whose columns from `firstNumberIndex` on are aligned right. */

@@ -4,7 +4,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
@@ -230,7 +230,7 @@ impl Monitor {
 
 impl Server {
     /// Polls all routers. Never returns.
-    pub(crate) async fn run_monitor(&self) {
+    pub(crate) async fn run_monitor(self: &Arc<Self>) {
         let mut interval = tokio::time::interval(POLL_INTERVAL);
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -244,9 +244,9 @@ impl Server {
         }
     }
 
-    async fn poll_router(&self, id: RouterId) -> Option<RouterStatus> {
+    async fn poll_router(self: &Arc<Self>, id: RouterId) -> Option<RouterStatus> {
         if id == self.replica.config.id {
-            return Some(self.get_status());
+            return Some(self.inspect(Self::get_status).await);
         }
         match self.replica.rpc.call(id.0, &Request::Status, POLL_TIMEOUT).await {
             Ok(Response::Status(json)) => serde_json::from_str(&json).ok(),

@@ -1,7 +1,7 @@
 //! The life cycle of a router: recovery, joining, serving and draining.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
@@ -13,7 +13,7 @@ use tokio::{
     net::UdpSocket,
     runtime::Runtime,
     sync::mpsc,
-    task::JoinSet,
+    task::{JoinSet, spawn_blocking},
     time::{Instant, sleep, timeout},
 };
 
@@ -88,8 +88,25 @@ pub async fn start_router_with(
     let server = Arc::new(Server { replica, core, connections, monitor, started });
     let mut tasks = JoinSet::new();
     tasks.spawn(http::serve(server.clone(), listener)?);
-    tasks.spawn(server.clone().run(driver_config, stun_socket));
+    tasks.spawn(server.clone().run(stun_socket));
+    tasks.spawn(server.clone().serve_peers(driver_config));
+    start_worker_waker(Arc::downgrade(&server))?;
     Ok(RouterHandle { server, tasks })
+}
+
+/// Wakes an idle worker periodically, until the router is dropped.
+///
+/// Tokio polls sockets and timers on one worker at a time. If that worker goes on to a long step
+/// of the router core, the others stay asleep, and Raft's heartbeats would stop with the core.
+fn start_worker_waker(server: Weak<Server>) -> std::io::Result<()> {
+    let runtime = tokio::runtime::Handle::current();
+    let wake_workers = move || {
+        while server.strong_count() > 0 {
+            runtime.spawn(async {});
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    };
+    std::thread::Builder::new().name("worker-waker".to_owned()).spawn(wake_workers).map(drop)
 }
 
 impl RouterHandle {
@@ -135,16 +152,11 @@ impl RouterHandle {
 }
 
 impl Server {
-    async fn run(
-        self: Arc<Self>,
-        driver: DriverConfig,
-        stun_socket: UdpSocket,
-    ) -> anyhow::Result<()> {
+    async fn run(self: Arc<Self>, stun_socket: UdpSocket) -> anyhow::Result<()> {
         let replica = &self.replica;
         tokio::select! {
             Err(error) = replica.run_recovery() => Err(error),
             result = self.maintain_registration() => result,
-            result = self.serve_peers(driver) => result,
             error = replica.wait_for_failure() => Err(error),
             () = replica.run_leader_duties() => Err(anyhow!("the leader's duties ended")),
             () = self.run_monitor() => Err(anyhow!("the monitor stopped")),
@@ -196,7 +208,7 @@ impl Server {
     }
 
     /// Runs the router core, and answers its catalog requests.
-    async fn serve_peers(self: &Arc<Self>, driver_config: DriverConfig) -> anyhow::Result<()> {
+    async fn serve_peers(self: Arc<Self>, driver_config: DriverConfig) -> anyhow::Result<()> {
         self.wait_for_catalog().await?;
         let server = self.clone();
         let (driver, core) = run_blocking(move || server.create_core(driver_config)).await?;
@@ -245,5 +257,8 @@ async fn answer_event(replica: Arc<Replica>, core: Handle<Router>, event: Router
         RouterEvent::Propose { token, command } => (token, replica.propose(command).await),
         RouterEvent::ReadBarrier { token } => (token, replica.wait_for_barrier().await),
     };
-    core.call(|router, now| router.handle_catalog_result(now, token, result));
+    // Waiting for the core's lock must not occupy a worker.
+    spawn_blocking(move || {
+        core.call(|router, now| router.handle_catalog_result(now, token, result))
+    });
 }

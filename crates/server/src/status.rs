@@ -1,5 +1,7 @@
 //! One router's state, as the operator's commands, the dashboard and the metrics report it.
 
+use std::sync::Arc;
+
 use blindcast_catalog::{CatalogView, Totals};
 use blindcast_native::Traffic;
 use blindcast_protocol::RouterId;
@@ -41,6 +43,17 @@ pub struct CatalogStatistics {
 }
 
 impl Server {
+    /// Runs `query`, which may wait for the router core, without occupying an async worker.
+    pub(crate) async fn inspect<T: Send + 'static>(self: &Arc<Self>, query: fn(&Self) -> T) -> T {
+        let server = self.clone();
+        match tokio::task::spawn_blocking(move || query(&server)).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and is about to drop this task.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
     /// Returns why the router is not ready, if it is not.
     pub(crate) fn describe_unreadiness(&self) -> Option<String> {
         let Some(core) = self.core.get() else {

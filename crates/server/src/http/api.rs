@@ -93,11 +93,11 @@ fn to_api_error(rejection: Rejection) -> ApiError {
 }
 
 async fn get_metrics(Observer(server, _): Observer) -> String {
-    format_metrics(&server.get_status())
+    format_metrics(&server.inspect(Server::get_status).await)
 }
 
 async fn get_status(Observer(server, _): Observer) -> Json<RouterStatus> {
-    Json(server.get_status())
+    Json(server.inspect(Server::get_status).await)
 }
 
 #[derive(serde::Deserialize)]

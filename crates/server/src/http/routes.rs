@@ -77,7 +77,7 @@ async fn add_security_headers(request: Request, next: Next) -> Response {
 }
 
 async fn get_readiness(State(server): State<Arc<Server>>) -> (StatusCode, String) {
-    match server.describe_unreadiness() {
+    match server.inspect(Server::describe_unreadiness).await {
         None => (StatusCode::OK, "ready\n".to_owned()),
         Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
     }
@@ -113,9 +113,9 @@ async fn handle_replication(
         let body = to_bytes(body, MAX_REQUEST_LENGTH).await?;
         rpc.wait_for_inbound().await;
         match envelope.decode_request(&body)? {
-            rpc::Request::Status => {
-                Ok(rpc::Response::Status(serde_json::to_string(&server.get_status())?))
-            }
+            rpc::Request::Status => Ok(rpc::Response::Status(serde_json::to_string(
+                &server.inspect(Server::get_status).await,
+            )?)),
             request => server.replica.handle_request(&envelope, request).await,
         }
     };
