@@ -5,6 +5,8 @@
 A stripe of 128 packs of 16 MiB is 2 GiB. The uploader must encode it within 256 MiB of memory, and a browser tab must
 reconstruct from it while the rows arrive in any order and some of them fail.
 
+The figures here are for that first geometry. [stripe-geometry.md](stripe-geometry.md) has the later one, with local groups.
+
 ## Options
 
 | Code | Memory for 128 + 5 | Native MB/s of data | wasm MB/s |

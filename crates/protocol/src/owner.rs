@@ -267,3 +267,31 @@ impl PartAssembler {
         None
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: usize = 4 * MAX_PART_LENGTH;
+
+    #[test]
+    fn joins_parts_around_a_whole_value_and_drops_incomplete_or_long_ones() {
+        let (long, short) = (vec![7u8; 2 * MAX_PART_LENGTH], vec![1u8]);
+        let [first, middle, last] = Part::split(&long).try_into().unwrap();
+        let mut assembler = PartAssembler::default();
+        let mut add_part = |id, part: &Part, limit| {
+            assembler.add_part::<Vec<u8>>(RequestId(id), part.clone(), limit)
+        };
+        assert_eq!(add_part(1, &first, LIMIT), None);
+        assert_eq!(add_part(2, &Part::split(&short)[0], LIMIT), Some(Ok(short)));
+        assert_eq!(add_part(1, &middle, LIMIT), None);
+        assert_eq!(add_part(1, &last, LIMIT), Some(Ok(long)));
+
+        assert_eq!(add_part(3, &last, LIMIT), None);
+        assert_eq!(add_part(4, &first, LIMIT), None);
+        assert!(add_part(4, &last, LIMIT).unwrap().unwrap_err().contains("malformed"));
+        assert_eq!(add_part(5, &first, MAX_PART_LENGTH), None);
+        assert!(add_part(5, &middle, MAX_PART_LENGTH).unwrap().unwrap_err().contains("limit"));
+        assert_eq!(add_part(5, &last, MAX_PART_LENGTH), None);
+    }
+}
