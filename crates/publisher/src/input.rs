@@ -122,7 +122,10 @@ pub(crate) fn create_film_source(film: PackagedFilm) -> anyhow::Result<Source> {
         }
     });
     let tracks = tracks.collect();
-    let chapter_ends = chapter_indices.map(|index| metadata.get_chapter_times_ms(index).end);
+    // Range keys depend on segment indices. If those moved, an old key could open another chapter.
+    let chapter_ends = chapter_indices.flat_map(|index| {
+        [metadata.get_chapter_times_ms(index).end, metadata.get_chapter_segments(index).end.into()]
+    });
     let (cut, metadata) = (chapter_ends.flat_map(u64::to_le_bytes).collect(), metadata.encode());
     let read_segment = move |track: TrackIndex, segment: SegmentIndex, buffer: &mut [u8]| {
         film.read_segment(track, segment).map(|bytes| buffer.copy_from_slice(&bytes))

@@ -22,6 +22,7 @@ const MAX_SENDER_COUNT: usize = 8;
 
 #[derive(clap::Args)]
 pub struct UploadOptions {
+    /// A film in MP4, MOV, MKV or WebM, or any file with --raw
     file: PathBuf,
     #[command(flatten)]
     package: PackageOptions,
