@@ -153,7 +153,7 @@ function printComparison(results, report) {
   for (const phase of ["located_ms", "connected_ms", "first_slice_ms", "completed_ms"]) {
     console.log(phase, summarizeLatencies(reports.flatMap((report) => report[phase] ?? [])));
   }
-  console.log("Native phases:", JSON.stringify(report.seek.phases));
+  console.log("Native phases:", JSON.stringify(report.seek.phases_ms));
   console.log("Chromium, all seeks:", summarizeLatencies(results.map((seek) => seek.latencyMs)));
 }
 

@@ -6,8 +6,8 @@ import type { Host, LinkEvents } from "../generated/tab";
 import type { Connections } from "./connections";
 import { openWebSocket, type Socket, type SocketListener, wrapChannel, wrapPort } from "./sockets";
 
-/** Longest wait for a STUN response. With UDP blocked, gathering would take over 10 s. */
-const GATHERING_TIMEOUT_MS = 400;
+/** Longest wait for a STUN response. With a silent server, gathering takes 40 s. */
+const GATHERING_TIMEOUT_MS = 1000;
 
 /** Time for a closing data channel to deliver its last frames. */
 const CLOSE_DELAY_MS = 250;
@@ -18,7 +18,7 @@ const MAX_CLOCK_LAG_MS = 1000;
 interface Link {
   socket?: Socket;
   /** The local description, until the driver gets its final version. */
-  gathering?: { sdp?: string; isOverdue: boolean; isAnswer: boolean };
+  gathering?: { sdp: string; isAnswer: boolean };
   /** Releases the peer connection of a data channel. */
   release?: () => void;
 }
@@ -73,19 +73,14 @@ export class Links implements Host {
   }
 
   createChannel(id: number, offerSdp: string | undefined): void {
-    const gathering: Link["gathering"] = { isOverdue: false, isAnswer: offerSdp !== undefined };
     const link: Link = {
-      gathering,
+      gathering: { sdp: "", isAnswer: offerSdp !== undefined },
       release: () => {
         link.release = undefined;
         void this.#connections.close(id);
       },
     };
     this.#links.set(id, link);
-    setTimeout(() => {
-      gathering.isOverdue = true;
-      this.#handleCandidates(id, gathering.sdp, false);
-    }, GATHERING_TIMEOUT_MS);
     this.#connections.createChannel(id, offerSdp).then(
       (endpoint) => {
         const listener = this.#createListener(id, link);
@@ -129,18 +124,24 @@ export class Links implements Host {
     this.#getEvents(id)?.handleFailed(id, reason);
   }
 
-  #handleCandidates(id: number, sdp: string | undefined, isSufficient: boolean): void {
+  #handleCandidates(id: number, sdp: string, isSufficient: boolean): void {
     const link = this.#links.get(id);
-    if (link?.gathering === undefined || sdp === undefined) {
+    const gathering = link?.gathering;
+    if (link === undefined || gathering === undefined) {
       return;
     }
-    // An answer also leaves at once, without candidates. Its connectivity checks reveal an address
-    // to the offerer, which saves the round trip to the STUN server unless a NAT drops them.
-    const isEarlyAnswer = link.gathering.isAnswer && link.gathering.sdp === undefined;
-    const isFinal = isSufficient || link.gathering.isOverdue;
-    link.gathering = isFinal ? undefined : Object.assign(link.gathering, { sdp });
-    if (isFinal || isEarlyAnswer) {
+    const isFirst = gathering.sdp === "";
+    gathering.sdp = sdp;
+    if (isSufficient) {
+      link.gathering = undefined;
       this.#events?.handleDescribed(id, sdp);
+    } else if (isFirst) {
+      setTimeout(() => this.#handleCandidates(id, gathering.sdp, true), GATHERING_TIMEOUT_MS);
+      // An answer also leaves at once, without candidates. Its connectivity checks reveal an address
+      // to the offerer, which saves the round trip to the STUN server unless a NAT drops them.
+      if (gathering.isAnswer) {
+        this.#events?.handleDescribed(id, sdp);
+      }
     }
   }
 
