@@ -63,6 +63,11 @@ impl Export {
             invocation = invocation.add_options("-f webvtt").add_input(&path, "webvtt");
         }
         invocation = invocation.add_options("-map 0 -map_metadata:g 1 -map_chapters 1 -c copy");
+        // ffmpeg 5 reads Opus packets without durations, and would cut the last one off.
+        invocation = invocation.add_argument(
+            "-bsf:a",
+            r"setts=duration=if(DURATION+not(N)\,DURATION\,PTS-PREV_INPTS)",
+        );
         for (position, subtitle) in request.subtitles.iter().enumerate() {
             let option = format!("-metadata:s:s:{position}");
             let language = convert_to_container_code(subtitle.language);

@@ -1,6 +1,11 @@
 //! Reads many chunks in order, in bounded memory, with enough reads in flight to fill the link.
 
-use std::{collections::VecDeque, io::IsTerminal};
+use std::{
+    collections::VecDeque,
+    io::IsTerminal,
+    ops::RangeInclusive,
+    time::{Duration, Instant},
+};
 
 use blindcast_protocol::locate::MAX_LOCATE_CHUNK_COUNT;
 use blindcast_reader::{ChunkPosition, ReadMode};
@@ -12,14 +17,18 @@ use super::session::{Session, SessionConfig};
 /// Bytes per read, by the upper bounds of its chunks.
 const BATCH_LENGTH: u64 = 4 << 20;
 
-/// Reads in flight. With `BATCH_LENGTH` it bounds memory.
-const MAX_PENDING_BATCH_COUNT: usize = 12;
+/// Reads in flight. The lower limit hides the set-up of a read, and the upper one bounds memory.
+const WINDOW: RangeInclusive<usize> = 2..=12;
 
-/// One session's transport runs on one core, so a large download uses several.
-const MAX_SESSION_COUNT: usize = 4;
+/// Time over which completed reads are counted. They complete in bursts, so it spans several.
+const RATE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Batches that justify the handshakes of one more session.
-const BATCH_COUNT_PER_SESSION: usize = 16;
+/// The window grows by one for this many reads per `RATE_INTERVAL`. In a larger window, reads
+/// compete for the downlink, look slow, and are requested twice.
+const READ_COUNT_PER_WINDOW_STEP: usize = 4;
+
+/// One session's transport runs on one core, so a fast download uses several.
+const READ_COUNT_PER_SESSION: usize = 3;
 
 /// Aborts its task on drop, which cancels the read.
 struct PendingBatch(JoinHandle<anyhow::Result<Vec<Vec<u8>>>>);
@@ -40,27 +49,32 @@ pub(super) async fn stream_chunks(
     mut consume_chunk: impl FnMut(ChunkPosition, Vec<u8>) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let batches = split_batches(&session.title, positions);
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let session_count = (batches.len() / BATCH_COUNT_PER_SESSION).min(core_count / 2);
+    let max_session_count = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
     let mut sessions = vec![session.clone()];
-    while sessions.len() < session_count.min(MAX_SESSION_COUNT) {
-        sessions.push(Session::open(config.clone()).await?);
-    }
-    let mut unstarted = batches.iter().zip(sessions.iter().cycle());
-    let mut pending = VecDeque::new();
+    let (mut pending, mut completion_times) = (VecDeque::new(), Vec::<Instant>::new());
     for (index, batch) in batches.iter().enumerate() {
-        // The window opens gradually, so that the first bytes arrive soon on a slow link.
-        let window = (2 + 2 * index).min(MAX_PENDING_BATCH_COUNT);
-        let started = unstarted.by_ref().take(window - pending.len()).map(|(batch, session)| {
-            let (batch, session) = (batch.to_vec(), session.clone());
-            let read = async move { Ok(session.read_chunks(&batch, ReadMode::Download).await?.0) };
-            PendingBatch(tokio::spawn(read))
-        });
-        pending.extend(started);
+        completion_times.retain(|time| time.elapsed() < RATE_INTERVAL);
+        let window = (WINDOW.start() + completion_times.len() / READ_COUNT_PER_WINDOW_STEP)
+            .min(*WINDOW.end());
+        let session_count = window.div_ceil(READ_COUNT_PER_SESSION).min(max_session_count);
+        while sessions.len() < session_count {
+            sessions.push(Session::open(config.clone()).await?);
+        }
+        for next_index in index + pending.len()..batches.len().min(index + window) {
+            let session = sessions[next_index % session_count].clone();
+            let batch = batches[next_index].to_vec();
+            let read = async move {
+                let (chunks, report) = session.read_chunks(&batch, ReadMode::Download).await?;
+                tracing::debug!(?report, "read a batch");
+                Ok(chunks)
+            };
+            pending.push_back(PendingBatch(tokio::spawn(read)));
+        }
         let mut next = pending.pop_front().expect("the current batch has been started");
         for (position, plaintext) in batch.iter().zip((&mut next.0).await??) {
             consume_chunk(*position, plaintext)?;
         }
+        completion_times.push(Instant::now());
         if batches.len() > 1 && std::io::stderr().is_terminal() {
             let end = if index + 1 == batches.len() { "\n" } else { "" };
             eprint!("\rDownloading: {}%{end}", 100 * (index + 1) / batches.len());

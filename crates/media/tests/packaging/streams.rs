@@ -35,6 +35,10 @@ fn copies_playable_streams_with_identical_frames() {
         assert!(film.notes.iter().all(|note| note.contains("copied")), "{name}: {:?}", film.notes);
         let exported = workspace.export_film(&film);
         assert_eq!(workspace.hash_frames(&exported), workspace.hash_frames(&source), "{name}");
+        let options = "-select_streams a -count_packets -show_entries stream=nb_read_packets";
+        let [actual, expected] =
+            [&exported, &source].map(|path| workspace.probe_entries(path, options).pop());
+        assert_eq!(actual, expected, "audio packets of {name}");
     }
 }
 
