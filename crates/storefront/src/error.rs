@@ -21,6 +21,8 @@ pub(crate) enum ApiError {
     Withdrawn(String),
     #[error("The storefront cannot reach the routers: {0}")]
     ClusterUnreachable(String),
+    #[error("The storefront is busy. Try again in a moment.")]
+    Busy,
     /// The cause is logged, not sent.
     #[error("The storefront failed to handle the request.")]
     Internal(String),
@@ -52,7 +54,7 @@ impl IntoResponse for ApiError {
             Self::NotFound(_) => StatusCode::NOT_FOUND,
             Self::PaymentRequired => StatusCode::PAYMENT_REQUIRED,
             Self::Withdrawn(_) => StatusCode::GONE,
-            Self::ClusterUnreachable(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Self::ClusterUnreachable(_) | Self::Busy => StatusCode::SERVICE_UNAVAILABLE,
             Self::Internal(cause) => {
                 tracing::error!(cause, "a storefront request failed");
                 StatusCode::INTERNAL_SERVER_ERROR

@@ -20,6 +20,7 @@ pub(crate) use orders::Payment;
 pub(crate) use rentals::{Rental, ViewerId};
 use rusqlite::{Connection, Row, Transaction, TransactionBehavior};
 pub(crate) use titles::StoredTitle;
+use tokio::sync::Semaphore;
 
 use crate::error::{ApiError, ApiResult};
 
@@ -28,8 +29,14 @@ const SCHEMA_VERSION: u32 = 1;
 /// Seconds for which unpaid orders, expired free rentals and request nonces are kept.
 const RETENTION_S: u64 = 90 * 24 * 3600;
 
+/// A few seconds of work. Further requests are refused at once instead of timing out.
+const MAX_QUEUED_TRANSACTION_COUNT: usize = 4096;
+
 #[derive(Clone)]
-pub(crate) struct Database(Arc<Mutex<Connection>>);
+pub(crate) struct Database {
+    connection: Arc<Mutex<Connection>>,
+    queue_slots: Arc<Semaphore>,
+}
 
 /// The database during one transaction.
 pub(crate) struct Store<'a> {
@@ -67,7 +74,9 @@ impl Database {
         }
         let seed = transaction.query_row("SELECT seed FROM identity", [], |row| row.get(0))?;
         transaction.commit()?;
-        Ok((Self(Arc::new(Mutex::new(connection))), SigningKey::from_seed(&seed)))
+        let connection = Arc::new(Mutex::new(connection));
+        let queue_slots = Arc::new(Semaphore::new(MAX_QUEUED_TRANSACTION_COUNT));
+        Ok((Self { connection, queue_slots }, SigningKey::from_seed(&seed)))
     }
 
     /// Runs `operation` in a transaction, which an error rolls back.
@@ -75,6 +84,7 @@ impl Database {
         &self,
         operation: impl FnOnce(&Store) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
+        let _slot = self.queue_slots.try_acquire().map_err(|_| ApiError::Busy)?;
         let database = self.clone();
         let run = move || database.transact_at(crate::get_unix_seconds(), operation);
         tokio::task::spawn_blocking(run).await.map_err(ApiError::internal)?
@@ -86,7 +96,8 @@ impl Database {
         operation: impl FnOnce(&Store) -> ApiResult<T>,
     ) -> ApiResult<T> {
         // A panic rolls its transaction back, so the connection remains usable.
-        let mut connection = self.0.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
+        let mut connection =
+            self.connection.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
         let store = Store { transaction: connection.transaction()?, now_s };
         let value = operation(&store)?;
         store.transaction.commit()?;
