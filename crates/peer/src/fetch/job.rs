@@ -11,8 +11,8 @@ use blindcast_protocol::{
 use super::{
     FetchEvent, FetchId, FetchReport, FetchSpec, PATH_INDEX_BIT_COUNT, SourceFault,
     create_request_id,
+    downlink::Downlink,
     path::{Path, PathState},
-    rate_limit::RateLimit,
     schedule::{Timing, Unit, plan_requests},
 };
 
@@ -62,7 +62,7 @@ pub(super) struct Job {
     id: FetchId,
     pack: PackRef,
     pub(super) priority: Priority,
-    is_interactive: bool,
+    pub(super) is_interactive: bool,
     units: Vec<Unit>,
     missing_unit_count: usize,
     paths: Vec<PathState>,
@@ -271,7 +271,7 @@ impl Job {
     pub(super) fn advance(
         &mut self,
         now: Timestamp,
-        rate_limit: &mut RateLimit,
+        downlink: &mut Downlink,
         outbox: &mut Outbox,
         events: &mut VecDeque<FetchEvent>,
     ) {
@@ -285,7 +285,7 @@ impl Job {
         if self.tick_at <= now {
             self.tick_at = now + policy.timing.tick_interval;
         }
-        self.send_requests(now, &policy.timing, rate_limit, outbox);
+        self.send_requests(now, &policy.timing, downlink, outbox);
         let has_path = self.has_path();
         let is_idle = now - self.progress_at.max(self.starved_at) >= policy.starvation_interval;
         if is_idle || (!has_path && !self.is_pathless) {
@@ -302,20 +302,23 @@ impl Job {
         &mut self,
         now: Timestamp,
         timing: &Timing,
-        rate_limit: &mut RateLimit,
+        downlink: &mut Downlink,
         outbox: &mut Outbox,
     ) {
-        let mut requests = plan_requests(now, &self.units, &self.paths, timing);
+        let has_channel = self.paths.iter().any(|state| !state.path.is_through_router);
+        let shared_downlink =
+            (self.is_interactive && has_channel && self.paths.len() > 1).then_some(&*downlink);
+        let mut requests = plan_requests(now, &self.units, &self.paths, timing, shared_downlink);
         if !self.is_interactive {
             let admitted_count = requests
                 .iter()
                 .take_while(|&&(_, unit_index)| {
-                    rate_limit.admit(now, self.units[unit_index as usize].blocks)
+                    downlink.bulk_limit.admit(now, self.units[unit_index as usize].blocks)
                 })
                 .count();
             if admitted_count < requests.len() {
                 requests.truncate(admitted_count);
-                self.tick_at = self.tick_at.min(rate_limit.get_next_admission());
+                self.tick_at = self.tick_at.min(downlink.bulk_limit.get_next_admission());
                 if self.paths.iter().all(|state| state.queue.is_empty()) {
                     self.progress_at = now;
                 }

@@ -1,5 +1,6 @@
 //! Fetches block ranges over several paths at once and verifies every slice.
 
+mod downlink;
 mod job;
 mod path;
 mod rate_limit;
@@ -18,7 +19,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::path::{Affinity, Path};
-use self::{job::Job, rate_limit::RateLimit};
+use self::{downlink::Downlink, job::Job};
 pub use blindcast_protocol::transfer::SourceFault;
 
 /// Blocks per unit of a seek and of an [`Affinity`]. Small units show a path's progress early.
@@ -90,7 +91,7 @@ pub struct Fetcher {
     /// Payload bytes received on each data channel, which estimate the sender's window.
     link_bytes: FxHashMap<LinkId, u64>,
     events: VecDeque<FetchEvent>,
-    rate_limit: RateLimit,
+    downlink: Downlink,
     last_fetch: u64,
 }
 
@@ -134,7 +135,7 @@ impl Fetcher {
 
     /// Limits the requests of all non-interactive fetches together.
     pub fn set_bulk_rate(&mut self, bytes_per_s: Option<u64>) {
-        self.rate_limit.bytes_per_s = bytes_per_s;
+        self.downlink.bulk_limit.bytes_per_s = bytes_per_s;
     }
 
     pub fn cancel(&mut self, fetch: FetchId, outbox: &mut Outbox) {
@@ -184,6 +185,9 @@ impl Fetcher {
                 // TCP, unlike SCTP in browsers, returns to slow start after an idle period.
                 if !path.is_through_router {
                     *self.link_bytes.entry(link).or_default() += slice.payload.len() as u64;
+                }
+                if job.is_interactive {
+                    self.downlink.record_arrival(now, slice.payload.len());
                 }
                 job.handle_slice(now, path_index, slice, outbox, &mut self.events);
             }
@@ -236,11 +240,14 @@ impl Fetcher {
     fn advance(&mut self, now: Timestamp, fetch: FetchId, outbox: &mut Outbox) {
         let job = self.jobs.get_mut(&fetch).expect("timers and callers name only active fetches");
         if job.is_complete() {
+            if job.is_interactive {
+                self.downlink.record_completion();
+            }
             job.report_completion(now, &mut self.events);
             return self.cancel(fetch, outbox);
         }
         let previous_tick_at = job.tick_at;
-        job.advance(now, &mut self.rate_limit, outbox, &mut self.events);
+        job.advance(now, &mut self.downlink, outbox, &mut self.events);
         if job.tick_at != previous_tick_at {
             self.timers.remove(&(previous_tick_at, fetch));
             self.timers.insert((job.tick_at, fetch));

@@ -10,7 +10,10 @@ use std::time::Duration;
 use blindcast_format::{BLOCK_LENGTH, BlockRange};
 use blindcast_protocol::Timestamp;
 
-use super::path::{Forecast, PathState};
+use super::{
+    downlink::Downlink,
+    path::{Forecast, PathState},
+};
 
 /// Paths that may have one unit outstanding at once.
 const MAX_COPY_COUNT: u8 = 3;
@@ -95,6 +98,9 @@ struct Planner<'a> {
     /// Usable paths, ordered by `reserved_s`.
     candidates: Vec<Candidate<'a>>,
     timing: &'a Timing,
+    downlink: Option<&'a Downlink>,
+    /// Requested from paths that are not silent.
+    outstanding_bytes: f64,
     requests: Vec<(usize, u32)>,
 }
 
@@ -104,9 +110,15 @@ pub(super) fn plan_requests(
     units: &[Unit],
     paths: &[PathState],
     timing: &Timing,
+    downlink: Option<&Downlink>,
 ) -> Vec<(usize, u32)> {
-    let mut planner =
-        Planner { candidates: Vec::with_capacity(paths.len()), timing, requests: Vec::new() };
+    let mut planner = Planner {
+        candidates: Vec::with_capacity(paths.len()),
+        timing,
+        downlink,
+        outstanding_bytes: 0.0,
+        requests: Vec::new(),
+    };
     let get_offset_s = |time: Timestamp| (time.0 as f64 - now.0 as f64) / 1e6;
     let mut outstanding: Vec<Option<(Choice, u8)>> = vec![None; units.len()];
     for (path_index, state) in paths.iter().enumerate().filter(|(_, state)| !state.is_failed) {
@@ -133,7 +145,10 @@ pub(super) fn plan_requests(
             let choice =
                 Choice { arrival_s, reserved_s: candidate.reserved_s, candidate_index: None };
             let (best, copy_count) = outstanding[unit_index as usize].get_or_insert((choice, 0));
-            *copy_count += u8::from(now - state.progress_at < SILENCE_GAIN_COUNT * timing.min_gain);
+            if now - state.progress_at < SILENCE_GAIN_COUNT * timing.min_gain {
+                *copy_count += 1;
+                planner.outstanding_bytes += unit.get_byte_count();
+            }
             if arrival_s < best.arrival_s {
                 *best = choice;
             }
@@ -179,7 +194,11 @@ impl Planner<'_> {
             || candidate.queue_length < MIN_QUEUE_LENGTH
             || candidate.is_owner(unit)
             || (is_only_path && candidate.planned_bytes < super::MAX_SINGLE_PATH_BYTES);
+        candidate.can_request &= self.downlink.is_none_or(|downlink| {
+            self.outstanding_bytes < downlink.get_outstanding_limit(candidate.state.path.rtt)
+        });
         if candidate.can_request {
+            self.outstanding_bytes += unit.get_byte_count();
             candidate.queue_length += 1;
             self.requests.push((candidate.path_index, unit_index));
         }
@@ -191,8 +210,15 @@ impl Planner<'_> {
         unit: &Unit,
         outstanding: Option<Choice>,
     ) -> Option<Choice> {
+        // A duplicate queues at the downlink behind everything that is already requested.
+        let downlink_rate = self
+            .downlink
+            .filter(|_| outstanding.is_some())
+            .map_or(0.0, |downlink| downlink.bytes_per_s);
+        let min_arrival_s =
+            if downlink_rate > 0.0 { self.outstanding_bytes / downlink_rate } else { 0.0 };
         let create_choice = |index: usize, candidate: &Candidate| Choice {
-            arrival_s: candidate.predict_arrival(unit),
+            arrival_s: candidate.predict_arrival(unit).max(min_arrival_s),
             reserved_s: candidate.reserved_s,
             candidate_index: Some(index),
         };

@@ -20,11 +20,12 @@ use crate::context::Context;
 /// Connections per cache. Browsers slow down with more than a few dozen.
 const MAX_VIEWER_COUNT: usize = 48;
 
-/// Share of a cache's uplink that steady playback may use. The rest absorbs seeks.
-const PLAYBACK_SHARE: f64 = 0.45;
+/// Share of a cache's uplink that its viewers may use on average. Near saturation the uplink's queue
+/// drops packets, and a seek waits for a retransmission timeout.
+const UPLINK_SHARE: f64 = 0.35;
 
 /// A cache with more queued seek work, or more work in all, takes no new viewer.
-const MAX_BACKLOG: Duration = Duration::from_millis(150);
+const MAX_BACKLOG: Duration = Duration::from_millis(200);
 const MAX_SEEK_BACKLOG: Duration = Duration::from_millis(60);
 
 /// Backlog that a cache may have beyond the limits, for each second of the router's own fills.
@@ -52,7 +53,8 @@ pub struct HotTitle {
 struct Cache {
     source: Source,
     viewers: Vec<(LinkId, Timestamp)>,
-    /// When the cache would finish the seeks, and all reads, that were sent to it.
+    /// When the cache would finish the seeks that were sent to it, and all reads at its share of the
+    /// uplink.
     seeks_until: Timestamp,
     busy_until: Timestamp,
     /// The first of the two viewers whose reports retire the cache.
@@ -190,7 +192,7 @@ impl Lanes {
             cache.viewers.push((request.link, now));
             let duration =
                 Duration::from_secs_f64(byte_count / cache.source.get_payload_bytes_per_s() as f64);
-            cache.busy_until = cache.busy_until.max(now) + duration;
+            cache.busy_until = cache.busy_until.max(now) + duration.div_f64(UPLINK_SHARE);
             if request.is_seek {
                 cache.seeks_until = cache.seeks_until.max(now) + duration;
             }
@@ -318,7 +320,7 @@ fn find_cache(
         let (id, viewer_count) = (cache.source.get_id(), cache.viewers.len() + 1);
         viewer_count <= MAX_VIEWER_COUNT
             && viewer_count as f64 * lane_bytes_per_s
-                <= PLAYBACK_SHARE * cache.source.get_payload_bytes_per_s() as f64
+                <= UPLINK_SHARE * cache.source.get_payload_bytes_per_s() as f64
             && slack.is_none_or(|slack| {
                 cache.seeks_until - now <= MAX_SEEK_BACKLOG + slack
                     && cache.busy_until - now <= MAX_BACKLOG + slack

@@ -297,14 +297,9 @@ fn build_paths(
         // There is no choice of path, so its speed is irrelevant.
         let source =
             Source { address, uplink_kbit_s: 0, rtt_ms: 0, is_direct: false, is_fallback: false };
-        let local = context
-            .network
-            .get_peer_link(address.id)
-            .map(|link| create_path(link, ReadOrigin::Store, &source));
-        return local
-            .or_else(|| Some(create_path(context.network.find_route(&address)?, origin, &source)))
-            .into_iter()
-            .collect();
+        let Some(link) = context.network.find_route(&address) else { return Vec::new() };
+        let is_local = context.network.get_peer_link(address.id) == Some(link);
+        return vec![create_path(link, if is_local { ReadOrigin::Store } else { origin }, &source)];
     }
     let mut holders = context.storage.get_sources(pack.serial);
     if !is_starved && holders.iter().any(|holder| !holder.is_fallback) {

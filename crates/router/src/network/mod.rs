@@ -147,10 +147,15 @@ impl Network {
     }
 
     /// Returns the next hop to a peer: its session, or the link to its live gateway or standby.
+    ///
+    /// A session that `address` does not name comes last, because a peer that departed silently and
+    /// returned through other routers has left it behind.
     pub(crate) fn find_route(&self, address: &PeerAddress) -> Option<LinkId> {
-        (self.get_peer_link(address.id))
+        let session = self.get_peer_link(address.id);
+        (session.filter(|_| address.uses_router(self.get_router_id())))
             .or_else(|| self.get_router_link(address.gateway))
             .or_else(|| self.get_router_link(address.standby?))
+            .or(session)
     }
 
     /// Returns an ID for a request that this router sends on any link.
