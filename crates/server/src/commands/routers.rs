@@ -21,6 +21,9 @@ pub enum RoutersCommand {
     Remove { id: u16 },
     /// Wait until every router is ready, as between the steps of a rolling restart
     Wait {
+        /// Also wait until at least this many routers have joined
+        #[arg(long, value_name = "N", default_value_t = 1)]
+        count: usize,
         #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
         timeout: Duration,
     },
@@ -79,8 +82,8 @@ impl RoutersCommand {
                 client.execute(&Command::RemoveRouter { id: RouterId(id) }).await?;
                 Ok(Report { text: format!("Removed router {id}."), json: json!({ "id": id }) })
             }
-            Self::Wait { timeout } => {
-                let count = client.wait_for_all_routers(timeout).await?;
+            Self::Wait { count, timeout } => {
+                let count = client.wait_for_all_routers(count, timeout).await?;
                 let text = format!("All {count} routers are ready.");
                 Ok(Report { text, json: json!({ "router_count": count }) })
             }

@@ -137,10 +137,19 @@ impl OperatorClient {
     }
 
     /// Like [`Self::wait_until_ready`] for the routers in the catalog, whose number it returns.
-    pub async fn wait_for_all_routers(&self, limit: Duration) -> anyhow::Result<usize> {
+    pub async fn wait_for_all_routers(
+        &self,
+        min_count: usize,
+        limit: Duration,
+    ) -> anyhow::Result<usize> {
         let deadline = Instant::now() + limit;
         let routers = loop {
-            match self.list_routers().await {
+            let routers = self.list_routers().await.and_then(|routers| {
+                let count = routers.len();
+                ensure!(count >= min_count, "only {count} of {min_count} routers have joined");
+                Ok(routers)
+            });
+            match routers {
                 Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
                 result => break result?,
             }
