@@ -8,6 +8,8 @@ use std::{
     process::{Command, Stdio},
 };
 
+use blindcast_format::{MerkleRoot, Revision};
+use blindcast_store::{decode_manifest, format_manifest_name};
 use rustix::process::Signal;
 use serde_json::Value;
 use support::{ChildGuard, Cluster, Node, create_command, wait_until};
@@ -30,8 +32,9 @@ fn wait_for_tab_counts(cluster: &Cluster, field: &str, expected: u64) {
     });
 }
 
-/// Loses every tab with its store, reads from a restarted archive, and repairs from it.
-fn check_recovery(location: &str, environment: &[(&str, &str)]) {
+/// Loses every tab with its store, reads from a restarted archive, repairs from it, and deletes the
+/// title. Returns the title's root.
+fn check_recovery(location: &str, environment: &[(&str, &str)]) -> MerkleRoot {
     let arguments = ["--routers=3", "--tabs=5", "--tab-quota-mib=64", "--archive", location];
     let cluster = Cluster::start_with(&arguments, environment);
     let mut content = vec![0; FILE_LENGTH];
@@ -55,14 +58,20 @@ fn check_recovery(location: &str, environment: &[(&str, &str)]) {
     wait_for_tab_counts(&cluster, "counted_count", 0);
     wait_for_tab_counts(&cluster, "archive_count", 0);
     cluster.tabs.iter().for_each(|tab| fs::remove_dir_all(&tab.data_dir).unwrap());
-    let start_node = |node: &Node| {
-        ChildGuard(node.create_restart_command().envs(environment.iter().copied()).spawn().unwrap())
+    let start_archive = || {
+        ChildGuard(
+            archive.create_restart_command().envs(environment.iter().copied()).spawn().unwrap(),
+        )
     };
-    let archive_process = start_node(&archive);
+    let archive_process = start_archive();
     wait_for_tab_counts(&cluster, "archived_pack_count", pack_count);
     assert_readable("from-archive.bin");
 
-    let _tabs: Vec<_> = cluster.tabs.iter().map(start_node).collect();
+    let start_tab = |node: &Node| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_blindcast-tab"));
+        ChildGuard(command.args(&node.command[2..]).stderr(Stdio::null()).spawn().unwrap())
+    };
+    let _tabs: Vec<_> = cluster.tabs.iter().map(start_tab).collect();
     wait_until("repair has restored three replicas", || {
         cluster.run_command(&["status"])["under_replicated_pack_count"] == 0
     });
@@ -70,19 +79,21 @@ fn check_recovery(location: &str, environment: &[(&str, &str)]) {
     wait_for_tab_counts(&cluster, "archive_count", 0);
     assert_readable("from-new-tabs.bin");
 
-    let _archive_process = start_node(&archive);
+    let _archive_process = start_archive();
     wait_for_tab_counts(&cluster, "archived_pack_count", pack_count);
     cluster.run_command(&["delete", &upload.title_id]);
     wait_for_tab_counts(&cluster, "archived_pack_count", 0);
+    upload.merkle_root.parse().unwrap()
 }
 
 #[test]
 fn catalog_survives_on_directory() {
     let directory = tempfile::tempdir().unwrap();
-    check_recovery(directory.path().to_str().unwrap(), &[]);
-    let files = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
-    let extensions: Vec<_> = files.filter_map(|path| Some(path.extension()?.to_owned())).collect();
-    assert_eq!(extensions, ["manifest"]);
+    let root = check_recovery(directory.path().to_str().unwrap(), &[]);
+    let manifest = fs::read(directory.path().join(format_manifest_name(&root))).unwrap();
+    let (_version, revision): (u8, Revision) =
+        postcard::from_bytes(decode_manifest(&manifest).unwrap()).unwrap();
+    assert_eq!(revision.get_header().get_root(), root);
 }
 
 #[test]

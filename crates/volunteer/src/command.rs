@@ -73,12 +73,17 @@ struct NetworkArguments {
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Tab(arguments) => create_runtime()?.block_on(run_tab(arguments)),
-        Command::Archive(arguments) => create_runtime()?.block_on(run_archive(arguments)),
+        Command::Tab(arguments) => run_tab(arguments),
+        Command::Archive(arguments) => create_runtime()?.block_on(serve_archive(arguments)),
     }
 }
 
-async fn run_tab(arguments: TabArguments) -> anyhow::Result<()> {
+/// A program that calls only this function contains neither the S3 client nor any key derivation.
+pub fn run_tab(arguments: TabArguments) -> anyhow::Result<()> {
+    create_runtime()?.block_on(serve_tab(arguments))
+}
+
+async fn serve_tab(arguments: TabArguments) -> anyhow::Result<()> {
     let driver_config = arguments.network.create_driver_config()?;
     let location = Location::open_directory(&arguments.data_dir)?;
     let (store, inventory) =
@@ -90,7 +95,7 @@ async fn run_tab(arguments: TabArguments) -> anyhow::Result<()> {
     run_node(config, driver_config, store).await
 }
 
-async fn run_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
+async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
     let driver_config = arguments.network.create_driver_config()?;
     let token = read_token(&arguments.token_file).with_context(|| {
         format!("cannot read the archive token from {}", arguments.token_file.display())

@@ -2,11 +2,12 @@
 
 mod command;
 mod location;
+mod memory;
 mod pack_store;
 mod process;
 mod store;
 
-pub use command::{Command, run};
+pub use command::{Command, TabArguments, run, run_tab};
 pub use location::Location;
 pub use pack_store::{Inventory, InventoryCheck, PackStore};
 pub use process::{create_runtime, listen_for_termination};

@@ -9,7 +9,7 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 
-use crate::{PackStore, serve_store};
+use crate::{PackStore, memory, serve_store};
 
 /// Exceeds a tab's usual number of concurrent writes, so that a read rarely waits for an fsync.
 const MAX_DISK_THREAD_COUNT: usize = 24;
@@ -17,13 +17,17 @@ const MAX_DISK_THREAD_COUNT: usize = 24;
 /// An idle tab has only its network thread.
 const DISK_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Returns a runtime with one network thread, and disk threads on demand.
+/// Returns a runtime with one network thread, and disk threads on demand. Call it before any other
+/// thread exists.
 pub fn create_runtime() -> io::Result<Runtime> {
-    Builder::new_current_thread()
+    memory::use_single_arena();
+    let runtime = Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(MAX_DISK_THREAD_COUNT)
         .thread_keep_alive(DISK_THREAD_IDLE_TIMEOUT)
-        .build()
+        .build()?;
+    runtime.spawn(memory::release_free_memory_periodically());
+    Ok(runtime)
 }
 
 /// Returns a future that completes when the process receives SIGTERM or SIGINT.
