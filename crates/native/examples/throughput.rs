@@ -1,4 +1,4 @@
-//! Measures one unshaped link between two nodes, each on its own thread.
+//! Measures bulk transfers between pairs of nodes. Senders share one thread and receivers another.
 
 #[path = "../tests/support/mod.rs"]
 mod support;
@@ -7,37 +7,60 @@ use std::time::Instant;
 
 use blindcast_native::DriverConfig;
 use blindcast_protocol::Priority;
-use support::{Peer, SLICE_LENGTH, create_request};
+use clap::Parser;
+use support::{Peer, SLICE_LENGTH, create_request, create_shape};
+use tokio::{runtime, task::JoinSet};
 
-const REQUEST_LENGTH: usize = 4 << 20;
-const REQUEST_COUNT: usize = 512;
-const PIPELINE_DEPTH: usize = 4;
+const REQUEST_LENGTH: usize = 1 << 20;
+const PIPELINE_DEPTH: usize = 16;
+
+#[derive(Clone, Copy, Parser)]
+struct Arguments {
+    #[arg(long)]
+    websocket: bool,
+    #[arg(long, default_value_t = 1)]
+    pair_count: usize,
+    /// MiB that each pair transfers.
+    #[arg(long, default_value_t = 2048)]
+    size_mib: usize,
+    /// Shapes every node's link to this rate and a 30 ms RTT.
+    #[arg(long)]
+    mbit_s: Option<u64>,
+}
+
+async fn transfer(arguments: Arguments, sender_runtime: runtime::Handle) {
+    let start_peer = move || {
+        let shaped_config = arguments.mbit_s.map(|mbit_s| create_shape(30, mbit_s, 0.0, 0));
+        Peer::start(shaped_config.unwrap_or_else(DriverConfig::default))
+    };
+    let mut sender = sender_runtime.spawn(async move { start_peer() }).await.unwrap();
+    let mut receiver = start_peer();
+    let (link, _) = match arguments.websocket {
+        true => receiver.open_websocket(&mut sender).await,
+        false => receiver.open_channel(&mut sender).await,
+    };
+    for index in 0..arguments.size_mib + PIPELINE_DEPTH {
+        if index < arguments.size_mib {
+            receiver.send(link, Priority::Control, create_request(REQUEST_LENGTH));
+        }
+        if index >= PIPELINE_DEPTH {
+            for _ in 0..REQUEST_LENGTH / SLICE_LENGTH {
+                receiver.expect_data().await;
+            }
+        }
+    }
+}
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
-    let remote_runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    for kind in ["data channel", "WebSocket"] {
-        let mut local = Peer::start(DriverConfig::default());
-        let mut remote =
-            remote_runtime.spawn(async { Peer::start(DriverConfig::default()) }).await.unwrap();
-        let (link, _) = match kind {
-            "data channel" => local.open_channel(&mut remote).await,
-            _ => local.open_websocket(&mut remote).await,
-        };
-        let start = Instant::now();
-        for index in 0..REQUEST_COUNT + PIPELINE_DEPTH {
-            if index < REQUEST_COUNT {
-                local.send(link, Priority::Control, create_request(REQUEST_LENGTH));
-            }
-            if index >= PIPELINE_DEPTH {
-                for _ in 0..REQUEST_LENGTH / SLICE_LENGTH {
-                    local.expect_data().await;
-                }
-            }
-        }
-        let rate = (REQUEST_COUNT * REQUEST_LENGTH) as f64 / start.elapsed().as_secs_f64();
-        println!("{kind}: {:.0} MB/s", rate / 1e6);
-    }
-    remote_runtime.shutdown_background();
+    let arguments = Arguments::parse();
+    let sender_runtime =
+        runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let start = Instant::now();
+    let transfers =
+        (0..arguments.pair_count).map(|_| transfer(arguments, sender_runtime.handle().clone()));
+    JoinSet::from_iter(transfers).join_all().await;
+    let length = arguments.pair_count * arguments.size_mib * REQUEST_LENGTH;
+    println!("{:.0} MB/s", length as f64 / 1e6 / start.elapsed().as_secs_f64());
+    sender_runtime.shutdown_background();
 }

@@ -22,7 +22,7 @@ use crate::{
 const PRIORITY_COUNT: usize = Priority::ALL.len();
 const MIB: usize = 1024 * 1024;
 
-/// Bytes. A data channel is writable while its `bufferedAmount` is below this value.
+/// Bytes. A data channel is writable while less than this waits for its congestion window.
 pub const MAX_BUFFERED_LENGTH: usize = 64 * 1024;
 
 /// Observes the encoding of each received message.

@@ -9,6 +9,7 @@ use std::{
 };
 
 use blindcast_protocol::Timestamp;
+use bytes::{Buf, BytesMut};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 use tokio::{io::Interest, net::UdpSocket};
@@ -38,12 +39,17 @@ pub(super) fn to_canonical(address: SocketAddr) -> SocketAddr {
 struct Datagram {
     release_time: Timestamp,
     address: SocketAddr,
-    bytes: Vec<u8>,
+    length: usize,
 }
 
 /// Datagrams that wait for the shaper or for the end of the step.
+///
+/// Their bytes are adjacent, so a batch goes to the kernel without a copy.
 #[derive(Default)]
-pub(super) struct DatagramQueue(VecDeque<Datagram>);
+pub(super) struct DatagramQueue {
+    datagrams: VecDeque<Datagram>,
+    bytes: BytesMut,
+}
 
 impl DatagramQueue {
     /// Queues an outgoing datagram that consists of `prefix` and `body`.
@@ -56,41 +62,57 @@ impl DatagramQueue {
     ) {
         if let Some(release_time) = schedule(context, Direction::Uplink, prefix.len() + body.len())
         {
-            self.0.push_back(Datagram { release_time, address, bytes: [prefix, body].concat() });
+            self.push(release_time, address, [prefix, body]);
         }
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.datagrams.is_empty()
     }
 
     pub(super) fn clear(&mut self) {
-        self.0.clear();
+        self.remove_front(self.datagrams.len());
+    }
+
+    fn push(&mut self, release_time: Timestamp, address: SocketAddr, parts: [&[u8]; 2]) {
+        parts.iter().for_each(|part| self.bytes.extend_from_slice(part));
+        let length = parts[0].len() + parts[1].len();
+        self.datagrams.push_back(Datagram { release_time, address, length });
+    }
+
+    fn remove_front(&mut self, count: usize) {
+        self.bytes.advance(self.datagrams.drain(..count).map(|datagram| datagram.length).sum());
+        if self.is_empty() {
+            // An idle node keeps no buffer.
+            self.bytes = BytesMut::new();
+        }
     }
 
     fn get_deadline(&self) -> Option<Timestamp> {
-        self.0.front().map(|datagram| datagram.release_time)
+        self.datagrams.front().map(|datagram| datagram.release_time)
     }
 
-    /// Copies the leading due datagrams that one system call can send, and returns their count.
+    fn get_due_datagram(&self, now: Timestamp) -> Option<&Datagram> {
+        self.datagrams.front().filter(|first| first.release_time <= now)
+    }
+
+    /// Returns the count and the bytes of the leading due datagrams that one system call can send.
     ///
     /// They have one destination and one length, except that the last may be shorter.
-    fn copy_batch(&self, now: Timestamp, max_count: usize, buffer: &mut [u8]) -> (usize, usize) {
-        let (first, mut count, mut length) = (&self.0[0], 0, 0);
-        for datagram in self.0.iter().take(max_count) {
-            let end = length + datagram.bytes.len();
+    fn get_batch(&self, now: Timestamp, max_count: usize) -> (usize, &[u8]) {
+        let (first, mut count, mut length) = (&self.datagrams[0], 0, 0);
+        for datagram in self.datagrams.iter().take(max_count) {
             if datagram.release_time > now
                 || datagram.address != first.address
-                || datagram.bytes.len() > first.bytes.len()
-                || length != count * first.bytes.len()
-                || end > MAX_SEND_BATCH_LENGTH
+                || datagram.length > first.length
+                || length != count * first.length
+                || length + datagram.length > MAX_SEND_BATCH_LENGTH
             {
                 break;
             }
-            buffer[length..end].copy_from_slice(&datagram.bytes);
-            (count, length) = (count + 1, end);
+            (count, length) = (count + 1, length + datagram.length);
         }
-        (count, length)
+        (count, &self.bytes[..length])
     }
 }
 
@@ -147,8 +169,9 @@ impl DatagramSocket {
         context: &mut LinkContext,
         mut deliver: impl FnMut(&mut LinkContext, SocketAddr, &[u8]),
     ) -> bool {
-        while let Some(due) = self.inbound.0.pop_front_if(|next| next.release_time <= context.now) {
-            deliver(context, due.address, &due.bytes);
+        while let Some(due) = self.inbound.get_due_datagram(context.now) {
+            deliver(context, due.address, &self.inbound.bytes[..due.length]);
+            self.inbound.remove_front(1);
         }
         if self.socket.poll_recv_ready(task).is_pending() {
             return false;
@@ -161,10 +184,7 @@ impl DatagramSocket {
                 for bytes in batch[..meta.len].chunks(meta.stride.max(1)) {
                     match schedule(context, Direction::Downlink, bytes.len()) {
                         Some(time) if time <= context.now => deliver(context, address, bytes),
-                        Some(release_time) => {
-                            let bytes = bytes.to_vec();
-                            self.inbound.0.push_back(Datagram { release_time, address, bytes });
-                        }
+                        Some(time) => self.inbound.push(time, address, [&[], bytes]),
                         None => {}
                     }
                 }
@@ -196,7 +216,7 @@ impl DatagramSocket {
         outbound: &mut DatagramQueue,
     ) {
         self.is_send_blocked = false;
-        while let Some(first) = outbound.0.front().filter(|first| first.release_time <= now) {
+        while let Some(first) = outbound.get_due_datagram(now) {
             if !matches!(self.socket.poll_send_ready(task), Poll::Ready(Ok(()))) {
                 self.is_send_blocked = true;
                 return;
@@ -207,20 +227,16 @@ impl DatagramSocket {
                 }
                 (address, _) => address,
             };
-            let segment_size = Some(first.bytes.len());
-            BUFFER.with_borrow_mut(|buffer| {
-                let (count, length) =
-                    outbound.copy_batch(now, self.state.max_gso_segments(), buffer);
-                let contents = &buffer[..length];
-                let transmit =
-                    Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
-                let send = || self.state.try_send((&self.socket).into(), &transmit);
-                let result = self.socket.try_io(Interest::WRITABLE, send);
-                // Any other error, such as an unreachable candidate, is a lost datagram.
-                if !result.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
-                    outbound.0.drain(..count);
-                }
-            });
+            let segment_size = Some(first.length);
+            let (count, contents) = outbound.get_batch(now, self.state.max_gso_segments());
+            let transmit =
+                Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+            let send = || self.state.try_send((&self.socket).into(), &transmit);
+            let result = self.socket.try_io(Interest::WRITABLE, send);
+            // Any other error, such as an unreachable candidate, is a lost datagram.
+            if !result.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+                outbound.remove_front(count);
+            }
         }
     }
 }

@@ -24,16 +24,20 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const SERVER_READ_BUFFER_LENGTH: usize = 4 * 1024;
 const CLIENT_READ_BUFFER_LENGTH: usize = 2 * MAX_FRAME_LENGTH;
 
+/// Bytes. Frames never fill it; it bounds the pongs owed to a peer that does not read.
+const MAX_WRITE_BUFFER_LENGTH: usize = 256 * 1024;
+
 /// Connections that wait for `accept`. All peers of a failed router arrive at once.
 const LISTEN_BACKLOG: u32 = 8192;
 
+/// A ping or a close frame is read as `None`, so that it counts toward a connection's turn.
 pub(crate) trait FrameSocket:
-    Stream<Item = io::Result<Bytes>> + Sink<Bytes, Error = io::Error> + Send
+    Stream<Item = io::Result<Option<Bytes>>> + Sink<Bytes, Error = io::Error> + Send
 {
 }
 
 impl<S> FrameSocket for S where
-    S: Stream<Item = io::Result<Bytes>> + Sink<Bytes, Error = io::Error> + Send
+    S: Stream<Item = io::Result<Option<Bytes>>> + Sink<Bytes, Error = io::Error> + Send
 {
 }
 
@@ -64,7 +68,7 @@ where
     E: std::error::Error + Send + Sync + 'static,
 {
     let socket = socket.sink_map_err(io::Error::other).map_err(io::Error::other);
-    let socket = socket.try_filter_map(move |message| ready(Ok(get_frame(message))));
+    let socket = socket.map_ok(get_frame);
     Box::pin(socket.with(|frame: Bytes| ready(Ok(M::from(frame.into())))))
 }
 
@@ -74,6 +78,7 @@ pub(crate) fn upgrade_request(
 ) -> Response {
     request
         .read_buffer_size(SERVER_READ_BUFFER_LENGTH)
+        .max_write_buffer_size(MAX_WRITE_BUFFER_LENGTH)
         .max_frame_size(MAX_FRAME_LENGTH)
         .max_message_size(MAX_FRAME_LENGTH)
         .on_upgrade(|socket| async move {
@@ -144,6 +149,7 @@ impl Dialer {
         let local_ip = stream.local_addr()?.ip();
         let config = tungstenite::protocol::WebSocketConfig::default()
             .read_buffer_size(CLIENT_READ_BUFFER_LENGTH)
+            .max_write_buffer_size(MAX_WRITE_BUFFER_LENGTH)
             .max_frame_size(Some(MAX_FRAME_LENGTH))
             .max_message_size(Some(MAX_FRAME_LENGTH));
         let handshake = tokio_tungstenite::client_async_tls_with_config(

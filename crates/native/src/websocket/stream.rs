@@ -116,10 +116,11 @@ impl FrameStream {
             let Poll::Ready(item) = self.socket.as_mut().poll_next(task) else { break };
             let item = item.unwrap_or_else(|| Err(io::Error::other("closed by the remote node")));
             match (item, &mut self.downlink, &mut context.shaper) {
-                (Ok(frame), Some(flow), Some(shaper)) => {
+                (Ok(Some(frame)), Some(flow), Some(shaper)) => {
                     flow.push_frame(context.now, shaper, frame)
                 }
-                (Ok(frame), ..) => context.receive_frame(link, &frame),
+                (Ok(Some(frame)), ..) => context.receive_frame(link, &frame),
+                (Ok(None), ..) => {}
                 (Err(error), ..) => self.end_reason = Some(error),
             }
         }

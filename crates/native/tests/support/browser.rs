@@ -22,6 +22,9 @@ use tokio::{
 
 use super::{create_request, create_response};
 
+/// A page's `bufferedAmount` also counts the frames that have not reached SCTP yet.
+const PAGE_BUFFERED_LENGTH: usize = 2 * MAX_BUFFERED_LENGTH;
+
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(90);
 
 pub struct Browser {
@@ -80,7 +83,7 @@ impl Browser {
     /// Closes the connection and creates another.
     pub async fn reset(&mut self) {
         let settings =
-            json!({"stunAddress": self.stun_address, "maxBufferedLength": MAX_BUFFERED_LENGTH});
+            json!({"stunAddress": self.stun_address, "maxBufferedLength": PAGE_BUFFERED_LENGTH});
         self.run_command("reset", settings).await;
     }
 
