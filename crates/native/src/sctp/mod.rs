@@ -34,7 +34,11 @@ const MTU: usize = 1191;
 const MAX_PACKET_LENGTH: usize = MTU / 4 * 4;
 
 /// Packets that one sent message, acknowledgement or timeout may release.
-const MAX_BURST: u8 = 4;
+const MAX_BURST: usize = 4;
+
+/// The driver handles a batch of acknowledgements before it refills the send queue, so a burst
+/// that finds no data stays available for this long.
+const BURST_LIFETIME: Duration = Duration::from_millis(1);
 
 const INITIAL_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -78,8 +82,23 @@ pub(crate) struct Association {
     local: Init,
     state: State,
     control_packets: VecDeque<Vec<u8>>,
-    /// Packets left in the current burst.
-    burst_allowance: u8,
+    burst: Burst,
+}
+
+/// Packets that may be sent now.
+#[derive(Debug, Default)]
+struct Burst {
+    packet_count: usize,
+    expiry: Timestamp,
+}
+
+impl Burst {
+    fn extend(&mut self, now: Timestamp) {
+        if self.packet_count == 0 || now >= self.expiry {
+            *self = Self { packet_count: 0, expiry: now + BURST_LIFETIME };
+        }
+        self.packet_count += MAX_BURST;
+    }
 }
 
 impl Association {
@@ -89,7 +108,12 @@ impl Association {
         let local = Init { verification_tag: verification_tag.max(1), receive_window, first_tsn };
         let request = create_packet(0, chunk_type::INIT, |packet| local.write(packet));
         let control_packets = VecDeque::from([request.clone()]);
-        Self { local, state: await_reply(now, request, None), control_packets, burst_allowance: 0 }
+        Self {
+            local,
+            state: await_reply(now, request, None),
+            control_packets,
+            burst: Burst::default(),
+        }
     }
 
     pub(crate) fn is_established(&self) -> bool {
@@ -111,10 +135,10 @@ impl Association {
     }
 
     /// Queues a non-empty message on an established association.
-    pub(crate) fn send_message(&mut self, message: Bytes) {
+    pub(crate) fn send_message(&mut self, now: Timestamp, message: Bytes) {
         if let State::Established { sender, .. } = &mut self.state {
             sender.push_message(message);
-            self.burst_allowance = MAX_BURST;
+            self.burst.extend(now);
         }
     }
 
@@ -141,7 +165,7 @@ impl Association {
                 }
                 ([chunk_type::SACK, _], State::Established { sender, .. }) => {
                     sender.handle_sack(now, chunk.value)?;
-                    self.burst_allowance = MAX_BURST;
+                    self.burst.extend(now);
                 }
                 ([chunk_type::HEARTBEAT, _], State::Established { remote_tag, .. }) => {
                     let reply = create_packet(*remote_tag, chunk_type::HEARTBEAT_ACK, |packet| {
@@ -158,7 +182,7 @@ impl Association {
         if let (true, State::Established { receiver, .. }) = (has_data, &mut self.state) {
             receiver.finish_packet(now);
             if receiver.is_ack_due(now) {
-                self.burst_allowance = MAX_BURST;
+                self.burst.extend(now);
             }
         }
         Ok(())
@@ -222,7 +246,7 @@ impl Association {
             State::Connecting { .. } => {}
             State::Established { sender, receiver, .. } => {
                 if sender.handle_timeout(now) || receiver.is_ack_due(now) {
-                    self.burst_allowance = MAX_BURST;
+                    self.burst.extend(now);
                 }
             }
         }
@@ -246,7 +270,7 @@ impl Association {
         let State::Established { remote_tag, sender, receiver } = &mut self.state else {
             return false;
         };
-        if self.burst_allowance == 0 {
+        if self.burst.packet_count == 0 {
             return false;
         }
         start_packet(packet, *remote_tag);
@@ -255,7 +279,11 @@ impl Association {
         }
         sender.write_chunks(now, packet);
         let has_chunks = finish_packet(packet);
-        self.burst_allowance = if has_chunks { self.burst_allowance - 1 } else { 0 };
+        if has_chunks {
+            self.burst.packet_count -= 1;
+        } else if sender.has_data_to_send() {
+            self.burst.packet_count = 0;
+        }
         has_chunks
     }
 }

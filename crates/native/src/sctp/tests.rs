@@ -55,9 +55,9 @@ impl Endpoint {
         is_open && unsent_length < MAX_BUFFERED_LENGTH
     }
 
-    fn send_message(&mut self, message: Vec<u8>) {
+    fn send_message(&mut self, now: Timestamp, message: Vec<u8>) {
         match self {
-            Self::Native(sctp) => sctp.send_message(message.into()),
+            Self::Native(sctp) => sctp.send_message(now, message.into()),
             Self::Reference(sctp) => {
                 let message = Message::new(StreamId(0), PpId(53), message);
                 sctp.send(message, &SendOptions::default()).unwrap();
@@ -173,7 +173,7 @@ impl Simulation {
                 while self.endpoints[index].is_writable()
                     && let Some(message) = unsent.next()
                 {
-                    self.endpoints[index].send_message(message);
+                    self.endpoints[index].send_message(self.now, message);
                     self.send_packets(index);
                 }
             }
@@ -249,7 +249,7 @@ fn mutated_packets_cause_no_panic() {
             ends.swap(0, 1);
             let [sender, receiver] = &mut ends;
             sender.handle_timeout(now);
-            sender.send_message(vec![0; rng.random_range(1..=MAX_FRAME_LENGTH)].into());
+            sender.send_message(now, vec![0; rng.random_range(1..=MAX_FRAME_LENGTH)].into());
             let mut replies = Vec::new();
             while sender.poll_packet(now, &mut packet) {
                 replies.push(packet.clone());

@@ -187,9 +187,9 @@ impl Channel {
         Ok(())
     }
 
-    pub(super) fn send_frame(&mut self, frame: Vec<u8>) {
+    pub(super) fn send_frame(&mut self, now: Timestamp, frame: Vec<u8>) {
         if let Some(sctp) = &mut self.sctp {
-            sctp.send_message(frame.into());
+            sctp.send_message(now, frame.into());
         }
     }
 

@@ -109,8 +109,9 @@ impl Channels {
     }
 
     pub(crate) fn send_frame(&mut self, context: &mut LinkContext, link: LinkId, frame: Vec<u8>) {
+        let now = context.now;
         self.table.update(context, link, |channel| {
-            channel.send_frame(frame);
+            channel.send_frame(now, frame);
             Ok(())
         });
     }
