@@ -274,7 +274,10 @@ impl Association {
             return false;
         }
         start_packet(packet, *remote_tag);
-        if receiver.is_ack_due(now) || sender.has_data_to_send() {
+        if sender.is_fast_retransmit_due() {
+            // It has a packet of its own, in addition to the burst.
+            self.burst.packet_count += 1;
+        } else if receiver.is_ack_due(now) || sender.has_data_to_send() {
             receiver.write_ack(packet);
         }
         sender.write_chunks(now, packet);

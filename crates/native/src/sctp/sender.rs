@@ -51,7 +51,7 @@ pub(super) struct Sender {
     window: CongestionWindow,
     /// Fast recovery ends when all TSNs before this one are acknowledged.
     recovery_end_tsn: Option<u64>,
-    /// The first lost chunk may be sent regardless of the window.
+    /// One packet of lost chunks may be sent regardless of the window.
     is_fast_retransmit_due: bool,
     rtt: RttEstimator,
     backoff_count: u32,
@@ -212,35 +212,44 @@ impl Sender {
 
     /// Fills `packet` with lost chunks, then with new ones, as far as the windows allow.
     pub(super) fn write_chunks(&mut self, now: Timestamp, packet: &mut Vec<u8>) {
-        while let Some(&tsn) = self.lost_tsns.first() {
-            let index = (tsn - self.first_tsn) as usize;
-            let length = get_chunk_length(self.outstanding[index].payload.len());
-            if packet.len() + length > MAX_PACKET_LENGTH
-                || !(std::mem::take(&mut self.is_fast_retransmit_due)
-                    || self.is_window_open(length))
-            {
-                return;
-            }
-            self.lost_tsns.pop_first();
-            self.outstanding[index].send_time = None;
-            self.write_chunk(index, packet);
+        if std::mem::take(&mut self.is_fast_retransmit_due) {
+            return self.write_lost_chunks(packet, MAX_PACKET_LENGTH);
         }
-        while let Some(message) = self.unsent.front() {
-            let room = MAX_PACKET_LENGTH.saturating_sub(packet.len() + DATA_HEADER_LENGTH);
-            let payload_length = room.min(message.len());
-            if payload_length == 0 || !self.is_window_open(get_chunk_length(payload_length)) {
-                break;
-            }
-            let chunk = self.split_chunk(now, payload_length);
+        let peer_window = if self.flight_length == 0 { usize::MAX } else { self.peer_window };
+        let allowance =
+            self.window.get_length().min(peer_window).saturating_sub(self.flight_length);
+        let max_length = MAX_PACKET_LENGTH.min(packet.len() + allowance / 4 * 4);
+        self.write_lost_chunks(packet, max_length);
+        // Like Chromium, this fills the rest of the window even with a very short chunk.
+        while let Some(message) = self.unsent.front()
+            && let room @ 1.. = max_length.saturating_sub(packet.len() + DATA_HEADER_LENGTH)
+        {
+            let chunk = self.split_chunk(now, room.min(message.len()));
             self.outstanding.push_back(chunk);
             self.write_chunk(self.outstanding.len() - 1, packet);
         }
         self.start_timer(now);
     }
 
-    fn is_window_open(&self, chunk_length: usize) -> bool {
-        self.flight_length == 0
-            || self.flight_length + chunk_length <= self.window.get_length().min(self.peer_window)
+    /// Writes, in order, each lost chunk that keeps `packet` within `max_length`.
+    fn write_lost_chunks(&mut self, packet: &mut Vec<u8>, max_length: usize) {
+        let mut next_tsn = self.first_tsn;
+        while packet.len() + DATA_HEADER_LENGTH < max_length
+            && let Some(&tsn) = self.lost_tsns.range(next_tsn..).next()
+        {
+            next_tsn = tsn + 1;
+            let index = (tsn - self.first_tsn) as usize;
+            let chunk = &mut self.outstanding[index];
+            if packet.len() + get_chunk_length(chunk.payload.len()) <= max_length {
+                chunk.send_time = None;
+                self.lost_tsns.remove(&tsn);
+                self.write_chunk(index, packet);
+            }
+        }
+    }
+
+    pub(super) fn is_fast_retransmit_due(&self) -> bool {
+        self.is_fast_retransmit_due
     }
 
     fn split_chunk(&mut self, now: Timestamp, payload_length: usize) -> Chunk {

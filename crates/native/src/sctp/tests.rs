@@ -16,6 +16,8 @@ const RTT: Duration = Duration::from_millis(40);
 /// 50 Mbit/s.
 const BYTE_DURATION: Duration = Duration::from_nanos(160);
 
+const BUFFER_DURATION: Duration = Duration::from_millis(50);
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Stack {
     Native,
@@ -145,6 +147,9 @@ impl Simulation {
     fn send_packets(&mut self, index: usize) {
         while let Some(packet) = self.endpoints[index].poll_packet(self.now) {
             let idle_time = &mut self.idle_times[index];
+            if *idle_time - self.now > BUFFER_DURATION {
+                continue;
+            }
             *idle_time = self.now.max(*idle_time) + BYTE_DURATION * packet.len() as u32;
             let is_on_time =
                 !self.rng.random_bool(self.faults.loss_ratio + self.faults.disorder_ratio);
@@ -221,16 +226,25 @@ fn measure_mean_times(stack: Stack, length: usize, loss_ratio: f64, seed_count: 
 
 #[test]
 fn delivery_times_match_the_reference() {
-    let cases =
-        [(1, 0.0), (32, 0.0), (64, 0.0), (200, 0.0), (1024, 0.0), (300, 0.005), (200, 0.02)];
+    let cases = [
+        (1, 0.0),
+        (32, 0.0),
+        (64, 0.0),
+        (200, 0.0),
+        (1024, 0.0),
+        (4096, 0.0),
+        (300, 0.005),
+        (200, 0.02),
+    ];
     for (length_kib, loss_ratio) in cases {
-        let seed_count = if loss_ratio == 0.0 { 1 } else { 100 };
+        // With loss, the two stacks draw different random numbers once their packets differ.
+        let (seed_count, tolerance) = if loss_ratio == 0.0 { (1, 0.01) } else { (100, 0.05) };
         let [actual, expected] = [Stack::Native, Stack::Reference]
             .map(|stack| measure_mean_times(stack, length_kib * 1024, loss_ratio, seed_count));
         println!("{length_kib} KiB, loss {loss_ratio}: {actual:.0?} ms, dcsctp {expected:.0?} ms");
         for (actual, expected) in actual.into_iter().zip(expected) {
             assert!(
-                (actual / expected - 1.0).abs() < 0.1,
+                (actual / expected - 1.0).abs() < tolerance,
                 "expected {expected} ms, actual {actual}"
             );
         }
