@@ -96,7 +96,9 @@ export class Playback {
     const stream = this.#getStreamOfChapter(chapterIndex);
     const isBuffered = stream !== undefined && this.#isBuffered(timeS);
     if (stream !== undefined && this.#hasPosition()) {
-      if (!isBuffered) {
+      if (isBuffered) {
+        stream.cancelSeek();
+      } else {
         stream.fetchSeekTarget(timeS);
       }
       this.#video.currentTime = timeS;

@@ -127,6 +127,10 @@ export class Stream {
     });
   }
 
+  cancelSeek(): void {
+    void this.#options.viewer.cancelSeek();
+  }
+
   prepareSeek(timeS: number): void {
     void this.#options.viewer.prepare(timeS, this.#listNextTracks());
   }
@@ -142,6 +146,7 @@ export class Stream {
 
   destroy(): void {
     this.#hls.destroy();
+    this.cancelSeek();
   }
 
   #setLoadError(loader: object, error: Error | undefined): void {

@@ -124,6 +124,22 @@ test("a burst of seeks ends at the last target", async () => {
   assert.ok((await getTime(page)) > 105);
 });
 
+test("hovering over the chapter bar contacts the holders and transfers nothing", async () => {
+  const page = await startWatching(context, url);
+  await page.keyboard.press("k");
+  await page.waitForFunction(() => document.querySelector("video").buffered.end(0) >= 30);
+  await sleep(2000);
+  const before = await getReceivedBytes(page);
+  await page.getByRole("slider", { name: "Position" }).hover();
+  assert.match(await page.locator("#tooltip").innerText(), /^(0:59|1:00) · Two$/);
+  await waitUntil(
+    "a router names the holders",
+    async () => (await getReceivedBytes(page)).WebSocket > before.WebSocket + 400,
+  );
+  await sleep(500);
+  assert.ok((await getReceivedBytes(page)).RTCDataChannel < before.RTCDataChannel + 16_384);
+});
+
 test("a browser that cannot transfer data channels forwards them", async () => {
   const page = await context.newPage();
   await page.addInitScript(disableChannelTransfer);

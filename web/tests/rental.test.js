@@ -197,6 +197,9 @@ test("markup in a title stays text, and the policy blocks inline scripts", async
   assert.equal(await page.locator("img").count(), 0);
 
   const probeContext = await launchProfile(cluster, "policy");
+  const listing = await openPage(probeContext, `${cluster.urls.storefront}?title=${titleId}`);
+  await listing.getByRole("heading", { name: NAME }).waitFor();
+  assert.equal(await listing.locator('img[src="x"]').count(), 0);
   for (const url of [getPlayerUrl(), ...Object.values(cluster.urls)]) {
     const probe = await probeContext.newPage();
     const policy = (await probe.goto(url)).headers()["content-security-policy"];

@@ -96,18 +96,24 @@ impl Viewer {
     ) -> Result<Option<Ts<SeekReport>>, JsError> {
         let title = self.get_title()?;
         let chunks = list_chunks(&title, time_s, &tracks)?;
-        let is_reusable = |seek: &Seek| seek.chunks == chunks && seek.read.result.peek().is_none();
-        let read = match self.latest_seek.take() {
-            Some(seek) if is_reusable(&seek) => seek.read,
-            abandoned => {
-                abandoned.inspect(|seek| self.client.cancel_read(seek.read.id));
-                self.client.start_read(title.get_header().get_root(), &chunks, ReadMode::Seek)
-            }
-        };
+        let is_reusable = |seek: &&Seek| seek.chunks == chunks && seek.read.result.peek().is_none();
+        let pending =
+            self.latest_seek.borrow().as_ref().filter(is_reusable).map(|seek| seek.read.clone());
+        let read = pending.unwrap_or_else(|| {
+            self.cancel_seek();
+            self.client.start_read(title.get_header().get_root(), &chunks, ReadMode::Seek)
+        });
         self.latest_seek.replace(Some(Seek { chunks, read: read.clone() }));
         match read.result.await {
             Ok(Ok((_, report))) => Ok(Some(SeekReport::from(report).into_ts()?)),
             _ => Ok(None),
+        }
+    }
+
+    #[wasm_bindgen(js_name = cancelSeek)]
+    pub fn cancel_seek(&self) {
+        if let Some(seek) = self.latest_seek.take() {
+            self.client.cancel_read(seek.read.id);
         }
     }
 
