@@ -13,10 +13,11 @@ use std::{
 use blindcast_format::TitleId;
 use blindcast_keys::Link;
 use blindcast_publisher::{ClientConfig, fetch_title};
+use rustix::process::Signal;
 use serde_json::Value;
 use support::{
     CANARY, ChildGuard, Cluster, create_command, create_subtitles, hash_frames, list_streams,
-    run_program,
+    run_program, wait_until,
 };
 
 /// Starts `blindcast play` and returns it with its URL.
@@ -95,6 +96,10 @@ fn chapter_and_subtitle_links_open_exactly_their_part() {
         "not grant",
     );
 
+    let outer_link = cluster.grant_link(&upload.title_id, &["--chapter=1", "--chapter=3"]);
+    let outer_frames = [film.get_frames(0, 8), film.get_frames(16, 24)].concat();
+    assert_eq!(hash_frames("", &cluster.download_link(&outer_link, "outer.mkv")), outer_frames);
+
     // The links hold these keys and no others, whatever routers and commands refuse.
     let config = ClientConfig::load(Some(&cluster.get_config_path())).unwrap();
     let issuer = fetch_title(&config, upload.title_id.parse::<TitleId>().unwrap()).unwrap();
@@ -147,9 +152,18 @@ fn failures_name_their_cause_and_leave_no_file() {
         cluster.assert_failure(arguments, expected);
     }
     assert_eq!(cluster.run_command(&["list"])["titles"].as_array().unwrap().len(), 1);
+
+    cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::STOP));
+    let mut command = cluster.create_command(&["download", link, "-o", "out/kept.mp4"]);
+    let download = ChildGuard(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    let count_outputs = || fs::read_dir(cluster.get_path("out")).unwrap().count();
+    wait_until("the download has a temporary file", || count_outputs() == 2);
+    drop(download);
+    cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::CONT));
+
     cluster.run_command(&["delete", &upload.title_id]);
     cluster.assert_failure(&["download", link, "-o", "out/kept.mp4"], "not in the catalog");
-    assert_eq!(fs::read_dir(cluster.get_path("out")).unwrap().count(), 1);
+    assert_eq!(count_outputs(), 1);
     assert_eq!(fs::read_to_string(cluster.get_path("out/kept.mp4")).unwrap(), "earlier");
 }
 

@@ -1,6 +1,11 @@
 //! What a source's headers declare, according to ffprobe.
 
-use std::{collections::BTreeMap, fs::File, io, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{self, Read},
+    path::Path,
+};
 
 use serde::Deserialize;
 
@@ -127,7 +132,10 @@ impl Probe {
         if !metadata.is_file() {
             return Err(unreadable(io::Error::other("not a regular file")));
         }
-        File::open(path).map_err(unreadable)?;
+        let mut prefix = Vec::new();
+        File::open(path)
+            .and_then(|file| file.take(8).read_to_end(&mut prefix))
+            .map_err(unreadable)?;
         let not_media =
             |cause: &str| MediaError::NotMedia { path: path.into(), cause: cause.into() };
         if metadata.len() == 0 {
@@ -142,7 +150,7 @@ impl Probe {
                 serde_json::from_slice(&json).map_err(|error| not_media(&error.to_string()))
             }
             Err(MediaError::ProgramFailed { diagnostics, .. }) => {
-                Err(if diagnostics.contains("moov atom not found") {
+                Err(if prefix.ends_with(b"ftyp") && diagnostics.contains("moov atom not found") {
                     let cause = "its MP4 index (moov atom) is missing".into();
                     MediaError::Truncated { path: path.into(), cause }
                 } else if diagnostics.contains("not on whitelist") {

@@ -15,6 +15,14 @@ fn list_durations_ms(film: &PackagedFilm) -> Vec<u32> {
     film.metadata.timeline.clone().into()
 }
 
+/// Sets the display matrix of an MP4. ffmpeg's option for this differs between versions.
+fn rotate_first_track(mut bytes: Vec<u8>) -> Vec<u8> {
+    let matrix_offset = bytes.windows(4).position(|name| name == b"tkhd").unwrap() + 44;
+    let quarter_turn = [0, 1 << 16, 0, -1 << 16, 0].map(i32::to_be_bytes);
+    bytes[matrix_offset..][..20].copy_from_slice(quarter_turn.as_flattened());
+    bytes
+}
+
 #[test]
 fn copies_playable_streams_with_identical_frames() {
     let workspace = Workspace::new();
@@ -45,7 +53,8 @@ fn copies_playable_streams_with_identical_frames() {
 #[test]
 fn encodes_other_video_and_says_why() {
     let workspace = Workspace::new();
-    workspace.generate_source("plain.mp4", &format!("{VIDEO} {AUDIO} {H264}"));
+    let plain = workspace.generate_source("plain.mp4", &format!("{VIDEO} {AUDIO} {H264}"));
+    workspace.write_file("rotated.mp4", rotate_first_track(std::fs::read(plain).unwrap()));
     let hevc = "-c:v libx265 -preset ultrafast -x265-params log-level=none";
     let hdr =
         "-pix_fmt yuv420p10le -color_trc smpte2084 -color_primaries bt2020 -colorspace bt2020nc";
@@ -63,13 +72,7 @@ fn encodes_other_video_and_says_why() {
             175,
         ),
         ("b.mp4", format!("{VIDEO} -pix_fmt yuv444p"), "yuv444p", (160, 90), 175),
-        (
-            "c.mp4",
-            "-i plain.mp4 -an -c copy -metadata:s:v rotate=90".into(),
-            "rotated",
-            (90, 160),
-            175,
-        ),
+        ("c.mp4", "-i rotated.mp4 -an -c copy".into(), "rotated", (90, 160), 175),
         ("d.mp4", "-ss 1 -i plain.mp4 -an -c copy".into(), "edit list", (160, 90), 150),
         ("e.mp4", format!("{VIDEO} -s 160x96 -flags +ildct"), "interlaced", (160, 96), 175),
         ("f.mp4", still.into(), "takes 13.0 s", (160, 90), 130),
