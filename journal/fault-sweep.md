@@ -1,0 +1,45 @@
+# Randomized fault simulations
+
+## Design
+
+Each seed makes an ordinary scenario file, so a failure replays with `blindcast sim` and can be edited by hand. Uniformly random
+faults would rarely meet the narrow races, so a seed picks one of eight themes, each aimed at a race, and adds random router
+faults, churn and seeks. The report counts the seeds in which the rare events really happened. That count exposed the first
+weak spot: only 54 of 1,000 seeds deleted a surplus replica, because the "nearly full" clusters were half empty. With tighter
+quotas 250 do.
+
+Bytes are real, so P3 and P5 are checked on ciphertext and keys. Scanning every message for every key with Aho-Corasick took 56%
+of the run time. Looking up one word in 16 bytes finds any secret of 24 bytes or more, and a seed went from about 1.5 s of CPU time to 0.6 s.
+
+## What it found
+
+| Symptom | Seeds | Cause | Fix |
+| --- | --- | --- | --- |
+| Seeks of just over 4 s | 9 of 256 | A unit was outstanding on three channels to departed holders, which is the limit of duplicates, so nothing hedged it until the stall timeout. | Silent paths do not count toward the limit. |
+| Seeks of 2 to 4 s, and errors, when most routers went silent | 20 of 256 | Holders that lost both routers needed up to 11 s to notice. | Faster detection of a silent gateway. |
+| The same, with one live router of six | 2 of 400 | The delay between connection attempts grew quadratically. | A further router every 200 ms. |
+| An upload never ended, and a pack stayed at 2 replicas for good | 2 of 1,000 | Two routers coordinated one pack while their views differed. The gateway answered only the later one, and the other waited forever. | The displaced coordinator gets an answer. |
+| Seeks of 4 to 8 s | 2 of 1,000 | A tab left silently and returned through other routers. Its old standby router still had the dead session, and preferred it. | A session that the address does not name comes last. |
+
+No seed ever broke P1, P2, P3 or P5.
+
+## Wrong guesses
+
+- I blamed the first row on refused relay paths that were never retried. The reader's own account (all bytes direct, one path, first
+  slice early) contradicted that.
+- I took the second row for a limit of the design, and made the sweep count those seeks (355 of 210,384) without failing. That was
+  reverted within minutes, and the cause turned out to be fixable.
+- One seed ended with packs at 2 replicas because it had drawn so many discarding tabs that the catalog filled 99% of the others.
+  There the scenario was wrong. Quotas are now sized by the tabs that keep replicas, at the same mean fill, and the checker excuses
+  missing replicas only if they exceed the quota.
+- I took a clean rerun of the failing seeds for a clean system. Any change reshuffles every seed, and seeds 1,000 to 1,999, which
+  had guided no fix, then showed 6 more with a late seek. Fixes have to be judged on seeds that they have not seen.
+
+## Seeded bugs
+
+A Cargo feature or a `cfg` flag would leave the three bugs in the product's source. A script that edits a copy leaves nothing, at
+the price of a rebuild per bug, and fails if the text that it replaces has changed.
+
+Two of the bugs needed a provocation before anything could notice them. Skipping the proof is harmless among honest routers, so
+scenarios got `wrong_proof_ratio`. Deleting without a challenge is harmless unless two holders of one pack lie at that moment, so a
+dedicated history arranges that.

@@ -1,0 +1,37 @@
+# The simulator's engine
+
+## Problem
+
+`navalia.toml` is about 2 billion signals through the real state machines, at several microseconds each. One thread would need
+hours, and the limit is 30 minutes. A failure must replay from its seed on any machine.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| A simplified repair model at full scale | A second implementation of the policy, which would test itself. |
+| Optimistic execution with rollback | The state machines cannot be cloned cheaply. |
+| One barrier per minimum latency | Routers are 1 ms apart, so 3.7 million barriers for all threads. |
+| All routers on one thread, a barrier per 10 ms | Routers are about 30% of the work, which caps the speed-up near 3. |
+| **A clock per shard, a lookahead per pair of shards** | Router threads follow each other within 1 ms, and everything else within half the shortest round trip of a peer. |
+
+Only the last was built. Signals are ordered by time, sender and the sender's count, and every host has its own random generator,
+so the report is identical for any thread count; a test compares 1, 2 and 6 threads. Raft is one actor that also injects router
+faults, because "pause the leader" would otherwise need global state.
+
+## What cost time
+
+- **The final read.** It first covered 20,000 packs, which at 16 MiB is 320 GB of small reads, and took half of a 1/40-scale run.
+  It now stops at 10 GB of modeled titles; the stores' own record decides loss for the rest.
+- **Waiting by yielding.** On a machine with a load of 120, threads that called `sched_yield` got a fifth of a core each, and the
+  warm-up had not ended after 200 s. They now spin for about a millisecond and then sleep. I have no clean comparison of the two, and
+  neither works well without free cores: shards advance in lockstep, so one preempted thread stops all.
+- **Cache misses.** The profile is flat: the largest entry is the event heap at 6%, and the rest is first touches of a tab's maps.
+  Transparent huge pages for the heap gained 1% in one paired run and 8% in another, and were left out.
+- **Real bytes.** Every replica of an uploaded pack is a fresh buffer. Stores share one verified copy per pack ID instead, which keeps
+  6 GB of uploads from becoming 18.
+
+## A wrong guess
+
+I expected a scaled-down `navalia.toml` to stand in for the full one. It does for seeks. For durability it does not: at 1,000 tabs
+the Poisson noise of the population (3%) exceeds the cluster's free margin, and repair runs out of space by chance.
