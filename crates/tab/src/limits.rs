@@ -100,11 +100,14 @@ impl Tab {
 
     pub(crate) fn send_padding(&mut self, length: u32) {
         let Some(gateway) = self.gateway else { return };
+        if self.limits.upload_bytes_per_s.is_none() {
+            // Until the result arrives, other transfers would share the uplink with the burst.
+            self.set_egress_rate(1);
+        }
         let bytes = Bytes::from_static(
             &PADDING[..PADDING.len().min((length / PADDING_MESSAGE_COUNT) as usize)],
         );
         for _ in 0..PADDING_MESSAGE_COUNT {
-            // This priority is not paced, and displaces repair, so the burst gets the whole uplink.
             self.endpoint.send_to_router(
                 gateway,
                 Priority::Seek,

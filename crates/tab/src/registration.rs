@@ -35,6 +35,8 @@ impl Tab {
     }
 
     pub(crate) fn register(&mut self, now: Timestamp) {
+        // An unfinished measurement has suspended playback and repair.
+        self.apply_rates();
         // The clock orders the registrations of successive processes on one store.
         self.registration_counter = self.registration_counter.saturating_add(1).max(now.0);
         let (status, mut serials) = (self.get_status(), self.inventory.list_serials());

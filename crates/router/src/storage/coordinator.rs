@@ -46,6 +46,14 @@ const MAX_LEADING_ATTEMPT_COUNT: u8 = 3;
 /// Tasks per tick that find no space, or that need a stripe from the catalog.
 const COSTLY_TASKS_PER_TICK: u32 = 64;
 
+/// Packs of a scan per tick. With an empty directory every pack needs a task, and creating
+/// millions in one step outlasts the router timeout, which starts another scan on every router.
+const EVALUATIONS_PER_TICK: usize = 16_384;
+
+/// Period at which placements that were in progress a period ago are sent again. That recovers
+/// from a lost request or outcome, and gives a slow copy the current sources.
+const RESEND_INTERVAL: Duration = Duration::from_secs(20);
+
 /// Wait of a third replica from which the backlog is deep, so that weak pairs go first. Packs then
 /// lose their second replica while they wait, and the last one must be quick to copy.
 const DEEP_BACKLOG_WAIT: Duration = Duration::from_secs(60);
@@ -85,6 +93,11 @@ pub(super) struct Coordinator {
     /// An entry is valid only while its task's stage names its queue.
     queues: [VecDeque<(PackSerial, Timestamp)>; 5],
     slow_threshold_kbit_s: u32,
+    /// Placements that were in progress at `last_resend`.
+    earlier_placements: Vec<(PackSerial, RouterId)>,
+    last_resend: Timestamp,
+    /// Packs that the last scan found and that may have no task yet.
+    unevaluated: VecDeque<PackSerial>,
     delayed: DeadlineQueue<PackSerial>,
     uploaders: FxHashMap<PackSerial, Vec<(Source, Timestamp)>>,
     /// Packs that had more than three counted holders when they last changed.
@@ -122,9 +135,18 @@ impl Coordinator {
         let packs = scope.directory.get_packs().list_live().filter(|(serial, entry)| {
             entry.get_replica_count() != REPLICA_COUNT && self.partitions.is_own(*serial)
         });
-        let serials: Vec<_> =
+        self.unevaluated =
             packs.map(|(serial, _)| serial).chain(self.tasks.keys().copied()).collect();
-        serials.into_iter().for_each(|serial| self.evaluate(scope, serial));
+        self.evaluate_batch(scope);
+    }
+
+    fn evaluate_batch(&mut self, scope: &mut Scope) {
+        for _ in 0..EVALUATIONS_PER_TICK {
+            let Some(serial) = self.unevaluated.pop_front() else {
+                return self.unevaluated.shrink_to_fit();
+            };
+            self.evaluate(scope, serial);
+        }
     }
 
     /// Queues again the tasks whose gateway `is_failed` accepts.
@@ -238,6 +260,12 @@ impl Coordinator {
         self.allows_repair = allows_repair;
         self.is_space_reserved = capacity.is_space_reserved;
         self.costly_task_budget = COSTLY_TASKS_PER_TICK;
+        if allows_repair {
+            self.evaluate_batch(scope);
+        }
+        if scope.now - self.last_resend >= RESEND_INTERVAL {
+            self.resend_placements(scope);
+        }
         self.scheduler.refill_credits(scope);
         self.uploaders.retain(|_, uploaders| {
             uploaders.retain(|(_, expiry)| *expiry > scope.now);
@@ -361,6 +389,21 @@ impl Coordinator {
         if let Some(placement) = self.create_placement(scope, serial) {
             scope.send_request(gateway, RouterRequest::Place(placement));
         }
+    }
+
+    fn resend_placements(&mut self, scope: &mut Scope) {
+        for (serial, gateway) in std::mem::take(&mut self.earlier_placements) {
+            if self.tasks.get(&serial).is_some_and(|task| task.stage == Stage::Dispatched(gateway))
+            {
+                self.send_placement(scope, serial, gateway);
+            }
+        }
+        let get_placement = |(serial, task): (&PackSerial, &Task)| match task.stage {
+            Stage::Dispatched(gateway) => Some((*serial, gateway)),
+            Stage::Delayed(_) | Stage::Queued(_) => None,
+        };
+        self.earlier_placements = self.tasks.iter().filter_map(get_placement).collect();
+        self.last_resend = scope.now;
     }
 
     fn delay_task(&mut self, serial: PackSerial, deadline: Timestamp) {

@@ -35,6 +35,9 @@ const TAB_START_WINDOW: std::ops::Range<Duration> = Duration::from_secs(1)..Dura
 /// Time for the initial tabs to register and to be measured.
 const WARM_UP_DURATION: Duration = Duration::from_secs(25);
 
+/// The same per tab of one gateway, which measures a limited number at once.
+const WARM_UP_DURATION_PER_TAB: Duration = Duration::from_millis(75);
+
 /// A load's viewers connect in the first half of this time before the load starts.
 const VIEWER_LEAD: Duration = Duration::from_secs(20);
 
@@ -96,7 +99,8 @@ impl<'a> Run<'a> {
         if options.has_real_bytes {
             run.scan_traffic();
         }
-        run.advance(START_TIME + WARM_UP_DURATION);
+        let tabs_per_router = (scenario.tabs.count / scenario.routers.count) as u32;
+        run.advance(START_TIME + WARM_UP_DURATION.max(WARM_UP_DURATION_PER_TAB * tabs_per_router));
         run.record(EventKind::RevisionSaved { packs: preload.packs });
         if options.has_real_bytes {
             run.upload_catalog()?;

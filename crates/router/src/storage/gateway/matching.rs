@@ -59,7 +59,7 @@ impl Gateway {
         if self.update_order(scope, coordinator, &placement) {
             return;
         }
-        self.dequeue_placement(serial);
+        self.dequeue_placement(scope, serial, Some(coordinator));
         let mut holders = HolderSet::default();
         scope
             .directory
@@ -78,7 +78,7 @@ impl Gateway {
     }
 
     pub(in crate::storage) fn cancel_placement(&mut self, scope: &mut Scope, serial: PackSerial) {
-        self.dequeue_placement(serial);
+        self.dequeue_placement(scope, serial, None);
         self.cancel_order(scope, serial);
     }
 
@@ -115,9 +115,19 @@ impl Gateway {
         }
     }
 
-    fn dequeue_placement(&mut self, serial: PackSerial) {
+    /// Returns the placement to its coordinator, unless that is `successor`, which replaces it.
+    fn dequeue_placement(
+        &mut self,
+        scope: &mut Scope,
+        serial: PackSerial,
+        successor: Option<RouterId>,
+    ) {
         for queue in &mut self.queues {
-            queue.retain(|queued| queued.placement.pack.serial != serial);
+            let position = queue.iter().position(|queued| queued.placement.pack.serial == serial);
+            let queued = position.and_then(|position| queue.remove(position));
+            if let Some(queued) = queued.filter(|queued| Some(queued.coordinator) != successor) {
+                queued.reject(scope, PlacementOutcome::Busy);
+            }
         }
     }
 

@@ -127,7 +127,15 @@ impl Gateway {
             return false;
         };
         for order in tab.orders.iter_mut().filter(|order| order.pack.serial == serial) {
-            order.coordinator = Some(coordinator);
+            // Two routers may coordinate a pack while their views differ. Each needs an outcome.
+            if let Some(earlier) =
+                order.coordinator.replace(coordinator).filter(|earlier| *earlier != coordinator)
+            {
+                scope.send_request(
+                    earlier,
+                    RouterRequest::Placed { serial, outcome: PlacementOutcome::Busy },
+                );
+            }
             let is_copy = matches!(placement.method, PlacementMethod::Copy { .. });
             if is_copy
                 && !order.is_written
