@@ -203,7 +203,13 @@ impl Sessions {
             && let Some((router, hello_at)) = self.attempts[index].hello
         {
             let Attempt { url, .. } = self.attempts.remove(index);
-            while let Some(overdue) = self.sessions.iter().find(|session| session.is_overdue) {
+            // A router that sends but does not receive is never silent, yet answers no ping.
+            let is_full = self.sessions.len() == SESSION_COUNT;
+            while let Some(overdue) = self
+                .sessions
+                .iter()
+                .find(|session| session.is_overdue || (is_full && session.pinged_at.is_some()))
+            {
                 self.close(now, overdue.link, "ping timed out", outbox);
             }
             if self.sessions.len() == SESSION_COUNT

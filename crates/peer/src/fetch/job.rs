@@ -52,6 +52,9 @@ const BULK_POLICY: Policy = Policy {
 /// Delay before the next request to a server that replied `Busy`.
 const BUSY_DELAY: Duration = Duration::from_millis(150);
 
+/// Delay before a viewer asks a relay again that refused for another reason.
+const RELAY_RETRY_DELAY: Duration = Duration::from_millis(400);
+
 /// A peer that sent nothing for this long while other paths completed the fetch is reported: a
 /// holder during a seek, and any peer during playback, which allows for a cache's own fill.
 const SUSPICIOUS_SEEK_SILENCE: Duration = Duration::from_millis(300);
@@ -202,6 +205,15 @@ impl Job {
                 state.paused_until = now + BUSY_DELAY;
                 return state.queue.clear();
             }
+            // During a failover, a router may see the holder or the viewer's ticket a moment later.
+            RefusalReason::Missing | RefusalReason::Denied
+                if self.is_interactive
+                    && state.path.is_through_router
+                    && state.path.origin != ReadOrigin::Upstream =>
+            {
+                state.paused_until = now + RELAY_RETRY_DELAY;
+                return state.queue.clear();
+            }
             RefusalReason::Missing if state.path.origin == ReadOrigin::Store => {
                 Some(SourceFault::Missing)
             }
@@ -285,9 +297,10 @@ impl Job {
         if self.tick_at <= now {
             self.tick_at = now + policy.timing.tick_interval;
         }
-        self.send_requests(now, &policy.timing, downlink, outbox);
+
         let has_path = self.has_path();
         let is_idle = now - self.progress_at.max(self.starved_at) >= policy.starvation_interval;
+        self.send_requests(now, &policy.timing, is_idle, downlink, outbox);
         if is_idle || (!has_path && !self.is_pathless) {
             self.starved_at = now;
             events.push_back(FetchEvent::Starved {
@@ -302,6 +315,7 @@ impl Job {
         &mut self,
         now: Timestamp,
         timing: &Timing,
+        is_starved: bool,
         downlink: &mut Downlink,
         outbox: &mut Outbox,
     ) {
@@ -309,6 +323,18 @@ impl Job {
         let shared_downlink =
             (self.is_interactive && has_channel && self.paths.len() > 1).then_some(&*downlink);
         let mut requests = plan_requests(now, &self.units, &self.paths, timing, shared_downlink);
+        if is_starved && self.is_interactive {
+            // Predictions prefer each untried path in turn, so with many dead ones they never
+            // return to a path that works.
+            let proven = self.paths.iter().enumerate().filter(|(_, state)| {
+                !state.is_failed && state.delivered_bytes > 0 && state.queue.is_empty()
+            });
+            if let Some((path_index, _)) = proven.max_by_key(|(_, state)| state.progress_at) {
+                requests.retain(|(index, _)| *index != path_index);
+                let missing = (0..).zip(&self.units).filter(|(_, unit)| unit.missing_mask != 0);
+                requests.extend(missing.map(|(unit_index, _)| (path_index, unit_index)));
+            }
+        }
         if !self.is_interactive {
             let admitted_count = requests
                 .iter()

@@ -11,6 +11,10 @@ use blindcast_protocol::Timestamp;
 /// Bytes that the router may send for each byte that its viewers request.
 const EGRESS_SHARE: f64 = 0.07;
 
+/// Credit accrues at no more than this share of the uplink. In a premiere the demand is many times
+/// the uplink, and hedges would otherwise keep a queue there.
+const MAX_UPLINK_SHARE: f64 = 0.25;
+
 /// The credit is limited to this much egress, which averages over many seeks.
 const MAX_CREDIT_DURATION: Duration = Duration::from_secs(2);
 
@@ -19,7 +23,8 @@ const MIN_DEADLINE: Duration = Duration::from_millis(420);
 const DEADLINE_RANGE: Duration = Duration::from_millis(200);
 
 /// A queue at the router makes a relay slower, and delays the viewers that have no other path.
-const MAX_BACKLOG: Duration = Duration::from_millis(500);
+const BACKLOG_WEIGHT: u32 = 2;
+const MAX_BACKLOG: Duration = Duration::from_millis(200);
 
 pub(super) struct EgressBudget {
     uplink_bytes_per_s: f64,
@@ -27,6 +32,8 @@ pub(super) struct EgressBudget {
     credit: f64,
     /// When the uplink will have sent the bytes so far.
     busy_until: Timestamp,
+    /// When the credit so far would have accrued at the highest rate.
+    earned_until: Timestamp,
 }
 
 impl EgressBudget {
@@ -35,6 +42,7 @@ impl EgressBudget {
             uplink_bytes_per_s: uplink_bytes_per_s as f64,
             credit: 0.5,
             busy_until: Timestamp::default(),
+            earned_until: Timestamp::default(),
         }
     }
 
@@ -43,8 +51,15 @@ impl EgressBudget {
         self.credit = (self.credit + byte_count / max_credit_bytes).clamp(0.0, 1.0);
     }
 
-    pub(super) fn record_demand(&mut self, byte_count: u64) {
-        self.add_credit(EGRESS_SHARE * byte_count as f64);
+    pub(super) fn record_demand(&mut self, now: Timestamp, byte_count: u64) {
+        let earned_bytes = EGRESS_SHARE * byte_count as f64;
+        if self.earned_until - now < MAX_BACKLOG {
+            self.earned_until = self.earned_until.max(now)
+                + Duration::from_secs_f64(
+                    earned_bytes / (MAX_UPLINK_SHARE * self.uplink_bytes_per_s),
+                );
+            self.add_credit(earned_bytes);
+        }
     }
 
     pub(super) fn record_egress(&mut self, now: Timestamp, byte_count: usize) {
@@ -55,6 +70,8 @@ impl EgressBudget {
 
     /// Returns the time from the start of a seek after which its bytes may be relayed.
     pub(super) fn get_seek_deadline(&self, now: Timestamp) -> Duration {
-        MIN_DEADLINE + DEADLINE_RANGE.mul_f64(1.0 - self.credit) + (self.busy_until - now)
+        MIN_DEADLINE
+            + DEADLINE_RANGE.mul_f64(1.0 - self.credit)
+            + BACKLOG_WEIGHT * (self.busy_until - now)
     }
 }

@@ -112,7 +112,7 @@ impl Delivery {
                 + self.lanes.get_fill_backlog(context.now),
         };
         if locate.mode != ReadMode::Prepare {
-            self.relay.budget.record_demand(count_bytes(&located.chunks));
+            self.relay.budget.record_demand(context.now, count_bytes(&located.chunks));
         }
         if !locate.lanes.is_empty() {
             self.assign_lanes(context, (link, peer), locate, &revision, &spans, &mut located);
@@ -170,7 +170,10 @@ impl Delivery {
             if let Some(assignment) =
                 assignment.filter(|assignment| assignment.is_new && locate.mode == ReadMode::Seek)
             {
-                send_prefetch(context, &assignment.source, pack, units);
+                send_prefetch(context, &assignment.source, pack, &units, Priority::Seek);
+            }
+            if let Some(spare) = assignment.and_then(|assignment| assignment.spare) {
+                send_prefetch(context, &spare, pack, &units, Priority::Playback);
             }
         }
     }
@@ -262,22 +265,18 @@ fn estimate_bytes_per_s(revision: &Revision) -> u64 {
     (byte_count * 1000).checked_div(end_ms).unwrap_or(0)
 }
 
-/// Has a cache fill its lane while the viewer's handshake runs.
+/// Has a cache fill its lane before the viewer's handshake ends.
 fn send_prefetch(
     context: &mut Context,
     cache: &Source,
     pack: PackRef,
-    mut slices: Vec<BlockRange>,
+    units: &[BlockRange],
+    priority: Priority,
 ) {
     let Some(link) = context.network.get_peer_link(cache.get_id()) else { return };
-    slices.truncate((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize);
-    let read = Read {
-        request: RequestId(0),
-        pack,
-        slices,
-        priority: Priority::Seek,
-        origin: ReadOrigin::Upstream,
-    };
+    let slices =
+        units.iter().copied().take((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize).collect();
+    let read = Read { request: RequestId(0), pack, slices, priority, origin: ReadOrigin::Upstream };
     context.network.send_control(link, TransferMessage::Prefetch(Box::new(read)));
 }
 
