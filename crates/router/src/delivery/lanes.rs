@@ -24,14 +24,9 @@ const MAX_VIEWER_COUNT: usize = 48;
 /// drops packets, and a seek waits for a retransmission timeout.
 const UPLINK_SHARE: f64 = 0.35;
 
-/// A lane gets a spare cache when none is below this load. The spare is filled by another cache
-/// before viewers need it, so a burst of viewers does not wait for the router's uplink.
-const LIGHT_LOAD: Load =
-    Load { capacity_share: 0.7, seek_backlog: Duration::MAX, backlog: Duration::from_millis(80) };
-const MIN_SPARE_VIEWER_COUNT: usize = 3;
-
-/// Time for a spare's handshake and fill, less the time of a viewer's own handshake.
-const SPARE_FILL_DELAY: Duration = Duration::from_millis(200);
+/// A cache with more queued seek work, or more work in all, takes no new viewer.
+const MAX_SEEK_BACKLOG: Duration = Duration::from_millis(60);
+const MAX_BACKLOG: Duration = Duration::from_millis(200);
 
 /// A viewer that has not located a chunk for this long no longer counts toward a cache's load.
 const VIEWER_TIMEOUT: Duration = Duration::from_secs(8);
@@ -55,7 +50,6 @@ pub struct HotTitle {
 struct Cache {
     source: Source,
     viewers: Vec<(LinkId, Timestamp)>,
-    recruited_at: Timestamp,
     /// When the cache would finish the seeks that were sent to it, and all reads at its share of the
     /// uplink.
     seeks_until: Timestamp,
@@ -64,26 +58,6 @@ struct Cache {
     reporter: Option<PeerId>,
     /// An earlier cache of the lane, or `None` for the router.
     parent: Option<PeerId>,
-}
-
-/// Limits on the load of a cache.
-#[derive(Clone, Copy)]
-struct Load {
-    /// Share of the most viewers that the cache can serve.
-    capacity_share: f64,
-    seek_backlog: Duration,
-    backlog: Duration,
-}
-
-impl Load {
-    /// The load above which a cache takes no new viewer, raised by `slack`.
-    fn busy(slack: Duration) -> Self {
-        Self {
-            capacity_share: 1.0,
-            seek_backlog: Duration::from_millis(60) + slack,
-            backlog: Duration::from_millis(200) + slack,
-        }
-    }
 }
 
 struct TitleLanes {
@@ -112,8 +86,6 @@ pub(super) struct LaneRequest<'a> {
 pub(super) struct Assignment {
     pub(super) source: Source,
     pub(super) is_new: bool,
-    /// A cache for later viewers, which its parent should fill now.
-    pub(super) spare: Option<Source>,
 }
 
 pub(super) struct Lanes {
@@ -187,16 +159,14 @@ impl Lanes {
                 continue;
             }
             let index = current_index
-                .or_else(|| find_cache(now, caches, request, Load::busy(slack)))
+                .or_else(|| find_cache(now, caches, request, Some(slack)))
                 .or_else(|| {
                     caches.push(self.recruit_cache(context, request, &mut recruits)?);
                     self.fills_until = self.fills_until.max(now)
                         + Duration::from_secs_f64(byte_count / self.uplink_bytes_per_s);
                     Some(caches.len() - 1)
                 });
-            let Some(index) = index.or_else(|| {
-                find_cache(now, caches, request, Load::busy(Duration::from_secs(3600)))
-            }) else {
+            let Some(index) = index.or_else(|| find_cache(now, caches, request, None)) else {
                 is_complete = false;
                 break;
             };
@@ -209,19 +179,9 @@ impl Lanes {
             if request.is_seek {
                 cache.seeks_until = cache.seeks_until.max(now) + duration;
             }
-            let source = cache.source;
-            let is_growing = request.is_seek
-                && caches.iter().map(|cache| cache.viewers.len()).sum::<usize>()
-                    >= MIN_SPARE_VIEWER_COUNT;
-            let needs_spare = is_growing && find_cache(now, caches, request, LIGHT_LOAD).is_none();
-            let spare =
-                needs_spare.then(|| self.recruit_cache(context, request, &mut recruits)).flatten();
-            let spare_source = spare.as_ref().map(|spare| spare.source);
-            caches
-                .extend(spare.map(|spare| Cache { seeks_until: now + SPARE_FILL_DELAY, ..spare }));
-            link_caches(context, caches);
             assignments[lane] =
-                Some(Assignment { source, is_new: current_index.is_none(), spare: spare_source });
+                Some(Assignment { source: cache.source, is_new: current_index.is_none() });
+            link_caches(context, caches);
         }
         self.titles.insert(request.root, title);
         is_complete.then_some(assignments)
@@ -243,7 +203,7 @@ impl Lanes {
         Some(Cache {
             source,
             viewers: Vec::new(),
-            recruited_at: now,
+
             seeks_until: now,
             busy_until: now,
             reporter: None,
@@ -265,7 +225,7 @@ impl Lanes {
         });
     }
 
-    /// Returns enough idle peers for a cache and a spare in each lane, the best one last.
+    /// Returns up to `LANE_COUNT` idle peers, the best one last.
     fn list_recruits(&self, context: &Context, request: &LaneRequest) -> Vec<Source> {
         let candidates =
             context.storage.list_cache_tabs().chain(self.sharers.values().copied()).filter(
@@ -293,7 +253,7 @@ impl Lanes {
             })
             .collect();
         ranked.sort_unstable_by_key(|(rank, _)| *rank);
-        ranked.into_iter().take(2 * LANE_COUNT).rev().map(|(_, source)| source).collect()
+        ranked.into_iter().take(LANE_COUNT).rev().map(|(_, source)| source).collect()
     }
 
     /// Retires the cache `suspect` once two different viewers have reported it.
@@ -317,8 +277,7 @@ impl Lanes {
         for caches in self.titles.values_mut().flat_map(|title| &mut title.lanes) {
             caches.retain_mut(|cache| {
                 cache.viewers.retain(|(_, located_at)| now - *located_at < VIEWER_TIMEOUT);
-                let is_idle =
-                    cache.viewers.is_empty() && now - cache.recruited_at >= VIEWER_TIMEOUT;
+                let is_idle = cache.viewers.is_empty();
                 if is_idle {
                     self.unavailable.remove(&cache.source.get_id());
                 }
@@ -357,12 +316,13 @@ fn link_caches(context: &mut Context, caches: &mut [Cache]) {
     }
 }
 
-/// Returns the least busy cache that is within `limit` with one more viewer.
+/// Returns the least busy cache that has room for the viewer, and whose backlogs exceed their
+/// limits by at most `slack`.
 fn find_cache(
     now: Timestamp,
     caches: &[Cache],
     request: &LaneRequest,
-    limit: Load,
+    slack: Option<Duration>,
 ) -> Option<usize> {
     let lane_bytes_per_s = request.playback_bytes_per_s as f64 / LANE_COUNT as f64;
     let has_room = |cache: &Cache| {
@@ -370,9 +330,11 @@ fn find_cache(
         let capacity = (UPLINK_SHARE * cache.source.get_payload_bytes_per_s() as f64
             / lane_bytes_per_s)
             .min(MAX_VIEWER_COUNT as f64);
-        (cache.viewers.len() + 1) as f64 <= limit.capacity_share * capacity
-            && cache.seeks_until - now <= limit.seek_backlog
-            && cache.busy_until - now <= limit.backlog
+        (cache.viewers.len() + 1) as f64 <= capacity
+            && slack.is_none_or(|slack| {
+                cache.seeks_until - now <= MAX_SEEK_BACKLOG + slack
+                    && cache.busy_until - now <= MAX_BACKLOG + slack
+            })
             && id != request.viewer
             && !request.excluded_peers.contains(&id)
     };

@@ -170,10 +170,7 @@ impl Delivery {
             if let Some(assignment) =
                 assignment.filter(|assignment| assignment.is_new && locate.mode == ReadMode::Seek)
             {
-                send_prefetch(context, &assignment.source, pack, &units, Priority::Seek);
-            }
-            if let Some(spare) = assignment.and_then(|assignment| assignment.spare) {
-                send_prefetch(context, &spare, pack, &units, Priority::Playback);
+                send_prefetch(context, &assignment.source, pack, &units);
             }
         }
     }
@@ -266,17 +263,17 @@ fn estimate_bytes_per_s(revision: &Revision) -> u64 {
 }
 
 /// Has a cache fill its lane before the viewer's handshake ends.
-fn send_prefetch(
-    context: &mut Context,
-    cache: &Source,
-    pack: PackRef,
-    units: &[BlockRange],
-    priority: Priority,
-) {
+fn send_prefetch(context: &mut Context, cache: &Source, pack: PackRef, units: &[BlockRange]) {
     let Some(link) = context.network.get_peer_link(cache.get_id()) else { return };
     let slices =
         units.iter().copied().take((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize).collect();
-    let read = Read { request: RequestId(0), pack, slices, priority, origin: ReadOrigin::Upstream };
+    let read = Read {
+        request: RequestId(0),
+        pack,
+        slices,
+        priority: Priority::Seek,
+        origin: ReadOrigin::Upstream,
+    };
     context.network.send_control(link, TransferMessage::Prefetch(Box::new(read)));
 }
 
