@@ -5,7 +5,6 @@ mod support;
 
 use std::time::Instant;
 
-use blindcast_native::DriverConfig;
 use blindcast_protocol::Priority;
 use clap::Parser;
 use support::{Peer, SLICE_LENGTH, create_request, create_shape};
@@ -31,7 +30,7 @@ struct Arguments {
 async fn transfer(arguments: Arguments, sender_runtime: runtime::Handle) {
     let start_peer = move || {
         let shaped_config = arguments.mbit_s.map(|mbit_s| create_shape(30, mbit_s, 0.0, 0));
-        Peer::start(shaped_config.unwrap_or_else(DriverConfig::default))
+        Peer::start(shaped_config.unwrap_or_default())
     };
     let mut sender = sender_runtime.spawn(async move { start_peer() }).await.unwrap();
     let mut receiver = start_peer();

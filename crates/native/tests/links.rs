@@ -154,6 +154,26 @@ async fn oversized_message_closes_its_link() {
 }
 
 #[tokio::test]
+async fn write_errors_before_the_read_side_ends_only_close_the_link() {
+    let (local, _, mut remote, link) =
+        open_link(LinkKind::WebSocket, DriverConfig::default()).await;
+    remote.handle.set_blocked(true, false);
+    // A silent node drops its sockets without a closing handshake.
+    local.handle.set_silent(true);
+    local.handle.shutdown().await;
+    for _ in 0..10 {
+        remote.send(link, Priority::Control, create_data(1, Bytes::new()));
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        // Each change makes the driver poll the link again.
+        remote.handle.set_silent(true);
+        tokio::task::yield_now().await;
+        remote.handle.set_blocked(true, false);
+    }
+    remote.handle.set_silent(false);
+    remote.expect_closed().await;
+}
+
+#[tokio::test]
 async fn invalid_url_is_named() {
     let mut peer = Peer::start(DriverConfig::default());
     peer.create_link(|link| Output::Connect { link, url: "ftp://127.0.0.1/".to_owned() });

@@ -30,6 +30,8 @@ pub(super) struct FrameStream {
     /// Bytes in `outbound` and in the socket's write buffer.
     unflushed_length: usize,
     is_blocked: bool,
+    /// A sink must not be polled after an error.
+    has_write_failed: bool,
     uplink: Option<Box<TcpFlow>>,
     downlink: Option<Box<TcpFlow>>,
     /// Why the socket ended. It is reported after the frames that the model still delays.
@@ -44,6 +46,7 @@ impl FrameStream {
             outbound: VecDeque::new(),
             unflushed_length: 0,
             is_blocked: false,
+            has_write_failed: false,
             uplink: shaper.map(|_| create_flow(Direction::Uplink)),
             downlink: shaper
                 .filter(|shaper| !shaper.get_rtt().is_zero())
@@ -80,7 +83,11 @@ impl FrameStream {
         }
         let is_last = is_last && self.uplink.as_ref().is_none_or(|flow| flow.is_empty());
         // After a write error, the read side delivers what did arrive and then reports the end.
-        self.is_blocked = !matches!(self.poll_write(task, is_last), Poll::Ready(Ok(())));
+        if !self.has_write_failed {
+            let result = self.poll_write(task, is_last);
+            self.has_write_failed = matches!(result, Poll::Ready(Err(_)));
+            self.is_blocked = result.is_pending() || self.has_write_failed;
+        }
     }
 
     fn poll_write(&mut self, task: &mut Context<'_>, is_last: bool) -> Poll<io::Result<()>> {
