@@ -10,7 +10,7 @@ import type { LoadRequest, Viewer } from "../generated/viewer";
 import { BASE_URL, createLoaderClass } from "./loader";
 import { publishMeasure } from "./timing";
 
-/** Seconds kept on each side of the playhead. Every buffered byte costs a volunteer's uplink. */
+/** Seconds loaded ahead of the playhead and kept behind it. Every buffered byte costs a volunteer's uplink. */
 const BUFFER_DURATION_S = 30;
 
 /** Selects the first rendition before any segment has been timed. */

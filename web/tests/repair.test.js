@@ -139,6 +139,9 @@ test("native and browser tabs repair each other", async () => {
 });
 
 test("the player reports that no replica is reachable, and resumes when one returns", async () => {
+  // A new page has buffered only the start of the film.
+  player = await startWatching(player.context(), player.url());
+  await player.getByRole("button", { name: "Pause" }).click();
   await Promise.all(volunteers.map((page) => page.goto("about:blank")));
   await clickPosition(player, 0.7);
   await player.getByRole("heading", { name: "Playback stopped" }).waitFor();

@@ -1,0 +1,90 @@
+# Peer connections in a browser
+
+A cold seek is mostly round trips, and a page may construct only 500 peer connections between
+garbage collections. All figures are from Chromium 156 on a 32-core machine that other jobs kept
+saturated.
+
+## When a description is ready
+
+Signaling has no trickle, so the driver must decide when a description has enough candidates. Time
+from an offer to a usable answer, with a STUN server that replies after 40 ms (median of 21):
+
+| Policy | Time |
+| --- | --- |
+| Wait for the end of gathering | 133 ms |
+| The same, with a second STUN server that is silent | 39,889 ms (one run) |
+| Stop at one host and one reflexive candidate | 50 ms |
+| Send the answer right after `setLocalDescription`, and again with the reflexive candidate | 7 to 10 ms until the first candidate event |
+
+The last policy is in use. The answerer's connectivity checks reveal its address, so the second
+answer matters only when the offerer's NAT drops them. The NAT test covers that case.
+
+**Wrong guess: a pool of connections that have already gathered.** With `iceCandidatePoolSize: 1`
+the answer was complete after 9 ms, which looked like success. It had no reflexive candidate: the
+test's offerer was on the same host, so ICE had connected and stopped gathering. The STUN server's
+log showed a new request from a new port for every answer. Chromium uses the pool for offers (3 ms)
+and never for answers, whatever we tried: either bundle policy, a pool of 2, an explicit
+`createAnswer`, creating the channel later, rolling back a gathered offer, or copying the pooled
+credentials into the answer (48 to 63 ms each). Offers are prepared ahead anyway, so the pool was
+removed.
+
+## Chromium among native viewers
+
+The first run of `benchmarks/viewers.js` on a quarter-size `peak.toml` had Chromium at 1.5 to 2.3
+times the native median on direct links, with 33 to 73% of its bytes relayed. A packet trace showed
+that holders sent no connectivity check until Chromium's own arrived, which costs a round trip.
+
+The cause was ours. The gathering timeout was 400 ms and started when the worker asked for a
+connection. On a page that was busy starting, it ended before the reflexive candidate arrived, and
+that prepared offer stayed without a usable address until it was used. Behind a NAT it could not have
+connected to another NAT at all. The timeout now starts with gathering and is 1 s, which costs
+nothing because answers leave early.
+
+| | Channel open, p50 | Seek, p50 / p99 | Relayed bytes on direct links |
+| --- | --- | --- | --- |
+| Before | 323 ms | 556 / 981 ms | 33 to 73% |
+| After | 194 ms | 378 / 718 ms | 0 to 1% |
+| Native viewers in the second run | 130 ms | 284 / 673 ms | |
+
+This is not the change's gain alone: the second run had no router fault, a newer build and half the
+machine's load. The trace confirms the mechanism, as holders' checks now arrive before the answer.
+
+The target of 1.25 times the native latency is met on the slow and relay-only links and missed on
+the two fast ones (1.28 to 1.52). The gap is in the handshake. In the trace Chromium holds the
+holder's DTLS ClientHello until its own check has succeeded, and it sends that check only after the
+answer has come through the routers, 3 to 90 ms after in the two connections that we read.
+
+## The limit of 500
+
+1,500 create and close cycles, 5 ms apart. Allocating an untouched 256 MiB `ArrayBuffer` makes V8
+start a full collection.
+
+| Allocation | Failed constructions | Most uncollected connections |
+| --- | --- | --- |
+| None (no pause between cycles) | failed at the 501st | 500 |
+| After a failure | 3 | 500 |
+| Every 100 connections | 0 | 201 |
+| Every 100 connections, no pause between cycles | failed at the 501st | 500 |
+
+The allocation takes under 3 ms. The last row suggests that the collection needs idle time, so the
+driver does both, and a failed construction only sends that transfer to the relay. One page then made
+2,667 connections in 1,000 seeks without a failure.
+
+## Where the data channel lives
+
+The state machine runs in a worker, because a hidden page's timers fire once a second. A channel is
+either transferred to the worker or forwarded from the main thread over a `MessagePort`. Both exist,
+since older browsers cannot transfer one. `npm run benchmark:tab`, alternating, in MB/s:
+
+| Channel | Copying | Serving |
+| --- | --- | --- |
+| Transferred | 19.5, 29.1, 15.2 | 16.4, 16.8, 7.1 |
+| Forwarded | 24.8, 12.5 | 11.3, 9.8 |
+
+The machine's load varied threefold between runs, so these show only that both paths exceed a
+100 Mbit/s link or come near it. Transfer is the default because it keeps frames off the thread that
+renders the player.
+
+The send buffer is 128 KiB. At 64 KiB a warm channel took one more round trip (103, 145 and 249 ms
+against 79, 114 and 213 ms for 64, 128 and 256 KiB at 30 ms and 30 Mbit/s), because Chromium releases
+four packets per `send`.
