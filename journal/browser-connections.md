@@ -79,10 +79,10 @@ since older browsers cannot transfer one. `npm run benchmark:tab`, alternating, 
 | Channel | Copying | Serving |
 | --- | --- | --- |
 | Transferred | 19.5, 29.1, 15.2 | 16.4, 16.8, 7.1 |
-| Forwarded | 24.8, 12.5 | 11.3, 9.8 |
+| Forwarded | 24.8, 12.5, 17.1 | 11.3, 9.8, 17.9 |
 
-The machine's load varied threefold between runs, so these show only that both paths exceed a
-100 Mbit/s link or come near it. Transfer is the default because it keeps frames off the thread that
+The machine's load varied threefold between runs, so these show no difference, only that both paths are near
+100 Mbit/s or above. Transfer is the default because it keeps frames off the thread that
 renders the player.
 
 The send buffer is 128 KiB. At 64 KiB a warm channel took one more round trip (103, 145 and 249 ms
