@@ -129,7 +129,8 @@ pub struct PackSources {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Demand {
     pub serial: PackSerial,
-    /// The blocks of the latest request.
+    /// The viewer and the blocks of the latest request.
+    pub viewer: PeerId,
     pub blocks: BlockRange,
     pub is_seek: bool,
     /// The request continues the playback of a hot pack.

@@ -97,7 +97,10 @@ pub enum GatewayMessage {
     Copy(Box<CopyOrder>),
     Reconstruct(Box<ReconstructionOrder>),
     /// Replaces the sources of a reconstruction in progress.
-    UpdateSources { serial: PackSerial, sources: Vec<Vec<Source>> },
+    UpdateSources {
+        serial: PackSerial,
+        sources: Vec<Vec<Source>>,
+    },
     CancelCopy {
         serial: PackSerial,
     },

@@ -28,6 +28,7 @@ const SEEK_POLICY: Policy = Policy {
     timing: Timing {
         tick_interval: Duration::from_millis(20),
         min_gain: Duration::from_millis(25),
+        has_endgame: true,
     },
     starvation_interval: Duration::from_millis(500),
     stall_timeout: Duration::from_secs(4),
@@ -37,6 +38,7 @@ const PLAYBACK_POLICY: Policy = Policy {
     timing: Timing {
         tick_interval: Duration::from_millis(150),
         min_gain: Duration::from_millis(250),
+        has_endgame: false,
     },
     starvation_interval: Duration::from_secs(1),
     stall_timeout: Duration::from_secs(6),
@@ -44,7 +46,11 @@ const PLAYBACK_POLICY: Policy = Policy {
 
 /// Bulk transfers yield to all other traffic at the sender, so long gaps are normal.
 const BULK_POLICY: Policy = Policy {
-    timing: Timing { tick_interval: Duration::from_secs(1), min_gain: Duration::from_millis(1500) },
+    timing: Timing {
+        tick_interval: Duration::from_secs(1),
+        min_gain: Duration::from_millis(1500),
+        has_endgame: false,
+    },
     starvation_interval: Duration::from_secs(4),
     stall_timeout: Duration::from_secs(25),
 };

@@ -22,6 +22,10 @@ const MAX_COPY_COUNT: u8 = 3;
 /// Otherwise several channels to one departed holder would block a unit until they time out.
 const SILENCE_GAIN_COUNT: u32 = 10;
 
+/// Once no more than the inverse of this share of the units is missing, affinities are not exclusive.
+/// A lost last packet is otherwise repaired only by a retransmission timeout.
+const ENDGAME_DIVISOR: usize = 6;
+
 /// Units that a path may always have outstanding, so that it is never idle for a round trip.
 const MIN_QUEUE_LENGTH: usize = 2;
 
@@ -54,6 +58,8 @@ pub(super) struct Timing {
     pub(super) tick_interval: Duration,
     /// The least predicted gain that justifies a duplicate request or a reserved path.
     pub(super) min_gain: Duration,
+    /// Whether `ENDGAME_DIVISOR` applies. During playback it would cost routers too much.
+    pub(super) has_endgame: bool,
 }
 
 struct Candidate<'a> {
@@ -120,6 +126,8 @@ pub(super) fn plan_requests(
         requests: Vec::new(),
     };
     let get_offset_s = |time: Timestamp| (time.0 as f64 - now.0 as f64) / 1e6;
+    let missing_count = units.iter().filter(|unit| unit.missing_mask != 0).count();
+    let is_ending = timing.has_endgame && missing_count * ENDGAME_DIVISOR <= units.len();
     let mut outstanding: Vec<Option<(Choice, u8)>> = vec![None; units.len()];
     for (path_index, state) in paths.iter().enumerate().filter(|(_, state)| !state.is_failed) {
         let next_unit_bytes =
@@ -133,6 +141,7 @@ pub(super) fn plan_requests(
                 .path
                 .affinity
                 .as_ref()
+                .filter(|_| !is_ending)
                 .map_or(0.0, |affinity| get_offset_s(affinity.exclusive_until)),
             planned_bytes: 0.0,
             queue_length: state.queue.len(),

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use blindcast_format::{BLOCK_LENGTH, BlockRange, PackSerial};
-use blindcast_protocol::{LinkId, Timestamp, locate::Demand, signal::Source};
+use blindcast_format::{BLOCK_LENGTH, BlockRange, PackSerial, PeerId};
+use blindcast_protocol::{Timestamp, locate::Demand, signal::Source};
 use rustc_hash::FxHashMap;
 
 /// Two seeks to the same blocks within this time would share the holders' uplinks.
@@ -40,7 +40,8 @@ struct PackHeat {
     /// When the holders would finish the requests so far.
     backlog_until: Timestamp,
     last_seek: Option<(Timestamp, BlockRange)>,
-    last_local_request: Option<(Timestamp, LinkId)>,
+    last_viewer: Option<PeerId>,
+    last_local_request: Option<Timestamp>,
     score: f64,
     scored_at: Timestamp,
     hot_until: Timestamp,
@@ -57,6 +58,12 @@ impl PackHeat {
         now < self.hot_until && self.get_score(now) >= MIN_POPULAR_SCORE
     }
 
+    /// One viewer's pipelined requests are limited by its own downlink, and its hedge to a second
+    /// router is not a second viewer.
+    fn is_repetition(&self, now: Timestamp, demand: &Demand) -> bool {
+        !demand.is_hot && !self.is_popular(now) && self.last_viewer == Some(demand.viewer)
+    }
+
     fn record(&mut self, now: Timestamp, demand: Demand, holders: &[Source]) {
         let is_concurrent_seek = demand.is_seek
             && self.last_seek.is_some_and(|(seek_at, blocks)| {
@@ -70,6 +77,7 @@ impl PackHeat {
             self.hot_until = now + HOT_DURATION;
         }
         (self.score, self.scored_at) = (self.get_score(now) + f64::from(demand.request_count), now);
+        self.last_viewer = Some(demand.viewer);
         if demand.is_seek {
             self.last_seek = Some((now, demand.blocks));
         }
@@ -104,26 +112,24 @@ impl Heat {
     }
 
     pub(super) fn record_remote(&mut self, now: Timestamp, demand: Demand, holders: &[Source]) {
-        self.packs.entry(demand.serial).or_default().record(now, demand, holders);
+        let heat = self.packs.entry(demand.serial).or_default();
+        if !heat.is_repetition(now, &demand) {
+            heat.record(now, demand, holders);
+        }
     }
 
-    /// Records a request of the session `link`. Returns what to tell the other routers.
+    /// Records a request of a local viewer. Returns what to tell the other routers.
     pub(super) fn record_local(
         &mut self,
         now: Timestamp,
-        link: LinkId,
         mut demand: Demand,
         holders: &[Source],
     ) -> Option<Demand> {
         let heat = self.packs.entry(demand.serial).or_default();
-        let previous = heat.last_local_request.replace((now, link));
-        // One viewer's repeated or pipelined requests are limited by that viewer's own downlink.
-        if !demand.is_hot
-            && !heat.is_popular(now)
-            && previous.is_some_and(|(_, previous_link)| previous_link == link)
-        {
+        if heat.is_repetition(now, &demand) {
             return None;
         }
+        let previous = heat.last_local_request.replace(now);
         let was_hot = now < heat.hot_until;
         heat.record(now, demand, holders);
         heat.unreported_count += 1;
@@ -132,7 +138,7 @@ impl Heat {
         } else {
             demand.is_seek
                 || demand.is_hot
-                || previous.is_some_and(|(request_at, _)| now - request_at < SHARED_PLAYBACK_WINDOW)
+                || previous.is_some_and(|request_at| now - request_at < SHARED_PLAYBACK_WINDOW)
         };
         is_reported.then(|| {
             heat.reported_at = now;
@@ -152,9 +158,16 @@ mod tests {
 
     const SERIAL: PackSerial = PackSerial(7);
 
-    fn create_seek(start: u32) -> Demand {
+    fn create_seek(viewer: u8, start: u32) -> Demand {
         let blocks = BlockRange { start, end: start + 64 };
-        Demand { serial: SERIAL, blocks, is_seek: true, is_hot: false, request_count: 1 }
+        Demand {
+            serial: SERIAL,
+            viewer: PeerId([viewer; 16]),
+            blocks,
+            is_seek: true,
+            is_hot: false,
+            request_count: 1,
+        }
     }
 
     fn get_time(milliseconds: u64) -> Timestamp {
@@ -164,19 +177,27 @@ mod tests {
     #[test]
     fn second_seek_on_another_router_makes_the_scene_hot() {
         let (mut first, mut second) = (Heat::default(), Heat::default());
-        let demand = first.record_local(get_time(0), LinkId(1), create_seek(0), &[]).unwrap();
+        let demand = first.record_local(get_time(0), create_seek(1, 0), &[]).unwrap();
         assert!(!first.is_hot(get_time(0), SERIAL));
         second.record_remote(get_time(1), demand, &[]);
-        second.record_local(get_time(50), LinkId(1), create_seek(0), &[]);
+        second.record_local(get_time(50), create_seek(2, 0), &[]);
         assert!(second.is_hot(get_time(50), SERIAL));
         assert!(!second.is_hot(get_time(5000), SERIAL));
     }
 
     #[test]
+    fn hedge_to_a_second_router_is_not_a_second_viewer() {
+        let mut standby = Heat::default();
+        standby.record_remote(get_time(0), create_seek(1, 0), &[]);
+        standby.record_local(get_time(60), create_seek(1, 0), &[]);
+        assert!(!standby.is_hot(get_time(60), SERIAL));
+    }
+
+    #[test]
     fn seeks_to_adjacent_segments_stay_cold() {
         let mut heat = Heat::default();
-        heat.record_local(get_time(0), LinkId(1), create_seek(0), &[]);
-        heat.record_local(get_time(10), LinkId(2), create_seek(63), &[]);
+        heat.record_local(get_time(0), create_seek(1, 0), &[]);
+        heat.record_local(get_time(10), create_seek(2, 63), &[]);
         assert!(!heat.is_hot(get_time(10), SERIAL));
     }
 
@@ -184,7 +205,7 @@ mod tests {
     fn one_viewer_cannot_make_a_pack_hot() {
         let mut heat = Heat::default();
         for milliseconds in 0..100 {
-            heat.record_local(get_time(milliseconds), LinkId(1), create_seek(0), &[]);
+            heat.record_local(get_time(milliseconds), create_seek(1, 0), &[]);
         }
         assert!(!heat.is_hot(get_time(100), SERIAL));
     }

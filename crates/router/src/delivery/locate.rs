@@ -88,12 +88,13 @@ impl Delivery {
                 let is_seek = locate.mode == ReadMode::Seek;
                 let demand = Demand {
                     serial: pack.serial,
+                    viewer: peer,
                     blocks,
                     is_seek,
                     is_hot: is_following,
                     request_count: 1,
                 };
-                if let Some(demand) = self.heat.record_local(context.now, link, demand, &holders) {
+                if let Some(demand) = self.heat.record_local(context.now, demand, &holders) {
                     broadcast(context, &LocateMessage::Demand(demand));
                 }
             }

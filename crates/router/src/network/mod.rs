@@ -30,7 +30,7 @@ use crate::{NetworkStatistics, RouterConfig, deadlines::DeadlineQueue};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Share of the configured uplink that is used, so that queues form where priorities apply.
-const EGRESS_PERCENT: u64 = 97;
+const EGRESS_PERCENT: u64 = 94;
 
 /// Lower request IDs belong to the fetcher of `delivery`.
 const FIRST_REQUEST: u64 = 1 << 62;

@@ -25,8 +25,11 @@ const LONG_BURST_COUNT: u32 = 2;
 /// A tab that does not finish a burst in this time gets the rate of what it has sent.
 const BURST_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// Concurrent measurements, which bounds their share of the router's ingress.
-const MAX_MEASUREMENT_COUNT: usize = 12;
+/// Limits on concurrent measurements, which bound their share of the router's ingress. A tab counts
+/// with the assumed rate until its burst shows a lower one, so slow tabs do not block the queue.
+const MAX_MEASUREMENT_COUNT: usize = 128;
+const MAX_MEASURED_KBIT_S: u32 = 480_000;
+const ASSUMED_KBIT_S: u32 = 40_000;
 
 /// Mean time between measurements of one tab. A burst delays the seeks that the tab serves.
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(3600);
@@ -42,6 +45,16 @@ struct Burst {
     /// Results of this burst and the earlier ones.
     max_kbit_s: u32,
     long_burst_count: u32,
+}
+
+impl Burst {
+    fn estimate_kbit_s(&self, now: Timestamp) -> u32 {
+        let byte_count = self.length / PADDING_MESSAGE_COUNT * (self.received_count + 1);
+        // The factor allows for the round trip and slow start in the elapsed time.
+        compute_rate(3 * byte_count, now - self.requested_at)
+            .max(self.max_kbit_s)
+            .min(ASSUMED_KBIT_S)
+    }
 }
 
 pub(super) struct Measurement {
@@ -112,7 +125,11 @@ impl Gateway {
                 );
             }
         }
+        let bursts =
+            self.measured_tabs.iter().filter_map(|peer| self.tabs.get(peer)?.measurement.burst);
+        let mut total_kbit_s: u32 = bursts.map(|burst| burst.estimate_kbit_s(scope.now)).sum();
         while self.measured_tabs.len() < MAX_MEASUREMENT_COUNT
+            && total_kbit_s < MAX_MEASURED_KBIT_S
             && let Some(peer) = self.measurement_queue.pop_front()
         {
             let Some(tab) = self.tabs.get_mut(&peer).filter(|tab| tab.measurement.burst.is_none())
@@ -121,6 +138,7 @@ impl Gateway {
             };
             if tab.record.is_responsive {
                 self.measured_tabs.push(peer);
+                total_kbit_s += ASSUMED_KBIT_S;
                 self.request_burst(
                     scope,
                     peer,
