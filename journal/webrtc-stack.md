@@ -55,6 +55,10 @@ more packets in flight, grows a little faster and has more gaps to repair. With 
 virtual time equal `dcsctp`'s to the millisecond, including the 17,643 ms of a 4 MiB transfer that overruns. The test's path
 now has a drop-tail buffer and its tolerance is 1%. CPU per byte did not change measurably (8.3 s against 8.4 s per GiB).
 
+Two runs of `peak.toml` with the final rule gave p50 / p99 of 297 / 585 and 317 / 673 ms for all seeks, and a premiere p99 of
+741 and 967 ms. A router crashed after its pause in the first ([native-driver.md](native-driver.md)), and the machine ran out of
+CPU in the second. Other code had changed too, so these runs do not isolate the rule, and `sctp-proto` was not run again.
+
 ### Bursts
 
 Chromium sends at most 4 packets per `send()` call or SACK. That had two effects.
