@@ -51,3 +51,7 @@ At the first commit that ran everything, `sim peak.toml` showed no stalls on sev
 there the caches fell behind, viewers turned to the routers, and the routers saturated for the rest of the premiere. The simulator
 did show that collapse on `swarm.toml`. Near such a threshold a few percent of capacity decide the outcome, so a result from the
 simulator needs headroom or a `bench` run.
+
+The gap is widest wherever holders are busy. With one later binary, `repair.toml` gave 367 / 647 ms in the simulator and 475 / 1,168 ms
+in `bench`, while cold seeks in `peak.toml` agreed within 4%. Two candidates remain untested: flows here have a smooth rate, so bursts
+never collide, and real SCTP repairs only one hole per round trip after slow start has overrun a buffer.
