@@ -82,3 +82,8 @@ size, so every thread's arena kept up to 32 MiB of free memory.
 One run each, on 8 cores of a busy machine. The last row is a wider stripe and includes a second change that we did not
 measure alone: a local parity pack is finished right after its last input, so 5 encoders of a full stripe's 8 are in memory
 at a time, which saves 48 MiB by arithmetic.
+
+With 10 GB and 8 sending threads the peak was 235 MiB behind a 100 Mbit/s link, but 267 MiB at 294 MB/s, and a 3.5 GB film
+reached 281 MiB, so the limit is not met at full speed. Not yet tried: 2 jobs instead of 3, which saves 16 MiB, and smaller
+requests from tabs, whose queues take up to 64 MiB. One 3.5 GB upload that directly followed a deletion took 69 s and 165 s of
+CPU time, four times the usual; the cause is unknown.
