@@ -1,0 +1,28 @@
+# Router failover for peers
+
+## Problem
+
+A paused router closes no socket. With one session per peer, its viewers would wait for a timeout, and its tabs would be
+unreachable for everyone else.
+
+## Design
+
+Each peer keeps two sessions. In `peak.toml`, seeks in the 400 ms after the pause are located after 122 ms instead of 46, and later
+ones pay nothing.
+
+At first a peer connected to two routers at once and made the first to answer its gateway. With equal round trips that favored one
+router: it had 327 of 500 viewers. The first, random choice now has a head start of 100 ms.
+
+## When both routers go silent
+
+The fault sweep found seeks of 2 to 11 s, some ending in errors, when a majority of routers was paused or cut off: 355 seeks in
+1,000 seeds. Viewers tried one router after another, and holders needed 5 s of silence and two 3 s timeouts.
+
+| Option | Result |
+| --- | --- |
+| Exempt those seeks in the sweep (b586b09) | Rejected and reverted (79b645f): it weakens the test and not the fault |
+| Routers announce their ping interval, which is 250 ms per 1,000 sessions and at most 1.5 s; a peer whose pings to both routers are overdue connects to all others at once | Failing seeds among the first 64 fell from 8 to 0 |
+| Delay between attempts with no session: quadratic | 2 of 400 seeds still late, with 5 of 6 routers silent |
+| The same, 100 ms and then every 200 ms | Those seeds pass |
+
+At full scale the interval is 1.5 s, to bound control messages. A holder that loses both routers is then unreachable for about 2 s.
