@@ -39,3 +39,14 @@ would be the first thing to try.
 
 ## Full churn on real routers
 
+`full_index --tab-count N` adds tabs that have real sessions and inventories, answer challenges, and complete repair orders
+after a delay without moving bytes. Both runs so far failed to produce a figure. The machine's load average was about 90 on 32 cores.
+
+| Run | Outcome |
+| --- | --- |
+| 12 routers, 4 million packs, 40,000 tabs arriving in 10 s | Routers declared each other dead from the first seconds of the arrivals: 500 to 1,200 view changes per 10 s, until the run was stopped after 3 minutes. Some drivers also panicked on a WebSocket write after an error, which is fixed |
+| 4 routers, 1.3 million packs, 13,333 tabs, with that fix | 100 to 180 view changes per 10 s, for the 160 s until the run was stopped |
+
+The cause is not established. CPU starvation beyond the 400 ms router timeout may explain it. The other hypothesis is a loop that
+sustains itself: each verdict moves tabs and resends directory snapshots, and that work causes the next verdict. A run on an idle
+machine will tell them apart.
