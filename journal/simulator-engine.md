@@ -31,7 +31,18 @@ faults, because "pause the leader" would otherwise need global state.
 - **Real bytes.** Every replica of an uploaded pack is a fresh buffer. Stores share one verified copy per pack ID instead, which keeps
   6 GB of uploads from becoming 18.
 
-## A wrong guess
+## Result
+
+2,000 s of `navalia.toml` took 624 s on 32 idle cores: 1.44 billion signals, 14,147 CPU-seconds, 27.6 GiB. Router threads were busy
+for about 200 s and the others for 325 s, so half of the time is waiting or serial set-up.
+
+## Wrong guesses
+
+A fixed warm-up of 25 s was enough for 1,000 tabs. At 40,000 the gateways had measured only a fifth of the uplinks by then, and the
+first full run collapsed. The warm-up now grows with the tabs per router.
+
+The checker first judged the stores when the run ended, which is after the final read. At full scale that gave repair minutes
+instead of 60 s, and hid 22 packs that were still being reconstructed. It now judges them when the 60 s are over.
 
 I expected a scaled-down `navalia.toml` to stand in for the full one. It does for seeks. For durability it does not: at 1,000 tabs
 the Poisson noise of the population (3%) exceeds the cluster's free margin, and repair runs out of space by chance.

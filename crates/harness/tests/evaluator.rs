@@ -124,6 +124,17 @@ fn counts_loss_from_the_stores_and_from_the_final_read() {
 }
 
 #[test]
+fn repair_after_the_settling_period_does_not_count() {
+    let evaluate_repair_at = |time_s| {
+        let departures = (0..3).map(|tab| (1, EventKind::TabStopped { tab }));
+        let returns = (0..3).map(|tab| (time_s, EventKind::TabStarted { tab, id: to_id(tab) }));
+        let durability = evaluate(departures.chain(returns)).durability;
+        (durability.lost_chunk_count, durability.under_replicated_pack_count)
+    };
+    assert_eq!([79, 81].map(evaluate_repair_at), [(0, 0), (2, 1)]);
+}
+
+#[test]
 fn failed_seek_is_infinite_unless_no_replica_was_reachable_throughout() {
     let report = evaluate([(3, finish_seek(2, Some("timeout"))), (6, finish_seek(3, None))]);
     assert_eq!((report.seek.figures.error_count, report.violations.get_count(Promise::P4)), (1, 2));

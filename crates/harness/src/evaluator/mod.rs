@@ -16,9 +16,10 @@ use self::{
 use crate::{
     Event, EventKind, Plan, Scenario,
     history::{SeekRecord, UploadOutcome},
+    plan::SETTLE_DURATION,
     report::{
-        HarnessReport, LoadReport, Percentiles, PlaybackReport, Promise, ReadReport, RepairReport,
-        Report, UploadReport, Violations, compute_ratio,
+        DurabilityReport, HarnessReport, LoadReport, Percentiles, PlaybackReport, Promise,
+        ReadReport, RepairReport, Report, UploadReport, Violations, compute_ratio,
     },
     scenario::{Fault, Load, convert_mbit_s_to_bytes_per_s},
 };
@@ -31,6 +32,8 @@ pub struct Evaluator<'a> {
     plan: &'a Plan,
     /// Start of the measured period.
     start: Option<Timestamp>,
+    /// The state at the end of the settling period. Repair continues during the final read.
+    settled: Option<DurabilityReport>,
     replicas: Replicas,
     traffic: Traffic,
     seeks: Vec<SeekSample>,
@@ -49,6 +52,7 @@ impl<'a> Evaluator<'a> {
             scenario,
             plan,
             start: None,
+            settled: None,
             replicas: Replicas::new(plan),
             traffic: Traffic::new(plan.tabs.len(), scenario.routers.count),
             seeks: Vec::new(),
@@ -66,6 +70,10 @@ impl<'a> Evaluator<'a> {
         let now = event.time;
         let end = self.start.map(|start| start + self.plan.duration + SAMPLE_TOLERANCE);
         let is_measured = end.is_some_and(|end| now <= end);
+        if self.settled.is_none() && end.is_some_and(|end| now > end + SETTLE_DURATION) {
+            self.replicas.mark_absent_packs();
+            self.settled = Some(self.replicas.summarize_durability());
+        }
         let (replicas, violations) = (&mut self.replicas, &mut self.violations);
         violations.set_time(self.start.map(|start| now - start));
         match event.kind {
@@ -134,6 +142,10 @@ impl<'a> Evaluator<'a> {
     pub fn finish(mut self) -> Report {
         let start = self.start.unwrap_or_default();
         let mut durability = self.replicas.summarize_durability();
+        if let Some(settled) = self.settled.take() {
+            let DurabilityReport { lost_chunk_count, lost_bytes, lost_packs, .. } = durability;
+            durability = DurabilityReport { lost_chunk_count, lost_bytes, lost_packs, ..settled };
+        }
         let is_direct = |tab: &usize| !self.scenario.links[self.plan.tabs[*tab].link].relay_only;
         let tab_count = self.replicas.list_honest_running_tabs().filter(is_direct).count();
         let required_bytes =

@@ -228,6 +228,14 @@ impl Replicas {
         self.packs.values().filter_map(|pack| pack.degraded_at)
     }
 
+    /// Marks the saved packs that have no honest replica now as lost, whatever repair does later.
+    pub(super) fn mark_absent_packs(&mut self) {
+        for pack in self.packs.values_mut().filter(|pack| pack.is_saved && !pack.is_archived) {
+            pack.is_unreadable |=
+                !pack.holders.iter().any(|(tab, _)| self.tabs[*tab as usize].is_honest);
+        }
+    }
+
     /// Summarizes the current state as if the run ended now.
     pub(super) fn summarize_durability(&self) -> DurabilityReport {
         let mut report = DurabilityReport {
