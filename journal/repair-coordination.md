@@ -29,5 +29,6 @@ missed the failed gateway's last batch.
 | Tabs whose gateway and standby failed together were replaced before they noticed | A grace period of 20 s in that case |
 | The preference for a distinct gateway sent a pack again and again to one whose tabs all held it | After a rejection, any other gateway is preferred |
 | Space freed for a last replica was taken by a third one, and eviction always chose the same pack | The space is reserved, and the choice is random |
+| A restarted router coordinated as soon as it reached a majority, without the other gateways' tabs. Half of 8 seeds of `faults.toml` with only that fault copied 20-840 MB of 4.9 GB | It waits for every router that the others list as live |
 | Two coordinators of one pack shared an order, and one waited forever for its outcome | The displaced one is told, and old placements are sent again every 20 s |
 | With 4 million packs and an empty directory, building the queue outlasted the router timeout, which restarted it everywhere | The scan is evaluated in batches. Only real processes showed this, since simulated CPU time is free |

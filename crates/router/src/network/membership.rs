@@ -80,6 +80,16 @@ impl Network {
         if healthy.is_empty() { self.list_live_routers().collect() } else { healthy }
     }
 
+    /// Returns whether a router that is not live here is live for one that is.
+    pub(crate) fn is_router_missing(&self) -> bool {
+        self.remotes.keys().any(|router| self.is_live_only_elsewhere(*router))
+    }
+
+    fn is_live_only_elsewhere(&self, router: RouterId) -> bool {
+        !self.is_router_live(router)
+            && self.remotes.values().any(|other| other.is_live && other.reaches(router))
+    }
+
     pub(crate) fn has_majority(&self) -> bool {
         self.list_live_routers().count() * 2 > self.view.routers.len()
     }
@@ -218,11 +228,8 @@ impl Network {
     /// this one. Neither of the two has a complete directory until one of them has no tabs.
     fn is_partially_partitioned(&mut self, now: Timestamp) -> bool {
         let dead_routers: Vec<_> = (self.remotes.range(..self.config.id))
-            .filter(|(_, remote)| !remote.is_live)
             .map(|(router, _)| *router)
-            .filter(|router| {
-                self.remotes.values().any(|other| other.is_live && other.reaches(*router))
-            })
+            .filter(|router| self.is_live_only_elsewhere(*router))
             .collect();
         let mut is_partitioned = false;
         for (router, remote) in &mut self.remotes {

@@ -26,6 +26,7 @@ pub(super) struct Synchronization {
     last_view_change: Timestamp,
     /// When this router last reached most routers or most tabs.
     last_connected: Timestamp,
+    last_minority: Timestamp,
     is_established: bool,
     allows_repair: bool,
 }
@@ -36,6 +37,7 @@ impl Synchronization {
             started: now,
             last_view_change: now,
             last_connected: now,
+            last_minority: now,
             is_established: false,
             allows_repair: false,
         }
@@ -60,11 +62,17 @@ impl Synchronization {
         self.update_readiness(scope);
     }
 
-    /// A router that loses its majority is degraded until every live router's snapshot is in.
+    /// A router that loses its majority is degraded until it has the snapshot of every router that
+    /// is live for it or for another. Its links open one at a time.
     pub(super) fn update_readiness(&mut self, scope: &mut Scope) {
         if !scope.network.has_majority() {
+            self.last_minority = scope.now;
             scope.network.set_synchronized(scope.now, false);
-        } else if scope.network.is_degraded() && has_all_snapshots(scope) {
+        } else if scope.network.is_degraded()
+            && has_all_snapshots(scope)
+            && (!scope.network.is_router_missing()
+                || scope.now - self.last_minority >= GRACE_PERIOD)
+        {
             scope.network.set_synchronized(scope.now, true);
         }
     }

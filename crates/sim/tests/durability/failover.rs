@@ -32,6 +32,20 @@ fn copies_nothing_because_of_a_router_failure() {
 }
 
 #[test]
+fn orders_no_copy_while_a_restarted_router_opens_its_links() {
+    let mut cluster = Cluster::start_with_title(8, 40);
+    let copy_count = cluster.count_copies();
+    for router in cluster.routers.clone() {
+        cluster.world.control(router, Control::Stop { is_silent: false });
+        cluster.world.run_for(seconds(7));
+        cluster.world.control(router, Control::Start);
+        cluster.world.run_for(seconds(7));
+        assert_eq!(cluster.sum_statistic(|repair| repair.canceled_copy_count), 0);
+        assert_eq!(cluster.count_copies(), copy_count);
+    }
+}
+
+#[test]
 fn repairs_a_departure_that_coincides_with_the_failure_of_its_gateway() {
     for (fault, _) in FAULTS {
         let mut cluster = Cluster::start_with_title(3, 15);
