@@ -50,6 +50,9 @@ const COSTLY_TASKS_PER_TICK: u32 = 64;
 /// millions in one step outlasts the router timeout, which starts another scan on every router.
 const EVALUATIONS_PER_TICK: usize = 16_384;
 
+/// A scan reads the whole pack table, and the cluster view may change many times per second.
+const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+
 /// Period at which placements that were in progress a period ago are sent again. That recovers
 /// from a lost request or outcome, and gives a slow copy the current sources.
 const RESEND_INTERVAL: Duration = Duration::from_secs(20);
@@ -96,6 +99,8 @@ pub(super) struct Coordinator {
     /// Placements that were in progress at `last_resend`.
     earlier_placements: Vec<(PackSerial, RouterId)>,
     last_resend: Timestamp,
+    needs_scan: bool,
+    last_scan: Timestamp,
     /// Packs that the last scan found and that may have no task yet.
     unevaluated: VecDeque<PackSerial>,
     delayed: DeadlineQueue<PackSerial>,
@@ -125,19 +130,24 @@ impl Coordinator {
             .partitions
             .assign(scope.network.get_router_id(), scope.network.list_active_routers())
         {
-            self.evaluate_all(scope);
+            self.tasks.retain(|serial, _| self.partitions.is_own(*serial));
+            self.request_scan();
         }
     }
 
-    pub(super) fn evaluate_all(&mut self, scope: &mut Scope) {
-        self.tasks.retain(|serial, _| self.partitions.is_own(*serial));
+    /// Has every pack of this coordinator evaluated again, once repair is allowed.
+    pub(super) fn request_scan(&mut self) {
+        self.needs_scan = true;
+    }
+
+    fn scan_packs(&mut self, scope: &mut Scope) {
+        (self.needs_scan, self.last_scan) = (false, scope.now);
         self.surplus.clear();
         let packs = scope.directory.get_packs().list_live().filter(|(serial, entry)| {
             entry.get_replica_count() != REPLICA_COUNT && self.partitions.is_own(*serial)
         });
         self.unevaluated =
             packs.map(|(serial, _)| serial).chain(self.tasks.keys().copied()).collect();
-        self.evaluate_batch(scope);
     }
 
     fn evaluate_batch(&mut self, scope: &mut Scope) {
@@ -261,6 +271,9 @@ impl Coordinator {
         self.is_space_reserved = capacity.is_space_reserved;
         self.costly_task_budget = COSTLY_TASKS_PER_TICK;
         if allows_repair {
+            if self.needs_scan && scope.now - self.last_scan >= MIN_SCAN_INTERVAL {
+                self.scan_packs(scope);
+            }
             self.evaluate_batch(scope);
         }
         if scope.now - self.last_resend >= RESEND_INTERVAL {

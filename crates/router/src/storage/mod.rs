@@ -310,7 +310,7 @@ impl Storage {
             }
             Change::Reset => {
                 scope.directory.load_pack_states(iterate_packs(scope.catalog).map(get_pack_state));
-                self.coordinator.evaluate_all(scope);
+                self.coordinator.request_scan();
             }
             _ => {}
         }
