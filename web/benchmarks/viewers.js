@@ -6,7 +6,7 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
-import { join, resolve } from "node:path";
+import { dirname, join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { build } from "esbuild";
@@ -23,6 +23,7 @@ import {
 } from "../tests/support/network.js";
 import { summarizeLatencies } from "../tests/support/usage.js";
 
+const SHAPER_BINARY = join(dirname(BINARY), "examples/tun_link");
 const SETUP_TIMEOUT_MS = 600_000;
 
 /** The viewers of one browser share a link, so they seek in turn. */
@@ -31,14 +32,10 @@ const VIEWERS_PER_LOAD = 12;
 
 async function createShapedNamespace(fixture, index, link) {
   const namespace = await createNamespace(fixture);
-  const script = join(import.meta.dirname, "shape_link.py");
-  const shaper = spawn(
-    "python3",
-    [script, `inner${index}`, `outer${index}`, JSON.stringify(link)],
-    {
-      stdio: ["pipe", "pipe", "inherit"],
-    },
-  );
+  const shape = [link.uplink_mbit_s, link.downlink_mbit_s, link.rtt_ms, link.loss_ratio];
+  const shaper = spawn(SHAPER_BINARY, [`inner${index}`, `outer${index}`, ...shape.map(String)], {
+    stdio: ["pipe", "pipe", "inherit"],
+  });
   fixture.addCleanup(() => stopProcess(shaper));
   await once(shaper.stdout, "data");
   await configureNetwork(`

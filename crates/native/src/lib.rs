@@ -18,6 +18,6 @@ pub use clock::get_time;
 pub use config::DriverConfig;
 pub use driver::{Driver, spawn};
 pub use handle::Handle;
-pub use shaping::LinkShape;
+pub use shaping::{Direction, LinkShape, Shaper};
 pub use webrtc::serve_stun;
 pub use websocket::bind_listener;

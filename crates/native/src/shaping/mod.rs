@@ -47,7 +47,7 @@ impl LinkShape {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Direction {
+pub enum Direction {
     Uplink,
     Downlink,
 }
@@ -90,7 +90,7 @@ impl Queue {
 }
 
 #[derive(Debug)]
-pub(crate) struct Shaper {
+pub struct Shaper {
     shape: LinkShape,
     /// Indexed by [`Direction`].
     queues: [Queue; 2],
@@ -98,7 +98,7 @@ pub(crate) struct Shaper {
 }
 
 impl Shaper {
-    pub(crate) fn new(shape: LinkShape) -> Self {
+    pub fn new(shape: LinkShape) -> Self {
         let queues = [shape.uplink_bit_s, shape.downlink_bit_s].map(Queue::new);
         Self { shape, queues, rng: StdRng::seed_from_u64(shape.seed) }
     }
@@ -108,7 +108,7 @@ impl Shaper {
     }
 
     /// Returns when to release a datagram of `length` bytes, or `None` if it is lost.
-    pub(crate) fn schedule_datagram(
+    pub fn schedule_datagram(
         &mut self,
         now: Timestamp,
         direction: Direction,
