@@ -99,7 +99,9 @@ fn catalog_survives_on_directory() {
 #[test]
 fn catalog_survives_in_s3_bucket() {
     let Some(executable) = find_or_install_seaweedfs() else {
-        eprintln!("SKIPPED: the S3 test needs `weed` (SeaweedFS) or `micromamba` on PATH");
+        let reason = "the S3 test needs `weed` (SeaweedFS) or `micromamba` on PATH";
+        assert!(std::env::var_os("CI").is_none(), "{reason}");
+        eprintln!("SKIPPED: {reason}");
         return;
     };
     let directory = tempfile::tempdir().unwrap();
