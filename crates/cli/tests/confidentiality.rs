@@ -114,9 +114,16 @@ fn no_disk_log_or_received_message_holds_a_key_or_plaintext() {
         find_match(&create_matcher(&[CANARY.into()]), &[cluster.get_path("clip.mp4")]).is_some()
     );
     // The logs do hold the messages: a holder and a relaying router both received the ciphertext.
+    // Only data packs are relayed, so the sample must not come from a parity pack.
+    let status = cluster.run_command(&["status", &upload.title_id]);
+    let data_pack =
+        status["packs"].as_array().unwrap().iter().find(|pack| pack["is_parity"] == false);
+    let pack_id = data_pack.unwrap()["id"].as_str().unwrap();
     let holder = cluster.list_holders(&upload.title_id)[0][0];
-    let read_file = |path: &PathBuf| fs::read(path).unwrap_or_default();
-    let pack = list_files(&holder.data_dir).iter().map(read_file).max_by_key(Vec::len).unwrap();
+    let pack_path = list_files(&holder.data_dir)
+        .into_iter()
+        .find(|path| path.to_str().unwrap().contains(pack_id));
+    let pack = fs::read(pack_path.unwrap()).unwrap();
     let samples: Vec<_> =
         (1..9).map(|index| pack[index * pack.len() / 10..][..32].to_vec()).collect();
     let ciphertext_matcher = create_matcher(&samples);
