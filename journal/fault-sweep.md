@@ -22,10 +22,7 @@ of the run time. Looking up one word in 16 bytes finds any secret of 24 bytes or
 | Seeks of 4 to 8 s | 2 of 1,000 | A tab left silently and returned through other routers. Its old standby router still had the dead session, and preferred it. | A session that the address does not name comes last. |
 | Another pack stayed at 2 replicas | 1 of 1,000 | Not confirmed; probably a request between routers that was dropped while their stream was closed. | Placements without an outcome are sent again. |
 | Seeks of 2 to 4 s | 3 of 1,000 | With many dead paths, hedges tried each in turn and never returned to the one that had delivered; a relay that refused once during a failover was not asked again. | A starved read asks the proven path, and retries relays. |
-
-Still open: a hot pack whose only live holder has a slow uplink. Viewers that hedge around the late caches saturate that holder, and
-the routers' fills, which would relieve it, wait on the two departed ones (seeds 3 and 771: 2.1 and 2.5 s). Asking every path for
-the last two units fixed the second and not the first.
+| Seeks of 2.1 and 2.5 s | 2 of 1,000 | Two holders of a hot pack had left silently, and the routers' fills never asked the third. | A starved read asks every path for its last two units. Without the fills' paths, that cleared only one seed. |
 
 No seed ever broke P1, P2, P3 or P5.
 

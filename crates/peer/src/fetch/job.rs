@@ -61,6 +61,9 @@ const BUSY_DELAY: Duration = Duration::from_millis(150);
 /// Delay before a viewer asks a relay again that refused for another reason.
 const RELAY_RETRY_DELAY: Duration = Duration::from_millis(400);
 
+/// Missing units up to which a starved seek asks all of its paths.
+const MAX_BROADCAST_UNIT_COUNT: usize = 2;
+
 /// A peer that sent nothing for this long while other paths completed the fetch is reported: a
 /// holder during a seek, and any peer during playback, which allows for a cache's own fill.
 const SUSPICIOUS_SEEK_SILENCE: Duration = Duration::from_millis(300);
@@ -335,7 +338,18 @@ impl Job {
             let proven = self.paths.iter().enumerate().filter(|(_, state)| {
                 !state.is_failed && state.delivered_bytes > 0 && state.queue.is_empty()
             });
-            if let Some((path_index, _)) = proven.max_by_key(|(_, state)| state.progress_at) {
+            // The last units are cheap enough to ask of every idle path at once.
+            let idle = self.paths.iter().enumerate().filter(|(_, state)| {
+                self.missing_unit_count <= MAX_BROADCAST_UNIT_COUNT
+                    && self.priority <= Priority::Seek
+                    && !state.is_failed
+                    && state.queue.is_empty()
+                    && state.path.expected_open_at.is_none()
+                    && (state.path.affinity.is_none() || state.path.origin != ReadOrigin::Upstream)
+            });
+            for (path_index, _) in
+                proven.max_by_key(|(_, state)| state.progress_at).into_iter().chain(idle)
+            {
                 requests.retain(|(index, _)| *index != path_index);
                 let missing = (0..).zip(&self.units).filter(|(_, unit)| unit.missing_mask != 0);
                 requests.extend(missing.map(|(unit_index, _)| (path_index, unit_index)));
