@@ -59,3 +59,26 @@ fn a_new_seek_answers_with_two_holders_or_any_router_paused() {
         seek_while_paused(&cluster, &film, &upload.link, &[router]);
     }
 }
+
+#[test]
+fn repeated_upload_replaces_replicas_with_one_damaged_byte() {
+    let cluster = Cluster::start(3, 12);
+    let (path, content) = (cluster.get_path("master.bin"), vec![7; 3_000_000]);
+    std::fs::write(&path, &content).unwrap();
+    let upload = cluster.upload_file(&path, &["--raw"]);
+    let entries = cluster.tabs.iter().flat_map(|tab| std::fs::read_dir(&tab.data_dir).unwrap());
+    let records: Vec<_> = entries
+        .map(|entry| entry.unwrap().path())
+        .filter(|record| record.extension().is_some_and(|extension| extension == "pack"))
+        .collect();
+    assert!(records.len() >= 3);
+    for record in records {
+        let mut bytes = std::fs::read(&record).unwrap();
+        bytes[content.len() / 2] ^= 1;
+        std::fs::write(record, bytes).unwrap();
+    }
+
+    cluster.upload_file(&path, &["--raw"]);
+    let downloaded = std::fs::read(cluster.download_link(&upload.link, "out.bin")).unwrap();
+    assert!(downloaded == content, "the raw file differs");
+}

@@ -6,7 +6,16 @@ use bytes::Bytes;
 
 /// Matches `Tab::complete_read` to a `TabEvent::ReadSlice`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StoreToken(pub(crate) ReadToken);
+pub struct StoreToken(pub(crate) ReadPurpose);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ReadPurpose {
+    Peer(ReadToken),
+    /// Precedes a receipt. `end` is the end of the block range.
+    Verification {
+        end: u32,
+    },
+}
 
 #[derive(Debug)]
 pub enum TabEvent {

@@ -8,6 +8,7 @@ mod copies;
 mod event;
 mod inventory;
 mod limits;
+mod receipts;
 mod reconstruction;
 mod registration;
 mod slots;

@@ -10,13 +10,14 @@ use blindcast_peer::{Endpoint, EndpointConfig, EndpointEvent};
 use blindcast_protocol::{
     Input, Message, Node, Output, Priority, RouterId, Timestamp,
     session::Role,
-    storage::{DeletionNonce, GatewayMessage, Receipt, StorageMessage, TabMessage},
+    storage::{DeletionNonce, GatewayMessage, StorageMessage, TabMessage},
 };
 use bytes::BytesMut;
 
 use crate::{
     ArchiveConfig, StoreToken, TabConfig, TabEvent, TabLimits, TabStatistics, WriteError,
-    copies::PendingCopy, inventory::Inventory, limits::VolumePeriod, slots::Slots,
+    copies::PendingCopy, event::ReadPurpose, inventory::Inventory, limits::VolumePeriod,
+    receipts::Verifications, slots::Slots,
 };
 
 /// Age up to which a deletion nonce is honored.
@@ -28,10 +29,11 @@ const MAX_MANIFEST_LENGTH: usize = 256 << 20;
 /// See [`Node`] for the polling order.
 pub struct Tab {
     pub(crate) endpoint: Endpoint,
-    identity: SigningKey,
+    pub(crate) identity: SigningKey,
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) inventory: Inventory,
     pub(crate) copies: BTreeMap<PackSerial, PendingCopy>,
+    pub(crate) verifications: Verifications,
     pub(crate) slots: Slots,
     pub(crate) limits: TabLimits,
     pub(crate) is_paused: bool,
@@ -66,6 +68,7 @@ impl Tab {
             cluster: config.cluster,
             inventory,
             copies: BTreeMap::new(),
+            verifications: Verifications::default(),
             slots: Slots::default(),
             limits: config.limits,
             is_paused: false,
@@ -103,7 +106,14 @@ impl Tab {
 
     /// Answers [`TabEvent::ReadSlice`]. `None` tells the reader that the pack is missing.
     pub fn complete_read(&mut self, now: Timestamp, token: StoreToken, slice: Option<Slice>) {
-        self.endpoint.complete_read(token.0, slice.filter(|_| self.is_serving()));
+        match token.0 {
+            ReadPurpose::Peer(token) => {
+                self.endpoint.complete_read(token, slice.filter(|_| self.is_serving()));
+            }
+            ReadPurpose::Verification { end } => {
+                self.continue_verification(now, end, slice.is_some());
+            }
+        }
         self.check_volume(now);
         self.process_events(now);
     }
@@ -175,7 +185,7 @@ impl Tab {
                     if self.inventory.contains(&pack) =>
                 {
                     self.events.push_back(TabEvent::ReadSlice {
-                        token: StoreToken(token),
+                        token: StoreToken(ReadPurpose::Peer(token)),
                         pack,
                         blocks,
                     });
@@ -236,10 +246,7 @@ impl Tab {
                 }
             }
             GatewayMessage::SignReceipt { request, pack, nonce } => {
-                let cluster = self.cluster.filter(|_| self.inventory.contains(&pack));
-                let receipt = cluster
-                    .map(|cluster| Box::new(self.identity.sign(Receipt { cluster, pack, nonce })));
-                self.send(TabMessage::Receipt { request, receipt });
+                self.request_receipt(now, request, pack, nonce);
             }
             GatewayMessage::IssueDeletionNonce { request } => {
                 self.send(TabMessage::DeletionNonce { request, nonce: DeletionNonce(now.0) });
