@@ -27,13 +27,20 @@ const PING_INTERVALS: [Duration; SESSION_COUNT] = [Duration::from_secs(5), Durat
 /// Added to a router's own ping interval, for its timer's granularity.
 const PING_INTERVAL_MARGIN: Duration = Duration::from_millis(150);
 
-/// A ping is overdue after two round trips and this margin. If every session's ping is overdue, all
+/// A ping is overdue after two round trips and this margin. If every session's ping is overdue,
 /// other routers are tried at once, and the first that answers replaces the sessions.
 const PING_OVERDUE_MARGIN: Duration = Duration::from_millis(100);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A degraded standby is replaced after this time if another router is known.
 const DEGRADED_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Routers that are slow and not dead would be overloaded if every peer tried all of them.
+const MAX_ATTEMPT_COUNT: usize = 5;
+
+/// Delay between the attempts of a new peer after its second. The viewers of a premiere arrive
+/// together, so slow answers are normal.
+const FIRST_CONNECT_DELAY: Duration = Duration::from_millis(1500);
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
@@ -347,7 +354,12 @@ impl Sessions {
     /// Starts attempts until there are enough, and sets `connect_at`.
     pub(crate) fn connect(&mut self, now: Timestamp, outbox: &mut Outbox) {
         loop {
-            let hedge_delay = CONNECT_HEDGE_DELAY * self.attempts.len().min(2) as u32;
+            let is_new = self.last_error.is_none() && self.attempts.len() > 1;
+            let hedge_delay = if is_new {
+                FIRST_CONNECT_DELAY
+            } else {
+                CONNECT_HEDGE_DELAY * self.attempts.len().min(2) as u32
+            };
             let hedge_at = self
                 .attempts
                 .last()
@@ -356,7 +368,10 @@ impl Sessions {
             self.connect_at = hedge_at.filter(|hedge_at| *hedge_at > now);
             let is_complete = !self.sessions.is_empty()
                 && self.sessions.len() + self.attempts.len() >= SESSION_COUNT;
-            if (is_complete && !self.is_cut_off()) || self.connect_at.is_some() {
+            if (is_complete && !self.is_cut_off())
+                || self.connect_at.is_some()
+                || self.attempts.len() >= MAX_ATTEMPT_COUNT
+            {
                 return;
             }
             let ready = self.list_unused_candidates().filter(|candidate| candidate.retry_at <= now);
@@ -433,11 +448,20 @@ impl Session {
         }
     }
 
+    /// A router's ping interval grows with its load, and so does the delay of its replies.
+    fn get_overdue_margin(&self) -> Duration {
+        PING_OVERDUE_MARGIN.max(
+            self.router_ping_interval
+                .unwrap_or_default()
+                .saturating_sub(Duration::from_millis(500)),
+        )
+    }
+
     /// Returns when the next ping is due, overdue or failed. `index` is 0 for the gateway.
     fn get_ping_timeout(&self, index: usize) -> Timestamp {
         match (self.pinged_at, self.router_ping_interval.filter(|_| index == 0)) {
             (Some(pinged_at), _) if self.is_overdue => pinged_at + PING_TIMEOUT + 2 * self.rtt,
-            (Some(pinged_at), _) => pinged_at + PING_OVERDUE_MARGIN + 2 * self.rtt,
+            (Some(pinged_at), _) => pinged_at + self.get_overdue_margin() + 2 * self.rtt,
             (None, Some(interval)) => self.received_at + interval + PING_INTERVAL_MARGIN + self.rtt,
             (None, None) => self.received_at + PING_INTERVALS[index],
         }

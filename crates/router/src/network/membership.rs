@@ -22,6 +22,15 @@ const STALL_RECOVERY_DURATION: Duration = Duration::from_secs(1);
 /// Duration of a partial partition after which the router with the higher ID sheds its peers.
 const PARTIAL_PARTITION_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Added to the router timeout for each full thousand of sessions, and again for each router that
+/// died recently. A busy router's heartbeats are late, and the failover of its peers would make the
+/// other routers late too (journal/real-machines.md).
+const TIMEOUT_PER_THOUSAND_SESSIONS: Duration = Duration::from_millis(100);
+const RECENT_DEATH_DURATION: Duration = Duration::from_secs(20);
+
+/// Below the time after which a silent link is replaced.
+const MAX_ROUTER_TIMEOUT: Duration = Duration::from_millis(2700);
+
 /// Another router of the catalog.
 #[derive(Default)]
 pub(super) struct Remote {
@@ -32,6 +41,7 @@ pub(super) struct Remote {
     pub(super) last_heard: Timestamp,
     pub(super) heartbeat: Option<Heartbeat>,
     is_live: bool,
+    died_at: Option<Timestamp>,
     /// Since when this router is dead here while it is live for a live router.
     unreachable_since: Option<Timestamp>,
 }
@@ -172,8 +182,16 @@ impl Network {
         }
     }
 
+    fn get_router_timeout(&self, now: Timestamp) -> Duration {
+        let deaths = self.remotes.values().filter_map(|remote| remote.died_at);
+        let death_count = deaths.filter(|died_at| now - *died_at < RECENT_DEATH_DURATION).count();
+        let step_count = self.peer_links.len() / 1000 * (1 + death_count);
+        let base = self.config.router_timeout;
+        (base + TIMEOUT_PER_THOUSAND_SESSIONS * step_count as u32).min(MAX_ROUTER_TIMEOUT.max(base))
+    }
+
     pub(super) fn send_heartbeats(&mut self, now: Timestamp) {
-        let timeout = self.config.router_timeout;
+        let timeout = self.get_router_timeout(now);
         let heard = self.remotes.iter().filter(|(_, remote)| remote.is_heard(now, timeout));
         let heartbeat = Heartbeat {
             heard: heard.map(|(router, _)| *router).collect(),
@@ -206,11 +224,14 @@ impl Network {
 
     /// Returns whether the view changed.
     fn refresh_view(&mut self, now: Timestamp) -> bool {
-        let (own_id, timeout) = (self.config.id, self.config.router_timeout);
+        let (own_id, timeout) = (self.config.id, self.get_router_timeout(now));
         let mut is_changed = false;
         for info in &mut self.view.routers {
             if let Some(remote) = self.remotes.get_mut(&info.id) {
                 remote.is_live = remote.is_heard(now, timeout) && remote.hears(own_id);
+                if info.is_live && !remote.is_live {
+                    remote.died_at = Some(now);
+                }
                 is_changed |=
                     std::mem::replace(&mut info.is_live, remote.is_live) != remote.is_live;
             }

@@ -79,6 +79,9 @@ pub(crate) struct Network {
     checks: DeadlineQueue<LinkId>,
     remotes: BTreeMap<RouterId, Remote>,
     view: ClusterView,
+    /// Sessions that have not been sent the current view, and how many this tick may still send.
+    outdated_links: Vec<LinkId>,
+    view_allowance: usize,
     is_draining: bool,
     is_synchronized: bool,
     last_tick: Timestamp,
@@ -109,6 +112,8 @@ impl Network {
             checks: DeadlineQueue::default(),
             remotes: BTreeMap::new(),
             view: ClusterView { routers: Vec::new(), is_degraded: true },
+            outdated_links: Vec::new(),
+            view_allowance: 0,
             is_draining: false,
             is_synchronized: false,
             last_tick: now,
@@ -245,8 +250,10 @@ impl Network {
             }
         }
         self.maintain_mesh_links(now);
+        self.view_allowance = sessions::VIEW_COUNT_PER_TICK;
         self.update_view(now);
         self.send_heartbeats(now);
+        self.send_views();
     }
 
     fn challenge_link(&mut self, now: Timestamp, link: LinkId, remote_ip: IpAddr) {

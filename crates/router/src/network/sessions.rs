@@ -32,6 +32,9 @@ const BURST_DURATION: Duration = Duration::from_secs(4);
 /// Multiple of the client request rate that a tab may send, since it signals for many viewers.
 const TAB_RATE_FACTOR: u32 = 4;
 
+/// Sessions that are told of a changed view in one tick: about 40 Mbit/s with 12 routers.
+pub(super) const VIEW_COUNT_PER_TICK: usize = 700;
+
 pub(crate) struct Session {
     pub(crate) peer: PeerId,
     pub(crate) role: Role,
@@ -178,9 +181,20 @@ impl Network {
         self.schedule_check(link, next_check);
     }
 
+    /// Replaces a broadcast in progress, so that a session receives only the latest view.
     pub(super) fn broadcast_view(&mut self) {
-        let links: Vec<_> = self.peer_links.values().copied().collect();
-        for link in links {
+        self.outdated_links = self.peer_links.values().copied().collect();
+        self.send_views();
+    }
+
+    /// Small clusters are told at once. In a large one, the views are paced so that they do not
+    /// delay the heartbeats, which would change the view again.
+    pub(super) fn send_views(&mut self) {
+        let is_small = self.peer_links.len() <= VIEW_COUNT_PER_TICK;
+        while (is_small || self.view_allowance > 0)
+            && let Some(link) = self.outdated_links.pop()
+        {
+            self.view_allowance = self.view_allowance.saturating_sub(1);
             self.send_control(link, SessionMessage::Welcome(self.view.clone()));
         }
     }
