@@ -32,3 +32,10 @@ first, and copies from a lone slow holder then became too rare to list. The cost
 
 - Seeks suffer: 16 of 100,020 took over 2 s at full scale, the first of them 14 s into the closure.
 - At 15% the same population loses data. Reconstruction does not prefer the stripes with the most losses.
+
+## The whole hour
+
+A 2,000 s version of `navalia.toml` (a859b5f; closure at 1,100 s) ended with no lost chunk, but only because loss was counted after
+the final read: 60 s after the end, 22 packs were still being reconstructed. Parity restored 11,397 packs, 340 per hour before the
+closure, and 16 of 100,020 seeks took over 2 s. The whole hour (8c47080, counted the same way) ended with 160 chunks lost. The cause
+is not known: the report does not say whether their stripes had failed or their reconstruction was still waiting for space.
