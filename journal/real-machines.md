@@ -34,4 +34,13 @@ machines `peak.toml` was fine (p99 658-709 ms), but `swarm.toml` still collapsed
 and 102% stalled, machines up to 79% busy), as it did on one overloaded machine. Whatever starts it, the system amplifies it: late
 caches send viewers to the routers, and nothing refuses those playback hedges. That needs admission control.
 
-FAULTS
+## Machine faults in two sites
+
+One run had 10,000 tabs, 3,750 premiere viewers and 30 uploads, with the routers in two sites 80 ms apart (50a50c0). The premiere
+began at 40 s. The leader's power was cut at 39 s, a router was partitioned at 41 s, a machine with about 156 tabs was destroyed at
+43 s, and a router was replaced by an empty one at 96 s. At 171 s, as uploads were being acknowledged and after the seeks had ended,
+all routers lost power.
+
+The premiere had a p50 of 261, a p99 of 585 and a maximum of 906 ms; cold seeks had 331, 953 and 1,361 ms. All 30 titles were saved
+and read back, and nothing was lost. The checker could not verify 588 acknowledgements, because a machine's history was missing.
+These faults were not run at 40,000 tabs or in one site.
