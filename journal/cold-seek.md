@@ -62,3 +62,10 @@ first seek has no limit.
 
 SNAP would save two round trips, but default Chromium does not offer it. Sending the first request with the offer would save half a
 round trip, and needs the router to choose the stripes.
+
+## Seeks during heavy repair: an open miss
+
+`bench scenarios/repair.toml` had a p99 of 879 ms and repaired 1.07 times the departed bytes shortly after the baseline, on a busy
+machine. At a6c82d2 it has 1,398 ms and 1.21 times on an idle one, with 2 seeks over 2 s; without churn the p99 is about 620 ms. So
+it regressed, and the commit is not identified. The simulator does not show it. One untested suspect: since 3825cd3, native SCTP
+recovers from an overrun buffer as slowly as Chromium does, and bulk fetches do not bound their outstanding bytes per channel.
