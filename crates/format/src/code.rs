@@ -33,6 +33,11 @@ impl ParityCode {
         (0..self.data_count).rfind(|column| self.get_coefficient(row, *column) != 0)
     }
 
+    /// Returns whether the other rows that `is_known` accepts determine `target_row`.
+    pub fn is_recoverable(&self, target_row: usize, is_known: impl Fn(usize) -> bool) -> bool {
+        self.solve(target_row, |row| row != target_row && is_known(row)).is_some()
+    }
+
     /// Returns the factor of data pack `column` in `row`.
     pub(crate) fn get_coefficient(&self, row: usize, column: usize) -> u16 {
         let Some(parity_index) = row.checked_sub(self.data_count) else {

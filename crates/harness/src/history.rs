@@ -67,6 +67,7 @@ pub enum EventKind {
     /// An uploader was told that a revision is saved. Lists all of its packs, parity included.
     RevisionSaved {
         packs: Vec<SavedPack>,
+        stripes: Vec<SavedStripe>,
     },
     UploadFinished {
         device: usize,
@@ -111,6 +112,13 @@ pub struct SavedPack {
     pub chunk_count: u32,
     /// For the detection of duplicate replica sets. Empty for a modeled pack.
     pub chunk_ids: Vec<ChunkId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedStripe {
+    /// The data packs, and then the parity packs.
+    pub packs: Vec<PackSerial>,
+    pub parity_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -34,6 +34,7 @@ fn save(serial: PackSerial) -> EventKind {
             chunk_count: 2,
             chunk_ids,
         }],
+        stripes: Vec::new(),
     }
 }
 

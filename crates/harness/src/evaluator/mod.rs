@@ -1,5 +1,6 @@
 //! Checks a history against the promises and summarizes it, in one pass and without storing it.
 
+mod outages;
 mod replicas;
 mod seeks;
 mod traffic;
@@ -105,7 +106,8 @@ impl<'a> Evaluator<'a> {
             EventKind::PackAcknowledged { pack, holders } => {
                 replicas.check_acknowledgement(now, pack, &holders, violations);
             }
-            EventKind::RevisionSaved { packs } => {
+            EventKind::RevisionSaved { packs, stripes } => {
+                stripes.into_iter().for_each(|stripe| replicas.outages.add_stripe(stripe));
                 packs.into_iter().for_each(|pack| replicas.save_pack(now, pack, violations));
             }
             EventKind::UploadFinished { device, started_at, outcome } => {
@@ -141,6 +143,9 @@ impl<'a> Evaluator<'a> {
 
     pub fn finish(mut self) -> Report {
         let start = self.start.unwrap_or_default();
+        if self.settled.is_none() {
+            self.replicas.mark_absent_packs();
+        }
         let mut durability = self.replicas.summarize_durability();
         if let Some(settled) = self.settled.take() {
             let DurabilityReport { lost_chunk_count, lost_bytes, lost_packs, .. } = durability;
@@ -154,11 +159,12 @@ impl<'a> Evaluator<'a> {
             required_bytes as f64,
             tab_count as f64 * self.scenario.tabs.get_quota_bytes() as f64,
         );
-        // No repair can restore replicas that do not fit.
-        let repairable_count = if durability.required_quota_ratio > 1.0 {
-            0
-        } else {
-            durability.under_replicated_pack_count
+        // No repair can restore replicas that do not fit, but a third gives way to a second.
+        let fitting_replica_count = REPLICA_COUNT as f64 / durability.required_quota_ratio;
+        let repairable_count = match fitting_replica_count {
+            3.0.. => durability.under_replicated_pack_count,
+            2.0.. => durability.endangered_pack_count,
+            _ => 0,
         };
         self.violations.set_time(None);
         for (promise, count, subject) in [

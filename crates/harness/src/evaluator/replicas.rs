@@ -7,6 +7,7 @@ use blindcast_protocol::Timestamp;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use super::outages::Outages;
 use crate::{
     Plan,
     history::SavedPack,
@@ -41,6 +42,8 @@ struct PackState {
     is_parity: bool,
     is_archived: bool,
     is_unreadable: bool,
+    /// At the end of the settling period the pack had no replica, and parity could not restore it.
+    is_unrecoverable: bool,
     is_reconstructed: bool,
 }
 
@@ -58,12 +61,11 @@ pub(super) struct Replicas {
     /// Replicas that stopped or were deleted within the grace period, oldest first.
     recent_removals: VecDeque<(Timestamp, usize, PackSerial)>,
     chunk_packs: FxHashMap<ChunkId, PackSerial>,
+    pub(super) outages: Outages,
     pub(super) repairs: Vec<RepairSample>,
     pub(super) departed_bytes: u64,
     pub(super) early_ack_count: u64,
     pub(super) duplicate_set_count: u64,
-    /// Times that a saved pack lost its last replica.
-    extinction_count: u64,
 }
 
 impl Replicas {
@@ -95,9 +97,7 @@ impl Replicas {
                 if pack.holders.len() < REPLICA_COUNT {
                     pack.degraded_at.get_or_insert(now);
                 }
-                let (length, is_extinct) = (pack.length, pack.holders.is_empty());
-                self.departed_bytes += u64::from(length);
-                self.extinction_count += u64::from(is_extinct);
+                self.departed_bytes += u64::from(pack.length);
             }
         }
     }
@@ -230,16 +230,24 @@ impl Replicas {
 
     /// Marks the saved packs that have no honest replica now as lost, whatever repair does later.
     pub(super) fn mark_absent_packs(&mut self) {
-        for pack in self.packs.values_mut().filter(|pack| pack.is_saved && !pack.is_archived) {
-            pack.is_unreadable |=
-                !pack.holders.iter().any(|(tab, _)| self.tabs[*tab as usize].is_honest);
+        let absent = self.packs.iter().filter(|(_, pack)| pack.is_saved && !self.is_present(pack));
+        let absent: FxHashSet<_> = absent.map(|(serial, _)| *serial).collect();
+        for (serial, pack) in self.packs.iter_mut().filter(|(serial, _)| absent.contains(serial)) {
+            pack.is_unreadable = true;
+            pack.is_unrecoverable =
+                !self.outages.is_recoverable(*serial, |other| !absent.contains(&other));
         }
+    }
+
+    fn is_present(&self, pack: &PackState) -> bool {
+        pack.is_archived || pack.holders.iter().any(|(tab, _)| self.tabs[*tab as usize].is_honest)
     }
 
     /// Summarizes the current state as if the run ended now.
     pub(super) fn summarize_durability(&self) -> DurabilityReport {
         let mut report = DurabilityReport {
-            last_replica_loss_count: self.extinction_count,
+            last_replica_loss_count: self.outages.get_count(),
+            outage: self.outages.summarize(),
             ..DurabilityReport::default()
         };
         for (serial, pack) in &self.packs {
@@ -253,6 +261,7 @@ impl Replicas {
             report.saved_pack_count += 1;
             report.stored_bytes += u64::from(pack.length) * pack.holders.len() as u64;
             report.under_replicated_pack_count += u64::from(pack.holders.len() < REPLICA_COUNT);
+            report.endangered_pack_count += u64::from(pack.holders.len() < REPLICA_COUNT - 1);
             report.over_replicated_pack_count += u64::from(pack.holders.len() > REPLICA_COUNT);
             if pack.is_parity {
                 report.parity_bytes += u64::from(pack.length);
@@ -261,7 +270,8 @@ impl Replicas {
             report.saved_bytes += u64::from(pack.length);
             report.saved_chunk_count += chunk_count;
             report.reconstructed_chunk_count += if pack.is_reconstructed { chunk_count } else { 0 };
-            if pack.is_unreadable || (honest_count == 0 && !pack.is_archived) {
+            if pack.is_unreadable || !self.is_present(pack) {
+                report.unrecoverable_chunk_count += u64::from(pack.is_unrecoverable) * chunk_count;
                 report.lost_chunk_count += chunk_count;
                 report.lost_bytes += u64::from(pack.length);
                 report.lost_packs.push(*serial);
@@ -287,6 +297,9 @@ impl Replicas {
         let pack = self.packs.entry(serial).or_default();
         pack.holders.retain(|(holder, _)| *holder as usize != tab);
         pack.holders.push((tab as u32, now));
+        if pack.holders.len() == 1 {
+            self.outages.end_outage(now, serial);
+        }
         if pack.holders.len() >= REPLICA_COUNT
             && let Some(departed_at) = pack.degraded_at.take()
         {
@@ -302,6 +315,9 @@ impl Replicas {
         self.recent_removals.push_back((now, tab, serial));
         let pack = self.packs.entry(serial).or_default();
         pack.holders.retain(|(holder, _)| *holder as usize != tab);
+        if pack.is_saved && pack.holders.is_empty() {
+            self.outages.start_outage(now, serial);
+        }
         pack
     }
 }

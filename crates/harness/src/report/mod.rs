@@ -111,10 +111,14 @@ pub struct ReadReport {
 pub struct DurabilityReport {
     pub saved_chunk_count: u64,
     pub lost_chunk_count: u64,
+    /// The lost chunks that parity cannot restore. The others were waiting for reconstruction.
+    pub unrecoverable_chunk_count: u64,
     pub reconstructed_chunk_count: u64,
     pub orphan_chunk_count: u64,
     pub saved_pack_count: u64,
     pub under_replicated_pack_count: u64,
+    /// Those of them that have fewer than two replicas.
+    pub endangered_pack_count: u64,
     pub over_replicated_pack_count: u64,
     pub last_replica_loss_count: u64,
     pub saved_bytes: u64,
@@ -125,6 +129,19 @@ pub struct DurabilityReport {
     pub required_quota_ratio: f64,
     /// The lowest serials among the lost packs.
     pub lost_packs: Vec<PackSerial>,
+    pub outage: OutageReport,
+}
+
+/// Periods in which a saved pack had no replica. One that never ends is infinite.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct OutageReport {
+    pub p50_s: f64,
+    pub p99_s: f64,
+    pub max_s: f64,
+    /// The most packs that had no replica at one time.
+    pub max_absent_pack_count: usize,
+    /// Element `n` counts the stripes in which at most `n` packs had no replica at one time.
+    pub stripe_counts_by_max_absent_count: Vec<u64>,
 }
 
 impl DurabilityReport {

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Report, SeekFigures};
+use super::{OutageReport, Report, SeekFigures};
 
 const SHOWN_EXAMPLE_COUNT: usize = 3;
 
@@ -39,15 +39,26 @@ impl Display for Report {
         write_row(
             "durability",
             format!(
-                "{} chunks saved, {} lost, {} reconstructed, {} orphans, {} packs under-replicated, {:.0}% of the quota needed",
+                "{} chunks saved, {} lost ({} unrecoverable), {} reconstructed, {} orphans, {} packs under-replicated, {:.0}% of the quota needed",
                 durability.saved_chunk_count,
                 durability.lost_chunk_count,
+                durability.unrecoverable_chunk_count,
                 durability.reconstructed_chunk_count,
                 durability.orphan_chunk_count,
                 durability.under_replicated_pack_count,
                 durability.required_quota_ratio * 100.0,
             ),
         )?;
+        if durability.last_replica_loss_count > 0 {
+            let OutageReport { p50_s, p99_s, max_s, max_absent_pack_count, .. } = durability.outage;
+            write_row(
+                "outages",
+                format!(
+                    "{} packs lost their last replica, at most {max_absent_pack_count} at once, for p50 {p50_s:.0} s, p99 {p99_s:.0} s, max {max_s:.0} s",
+                    durability.last_replica_loss_count,
+                ),
+            )?;
+        }
         write_row(
             "upload",
             format!(

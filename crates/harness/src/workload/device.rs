@@ -11,7 +11,7 @@ use blindcast_protocol::{Input, Node, Output, Timestamp};
 
 use blindcast_title::{Chapter, Metadata, Track, TrackKind};
 
-use super::{SavedTitle, describe_saved_packs};
+use super::{SavedTitle, describe_saved_packs, describe_saved_stripes};
 use crate::{
     Event, EventKind, TitleContent,
     content::{CANARY, TrackContent},
@@ -112,6 +112,7 @@ impl Device {
                         now,
                         Some(EventKind::RevisionSaved {
                             packs: describe_saved_packs(&saved.revision, true),
+stripes: describe_saved_stripes(&saved.revision),
                         }),
                     );
                     self.record(now, self.describe_end(UploadOutcome::Saved));

@@ -15,7 +15,7 @@ use blindcast_reader::EndpointConfig;
 pub use self::{
     announcer::create_announcer,
     device::{Device, DeviceEvent, LEASE_DURATION, get_geometry},
-    title::{SavedTitle, describe_saved_packs},
+    title::{SavedTitle, describe_saved_packs, describe_saved_stripes},
     verifier::Verifier,
     viewer::Viewer,
 };

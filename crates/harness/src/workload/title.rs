@@ -3,13 +3,13 @@
 use std::sync::{Arc, OnceLock};
 
 use blindcast_format::{
-    PackRef, PackSerial, Payload, Revision, TicketId, TrackIndex, VerifiedChunk,
+    PackRef, PackSerial, Payload, Revision, Stripe, TicketId, TrackIndex, VerifiedChunk,
 };
 use blindcast_keys::{Link, LinkIssuer, TrackSelection};
 use blindcast_reader::ChunkPosition;
 use serde::{Deserialize, Serialize};
 
-use crate::{EventKind, TitleContent, content::TrackContent, history::SavedPack};
+use crate::{EventKind, TitleContent, content::TrackContent, history::{SavedPack, SavedStripe}};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedTitle {
@@ -104,4 +104,13 @@ pub fn describe_saved_packs(revision: &Revision, has_chunk_ids: bool) -> Vec<Sav
     }
     packs.extend(revision.list_parity_packs().map(|pack| describe(pack, true)));
     packs
+}
+
+/// Returns the stripes of `revision` for [`EventKind::RevisionSaved`].
+pub fn describe_saved_stripes(revision: &Revision) -> Vec<SavedStripe> {
+    let describe = |stripe: &Stripe| SavedStripe {
+        packs: stripe.list_packs().map(|pack| pack.serial).collect(),
+        parity_count: stripe.parity.len(),
+    };
+    revision.stripes.iter().map(describe).collect()
 }

@@ -13,6 +13,7 @@ use blindcast_harness::{
     plan::{Action, Behavior},
     random::derive_seed,
     secrets::SecretScanner,
+workload::describe_saved_stripes,
 };
 use blindcast_owner::OwnerClientConfig;
 use blindcast_protocol::Timestamp;
@@ -101,7 +102,8 @@ impl<'a> Run<'a> {
         }
         let tabs_per_router = (scenario.tabs.count / scenario.routers.count) as u32;
         run.advance(START_TIME + WARM_UP_DURATION.max(WARM_UP_DURATION_PER_TAB * tabs_per_router));
-        run.record(EventKind::RevisionSaved { packs: preload.packs });
+        let stripes = run.titles.iter().flat_map(|title| describe_saved_stripes(&title.revision));
+        run.record(EventKind::RevisionSaved { packs: preload.packs, stripes: stripes.collect() });
         if options.has_real_bytes {
             run.upload_catalog()?;
         }
