@@ -5,7 +5,8 @@ mod support;
 use std::{
     fs,
     net::TcpListener,
-    path::PathBuf,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
     thread::sleep,
     time::Duration,
@@ -73,6 +74,39 @@ impl Router {
         let entries =
             fs::read_dir(&self.config.data_directory).unwrap().map(|entry| entry.unwrap().path());
         entries.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    }
+
+    /// Like [`Self::read_disk`], and keeps the inodes alive for [`Self::roll_back_volume`].
+    fn take_snapshot(&self) -> Disk {
+        let disk = self.read_disk();
+        for (path, _) in &disk {
+            fs::hard_link(path, self.get_snapshot_path(path)).unwrap();
+        }
+        disk
+    }
+
+    fn get_snapshot_path(&self, path: &Path) -> PathBuf {
+        self.config.data_directory.with_extension(path.file_name().unwrap())
+    }
+
+    /// Restores the files with their inodes and creation times, as a volume snapshot does.
+    fn roll_back_volume(&self, disk: &Disk) {
+        self.wipe();
+        fs::create_dir(&self.config.data_directory).unwrap();
+        disk.iter().for_each(|(path, _)| fs::rename(self.get_snapshot_path(path), path).unwrap());
+        self.write_disk(disk);
+    }
+
+    /// Removes the router's file in shared memory, as a reboot does.
+    fn clear_shared_memory(&self) {
+        let directory = self.config.data_directory.canonicalize().unwrap();
+        let paths = fs::read_dir("/dev/shm").unwrap().map(|entry| entry.unwrap().path());
+        let path = paths.filter(|path| path.to_string_lossy().contains("blindcast-witness-")).find(
+            |path| {
+                fs::read(path).is_ok_and(|bytes| bytes.ends_with(directory.as_os_str().as_bytes()))
+            },
+        );
+        fs::remove_file(path.expect("the router has a witness")).unwrap();
     }
 
     /// Writes the files back, over those that exist.
@@ -166,6 +200,17 @@ impl Fixture {
         });
     }
 
+    /// Kills a holder of the first file, and waits for its repair.
+    fn assert_holder_is_replaced(&self) {
+        let title_id = &self.files[0].0.title_id;
+        let holder = self.cluster.list_holders(title_id)[0][0];
+        holder.send_signal(Signal::KILL);
+        wait_until("another tab replaces the holder", || {
+            let holders = &self.cluster.list_holders(title_id)[0];
+            holders.len() >= 3 && holders.iter().all(|tab| tab.id != holder.id)
+        });
+    }
+
     fn get_config_argument(&self, router: usize) -> String {
         format!("--config-file={}", self.routers[router].config_path.display())
     }
@@ -219,7 +264,7 @@ fn check_that_damaged_router_does_not_vote(damage: impl Fn(&Router, &Disk)) {
     let mut fixture = Fixture::start(3);
     let [leader, damaged, lagging] = fixture.list_roles();
     fixture.routers[damaged].stop(Signal::KILL);
-    let old_disk = fixture.routers[damaged].read_disk();
+    let old_disk = fixture.routers[damaged].take_snapshot();
     fixture.routers[damaged].start();
     fixture.assert_recovery(3);
     fixture.routers[lagging].stop(Signal::KILL);
@@ -254,6 +299,56 @@ fn router_with_an_old_disk_does_not_elect_a_lagging_leader() {
 #[test]
 fn router_with_overwritten_files_does_not_elect_a_lagging_leader() {
     check_that_damaged_router_does_not_vote(Router::write_disk);
+}
+
+#[test]
+fn router_with_a_rolled_back_volume_does_not_elect_a_lagging_leader() {
+    check_that_damaged_router_does_not_vote(Router::roll_back_volume);
+}
+
+#[test]
+fn rebooted_router_with_a_rolled_back_volume_does_not_elect_a_lagging_leader() {
+    check_that_damaged_router_does_not_vote(|router, old_disk| {
+        router.roll_back_volume(old_disk);
+        router.clear_shared_memory();
+    });
+}
+
+#[test]
+fn rebooted_routers_serve_beside_a_dead_voter_and_vote_once_confirmed() {
+    let mut fixture = Fixture::start(3);
+    fixture.routers.iter_mut().for_each(|router| router.stop(Signal::KILL));
+    for router in &mut fixture.routers[..2] {
+        router.clear_shared_memory();
+        router.start();
+    }
+    wait_until("both routers serve and name the command", || {
+        let is_waiting = |status: &&Value| {
+            status["is_ready"] == true && status["recovery"].to_string().contains("routers confirm")
+        };
+        fixture.list_statuses().iter().filter(is_waiting).count() == 2
+    });
+    fixture.wait_for_replicas();
+    fixture.assert_files_are_readable();
+    fixture.assert_holder_is_replaced();
+    assert_eq!(fixture.find_leader(), None);
+
+    fixture.cluster.run_command(&["routers", "confirm", "0"]);
+    fixture.cluster.run_command(&["routers", "confirm", "1"]);
+    fixture.list_roles();
+    fixture.cluster.run_command(&["routers", "remove", "2"]);
+    fixture.save_file();
+    fixture.assert_recovery(2);
+}
+
+#[test]
+fn reboot_of_all_routers_needs_no_operator() {
+    let mut fixture = Fixture::start(3);
+    fixture.routers.iter_mut().for_each(|router| router.stop(Signal::KILL));
+    fixture.routers.iter().for_each(Router::clear_shared_memory);
+    fixture.routers.iter_mut().for_each(Router::start);
+    fixture.assert_recovery(3);
+    fixture.save_file();
 }
 
 #[test]
@@ -292,14 +387,8 @@ fn reads_and_repair_continue_without_a_quorum() {
     fixture.assert_files_are_readable();
     fixture.cluster.assert_failure(&["member", "add", &"1".repeat(64)], "no leader");
 
-    let title_id = &fixture.files[0].0.title_id;
     fixture.wait_for_replicas();
-    let holder = fixture.cluster.list_holders(title_id)[0][0];
-    holder.send_signal(Signal::KILL);
-    wait_until("another tab replaces the holder", || {
-        let holders = &fixture.cluster.list_holders(title_id)[0];
-        holders.len() >= 3 && holders.iter().all(|tab| tab.id != holder.id)
-    });
+    fixture.assert_holder_is_replaced();
     assert_eq!(fixture.find_leader(), None);
 
     // The quorum returns although two voters stay down.
@@ -349,6 +438,7 @@ fn copied_directories_of_all_routers_need_confirmation() {
             .iter()
             .any(|status| status["reason"].to_string().contains("confirm-directory"))
     });
+    fixture.cluster.assert_failure(&["routers", "confirm", "0"], "empty, copied or rolled back");
     fixture.routers[0].stop(Signal::TERM);
     fixture.cluster.run_command(&["catalog", "confirm-directory", &fixture.get_config_argument(0)]);
     fixture.routers[0].start();

@@ -79,7 +79,7 @@ pub fn restore(
 
 /// Declares that a copied data directory has everything that its router ever acknowledged.
 pub(crate) fn confirm_directory(config: &RouterConfig) -> anyhow::Result<()> {
-    open_existing_store(config)?.mark_original()
+    open_existing_store(config)?.accept_copy()
 }
 
 /// Opens the catalog of a stopped router.

@@ -22,7 +22,7 @@ use crate::{
     config::read_file,
     http::{self, ConnectionLimiter},
     monitor::Monitor,
-    raft::Replica,
+    raft::{Replica, recovery::PHASE_TIMEOUT},
     store::{DiskState, Store, run_blocking},
 };
 
@@ -193,14 +193,15 @@ impl Server {
     /// Waits until the catalog is current, or is an original one and cannot be made current.
     async fn wait_for_catalog(&self) -> anyhow::Result<()> {
         let replica = &self.replica;
-        while !replica.is_admitted() {
-            sleep(POLL_INTERVAL).await;
-        }
+        let started = Instant::now();
         loop {
-            let barrier = timeout(CATCH_UP_TIMEOUT, replica.wait_for_barrier()).await;
+            let is_current = replica.is_admitted()
+                && matches!(timeout(CATCH_UP_TIMEOUT, replica.wait_for_barrier()).await, Ok(Ok(_)));
+            // Seeks and repair must not wait for a vote that may need the operator.
             let is_stale_allowed = replica.store.initial_state == DiskState::Original
-                && replica.get_live_leader().is_none();
-            if (matches!(barrier, Ok(Ok(_))) || is_stale_allowed) && self.is_registered()? {
+                && started.elapsed() >= PHASE_TIMEOUT
+                && replica.find_leader().is_none();
+            if (is_current || is_stale_allowed) && self.is_registered()? {
                 return Ok(());
             }
             sleep(POLL_INTERVAL).await;

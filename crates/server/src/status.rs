@@ -19,6 +19,9 @@ pub struct RouterStatus {
     pub is_ready: bool,
     /// Why the router is not ready.
     pub reason: Option<String>,
+    /// What the router waits for before it votes. It may serve seeks and repair meanwhile.
+    #[serde(default)]
+    pub recovery: Option<String>,
     pub is_leader: bool,
     /// False while uploads cannot proceed through this router.
     pub has_leader: bool,
@@ -77,6 +80,7 @@ impl Server {
             uptime_s: self.started.elapsed().as_secs(),
             is_ready: reason.is_none(),
             reason,
+            recovery: replica.describe_recovery(),
             is_leader: leader == Some(replica.config.id),
             has_leader: leader.is_some(),
             leader,

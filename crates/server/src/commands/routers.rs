@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::Context;
 use blindcast_catalog::{Command, RouterRecord};
 use blindcast_protocol::RouterId;
 use futures_util::future::join_all;
@@ -19,6 +19,8 @@ pub enum RoutersCommand {
     Add { id: u16 },
     /// Remove a router for good; if it runs, it drains and exits
     Remove { id: u16 },
+    /// Let a rebooted router vote while other voters are down; its volume must not be rolled back
+    Confirm { id: u16 },
     /// Wait until every router is ready, as between the steps of a rolling restart
     Wait {
         /// Also wait until at least this many routers have joined
@@ -38,7 +40,11 @@ fn format_router(router: &RouterRecord, status: &anyhow::Result<RouterStatus>) -
                 _ if status.voters.contains(&status.id) => "voter",
                 _ => "learner",
             };
-            let readiness = status.reason.as_deref().unwrap_or("ready");
+            let readiness = match (&status.reason, &status.recovery) {
+                (Some(reason), _) => reason.clone(),
+                (None, Some(recovery)) => format!("ready but not voting: {recovery}"),
+                (None, None) => "ready".to_owned(),
+            };
             format!(
                 "{role}, version {}, {} connections, {readiness}",
                 status.version, status.connection_count
@@ -46,6 +52,13 @@ fn format_router(router: &RouterRecord, status: &anyhow::Result<RouterStatus>) -
         }
     };
     format!("{:>3}  {}  {state}", router.id.0, router.url)
+}
+
+async fn find_router(client: &OperatorClient, id: u16) -> anyhow::Result<RouterRecord> {
+    let routers = client.list_routers().await?;
+    let ids: Vec<_> = routers.iter().map(|router| router.id.0).collect();
+    let router = routers.into_iter().find(|router| router.id.0 == id);
+    router.with_context(|| format!("router {id} is not in the cluster: expected one of {ids:?}"))
 }
 
 impl RoutersCommand {
@@ -73,14 +86,13 @@ impl RoutersCommand {
                 Ok(Report { text: format!("Router {id} may join."), json: json!({ "id": id }) })
             }
             Self::Remove { id } => {
-                let routers = client.list_routers().await?;
-                let ids: Vec<_> = routers.iter().map(|router| router.id.0).collect();
-                ensure!(
-                    ids.contains(&id),
-                    "router {id} is not in the cluster: expected one of {ids:?}"
-                );
+                find_router(client, id).await?;
                 client.execute(&Command::RemoveRouter { id: RouterId(id) }).await?;
                 Ok(Report { text: format!("Removed router {id}."), json: json!({ "id": id }) })
+            }
+            Self::Confirm { id } => {
+                client.confirm_router(&find_router(client, id).await?.url).await?;
+                Ok(Report { text: format!("Router {id} may vote."), json: json!({ "id": id }) })
             }
             Self::Wait { count, timeout } => {
                 let count = client.wait_for_all_routers(count, timeout).await?;

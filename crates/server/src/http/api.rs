@@ -45,6 +45,7 @@ pub(super) fn create_routes() -> Router<Arc<Server>> {
         .route("/api/v1/routers", get(list_routers))
         .route("/api/v1/members", get(list_members))
         .route("/api/v1/commands", post(execute_command))
+        .route("/api/v1/confirmation", post(confirm_log))
         .route("/api/v1/backup", get(get_backup))
 }
 
@@ -130,6 +131,13 @@ async fn execute_command(
     let outcome = server.replica.propose(command.clone()).await.map_err(to_api_error)?;
     tracing::info!(?command, "executed an operator command");
     Ok(Json(outcome))
+}
+
+async fn confirm_log(Administrator(server): Administrator) -> ApiResult<()> {
+    let result = server.replica.confirm_log();
+    result.map_err(|error| ApiError(StatusCode::CONFLICT, error.to_string()))?;
+    tracing::warn!("the operator has confirmed that the volume was not rolled back");
+    Ok(())
 }
 
 /// Streams a backup that has every command committed before the request.

@@ -167,6 +167,11 @@ impl OperatorClient {
         Ok(())
     }
 
+    /// Tells the router at `url` that its volume was not rolled back. It needs no leader.
+    pub async fn confirm_router(&self, url: &str) -> anyhow::Result<()> {
+        send(self.create_request(Method::POST, url, "/api/v1/confirmation")?).await.map(drop)
+    }
+
     pub async fn set_member(
         &self,
         key: PublicKey,

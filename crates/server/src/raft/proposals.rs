@@ -86,7 +86,7 @@ impl Replica {
         result
     }
 
-    pub(super) fn find_leader(&self) -> Option<NodeId> {
+    pub(crate) fn find_leader(&self) -> Option<NodeId> {
         let probed_leader = *self.probed_leader.lock().expect("no thread panics with the lock");
         self.get_live_leader().or(probed_leader)
     }

@@ -10,13 +10,14 @@
 //! 2. `CatchingUp`: it accepts entries from leaders at or above that bound, and does not campaign.
 //! 3. `Open`: its log has reached the bound, and it is an ordinary node.
 //!
-//! A router whose disk is [`DiskState::Original`] also opens after a timeout, so that restarts
-//! survive a minority of dead voters. `journal/router-recovery.md` has the alternatives.
+//! Without a bound, a router opens only if its log is known not to be rolled back: from the store's
+//! witness, which does not survive a reboot, or from the operator. `journal/router-recovery.md`
+//! has the alternatives.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
@@ -31,14 +32,14 @@ use super::{
     replica::POLL_INTERVAL,
     rpc::{Request, Response},
 };
-use crate::store::{DiskState, run_blocking, tables::History};
+use crate::store::{DiskState, Store, run_blocking, tables::History};
 
 /// Exceeds the time for which a leader without a quorum tries to confirm its leadership.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Time without a bound, or without a leader, after which a phase is abandoned.
-const PHASE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const PHASE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A copy of the directory is recognized once it lacks a log change that is older than this.
 const MARKER_INTERVAL: Duration = Duration::from_secs(2);
@@ -92,7 +93,16 @@ fn compute_bound(own: &Probe, others: &BTreeMap<NodeId, Probe>) -> Result<Bound,
     let voters = newest.membership.voter_ids();
     let missing: Vec<_> = voters.filter(|id| *id != own.id && !others.contains_key(id)).collect();
     if !missing.is_empty() {
-        return Err(format!("there is no leader, and voters {missing:?} do not answer"));
+        let remedy = if is_original {
+            format!(
+                "; start them, or run `blindcast routers confirm {}` if this router's volume was \
+                 not rolled back",
+                own.id
+            )
+        } else {
+            String::new()
+        };
+        return Err(format!("there is no leader, and voters {missing:?} do not answer{remedy}"));
     }
     let unverified: BTreeSet<_> = probes()
         .filter(|probe| probe.disk == DiskState::Unverified)
@@ -127,6 +137,22 @@ impl Replica {
             Admission::CatchingUp(_) => Some("copying the catalog from the leader".to_owned()),
             Admission::Open => None,
         }
+    }
+
+    /// Accepts the operator's statement that the volume was not rolled back.
+    pub(crate) fn confirm_log(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.is_admitted() || self.store.initial_state == DiskState::Original,
+            "the data directory of router {} is empty, copied or rolled back, so it votes only \
+             after it has caught up",
+            self.get_id()
+        );
+        self.is_log_current.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn is_log_current(&self) -> bool {
+        self.is_log_current.load(Ordering::Relaxed)
     }
 
     pub(super) fn admit_leader(&self, vote: &Vote) -> anyhow::Result<()> {
@@ -231,28 +257,30 @@ impl Replica {
             sleep(MARKER_INTERVAL).await;
             let state = Some((self.get_metrics().vote, self.get_last_log_id()));
             if std::mem::replace(&mut marked_state, state) != state {
-                self.mark_original().await?;
+                self.mark_store(Store::mark_original).await?;
             }
         }
     }
 
-    async fn mark_original(self: &Arc<Self>) -> anyhow::Result<()> {
+    async fn mark_store(
+        self: &Arc<Self>,
+        mark: fn(&Store) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let replica = self.clone();
-        let result = run_blocking(move || replica.store.mark_original()).await;
+        let result = run_blocking(move || mark(&replica.store)).await;
         result.context("cannot write to the data directory")
     }
 
     /// Returns when this router may vote and campaign.
     async fn recover(self: &Arc<Self>) -> anyhow::Result<()> {
-        let is_original = self.store.initial_state == DiskState::Original;
-        while let Some(bound) = self.find_bound(is_original).await? {
+        while let Some(bound) = self.find_bound().await? {
             self.admission.send_replace(Admission::CatchingUp(bound));
-            if self.wait_for_log(bound).await? || is_original {
+            if self.wait_for_log(bound).await? || self.is_log_current() {
                 break;
             }
             self.admission.send_replace(Admission::Closed { reason: "no leader".to_owned() });
         }
-        self.mark_original().await?;
+        self.mark_store(Store::mark_current).await?;
         self.admission.send_replace(Admission::Open);
         self.raft.runtime_config().elect(true);
         if self.get_metrics().membership_config.voter_ids().eq([self.get_id()]) {
@@ -261,22 +289,24 @@ impl Replica {
         Ok(())
     }
 
-    /// Returns `None` after the phase's timeout, if `has_timeout`.
-    async fn find_bound(&self, has_timeout: bool) -> anyhow::Result<Option<Bound>> {
+    /// Returns `None` after the phase's timeout, if the log is known to be current.
+    async fn find_bound(&self) -> anyhow::Result<Option<Bound>> {
         let started = Instant::now();
         let mut next_warning = started + PHASE_TIMEOUT;
         loop {
             let others = self.probe_routers().await?;
             let mut reason = match compute_bound(&self.create_probe().await?, &others) {
                 Ok(bound) => return Ok(Some(bound)),
-                Err(_) if has_timeout && started.elapsed() >= PHASE_TIMEOUT => return Ok(None),
+                Err(_) if self.is_log_current() && started.elapsed() >= PHASE_TIMEOUT => {
+                    return Ok(None);
+                }
                 Err(reason) => reason,
             };
             if let Some(error) = self.lock_probe_error().take() {
                 reason = format!("{reason} ({error})");
             }
             if Instant::now() >= next_warning {
-                tracing::warn!(reason, "waiting to join the cluster");
+                tracing::warn!(reason, "waiting to vote");
                 next_warning += WARNING_INTERVAL;
             }
             self.admission.send_replace(Admission::Closed { reason });

@@ -1,7 +1,7 @@
 //! One router's Raft node and the state around it.
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -36,6 +36,8 @@ pub(crate) struct Replica {
     pub(crate) listener: Arc<ChangeListener>,
     pub(super) raft: Raft,
     pub(super) admission: watch::Sender<Admission>,
+    /// A witness or the operator has established that the log was not rolled back.
+    pub(super) is_log_current: AtomicBool,
     /// The leader that the last probe found, for a router that Raft does not replicate to.
     pub(super) probed_leader: Mutex<Option<NodeId>>,
     pub(super) probe_error: Mutex<Option<String>>,
@@ -75,6 +77,7 @@ impl Replica {
         .await?;
         Ok(Arc::new(Self {
             config,
+            is_log_current: store.is_proven_current.into(),
             store,
             rpc,
             listener,

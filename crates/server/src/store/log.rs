@@ -22,7 +22,11 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTran
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::oneshot;
 
-use super::{marker::Marker, run_blocking};
+use super::{
+    marker::Marker,
+    run_blocking,
+    witness::{Stamps, Witness},
+};
 use crate::raft::{Entry, LogId, TypeConfig, Vote};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -31,6 +35,7 @@ const VERSION_KEY: &str = "version";
 const VOTE_KEY: &str = "vote";
 const PURGED_KEY: &str = "purged";
 const MARKER_KEY: &str = "marker";
+const STAMPS_KEY: &str = "stamps";
 
 const PAGE_CACHE_LENGTH: usize = 16 << 20;
 
@@ -52,6 +57,8 @@ struct Shared {
     database: Database,
     /// Encoded entries that the writer has not committed yet.
     unwritten: Mutex<BTreeMap<u64, Arc<[u8]>>>,
+    /// Set only while the log is known to have everything that the router acknowledged.
+    witness: Mutex<Option<Witness>>,
 }
 
 #[derive(Clone)]
@@ -63,7 +70,8 @@ pub(crate) struct LogStore {
 impl LogStore {
     pub(crate) fn open(path: &Path) -> anyhow::Result<Self> {
         let database = Database::builder().set_cache_size(PAGE_CACHE_LENGTH).create(path)?;
-        let shared = Arc::new(Shared { database, unwritten: Mutex::default() });
+        let shared =
+            Arc::new(Shared { database, unwritten: Mutex::default(), witness: Mutex::default() });
         let transaction = shared.database.begin_write()?;
         transaction.open_table(ENTRIES)?;
         let version = read_state(&transaction.open_table(STATE)?, VERSION_KEY)?;
@@ -90,6 +98,22 @@ impl LogStore {
         let transaction = self.shared.database.begin_write()?;
         write_state(&transaction, MARKER_KEY, marker)?;
         Ok(transaction.commit()?)
+    }
+
+    pub(super) fn read_stamps(&self) -> anyhow::Result<Option<Stamps>> {
+        self.shared.read_state(STAMPS_KEY)
+    }
+
+    pub(super) fn remove_stamps(&self) -> anyhow::Result<()> {
+        let transaction = self.shared.database.begin_write()?;
+        transaction.open_table(STATE)?.remove(STAMPS_KEY)?;
+        Ok(transaction.commit()?)
+    }
+
+    /// Stamps the log now and in every later transaction. Blocks.
+    pub(super) fn attach_witness(&self, witness: Witness) -> anyhow::Result<()> {
+        *self.shared.lock_witness() = Some(witness);
+        self.shared.write([])
     }
 
     pub(super) fn read_purged_log_id(&self) -> anyhow::Result<Option<LogId>> {
@@ -150,11 +174,16 @@ impl Shared {
         self.unwritten.lock().expect("no thread panics with the entry lock")
     }
 
+    fn lock_witness(&self) -> MutexGuard<'_, Option<Witness>> {
+        self.witness.lock().expect("no thread panics with the witness lock")
+    }
+
     fn read_state<T: DeserializeOwned>(&self, key: &str) -> anyhow::Result<Option<T>> {
         read_state(&self.database.begin_read()?.open_table(STATE)?, key)
     }
 
     fn write<'a>(&self, operations: impl IntoIterator<Item = &'a Operation>) -> anyhow::Result<()> {
+        let mut witness = self.lock_witness();
         let transaction = self.database.begin_write()?;
         let mut table = transaction.open_table(ENTRIES)?;
         for operation in operations {
@@ -173,7 +202,11 @@ impl Shared {
             }
         }
         drop(table);
-        Ok(transaction.commit()?)
+        let Some(witness) = &mut *witness else { return Ok(transaction.commit()?) };
+        let stamps = witness.draw_stamps();
+        write_state(&transaction, STAMPS_KEY, &stamps)?;
+        transaction.commit()?;
+        Ok(witness.record_commit(stamps)?)
     }
 
     /// Returns at least one entry of `range`, if there is one, and stops after `max_length` bytes.

@@ -6,6 +6,7 @@ pub(crate) mod log;
 mod marker;
 pub(crate) mod snapshot;
 pub(crate) mod tables;
+mod witness;
 
 use std::{fs, io, os::unix::fs::DirBuilderExt, path::Path, sync::Arc};
 
@@ -17,6 +18,7 @@ use self::{
     catalog::DiskCatalog,
     log::LogStore,
     marker::{MARKER_PREFIX, Marker},
+    witness::{Evidence, Witness},
 };
 use crate::RouterConfig;
 
@@ -26,9 +28,9 @@ const LOG_FILE_NAME: &str = "raft.redb";
 /// What a router can tell about its Raft state without asking the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum DiskState {
-    /// The directory is the one in which this router last caught up.
+    /// The directory is the one in which this router last caught up, or a volume snapshot of it.
     Original,
-    /// The directory is empty, a copy, or has not caught up since it was either.
+    /// The directory is empty, a copy or rolled back, or has not caught up since it was.
     Unverified,
 }
 
@@ -36,6 +38,8 @@ pub(crate) struct Store {
     pub(crate) catalog: Arc<DiskCatalog>,
     pub(crate) log: LogStore,
     pub(crate) initial_state: DiskState,
+    /// At the start, a witness proved that the log has everything that the router acknowledged.
+    pub(crate) is_proven_current: bool,
     router: RouterId,
 }
 
@@ -68,8 +72,38 @@ impl Store {
         }
         sync_directory(directory)?;
         let is_original = log.read_marker()?.is_some_and(|marker| marker.is_present(directory));
-        let initial_state = if is_original { DiskState::Original } else { DiskState::Unverified };
-        Ok(Self { catalog: Arc::new(catalog), log, initial_state, router: config.id })
+        let (initial_state, is_proven_current) = match Witness::open(directory, log.read_stamps()?)
+        {
+            Evidence::Current(witness) if is_original => {
+                log.attach_witness(witness)?;
+                (DiskState::Original, true)
+            }
+            Evidence::Absent if is_original => (DiskState::Original, false),
+            _ => (DiskState::Unverified, false),
+        };
+        let catalog = Arc::new(catalog);
+        Ok(Self { catalog, log, initial_state, is_proven_current, router: config.id })
+    }
+
+    /// Like [`Self::mark_original`], and lets later starts in this boot prove it. Blocks.
+    pub(crate) fn mark_current(&self) -> anyhow::Result<()> {
+        self.mark_original()?;
+        if self.is_proven_current {
+            return Ok(());
+        }
+        match Witness::create(self.catalog.get_directory()) {
+            Ok(witness) => self.log.attach_witness(witness),
+            Err(error) => {
+                tracing::warn!(%error, "cannot create a witness file: restarts count as reboots");
+                self.log.remove_stamps()
+            }
+        }
+    }
+
+    /// Makes a copied or rolled-back directory count as the original after a reboot. Blocks.
+    pub(crate) fn accept_copy(&self) -> anyhow::Result<()> {
+        self.log.remove_stamps()?;
+        self.mark_original()
     }
 
     /// Records that the log contains everything that this router has acknowledged, and that
