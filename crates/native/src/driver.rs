@@ -275,9 +275,8 @@ impl Network {
                 self.close_link(link);
             }
             Output::SetStunServers { addresses } => self.channels.set_stun_servers(addresses),
-            Output::SetEgressRate { wire_bytes_per_s, first_paced_priority } => {
-                let LinkContext { now, multiplexer, .. } = &mut self.context;
-                multiplexer.set_egress_rate(*now, wire_bytes_per_s, first_paced_priority);
+            Output::SetEgressRate(rate) => {
+                self.context.multiplexer.set_egress_rate(self.context.now, rate);
             }
         }
     }

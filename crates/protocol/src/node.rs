@@ -3,7 +3,7 @@
 //! A link is a reliable message connection: a WebSocket or a WebRTC data channel. Messages of one
 //! priority arrive in order; a message may overtake those of a lower priority.
 
-use std::{collections::VecDeque, net::IpAddr};
+use std::{collections::VecDeque, net::IpAddr, time::Duration};
 
 use crate::{Message, Priority, RequestId, Timestamp, signal::SessionDescription};
 
@@ -101,13 +101,36 @@ pub enum Output {
         addresses: Vec<String>,
     },
     /// Paces the node's whole egress, so that queues form in the driver, where priorities apply.
-    ///
-    /// Messages of `first_paced_priority` and lower wait for the rate. Those of a higher priority
-    /// are sent at once and are charged to it.
-    SetEgressRate {
-        wire_bytes_per_s: u64,
-        first_paced_priority: Priority,
-    },
+    SetEgressRate(EgressRate),
+}
+
+/// All messages, and the acknowledgements of received data channel frames, are charged to the rate.
+#[derive(Clone, Copy, Debug)]
+pub struct EgressRate {
+    pub wire_bytes_per_s: u64,
+    /// Messages of this priority and lower wait for the rate. Control messages never wait.
+    pub first_paced_priority: Priority,
+    /// How far the priorities between those two may run ahead of the rate.
+    pub max_lead: Duration,
+}
+
+impl EgressRate {
+    /// A `max_lead` with which messages never wait. It also bounds how long they delay paced ones.
+    pub const UNLIMITED_LEAD: Duration = Duration::from_millis(500);
+
+    /// Returns a rate that every priority but `Priority::Control` waits for.
+    pub fn limit_all(wire_bytes_per_s: u64) -> Self {
+        Self { wire_bytes_per_s, first_paced_priority: Priority::Fill, max_lead: Duration::ZERO }
+    }
+
+    /// Returns how far messages of `priority` may run ahead of the rate.
+    pub fn get_lead(&self, priority: Priority) -> Duration {
+        match priority {
+            Priority::Control => Self::UNLIMITED_LEAD,
+            _ if priority < self.first_paced_priority => self.max_lead,
+            _ => Duration::ZERO,
+        }
+    }
 }
 
 /// A node's queue of outputs and its link ID allocator.

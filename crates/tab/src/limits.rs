@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindcast_protocol::{
-    Output, Priority, Timestamp,
+    EgressRate, Output, Priority, Timestamp,
     storage::{MAX_PADDING_LENGTH, PADDING_MESSAGE_COUNT, TabMessage},
 };
 use bytes::Bytes;
@@ -15,6 +15,10 @@ const VOLUME_PERIOD: Duration = Duration::from_secs(24 * 3600);
 /// Share of the measured uplink at which playback and repair are sent. The rest keeps the queue of
 /// the volunteer's modem empty, which would otherwise delay the handshakes of seeks.
 const PACED_UPLINK_PERCENT: u64 = 92;
+
+/// How far seeks run ahead of the paced rate. It makes up for the unused share, and fits in a modem's
+/// queue. An overflow would cost a seek a retransmission timeout (journal/uplink-pacing.md).
+const SEEK_LEAD: Duration = Duration::from_millis(25);
 
 /// A measurement above this rate says more about the two processes than about the link.
 const MAX_PACED_UPLINK_KBIT_S: u32 = 400_000;
@@ -94,7 +98,7 @@ impl Tab {
         let measured =
             self.statistics.uplink_kbit_s.filter(|kbit_s| *kbit_s <= MAX_PACED_UPLINK_KBIT_S);
         let paced = measured.map(|kbit_s| u64::from(kbit_s) * 125 * PACED_UPLINK_PERCENT / 100);
-        self.set_egress_rate(paced.unwrap_or(UNLIMITED_BYTES_PER_S));
+        self.set_egress_rate(paced.unwrap_or(UNLIMITED_BYTES_PER_S), SEEK_LEAD);
         self.endpoint.set_bulk_fetch_rate(self.limits.download_bytes_per_s);
     }
 
@@ -102,7 +106,7 @@ impl Tab {
         let Some(gateway) = self.gateway else { return };
         if self.limits.upload_bytes_per_s.is_none() {
             // Until the result arrives, other transfers would share the uplink with the burst.
-            self.set_egress_rate(1);
+            self.set_egress_rate(1, EgressRate::UNLIMITED_LEAD);
         }
         let bytes = Bytes::from_static(
             &PADDING[..PADDING.len().min((length / PADDING_MESSAGE_COUNT) as usize)],
@@ -117,11 +121,15 @@ impl Tab {
     }
 
     /// The volunteer's limit applies to every priority but control messages.
-    fn set_egress_rate(&mut self, paced_bytes_per_s: u64) {
-        let (wire_bytes_per_s, first_paced_priority) = match self.limits.upload_bytes_per_s {
-            Some(limit) => (limit.min(paced_bytes_per_s).max(1), Priority::Fill),
-            None => (paced_bytes_per_s.max(1), Priority::Playback),
+    fn set_egress_rate(&mut self, paced_bytes_per_s: u64, max_lead: Duration) {
+        let rate = match self.limits.upload_bytes_per_s {
+            Some(limit) => EgressRate::limit_all(limit.min(paced_bytes_per_s)),
+            None => EgressRate {
+                wire_bytes_per_s: paced_bytes_per_s,
+                first_paced_priority: Priority::Playback,
+                max_lead,
+            },
         };
-        self.endpoint.push_output(Output::SetEgressRate { wire_bytes_per_s, first_paced_priority });
+        self.endpoint.push_output(Output::SetEgressRate(rate));
     }
 }

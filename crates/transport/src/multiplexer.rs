@@ -10,7 +10,9 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use blindcast_protocol::{LinkId, Message, Priority, RequestId, Timestamp, message::DecodeError};
+use blindcast_protocol::{
+    EgressRate, LinkId, Message, Priority, RequestId, Timestamp, message::DecodeError,
+};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -24,6 +26,10 @@ const MIB: usize = 1024 * 1024;
 
 /// Bytes. A data channel is writable while less than this waits for its congestion window.
 pub const MAX_BUFFERED_LENGTH: usize = 64 * 1024;
+
+/// A data channel acknowledges every second packet, with about 95 bytes on the wire. At a downlink
+/// of ten times the uplink, acknowledgements are more than a third of the uplink.
+const BYTES_PER_ACKNOWLEDGEMENT_BYTE: usize = 24;
 
 /// Observes the encoding of each received message.
 pub type Tap = Arc<dyn Fn(&[u8]) + Send + Sync>;
@@ -184,13 +190,8 @@ impl Multiplexer {
         }
     }
 
-    pub fn set_egress_rate(
-        &mut self,
-        now: Timestamp,
-        wire_bytes_per_s: u64,
-        first_paced_priority: Priority,
-    ) {
-        let mut pacer = Pacer::new(now, wire_bytes_per_s, first_paced_priority);
+    pub fn set_egress_rate(&mut self, now: Timestamp, rate: EgressRate) {
+        let mut pacer = Pacer::new(now, rate);
         if let Some(previous) = self.pacer.take() {
             pacer.inherit_credit(previous);
         }
@@ -260,8 +261,8 @@ impl Multiplexer {
 
     /// Returns when the egress rate allows the next frame, if one is waiting for it.
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        let is_waiting = self.schedules.iter().any(|schedule| !schedule.is_empty());
-        self.pacer.as_ref().filter(|_| is_waiting).map(Pacer::get_ready_time)
+        let is_waiting = |priority: &Priority| !self.schedules[*priority as usize].is_empty();
+        Some(self.pacer.as_ref()?.get_ready_time(Priority::ALL.into_iter().find(is_waiting)?))
     }
 
     fn create_frame(&mut self, link: LinkId, priority: Priority) -> Option<Vec<u8>> {
@@ -301,6 +302,9 @@ impl Multiplexer {
             LinkKind::WebSocket => &mut self.traffic.websocket_received,
             LinkKind::DataChannel => &mut self.traffic.channel_received,
         };
+        if let (Some(pacer), LinkKind::DataChannel) = (&mut self.pacer, state.kind) {
+            pacer.charge(Priority::Control, frame.len() / BYTES_PER_ACKNOWLEDGEMENT_BYTE);
+        }
         let (priority, mut stream) = parse_frame(frame)?;
         let reassembler = &mut state.reassemblers[priority as usize];
         while !stream.is_empty() {

@@ -2,27 +2,24 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::{Priority, Timestamp};
+use blindcast_protocol::{EgressRate, Priority, Timestamp};
 
 /// Seconds of unused rate that are kept. Covers a timer that fires late, as browsers' timers do.
 const MAX_CREDIT_S: f64 = 0.005;
 
-/// Seconds for which traffic that does not wait can delay the paced traffic after it.
-const MAX_UNPACED_DEBT_S: f64 = 0.5;
-
 #[derive(Debug)]
 pub(crate) struct Pacer {
+    rate: EgressRate,
     bytes_per_s: f64,
-    first_paced_priority: Priority,
-    /// Bytes at `update_time`. A frame may start whenever this is not negative.
+    /// Bytes at `update_time`. A frame may start whenever the debt is within its priority's lead.
     credit: f64,
     update_time: Timestamp,
 }
 
 impl Pacer {
-    pub(crate) fn new(now: Timestamp, bytes_per_s: u64, first_paced_priority: Priority) -> Self {
-        let bytes_per_s = bytes_per_s.max(1) as f64;
-        Self { bytes_per_s, first_paced_priority, credit: 0.0, update_time: now }
+    pub(crate) fn new(now: Timestamp, rate: EgressRate) -> Self {
+        let bytes_per_s = rate.wire_bytes_per_s.max(1) as f64;
+        Self { rate, bytes_per_s, credit: 0.0, update_time: now }
     }
 
     /// Carries the credit or debt of `previous` over, so that a rate change grants no burst.
@@ -38,21 +35,30 @@ impl Pacer {
     }
 
     pub(crate) fn allows(&self, priority: Priority) -> bool {
-        priority < self.first_paced_priority || self.credit >= 0.0
+        self.get_excess_debt(priority) <= 0.0
     }
 
     pub(crate) fn charge(&mut self, priority: Priority, wire_length: usize) {
-        let floor = if priority < self.first_paced_priority {
-            self.credit.min(-self.bytes_per_s * MAX_UNPACED_DEBT_S)
-        } else {
-            f64::MIN
+        let floor = match self.rate.get_lead(priority) {
+            lead @ EgressRate::UNLIMITED_LEAD => {
+                self.credit.min(-self.bytes_per_s * lead.as_secs_f64())
+            }
+            _ => f64::MIN,
         };
         self.credit = (self.credit - wire_length as f64).max(floor);
     }
 
-    /// Returns the time at which the debt is repaid.
-    pub(crate) fn get_ready_time(&self) -> Timestamp {
-        let delay_us = (-self.credit).max(0.0) / self.bytes_per_s * 1e6;
+    /// Returns the time from which a frame of `priority` is allowed.
+    pub(crate) fn get_ready_time(&self, priority: Priority) -> Timestamp {
+        let delay_us = self.get_excess_debt(priority).max(0.0) / self.bytes_per_s * 1e6;
         self.update_time + Duration::from_micros(delay_us as u64 + 1)
+    }
+
+    /// Returns the bytes to repay before a frame of `priority` may start.
+    fn get_excess_debt(&self, priority: Priority) -> f64 {
+        match self.rate.get_lead(priority) {
+            EgressRate::UNLIMITED_LEAD => 0.0,
+            lead => -self.credit - self.bytes_per_s * lead.as_secs_f64(),
+        }
     }
 }

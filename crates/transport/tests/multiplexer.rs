@@ -4,7 +4,7 @@ mod support;
 
 use std::time::Duration;
 
-use blindcast_protocol::{LinkId, Priority, RequestId, Timestamp};
+use blindcast_protocol::{EgressRate, LinkId, Priority, RequestId, Timestamp};
 use blindcast_transport::{
     FrameError, Limits, LinkError, LinkKind, MAX_FRAME_LENGTH, Multiplexer, Transmit,
 };
@@ -120,7 +120,7 @@ fn close_sends_only_control_messages() {
 #[test]
 fn pacing_keeps_the_rate_and_charges_unpaced_traffic() {
     let mut sender = create_multiplexer(Limits::default());
-    sender.set_egress_rate(START, 1_000_000, Priority::Playback);
+    sender.set_egress_rate(START, create_rate(EgressRate::UNLIMITED_LEAD));
     sender.send(LINKS[0], Priority::Bulk, create_data(1, 800_000));
     sender.send(LINKS[1], Priority::Seek, create_data(2, 200_000));
     let mut frames = drain_frames(&mut sender, START);
@@ -138,13 +138,44 @@ fn pacing_keeps_the_rate_and_charges_unpaced_traffic() {
     assert!((now - START).abs_diff(Duration::from_micros(wire_length as u64)).as_micros() < 100);
 }
 
+fn create_rate(max_lead: Duration) -> EgressRate {
+    EgressRate { wire_bytes_per_s: 1_000_000, first_paced_priority: Priority::Playback, max_lead }
+}
+
+#[test]
+fn seek_runs_ahead_of_the_rate_by_its_lead_only() {
+    let mut sender = create_multiplexer(Limits::default());
+    sender.set_egress_rate(START, create_rate(Duration::from_millis(40)));
+    sender.send(LINKS[0], Priority::Seek, create_data(1, 800_000));
+    // A frame is 17.5 ms of the rate, so the third starts within the lead.
+    assert_eq!(drain_frames(&mut sender, START).len(), 3);
+    let deadline = sender.poll_timeout().unwrap();
+    assert!(deadline - START < Duration::from_millis(15));
+    assert_eq!(drain_frames(&mut sender, deadline).len(), 1);
+}
+
+#[test]
+fn acknowledgements_of_received_frames_delay_paced_messages() {
+    let mut remote = create_multiplexer(Limits::default());
+    remote.send(LINKS[0], Priority::Bulk, create_data(1, 1_200_000));
+    let mut node = create_multiplexer(Limits::default());
+    node.set_egress_rate(START, create_rate(Duration::ZERO));
+    for (link, frame) in drain_frames(&mut remote, START) {
+        node.receive_frame(link, &frame, drop);
+    }
+    node.send(LINKS[1], Priority::Bulk, create_data(2, 1000));
+    assert!(drain_frames(&mut node, START).is_empty());
+    let delay = node.poll_timeout().unwrap() - START;
+    assert!(delay.abs_diff(Duration::from_millis(50)) < Duration::from_millis(2), "{delay:?}");
+}
+
 #[test]
 fn idle_time_and_rate_changes_grant_no_burst() {
     let mut sender = create_multiplexer(Limits::default());
-    sender.set_egress_rate(Timestamp(0), 1_000_000, Priority::Fill);
+    sender.set_egress_rate(Timestamp(0), EgressRate::limit_all(1_000_000));
     sender.send(LINKS[0], Priority::Seek, create_data(1, 800_000));
     assert_eq!(drain_frames(&mut sender, START).len(), 1);
-    sender.set_egress_rate(START, 1_100_000, Priority::Fill);
+    sender.set_egress_rate(START, EgressRate::limit_all(1_100_000));
     assert_eq!(drain_frames(&mut sender, START).len(), 0);
 }
 

@@ -104,9 +104,7 @@ impl<N: Node> State<N> {
             Output::Discard { link, request } => self.multiplexer.discard(link, request),
             Output::Close { link } => self.multiplexer.close_link(link),
             Output::SetStunServers { addresses } => self.host.set_stun_servers(addresses),
-            Output::SetEgressRate { wire_bytes_per_s, first_paced_priority } => {
-                self.multiplexer.set_egress_rate(now, wire_bytes_per_s, first_paced_priority);
-            }
+            Output::SetEgressRate(rate) => self.multiplexer.set_egress_rate(now, rate),
         }
     }
 

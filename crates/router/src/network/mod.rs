@@ -13,7 +13,8 @@ use std::{
 use blindcast_catalog::CatalogView;
 use blindcast_format::{ClusterId, PeerId};
 use blindcast_protocol::{
-    Input, LinkId, Message, Outbox, Output, PeerAddress, Priority, RequestId, RouterId, Timestamp,
+    EgressRate, Input, LinkId, Message, Outbox, Output, PeerAddress, Priority, RequestId, RouterId,
+    Timestamp,
     mesh::MeshMessage,
     session::{ClusterView, SessionMessage},
     storage::{StorageMessage, TabMessage},
@@ -95,11 +96,8 @@ impl Network {
     pub(crate) fn new(config: &RouterConfig, now: Timestamp) -> Self {
         let mut outbox = Outbox::default();
         if let Some(bytes_per_s) = config.uplink_bytes_per_s {
-            let wire_bytes_per_s = bytes_per_s / 100 * EGRESS_PERCENT;
-            outbox.push(Output::SetEgressRate {
-                wire_bytes_per_s,
-                first_paced_priority: Priority::Fill,
-            });
+            let rate = EgressRate::limit_all(bytes_per_s / 100 * EGRESS_PERCENT);
+            outbox.push(Output::SetEgressRate(rate));
         }
         Self {
             config: config.clone(),

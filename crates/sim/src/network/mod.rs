@@ -129,13 +129,7 @@ impl Interface {
             Output::Discard { link, request } => self.discard(link, request),
             Output::Close { link } => self.close(context, link),
             Output::SetStunServers { addresses } => self.has_stun_server = !addresses.is_empty(),
-            Output::SetEgressRate { wire_bytes_per_s, first_paced_priority } => {
-                self.uplink.set_pacing(
-                    to_seconds(context.now),
-                    wire_bytes_per_s as f64,
-                    first_paced_priority,
-                );
-            }
+            Output::SetEgressRate(rate) => self.uplink.set_pacing(to_seconds(context.now), rate),
         }
         None
     }

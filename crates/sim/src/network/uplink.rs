@@ -4,7 +4,7 @@
 //! pacer serves flows by priority. Behind it, the access link serves them equally, and builds a
 //! queue if it is the bottleneck.
 
-use blindcast_protocol::{LinkId, Priority};
+use blindcast_protocol::{EgressRate, LinkId, Priority};
 
 use super::{
     model::{ACKNOWLEDGEMENT_RATIO, QUEUE_GROWTH_RATIO, STANDING_QUEUE_S},
@@ -19,6 +19,9 @@ const SATURATION_RATIO: f64 = 0.99;
 
 /// Seconds over which the rate of acknowledgements is averaged.
 const ACKNOWLEDGEMENT_AVERAGING_S: f64 = 1.0;
+
+/// Seconds for which a holder sends a typical seek. A lead raises the mean rate over that time.
+const SEEK_DURATION_S: f64 = 0.2;
 
 /// The message that a link is sending.
 #[derive(Clone, Copy)]
@@ -36,13 +39,13 @@ struct Flow {
 /// Times are seconds on the owner's clock, and rates are bytes per second on the wire.
 pub(super) struct Uplink {
     capacity: f64,
-    pacing: Option<(f64, Priority)>,
+    pacing: Option<EgressRate>,
     flows: Vec<Flow>,
     updated_s: f64,
     /// Bytes of short messages since `updated_s`, which the flows have yet to make room for.
     short_length: f64,
     short_busy_until_s: f64,
-    /// The mean rate of acknowledgements, which bypass the pacer, and when it was computed.
+    /// The mean rate of acknowledgements, and when it was computed.
     acknowledgements: (f64, f64),
     total_rate: f64,
     saturated_since_s: Option<f64>,
@@ -97,13 +100,18 @@ impl Uplink {
 
     /// Returns the highest rate that the pacer allows for `priority`.
     pub(super) fn get_paced_rate(&self, priority: Priority) -> f64 {
-        let pacing = self.pacing.filter(|(_, first_priority)| priority >= *first_priority);
-        pacing.map_or(f64::INFINITY, |(rate, _)| rate)
+        let Some(pacing) = self.pacing else { return f64::INFINITY };
+        match pacing.get_lead(priority) {
+            EgressRate::UNLIMITED_LEAD => f64::INFINITY,
+            lead => {
+                pacing.wire_bytes_per_s.max(1) as f64 * (1.0 + lead.as_secs_f64() / SEEK_DURATION_S)
+            }
+        }
     }
 
-    pub(super) fn set_pacing(&mut self, now_s: f64, rate: f64, first_priority: Priority) {
+    pub(super) fn set_pacing(&mut self, now_s: f64, rate: EgressRate) {
         self.advance(now_s);
-        self.pacing = Some((rate.max(1.0), first_priority));
+        self.pacing = Some(rate);
     }
 
     /// Sends a message ahead of all flows. Returns the seconds until it has left the access link.
@@ -160,16 +168,18 @@ impl Uplink {
         self.flows
             .iter_mut()
             .for_each(|flow| (flow.demand, flow.rate) = (flow.max_rate, flow.max_rate));
-        if let Some((mut budget, first_priority)) = self.pacing {
+        let acknowledgement_rate = self.get_acknowledgement_rate(self.updated_s);
+        if self.pacing.is_some() {
+            let limits = Priority::ALL.map(|priority| self.get_paced_rate(priority));
+            let mut used_rate = acknowledgement_rate.min(limits[Priority::Bulk as usize] / 2.0);
             self.flows.sort_by_key(|flow| flow.priority);
             for flows in self.flows.chunk_by_mut(|left, right| left.priority == right.priority) {
-                let limit = if flows[0].priority < first_priority { f64::INFINITY } else { budget };
-                budget = (budget - share_equally(flows, limit)).max(0.0);
+                let limit = (limits[flows[0].priority as usize] - used_rate).max(0.0);
+                used_rate += share_equally(flows, limit);
             }
             self.flows.iter_mut().for_each(|flow| flow.demand = flow.rate);
         }
-        let capacity = (self.capacity - self.get_acknowledgement_rate(self.updated_s))
-            .max(self.capacity / 2.0);
+        let capacity = (self.capacity - acknowledgement_rate).max(self.capacity / 2.0);
         self.total_rate = share_equally(&mut self.flows, capacity);
         let is_saturated = self.total_rate >= SATURATION_RATIO * capacity;
         self.saturated_since_s =
@@ -238,7 +248,7 @@ mod tests {
     #[test]
     fn paced_flows_obey_priorities_and_build_no_queue() {
         let mut uplink = Uplink::new(1000.0);
-        uplink.set_pacing(0.0, 900.0, Priority::Seek);
+        uplink.set_pacing(0.0, EgressRate::limit_all(900));
         assert_eq!(start_seek_and_bulk(&mut uplink), Some(1.0));
         assert_eq!(uplink.get_queue_delay_s(1.0), 0.0);
         assert_eq!((uplink.pop_finished(1.0), uplink.pop_finished(1.0)), (Some(LinkId(2)), None));

@@ -1,8 +1,9 @@
 //! Measurement of a tab's uplink and round-trip time.
 //!
-//! The tab sends bursts of padding, larger each time, until two have lasted long enough. Bytes over
-//! the time since their request cannot overstate the uplink, whatever delays this process, and is
-//! close to it once TCP has left slow start. The highest such rate is the result.
+//! The tab sends bursts of padding, larger each time, until two have lasted long enough. A burst's
+//! rate is the lower of two estimates that overstate the uplink for different reasons: bytes over
+//! the time since the request, less a round trip that may be overstated, and bytes over the time
+//! since the first message, which may have been delayed. The highest such rate is the result.
 
 use std::time::Duration;
 
@@ -41,6 +42,7 @@ const CONNECTIVITY_TEST_TIMEOUT: Duration = Duration::from_secs(8);
 struct Burst {
     length: u32,
     requested_at: Timestamp,
+    first_received_at: Timestamp,
     received_count: u32,
     /// Results of this burst and the earlier ones.
     max_kbit_s: u32,
@@ -160,9 +162,15 @@ impl Gateway {
         // The second term limits the effect of an overstated round-trip time.
         let elapsed = scope.now - burst.requested_at;
         let duration = elapsed.saturating_sub(rtt).max(elapsed / 3);
+        if burst.received_count == 1 {
+            burst.first_received_at = scope.now;
+        }
         if burst.received_count >= PADDING_MESSAGE_COUNT / 2 {
-            burst.max_kbit_s =
-                burst.max_kbit_s.max(compute_rate(message_length * burst.received_count, duration));
+            let byte_count = message_length * burst.received_count;
+            let arrival_kbit_s =
+                compute_rate(byte_count - message_length, scope.now - burst.first_received_at);
+            let kbit_s = compute_rate(byte_count, duration).min(arrival_kbit_s);
+            burst.max_kbit_s = burst.max_kbit_s.max(kbit_s);
         }
         if burst.received_count < PADDING_MESSAGE_COUNT {
             return;
