@@ -145,6 +145,14 @@ impl Owner {
     fn respond(&mut self, context: &mut Context, caller: Caller, result: RequestResult) {
         let Some(session) = self.sessions.get_mut(&caller.link) else { return };
         session.pending.remove(&caller.request);
+        let result = result.map_err(|error| match error {
+            RequestError::NoSpace | RequestError::TooFewTabs { .. }
+                if !context.storage.is_view_complete(context.now) =>
+            {
+                RequestError::Unavailable("the router is waiting for tabs to register".into())
+            }
+            error => error,
+        });
         for part in Part::split(&result) {
             let priority = part.get_priority();
             context.network.send(

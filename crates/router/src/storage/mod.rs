@@ -176,6 +176,11 @@ impl Storage {
         self.capacity.statistics
     }
 
+    /// Returns whether a shortage of tabs or space is real, and not an effect of failed routers.
+    pub(crate) fn is_view_complete(&self, now: Timestamp) -> bool {
+        self.synchronization.is_view_complete(now)
+    }
+
     pub(crate) fn get_repair_statistics(&self) -> RepairStatistics {
         RepairStatistics {
             is_coordinating: self.synchronization.allows_repair(),

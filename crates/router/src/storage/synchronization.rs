@@ -51,6 +51,11 @@ impl Synchronization {
         self.allows_repair
     }
 
+    /// Returns false while tabs may be missing from the gateways' loads because routers failed.
+    pub(super) fn is_view_complete(&self, now: Timestamp) -> bool {
+        self.allows_repair && now - self.last_minority >= GRACE_PERIOD
+    }
+
     pub(super) fn are_tabs_moving(&self, scope: &Scope) -> bool {
         scope.network.is_recovering(scope.now)
             || scope.network.is_draining()

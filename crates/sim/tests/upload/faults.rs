@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use blindcast_catalog::{CatalogView, Command};
+use blindcast_harness::scenario::Direction;
 use blindcast_keys::RootSecret;
 use blindcast_owner::{UploadConfig, UploadError};
 use blindcast_protocol::{
@@ -174,4 +175,21 @@ fn fails_explicitly_without_any_router() {
     let mut cluster = Cluster::start(3);
     cluster.world.list_routers().into_iter().for_each(|router| cluster.world.control(router, KILL));
     assert!(expect_failure(&mut cluster).to_string().contains("no router is reachable"));
+}
+
+#[test]
+fn waits_while_no_router_hears_its_tabs() {
+    for delay_ms in [300, 600, 1200, 2400] {
+        let (mut cluster, film) = (Cluster::start(8), Film::default());
+        let uploader = cluster.start_upload(&film);
+        cluster.world.run_for(Duration::from_millis(delay_ms));
+        let routers = cluster.world.list_routers();
+        routers.iter().for_each(|router| {
+            cluster.world.control(*router, Control::Partition(Direction::Inbound))
+        });
+        cluster.world.run_for(Duration::from_secs(13));
+        routers.iter().for_each(|router| cluster.world.control(*router, Control::Heal));
+        let saved = cluster.finish_upload(uploader).result.unwrap();
+        cluster.assert_readable(&saved.revision, &film);
+    }
 }
