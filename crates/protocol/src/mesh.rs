@@ -68,6 +68,11 @@ pub enum DirectoryUpdate {
     Depart {
         tab: PeerId,
     },
+    /// The replica does not count, and is a fallback source until `Add`, `Remove` or `Register`.
+    Damage {
+        tab: PeerId,
+        serial: PackSerial,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

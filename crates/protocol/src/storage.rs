@@ -78,6 +78,11 @@ pub enum TabMessage {
         root: MerkleRoot,
         is_ok: bool,
     },
+    /// Some blocks of the pack are unreadable. The tab keeps serving the others. These messages
+    /// also follow a registration, whose inventory omits such packs.
+    Damaged {
+        serial: PackSerial,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,7 +122,7 @@ pub enum GatewayMessage {
         serial: PackSerial,
         nonce: DeletionNonce,
     },
-    /// Deletes a pack that the catalog removed, or that failed a challenge on this tab.
+    /// Deletes a pack that the catalog removed, or a replica that is damaged or failed a challenge.
     Discard {
         serial: PackSerial,
     },

@@ -3,7 +3,7 @@
 use std::{marker::PhantomData, sync::Arc, time::Duration};
 
 use blindcast_catalog::{Cluster, Command, MemoryCatalog, Outcome, Rejection, RouterRecord};
-use blindcast_format::{ClusterId, PackRef, PublicKey, SigningKey};
+use blindcast_format::{ClusterId, PackRef, PackSerial, PublicKey, SigningKey};
 use blindcast_harness::{Event, plan::Behavior, random::derive_seed, workload::derive_identity};
 use blindcast_protocol::{Message, Node, RouterId, Timestamp};
 use blindcast_router::{Router, RouterConfig, derive_archive_token};
@@ -265,9 +265,20 @@ impl World {
         })
     }
 
-    /// Returns what a tab's store holds, in order of serial.
+    /// Returns the intact packs in a tab's store, in order of serial.
     pub fn list_stored_packs(&mut self, host: ActorId) -> Vec<PackRef> {
         self.inspect(host, |application: &mut TabApplication| application.list_packs())
+    }
+
+    pub fn list_damaged_packs(&mut self, host: ActorId) -> Vec<PackRef> {
+        self.inspect(host, |application: &mut TabApplication| application.list_damaged_packs())
+    }
+
+    /// Makes `blocks` of a stored pack unreadable. The tab notices when it reads them or restarts.
+    pub fn damage_blocks(&mut self, host: ActorId, serial: PackSerial, blocks: &[u32]) {
+        self.inspect(host, |application: &mut TabApplication| {
+            application.damage_blocks(serial, blocks)
+        });
     }
 
     /// Changes how the store of a running tab behaves.

@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use blindcast_catalog::{MemoryCatalog, preload_revision};
 use blindcast_format::StripeGeometry;
 use blindcast_harness::{
-    Evaluator, Event, EventKind, Plan, Scenario, plan::Behavior, workload::{describe_saved_packs, describe_saved_stripes},
+    Evaluator, Event, EventKind, Plan, Scenario,
+    plan::Behavior,
+    workload::{describe_saved_packs, describe_saved_stripes},
 };
 use blindcast_sim::{
     AccessLink, Control, START_TIME, TabSpecification, World, WorldConfig, model_revision,
@@ -57,7 +59,10 @@ fn no_honest_replica_is_deleted_in_favor_of_discarded_ones() {
     let mut history = world.take_history();
     history.push(Event {
         time: world.get_time(),
-        kind: EventKind::RevisionSaved { packs: describe_saved_packs(&revision, false), stripes: describe_saved_stripes(&revision) },
+        kind: EventKind::RevisionSaved {
+            packs: describe_saved_packs(&revision, false),
+            stripes: describe_saved_stripes(&revision),
+        },
     });
 
     for (tab, &host) in plan.tabs.iter_mut().zip(&hosts).skip(HONEST_COUNT).take(DISCARDING_COUNT) {

@@ -10,8 +10,10 @@ pub struct TabConfig {
     pub seed: u64,
     /// The cluster of an earlier `TabEvent::BindCluster`. The tab refuses any other cluster.
     pub cluster: Option<ClusterId>,
-    /// Packs in the store.
+    /// Packs in the store that are not known to be damaged.
     pub inventory: Vec<PackRef>,
+    /// The other packs in the store; see `Tab::mark_damaged`.
+    pub damaged_packs: Vec<PackRef>,
     pub limits: TabLimits,
     /// Opens no data channel, which hides the tab's IP address from peers.
     pub is_relay_only: bool,
@@ -34,6 +36,7 @@ impl TabConfig {
             seed,
             cluster: None,
             inventory: Vec::new(),
+            damaged_packs: Vec::new(),
             limits: TabLimits { quota_bytes, ..TabLimits::default() },
             is_relay_only: false,
             uplink_kbit_s: None,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::{MAX_PACK_LENGTH, PackRef, PackSerial, Payload};
-use blindcast_peer::{FetchId, FetchRequest};
+use blindcast_peer::{FetchError, FetchId, FetchRequest};
 use blindcast_protocol::{
     Timestamp,
     signal::Source,
@@ -13,6 +13,7 @@ use blindcast_protocol::{
 use crate::{
     Tab, TabEvent, WriteError,
     reconstruction::RowFetches,
+    salvage::Salvage,
     slots::{are_sources_slow, estimate_copy_duration},
 };
 
@@ -29,10 +30,22 @@ enum Stage {
         is_slow: bool,
         is_upload: bool,
     },
+    /// No source is counted, so each may be damaged.
+    Salvaging(Box<Salvage>),
     Reconstructing(Box<RowFetches>),
     Writing {
         is_reconstructed: bool,
     },
+}
+
+impl Stage {
+    fn get_copy_fetch(&self) -> Option<FetchId> {
+        match self {
+            Self::Fetching { fetch, .. } => Some(*fetch),
+            Self::Salvaging(salvage) => Some(salvage.get_fetch()),
+            Self::Reconstructing(_) | Self::Writing { .. } => None,
+        }
+    }
 }
 
 impl Tab {
@@ -42,19 +55,33 @@ impl Tab {
 
     /// Returns the copies whose sources are so slow that they occupy no slot.
     pub(crate) fn count_slow_copies(&self) -> usize {
-        let is_slow =
-            |copy: &&PendingCopy| matches!(copy.stage, Stage::Fetching { is_slow: true, .. });
+        let is_slow = |copy: &&PendingCopy| {
+            matches!(copy.stage, Stage::Fetching { is_slow: true, .. } | Stage::Salvaging(_))
+        };
         self.copies.values().filter(is_slow).count()
     }
 
     pub(crate) fn start_copy(&mut self, now: Timestamp, order: CopyOrder) {
-        let CopyOrder { pack, sources, priority, is_upload } = order;
-        if let Some(PendingCopy { stage: Stage::Fetching { fetch, .. }, .. }) =
-            self.copies.get(&pack.serial)
+        let CopyOrder { pack, mut sources, priority, is_upload } = order;
+        sources.retain(|source| source.get_id() != self.get_peer_id());
+        if let Some(copy) = self.copies.get_mut(&pack.serial)
+            && let Some(fetch) = copy.stage.get_copy_fetch()
         {
-            self.endpoint.set_fetch_priority(*fetch, priority);
-            self.endpoint.add_sources(now, *fetch, sources);
-        } else if self.admit_order(pack) {
+            if let Stage::Salvaging(salvage) = &mut copy.stage {
+                salvage.set_sources(sources.clone(), priority);
+            }
+            self.endpoint.set_fetch_priority(fetch, priority);
+            return self.endpoint.add_sources(now, fetch, sources);
+        }
+        if !self.admit_order(pack) {
+            return;
+        }
+        if sources.iter().all(|source| source.is_fallback) {
+            let salvage = Salvage::start(now, pack, sources, priority, &mut self.endpoint);
+            let stage = Stage::Salvaging(Box::new(salvage));
+            self.copies.insert(pack.serial, PendingCopy { pack, stage });
+            self.report_status();
+        } else {
             let expected_duration = estimate_copy_duration(pack.length, &sources);
             let is_slow = !is_upload && are_sources_slow(&sources);
             let request = FetchRequest { pack, blocks: pack.get_all_blocks(), sources, priority };
@@ -106,6 +133,7 @@ impl Tab {
     pub(crate) fn cancel_copy(&mut self, serial: PackSerial) -> bool {
         match self.copies.get_mut(&serial).map(|copy| &mut copy.stage) {
             Some(Stage::Fetching { fetch, .. }) => self.endpoint.cancel_fetch(*fetch),
+            Some(Stage::Salvaging(salvage)) => self.endpoint.cancel_fetch(salvage.get_fetch()),
             Some(Stage::Reconstructing(rows)) => rows.cancel(&mut self.endpoint),
             Some(Stage::Writing { .. }) | None => return false,
         }
@@ -139,6 +167,12 @@ impl Tab {
                 }
                 self.start_write(pack, payload, false);
             }
+            Stage::Salvaging(salvage) => {
+                self.statistics.repair_received_bytes += received_bytes;
+                if let Some(payload) = salvage.add_part(now, payload, &mut self.endpoint) {
+                    self.start_write(pack, payload, false);
+                }
+            }
             Stage::Reconstructing(rows) => {
                 rows.add_row(fetch, &payload);
                 self.statistics.repair_received_bytes += received_bytes;
@@ -148,13 +182,25 @@ impl Tab {
         }
     }
 
-    pub(crate) fn handle_fetch_failure(&mut self, now: Timestamp, fetch: FetchId) {
+    pub(crate) fn handle_fetch_failure(
+        &mut self,
+        now: Timestamp,
+        fetch: FetchId,
+        error: FetchError,
+    ) {
         let Some(copy) = find_copy(&mut self.copies, fetch) else { return };
         let serial = copy.pack.serial;
-        if let Stage::Reconstructing(rows) = &mut copy.stage {
-            rows.replace_row(fetch, &mut self.endpoint);
-            self.advance_reconstruction(now, serial);
-        } else {
+        let is_continued = match (&mut copy.stage, error) {
+            (Stage::Reconstructing(rows), _) => {
+                rows.replace_row(fetch, &mut self.endpoint);
+                return self.advance_reconstruction(now, serial);
+            }
+            (Stage::Salvaging(salvage), FetchError::SourcesExhausted { .. }) => {
+                salvage.split_range(now, &mut self.endpoint)
+            }
+            _ => false,
+        };
+        if !is_continued {
             self.report_failure(serial, CopyFailure::Sources);
         }
     }
@@ -187,7 +233,7 @@ impl Tab {
     /// Returns whether a copy of `pack` may start. Otherwise the order has been or will be answered.
     fn admit_order(&mut self, pack: PackRef) -> bool {
         let (serial, capacity) = (pack.serial, self.get_capacity());
-        if self.inventory.contains(&pack) {
+        if self.inventory.is_intact(&pack) {
             self.send(TabMessage::Stored { serial, capacity });
             return false;
         }
@@ -197,7 +243,7 @@ impl Tab {
         let reserved_bytes: u64 =
             self.copies.values().map(|copy| u64::from(copy.pack.length)).sum();
         let is_admitted = self.is_serving()
-            && self.inventory.get(serial).is_none()
+            && self.inventory.get(serial).is_none_or(|damaged| damaged == pack)
             && self.copies.len() < 2 * usize::from(MAX_SLOT_COUNT)
             && (1..=MAX_PACK_LENGTH).contains(&pack.length)
             && reserved_bytes + u64::from(pack.length) <= capacity.free_bytes;
@@ -241,8 +287,7 @@ fn find_copy(
     fetch: FetchId,
 ) -> Option<&mut PendingCopy> {
     copies.values_mut().find(|copy| match &copy.stage {
-        Stage::Fetching { fetch: own_fetch, .. } => *own_fetch == fetch,
         Stage::Reconstructing(rows) => rows.has_fetch(fetch),
-        Stage::Writing { .. } => false,
+        stage => stage.get_copy_fetch() == Some(fetch),
     })
 }

@@ -24,6 +24,7 @@ pub enum TabEvent {
     /// Answer with `Tab::complete_read`.
     ReadSlice { token: StoreToken, pack: PackRef, blocks: BlockRange },
     /// Check `payload` with `verify_pack`, write and flush it, then call `Tab::complete_write`.
+    /// It replaces a damaged record of the pack.
     WritePack { pack: PackRef, payload: Payload, is_reconstructed: bool },
     /// Needs no answer. It takes effect before any later `WritePack`.
     DeletePack { pack: PackRef },

@@ -1,12 +1,14 @@
 //! The packs that a tab's store holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindcast_format::{PackRef, PackSerial};
 
 #[derive(Default)]
 pub(crate) struct Inventory {
     packs: BTreeMap<PackSerial, PackRef>,
+    /// Those of `packs` that have unreadable blocks.
+    damaged: BTreeSet<PackSerial>,
     stored_bytes: u64,
 }
 
@@ -18,7 +20,13 @@ impl Inventory {
     }
 
     pub(crate) fn remove(&mut self, serial: PackSerial) -> Option<PackRef> {
+        self.damaged.remove(&serial);
         self.packs.remove(&serial).inspect(|pack| self.stored_bytes -= u64::from(pack.length))
+    }
+
+    /// Returns whether the pack is stored and was not marked before.
+    pub(crate) fn mark_damaged(&mut self, serial: PackSerial) -> bool {
+        self.packs.contains_key(&serial) && self.damaged.insert(serial)
     }
 
     pub(crate) fn get(&self, serial: PackSerial) -> Option<PackRef> {
@@ -30,8 +38,16 @@ impl Inventory {
         self.packs.get(&pack.serial) == Some(pack)
     }
 
-    pub(crate) fn list_serials(&self) -> Vec<PackSerial> {
-        self.packs.keys().copied().collect()
+    pub(crate) fn is_intact(&self, pack: &PackRef) -> bool {
+        self.contains(pack) && !self.damaged.contains(&pack.serial)
+    }
+
+    pub(crate) fn list_intact(&self) -> Vec<PackSerial> {
+        self.packs.keys().copied().filter(|serial| !self.damaged.contains(serial)).collect()
+    }
+
+    pub(crate) fn list_damaged(&self) -> Vec<PackSerial> {
+        self.damaged.iter().copied().collect()
     }
 
     pub(crate) fn get_pack_count(&self) -> usize {

@@ -11,6 +11,7 @@ mod limits;
 mod receipts;
 mod reconstruction;
 mod registration;
+mod salvage;
 mod slots;
 mod statistics;
 mod tab;

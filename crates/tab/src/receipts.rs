@@ -44,7 +44,7 @@ impl Tab {
         let Verifications { queue, late_results } = &mut self.verifications;
         late_results.retain(|(_, verified_at)| now - *verified_at < LATE_RESULT_LIFETIME);
         let is_verified = late_results.iter().any(|(other, _)| *other == pack);
-        if is_verified || !self.inventory.contains(&pack) {
+        if is_verified || !self.inventory.is_intact(&pack) {
             self.send_receipt(request, pack, nonce, is_verified);
         } else if let Some(queued) = queue.iter_mut().find(|queued| queued.pack == pack) {
             queued.requests.push((request, nonce));
@@ -92,7 +92,7 @@ impl Tab {
         nonce: [u8; 16],
         is_intact: bool,
     ) {
-        let cluster = self.cluster.filter(|_| is_intact && self.inventory.contains(&pack));
+        let cluster = self.cluster.filter(|_| is_intact && self.inventory.is_intact(&pack));
         let receipt =
             cluster.map(|cluster| Box::new(self.identity.sign(Receipt { cluster, pack, nonce })));
         self.send(TabMessage::Receipt { request, receipt });

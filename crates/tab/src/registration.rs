@@ -39,7 +39,7 @@ impl Tab {
         self.apply_rates();
         // The clock orders the registrations of successive processes on one store.
         self.registration_counter = self.registration_counter.saturating_add(1).max(now.0);
-        let (status, mut serials) = (self.get_status(), self.inventory.list_serials());
+        let (status, mut serials) = (self.get_status(), self.inventory.list_intact());
         self.send(TabMessage::Register(Box::new(Registration {
             counter: self.registration_counter,
             status,
@@ -51,6 +51,9 @@ impl Tab {
                 std::mem::take(&mut serials)
             },
         })));
+        for serial in self.inventory.list_damaged() {
+            self.send(TabMessage::Damaged { serial });
+        }
         let (Some(archive), Some(gateway)) = (&self.archive, self.gateway) else { return };
         let packs = serials
             .chunks(MAX_INVENTORY_LENGTH)

@@ -62,6 +62,10 @@ impl Tab {
         };
         let mut inventory = Inventory::default();
         config.inventory.into_iter().for_each(|pack| inventory.insert(pack));
+        for pack in config.damaged_packs {
+            inventory.insert(pack);
+            inventory.mark_damaged(pack.serial);
+        }
         let mut tab = Self {
             endpoint: Endpoint::new(endpoint_config, now),
             identity: config.identity,
@@ -139,7 +143,16 @@ impl Tab {
         self.process_events(now);
     }
 
-    /// Reports that the store no longer has a valid copy of the pack.
+    /// Reports that some blocks of the pack are unreadable. The store keeps the record and serves its
+    /// other blocks, until the gateway has it deleted or replaced.
+    pub fn mark_damaged(&mut self, now: Timestamp, serial: PackSerial) {
+        if self.inventory.mark_damaged(serial) {
+            self.send(TabMessage::Damaged { serial });
+        }
+        self.process_events(now);
+    }
+
+    /// Reports that the store no longer has the pack's record.
     pub fn forget_pack(&mut self, now: Timestamp, serial: PackSerial) {
         self.drop_pack(serial);
         self.process_events(now);
@@ -216,7 +229,9 @@ impl Tab {
                     );
                 }
 
-                EndpointEvent::FetchFailed { fetch, .. } => self.handle_fetch_failure(now, fetch),
+                EndpointEvent::FetchFailed { fetch, error } => {
+                    self.handle_fetch_failure(now, fetch, error)
+                }
                 EndpointEvent::SourceFailed { peer, pack, .. } => {
                     self.send(TabMessage::Report { peer, serial: pack.serial });
                 }

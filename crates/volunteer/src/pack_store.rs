@@ -29,14 +29,16 @@ pub enum InventoryCheck {
 
 impl From<object_store::Error> for StoreError {
     fn from(error: object_store::Error) -> Self {
-        let is_full = std::iter::successors(error.source(), |&cause| cause.source())
-            .filter_map(|cause| cause.downcast_ref::<io::Error>())
-            .any(|cause| {
-                matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
-            });
+        let cause = std::iter::successors(error.source(), |&cause| cause.source())
+            .find_map(|cause| cause.downcast_ref::<io::Error>());
+        let is_full = cause.is_some_and(|cause| {
+            matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+        });
+        let is_bad_sector = cause.and_then(io::Error::raw_os_error) == Some(libc::EIO);
         match error {
             object_store::Error::NotFound { .. } => Self::Missing,
             _ if is_full => Self::Full,
+            _ if is_bad_sector => Self::Damaged(error.to_string()),
             _ => Self::Unavailable(error.into()),
         }
     }
@@ -48,6 +50,7 @@ pub struct Inventory {
     pub cluster: Option<ClusterId>,
     /// Intact packs, by ascending serial.
     pub packs: Vec<PackRef>,
+    pub damaged_packs: Vec<PackRef>,
     pub manifests: Vec<MerkleRoot>,
 }
 
@@ -56,6 +59,7 @@ impl Inventory {
         TabConfig {
             cluster: self.cluster,
             inventory: self.packs,
+            damaged_packs: self.damaged_packs,
             limits,
             ..TabConfig::new(router_urls, self.identity, rand::random(), limits.quota_bytes)
         }
@@ -67,7 +71,7 @@ pub struct PackStore {
 }
 
 impl PackStore {
-    /// Opens or initializes a store and deletes its damaged records.
+    /// Opens or initializes a store, and checks its records.
     ///
     /// `identity_seed` becomes the identity of a store that has none.
     pub async fn open(
@@ -100,13 +104,13 @@ impl PackStore {
         if cluster.is_none() && !records.is_empty() {
             bail!("it has {} packs but no cluster file", records.len());
         }
-        let mut packs = Vec::with_capacity(records.len());
+        let (mut packs, mut damaged_packs) = (Vec::with_capacity(records.len()), Vec::new());
         for (pack, file_length) in records {
             if self.check_record(pack, file_length, check).await? {
                 packs.push(pack);
             } else {
-                tracing::warn!(record = format_record_name(&pack), "deleting a damaged record");
-                self.delete_pack(pack).await?;
+                tracing::warn!(record = format_record_name(&pack), "the record is damaged");
+                damaged_packs.push(pack);
             }
         }
         let identity = match identity {
@@ -116,7 +120,7 @@ impl PackStore {
                 SigningKey::from_seed(&identity_seed)
             }
         };
-        Ok(Inventory { identity, cluster, packs, manifests })
+        Ok(Inventory { identity, cluster, packs, damaged_packs, manifests })
     }
 
     /// Returns each record with its file length, and the roots of the manifests.
@@ -142,7 +146,10 @@ impl PackStore {
         if file_length != get_record_length(&pack) || check == InventoryCheck::Length {
             return Ok(file_length == get_record_length(&pack));
         }
-        let record = self.read_file(&format_record_name(&pack)).await?.unwrap_or_default();
+        let record = match self.read_file(&format_record_name(&pack)).await {
+            Err(StoreError::Damaged(_)) => return Ok(false),
+            record => record?.unwrap_or_default(),
+        };
         // The identity and cluster files have this release's version, so a record with another
         // version is damaged too.
         Ok(spawn_blocking(move || verify_record(&pack, &record)).await?.is_ok())
@@ -181,19 +188,17 @@ impl Store for PackStore {
         let path = Path::from(format_record_name(&pack));
         let ranges = [plan.get_prefix_range(), plan.get_payload_range()];
         match self.location.objects.get_ranges(&path, &ranges).await {
-            Ok(parts) => match plan.assemble(&parts[0], parts[1].clone()) {
-                Ok(slice) => return Ok(slice),
-                Err(error) => tracing::warn!(%path, %error, "deleting a damaged record"),
-            },
+            Ok(parts) => (plan.assemble(&parts[0], parts[1].clone()))
+                .map_err(|error| StoreError::Damaged(error.to_string())),
             Err(error) => {
-                if self.location.objects.head(&path).await?.size == get_record_length(&pack) {
+                let actual = self.location.objects.head(&path).await?.size;
+                let expected = get_record_length(&pack);
+                if actual == expected {
                     return Err(error.into());
                 }
-                tracing::warn!(%path, "deleting a truncated record");
+                Err(StoreError::Damaged(format!("expected {expected} bytes, actual {actual}")))
             }
         }
-        self.delete_pack(pack).await?;
-        Err(StoreError::Missing)
     }
 
     async fn delete_pack(&self, pack: PackRef) -> Result<(), StoreError> {

@@ -17,6 +17,8 @@ use tokio::{
 pub enum StoreError {
     #[error("the record does not exist")]
     Missing,
+    #[error("the record is damaged: {0}")]
+    Damaged(String),
     #[error("no space is left in the store")]
     Full,
     #[error(transparent)]
@@ -44,14 +46,14 @@ pub trait Store: Send + Sync + 'static {
         cluster: ClusterId,
     ) -> impl Future<Output = Result<(), StoreError>> + Send;
 
-    /// Recomputes the pack ID and the chunk IDs, then writes the pack.
+    /// Recomputes the pack ID and the chunk IDs, then writes the pack, replacing any record of it.
     fn write_pack(
         &self,
         pack: PackRef,
         bytes: Bytes,
     ) -> impl Future<Output = Result<(), StoreError>> + Send;
 
-    /// Returns verified blocks with their proof. A damaged record is deleted and reported missing.
+    /// Returns verified blocks with their proof. The intact blocks of a damaged record are readable.
     fn read_slice(
         &self,
         pack: PackRef,
@@ -125,8 +127,10 @@ async fn answer_read(
         tracing::warn!(serial = pack.serial.0, %error, "cannot read a pack");
     }
     tab.call(|tab, now| {
-        if matches!(result, Err(StoreError::Missing)) {
-            tab.forget_pack(now, pack.serial);
+        match result {
+            Err(StoreError::Missing) => tab.forget_pack(now, pack.serial),
+            Err(StoreError::Damaged(_)) => tab.mark_damaged(now, pack.serial),
+            _ => {}
         }
         tab.complete_read(now, token, result.ok());
     });

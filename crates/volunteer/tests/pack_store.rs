@@ -2,7 +2,9 @@
 
 use std::{fs, path::Path};
 
-use blindcast_format::{BlockRange, ClusterId, MerkleRoot, PackRef, PackSerial, encode_pack};
+use blindcast_format::{
+    BLOCK_LENGTH, BlockRange, ClusterId, MerkleRoot, PackRef, PackSerial, encode_pack,
+};
 use blindcast_store::{CLUSTER_NAME, IDENTITY_NAME, format_record_name};
 use blindcast_volunteer::{Inventory, InventoryCheck, Location, PackStore, Store, StoreError};
 use bytes::Bytes;
@@ -76,7 +78,7 @@ async fn stores_nothing_for_bytes_of_another_pack() {
 }
 
 #[tokio::test]
-async fn deletes_damaged_records_and_interrupted_writes_at_start() {
+async fn lists_damaged_records_and_deletes_interrupted_writes_at_start() {
     let (directory, store, _) = create_filled_store().await;
     drop(store);
     damage_records(directory.path());
@@ -86,19 +88,22 @@ async fn deletes_damaged_records_and_interrupted_writes_at_start() {
     fs::write(&foreign_path, b"not ours").unwrap();
     let (_, inventory) = open_store(directory.path()).await.unwrap();
     assert_eq!(inventory.packs, [create_pack(3).0]);
-    assert!(!directory.path().join(format_record_name(&create_pack(1).0)).exists());
+    assert_eq!(inventory.damaged_packs, [create_pack(1).0, create_pack(2).0]);
     assert!(!staging_path.exists());
     assert!(foreign_path.exists());
 }
 
 #[tokio::test]
-async fn reports_record_that_is_damaged_while_open_as_missing() {
+async fn serves_intact_blocks_of_damaged_record_until_it_is_replaced() {
     let (directory, store, _) = create_filled_store().await;
     damage_records(directory.path());
-    for (pack, _) in [1, 2].map(create_pack) {
+    for (pack, bytes) in [1, 2].map(create_pack) {
         let result = store.read_slice(pack, BlockRange { start: 4, end: 5 }).await;
-        assert!(matches!(result, Err(StoreError::Missing)), "{result:?}");
-        assert!(!directory.path().join(format_record_name(&pack)).exists());
+        assert!(matches!(result, Err(StoreError::Damaged(_))), "{result:?}");
+        let slice = store.read_slice(pack, BlockRange { start: 0, end: 1 }).await.unwrap();
+        assert_eq!(slice.payload.as_bytes(), Some(&bytes.slice(..BLOCK_LENGTH as usize)));
+        store.write_pack(pack, bytes).await.unwrap();
+        store.read_slice(pack, pack.get_all_blocks()).await.unwrap();
     }
 }
 

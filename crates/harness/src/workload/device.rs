@@ -112,7 +112,7 @@ impl Device {
                         now,
                         Some(EventKind::RevisionSaved {
                             packs: describe_saved_packs(&saved.revision, true),
-stripes: describe_saved_stripes(&saved.revision),
+                            stripes: describe_saved_stripes(&saved.revision),
                         }),
                     );
                     self.record(now, self.describe_end(UploadOutcome::Saved));

@@ -9,7 +9,11 @@ use blindcast_keys::{Link, LinkIssuer, TrackSelection};
 use blindcast_reader::ChunkPosition;
 use serde::{Deserialize, Serialize};
 
-use crate::{EventKind, TitleContent, content::TrackContent, history::{SavedPack, SavedStripe}};
+use crate::{
+    EventKind, TitleContent,
+    content::TrackContent,
+    history::{SavedPack, SavedStripe},
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedTitle {

@@ -366,8 +366,9 @@ impl Coordinator {
     }
 
     fn has_source(&self, scope: &Scope, serial: PackSerial) -> bool {
-        self.uploaders.contains_key(&serial)
-            || scope.directory.list_holders(serial).any(|holder| holder.is_responsive)
+        let damaged_holders = scope.directory.list_damaged_holders(serial);
+        let mut holders = scope.directory.list_holders(serial).chain(damaged_holders);
+        self.uploaders.contains_key(&serial) || holders.any(|holder| holder.is_responsive)
     }
 
     fn create_placement(&self, scope: &Scope, serial: PackSerial) -> Option<Placement> {

@@ -3,6 +3,8 @@
 //! Only a tab's gateway changes its entry. A registration with a higher counter changes the
 //! gateway, so replicas converge in whatever order they receive different gateways' streams.
 
+use std::collections::hash_map::Entry;
+
 use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
     PeerAddress, RouterId, Timestamp,
@@ -20,8 +22,17 @@ const MAX_SOURCE_COUNT: usize = 8;
 pub(super) struct TabEntry {
     pub(super) record: TabRecord,
     pub(super) packs: FxHashSet<PackSerial>,
+    /// Packs of which the tab has only some blocks. Disjoint from `packs`.
+    pub(super) damaged_packs: FxHashSet<PackSerial>,
     /// Since when no gateway is known to have a session with the tab.
     detached_at: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Replica {
+    Absent,
+    Damaged,
+    Whole,
 }
 
 #[derive(Default)]
@@ -30,6 +41,8 @@ pub(super) struct Directory {
     free_indices: Vec<TabIndex>,
     indices: FxHashMap<PeerId, TabIndex>,
     packs: PackTable,
+    /// The inverse of the tabs' `damaged_packs`.
+    damaged_holders: FxHashMap<PackSerial, Vec<TabIndex>>,
     detached: FxHashSet<PeerId>,
     /// Packs whose state or number of counted holders changed. The consumer drains it.
     pub(super) changed_packs: Vec<PackSerial>,
@@ -44,6 +57,10 @@ impl Directory {
 
     pub(super) fn is_holder(&self, peer: PeerId, serial: PackSerial) -> bool {
         self.get_tab(peer).is_some_and(|tab| tab.packs.contains(&serial))
+    }
+
+    pub(super) fn is_damaged(&self, peer: PeerId, serial: PackSerial) -> bool {
+        self.list_damaged_holders(serial).any(|record| record.address.id == peer)
     }
 
     pub(super) fn get_tab_count(&self) -> usize {
@@ -62,10 +79,18 @@ impl Directory {
         self.packs.get(serial)
     }
 
-    /// Returns every tab that claims the pack, counted or not.
+    /// Returns every tab that claims the whole pack, counted or not.
     pub(super) fn list_holders(&self, serial: PackSerial) -> impl Iterator<Item = &TabRecord> {
         let tabs = self.packs.list_holders(serial).flat_map(|index| &self.tabs[index as usize]);
         tabs.map(|tab| &tab.record)
+    }
+
+    pub(super) fn list_damaged_holders(
+        &self,
+        serial: PackSerial,
+    ) -> impl Iterator<Item = &TabRecord> {
+        let indices = self.damaged_holders.get(&serial).into_iter().flatten();
+        indices.flat_map(|index| &self.tabs[*index as usize]).map(|tab| &tab.record)
     }
 
     pub(super) fn list_counted(&self, serial: PackSerial) -> impl Iterator<Item = &TabRecord> {
@@ -79,7 +104,9 @@ impl Directory {
             let rank = (record.is_counted(), record.is_responsive, record.is_trusted);
             std::cmp::Reverse((rank, record.uplink_kbit_s))
         });
-        holders.into_iter().take(MAX_SOURCE_COUNT).map(create_source).collect()
+        let damaged = (self.list_damaged_holders(serial))
+            .map(|record| Source { is_fallback: true, ..create_source(record) });
+        holders.into_iter().map(create_source).chain(damaged).take(MAX_SOURCE_COUNT).collect()
     }
 
     pub(super) fn count_tabs(&self) -> TabCounts {
@@ -144,6 +171,7 @@ impl Directory {
             DirectoryUpdate::SetRecord(record) => record.address.id,
             DirectoryUpdate::Add { tab, .. }
             | DirectoryUpdate::Remove { tab, .. }
+            | DirectoryUpdate::Damage { tab, .. }
             | DirectoryUpdate::Detach { tab }
             | DirectoryUpdate::Depart { tab } => *tab,
         };
@@ -154,21 +182,48 @@ impl Directory {
         }
         match *update {
             DirectoryUpdate::SetRecord(ref record) => self.set_record(index, record),
-            DirectoryUpdate::Add { serial, .. } if tab.packs.insert(serial) => {
-                self.packs.add_holder(serial, index, tab.record.is_counted());
-                self.changed_packs.push(serial);
+            DirectoryUpdate::Add { serial, .. } => self.set_replica(index, serial, Replica::Whole),
+            DirectoryUpdate::Remove { serial, .. } => {
+                self.set_replica(index, serial, Replica::Absent)
             }
-            DirectoryUpdate::Remove { serial, .. } if tab.packs.remove(&serial) => {
-                self.packs.remove_holder(serial, index, tab.record.is_counted());
-                self.changed_packs.push(serial);
+            DirectoryUpdate::Damage { serial, .. } => {
+                self.set_replica(index, serial, Replica::Damaged)
             }
             DirectoryUpdate::Detach { .. } => {
                 tab.detached_at.get_or_insert(now);
                 self.detached.insert(peer);
             }
             DirectoryUpdate::Depart { .. } => self.remove_tab(peer),
-            _ => {}
+            DirectoryUpdate::Register { .. } => {}
         }
+    }
+
+    fn set_replica(&mut self, index: TabIndex, serial: PackSerial, replica: Replica) {
+        let Some(tab) = &mut self.tabs[index as usize] else { return };
+        if replica == Replica::Whole && tab.packs.insert(serial) {
+            self.packs.add_holder(serial, index, tab.record.is_counted());
+            self.changed_packs.push(serial);
+        } else if replica != Replica::Whole && tab.packs.remove(&serial) {
+            self.packs.remove_holder(serial, index, tab.record.is_counted());
+            self.changed_packs.push(serial);
+        }
+        if replica == Replica::Damaged && tab.damaged_packs.insert(serial) {
+            self.damaged_holders.entry(serial).or_default().push(index);
+        } else if replica != Replica::Damaged
+            && tab.damaged_packs.remove(&serial)
+            && let Entry::Occupied(mut holders) = self.damaged_holders.entry(serial)
+        {
+            holders.get_mut().retain(|holder| *holder != index);
+            if holders.get().is_empty() {
+                holders.remove();
+            }
+        }
+    }
+
+    fn remove_damaged_replicas(&mut self, index: TabIndex) {
+        let tab = self.tabs[index as usize].iter();
+        let serials: Vec<_> = tab.flat_map(|tab| &tab.damaged_packs).copied().collect();
+        serials.into_iter().for_each(|serial| self.set_replica(index, serial, Replica::Absent));
     }
 
     fn register_tab(&mut self, now: Timestamp, record: &TabRecord, serials: &[PackSerial]) {
@@ -184,6 +239,7 @@ impl Directory {
             })
         });
         self.set_record(index, record);
+        self.remove_damaged_replicas(index);
         self.detached.remove(&peer);
         let packs: FxHashSet<_> = serials.iter().copied().collect();
         let previous = self.tabs[index as usize].take().map(|tab| tab.packs).unwrap_or_default();
@@ -196,7 +252,12 @@ impl Directory {
             self.changed_packs.push(serial);
             self.last_inventory_growth = now;
         }
-        self.tabs[index as usize] = Some(TabEntry { record: *record, packs, detached_at: None });
+        self.tabs[index as usize] = Some(TabEntry {
+            record: *record,
+            packs,
+            damaged_packs: FxHashSet::default(),
+            detached_at: None,
+        });
     }
 
     fn set_record(&mut self, index: TabIndex, record: &TabRecord) {
@@ -211,6 +272,7 @@ impl Directory {
 
     fn remove_tab(&mut self, peer: PeerId) {
         let Some(index) = self.indices.remove(&peer) else { return };
+        self.remove_damaged_replicas(index);
         let Some(tab) = self.tabs[index as usize].take() else { return };
         self.free_indices.push(index);
         self.detached.remove(&peer);

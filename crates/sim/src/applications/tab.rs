@@ -79,6 +79,14 @@ impl ContentPool {
 struct StoredPack {
     pack: PackRef,
     content: Option<Arc<Content>>,
+    /// Indices of the blocks that fail verification.
+    damaged_blocks: Vec<u32>,
+}
+
+impl StoredPack {
+    fn new(pack: PackRef, content: Option<Arc<Content>>) -> Self {
+        Self { pack, content, damaged_blocks: Vec::new() }
+    }
 }
 
 struct Write {
@@ -121,10 +129,29 @@ impl TabApplication {
         }
     }
 
+    /// Returns the intact packs.
     pub(crate) fn list_packs(&self) -> Vec<PackRef> {
-        let mut packs: Vec<_> = self.packs.values().map(|stored| stored.pack).collect();
+        self.select_packs(|stored| stored.damaged_blocks.is_empty())
+    }
+
+    pub(crate) fn list_damaged_packs(&self) -> Vec<PackRef> {
+        self.select_packs(|stored| !stored.damaged_blocks.is_empty())
+    }
+
+    fn select_packs(&self, is_selected: impl Fn(&&StoredPack) -> bool) -> Vec<PackRef> {
+        let selected = self.packs.values().filter(is_selected);
+        let mut packs: Vec<_> = selected.map(|stored| stored.pack).collect();
         packs.sort_unstable();
         packs
+    }
+
+    pub(crate) fn damage_blocks(&mut self, serial: PackSerial, blocks: &[u32]) {
+        self.packs.get_mut(&serial).expect("the store has the pack").damaged_blocks.extend(blocks);
+    }
+
+    fn is_damaged(&self, serial: PackSerial, BlockRange { start, end }: BlockRange) -> bool {
+        let stored = self.packs.get(&serial).into_iter();
+        stored.flat_map(|stored| &stored.damaged_blocks).any(|block| (start..end).contains(block))
     }
 
     /// A tab that starts to discard packs also discards those that it holds.
@@ -189,7 +216,7 @@ impl Application for TabApplication {
         let id = identity.get_public_key().to_peer_id();
         self.record(environment, |tab| EventKind::TabStarted { tab, id });
         for (pack, chunk_count) in std::mem::take(&mut self.specification.packs) {
-            self.store(environment, StoredPack { pack, content: None }, chunk_count);
+            self.store(environment, StoredPack::new(pack, None), chunk_count);
         }
         self.writes.clear();
         self.last_sample = TabStatistics::default();
@@ -199,6 +226,7 @@ impl Application for TabApplication {
         let config = TabConfig {
             cluster: self.cluster,
             inventory: self.list_packs(),
+            damaged_packs: self.list_damaged_packs(),
             archive: self.specification.index.is_none().then_some(archive),
             ..TabConfig::new(
                 self.router_urls.to_vec(),
@@ -219,6 +247,10 @@ impl Application for TabApplication {
         let now = environment.context.now;
         match event {
             TabEvent::BindCluster { cluster } => self.cluster = Some(cluster),
+            TabEvent::ReadSlice { token, pack, blocks } if self.is_damaged(pack.serial, blocks) => {
+                tab.mark_damaged(now, pack.serial);
+                tab.complete_read(now, token, None);
+            }
             TabEvent::ReadSlice { token, pack, blocks } => {
                 let answer = match self.read(&pack, blocks) {
                     Some(slice) => apply_behavior(self.specification.behavior, slice).map(Some),
@@ -249,7 +281,7 @@ impl Application for TabApplication {
             self.writes.pop_front_if(|write| write.flushed_at <= now)
         {
             let result = self.pool.verify(&pack, &payload).map(|content| {
-                self.store(environment, StoredPack { pack, content }, count_chunks(&payload));
+                self.store(environment, StoredPack::new(pack, content), count_chunks(&payload));
                 if is_reconstructed {
                     environment.context.record(EventKind::PackReconstructed { pack: pack.serial });
                 }

@@ -13,7 +13,7 @@ use blindcast_harness::{
     plan::{Action, Behavior},
     random::derive_seed,
     secrets::SecretScanner,
-workload::describe_saved_stripes,
+    workload::describe_saved_stripes,
 };
 use blindcast_owner::OwnerClientConfig;
 use blindcast_protocol::Timestamp;

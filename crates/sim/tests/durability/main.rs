@@ -2,6 +2,7 @@
 
 mod archive;
 mod audits;
+mod damage;
 mod deletion;
 mod failover;
 mod fixture;

@@ -8,7 +8,10 @@ use bytes::Bytes;
 use futures_channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use wasm_bindgen_futures::spawn_local;
 
-use super::store::Store;
+use super::{
+    opfs::FileError,
+    store::{Store, StoreError},
+};
 use crate::{driver::Driver, host::Host};
 
 enum Job {
@@ -78,15 +81,14 @@ impl StoreJobs {
         blocks: BlockRange,
     ) {
         let result = self.store.read_slice(pack, blocks).await;
-        if result.as_ref().is_err_and(|error| error.is_record_lost()) {
-            self.discard_pack(&driver, pack);
-        }
-        driver.call(|tab, now| tab.complete_read(now, token, result.ok()));
-    }
-
-    fn discard_pack(&self, driver: &Rc<Driver<Tab>>, pack: PackRef) {
-        self.enqueue_job(Job::Delete(pack));
-        driver.call(|tab, now| tab.forget_pack(now, pack.serial));
+        driver.call(|tab, now| {
+            match &result {
+                Err(StoreError::File(FileError::Missing)) => tab.forget_pack(now, pack.serial),
+                Err(error) if error.is_damage() => tab.mark_damaged(now, pack.serial),
+                _ => {}
+            }
+            tab.complete_read(now, token, result.ok());
+        });
     }
 
     async fn run_queue(
@@ -120,7 +122,7 @@ impl StoreJobs {
                 }
                 Job::Check(pack) => {
                     if self.store.is_damaged(pack).await {
-                        self.discard_pack(&driver, pack);
+                        driver.call(|tab, now| tab.mark_damaged(now, pack.serial));
                     }
                 }
             }

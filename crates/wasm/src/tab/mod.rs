@@ -86,6 +86,7 @@ impl Volunteer {
         let config = TabConfig {
             cluster: inventory.cluster,
             inventory: inventory.packs.clone(),
+            damaged_packs: inventory.damaged_packs,
             limits,
             ..TabConfig::new(router_urls, inventory.identity, seed, limits.quota_bytes)
         };

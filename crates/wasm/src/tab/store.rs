@@ -31,15 +31,10 @@ pub(crate) enum StoreError {
 }
 
 impl StoreError {
-    /// Returns whether the error proves that a record is gone or damaged.
-    pub(crate) fn is_record_lost(&self) -> bool {
-        match self {
-            Self::File(error) => matches!(error, FileError::Missing),
-            Self::Record(error) => {
-                !matches!(error, RecordError::Slice(SliceError::OutOfRange { .. }))
-            }
-            _ => false,
-        }
+    /// Returns whether the error proves that a record is damaged.
+    pub(crate) fn is_damage(&self) -> bool {
+        matches!(self, Self::Record(error)
+            if !matches!(error, RecordError::Slice(SliceError::OutOfRange { .. })))
     }
 }
 
@@ -47,6 +42,8 @@ pub(crate) struct Inventory {
     pub(crate) identity: SigningKey,
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) packs: Vec<PackRef>,
+    /// Packs whose record has the wrong length.
+    pub(crate) damaged_packs: Vec<PackRef>,
 }
 
 pub(crate) struct Store {
@@ -57,7 +54,7 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    /// Opens or initializes the store, and deletes the records whose length is wrong.
+    /// Opens or initializes the store, and checks the lengths of its records.
     pub(crate) async fn open(
         directory: Directory,
         writer: RecordWriter,
@@ -70,12 +67,12 @@ impl Store {
         if cluster.is_none() && !records.is_empty() {
             return Err(StoreError::MissingCluster { pack_count: records.len() });
         }
-        let mut packs = Vec::with_capacity(records.len());
+        let (mut packs, mut damaged_packs) = (Vec::with_capacity(records.len()), Vec::new());
         for pack in records {
             if store.open_record(pack).await?.size() as u64 == get_record_length(&pack) {
                 packs.push(pack);
             } else {
-                store.delete_pack(pack).await?;
+                damaged_packs.push(pack);
             }
         }
         let identity = match identity {
@@ -86,7 +83,7 @@ impl Store {
                 SigningKey::from_seed(&seed)
             }
         };
-        Ok((store, Inventory { identity, cluster, packs }))
+        Ok((store, Inventory { identity, cluster, packs, damaged_packs }))
     }
 
     /// Returns `None` for a missing file, and for the empty file of an interrupted first write.
@@ -139,7 +136,9 @@ impl Store {
     }
 
     pub(crate) async fn write_pack(&self, pack: PackRef, bytes: Bytes) -> Result<(), WriteError> {
-        self.writer.write(&format_record_name(&pack), bytes).await
+        let result = self.writer.write(&format_record_name(&pack), bytes).await;
+        self.files.borrow_mut().remove(&pack.serial);
+        result
     }
 
     /// Hashes the whole record.

@@ -26,6 +26,9 @@ const WINDOW_LENGTH: usize = 12;
 /// Cost per second of waiting that is deducted from a placement, so that none starves.
 const WAIT_WEIGHT: f32 = 1.0;
 
+/// Cost of a tab that has a damaged replica of the pack. Its copy cannot use its own intact blocks.
+const DAMAGED_HOLDER_COST: f32 = 100.0;
+
 /// Tabs per concurrent reconstruction, each of which takes a fast tab's whole downlink from the
 /// holders' uplinks. After a mass closure, more at once would only starve ordinary repair.
 const TABS_PER_RECONSTRUCTION: usize = 40;
@@ -145,7 +148,9 @@ impl Gateway {
             for pool in self.pools.iter().take(1 + usize::from(allows_relay)) {
                 pool.sample(scope.random, pack.length, |peer| {
                     let tab = &self.tabs[&peer];
+                    let is_damaged = scope.directory.is_damaged(peer, pack.serial);
                     let cost = self.profile.compute_cost(&queued.holders, &tab.describe(scope.now))
+                        + if is_damaged { DAMAGED_HOLDER_COST } else { 0.0 }
                         - wait_bonus;
                     if best.is_none_or(|(lowest, ..)| cost < lowest)
                         && !scope.directory.is_holder(peer, pack.serial)

@@ -2,6 +2,7 @@
 
 mod archive;
 mod audit;
+mod damage;
 mod matching;
 mod measurement;
 mod orders;
@@ -49,6 +50,8 @@ struct LocalTab {
     reputation: Reputation,
     /// Stored packs that this router's catalog does not know yet.
     unknown_serials: Vec<PackSerial>,
+    /// Replicas that the tab reported as damaged, with the time. The directory has their state.
+    damaged: VecDeque<(PackSerial, Timestamp)>,
 }
 
 impl LocalTab {
@@ -176,6 +179,7 @@ impl Gateway {
                 tab.status.capacity = capacity;
                 self.remove_holding(scope, peer, serial);
             }
+            TabMessage::Damaged { serial } => self.handle_damage(scope, peer, serial),
             TabMessage::Padding(bytes) => self.handle_padding(scope, peer, bytes.len()),
             TabMessage::Receipt { request, receipt } => {
                 self.handle_receipt(scope, peer, request, receipt)
@@ -259,7 +263,10 @@ impl Gateway {
     }
 
     fn remove_holding(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
-        if self.tabs.contains_key(&peer) && scope.directory.is_holder(peer, serial) {
+        let directory = &scope.directory;
+        if self.tabs.contains_key(&peer)
+            && (directory.is_holder(peer, serial) || directory.is_damaged(peer, serial))
+        {
             scope.publish(DirectoryUpdate::Remove { tab: peer, serial });
             self.requeue_archive_pack(peer, serial);
         }

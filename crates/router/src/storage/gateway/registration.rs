@@ -1,6 +1,6 @@
 //! Arrival, failover and departure of tabs, and their inventories.
 
-use std::net::IpAddr;
+use std::{collections::VecDeque, net::IpAddr};
 
 use blindcast_catalog::PackStatus;
 use blindcast_format::{PackSerial, PeerId};
@@ -102,6 +102,7 @@ impl Gateway {
             ),
             reputation: Reputation::new(scope, is_trusted),
             unknown_serials,
+            damaged: VecDeque::new(),
         };
         tab.record = tab.derive_record();
         scope.publish(DirectoryUpdate::Register { record: Box::new(tab.record), serials });
@@ -187,6 +188,8 @@ impl Gateway {
             let serials = packs.by_ref().take(MAX_INVENTORY_LENGTH).collect();
             updates.push(DirectoryUpdate::Register { record: Box::new(entry.record), serials });
             updates.extend(packs.map(|serial| DirectoryUpdate::Add { tab, serial }));
+            let damaged = entry.damaged_packs.iter();
+            updates.extend(damaged.map(|&serial| DirectoryUpdate::Damage { tab, serial }));
         }
         updates
     }
