@@ -3,11 +3,11 @@
 //! Encoding and reconstruction hold at most one buffer per parity row in memory.
 
 use crate::{
-    EncodedPack, PackBuilder, PackError, PackRef, PackSerial, ParityCode, Payload, Stripe,
+    EncodedPack, PackBuilder, PackError, PackRef, PackSerial, ParityCode, Payload, Stripe, Term,
     encode_pack, field, get_pack_header_length, verify_pack,
 };
 
-const SHARD_OFFSET: u32 = get_pack_header_length(1);
+pub(crate) const SHARD_OFFSET: u32 = get_pack_header_length(1);
 
 /// Accumulates one parity pack. The encoders of a stripe are independent of each other.
 pub struct ParityEncoder {
@@ -71,7 +71,7 @@ impl Reconstruction {
         Ok(Self {
             code: ParityCode { data_count: stripe.data.len(), parity_count: stripe.parity.len() },
             target_row,
-            shard_length: (stripe.parity[0].length - SHARD_OFFSET) as usize,
+            shard_length: stripe.get_shard_length() as usize,
             is_added: vec![false; packs.len()],
             packs,
             syndromes: vec![Vec::new(); stripe.parity.len()],
@@ -91,6 +91,28 @@ impl Reconstruction {
         };
         let rows = (0..self.code.data_count).filter(is_input).chain(parity_rows.clone());
         Some(rows.filter(|row| !self.is_added[*row]).collect())
+    }
+
+    /// Returns the target as a sum of the rows that `is_available` accepts, or `None` if they do
+    /// not suffice. It selects the target's local group alone where possible.
+    pub fn list_terms(&self, is_available: impl Fn(usize) -> bool) -> Option<Vec<Term>> {
+        let is_known = |row: usize| row != self.target_row && is_available(row);
+        let weights = self.code.solve(self.target_row, is_known)?;
+        let compute_factor = |column| {
+            let rows = weights.iter().copied().chain([(self.target_row, 1)]);
+            rows.fold(0, |sum, (row, weight)| {
+                sum ^ field::multiply(weight, self.code.get_coefficient(row, column))
+            })
+        };
+        let columns = (0..self.code.data_count).filter(|column| is_known(*column));
+        let factors = columns.map(|column| (column, compute_factor(column)));
+        let create_term = |(row, factor): (usize, u16)| Term {
+            pack: self.packs[row],
+            factor,
+            is_parity: row >= self.code.data_count,
+        };
+        let terms = factors.chain(weights.iter().copied()).map(create_term);
+        Some(terms.filter(|term| term.factor != 0).collect())
     }
 
     /// Adds the whole content of another pack of the stripe, in any order.
@@ -125,24 +147,35 @@ impl Reconstruction {
         let (target, data_count) = (self.packs[self.target_row], self.code.data_count);
         let weights = self.code.solve(self.target_row, |row| self.is_added[row]);
         let weights = weights.ok_or(ReconstructionError::Incomplete)?;
-        let payload = if self.syndromes.iter().all(Vec::is_empty) {
-            Payload::model(&target.id, 0..target.length)
-        } else {
-            let target_parity_index = self.target_row.checked_sub(data_count);
-            let mut sum = target_parity_index
-                .map_or_else(Vec::new, |index| std::mem::take(&mut self.syndromes[index]));
+        let target_parity_index = self.target_row.checked_sub(data_count);
+        let mut sum = Vec::new();
+        if self.syndromes.iter().any(|syndrome| !syndrome.is_empty()) {
+            if let Some(index) = target_parity_index {
+                sum = std::mem::take(&mut self.syndromes[index]);
+            }
             sum.resize(self.shard_length, 0);
             for (parity_row, weight) in weights {
                 field::add_product(&mut sum, weight, &self.syndromes[parity_row - data_count]);
             }
-            if target_parity_index.is_some() {
-                Payload::Bytes(encode_pack(&[sum]).bytes)
-            } else {
-                sum.truncate(target.length as usize);
-                Payload::Bytes(sum.into())
-            }
-        };
-        verify_pack(&target, &payload)?;
-        Ok(payload)
+        }
+        convert_shard(sum, &target, target_parity_index.is_some())
     }
+}
+
+/// Returns the verified pack `target` whose row is `shard`, which is empty for a modeled pack.
+pub(crate) fn convert_shard(
+    mut shard: Vec<u8>,
+    target: &PackRef,
+    is_parity: bool,
+) -> Result<Payload, ReconstructionError> {
+    let payload = if shard.is_empty() {
+        Payload::model(&target.id, 0..target.length)
+    } else if is_parity {
+        Payload::Bytes(encode_pack(&[shard]).bytes)
+    } else {
+        shard.truncate(target.length as usize);
+        Payload::Bytes(shard.into())
+    };
+    verify_pack(target, &payload)?;
+    Ok(payload)
 }

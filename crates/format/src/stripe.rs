@@ -33,6 +33,11 @@ impl Stripe {
         self.data.iter().chain(&self.parity)
     }
 
+    /// Returns the bytes of each row that the code covers. The stripe must be well formed.
+    pub fn get_shard_length(&self) -> u32 {
+        self.parity[0].length - get_pack_header_length(1)
+    }
+
     pub fn is_well_formed(&self) -> bool {
         let parity_length = get_parity_pack_length(self.data.iter().map(|pack| pack.length));
         (1..=MAX_DATA_PACK_COUNT).contains(&self.data.len())

@@ -3,7 +3,7 @@
 //! Challenges are not listed here: they are ordinary block reads.
 
 use blindcast_format::{
-    ClusterId, MerkleRoot, PackRef, PackSerial, PeerId, Signable, Signed, Stripe,
+    ClusterId, MerkleRoot, PackId, PackRef, PackSerial, PeerId, Signable, Signed, Stripe, Term,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -83,6 +83,11 @@ pub enum TabMessage {
     Damaged {
         serial: PackSerial,
     },
+    /// The tab serves the partial sum under the pack's serial and this hash, until `CancelCopy`.
+    PartialSum {
+        serial: PackSerial,
+        id: PackId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -132,6 +137,8 @@ pub enum GatewayMessage {
         bytes: Bytes,
         is_last: bool,
     },
+    /// One step of a reconstruction that several tabs share.
+    SumRows(Box<SumOrder>),
 }
 
 impl From<TabMessage> for crate::Message {
@@ -201,6 +208,28 @@ pub struct ReconstructionOrder {
     pub stripe: Stripe,
     /// Sources of each row of `stripe`; empty for an unavailable row.
     pub sources: Vec<Vec<Source>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SumOrder {
+    /// The pack that is being reconstructed.
+    pub pack: PackRef,
+    /// Bytes of the sum.
+    pub shard_length: u32,
+    pub terms: Vec<Term>,
+    /// Sources of each term.
+    pub sources: Vec<Vec<Source>>,
+    pub output: SumOutput,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SumOutput {
+    /// The tab keeps the sum in memory and reports `PartialSum`.
+    PartialSum,
+    /// The sum is the pack, which the tab stores.
+    DataPack,
+    /// The same for a parity pack.
+    ParityPack,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,17 +2,17 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use blindcast_format::{MAX_PACK_LENGTH, PackRef, PackSerial, Payload};
+use blindcast_format::{MAX_PACK_LENGTH, PackRef, PackSerial, PartialSum, Payload};
 use blindcast_peer::{FetchError, FetchId, FetchRequest};
 use blindcast_protocol::{
     Timestamp,
     signal::Source,
-    storage::{CopyFailure, CopyOrder, MAX_SLOT_COUNT, ReconstructionOrder, TabMessage},
+    storage::{CopyFailure, CopyOrder, MAX_SLOT_COUNT, TabMessage},
 };
 
 use crate::{
     Tab, TabEvent, WriteError,
-    reconstruction::RowFetches,
+    reconstruction::{Decoded, RowFetches},
     salvage::Salvage,
     slots::{are_sources_slow, estimate_copy_duration},
 };
@@ -33,17 +33,24 @@ enum Stage {
     /// No source is counted, so each may be damaged.
     Salvaging(Box<Salvage>),
     Reconstructing(Box<RowFetches>),
+    /// Another tab reads the sum.
+    Serving(Box<PartialSum>),
     Writing {
         is_reconstructed: bool,
     },
 }
 
 impl Stage {
+    fn is_partial_sum(&self) -> bool {
+        matches!(self, Self::Reconstructing(rows) if rows.is_partial())
+            || matches!(self, Self::Serving(_))
+    }
+
     fn get_copy_fetch(&self) -> Option<FetchId> {
         match self {
             Self::Fetching { fetch, .. } => Some(*fetch),
             Self::Salvaging(salvage) => Some(salvage.get_fetch()),
-            Self::Reconstructing(_) | Self::Writing { .. } => None,
+            Self::Reconstructing(_) | Self::Serving(_) | Self::Writing { .. } => None,
         }
     }
 }
@@ -99,12 +106,38 @@ impl Tab {
         }
     }
 
-    pub(crate) fn start_reconstruction(&mut self, now: Timestamp, order: ReconstructionOrder) {
-        let pack = order.pack;
-        if !self.admit_order(pack) {
+    pub(crate) fn find_partial_sum(&self, pack: &PackRef) -> Option<&PartialSum> {
+        match &self.copies.get(&pack.serial)?.stage {
+            Stage::Serving(sum) if sum.get_pack() == *pack => Some(sum),
+            _ => None,
+        }
+    }
+
+    /// Only the gateway that ordered a partial sum knows of it.
+    pub(crate) fn cancel_partial_sums(&mut self) {
+        let partial = self.copies.iter().filter(|(_, copy)| copy.stage.is_partial_sum());
+        for serial in partial.map(|(serial, _)| *serial).collect::<Vec<_>>() {
+            self.cancel_copy(serial);
+        }
+    }
+
+    /// `rows` is `None` for a malformed order.
+    pub(crate) fn start_reconstruction(
+        &mut self,
+        now: Timestamp,
+        pack: PackRef,
+        rows: Option<RowFetches>,
+    ) {
+        if rows.as_ref().is_some_and(RowFetches::is_partial) {
+            // It takes no space in the store.
+            self.cancel_partial_sums();
+            if !self.is_serving() || self.copies.contains_key(&pack.serial) {
+                return self.send_failure(pack.serial, CopyFailure::Refused);
+            }
+        } else if !self.admit_order(pack) {
             return;
         }
-        let Some(rows) = RowFetches::new(order).filter(|_| !self.is_reconstructing()) else {
+        let Some(rows) = rows.filter(|_| !self.is_reconstructing()) else {
             return self.report_failure(pack.serial, CopyFailure::Refused);
         };
         self.copies.insert(
@@ -135,6 +168,7 @@ impl Tab {
             Some(Stage::Fetching { fetch, .. }) => self.endpoint.cancel_fetch(*fetch),
             Some(Stage::Salvaging(salvage)) => self.endpoint.cancel_fetch(salvage.get_fetch()),
             Some(Stage::Reconstructing(rows)) => rows.cancel(&mut self.endpoint),
+            Some(Stage::Serving(_)) => {}
             Some(Stage::Writing { .. }) | None => return false,
         }
         self.copies.remove(&serial).is_some()
@@ -178,7 +212,7 @@ impl Tab {
                 self.statistics.repair_received_bytes += received_bytes;
                 self.advance_reconstruction(now, pack.serial);
             }
-            Stage::Writing { .. } => {}
+            Stage::Serving(_) | Stage::Writing { .. } => {}
         }
     }
 
@@ -240,8 +274,8 @@ impl Tab {
         if self.copies.contains_key(&serial) {
             return false;
         }
-        let reserved_bytes: u64 =
-            self.copies.values().map(|copy| u64::from(copy.pack.length)).sum();
+        let stored_copies = self.copies.values().filter(|copy| !copy.stage.is_partial_sum());
+        let reserved_bytes: u64 = stored_copies.map(|copy| u64::from(copy.pack.length)).sum();
         let is_admitted = self.is_serving()
             && self.inventory.get(serial).is_none_or(|damaged| damaged == pack)
             && self.copies.len() < 2 * usize::from(MAX_SLOT_COUNT)
@@ -264,7 +298,13 @@ impl Tab {
             return;
         }
         match rows.finish() {
-            Some(payload) => self.start_write(pack, payload, true),
+            Some(Decoded::Pack(payload)) => self.start_write(pack, payload, true),
+            Some(Decoded::PartialSum(sum)) => {
+                self.send(TabMessage::PartialSum { serial, id: sum.get_pack().id });
+                self.copies
+                    .insert(serial, PendingCopy { pack, stage: Stage::Serving(Box::new(sum)) });
+                self.report_status();
+            }
             None => self.report_failure(serial, CopyFailure::Sources),
         }
     }
@@ -277,6 +317,10 @@ impl Tab {
 
     fn report_failure(&mut self, serial: PackSerial, reason: CopyFailure) {
         self.copies.remove(&serial);
+        self.send_failure(serial, reason);
+    }
+
+    fn send_failure(&mut self, serial: PackSerial, reason: CopyFailure) {
         self.statistics.failed_copy_count += 1;
         self.send(TabMessage::CopyFailed { serial, reason, capacity: self.get_capacity() });
     }

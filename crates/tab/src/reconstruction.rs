@@ -1,18 +1,38 @@
 //! Fetches other packs of a stripe, a few at a time, to reconstruct one that has no replica.
+//!
+//! A tab does that alone, or adds up a share of the rows, or adds up other tabs' partial sums.
 
 use std::collections::BTreeMap;
 
-use blindcast_format::{PackRef, Payload, Reconstruction};
+use blindcast_format::{PackRef, PartialSum, Payload, Reconstruction, RowSum};
 use blindcast_peer::{Endpoint, FetchId, FetchRequest};
-use blindcast_protocol::{Priority, Timestamp, signal::Source, storage::ReconstructionOrder};
+use blindcast_protocol::{
+    Priority, Timestamp,
+    signal::Source,
+    storage::{ReconstructionOrder, SumOrder, SumOutput},
+};
 
 use crate::slots::sum_uplinks_kbit_s;
 
 /// Rows in progress. Each occupies a pack's length of memory and a data channel per source.
 const MAX_FETCH_COUNT: usize = 12;
 
+enum Decoder {
+    /// Any sufficient set of the stripe's rows will do.
+    Stripe(Reconstruction),
+    /// Every row is required.
+    Sum(RowSum, SumOutput),
+}
+
+pub(crate) enum Decoded {
+    /// Verified against its ID.
+    Pack(Payload),
+    PartialSum(PartialSum),
+}
+
 pub(crate) struct RowFetches {
-    reconstruction: Reconstruction,
+    target: PackRef,
+    decoder: Decoder,
     /// By row. A row that has no source, or that failed, has an empty list.
     rows: Vec<(PackRef, Vec<Source>)>,
     /// Required rows that have not started, the next one last.
@@ -22,7 +42,7 @@ pub(crate) struct RowFetches {
 
 impl RowFetches {
     /// Returns `None` for a malformed order.
-    pub(crate) fn new(order: ReconstructionOrder) -> Option<Self> {
+    pub(crate) fn for_stripe(order: ReconstructionOrder) -> Option<Self> {
         let ReconstructionOrder { pack, stripe, sources } = order;
         if stripe.list_packs().count() != sources.len()
             || stripe.list_packs().all(|row| *row != pack)
@@ -31,9 +51,25 @@ impl RowFetches {
         }
         let reconstruction = Reconstruction::new(&stripe, pack.serial).ok()?;
         let rows = stripe.list_packs().copied().zip(sources).collect();
+        Self::new(pack, Decoder::Stripe(reconstruction), rows)
+    }
+
+    /// Returns `None` for a malformed order.
+    pub(crate) fn for_sum(order: SumOrder) -> Option<Self> {
+        let SumOrder { pack, shard_length, terms, sources, output } = order;
+        let terms = (terms.len() == sources.len()).then_some(terms)?;
+        let rows = terms.iter().map(|term| term.pack).zip(sources).collect();
+        Self::new(pack, Decoder::Sum(RowSum::new(shard_length, terms)?, output), rows)
+    }
+
+    fn new(target: PackRef, decoder: Decoder, rows: Vec<(PackRef, Vec<Source>)>) -> Option<Self> {
         let mut fetches =
-            Self { reconstruction, rows, waiting: Vec::new(), fetches: BTreeMap::new() };
+            Self { target, decoder, rows, waiting: Vec::new(), fetches: BTreeMap::new() };
         fetches.plan_rows().then_some(fetches)
+    }
+
+    pub(crate) fn is_partial(&self) -> bool {
+        matches!(self.decoder, Decoder::Sum(_, SumOutput::PartialSum))
     }
 
     pub(crate) fn has_fetch(&self, fetch: FetchId) -> bool {
@@ -59,7 +95,10 @@ impl RowFetches {
 
     pub(crate) fn add_row(&mut self, fetch: FetchId, payload: &Payload) {
         if let Some(row) = self.fetches.remove(&fetch) {
-            let result = self.reconstruction.add_pack(self.rows[row].0.serial, payload);
+            let result = match &mut self.decoder {
+                Decoder::Stripe(stripe) => stripe.add_pack(self.rows[row].0.serial, payload),
+                Decoder::Sum(sum, _) => sum.add_term(row, payload),
+            };
             result.expect("each row is fetched once and whole");
         }
     }
@@ -104,17 +143,28 @@ impl RowFetches {
             .for_each(|fetch| endpoint.cancel_fetch(fetch));
     }
 
-    /// Returns the pack, verified against its ID.
-    pub(crate) fn finish(self) -> Option<Payload> {
-        self.reconstruction.finish().ok()
+    pub(crate) fn finish(self) -> Option<Decoded> {
+        let result = match self.decoder {
+            Decoder::Stripe(stripe) => stripe.finish().map(Decoded::Pack),
+            Decoder::Sum(sum, SumOutput::PartialSum) => {
+                sum.finish_partial_sum(self.target.serial).map(Decoded::PartialSum)
+            }
+            Decoder::Sum(sum, output) => {
+                sum.finish_pack(&self.target, output == SumOutput::ParityPack).map(Decoded::Pack)
+            }
+        };
+        result.ok()
     }
 
     /// Returns false if the available rows do not determine the pack.
     fn plan_rows(&mut self) -> bool {
         let is_available = |row: usize| !self.rows[row].1.is_empty();
-        let Some(required) = self.reconstruction.list_required_rows(is_available) else {
-            return false;
+        let required = match &self.decoder {
+            Decoder::Stripe(stripe) => stripe.list_required_rows(is_available),
+            Decoder::Sum(sum, _) => Some(sum.list_pending_terms())
+                .filter(|pending| pending.iter().copied().all(is_available)),
         };
+        let Some(required) = required else { return false };
         self.waiting = required;
         self.waiting.retain(|row| self.fetches.values().all(|started| started != row));
         // Slow rows start first, so that none trails, unless repair is about to add a source.

@@ -18,6 +18,7 @@ impl Tab {
         self.send(TabMessage::Unregister);
         self.gateway = None;
         self.manifest_buffer.clear();
+        self.cancel_partial_sums();
         let (Some(gateway), Some(actual)) = (gateway, self.endpoint.get_cluster_id()) else {
             return;
         };

@@ -17,7 +17,7 @@ use bytes::BytesMut;
 use crate::{
     ArchiveConfig, StoreToken, TabConfig, TabEvent, TabLimits, TabStatistics, WriteError,
     copies::PendingCopy, event::ReadPurpose, inventory::Inventory, limits::VolumePeriod,
-    receipts::Verifications, slots::Slots,
+    receipts::Verifications, reconstruction::RowFetches, slots::Slots,
 };
 
 /// Age up to which a deletion nonce is honored.
@@ -203,8 +203,9 @@ impl Tab {
                         blocks,
                     });
                 }
-                EndpointEvent::ReadRequested { token, .. } => {
-                    self.endpoint.complete_read(token, None)
+                EndpointEvent::ReadRequested { token, pack, blocks } => {
+                    let slice = self.find_partial_sum(&pack).map(|sum| sum.create_slice(blocks));
+                    self.endpoint.complete_read(token, slice)
                 }
                 EndpointEvent::SessionsChanged { address } => {
                     self.update_gateway(now, address.map(|address| address.gateway));
@@ -251,7 +252,12 @@ impl Tab {
                 self.apply_rates();
             }
             GatewayMessage::Copy(order) => self.start_copy(now, *order),
-            GatewayMessage::Reconstruct(order) => self.start_reconstruction(now, *order),
+            GatewayMessage::Reconstruct(order) => {
+                self.start_reconstruction(now, order.pack, RowFetches::for_stripe(*order))
+            }
+            GatewayMessage::SumRows(order) => {
+                self.start_reconstruction(now, order.pack, RowFetches::for_sum(*order))
+            }
             GatewayMessage::UpdateSources { serial, sources } => {
                 self.update_sources(now, serial, sources)
             }

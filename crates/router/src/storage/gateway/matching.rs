@@ -29,11 +29,6 @@ const WAIT_WEIGHT: f32 = 1.0;
 /// Cost of a tab that has a damaged replica of the pack. Its copy cannot use its own intact blocks.
 const DAMAGED_HOLDER_COST: f32 = 100.0;
 
-/// Tabs per concurrent reconstruction, each of which takes a fast tab's whole downlink from the
-/// holders' uplinks. After a mass closure, more at once would only starve ordinary repair.
-const TABS_PER_RECONSTRUCTION: usize = 40;
-const MIN_RECONSTRUCTION_LIMIT: usize = 3;
-
 /// Concurrent copies to relay-only tabs, whose bytes use this router's egress.
 const MAX_RELAY_ORDER_COUNT: usize = 2;
 
@@ -168,28 +163,6 @@ impl Gateway {
             }
         }
         best.map(|(_, position, peer)| (position, peer))
-    }
-
-    /// Returns the fastest idle tab, with its uplink as the estimate of its downlink.
-    fn find_reconstructor(&self, scope: &Scope, placement: &Placement) -> Option<PeerId> {
-        if self.reconstruction_count
-            >= (self.tabs.len() / TABS_PER_RECONSTRUCTION).max(MIN_RECONSTRUCTION_LIMIT)
-        {
-            return None;
-        }
-        let (pack, min_uplink_kbit_s) = (placement.pack, self.profile.get_slow_threshold_kbit_s());
-        let candidates = self.tabs.iter().filter(|(peer, tab)| {
-            tab.get_free_bytes() >= u64::from(pack.length)
-                && tab.accepts_orders()
-                && (tab.record.is_direct || self.load.direct.quota_bytes == 0)
-                && (tab.record.uplink_kbit_s >= min_uplink_kbit_s || placement.allows_any_tab)
-                && tab.orders.iter().all(|order| !order.is_reconstruction())
-                && !scope.directory.is_holder(**peer, pack.serial)
-        });
-        let get_rank = |tab: &LocalTab| {
-            (tab.record.is_direct, tab.record.uplink_kbit_s as usize * 4 / (4 + tab.orders.len()))
-        };
-        candidates.max_by_key(|(_, tab)| get_rank(tab)).map(|(peer, _)| *peer)
     }
 }
 

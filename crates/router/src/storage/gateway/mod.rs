@@ -7,6 +7,7 @@ mod matching;
 mod measurement;
 mod orders;
 mod probe;
+mod reconstruction;
 mod registration;
 mod scan;
 
@@ -29,6 +30,7 @@ use self::{
     measurement::Measurement,
     orders::Order,
     probe::ForwardedProbe,
+    reconstruction::ActiveReconstruction,
 };
 use super::{Scope, directory::create_source, placement::UplinkProfile, pool::Pool};
 use crate::{RouterConfig, deadlines::DeadlineQueue, derive_archive_token};
@@ -43,6 +45,8 @@ struct LocalTab {
     status: TabStatus,
     is_silent: bool,
     orders: Vec<Order>,
+    /// The pack that the tab reconstructs, or helps to.
+    reconstruction: Option<PackSerial>,
     /// No order is given before this time, after the tab failed one.
     cooldown_end: Option<Timestamp>,
     failed_order_count: u8,
@@ -102,7 +106,7 @@ pub(super) struct Gateway {
     /// The tab that carries out each placement.
     placements: FxHashMap<PackSerial, PeerId>,
     relay_order_count: usize,
-    reconstruction_count: usize,
+    reconstructions: FxHashMap<PackSerial, ActiveReconstruction>,
     challenges: FxHashMap<RequestId, Challenge>,
     forwarded_probes: FxHashMap<RequestId, ForwardedProbe>,
     request_deadlines: DeadlineQueue<RequestId>,
@@ -124,7 +128,7 @@ impl Gateway {
             needs_matching: false,
             placements: FxHashMap::default(),
             relay_order_count: 0,
-            reconstruction_count: 0,
+            reconstructions: FxHashMap::default(),
             challenges: FxHashMap::default(),
             forwarded_probes: FxHashMap::default(),
             request_deadlines: DeadlineQueue::default(),
@@ -178,6 +182,9 @@ impl Gateway {
             TabMessage::Dropped { serial, capacity } => {
                 tab.status.capacity = capacity;
                 self.remove_holding(scope, peer, serial);
+            }
+            TabMessage::PartialSum { serial, id } => {
+                self.handle_partial_sum(scope, peer, serial, id)
             }
             TabMessage::Damaged { serial } => self.handle_damage(scope, peer, serial),
             TabMessage::Padding(bytes) => self.handle_padding(scope, peer, bytes.len()),

@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use blindcast_catalog::PackStatus;
-use blindcast_format::{PackRef, PackSerial, PeerId, Reconstruction, Stripe};
+use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     Priority, RouterId, Timestamp,
     mesh::{DirectoryUpdate, Placement, PlacementMethod, PlacementOutcome, RouterRequest},
-    signal::Source,
-    storage::{CopyFailure, CopyOrder, GatewayMessage, ReconstructionOrder},
+    storage::{CopyFailure, CopyOrder, GatewayMessage},
 };
 
 use super::{Gateway, QueuedPlacement, audit::Purpose};
@@ -18,13 +17,9 @@ use crate::storage::{Scope, pack_table::PackState};
 const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_COPY_BYTES_PER_S: u64 = 150_000;
 const MIN_UPLOAD_BYTES_PER_S: u64 = 30_000;
-const MIN_RECONSTRUCTION_BYTES_PER_S: u64 = 3_000_000;
 
 /// Transfers among which slow sources may be shared before a copy from them times out.
 const MAX_SOURCE_SHARE_COUNT: u64 = 24;
-
-/// A reconstruction outlasts many of the holders that it starts with.
-const SOURCE_UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Time for which a tab gets no order after it fails one. It doubles with each further failure.
 const MIN_COOLDOWN: Duration = Duration::from_millis(500);
@@ -37,24 +32,19 @@ pub(super) struct Order {
     /// `None` for a copy to an archive node, and for one that another gateway ordered.
     coordinator: Option<RouterId>,
     pub(super) deadline: Timestamp,
-    /// For a reconstruction, the stripe and the time at which its sources are next sent.
-    reconstruction: Option<Box<(Stripe, Timestamp)>>,
+    is_reconstruction: bool,
     is_relayed: bool,
     /// The tab has reported the pack as stored, and a challenge is pending.
     pub(super) is_written: bool,
 }
 
 impl Order {
-    pub(super) fn is_reconstruction(&self) -> bool {
-        self.reconstruction.is_some()
-    }
-
     pub(super) fn new(now: Timestamp, pack: PackRef) -> Self {
         Self {
             pack,
             coordinator: None,
             deadline: now + compute_timeout(pack.length.into(), MIN_UPLOAD_BYTES_PER_S, 0),
-            reconstruction: None,
+            is_reconstruction: false,
             is_relayed: false,
             is_written: false,
         }
@@ -63,45 +53,48 @@ impl Order {
 
 impl Gateway {
     pub(super) fn start_order(&mut self, scope: &mut Scope, peer: PeerId, queued: QueuedPlacement) {
-        let Placement { pack, attempt_count, .. } = queued.placement;
-        let (Some(message), Some(tab)) =
-            (create_message(scope, &queued.placement), self.tabs.get_mut(&peer))
-        else {
-            return queued.reject(scope, PlacementOutcome::Failed);
+        let pack = queued.placement.pack;
+        let is_reconstruction = matches!(queued.placement.method, PlacementMethod::Reconstruct);
+        let timeout = if is_reconstruction {
+            self.start_reconstruction(scope, peer, &queued.placement)
+        } else {
+            self.start_copy(scope, peer, &queued.placement)
         };
-        let (byte_count, min_rate) = match (&message, &queued.placement.method) {
-            (GatewayMessage::Reconstruct(order), _) => (
-                order.stripe.data.iter().map(|row| u64::from(row.length)).sum(),
-                MIN_RECONSTRUCTION_BYTES_PER_S,
-            ),
-            (_, PlacementMethod::Copy { uploaders }) if !uploaders.is_empty() => {
-                (pack.length.into(), MIN_UPLOAD_BYTES_PER_S)
-            }
-            _ => {
-                let holders = scope.directory.list_counted(pack.serial);
-                let source_bytes_per_s: u64 =
-                    holders.map(|holder| u64::from(holder.uplink_kbit_s) * 125).sum();
-                let rate = source_bytes_per_s / MAX_SOURCE_SHARE_COUNT;
-                (pack.length.into(), rate.clamp(MIN_UPLOAD_BYTES_PER_S, MIN_COPY_BYTES_PER_S))
-            }
+        let (Some(timeout), Some(tab)) = (timeout, self.tabs.get_mut(&peer)) else {
+            return queued.reject(scope, PlacementOutcome::Failed);
         };
         tab.orders.push(Order {
             coordinator: Some(queued.coordinator),
-            deadline: scope.now + compute_timeout(byte_count, min_rate, attempt_count),
-            reconstruction: match &message {
-                GatewayMessage::Reconstruct(order) => {
-                    Some(Box::new((order.stripe.clone(), scope.now + SOURCE_UPDATE_INTERVAL)))
-                }
-                _ => None,
-            },
+            deadline: scope.now + timeout,
+            is_reconstruction,
             is_relayed: !tab.record.is_direct,
             ..Order::new(scope.now, pack)
         });
         self.relay_order_count += usize::from(!tab.record.is_direct);
-        self.reconstruction_count += usize::from(matches!(message, GatewayMessage::Reconstruct(_)));
         self.placements.insert(pack.serial, peer);
-        scope.network.send_control(tab.link, message);
         self.refresh_tab(scope, peer);
+    }
+
+    /// Sends the order, and returns its timeout. Returns `None` if the pack has no source.
+    fn start_copy(
+        &self,
+        scope: &mut Scope,
+        peer: PeerId,
+        placement: &Placement,
+    ) -> Option<Duration> {
+        let message = create_copy_message(scope, placement)?;
+        self.send_to_tab(scope, peer, message);
+        // An upload has no counted holder, and so gets the lowest rate.
+        let holders = scope.directory.list_counted(placement.pack.serial);
+        let source_bytes_per_s: u64 =
+            holders.map(|holder| u64::from(holder.uplink_kbit_s) * 125).sum();
+        let min_bytes_per_s = (source_bytes_per_s / MAX_SOURCE_SHARE_COUNT)
+            .clamp(MIN_UPLOAD_BYTES_PER_S, MIN_COPY_BYTES_PER_S);
+        Some(compute_timeout(
+            placement.pack.length.into(),
+            min_bytes_per_s,
+            placement.attempt_count,
+        ))
     }
 
     /// Applies a repeated placement to its order. Returns false if there is no such order.
@@ -116,10 +109,10 @@ impl Gateway {
             && let Some(&peer) = self.placements.get(&serial)
             && self
                 .find_order(peer, serial)
-                .is_some_and(|order| !order.is_reconstruction() && !order.is_written)
+                .is_some_and(|order| !order.is_reconstruction && !order.is_written)
         {
             // The sources of the copy are gone. The coordinator places the pack again.
-            self.abort_order(scope, peer, serial);
+            self.abort_order(scope, peer, serial, PlacementOutcome::Busy);
             return true;
         }
         let Some(tab) = self.placements.get(&serial).and_then(|peer| self.tabs.get_mut(peer))
@@ -136,10 +129,9 @@ impl Gateway {
                     RouterRequest::Placed { serial, outcome: PlacementOutcome::Busy },
                 );
             }
-            let is_copy = matches!(placement.method, PlacementMethod::Copy { .. });
-            if is_copy
+            if !order.is_reconstruction
                 && !order.is_written
-                && let Some(message) = create_message(scope, placement)
+                && let Some(message) = create_copy_message(scope, placement)
             {
                 scope.network.send_control(tab.link, message);
             }
@@ -151,13 +143,14 @@ impl Gateway {
         let Some(&peer) = self.placements.get(&serial) else { return };
         if self.find_order(peer, serial).is_some_and(|order| !order.is_written) {
             scope.statistics.canceled_copy_count += 1;
-            self.abort_order(scope, peer, serial);
+            self.abort_order(scope, peer, serial, PlacementOutcome::Busy);
         }
     }
 
     pub(super) fn abort_orders(&mut self, scope: &mut Scope, peer: PeerId) {
+        self.remove_helper(scope, peer, PlacementOutcome::Busy);
         for serial in self.list_orders(peer, |order| !order.is_written) {
-            self.abort_order(scope, peer, serial);
+            self.abort_order(scope, peer, serial, PlacementOutcome::Busy);
         }
     }
 
@@ -166,21 +159,6 @@ impl Gateway {
         for serial in self.list_orders(peer, |order| order.deadline <= now) {
             self.send_to_tab(scope, peer, GatewayMessage::CancelCopy { serial });
             self.handle_copy_failure(scope, peer, serial, CopyFailure::Sources);
-        }
-    }
-
-    pub(super) fn update_reconstruction_sources(&mut self, scope: &mut Scope, peer: PeerId) {
-        let Some(tab) = self.tabs.get_mut(&peer) else { return };
-        for order in tab.orders.iter_mut().filter(|order| !order.is_written) {
-            if let Some((stripe, due)) =
-                order.reconstruction.as_deref_mut().filter(|(_, due)| *due <= scope.now)
-            {
-                *due = scope.now + SOURCE_UPDATE_INTERVAL;
-                let (serial, sources) = (order.pack.serial, list_row_sources(scope, stripe));
-                scope
-                    .network
-                    .send_control(tab.link, GatewayMessage::UpdateSources { serial, sources });
-            }
         }
     }
 
@@ -242,16 +220,18 @@ impl Gateway {
         serial: PackSerial,
         reason: CopyFailure,
     ) {
-        let (Some(order), Some(tab)) = (self.find_order(peer, serial), self.tabs.get(&peer)) else {
+        let Some(tab) = self.tabs.get(&peer) else { return };
+        let is_reconstruction = tab.reconstruction == Some(serial);
+        if !is_reconstruction && self.find_order(peer, serial).is_none() {
             return;
-        };
+        }
         tracing::debug!(?peer, serial = serial.0, ?reason, "copy failed");
         let is_refused = reason == CopyFailure::Refused;
         let failed_order_count = tab.failed_order_count.saturating_add(1);
         let tolerated_count =
             if reason == CopyFailure::Store { 0 } else { MAX_SOURCE_FAILURE_COUNT };
-        scope.statistics.failed_reconstruction_count += u64::from(order.is_reconstruction());
-        scope.statistics.failed_copy_count += u64::from(!order.is_reconstruction());
+        scope.statistics.failed_reconstruction_count += u64::from(is_reconstruction);
+        scope.statistics.failed_copy_count += u64::from(!is_reconstruction);
         if let Some(tab) = self.tabs.get_mut(&peer) {
             tab.failed_order_count = failed_order_count;
             if let Some(excess) = failed_order_count.checked_sub(tolerated_count + 1) {
@@ -259,6 +239,9 @@ impl Gateway {
             }
         }
         let outcome = if is_refused { PlacementOutcome::Busy } else { PlacementOutcome::Failed };
+        if is_reconstruction {
+            self.remove_helper(scope, peer, outcome);
+        }
         self.finish_order(scope, peer, serial, outcome);
     }
 
@@ -275,14 +258,16 @@ impl Gateway {
         };
         let order = tab.orders.swap_remove(index);
         self.relay_order_count -= usize::from(order.is_relayed);
-        self.reconstruction_count -= usize::from(order.is_reconstruction());
+        if order.is_reconstruction {
+            self.end_reconstruction(scope, serial);
+        }
         if let Some(coordinator) = order.coordinator {
             self.placements.remove(&serial);
             scope.send_request(coordinator, RouterRequest::Placed { serial, outcome });
         }
         if outcome != PlacementOutcome::Stored {
             self.requeue_archive_pack(peer, serial);
-        } else if order.is_reconstruction() {
+        } else if order.is_reconstruction {
             scope.statistics.reconstructed_pack_count += 1;
         } else {
             scope.statistics.copied_pack_count += 1;
@@ -291,9 +276,15 @@ impl Gateway {
         self.refresh_tab(scope, peer);
     }
 
-    fn abort_order(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
+    pub(super) fn abort_order(
+        &mut self,
+        scope: &mut Scope,
+        peer: PeerId,
+        serial: PackSerial,
+        outcome: PlacementOutcome,
+    ) {
         self.send_to_tab(scope, peer, GatewayMessage::CancelCopy { serial });
-        self.finish_order(scope, peer, serial, PlacementOutcome::Busy);
+        self.finish_order(scope, peer, serial, outcome);
     }
 
     fn find_order(&self, peer: PeerId, serial: PackSerial) -> Option<&Order> {
@@ -310,56 +301,21 @@ impl Gateway {
     }
 }
 
-fn compute_timeout(byte_count: u64, min_bytes_per_s: u64, attempt_count: u8) -> Duration {
+pub(super) fn compute_timeout(
+    byte_count: u64,
+    min_bytes_per_s: u64,
+    attempt_count: u8,
+) -> Duration {
     (BASE_TIMEOUT + Duration::from_secs(byte_count / min_bytes_per_s)) * (1 << attempt_count.min(5))
 }
 
-/// Returns `None` if the pack has no source, or its stripe has too few packs.
-fn create_message(scope: &Scope, placement: &Placement) -> Option<GatewayMessage> {
-    let (pack, directory) = (placement.pack, &*scope.directory);
-    match &placement.method {
-        PlacementMethod::Copy { uploaders } => {
-            let mut sources = directory.get_sources(pack.serial);
-            sources.extend(uploaders);
-            let priority = if placement.is_urgent { Priority::Playback } else { Priority::Bulk };
-            (!sources.is_empty()).then(|| {
-                GatewayMessage::Copy(Box::new(CopyOrder {
-                    pack,
-                    sources,
-                    priority,
-                    is_upload: !uploaders.is_empty(),
-                }))
-            })
-        }
-        PlacementMethod::Reconstruct => {
-            let stripe = scope.catalog.get_stripe(pack.serial)?;
-            let sources = list_row_sources(scope, &stripe);
-            let reconstruction = Reconstruction::new(&stripe, pack.serial).ok()?;
-            reconstruction.list_required_rows(|row| !sources[row].is_empty())?;
-            Some(GatewayMessage::Reconstruct(Box::new(ReconstructionOrder {
-                pack,
-                stripe,
-                sources,
-            })))
-        }
-    }
-}
-
-fn list_row_sources(scope: &Scope, stripe: &Stripe) -> Vec<Vec<Source>> {
-    let get_sources = |row: &PackRef| {
-        if scope.directory.list_holders(row.serial).all(|holder| !holder.is_responsive) {
-            return Vec::new();
-        }
-        // Many rows run at once, so slow holders add little, and other packs need their uplinks.
-        let mut sources = scope.directory.get_sources(row.serial);
-        let min_uplink_kbit_s = sources
-            .iter()
-            .find(|source| source.is_direct)
-            .map_or(0, |fastest| fastest.uplink_kbit_s / 2);
-        sources
-            .iter_mut()
-            .for_each(|source| source.is_fallback |= source.uplink_kbit_s < min_uplink_kbit_s);
-        sources
-    };
-    stripe.list_packs().map(get_sources).collect()
+/// Returns `None` if the pack has no source, or if the placement is not a copy.
+fn create_copy_message(scope: &Scope, placement: &Placement) -> Option<GatewayMessage> {
+    let PlacementMethod::Copy { uploaders } = &placement.method else { return None };
+    let (pack, is_upload) = (placement.pack, !uploaders.is_empty());
+    let mut sources = scope.directory.get_sources(pack.serial);
+    sources.extend(uploaders);
+    let priority = if placement.is_urgent { Priority::Playback } else { Priority::Bulk };
+    (!sources.is_empty())
+        .then(|| GatewayMessage::Copy(Box::new(CopyOrder { pack, sources, priority, is_upload })))
 }

@@ -93,6 +93,7 @@ impl Gateway {
             status,
             is_silent: false,
             orders: Vec::new(),
+            reconstruction: None,
             cooldown_end: None,
             failed_order_count: 0,
             measurement: Measurement::new(
@@ -224,6 +225,7 @@ impl Gateway {
     }
 
     fn release_tab(&mut self, scope: &mut Scope, peer: PeerId) {
+        self.remove_helper(scope, peer, PlacementOutcome::Busy);
         for serial in self.list_orders(peer, |_| true) {
             self.finish_order(scope, peer, serial, PlacementOutcome::Busy);
         }

@@ -26,7 +26,7 @@ impl Gateway {
                 || !tab.damaged.is_empty()
                 || tab.reputation.is_due(now)
                 || tab.measurement.is_due(now)
-                || tab.orders.iter().any(|order| order.deadline <= now || order.is_reconstruction())
+                || tab.orders.iter().any(|order| order.deadline <= now)
             {
                 due_tabs.push(peer);
             }
@@ -55,6 +55,7 @@ impl Gateway {
         );
         self.load = load;
 
+        self.update_row_sources(scope);
         for peer in due_tabs {
             let Some(tab) = self.tabs.get_mut(&peer) else { continue };
             tab.cooldown_end.take_if(|end| *end <= now);
@@ -63,7 +64,6 @@ impl Gateway {
             self.add_claims(scope, peer, serials);
             self.collect_damaged_replicas(scope, peer);
             self.expire_orders(scope, peer);
-            self.update_reconstruction_sources(scope, peer);
             self.check_reputation(scope, peer);
             self.check_measurements(scope, peer);
             self.refresh_tab(scope, peer);
