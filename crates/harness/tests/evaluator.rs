@@ -4,7 +4,7 @@ use blindcast_format::{ChunkId, PackSerial, PeerId, SegmentIndex};
 use blindcast_harness::{
     Evaluator, Event, EventKind, Plan, Report, Scenario,
     content::CANARY,
-    history::{SavedPack, SeekRecord},
+    history::{SavedPack, SavedStripe, SeekRecord},
     report::Promise,
     secrets::SecretScanner,
 };
@@ -60,7 +60,10 @@ fn finish_seek(scheduled_s: u64, error: Option<&str>) -> EventKind {
 
 /// Evaluates `events`, each at its time in seconds, after tabs 0 to 2 of 5 have saved `PACK`.
 fn evaluate(events: impl IntoIterator<Item = (u64, EventKind)>) -> Report {
-    let scenario = load_scenario();
+    evaluate_in(load_scenario(), events)
+}
+
+fn evaluate_in(scenario: Scenario, events: impl IntoIterator<Item = (u64, EventKind)>) -> Report {
     let plan = Plan::new(&scenario);
     let mut evaluator = Evaluator::new(&scenario, &plan);
     let prefix = (0..5)
@@ -122,6 +125,38 @@ fn counts_loss_from_the_stores_and_from_the_final_read() {
         evaluate([(1, EventKind::PackUnreadable { pack: PACK })]).durability.lost_chunk_count,
         2
     );
+}
+
+#[test]
+fn tells_unrecoverable_chunks_from_those_that_await_reconstruction() {
+    let evaluate_departures = |tab_count| {
+        let serial = PackSerial(8);
+        let parity =
+            SavedPack { serial, length: 1000, is_parity: true, chunk_count: 1, chunk_ids: vec![] };
+        let stripes = vec![SavedStripe { packs: vec![PACK, serial], parity_count: 1 }];
+        let saved = [store(3, serial), EventKind::RevisionSaved { packs: vec![parity], stripes }];
+        let departures = (0..tab_count).map(|tab| EventKind::TabStopped { tab });
+        let report = evaluate(saved.into_iter().chain(departures).map(|kind| (1, kind))).durability;
+        let stripe_counts = report.outage.stripe_counts_by_max_absent_count;
+        (report.lost_chunk_count, report.unrecoverable_chunk_count, stripe_counts)
+    };
+    assert_eq!([3, 4].map(evaluate_departures), [(2, 0, vec![0, 1]), (2, 2, vec![0, 0, 1])]);
+}
+
+#[test]
+fn excuses_only_the_replicas_that_exceed_the_quotas() {
+    // The pack has 1,000 bytes, and two of the five tabs are left.
+    let is_violated = |stopped_tabs: [usize; 3], total_quota_bytes: f64| {
+        let mut scenario = load_scenario();
+        scenario.links.iter_mut().for_each(|link| link.relay_only = false);
+        scenario.tabs.quota_mib = total_quota_bytes / 2.0 / f64::from(1 << 20);
+        let report =
+            evaluate_in(scenario, stopped_tabs.map(|tab| (1, EventKind::TabStopped { tab })));
+        list_violated(&report) == [Promise::P7]
+    };
+    let quotas = [3100.0, 2900.0, 2100.0, 1900.0];
+    assert_eq!(quotas.map(|quota| is_violated([0, 3, 4], quota)), [true, false, false, false]);
+    assert_eq!(quotas.map(|quota| is_violated([0, 1, 4], quota)), [true, true, true, false]);
 }
 
 #[test]

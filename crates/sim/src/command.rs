@@ -17,6 +17,9 @@ pub enum Command {
         /// Upload the catalog with real bytes, and scan all traffic for plaintext and keys
         #[arg(long)]
         real_bytes: bool,
+        /// Delete each title of an upload load once it is saved, and upload it again
+        #[arg(long)]
+        reupload: bool,
         /// Print the state of the cluster on standard error as the run proceeds
         #[arg(long)]
         progress: bool,
@@ -36,10 +39,11 @@ pub enum Command {
 
 pub fn run(command: Command, is_json: bool) -> anyhow::Result<()> {
     match command {
-        Command::Sim { scenario: arguments, threads, real_bytes, progress } => {
+        Command::Sim { scenario: arguments, threads, real_bytes, reupload, progress } => {
             let options = Options {
                 thread_count: threads.map(usize::from),
                 has_real_bytes: real_bytes,
+                reuploads_titles: reupload,
                 prints_progress: progress,
             };
             simulate(&arguments.load_scenario()?, options)?

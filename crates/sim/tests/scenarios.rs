@@ -70,7 +70,7 @@ fn catalog_that_exceeds_the_quotas_is_an_error() {
 
 #[test]
 fn randomized_faults_break_no_promise() {
-    let report = run_sweep(0..4 * Theme::ALL.len() as u64);
+    let report = run_sweep(0..3 * Theme::CYCLE.len() as u64);
     assert!(report.failures.is_empty(), "{report}");
     assert!(report.coverage.values().all(|seed_count| *seed_count > 0), "{report}");
 }

@@ -1,6 +1,6 @@
 use blindcast_format::{
-    EncodedPack, ParityCode, ParityEncoder, Payload, Reconstruction, ReconstructionError, Stripe,
-    StripeGeometry, encode_pack, get_parity_pack_length, limit_pack_length,
+    EncodedPack, PackRef, ParityCode, ParityEncoder, Payload, Reconstruction, ReconstructionError,
+    RowSum, Stripe, StripeGeometry, Term, encode_pack, get_parity_pack_length, limit_pack_length,
 };
 use proptest::prelude::*;
 
@@ -71,7 +71,53 @@ fn reconstruct_first(stripe: &Stripe, payloads: &[Payload], lost_rows: &[usize])
         reconstruct_row(stripe, payloads, lost_rows[0], &rows).as_ref(),
         Ok(&payloads[lost_rows[0]])
     );
+    let terms = reconstruction.list_terms(|row| !lost_rows.contains(&row)).unwrap();
+    assert!(terms.iter().all(|term| rows.contains(&(term.pack.serial.0 as usize))));
+    assert_eq!(add_partial_sums(stripe, payloads, lost_rows[0], &terms), payloads[lost_rows[0]]);
     Some(rows.len())
+}
+
+/// Adds up `terms` in shares, and then the shares' sums, which it reads as verified slices.
+fn add_partial_sums(
+    stripe: &Stripe,
+    payloads: &[Payload],
+    target_row: usize,
+    terms: &[Term],
+) -> Payload {
+    let target = stripe.list_packs().nth(target_row).unwrap();
+    let add_terms = |inputs: Vec<(Term, Payload)>| {
+        let terms = inputs.iter().map(|(term, _)| *term).collect();
+        let mut sum = RowSum::new(stripe.get_shard_length(), terms).unwrap();
+        inputs
+            .iter()
+            .enumerate()
+            .for_each(|(index, (_, payload))| sum.add_term(index, payload).unwrap());
+        sum
+    };
+    let add_share = |share: &[Term]| {
+        let inputs =
+            share.iter().map(|term| (*term, payloads[term.pack.serial.0 as usize].clone()));
+        let sum = add_terms(inputs.collect()).finish_partial_sum(target.serial).unwrap();
+        let pack = sum.get_pack();
+        let slice = sum.create_slice(pack.get_all_blocks()).verify(&pack).unwrap();
+        (Term { pack, factor: 1, is_parity: false }, slice.get_payload().clone())
+    };
+    let total = add_terms(terms.chunks(12).map(add_share).collect());
+    total.finish_pack(target, target_row >= stripe.data.len()).unwrap()
+}
+
+#[test]
+fn rejects_a_sum_whose_terms_do_not_fit() {
+    let (stripe, _) = create_stripe(&[500, 10], 1);
+    let create_sum =
+        |length, pack, is_parity| RowSum::new(length, vec![Term { pack, factor: 1, is_parity }]);
+    let length = stripe.get_shard_length();
+    assert!(create_sum(length, stripe.parity[0], true).is_some());
+    assert!(create_sum(length, stripe.parity[0], false).is_none());
+    assert!(create_sum(length + 1, stripe.data[0], false).is_none());
+    assert!(create_sum(1 << 31, stripe.data[0], false).is_none());
+    assert!(create_sum(length, PackRef { length: 1, ..stripe.data[0] }, true).is_none());
+    assert!(RowSum::new(length, Vec::new()).is_none());
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! Clients that carry out a plan. Each is a `Node` around the product's own state machine, and
 //! its events are the history.
 
-mod announcer;
 mod device;
 mod playback;
+mod requests;
 mod title;
 mod verifier;
 mod viewer;
@@ -13,8 +13,8 @@ use blindcast_protocol::session::Role;
 use blindcast_reader::EndpointConfig;
 
 pub use self::{
-    announcer::create_announcer,
     device::{Device, DeviceEvent, LEASE_DURATION, get_geometry},
+    requests::{create_announcer, create_requester},
     title::{SavedTitle, describe_saved_packs, describe_saved_stripes},
     verifier::Verifier,
     viewer::Viewer,

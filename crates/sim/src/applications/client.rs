@@ -1,20 +1,26 @@
 //! Clients: the harness's workloads, and nodes that a test drives itself.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use blindcast_harness::{
-    Event, TitleContent,
+    Event, EventKind, TitleContent,
+    history::UploadOutcome,
     plan::ViewerPlan,
     scenario::Storage,
-    workload::{Device, DeviceEvent, SavedTitle, Verifier, Viewer, create_announcer},
+    workload::{Device, DeviceEvent, SavedTitle, Verifier, Viewer, create_requester},
 };
 use blindcast_owner::{ClientEvent, OwnerClient, OwnerClientConfig};
-use blindcast_protocol::{Node, Timestamp};
+use blindcast_protocol::{Node, Timestamp, owner::Request};
 
 use crate::{
+    ActorId,
     host::{Application, Environment},
-    signal::Control,
+    signal::{Control, Signal},
 };
+
+/// Time from the end of one client to the start of the next. It exceeds any link's latency, by
+/// which another thread may be ahead.
+const SUCCESSOR_DELAY: Duration = Duration::from_millis(250);
 
 pub(crate) struct ViewerApplication {
     pub(crate) plan: ViewerPlan,
@@ -57,6 +63,9 @@ pub(crate) struct DeviceApplication {
     pub(crate) content: TitleContent,
     pub(crate) storage: Storage,
     pub(crate) client: OwnerClientConfig,
+    /// The host that deletes the title once it is saved. The history then never calls it saved, so
+    /// its packs must be gone at the end.
+    pub(crate) deleter: Option<ActorId>,
     pub(crate) result: Option<Result<Arc<SavedTitle>, String>>,
 }
 
@@ -80,9 +89,18 @@ impl Application for DeviceApplication {
         event: DeviceEvent,
     ) {
         match event {
+            DeviceEvent::History(Event {
+                kind:
+                    EventKind::RevisionSaved { .. }
+                    | EventKind::UploadFinished { outcome: UploadOutcome::Saved, .. },
+                ..
+            }) if self.deleter.is_some() => {}
             DeviceEvent::History(event) => environment.context.record(event.kind),
             DeviceEvent::Job(job) => device.complete_job(environment.context.now, job.run()),
-            DeviceEvent::Finished(result) => self.result = Some(result.map(Arc::from)),
+            DeviceEvent::Finished(result) => {
+                start_successor(self.deleter.filter(|_| result.is_ok()), environment);
+                self.result = Some(result.map(Arc::from));
+            }
         }
     }
 
@@ -134,30 +152,45 @@ impl Application for VerifierApplication {
     }
 }
 
-pub(crate) struct AnnouncerApplication {
+/// Sends one request as the owner of `content`.
+pub(crate) struct RequestApplication {
     pub(crate) content: TitleContent,
+    pub(crate) request: Request,
     pub(crate) router_urls: Arc<[String]>,
+    /// The host to start after the response.
+    pub(crate) successor: Option<ActorId>,
     pub(crate) is_answered: bool,
 }
 
-impl Application for AnnouncerApplication {
+impl Application for RequestApplication {
     type Node = OwnerClient;
 
     fn start_node(&mut self, environment: &mut Environment<'_, '_>) -> OwnerClient {
-        create_announcer(&self.content, self.router_urls.to_vec(), environment.context.now)
+        let (request, router_urls) = (self.request.clone(), self.router_urls.to_vec());
+        create_requester(&self.content, request, router_urls, environment.context.now)
     }
 
     fn handle_event(
         &mut self,
         _: &mut OwnerClient,
-        _: &mut Environment<'_, '_>,
+        environment: &mut Environment<'_, '_>,
         event: ClientEvent,
     ) {
-        self.is_answered |= matches!(event, ClientEvent::Response { .. });
+        if let ClientEvent::Response { .. } = event {
+            self.is_answered = true;
+            start_successor(self.successor, environment);
+        }
     }
 
     fn is_finished(&self, _: &OwnerClient) -> bool {
         self.is_answered
+    }
+}
+
+fn start_successor(successor: Option<ActorId>, environment: &mut Environment<'_, '_>) {
+    if let Some(host) = successor {
+        let time = environment.context.now + SUCCESSOR_DELAY;
+        environment.context.send(host, time, Signal::Control(Control::Start));
     }
 }
 

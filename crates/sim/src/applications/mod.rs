@@ -7,7 +7,7 @@ mod tab;
 pub use self::tab::TabSpecification;
 pub(crate) use self::{
     client::{
-        AnnouncerApplication, Custom, DeviceApplication, VerifierApplication, ViewerApplication,
+        Custom, DeviceApplication, RequestApplication, VerifierApplication, ViewerApplication,
     },
     router::RouterApplication,
     tab::{ContentPool, TabApplication},

@@ -10,7 +10,7 @@ use std::{
 
 use blindcast_harness::{
     Evaluator, Event, EventKind, Plan, Report, Scenario, plan::SETTLE_DURATION,
-    random::derive_seed, workload::SavedTitle,
+    random::derive_seed, scenario::Load, workload::SavedTitle,
 };
 use blindcast_protocol::Timestamp;
 use blindcast_router::RouterStatistics;
@@ -46,13 +46,20 @@ pub struct Options {
     pub thread_count: Option<usize>,
     /// Uploads the catalog instead of modeling it, and scans all traffic for plaintext and keys.
     pub has_real_bytes: bool,
+    /// Each device deletes its title once it is saved, and uploads it again.
+    pub reuploads_titles: bool,
     /// Prints each sample of the timeline on standard error.
     pub prints_progress: bool,
 }
 
-/// Runs `scenario`. The report depends only on the scenario and on `options.has_real_bytes`, but
-/// for its `sim.resources` field.
+/// Runs `scenario`. The report does not depend on the machine or on the thread count, but for its
+/// `sim.resources` field.
 pub fn simulate(scenario: &Scenario, options: Options) -> anyhow::Result<Report> {
+    let has_one_device = |load: &Load| !matches!(load, Load::Upload(load) if load.device_count > 1);
+    anyhow::ensure!(
+        !options.reuploads_titles || scenario.loads.iter().all(has_one_device),
+        "--reupload requires device_count = 1 in every upload load"
+    );
     let (plan, started_at) = (Plan::new(scenario), Instant::now());
     let (history, batches) = mpsc::sync_channel::<HistoryBatch>(4);
     std::thread::scope(|scope| {

@@ -10,13 +10,13 @@ use anyhow::anyhow;
 use blindcast_catalog::MemoryCatalog;
 use blindcast_harness::{
     EventKind, Plan, Scenario, TitleContent,
-    plan::{Action, Behavior},
+    plan::{Action, Behavior, DevicePlan},
     random::derive_seed,
     secrets::SecretScanner,
     workload::describe_saved_stripes,
 };
 use blindcast_owner::OwnerClientConfig;
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{Timestamp, owner::Request};
 
 use super::{
     Options, Run,
@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     AccessLink, ActorId, Control, START_TIME, TabSpecification, World, WorldConfig,
-    applications::{AnnouncerApplication, DeviceApplication, ViewerApplication},
+    applications::{DeviceApplication, RequestApplication, ViewerApplication},
     consensus::ConsensusSignal,
     engine::HistoryBatch,
     world::create_enrollment,
@@ -173,7 +173,7 @@ impl<'a> Run<'a> {
         let mut hosts = Vec::new();
         for content in &self.plan.catalog {
             let seed = derive_seed(self.scenario.seed, "catalog device", &[content.title as u64]);
-            let host = self.add_device(None, content, seed, self.get_harness_link());
+            let host = self.add_device(None, content, seed, self.get_harness_link(), None);
             self.world.control(host, Control::Start);
             hosts.push(host);
         }
@@ -197,6 +197,7 @@ impl<'a> Run<'a> {
         content: &TitleContent,
         seed: [u8; 32],
         access_link: AccessLink,
+        deleter: Option<ActorId>,
     ) -> ActorId {
         let client = OwnerClientConfig {
             router_urls: self.world.get_router_urls(),
@@ -205,9 +206,40 @@ impl<'a> Run<'a> {
         };
         let (content, storage) = (content.clone(), self.scenario.storage.clone());
         self.world.add_host(
-            DeviceApplication { index, content, storage, client, result: None },
+            DeviceApplication { index, content, storage, client, deleter, result: None },
             access_link,
         )
+    }
+
+    fn add_requester(
+        &mut self,
+        content: &TitleContent,
+        request: Request,
+        successor: Option<ActorId>,
+    ) -> ActorId {
+        let (content, router_urls) = (content.clone(), self.world.router_urls.clone());
+        let application =
+            RequestApplication { content, request, router_urls, successor, is_answered: false };
+        self.world.add_host(application, self.get_harness_link())
+    }
+
+    /// Adds the hosts of each planned device. Returns those that begin the uploads.
+    fn add_planned_devices(&mut self) -> Vec<ActorId> {
+        let mut first_hosts = Vec::new();
+        for (index, DevicePlan { content, seed, link, .. }) in self.plan.devices.iter().enumerate()
+        {
+            let access_link = (&self.scenario.links[*link]).into();
+            let mut host = self.add_device(Some(index), content, *seed, access_link, None);
+            self.devices.push(host);
+            if self.options.reuploads_titles {
+                let request = Request::DeleteTitle { title: content.get_title_id() };
+                let deleter = self.add_requester(content, request, Some(host));
+                let seed = derive_seed(self.scenario.seed, "deleted upload", &[index as u64]);
+                host = self.add_device(Some(index), content, seed, access_link, Some(deleter));
+            }
+            first_hosts.push(host);
+        }
+        first_hosts
     }
 
     fn schedule_viewers(&mut self, measurement_start: Timestamp) {
@@ -232,15 +264,7 @@ impl<'a> Run<'a> {
     }
 
     fn schedule_actions(&mut self, start: Timestamp) {
-        for (index, device) in self.plan.devices.iter().enumerate() {
-            let host = self.add_device(
-                Some(index),
-                &device.content,
-                device.seed,
-                (&self.scenario.links[device.link]).into(),
-            );
-            self.devices.push(host);
-        }
+        let devices = self.add_planned_devices();
         for &(offset, action) in &self.plan.actions {
             let (time, consensus) = (start + offset, self.world.consensus);
             let (host, control) = match action {
@@ -248,16 +272,14 @@ impl<'a> Run<'a> {
                 Action::StopTab { tab, is_silent } => (self.tabs[tab], Control::Stop { is_silent }),
                 Action::PauseTab { tab } => (self.tabs[tab], Control::Pause),
                 Action::ResumeTab { tab } => (self.tabs[tab], Control::Resume),
-                Action::StartUpload { device } => (self.devices[device], Control::Start),
+                Action::StartUpload { device } => (devices[device], Control::Start),
                 Action::AbortUpload { device } => {
-                    (self.devices[device], Control::Stop { is_silent: false })
+                    (devices[device], Control::Stop { is_silent: false })
                 }
                 Action::Announce { title } => {
-                    let (content, router_urls) =
-                        (self.plan.catalog[title].clone(), self.world.router_urls.clone());
-                    let application =
-                        AnnouncerApplication { content, router_urls, is_answered: false };
-                    (self.world.add_host(application, self.get_harness_link()), Control::Start)
+                    let content = &self.plan.catalog[title];
+                    let request = Request::Announce { title: content.get_title_id() };
+                    (self.add_requester(content, request, None), Control::Start)
                 }
                 Action::StartRouterFault { fault } => {
                     let plan = self.plan.router_faults[fault].clone();

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use blindcast_harness::{
     Plan, Scenario,
-    plan::{Behavior, TabPlan},
+    plan::{Action, Behavior, TabPlan},
     random::create_rng,
     scenario::{
         Catalog, Direction, Distribution, Fault, LinkClass, Load, PremiereLoad, RouterFault,
@@ -19,6 +19,7 @@ const DURATION_S: f64 = 100.0;
 const VIDEO_MBIT_S: f64 = 0.4;
 const TITLE_DURATION_S: f64 = 40.0;
 const TITLE_COUNT: usize = 3;
+const PACK_MIB: f64 = 0.25;
 const UPLOAD_DURATION_S: f64 = 24.0;
 
 /// Seconds after all routers have restarted in which no seek is planned.
@@ -47,10 +48,17 @@ pub enum Theme {
     MassAbsence,
     /// A majority of the routers fails, or all of them do.
     QuorumLoss,
+    /// A title is deleted and uploaded again, while tabs and routers that miss the deletion return.
+    Reupload,
+    /// Tabs leave until three replicas do not fit, so third replicas give way to second ones.
+    SpaceExhaustion,
+    /// Many tabs are absent, and the stripe is wide enough for tabs to share its reconstructions.
+    WideStripe,
 }
 
 impl Theme {
-    pub const ALL: [Self; 8] = [
+    /// The theme of each seed, modulo the length.
+    pub const CYCLE: [Self; 16] = [
         Self::RacingUploads,
         Self::LateCollection,
         Self::LongUpload,
@@ -59,10 +67,18 @@ impl Theme {
         Self::DishonestTabs,
         Self::MassAbsence,
         Self::QuorumLoss,
+        Self::RacingUploads,
+        Self::Reupload,
+        Self::LongUpload,
+        Self::SpaceExhaustion,
+        Self::FalseSurplus,
+        Self::DishonestTabs,
+        Self::WideStripe,
+        Self::QuorumLoss,
     ];
 
     pub(super) fn from_seed(seed: u64) -> Self {
-        Self::ALL[(seed % Self::ALL.len() as u64) as usize]
+        Self::CYCLE[(seed % Self::CYCLE.len() as u64) as usize]
     }
 }
 
@@ -121,7 +137,23 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             (scenario.tabs.corrupt_ratio, scenario.tabs.stall_ratio, scenario.tabs.discard_ratio) =
                 (0.05, 0.04, 0.03);
         }
-        Theme::MassAbsence => {
+        Theme::Reupload => {
+            (upload.device_count, upload.abort_ratio, upload.title_count) = (1, 0.0, 3);
+            for create_fault in [Fault::PauseTabs, Fault::CloseTabs] {
+                let at_s = upload.start_s + rng.random_range(1.0..8.0);
+                scenario.faults.push(create_fault(absence(rng, at_s, 0.2)));
+            }
+            first_fault_s += rng.random_range(0.0..4.0);
+        }
+        Theme::SpaceExhaustion => {
+            exhaust_space(&mut scenario, rng);
+            (upload.title_count, first_fault_s) = (0, rng.random_range(15.0..60.0));
+        }
+        Theme::MassAbsence | Theme::WideStripe => {
+            if theme == Theme::WideStripe {
+                scenario.catalog.title_count = 1;
+                scenario.catalog.title_duration_s *= 5.0;
+            }
             let (at_s, ratio) = (rng.random_range(5.0..50.0), rng.random_range(0.2..0.6));
             let fault = absence(rng, at_s, ratio);
             scenario.faults.push(if rng.random() {
@@ -134,6 +166,30 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     scenario.loads.push(Load::Upload(upload));
     add_router_faults(&mut scenario, theme, first_fault_s, rng);
     scenario
+}
+
+/// Closes tabs gradually, until the others have room for about 2.5 replicas of every pack.
+fn exhaust_space(scenario: &mut Scenario, rng: &mut StdRng) {
+    scenario.tabs.lifetime = Distribution::Exponential { mean_s: 1e9 };
+    scenario.faults.push(Fault::CloseTabs(TabFault {
+        at_s: 5.0,
+        ratio: 0.45,
+        window_s: DURATION_S - 10.0,
+        suppress_arrivals_s: 0.0,
+        duration_s: None,
+    }));
+    let plan = Plan::new(scenario);
+    let is_closed = |tab| {
+        let mut actions = plan.actions.iter().map(|(_, action)| action);
+        actions.any(|action| matches!(*action, Action::StopTab { tab: other, .. } if other == tab))
+    };
+    let is_direct = |tab: usize| !scenario.links[plan.tabs[tab].link].relay_only;
+    let remaining_count =
+        (0..plan.tabs.len()).filter(|tab| is_direct(*tab) && !is_closed(*tab)).count();
+    let source_bytes: u64 = plan.catalog.iter().map(|title| title.compute_source_length()).sum();
+    let parity_mib = 2.0 * PACK_MIB * TITLE_COUNT as f64;
+    let catalog_mib = source_bytes as f64 / f64::from(1 << 20) + parity_mib;
+    scenario.tabs.quota_mib = catalog_mib * rng.random_range(2.45..2.8) / remaining_count as f64;
 }
 
 fn generate_base(seed: u64, theme: Theme, rng: &mut StdRng) -> Scenario {
@@ -185,7 +241,7 @@ fn generate_base(seed: u64, theme: Theme, rng: &mut StdRng) -> Scenario {
             audio_kbit_s: 32.0,
             subtitle_track_count: 1,
         },
-        storage: Storage { pack_mib: Some(0.25), ..Storage::default() },
+        storage: Storage { pack_mib: Some(PACK_MIB), ..Storage::default() },
         loads: Vec::new(),
         faults: Vec::new(),
     }

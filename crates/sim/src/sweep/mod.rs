@@ -47,7 +47,12 @@ pub fn run_sweep(seeds: Range<u64>) -> SweepReport {
 }
 
 fn run_seed(seed: u64) -> Result<Report, String> {
-    let options = Options { thread_count: Some(1), has_real_bytes: true, prints_progress: false };
+    let options = Options {
+        thread_count: Some(1),
+        has_real_bytes: true,
+        reuploads_titles: Theme::from_seed(seed) == Theme::Reupload,
+        prints_progress: false,
+    };
     match std::panic::catch_unwind(|| simulate(&generate_scenario(seed), options)) {
         Ok(result) => result.map_err(|error| format!("{error:#}")),
         Err(_) => Err("a node panicked".into()),
@@ -64,7 +69,7 @@ fn list_problems(report: &Report) -> Vec<String> {
     violations.chain(report.upload.errors.iter().cloned()).chain(incomplete).collect()
 }
 
-fn list_occurrences(report: &Report) -> [(&'static str, bool); 7] {
+fn list_occurrences(report: &Report) -> [(&'static str, bool); 8] {
     let is_counted = |name: &str| {
         let routers = report.extra["sim"]["routers"].as_array().into_iter().flatten();
         routers.filter_map(|router| router["repair"][name].as_u64()).any(|count| count > 0)
@@ -76,6 +81,7 @@ fn list_occurrences(report: &Report) -> [(&'static str, bool); 7] {
         ("silent tab answered again", is_counted("false_silent_count")),
         ("pack lost its last replica", report.durability.last_replica_loss_count > 0),
         ("pack reconstructed", report.durability.reconstructed_chunk_count > 0),
+        ("catalog exceeded the quotas", report.durability.required_quota_ratio > 1.0),
         ("seek served from a cache", report.seek.figures.cache_hit_ratio > 0.0),
     ]
 }
@@ -84,9 +90,10 @@ impl fmt::Display for SweepReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for SweepFailure { seed, theme, problems } in &self.failures {
             writeln!(formatter, "seed {seed} ({theme:?}): {}", problems.join("; "))?;
+            let option = if *theme == Theme::Reupload { " --reupload" } else { "" };
             writeln!(
                 formatter,
-                "  replay: blindcast sweep --print {seed} > seed.toml && blindcast sim seed.toml --real-bytes"
+                "  replay: blindcast sweep --print {seed} > seed.toml && blindcast sim seed.toml --real-bytes{option}"
             )?;
         }
         for (name, count) in &self.coverage {

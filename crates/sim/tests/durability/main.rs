@@ -6,5 +6,6 @@ mod damage;
 mod deletion;
 mod failover;
 mod fixture;
+mod reconstruction;
 mod repair;
 mod volunteers;

@@ -69,25 +69,6 @@ fn reconstructs_data_and_parity_packs_without_a_replica() {
 }
 
 #[test]
-fn reconstructs_a_pack_of_a_wide_stripe_from_its_local_group() {
-    let mut cluster = Cluster::start(3, 100, LARGE_QUOTA_BYTES);
-    let serial = cluster.save_title(1, 228).packs[100].serial;
-    let holders = cluster.list_holders().remove(&serial).unwrap();
-    cluster.close_tabs(&holders);
-    cluster.wait_for_three_replicas(seconds(15));
-    let statistics = cluster
-        .tabs
-        .iter()
-        .filter_map(|tab| cluster.world.call_tab(*tab, |tab, _| tab.get_statistics()));
-    let reconstructors: Vec<_> =
-        statistics.filter(|tab| tab.reconstructed_pack_count > 0).collect();
-    let [reconstructor] = reconstructors[..] else { panic!("{reconstructors:?}") };
-    let read_count =
-        reconstructor.repair_received_bytes / 100_000 - reconstructor.copied_pack_count;
-    assert!((70..=80).contains(&read_count), "read {read_count} packs");
-}
-
-#[test]
 fn reports_a_stripe_beyond_its_parity_and_heals_it_by_upload() {
     let mut cluster = Cluster::start_with_title(3, 6);
     cluster.close_tabs(&cluster.tabs.clone());
