@@ -86,7 +86,7 @@ fn one_tab_reconstructs_alone_after_helpers_send_wrong_sums() {
 }
 
 #[test]
-fn starts_again_when_a_helper_departs() {
+fn another_tab_takes_over_the_share_of_a_departed_helper() {
     for control in [Control::Stop { is_silent: false }, Control::Stop { is_silent: true }] {
         let (mut cluster, revision, shares) = start_cluster(|_| {});
         close_holders(&mut cluster, &[revision.packs[100]]);
@@ -95,7 +95,7 @@ fn starts_again_when_a_helper_departs() {
         cluster.world.run_for(Duration::from_millis(100));
         cluster.remove_tabs(&[helper], control);
         cluster.wait_for_three_replicas(seconds(9));
-        assert!(shares.lock().unwrap().len() >= 14);
+        assert_eq!(shares.lock().unwrap().len(), 8);
         assert_tabs_idle(&mut cluster);
     }
 }

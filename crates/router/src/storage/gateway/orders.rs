@@ -148,7 +148,7 @@ impl Gateway {
     }
 
     pub(super) fn abort_orders(&mut self, scope: &mut Scope, peer: PeerId) {
-        self.remove_helper(scope, peer, PlacementOutcome::Busy);
+        self.replace_helper(scope, peer);
         for serial in self.list_orders(peer, |order| !order.is_written) {
             self.abort_order(scope, peer, serial, PlacementOutcome::Busy);
         }
@@ -240,7 +240,7 @@ impl Gateway {
         }
         let outcome = if is_refused { PlacementOutcome::Busy } else { PlacementOutcome::Failed };
         if is_reconstruction {
-            self.remove_helper(scope, peer, outcome);
+            return self.abort_reconstruction(scope, serial, outcome);
         }
         self.finish_order(scope, peer, serial, outcome);
     }

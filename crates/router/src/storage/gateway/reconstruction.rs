@@ -2,7 +2,7 @@
 //!
 //! One tab needs half a minute or more to download the rows of a wide stripe. Instead, helpers each
 //! add up a share of the rows, and the tab that stores the pack adds up their partial sums. That
-//! fails if a helper or a row does, and cannot name a helper that lies, so later attempts use one
+//! fails if a row is lost, and cannot name a helper that lies, so later attempts use one
 //! tab. See `journal/distributed-reconstruction.md`.
 
 use std::time::Duration;
@@ -40,23 +40,35 @@ const MIN_BYTES_PER_S: u64 = 1_000_000;
 /// A reconstruction outlasts many of the holders that it starts with.
 const SOURCE_UPDATE_INTERVAL: Duration = Duration::from_secs(3);
 
-/// A tab that downloads rows.
-struct Reader {
-    peer: PeerId,
-    rows: Vec<PackSerial>,
-    /// A helper's result.
+struct Share {
+    helper: PeerId,
+    terms: Vec<Term>,
     partial_sum: Option<PackId>,
+}
+
+impl Share {
+    fn list_sources(&self, scope: &Scope) -> Vec<Vec<Source>> {
+        list_sources(scope, self.terms.iter().map(|term| &term.pack))
+    }
 }
 
 pub(super) struct ActiveReconstruction {
     pack: PackRef,
+    stripe: Stripe,
     /// The tab that stores the pack, and that has the `Order`.
     destination: PeerId,
-    /// The helpers, or else the destination alone.
-    readers: Vec<Reader>,
-    shard_length: u32,
+    /// Empty if the destination downloads all rows itself.
+    shares: Vec<Share>,
     output: SumOutput,
     next_update: Timestamp,
+}
+
+impl ActiveReconstruction {
+    /// Counts the tabs that are downloading rows.
+    fn count_busy_readers(&self) -> usize {
+        let pending = self.shares.iter().filter(|share| share.partial_sum.is_none());
+        pending.count() + usize::from(self.shares.is_empty())
+    }
 }
 
 impl Gateway {
@@ -92,44 +104,50 @@ impl Gateway {
         let (pack, attempt_count) = (placement.pack, placement.attempt_count);
         let stripe = scope.catalog.get_stripe(pack.serial)?;
         let terms = self.plan_terms(scope, &stripe, pack.serial)?;
-        let helpers = if attempt_count < MAX_SHARED_ATTEMPT_COUNT {
-            self.select_helpers(scope, destination, terms.len().div_ceil(SHARE_LENGTH))
-        } else {
-            Vec::new()
+        self.tabs.get_mut(&destination)?.reconstruction = Some(pack.serial);
+        let mut helpers = self.rank_helpers(scope);
+        helpers.truncate(terms.len().div_ceil(SHARE_LENGTH).min(MAX_SHARE_COUNT));
+        if helpers.len() < MIN_SHARE_COUNT || attempt_count >= MAX_SHARED_ATTEMPT_COUNT {
+            helpers.clear();
+        }
+        let create_share = |(index, &helper)| Share {
+            helper,
+            terms: terms.iter().copied().skip(index).step_by(helpers.len()).collect(),
+            partial_sum: None,
         };
-        let shard_length = stripe.get_shard_length();
-        let mut readers = Vec::new();
-        for (index, &peer) in helpers.iter().enumerate() {
-            let terms: Vec<_> = terms.iter().copied().skip(index).step_by(helpers.len()).collect();
-            let rows: Vec<_> = terms.iter().map(|term| term.pack.serial).collect();
-            let (sources, output) = (list_row_sources(scope, &rows), SumOutput::PartialSum);
-            let order = SumOrder { pack, shard_length, terms, sources, output };
-            self.send_to_tab(scope, peer, GatewayMessage::SumRows(Box::new(order)));
-            readers.push(Reader { peer, rows, partial_sum: None });
-        }
         let is_parity = stripe.parity.contains(&pack);
-        if helpers.is_empty() {
-            let rows: Vec<_> = stripe.list_packs().map(|row| row.serial).collect();
-            let order =
-                ReconstructionOrder { pack, stripe, sources: list_row_sources(scope, &rows) };
-            self.send_to_tab(scope, destination, GatewayMessage::Reconstruct(Box::new(order)));
-            readers.push(Reader { peer: destination, rows, partial_sum: None });
-        }
-        for peer in helpers.iter().chain([&destination]) {
-            self.tabs.get_mut(peer)?.reconstruction = Some(pack.serial);
-        }
-        let read_bytes =
-            (terms.len().div_ceil(readers.len()) + helpers.len()) as u64 * u64::from(shard_length);
-        let reconstruction = ActiveReconstruction {
+        let active = ActiveReconstruction {
             pack,
             destination,
-            readers,
-            shard_length,
+            shares: helpers.iter().enumerate().map(create_share).collect(),
             output: if is_parity { SumOutput::ParityPack } else { SumOutput::DataPack },
+            stripe,
             next_update: scope.now + SOURCE_UPDATE_INTERVAL,
         };
-        self.reconstructions.insert(pack.serial, reconstruction);
+        if helpers.is_empty() {
+            let (stripe, sources) =
+                (active.stripe.clone(), list_sources(scope, active.stripe.list_packs()));
+            let order = ReconstructionOrder { pack, stripe, sources };
+            self.send_to_tab(scope, destination, GatewayMessage::Reconstruct(Box::new(order)));
+        }
+        active.shares.iter().for_each(|share| self.assign_share(scope, &active, share));
+        let read_count = terms.len().div_ceil(helpers.len().max(1)) + helpers.len();
+        let read_bytes = read_count as u64 * u64::from(active.stripe.get_shard_length());
+        self.reconstructions.insert(pack.serial, active);
         Some(compute_timeout(read_bytes, MIN_BYTES_PER_S, attempt_count))
+    }
+
+    fn assign_share(&mut self, scope: &mut Scope, active: &ActiveReconstruction, share: &Share) {
+        let Some(tab) = self.tabs.get_mut(&share.helper) else { return };
+        tab.reconstruction = Some(active.pack.serial);
+        let order = SumOrder {
+            pack: active.pack,
+            shard_length: active.stripe.get_shard_length(),
+            terms: share.terms.clone(),
+            sources: share.list_sources(scope),
+            output: SumOutput::PartialSum,
+        };
+        scope.network.send_control(tab.link, GatewayMessage::SumRows(Box::new(order)));
     }
 
     /// Once every helper has its partial sum, orders their total.
@@ -141,46 +159,70 @@ impl Gateway {
         id: PackId,
     ) {
         let Some(active) = self.reconstructions.get_mut(&serial) else { return };
-        let is_pending = |reader: &&mut Reader| reader.peer == peer && reader.partial_sum.is_none();
-        match active.readers.iter_mut().find(is_pending) {
-            Some(helper) if peer != active.destination => helper.partial_sum = Some(id),
-            _ => return,
-        }
-        let ActiveReconstruction { pack, destination, shard_length, output, .. } = *active;
-        let describe_input = |helper: &Reader| {
-            let pack = PackRef { serial, id: helper.partial_sum?, length: shard_length };
-            let source = create_source(&self.tabs.get(&helper.peer)?.record);
+        let is_pending = |share: &&mut Share| share.helper == peer && share.partial_sum.is_none();
+        let Some(share) = active.shares.iter_mut().find(is_pending) else { return };
+        share.partial_sum = Some(id);
+        let ActiveReconstruction { pack, destination, output, .. } = *active;
+        let shard_length = active.stripe.get_shard_length();
+        let describe_input = |share: &Share| {
+            let pack = PackRef { serial, id: share.partial_sum?, length: shard_length };
+            let source = create_source(&self.tabs.get(&share.helper)?.record);
             Some((Term { pack, factor: 1, is_parity: false }, vec![source]))
         };
-        if let Some((terms, sources)) = active.readers.iter().map(describe_input).collect() {
+        if let Some((terms, sources)) = active.shares.iter().map(describe_input).collect() {
             let order = SumOrder { pack, shard_length, terms, sources, output };
             self.send_to_tab(scope, destination, GatewayMessage::SumRows(Box::new(order)));
         }
     }
 
-    /// Ends the reconstruction that `peer` helps with, if there is one.
-    pub(super) fn remove_helper(
+    /// Gives the share of a helper that is leaving to another tab, if `peer` is a helper.
+    pub(super) fn replace_helper(&mut self, scope: &mut Scope, peer: PeerId) {
+        let serial = self.tabs.get(&peer).and_then(|tab| tab.reconstruction);
+        let Some(mut active) = serial.and_then(|serial| self.reconstructions.remove(&serial))
+        else {
+            return;
+        };
+        let (serial, destination) = (active.pack.serial, active.destination);
+        let index = active.shares.iter().position(|share| share.helper == peer);
+        let successor = index.zip(self.rank_helpers(scope).first().copied());
+        if let Some((index, helper)) = successor {
+            if active.count_busy_readers() == 0 {
+                self.send_to_tab(scope, destination, GatewayMessage::CancelCopy { serial });
+            }
+            self.release_helper(scope, peer, serial);
+            (active.shares[index].helper, active.shares[index].partial_sum) = (helper, None);
+            self.assign_share(scope, &active, &active.shares[index]);
+        }
+        self.reconstructions.insert(serial, active);
+        if index.is_some() && successor.is_none() {
+            self.abort_reconstruction(scope, serial, PlacementOutcome::Busy);
+        }
+    }
+
+    pub(super) fn abort_reconstruction(
         &mut self,
         scope: &mut Scope,
-        peer: PeerId,
+        serial: PackSerial,
         outcome: PlacementOutcome,
     ) {
-        let serial = self.tabs.get(&peer).and_then(|tab| tab.reconstruction);
-        let active = serial.and_then(|serial| self.reconstructions.get(&serial));
-        if let Some(active) = active.filter(|active| active.destination != peer) {
-            self.abort_order(scope, active.destination, active.pack.serial, outcome);
+        if let Some(active) = self.reconstructions.get(&serial) {
+            self.abort_order(scope, active.destination, serial, outcome);
         }
     }
 
     /// Releases the tabs of a reconstruction whose order has ended.
     pub(super) fn end_reconstruction(&mut self, scope: &mut Scope, serial: PackSerial) {
         let Some(active) = self.reconstructions.remove(&serial) else { return };
-        for peer in active.readers.iter().map(|reader| reader.peer).chain([active.destination]) {
-            let Some(tab) = self.tabs.get_mut(&peer) else { continue };
+        active.shares.iter().for_each(|share| self.release_helper(scope, share.helper, serial));
+        if let Some(tab) = self.tabs.get_mut(&active.destination) {
             tab.reconstruction = None;
-            if peer != active.destination {
-                scope.network.send_control(tab.link, GatewayMessage::CancelCopy { serial });
-            }
+        }
+    }
+
+    fn release_helper(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
+        if let Some(tab) = self.tabs.get_mut(&peer) {
+            tab.reconstruction = None;
+            scope.network.send_control(tab.link, GatewayMessage::CancelCopy { serial });
         }
     }
 
@@ -190,9 +232,14 @@ impl Gateway {
                 continue;
             }
             active.next_update = scope.now + SOURCE_UPDATE_INTERVAL;
-            for reader in active.readers.iter().filter(|reader| reader.partial_sum.is_none()) {
-                let Some(tab) = self.tabs.get(&reader.peer) else { continue };
-                let sources = list_row_sources(scope, &reader.rows);
+            let pending = active.shares.iter().filter(|share| share.partial_sum.is_none());
+            let mut updates: Vec<_> =
+                pending.map(|share| (share.helper, share.list_sources(scope))).collect();
+            if active.shares.is_empty() {
+                updates.push((active.destination, list_sources(scope, active.stripe.list_packs())));
+            }
+            for (peer, sources) in updates {
+                let Some(tab) = self.tabs.get(&peer) else { continue };
                 scope
                     .network
                     .send_control(tab.link, GatewayMessage::UpdateSources { serial, sources });
@@ -205,8 +252,7 @@ impl Gateway {
     }
 
     fn count_busy_readers(&self) -> usize {
-        let readers = self.reconstructions.values().flat_map(|active| &active.readers);
-        readers.filter(|reader| reader.partial_sum.is_none()).count()
+        self.reconstructions.values().map(ActiveReconstruction::count_busy_readers).sum()
     }
 
     fn plan_terms(&self, scope: &Scope, stripe: &Stripe, target: PackSerial) -> Option<Vec<Term>> {
@@ -230,11 +276,10 @@ impl Gateway {
         fast_terms.flatten().or_else(|| list_terms(0))
     }
 
-    /// Returns up to `count` fast idle tabs, or none if sharing would gain nothing.
-    fn select_helpers(&self, scope: &mut Scope, destination: PeerId, count: usize) -> Vec<PeerId> {
-        let candidates = self.tabs.iter().filter(|(peer, tab)| {
-            **peer != destination
-                && tab.can_reconstruct()
+    /// Returns the fast tabs that could take a share, the best first.
+    fn rank_helpers(&self, scope: &mut Scope) -> Vec<PeerId> {
+        let candidates = self.tabs.iter().filter(|(_, tab)| {
+            tab.can_reconstruct()
                 && tab.get_cache_source().is_some()
                 && tab.record.uplink_kbit_s >= self.profile.get_slow_threshold_kbit_s()
         });
@@ -245,9 +290,7 @@ impl Gateway {
             })
             .collect();
         ranked.sort_unstable_by(|left, right| right.cmp(left));
-        let count = count.min(MAX_SHARE_COUNT).min(ranked.len());
-        let count = if count < MIN_SHARE_COUNT { 0 } else { count };
-        ranked[..count].iter().map(|(_, peer)| *peer).collect()
+        ranked.into_iter().map(|(_, peer)| peer).collect()
     }
 }
 
@@ -263,8 +306,8 @@ impl LocalTab {
 }
 
 /// Returns an empty list for a row with no responsive holder.
-fn list_row_sources(scope: &Scope, rows: &[PackSerial]) -> Vec<Vec<Source>> {
-    let get_sources = |&row: &PackSerial| {
+fn list_sources<'a>(scope: &Scope, rows: impl Iterator<Item = &'a PackRef>) -> Vec<Vec<Source>> {
+    let get_sources = |&PackRef { serial: row, .. }: &PackRef| {
         if scope.directory.list_holders(row).all(|holder| !holder.is_responsive) {
             return Vec::new();
         }
@@ -279,5 +322,5 @@ fn list_row_sources(scope: &Scope, rows: &[PackSerial]) -> Vec<Vec<Source>> {
             .for_each(|source| source.is_fallback |= source.uplink_kbit_s < min_uplink_kbit_s);
         sources
     };
-    rows.iter().map(get_sources).collect()
+    rows.map(get_sources).collect()
 }

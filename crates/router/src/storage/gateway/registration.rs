@@ -225,7 +225,7 @@ impl Gateway {
     }
 
     fn release_tab(&mut self, scope: &mut Scope, peer: PeerId) {
-        self.remove_helper(scope, peer, PlacementOutcome::Busy);
+        self.replace_helper(scope, peer);
         for serial in self.list_orders(peer, |_| true) {
             self.finish_order(scope, peer, serial, PlacementOutcome::Busy);
         }
