@@ -108,6 +108,7 @@ impl PathBuilder<'_> {
             .iter()
             .filter(|source| is_exhaustive || (!sources.is_hot && is_preferred(source)));
         for source in holders.collect::<Vec<_>>() {
+            let first_index = paths.len();
             paths.extend(self.build_direct_paths(source, ReadOrigin::Store, None));
             let sessions = self
                 .sessions
@@ -120,6 +121,8 @@ impl PathBuilder<'_> {
                     relay_at + rank * SECOND_ROUTER_DELAY,
                 ));
             }
+            let shared_uplink = deadline.map(|_| source.get_id());
+            paths[first_index..].iter_mut().for_each(|path| path.shared_uplink = shared_uplink);
         }
         paths
     }
@@ -151,6 +154,7 @@ impl PathBuilder<'_> {
                 .map(|since| since + rtt.mul_f64(HANDSHAKE_RTT_COUNT)),
             reserved_until: Timestamp::default(),
             affinity: affinity.clone(),
+            shared_uplink: None,
         };
         channels.iter().map(create_path).collect()
     }
@@ -172,5 +176,6 @@ fn build_router_path(
         expected_open_at: None,
         reserved_until,
         affinity: None,
+        shared_uplink: None,
     }
 }

@@ -70,6 +70,8 @@ pub enum ReadOrigin {
     Relay(PeerAddress),
     /// A router reads from any holder, and a caching peer from its parent, once for all readers.
     Upstream,
+    /// `Upstream`, from a reader that has another path. A router whose uplink is busy refuses it.
+    UpstreamIfIdle,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

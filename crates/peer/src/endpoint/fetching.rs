@@ -19,8 +19,8 @@ use crate::{
 const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const BULK_TIMEOUT: Duration = Duration::from_secs(40);
 
-/// A cache fill turns from its parent to the routers, or from the gateway to the standby, if it is
-/// predicted to take longer.
+/// A cache fill turns from the gateway to the standby, and during playback from its parent to the
+/// routers, if it is predicted to take longer.
 const FILL_HEDGE_DELAY: Duration = Duration::from_millis(700);
 
 /// Units per fetch other than a seek: enough to balance the sources, few enough to be cheap.
@@ -127,12 +127,12 @@ impl Endpoint {
     }
 
     pub(super) fn start_fill(&mut self, now: Timestamp, read: UpstreamRead) {
-        // A handshake with the parent would double the latency of the seeks that wait for the fill.
-        let is_seek = read.priority <= Priority::Seek;
-        let lanes = self.parent.filter(|_| !is_seek).map(Some).into_iter().collect();
+        // An idle router fills a cache for a seek sooner than the handshake with its parent ends.
+        let is_racing = read.priority <= Priority::Seek && self.parent.is_some();
+        let deadline = if is_racing { now } else { now + FILL_HEDGE_DELAY };
+        let lanes = self.parent.map(Some).into_iter().collect();
         let sources = SourceSet { holders: Vec::new(), lanes, is_hot: true };
-        let fetch =
-            self.launch_fetch(now, read.to_fetch_spec(), sources, Some(now + FILL_HEDGE_DELAY));
+        let fetch = self.launch_fetch(now, read.to_fetch_spec(), sources, Some(deadline));
         self.proxy.register_fill(fetch, read);
     }
 

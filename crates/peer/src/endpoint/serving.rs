@@ -73,7 +73,7 @@ impl Endpoint {
                     self.start_fill(now, upstream_read);
                 }
             }
-            ReadOrigin::Upstream | ReadOrigin::Relay(_) => {
+            ReadOrigin::Upstream | ReadOrigin::UpstreamIfIdle | ReadOrigin::Relay(_) => {
                 self.refuse_read(link, read.request, RefusalReason::Denied)
             }
         }

@@ -13,7 +13,7 @@ use super::{
     create_request_id,
     downlink::Downlink,
     path::{Path, PathState},
-    schedule::{Timing, Unit, plan_requests},
+    schedule::{Timing, Unit, add_starvation_requests, plan_requests},
 };
 
 struct Policy {
@@ -60,9 +60,6 @@ const BUSY_DELAY: Duration = Duration::from_millis(150);
 
 /// Delay before a viewer asks a relay again that refused for another reason.
 const RELAY_RETRY_DELAY: Duration = Duration::from_millis(400);
-
-/// Missing units up to which a starved seek asks all of its paths.
-const MAX_BROADCAST_UNIT_COUNT: usize = 2;
 
 /// A peer that sent nothing for this long while other paths completed the fetch is reported: a
 /// holder during a seek, and any peer during playback, which allows for a cache's own fill.
@@ -265,9 +262,12 @@ impl Job {
     }
 
     pub(super) fn report_completion(&self, now: Timestamp, events: &mut VecDeque<FetchEvent>) {
-        for state in
-            self.paths.iter().filter(|state| self.is_interactive && state.delivered_bytes == 0)
-        {
+        // Caches that are silent together wait for their fills, and replacing them would add fills.
+        let caches = self.paths.iter().filter(|state| state.path.affinity.is_some());
+        let silent_count = caches.clone().filter(|state| state.delivered_bytes == 0).count();
+        let is_overloaded = 2 * silent_count > caches.count();
+        let is_reporting = self.is_interactive && !is_overloaded;
+        for state in self.paths.iter().filter(|state| is_reporting && state.delivered_bytes == 0) {
             let is_holder_seek =
                 self.priority <= Priority::Seek && state.path.origin == ReadOrigin::Store;
             let max_silence =
@@ -333,27 +333,7 @@ impl Job {
             (self.is_interactive && has_channel && self.paths.len() > 1).then_some(&*downlink);
         let mut requests = plan_requests(now, &self.units, &self.paths, timing, shared_downlink);
         if is_starved && self.is_interactive {
-            // Predictions prefer each untried path in turn, so with many dead ones they never
-            // return to a path that works.
-            let proven = self.paths.iter().enumerate().filter(|(_, state)| {
-                !state.is_failed && state.delivered_bytes > 0 && state.queue.is_empty()
-            });
-            // The last units are cheap enough to ask of every idle path at once.
-            let idle = self.paths.iter().enumerate().filter(|(_, state)| {
-                self.missing_unit_count <= MAX_BROADCAST_UNIT_COUNT
-                    && self.priority <= Priority::Seek
-                    && !state.is_failed
-                    && state.queue.is_empty()
-                    && state.path.expected_open_at.is_none()
-                    && (state.path.affinity.is_none() || state.path.origin != ReadOrigin::Upstream)
-            });
-            for (path_index, _) in
-                proven.max_by_key(|(_, state)| state.progress_at).into_iter().chain(idle)
-            {
-                requests.retain(|(index, _)| *index != path_index);
-                let missing = (0..).zip(&self.units).filter(|(_, unit)| unit.missing_mask != 0);
-                requests.extend(missing.map(|(unit_index, _)| (path_index, unit_index)));
-            }
+            add_starvation_requests(now, &self.units, &self.paths, timing, &mut requests);
         }
         if !self.is_interactive {
             let admitted_count = requests
@@ -377,9 +357,8 @@ impl Job {
             .flat_map(|batch| batch.chunks((MAX_READ_BLOCK_COUNT / max_unit_length) as usize))
         {
             let path_index = batch[0].0;
-            // A hedge yields to cache fills and to viewers that have no path but the router.
-            let is_hedge = self.priority == Priority::Seek
-                && self.paths[path_index].path.is_through_router
+            // A hedge yields to cache fills and to readers that have no path but the router.
+            let is_hedge = self.paths[path_index].path.is_through_router
                 && self.paths.iter().any(|state| !state.is_failed && !state.path.is_through_router);
             let state = &mut self.paths[path_index];
             batch.iter().for_each(|&(_, unit_index)| state.record_request(now, unit_index));
@@ -390,12 +369,14 @@ impl Job {
                     .iter()
                     .map(|&(_, unit_index)| self.units[unit_index as usize].blocks)
                     .collect(),
-                priority: if is_hedge {
-                    self.priority.max(Priority::Prefill)
-                } else {
-                    self.priority
+                priority: match self.priority {
+                    Priority::Seek if is_hedge => Priority::Prefill,
+                    priority => priority,
                 },
-                origin: state.path.origin,
+                origin: match state.path.origin {
+                    ReadOrigin::Upstream if is_hedge => ReadOrigin::UpstreamIfIdle,
+                    origin => origin,
+                },
             };
             outbox.send_control(state.path.link, TransferMessage::Read(Box::new(read)));
         }

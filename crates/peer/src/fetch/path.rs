@@ -61,6 +61,8 @@ pub struct Path {
     /// The path takes a unit only if paths with an earlier value would deliver it after this time.
     pub reserved_until: Timestamp,
     pub affinity: Option<Affinity>,
+    /// The holder whose uplink this path shares with other paths of the fetch.
+    pub shared_uplink: Option<PeerId>,
 }
 
 /// Progress of one path in one fetch.
@@ -106,6 +108,10 @@ impl PathState {
             checkpoints: [(now, 0.0); 2],
             slowdown: 1.0,
         }
+    }
+
+    pub(super) fn is_usable(&self, now: Timestamp) -> bool {
+        !self.is_failed && self.paused_until <= now
     }
 
     pub(super) fn record_request(&mut self, now: Timestamp, unit_index: u32) {
@@ -155,7 +161,7 @@ impl PathState {
                 (expected - now).max(self.path.rtt / 2 + (now - expected))
             });
             return Forecast {
-                offset: open_delay.max(self.paused_until - now).as_secs_f64(),
+                offset: open_delay.as_secs_f64(),
                 window: self.period_window + self.period_bytes * self.path.get_window_gain(),
                 base_bytes: 0.0,
                 slowdown: self.slowdown,

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange};
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{Timestamp, transfer::ReadOrigin};
 
 use super::{
     downlink::Downlink,
@@ -25,6 +25,9 @@ const SILENCE_GAIN_COUNT: u32 = 10;
 /// Once no more than the inverse of this share of the units is missing, affinities are not exclusive.
 /// A lost last packet is otherwise repaired only by a retransmission timeout.
 const ENDGAME_DIVISOR: usize = 6;
+
+/// Missing units up to which a starved seek asks all of its paths.
+const MAX_BROADCAST_UNIT_COUNT: usize = 2;
 
 /// Units that a path may always have outstanding, so that it is never idle for a round trip.
 const MIN_QUEUE_LENGTH: usize = 2;
@@ -58,7 +61,8 @@ pub(super) struct Timing {
     pub(super) tick_interval: Duration,
     /// The least predicted gain that justifies a duplicate request or a reserved path.
     pub(super) min_gain: Duration,
-    /// Whether `ENDGAME_DIVISOR` applies. During playback it would cost routers too much.
+    /// Whether `ENDGAME_DIVISOR` and `MAX_BROADCAST_UNIT_COUNT` apply. During playback they would
+    /// cost routers too much.
     pub(super) has_endgame: bool,
 }
 
@@ -129,7 +133,7 @@ pub(super) fn plan_requests(
     let missing_count = units.iter().filter(|unit| unit.missing_mask != 0).count();
     let is_ending = timing.has_endgame && missing_count * ENDGAME_DIVISOR <= units.len();
     let mut outstanding: Vec<Option<(Choice, u8)>> = vec![None; units.len()];
-    for (path_index, state) in paths.iter().enumerate().filter(|(_, state)| !state.is_failed) {
+    for (path_index, state) in paths.iter().enumerate().filter(|(_, state)| state.is_usable(now)) {
         let next_unit_bytes =
             state.queue.first().map_or(0.0, |&index| units[index as usize].get_byte_count());
         let mut candidate = Candidate {
@@ -145,7 +149,7 @@ pub(super) fn plan_requests(
                 .map_or(0.0, |affinity| get_offset_s(affinity.exclusive_until)),
             planned_bytes: 0.0,
             queue_length: state.queue.len(),
-            can_request: state.path.expected_open_at.is_none() && state.paused_until <= now,
+            can_request: state.path.expected_open_at.is_none(),
         };
         for &unit_index in &state.queue {
             let unit = &units[unit_index as usize];
@@ -186,6 +190,34 @@ pub(super) fn plan_requests(
     planner.requests
 }
 
+/// Replaces the `requests` of some idle paths with requests for all missing units.
+///
+/// Predictions prefer each untried path in turn, so with many dead ones they never return to the
+/// path that delivered last. The last units of a seek are cheap enough to ask of every path.
+pub(super) fn add_starvation_requests(
+    now: Timestamp,
+    units: &[Unit],
+    paths: &[PathState],
+    timing: &Timing,
+    requests: &mut Vec<(usize, u32)>,
+) {
+    let missing = (0..).zip(units).filter(|(_, unit)| unit.missing_mask != 0);
+    let is_broadcast = timing.has_endgame && missing.clone().count() <= MAX_BROADCAST_UNIT_COUNT;
+    let idle = paths.iter().enumerate().filter(|(_, state)| {
+        state.is_usable(now) && state.queue.is_empty() && state.path.expected_open_at.is_none()
+    });
+    let proven = idle.clone().filter(|(_, state)| state.delivered_bytes > 0);
+    let others = idle.filter(|(_, PathState { path, .. })| {
+        is_broadcast && (path.affinity.is_none() || path.origin != ReadOrigin::Upstream)
+    });
+    for (path_index, _) in
+        proven.max_by_key(|(_, state)| state.progress_at).into_iter().chain(others)
+    {
+        requests.retain(|(index, _)| *index != path_index);
+        requests.extend(missing.clone().map(|(unit_index, _)| (path_index, unit_index)));
+    }
+}
+
 impl Planner<'_> {
     fn plan_unit(&mut self, unit_index: u32, unit: &Unit, outstanding: Option<Choice>) {
         let Some(Choice { arrival_s, candidate_index: Some(index), .. }) =
@@ -213,6 +245,22 @@ impl Planner<'_> {
         }
     }
 
+    /// Returns the seconds until a holder has sent `unit` after everything that is planned on its
+    /// uplink. A relay avoids a handshake and a lossy path, but adds no capacity.
+    fn bound_relay_arrival(&self, relay: &Candidate, unit: &Unit) -> f64 {
+        let path = &relay.state.path;
+        if !path.is_through_router || path.shared_uplink.is_none() {
+            return 0.0;
+        }
+        let sharing = self
+            .candidates
+            .iter()
+            .filter(|other| other.state.path.shared_uplink == path.shared_uplink);
+        let byte_count =
+            sharing.map(|other| other.planned_bytes).sum::<f64>() + unit.get_byte_count();
+        path.rtt.as_secs_f64() + byte_count / path.bytes_per_s.max(1) as f64
+    }
+
     fn choose_path(
         &self,
         unit_index: u32,
@@ -227,7 +275,10 @@ impl Planner<'_> {
         let min_arrival_s =
             if downlink_rate > 0.0 { self.outstanding_bytes / downlink_rate } else { 0.0 };
         let create_choice = |index: usize, candidate: &Candidate| Choice {
-            arrival_s: candidate.predict_arrival(unit).max(min_arrival_s),
+            arrival_s: candidate
+                .predict_arrival(unit)
+                .max(min_arrival_s)
+                .max(self.bound_relay_arrival(candidate, unit)),
             reserved_s: candidate.reserved_s,
             candidate_index: Some(index),
         };

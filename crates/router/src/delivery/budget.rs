@@ -26,11 +26,18 @@ const DEADLINE_RANGE: Duration = Duration::from_millis(200);
 const BACKLOG_WEIGHT: u32 = 2;
 const MAX_BACKLOG: Duration = Duration::from_millis(200);
 
+/// Reserved egress up to which the router serves readers that have another path. Beyond it, their
+/// reads would delay the fills that end the overload (journal/premiere-overload.md).
+pub(super) const MAX_IDLE_BACKLOG: Duration = Duration::from_millis(100);
+
+/// Bounds the reservations, which canceled reads do not return.
+const MAX_RESERVATION: Duration = Duration::from_millis(600);
+
 pub(super) struct EgressBudget {
     uplink_bytes_per_s: f64,
     /// From 0 to 1.
     credit: f64,
-    /// When the uplink will have sent the bytes so far.
+    /// When the uplink will have sent the admitted reads.
     busy_until: Timestamp,
     /// When the credit so far would have accrued at the highest rate.
     earned_until: Timestamp,
@@ -62,16 +69,23 @@ impl EgressBudget {
         }
     }
 
-    pub(super) fn record_egress(&mut self, now: Timestamp, byte_count: usize) {
+    pub(super) fn record_egress(&mut self, byte_count: usize) {
         self.add_credit(-(byte_count as f64));
-        let duration = Duration::from_secs_f64(byte_count as f64 / self.uplink_bytes_per_s);
-        self.busy_until = (self.busy_until.max(now) + duration).min(now + MAX_BACKLOG);
+    }
+
+    pub(super) fn reserve_egress(&mut self, now: Timestamp, byte_count: u32) {
+        let duration = Duration::from_secs_f64(f64::from(byte_count) / self.uplink_bytes_per_s);
+        self.busy_until = (self.busy_until.max(now) + duration).min(now + MAX_RESERVATION);
+    }
+
+    pub(super) fn is_idle(&self, now: Timestamp) -> bool {
+        self.busy_until - now <= MAX_IDLE_BACKLOG
     }
 
     /// Returns the time from the start of a seek after which its bytes may be relayed.
     pub(super) fn get_seek_deadline(&self, now: Timestamp) -> Duration {
         MIN_DEADLINE
             + DEADLINE_RANGE.mul_f64(1.0 - self.credit)
-            + BACKLOG_WEIGHT * (self.busy_until - now)
+            + BACKLOG_WEIGHT * (self.busy_until - now).min(MAX_BACKLOG)
     }
 }

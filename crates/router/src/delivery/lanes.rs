@@ -15,10 +15,14 @@ use blindcast_protocol::{
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::budget::MAX_IDLE_BACKLOG;
 use crate::context::Context;
 
 /// Connections per cache. Browsers slow down with more than a few dozen.
 const MAX_VIEWER_COUNT: usize = 48;
+
+/// The same when no further cache is available. A peer accepts a few more, for children and seeks.
+const MAX_OVERLOADED_VIEWER_COUNT: usize = 88;
 
 /// Share of a cache's uplink that its viewers may use on average. Near saturation the uplink's queue
 /// drops packets, and a seek waits for a retransmission timeout.
@@ -81,6 +85,12 @@ pub(super) struct LaneRequest<'a> {
     pub(super) playback_bytes_per_s: u64,
 }
 
+impl LaneRequest<'_> {
+    fn allows(&self, cache: PeerId) -> bool {
+        cache != self.viewer && !self.excluded_peers.contains(&cache)
+    }
+}
+
 /// The cache of one lane, if it is one of this router's.
 #[derive(Clone, Copy)]
 pub(super) struct Assignment {
@@ -109,8 +119,9 @@ impl Lanes {
         }
     }
 
+    /// Beyond the router's idle backlog, parents fill the new caches.
     pub(super) fn get_fill_backlog(&self, now: Timestamp) -> Duration {
-        self.fills_until - now
+        (self.fills_until - now).min(MAX_IDLE_BACKLOG)
     }
 
     pub(super) fn add_sharer(&mut self, context: &Context, id: PeerId, rtt_ms: u16) {
@@ -166,7 +177,10 @@ impl Lanes {
                         + Duration::from_secs_f64(byte_count / self.uplink_bytes_per_s);
                     Some(caches.len() - 1)
                 });
-            let Some(index) = index.or_else(|| find_cache(now, caches, request, None)) else {
+            let Some(index) = index
+                .or_else(|| find_cache(now, caches, request, None))
+                .or_else(|| find_least_loaded_cache(caches, request))
+            else {
                 is_complete = false;
                 break;
             };
@@ -231,9 +245,7 @@ impl Lanes {
             context.storage.list_cache_tabs().chain(self.sharers.values().copied()).filter(
                 |source| {
                     let id = source.get_id();
-                    id != request.viewer
-                        && !self.unavailable.contains_key(&id)
-                        && !request.excluded_peers.contains(&id)
+                    request.allows(id) && !self.unavailable.contains_key(&id)
                 },
             );
         let mut ranked: Vec<_> = candidates
@@ -316,6 +328,18 @@ fn link_caches(context: &mut Context, caches: &mut [Cache]) {
     }
 }
 
+/// Returns the cache with the fewest viewers for its uplink. Even a full one is faster than holders.
+fn find_least_loaded_cache(caches: &[Cache], request: &LaneRequest) -> Option<usize> {
+    let get_load = |cache: &Cache| {
+        (cache.viewers.len() + 1) as f64 / cache.source.get_payload_bytes_per_s() as f64
+    };
+    let candidates = caches.iter().enumerate().filter(|(_, cache)| {
+        cache.viewers.len() < MAX_OVERLOADED_VIEWER_COUNT && request.allows(cache.source.get_id())
+    });
+    let best = candidates.min_by(|left, right| get_load(left.1).total_cmp(&get_load(right.1)));
+    best.map(|(index, _)| index)
+}
+
 /// Returns the least busy cache that has room for the viewer, and whose backlogs exceed their
 /// limits by at most `slack`.
 fn find_cache(
@@ -335,8 +359,7 @@ fn find_cache(
                 cache.seeks_until - now <= MAX_SEEK_BACKLOG + slack
                     && cache.busy_until - now <= MAX_BACKLOG + slack
             })
-            && id != request.viewer
-            && !request.excluded_peers.contains(&id)
+            && request.allows(id)
     };
     let candidates = caches.iter().enumerate().filter(|(_, cache)| has_room(cache));
     let get_load = |cache: &Cache| {

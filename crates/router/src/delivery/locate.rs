@@ -162,6 +162,10 @@ impl Delivery {
         let Some(assignments) = self.lanes.assign(context, &request) else {
             return located.packs.iter_mut().for_each(|pack| pack.is_hot = false);
         };
+        if request.is_seek && assignments.iter().flatten().any(|assignment| assignment.is_new) {
+            let units: Vec<_> = blocks.split_aligned(UNIT_BLOCK_COUNT).collect();
+            self.relay.prefetch(context, create_prefetch(pack, &units));
+        }
         for (assignment, units) in assignments.into_iter().zip(lane_units) {
             located.lanes.push(
                 assignment
@@ -266,16 +270,20 @@ fn estimate_bytes_per_s(revision: &Revision) -> u64 {
 /// Has a cache fill its lane before the viewer's handshake ends.
 fn send_prefetch(context: &mut Context, cache: &Source, pack: PackRef, units: &[BlockRange]) {
     let Some(link) = context.network.get_peer_link(cache.get_id()) else { return };
+    let read = Box::new(create_prefetch(pack, units));
+    context.network.send_control(link, TransferMessage::Prefetch(read));
+}
+
+fn create_prefetch(pack: PackRef, units: &[BlockRange]) -> Read {
     let slices =
         units.iter().copied().take((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize).collect();
-    let read = Read {
+    Read {
         request: RequestId(0),
         pack,
         slices,
         priority: Priority::Seek,
         origin: ReadOrigin::Upstream,
-    };
-    context.network.send_control(link, TransferMessage::Prefetch(Box::new(read)));
+    }
 }
 
 pub(super) fn broadcast(context: &mut Context, message: &LocateMessage) {

@@ -11,7 +11,7 @@ mod signaling;
 
 use std::time::Duration;
 
-use blindcast_catalog::{Change, Outcome, Rejection};
+use blindcast_catalog::{Outcome, Rejection};
 use blindcast_protocol::{LinkId, Message, Timestamp, locate::LocateMessage};
 use serde::{Deserialize, Serialize};
 
@@ -150,8 +150,6 @@ impl Delivery {
     ) {
         self.access.handle_barrier(context, token, result.is_ok());
     }
-
-    pub(crate) fn handle_catalog_change(&mut self, _: &mut Context, _: &Change) {}
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
         self.relay.handle_timeout(context);

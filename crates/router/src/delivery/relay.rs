@@ -1,7 +1,8 @@
 //! Relays blocks for peers that have no data channel, and caches hot blocks in memory.
 //!
 //! A holder is read through its own routers, which merge equal reads. All routers stripe a hot
-//! range over those paths in the same way, so each block leaves a holder once for the cluster.
+//! range over those paths in the same way, so each block leaves a holder once for the cluster,
+//! unless the routers' uplinks are the bottleneck.
 
 use std::time::Duration;
 
@@ -29,6 +30,11 @@ const MAX_FILL_COUNT: usize = 8192;
 
 /// Units over which a hot range is divided among its holders.
 const HOLDER_STRIPE_PERIOD: u32 = 32;
+
+/// A path through another router is planned with at most the uplink over this, because that router
+/// fills its own caches at the same time. It matters only where routers are about as slow as tabs,
+/// which then read mostly their own holders (journal/hot-content.md).
+const REMOTE_PATH_DIVISOR: u64 = 20;
 
 /// A hot block is read from a second holder only if it would arrive later than this, because the
 /// copy costs another router its egress.
@@ -109,13 +115,19 @@ impl Relay {
         mut message: TransferMessage,
     ) {
         if let TransferMessage::Read(read) = &mut message
-            && let Err(reason) = self.admit_read(context, access, link, read)
+            && let Err(reason) = self.schedule_read(context, access, link, read)
         {
             return context
                 .network
                 .send_control(link, TransferMessage::Refuse { request: read.request, reason });
         }
         self.dispatch(context, link, message);
+        self.flush(context);
+    }
+
+    /// Starts to fill the cache, for readers whose requests are a round trip away.
+    pub(super) fn prefetch(&mut self, context: &mut Context, read: Read) {
+        self.serve_read(context, None, read);
         self.flush(context);
     }
 
@@ -134,6 +146,27 @@ impl Relay {
 
     pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
         self.fetcher.poll_timeout()
+    }
+
+    /// Reserves egress for `read`, or refuses it.
+    fn schedule_read(
+        &mut self,
+        context: &mut Context,
+        access: &Access,
+        link: LinkId,
+        read: &mut Read,
+    ) -> Result<(), RefusalReason> {
+        if read.origin == ReadOrigin::UpstreamIfIdle {
+            if !self.budget.is_idle(context.now) {
+                return Err(RefusalReason::Busy);
+            }
+            read.origin = ReadOrigin::Upstream;
+        }
+        self.admit_read(context, access, link, read)?;
+        if read.priority != Priority::Bulk {
+            self.budget.reserve_egress(context.now, read.get_block_count() * BLOCK_LENGTH);
+        }
+        Ok(())
     }
 
     /// Checks the right to read and the limits, and lowers the priority of an excessive read.
@@ -190,24 +223,27 @@ impl Relay {
 
     fn dispatch(&mut self, context: &Context, link: LinkId, message: TransferMessage) {
         match message {
-            TransferMessage::Read(read) => {
-                if let Some(upstream) = self.proxy.handle_read(Some(link), *read, &mut self.outbox)
-                {
-                    let paths = build_paths(context, &upstream.pack, upstream.origin, false);
-                    let fetch = self.fetcher.start(
-                        context.now,
-                        upstream.to_fetch_spec(),
-                        paths,
-                        &mut self.outbox,
-                    );
-                    self.proxy.register_fill(fetch, upstream);
-                }
-            }
+            TransferMessage::Read(read) => self.serve_read(context, Some(link), *read),
             TransferMessage::Cancel { request } => {
                 let fills = self.proxy.cancel_reads(link, Some(request), &mut self.outbox);
                 self.cancel_fills(fills);
             }
             reply => self.fetcher.handle_reply(context.now, link, reply, &mut self.outbox),
+        }
+    }
+
+    fn serve_read(&mut self, context: &Context, link: Option<LinkId>, read: Read) {
+        if let Some(upstream) = self.proxy.handle_read(link, read, &mut self.outbox) {
+            let paths = build_paths(
+                context,
+                &upstream.pack,
+                upstream.origin,
+                false,
+                self.uplink_bytes_per_s,
+            );
+            let spec = upstream.to_fetch_spec();
+            let fetch = self.fetcher.start(context.now, spec, paths, &mut self.outbox);
+            self.proxy.register_fill(fetch, upstream);
         }
     }
 
@@ -240,7 +276,7 @@ impl Relay {
                             self.repair_bytes += byte_count as u64;
                         } else {
                             self.viewer_bytes += byte_count as u64;
-                            self.budget.record_egress(context.now, byte_count);
+                            self.budget.record_egress(byte_count);
                         }
                     }
                     context.network.push_output(output);
@@ -261,7 +297,7 @@ impl Relay {
                 self.fetcher.add_paths(
                     context.now,
                     fetch,
-                    build_paths(context, &pack, origin, true),
+                    build_paths(context, &pack, origin, true, self.uplink_bytes_per_s),
                     &mut self.outbox,
                 );
                 if !self.fetcher.has_path(fetch) || idle_duration >= FILL_TIMEOUT {
@@ -281,6 +317,7 @@ fn build_paths(
     pack: &PackRef,
     origin: ReadOrigin,
     is_starved: bool,
+    uplink_bytes_per_s: u64,
 ) -> Vec<Path> {
     let create_path = |link, origin, source: &Source| Path {
         link,
@@ -292,6 +329,7 @@ fn build_paths(
         expected_open_at: None,
         reserved_until: Timestamp::default(),
         affinity: None,
+        shared_uplink: None,
     };
     if let ReadOrigin::Relay(address) = origin {
         // There is no choice of path, so its speed is irrelevant.
@@ -311,10 +349,14 @@ fn build_paths(
     for holder in &holders {
         let routers = [Some(holder.address.gateway), holder.address.standby].into_iter().flatten();
         let links: Vec<LinkId> = routers.filter_map(|router| find_link(context, router)).collect();
-        paths.extend(links.iter().map(|&link| Path {
-            bytes_per_s: holder.get_payload_bytes_per_s() / links.len() as u64,
-            ..create_path(link, ReadOrigin::Relay(holder.address), holder)
-        }));
+        for &link in &links {
+            let mut path = create_path(link, ReadOrigin::Relay(holder.address), holder);
+            path.bytes_per_s /= links.len() as u64;
+            if link != LOOPBACK {
+                path.bytes_per_s = path.bytes_per_s.min(uplink_bytes_per_s / REMOTE_PATH_DIVISOR);
+            }
+            paths.push(path);
+        }
     }
     let total_rate: u64 = paths.iter().map(|path| path.bytes_per_s).sum();
     let get_residue = |rate: u64| {

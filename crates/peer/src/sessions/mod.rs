@@ -3,6 +3,9 @@
 //! A session ends when its link closes, when its router does not answer a ping, or when the other
 //! router reports that router as dead. The standby then becomes the gateway without a round trip.
 
+mod candidates;
+mod session;
+
 use std::time::Duration;
 
 use blindcast_format::{ClusterId, PeerId, SigningKey};
@@ -10,7 +13,10 @@ use blindcast_protocol::{
     LinkId, Outbox, Output, PeerAddress, RouterId, Timestamp,
     session::{ClusterView, Hello, Role, SessionMessage},
 };
-use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
+use rand::{rngs::StdRng, seq::IndexedRandom};
+
+use self::candidates::{Candidate, Candidates};
+pub(crate) use self::session::Session;
 
 const SESSION_COUNT: usize = 2;
 
@@ -21,37 +27,16 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// as long. The head start of the first, random choice balances the routers.
 const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(100);
 
-/// Silence after which the gateway, and the standby, is pinged.
-const PING_INTERVALS: [Duration; SESSION_COUNT] = [Duration::from_secs(5), Duration::from_secs(30)];
-
-/// Added to a router's own ping interval, for its timer's granularity.
-const PING_INTERVAL_MARGIN: Duration = Duration::from_millis(150);
-
-/// A ping is overdue after two round trips and this margin. If every session's ping is overdue,
-/// other routers are tried at once, and the first that answers replaces the sessions.
-const PING_OVERDUE_MARGIN: Duration = Duration::from_millis(100);
-const PING_TIMEOUT: Duration = Duration::from_secs(2);
-
 /// A degraded standby is replaced after this time if another router is known.
 const DEGRADED_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Routers that are slow and not dead would be overloaded if every peer tried all of them.
 const MAX_ATTEMPT_COUNT: usize = 5;
 
-/// Delay between the attempts of a new peer after its second. The viewers of a premiere arrive
-/// together, so slow answers are normal.
-const FIRST_CONNECT_DELAY: Duration = Duration::from_millis(1500);
-
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
-
-#[derive(Debug)]
-struct Candidate {
-    url: String,
-    is_live: bool,
-    retry_at: Timestamp,
-    failure_count: u32,
-}
+/// Delay between the attempts of a new peer after its second, while no router has answered and once
+/// one has. The viewers of a premiere arrive together, so slow answers are normal.
+const SILENT_CONNECT_DELAY: Duration = Duration::from_millis(300);
+const SLOW_CONNECT_DELAY: Duration = Duration::from_millis(1500);
 
 #[derive(Debug)]
 struct Attempt {
@@ -63,28 +48,12 @@ struct Attempt {
 }
 
 #[derive(Debug)]
-pub(crate) struct Session {
-    pub(crate) link: LinkId,
-    pub(crate) router: RouterId,
-    pub(crate) rtt: Duration,
-    url: String,
-    received_at: Timestamp,
-    /// The router's promise from `SessionMessage::PingInterval`.
-    router_ping_interval: Option<Duration>,
-    /// Send time of the unanswered ping.
-    pinged_at: Option<Timestamp>,
-    is_overdue: bool,
-    /// When a degraded session is next considered for replacement.
-    degraded_check_at: Option<Timestamp>,
-}
-
-#[derive(Debug)]
 pub(crate) struct Sessions {
     identity: SigningKey,
     peer_id: PeerId,
     role: Role,
     rng: StdRng,
-    candidates: Vec<Candidate>,
+    candidates: Candidates,
     attempts: Vec<Attempt>,
     /// The gateway first.
     sessions: Vec<Session>,
@@ -108,7 +77,7 @@ impl Sessions {
             identity,
             role,
             rng,
-            candidates: Vec::new(),
+            candidates: Candidates::default(),
             attempts: Vec::new(),
             sessions: Vec::new(),
             connect_at: None,
@@ -117,7 +86,7 @@ impl Sessions {
             cluster_id: None,
             last_error: None,
         };
-        router_urls.into_iter().for_each(|url| sessions.update_candidate(url, true));
+        router_urls.into_iter().for_each(|url| sessions.candidates.update(url, true));
         sessions
     }
 
@@ -150,7 +119,7 @@ impl Sessions {
     /// Records traffic on `link`. Returns its router if it belongs to a session.
     pub(crate) fn record_traffic(&mut self, now: Timestamp, link: LinkId) -> Option<RouterId> {
         let session = self.sessions.iter_mut().find(|session| session.link == link)?;
-        (session.received_at, session.is_overdue) = (now, false);
+        session.record_traffic(now);
         Some(session.router)
     }
 
@@ -185,10 +154,7 @@ impl Sessions {
                 outbox.send_control(link, SessionMessage::Pong { sequence })
             }
             SessionMessage::Pong { .. } => {
-                let session = self.sessions.iter_mut().find(|session| session.link == link)?;
-                let sent_at = session.pinged_at.take()?;
-                // The lowest recent sample excludes queueing delay; the factor forgets old routes.
-                session.rtt = (now - sent_at).min(session.rtt.mul_f64(1.25));
+                self.sessions.iter_mut().find(|session| session.link == link)?.handle_pong(now);
             }
             SessionMessage::PingInterval(interval) => {
                 let session = self.sessions.iter_mut().find(|session| session.link == link)?;
@@ -215,7 +181,7 @@ impl Sessions {
             while let Some(overdue) = self
                 .sessions
                 .iter()
-                .find(|session| session.is_overdue || (is_full && session.pinged_at.is_some()))
+                .find(|session| session.is_overdue || (is_full && session.is_pinged()))
             {
                 self.close(now, overdue.link, "ping timed out", outbox);
             }
@@ -223,30 +189,15 @@ impl Sessions {
                 || self.sessions.iter().any(|session| session.router == router)
             {
                 // Two URLs may name one router.
-                self.delay_candidate(now, &url);
+                self.candidates.record_failure(now, &url, &mut self.rng);
                 outbox.push(Output::Close { link });
                 return self.connect(now, outbox);
             }
             // The router's own URL identifies it in later views.
             let advertised = view.routers.iter().find(|info| info.id == router);
-            self.candidates.iter_mut().filter(|candidate| candidate.url == url).for_each(
-                |candidate| {
-                    (candidate.failure_count, candidate.is_live) = (0, false);
-                },
-            );
+            self.candidates.record_success(&url);
             let url = advertised.map_or(url, |info| info.url.clone());
-            let rtt = now - hello_at;
-            self.sessions.push(Session {
-                link,
-                router,
-                rtt,
-                url,
-                received_at: now,
-                router_ping_interval: None,
-                pinged_at: None,
-                is_overdue: false,
-                degraded_check_at: None,
-            });
+            self.sessions.push(Session::new(now, link, router, url, now - hello_at));
         }
         let Some(session) = self.sessions.iter_mut().find(|session| session.link == link) else {
             return;
@@ -255,7 +206,7 @@ impl Sessions {
             view.is_degraded.then(|| session.degraded_check_at.unwrap_or(now + DEGRADED_TIMEOUT));
         for info in &view.routers {
             let is_live = info.is_live || view.is_degraded;
-            self.update_candidate(info.url.clone(), is_live);
+            self.candidates.update(info.url.clone(), is_live);
             let other = self
                 .sessions
                 .iter()
@@ -281,27 +232,6 @@ impl Sessions {
         }
     }
 
-    fn update_candidate(&mut self, url: String, is_live: bool) {
-        match self.candidates.iter_mut().find(|candidate| candidate.url == url) {
-            Some(candidate) => candidate.is_live = is_live,
-            None => self.candidates.push(Candidate {
-                url,
-                is_live,
-                retry_at: Timestamp::default(),
-                failure_count: 0,
-            }),
-        }
-    }
-
-    fn delay_candidate(&mut self, now: Timestamp, url: &str) {
-        if let Some(candidate) = self.candidates.iter_mut().find(|candidate| candidate.url == url) {
-            let delay =
-                (MIN_RETRY_DELAY * (1 << candidate.failure_count.min(8))).min(MAX_RETRY_DELAY);
-            candidate.retry_at = now + delay.mul_f64(self.rng.random_range(0.5..1.0));
-            candidate.failure_count += 1;
-        }
-    }
-
     /// Ends the session or attempt on `link`. Returns false if there is none.
     fn close(&mut self, now: Timestamp, link: LinkId, reason: &str, outbox: &mut Outbox) -> bool {
         let session_url = self
@@ -317,7 +247,7 @@ impl Sessions {
         let Some(url) = session_url.or(attempt_url) else { return false };
         outbox.push(Output::Close { link });
         self.closed_links.push(link);
-        self.delay_candidate(now, &url);
+        self.candidates.record_failure(now, &url, &mut self.rng);
         self.last_error = Some(format!("router {url}: {reason}"));
         true
     }
@@ -354,11 +284,12 @@ impl Sessions {
     /// Starts attempts until there are enough, and sets `connect_at`.
     pub(crate) fn connect(&mut self, now: Timestamp, outbox: &mut Outbox) {
         loop {
-            let is_new = self.last_error.is_none() && self.attempts.len() > 1;
-            let hedge_delay = if is_new {
-                FIRST_CONNECT_DELAY
-            } else {
+            let hedge_delay = if self.last_error.is_some() || self.attempts.len() < 2 {
                 CONNECT_HEDGE_DELAY * self.attempts.len().min(2) as u32
+            } else if self.attempts.iter().any(|attempt| attempt.hello.is_some()) {
+                SLOW_CONNECT_DELAY
+            } else {
+                SILENT_CONNECT_DELAY
             };
             let hedge_at = self
                 .attempts
@@ -397,16 +328,8 @@ impl Sessions {
             expired_attempts.map(|attempt| (attempt.link, "connection timed out")).collect();
         let has_alternative = self.list_unused_candidates().next().is_some();
         for (index, session) in self.sessions.iter_mut().enumerate() {
-            if session.get_ping_timeout(index) <= now {
-                match session.pinged_at {
-                    None => session.send_ping(now, outbox),
-                    // Any message that arrived after the ping shows that the router is running.
-                    Some(pinged_at) if session.received_at > pinged_at => session.pinged_at = None,
-                    Some(_) if session.is_overdue => {
-                        failures.push((session.link, "ping timed out"))
-                    }
-                    Some(_) => session.is_overdue = true,
-                }
+            if !session.check_liveness(now, index, outbox) {
+                failures.push((session.link, "ping timed out"));
             }
             if session.degraded_check_at.is_some_and(|check_at| check_at <= now) {
                 session.degraded_check_at = Some(now + DEGRADED_TIMEOUT);
@@ -437,33 +360,5 @@ impl Sessions {
         let attempt_timeouts =
             self.attempts.iter().map(|attempt| attempt.started_at + CONNECT_TIMEOUT);
         session_timeouts.chain(attempt_timeouts).chain(self.connect_at).min()
-    }
-}
-
-impl Session {
-    fn send_ping(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        if self.pinged_at.is_none() {
-            self.pinged_at = Some(now);
-            outbox.send_control(self.link, SessionMessage::Ping { sequence: 0 });
-        }
-    }
-
-    /// A router's ping interval grows with its load, and so does the delay of its replies.
-    fn get_overdue_margin(&self) -> Duration {
-        PING_OVERDUE_MARGIN.max(
-            self.router_ping_interval
-                .unwrap_or_default()
-                .saturating_sub(Duration::from_millis(500)),
-        )
-    }
-
-    /// Returns when the next ping is due, overdue or failed. `index` is 0 for the gateway.
-    fn get_ping_timeout(&self, index: usize) -> Timestamp {
-        match (self.pinged_at, self.router_ping_interval.filter(|_| index == 0)) {
-            (Some(pinged_at), _) if self.is_overdue => pinged_at + PING_TIMEOUT + 2 * self.rtt,
-            (Some(pinged_at), _) => pinged_at + self.get_overdue_margin() + 2 * self.rtt,
-            (None, Some(interval)) => self.received_at + interval + PING_INTERVAL_MARGIN + self.rtt,
-            (None, None) => self.received_at + PING_INTERVALS[index],
-        }
     }
 }

@@ -1,0 +1,58 @@
+//! The routers that a peer knows, and when each may be tried again.
+
+use std::time::Duration;
+
+use blindcast_protocol::Timestamp;
+use rand::{RngExt, rngs::StdRng};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
+
+#[derive(Debug)]
+pub(super) struct Candidate {
+    pub(super) url: String,
+    pub(super) is_live: bool,
+    pub(super) retry_at: Timestamp,
+    failure_count: u32,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Candidates(Vec<Candidate>);
+
+impl Candidates {
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Candidate> {
+        self.0.iter()
+    }
+
+    fn find(&mut self, url: &str) -> Option<&mut Candidate> {
+        self.0.iter_mut().find(|candidate| candidate.url == url)
+    }
+
+    pub(super) fn update(&mut self, url: String, is_live: bool) {
+        match self.find(&url) {
+            Some(candidate) => candidate.is_live = is_live,
+            None => self.0.push(Candidate {
+                url,
+                is_live,
+                retry_at: Timestamp::default(),
+                failure_count: 0,
+            }),
+        }
+    }
+
+    /// `url` may be an alias, so it stays live only if the router's view lists it.
+    pub(super) fn record_success(&mut self, url: &str) {
+        if let Some(candidate) = self.find(url) {
+            (candidate.failure_count, candidate.is_live) = (0, false);
+        }
+    }
+
+    pub(super) fn record_failure(&mut self, now: Timestamp, url: &str, rng: &mut StdRng) {
+        if let Some(candidate) = self.find(url) {
+            let delay =
+                (MIN_RETRY_DELAY * (1 << candidate.failure_count.min(8))).min(MAX_RETRY_DELAY);
+            candidate.retry_at = now + delay.mul_f64(rng.random_range(0.5..1.0));
+            candidate.failure_count += 1;
+        }
+    }
+}
