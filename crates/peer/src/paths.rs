@@ -81,14 +81,18 @@ impl PathBuilder<'_> {
     ) -> Vec<Path> {
         let relay_at = deadline.unwrap_or(self.now + UNLIMITED_DURATION);
         let mut paths = Vec::new();
-        for (lane, source) in sources.lanes.iter().enumerate() {
-            let affinity = Affinity::for_lane(lane, sources.lanes.len(), relay_at);
-            if let Some(source) = source
-                .as_ref()
-                .filter(|source| !self.faulty_peers.contains(self.now, source.get_id()))
-            {
-                paths.extend(self.build_direct_paths(source, ReadOrigin::Upstream, Some(affinity)));
-            }
+        // A cache also serves the empty lanes next to its own, so all readers make it fetch the same.
+        let lanes: Vec<(u32, Source)> = (0..)
+            .zip(&sources.lanes)
+            .filter_map(|(lane, source)| Some((lane, (*source)?)))
+            .filter(|(_, source)| !self.faulty_peers.contains(self.now, source.get_id()))
+            .collect();
+        let period = sources.lanes.len() as u32;
+        for (index, (lane, source)) in lanes.iter().enumerate() {
+            let start = if index == 0 { 0 } else { *lane };
+            let end = lanes.get(index + 1).map_or(period, |(next_lane, _)| *next_lane);
+            let affinity = Affinity { period, residues: start..end, exclusive_until: relay_at };
+            paths.extend(self.build_direct_paths(source, ReadOrigin::Upstream, Some(affinity)));
         }
         if sources.is_hot {
             // A viewer uses both routers at once, to shorten slow start. A cache prefers its gateway.

@@ -92,8 +92,6 @@ impl Router {
             }
             let (storage, mut environment) = self.shared.borrow_storage(now);
             storage.handle_catalog_change(&mut environment, change);
-            let context = &mut self.shared.create_context(now, Component::Delivery);
-            self.delivery.handle_catalog_change(context, change);
         }
         self.process_pending(now);
     }

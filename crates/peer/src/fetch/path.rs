@@ -32,10 +32,6 @@ pub struct Affinity {
 }
 
 impl Affinity {
-    pub(crate) fn for_lane(lane: usize, lane_count: usize, exclusive_until: Timestamp) -> Self {
-        Self { period: lane_count as u32, residues: lane as u32..lane as u32 + 1, exclusive_until }
-    }
-
     pub fn get_residue(unit: BlockRange, period: u32) -> u32 {
         unit.start / UNIT_BLOCK_COUNT % period
     }

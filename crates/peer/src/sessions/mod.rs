@@ -362,3 +362,48 @@ impl Sessions {
         session_timeouts.chain(attempt_timeouts).chain(self.connect_at).min()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    const START: Timestamp = Timestamp(1_000_000_000);
+
+    fn start_sessions(outbox: &mut Outbox) -> Sessions {
+        let urls = (0..12).map(|index| format!("ws://router{index}")).collect();
+        let (identity, rng) = (SigningKey::from_seed(&[1; 32]), StdRng::seed_from_u64(1));
+        let mut sessions = Sessions::new(urls, identity, Role::Client, rng);
+        sessions.connect(START, outbox);
+        sessions
+    }
+
+    fn run_until(sessions: &mut Sessions, elapsed_ms: u64, outbox: &mut Outbox) {
+        let end = START + Duration::from_millis(elapsed_ms);
+        while let Some(now) = sessions.poll_timeout().filter(|timeout| *timeout <= end) {
+            sessions.handle_timeout(now, outbox);
+        }
+    }
+
+    #[test]
+    fn tries_five_silent_routers_within_a_second_and_then_waits() {
+        let outbox = &mut Outbox::default();
+        let mut sessions = start_sessions(outbox);
+        for elapsed_ms in [1000, 3900] {
+            run_until(&mut sessions, elapsed_ms, outbox);
+            assert_eq!(sessions.attempts.len(), 5);
+        }
+    }
+
+    #[test]
+    fn waits_for_a_slow_router_that_has_answered() {
+        let outbox = &mut Outbox::default();
+        let mut sessions = start_sessions(outbox);
+        let (cluster, router) = (ClusterId(Default::default()), RouterId(0));
+        let challenge = SessionMessage::Challenge { cluster, router, nonce: Default::default() };
+        sessions.handle_message(START, sessions.attempts[0].link, challenge, outbox);
+        run_until(&mut sessions, 1500, outbox);
+        assert_eq!(sessions.attempts.len(), 2);
+    }
+}

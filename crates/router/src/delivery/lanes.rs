@@ -38,6 +38,9 @@ const VIEWER_TIMEOUT: Duration = Duration::from_secs(8);
 /// Round trips of a seek from a new cache, which weigh its latency against its uplink.
 const SEEK_RTT_COUNT: f64 = 5.0;
 
+/// Lanes that may lack a cache. Their neighbors serve them.
+const MAX_EMPTY_LANE_COUNT: usize = LANE_COUNT / 3;
+
 /// Caches that one cache fills. Only the first cache of a lane is filled by the router.
 const MAX_CHILD_COUNT: usize = 4;
 
@@ -136,7 +139,7 @@ impl Lanes {
         self.sharers.remove(&id);
     }
 
-    /// Returns the viewer's cache in each lane, or `None` if a lane has no cache with capacity.
+    /// Returns the viewer's cache in each lane, or `None` if too many lanes have no cache with room.
     /// A lane that another router assigned stays as it is, and has no entry.
     pub(super) fn assign(
         &mut self,
@@ -150,7 +153,7 @@ impl Lanes {
         });
         let mut recruits: Option<Vec<Source>> = None;
         let mut assignments = [None; LANE_COUNT];
-        let mut is_complete = true;
+        let mut empty_lane_count = 0;
         // A new cache's fill competes with the fills in progress, so a busy cache may be the faster one.
         let slack = self.get_fill_backlog(now);
 
@@ -181,8 +184,8 @@ impl Lanes {
                 .or_else(|| find_cache(now, caches, request, None))
                 .or_else(|| find_least_loaded_cache(caches, request))
             else {
-                is_complete = false;
-                break;
+                empty_lane_count += 1;
+                continue;
             };
             let cache = &mut caches[index];
             cache.viewers.retain(|(link, _)| *link != request.link);
@@ -198,7 +201,7 @@ impl Lanes {
             link_caches(context, caches);
         }
         self.titles.insert(request.root, title);
-        is_complete.then_some(assignments)
+        (empty_lane_count <= MAX_EMPTY_LANE_COUNT).then_some(assignments)
     }
 
     /// `recruits` keeps the ranking of idle peers between the lanes of one request.
