@@ -1,0 +1,49 @@
+//! Valid values and helpers that several targets share.
+
+use blindcast_format::{
+    ChunkId, Epoch, Fingerprint, PackId, PackRef, PackSerial, Payload, RevisionDescription,
+    Segment, TitleId, TrackHeader,
+};
+use blindcast_keys::RootSecret;
+use bytes::Bytes;
+use serde::Serialize;
+
+pub(crate) const TITLE_ID: TitleId = TitleId([1; 16]);
+
+pub(crate) fn create_owner() -> RootSecret {
+    RootSecret::from_bytes([2; 32])
+}
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_vec(value).expect("the value has an encoding")
+}
+
+/// Returns the reference under which `bytes` have the right pack ID.
+pub(crate) fn describe_pack(serial: u64, bytes: &Bytes) -> PackRef {
+    let id = PackId(Payload::Bytes(bytes.clone()).compute_hash());
+    PackRef { serial: PackSerial(serial), id, length: bytes.len() as u32 }
+}
+
+/// Returns the arguments of `Manifest::sign` for `tracks`.
+pub(crate) fn describe_revision(
+    tracks: Vec<TrackHeader>,
+    metadata: Vec<u8>,
+) -> (RevisionDescription, Vec<Segment>) {
+    let create_segment = |index: u32| Segment {
+        start_ms: 2000 * index,
+        duration_ms: 2000,
+        length: 10,
+        chunk_id: ChunkId([index as u8; 32]),
+    };
+    let segments =
+        tracks.iter().flat_map(|track| 0..track.get_segment_count()).map(create_segment).collect();
+    let description = RevisionDescription {
+        title_id: TITLE_ID,
+        epoch: Epoch(0),
+        source_fingerprint: Fingerprint::default(),
+        cut_fingerprint: Fingerprint::default(),
+        tracks,
+        metadata: metadata.into(),
+    };
+    (description, segments)
+}

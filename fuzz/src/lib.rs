@@ -1,0 +1,44 @@
+//! Fuzz targets for the decoders of untrusted input. `fuzz/run` runs them under libFuzzer.
+//!
+//! No mutation survives a signature or a hash, so a target for authenticated data also signs or
+//! hashes its input, as a malicious owner could, and then uses the result.
+
+#[allow(dead_code, unreachable_pub, reason = "`sctp` needs only a part of it")]
+#[path = "../../crates/native/src/clock.rs"]
+mod clock;
+#[path = "../../crates/native/src/sctp/mod.rs"]
+mod sctp;
+
+mod association;
+mod fixture;
+mod manifest;
+mod media;
+mod store;
+mod title;
+mod wire;
+
+pub struct Target {
+    pub name: &'static str,
+    /// Panics if the input violates an invariant. Returns whether the decoder accepted it.
+    pub check_input: fn(&[u8]) -> bool,
+    /// Returns inputs that the decoder accepts.
+    pub create_seeds: fn() -> Vec<Vec<u8>>,
+}
+
+pub const TARGETS: [Target; 15] = [
+    wire::MESSAGE,
+    wire::FRAME,
+    wire::DESCRIPTION,
+    wire::SDP,
+    association::SCTP,
+    title::LINK,
+    title::METADATA,
+    manifest::MANIFEST,
+    manifest::REVISION,
+    store::STORE_FILE,
+    store::RECORD,
+    store::PACK,
+    store::SLICE,
+    media::SUBTITLES,
+    media::MP4,
+];

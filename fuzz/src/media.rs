@@ -1,0 +1,52 @@
+//! Decrypted segments, which an owner chooses and a viewer's `seek` and `download` parse.
+
+use std::process::Command;
+
+use blindcast_format::{SegmentIndex, TrackIndex};
+use blindcast_media::{MuxTrack, PackageOptions, join_subtitle_segments, mux_clip, package_film};
+
+use crate::{Target, fixture::encode_value};
+
+pub(crate) const SUBTITLES: Target = Target {
+    name: "subtitles",
+    check_input: check_subtitles,
+    create_seeds: || {
+        let srt =
+            "1\r\n00:00:01,000 --> 00:00:02,500 X1:1\r\n{\\an8}<font color=red><i>A & B</i>\r\n";
+        let vtt = "WEBVTT\n\nNOTE a\n\nid\n01:02.000 --> 01:03.000 line:0\n<v Ann>A &amp; B\n";
+        vec![srt.into(), vtt.into()]
+    },
+};
+
+/// The input is an initialization segment and a media segment.
+pub(crate) const MP4: Target =
+    Target { name: "mp4", check_input: check_segment, create_seeds: package_sample_film };
+
+/// The document that a subtitle file becomes can be parsed again.
+fn check_subtitles(input: &[u8]) -> bool {
+    let Ok(document) = join_subtitle_segments(&[input.to_vec()], 0) else { return false };
+    join_subtitle_segments(&[document.into()], 0).unwrap();
+    true
+}
+
+fn check_segment(input: &[u8]) -> bool {
+    postcard::from_bytes::<(Vec<u8>, Vec<u8>)>(input).is_ok_and(|(initialization, segment)| {
+        let track =
+            MuxTrack { initialization: &initialization, first_segment: &segment, language: None };
+        mux_clip(&[track], 0).is_ok()
+    })
+}
+
+/// Returns the first segment of the video and of the audio. Needs ffmpeg.
+fn package_sample_film() -> Vec<Vec<u8>> {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("film.mp4");
+    let options = "-v error -f lavfi -i color=s=16x16:d=0.2 -f lavfi -i anullsrc=d=0.1";
+    assert!(Command::new("ffmpeg").args(options.split(' ')).arg(&path).status().unwrap().success());
+    let film = package_film(&path, &PackageOptions::default(), &|_| ()).unwrap();
+    let encode_track = |track| {
+        let segment = film.read_segment(track, SegmentIndex(0)).unwrap();
+        encode_value(&(film.get_initialization(track), segment))
+    };
+    [0, 1].map(TrackIndex).map(encode_track).into()
+}
