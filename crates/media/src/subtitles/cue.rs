@@ -27,7 +27,7 @@ pub(crate) fn parse_cues(document: &str) -> Result<Vec<Cue>, String> {
     let lines: Vec<_> =
         document.split(['\n', '\r']).map(|line| line.trim_matches(is_padding)).collect();
     let is_webvtt = lines.iter().any(|line| line.starts_with("WEBVTT"));
-    let timing_indices: Vec<_> = (0..lines.len()).filter(|&i| is_timing_line(lines[i])).collect();
+    let timing_indices = find_timing_lines(&lines, is_webvtt);
     let mut cues = Vec::new();
     for (position, &index) in timing_indices.iter().enumerate() {
         let mut cue = parse_timing(lines[index])
@@ -45,13 +45,23 @@ pub(crate) fn parse_cues(document: &str) -> Result<Vec<Cue>, String> {
     Ok(cues)
 }
 
-/// Also recognizes a mistyped timing line, so that it is reported instead of shown as text.
-fn is_timing_line(line: &str) -> bool {
-    let starts_with_digit = line.trim_start_matches('-').starts_with(char::is_numeric);
-    let colon_count = line.matches(':').count();
-    let has_words = line.contains(char::is_alphabetic);
-    starts_with_digit
-        && ((line.contains("-->") && colon_count > 0) || (colon_count >= 4 && !has_words))
+/// Also finds mistyped timing lines, so that they are reported instead of shown as text.
+///
+/// The text of a WebVTT cue is exempt, because [`write_document`] may have written it.
+fn find_timing_lines(lines: &[&str], is_webvtt: bool) -> Vec<usize> {
+    let mut is_webvtt_text = false;
+    let is_timing_line = |index: &usize| {
+        let line = lines[*index];
+        let starts_with_digit = line.trim_start_matches('-').starts_with(char::is_numeric);
+        let colon_count = line.matches(':').count();
+        let is_mistyped =
+            colon_count >= 4 && !line.contains(char::is_alphabetic) && !is_webvtt_text;
+        let is_timing =
+            starts_with_digit && ((line.contains("-->") && colon_count > 0) || is_mistyped);
+        is_webvtt_text = is_webvtt && !line.is_empty() && (is_webvtt_text || is_timing);
+        is_timing
+    };
+    (0..lines.len()).filter(is_timing_line).collect()
 }
 
 fn parse_timing(line: &str) -> Result<Cue, &'static str> {
@@ -210,6 +220,12 @@ mod tests {
         let expected = "WEBVTT\n\n00:00:01.000 --> 00:00:02.000 line:0\n<v Ana>Hi\n\n\
             00:00:03.000 --> 00:00:04.000\nNOTE this\n";
         assert_eq!(convert(webvtt), expected);
+    }
+
+    #[test]
+    fn keeps_text_that_resembles_a_timing_line() {
+        let srt = "1\n00:00:01,000 --> 00:00:02,000\n{\\an8}10:15:00 - 10:45:00\n";
+        assert!(convert(srt).ends_with("02.000\n10:15:00 - 10:45:00\n"));
     }
 
     #[test]
