@@ -3,8 +3,12 @@
 
 import { copyFile, mkdir, readdir, rm } from "node:fs/promises";
 import { join } from "node:path";
+import { fileURLToPath } from "node:url";
 
 import { build } from "esbuild";
+
+/** Debian 12 has Node.js 18, which lacks `import.meta.dirname`. */
+const WEB_DIRECTORY = fileURLToPath(new URL(".", import.meta.url));
 
 /** Output directory by page. The player is served from the storefront's origin. */
 const OUTPUT_DIRECTORIES = {
@@ -26,7 +30,7 @@ async function buildPage(page) {
     entryPoints: fileNames
       .filter((name) => ENTRY_NAMES.includes(name))
       .map((name) => join(page, name)),
-    absWorkingDir: import.meta.dirname,
+    absWorkingDir: WEB_DIRECTORY,
     outdir: outputDirectory,
     assetNames: "[name]",
     loader: { ".svg": "file", ".wasm": "file" },
@@ -41,7 +45,7 @@ async function buildPage(page) {
   }
 }
 
-process.chdir(import.meta.dirname);
+process.chdir(WEB_DIRECTORY);
 let pages = process.argv.slice(2);
 if (pages.length === 0) {
   await rm("dist", { recursive: true, force: true });

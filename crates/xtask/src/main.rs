@@ -55,7 +55,8 @@ fn create_wasm_cargo_command(subcommand: &str) -> Result<Command> {
 
 fn build_web() -> Result<()> {
     let web_directory = get_workspace_directory().join("web");
-    install_npm_packages(&web_directory).context("the pages require Node.js 20.19 and npm")?;
+    install_npm_packages(&web_directory)
+        .context("the pages require Node.js 18 or later and npm")?;
     ensure_tab_has_no_keys()?;
     for feature in ["tab", "viewer"] {
         build_wasm_module(feature, &web_directory.join("generated"))?;
