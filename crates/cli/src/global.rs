@@ -1,11 +1,19 @@
-//! Log output on standard error.
+//! The options and the error output that every command has, in both programs.
+
+use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Context;
 use tracing_subscriber::{Layer, filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]
-pub(crate) struct LogOptions {
+pub(crate) struct GlobalOptions {
+    /// Print the result as one JSON object
+    #[arg(long, global = true)]
+    pub(crate) json: bool,
+    /// Client configuration file
+    #[arg(long, global = true, env = "BLINDCAST_CONFIG", value_name = "FILE")]
+    pub(crate) config: Option<PathBuf>,
     /// Log filter, such as `debug` or `warn,blindcast_router=debug`
     #[arg(long, global = true, env = "BLINDCAST_LOG", value_name = "FILTER")]
     log: Option<String>,
@@ -20,16 +28,29 @@ enum LogFormat {
     Json,
 }
 
-/// Installs the global subscriber. `default_filter` applies unless `options` name a filter.
-pub(crate) fn initialize_logging(options: &LogOptions, default_filter: &str) -> anyhow::Result<()> {
-    let filter = options.log.as_deref().unwrap_or(default_filter);
-    let targets: Targets =
-        filter.parse().with_context(|| format!("invalid log filter {filter:?}"))?;
-    let layer = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(std::io::stderr);
-    let layer = match options.log_format {
-        LogFormat::Text => layer.boxed(),
-        LogFormat::Json => layer.json().boxed(),
-    };
-    tracing_subscriber::registry().with(layer).with(targets).init();
-    Ok(())
+impl GlobalOptions {
+    /// Sends logs to standard error. With `is_silent_by_default`, only `--log` enables them.
+    pub(crate) fn initialize_logging(&self, is_silent_by_default: bool) -> anyhow::Result<()> {
+        let default_filter = if is_silent_by_default { "off" } else { "warn,blindcast=info" };
+        let filter = self.log.as_deref().unwrap_or(default_filter);
+        let targets: Targets =
+            filter.parse().with_context(|| format!("invalid log filter {filter:?}"))?;
+        let layer = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(std::io::stderr);
+        let layer = match self.log_format {
+            LogFormat::Text => layer.boxed(),
+            LogFormat::Json => layer.json().boxed(),
+        };
+        tracing_subscriber::registry().with(layer).with(targets).init();
+        Ok(())
+    }
+}
+
+/// Prints a command's error and returns the exit status.
+pub(crate) fn report_result(result: anyhow::Result<()>, is_json: bool) -> ExitCode {
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    if is_json {
+        println!("{}", serde_json::json!({ "error": format!("{error:#}") }));
+    }
+    ExitCode::FAILURE
 }

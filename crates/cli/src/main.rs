@@ -3,16 +3,17 @@
 //! It starts no runtime and no thread, because each command has its own memory budget.
 
 mod demo;
-mod logging;
+mod global;
 mod runtime;
+mod tab_program;
 mod viewer;
 
-use std::{io::Write, path::PathBuf, process::ExitCode};
+use std::{io::Write, process::ExitCode};
 
 use clap::{CommandFactory, Parser};
 
 use crate::{
-    logging::{LogOptions, initialize_logging},
+    global::GlobalOptions,
     runtime::{print_report, run_interruptibly, run_until_signal},
 };
 
@@ -23,19 +24,6 @@ struct Arguments {
     command: Command,
     #[command(flatten)]
     global: GlobalOptions,
-    #[command(flatten)]
-    log: LogOptions,
-}
-
-#[derive(clap::Args)]
-#[command(next_help_heading = "Global options")]
-struct GlobalOptions {
-    /// Print the result as one JSON object
-    #[arg(long, global = true)]
-    json: bool,
-    /// Client configuration file
-    #[arg(long, global = true, env = "BLINDCAST_CONFIG", value_name = "FILE")]
-    config: Option<PathBuf>,
 }
 
 #[derive(clap::Subcommand)]
@@ -67,7 +55,7 @@ enum Command {
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     // A simulation runs thousands of nodes, whose log lines carry no virtual time.
     let is_simulation = matches!(arguments.command, Command::Sim(_));
-    initialize_logging(&arguments.log, if is_simulation { "off" } else { "warn,blindcast=info" })?;
+    arguments.global.initialize_logging(is_simulation)?;
     let (config_path, is_json) = (arguments.global.config.as_deref(), arguments.global.json);
     match arguments.command {
         Command::Seek(options) => {
@@ -78,7 +66,12 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::Play(options) => run_until_signal(viewer::run_play(options, config_path, is_json)),
         Command::Publisher(command) => blindcast_publisher::run(command, config_path, is_json),
-        Command::Volunteer(command) => blindcast_volunteer::run(command),
+        Command::Volunteer(command) => {
+            if matches!(command, blindcast_volunteer::Command::Tab(_)) {
+                tab_program::execute_tab_program();
+            }
+            blindcast_volunteer::run(command)
+        }
         Command::Storefront(command) => blindcast_storefront::run(command, config_path, is_json),
         Command::Sim(command) => blindcast_sim::run(command, is_json),
         Command::Server(command) => blindcast_server::run(command, config_path, is_json),
@@ -95,16 +88,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let is_json = arguments.global.json;
-    match run_command(arguments) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            if is_json {
-                println!("{}", serde_json::json!({ "error": format!("{error:#}") }));
-            }
-            ExitCode::FAILURE
-        }
-    }
+    global::report_result(run_command(arguments), is_json)
 }
 
 #[cfg(test)]

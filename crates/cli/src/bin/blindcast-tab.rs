@@ -1,33 +1,29 @@
 //! `blindcast tab` as a program of its own, which is smaller on disk and in memory.
 
-#[path = "../logging.rs"]
-mod logging;
+#[path = "../global.rs"]
+mod global;
 
 use std::process::ExitCode;
 
 use clap::Parser;
 
-use crate::logging::{LogOptions, initialize_logging};
+use crate::global::{GlobalOptions, report_result};
 
 /// Volunteer disk space and bandwidth without a browser
 #[derive(Parser)]
 #[command(name = "blindcast-tab", version)]
 struct Arguments {
+    /// The command's name, when `blindcast tab` passes its arguments on.
+    #[arg(hide = true, value_parser = ["tab"])]
+    _command: Option<String>,
     #[command(flatten)]
     tab: blindcast_volunteer::TabArguments,
     #[command(flatten)]
-    log: LogOptions,
+    global: GlobalOptions,
 }
 
 fn main() -> ExitCode {
-    let Arguments { tab, log } = Arguments::parse();
-    let result = initialize_logging(&log, "warn,blindcast=info")
-        .and_then(|()| blindcast_volunteer::run_tab(tab));
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    let Arguments { tab, global, .. } = Arguments::parse();
+    let result = global.initialize_logging(false).and_then(|()| blindcast_volunteer::run_tab(tab));
+    report_result(result, global.json)
 }
