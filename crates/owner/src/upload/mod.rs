@@ -12,6 +12,9 @@ mod history;
 mod pipeline;
 mod plan;
 mod receipts;
+mod requests;
+mod stage;
+mod transitions;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -29,7 +32,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 pub use self::api::{
     SavedUpload, UploadConfig, UploadError, UploadEvent, UploadProgress, UploadStage,
 };
-use self::attempt::{Purpose, Stage};
+use self::{requests::Purpose, stage::Stage};
 use crate::{
     ClientEvent, Job, JobResult, OwnerClient, OwnerClientConfig, Source, SpooledPack,
     job::{Task, TaskOutput},
