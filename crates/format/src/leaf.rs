@@ -9,6 +9,12 @@ use crate::{ChunkId, Payload, SegmentIndex, TrackIndex, merkle};
 /// Bytes of ciphertext per chunk. Ingest keeps media segments far below it.
 pub const MAX_CHUNK_LENGTH: u32 = 16 << 20;
 
+impl ChunkId {
+    pub fn compute(ciphertext: &[u8]) -> Self {
+        Self(blake3::hash(ciphertext).into())
+    }
+}
+
 /// A leaf without its position, as a manifest stores it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {

@@ -32,7 +32,7 @@ pub use manifest::{Manifest, ManifestError};
 pub use merkle::Proof;
 pub use pack::{
     EncodedPack, MAX_PACK_LENGTH, PackBuilder, PackEntry, PackError, decode_pack_header,
-    encode_pack, get_pack_header_length, verify_pack,
+    encode_pack, encode_pack_header, get_pack_header_length, verify_pack,
 };
 pub use parity::{ParityEncoder, Reconstruction, ReconstructionError};
 pub use payload::Payload;
@@ -40,7 +40,9 @@ pub use plan::{ChunkShape, MAX_TARGET_PACK_LENGTH, PackPlan, PlannedChunk, plan_
 pub use revision::{ChunkLocation, LocatedChunk, Revision, RevisionError};
 pub use row_sum::{PartialSum, RowSum, Term};
 pub use signing::{PublicKey, Signable, SignatureError, Signed, SigningKey};
-pub use slice::{BLOCK_LENGTH, BlockRange, PackTree, Slice, SliceError, VerifiedSlice};
+pub use slice::{
+    BLOCK_LENGTH, BlockRange, PackTree, PackTreeBuilder, Slice, SliceError, VerifiedSlice,
+};
 pub use stripe::{Stripe, StripeGeometry, StripePlan, get_parity_pack_length, limit_pack_length};
 pub use ticket::{
     Delegation, MAX_TICKET_RANGE_COUNT, SegmentRange, Ticket, TicketClaims, TicketError, TicketId,

@@ -21,6 +21,16 @@ pub const fn get_pack_header_length(chunk_count: usize) -> u32 {
     (PREFIX_LENGTH + ENTRY_LENGTH * chunk_count) as u32
 }
 
+/// Returns the bytes that precede the first chunk.
+pub fn encode_pack_header(chunk_ids: &[ChunkId], lengths: impl Iterator<Item = u32>) -> Vec<u8> {
+    let mut header = [*MAGIC, (chunk_ids.len() as u32).to_le_bytes()].concat();
+    for (chunk_id, length) in chunk_ids.iter().zip(lengths) {
+        header.extend(chunk_id.0);
+        header.extend(length.to_le_bytes());
+    }
+    header
+}
+
 /// A pack under construction. The caller writes each chunk in place.
 pub struct PackBuilder {
     bytes: Vec<u8>,
@@ -47,13 +57,10 @@ impl PackBuilder {
     /// Computes the chunk IDs and the pack ID.
     pub fn finish(mut self) -> EncodedPack {
         let chunk_ids: Vec<_> = (self.chunks.iter())
-            .map(|range| ChunkId(blake3::hash(&self.bytes[range.clone()]).into()))
+            .map(|range| ChunkId::compute(&self.bytes[range.clone()]))
             .collect();
-        let mut header = [*MAGIC, (self.chunks.len() as u32).to_le_bytes()].concat();
-        for (chunk_id, range) in chunk_ids.iter().zip(&self.chunks) {
-            header.extend(chunk_id.0);
-            header.extend((range.len() as u32).to_le_bytes());
-        }
+        let header =
+            encode_pack_header(&chunk_ids, self.chunks.iter().map(|range| range.len() as u32));
         self.bytes[..header.len()].copy_from_slice(&header);
         let id = PackId(blake3::hash(&self.bytes).into());
         EncodedPack { id, bytes: self.bytes.into(), chunk_ids }
@@ -131,7 +138,7 @@ pub fn verify_pack(pack: &PackRef, payload: &Payload) -> Result<(), PackError> {
         return Err(PackError::IdMismatch { expected: pack.id, actual });
     };
     for PackEntry { chunk_id: expected, bytes: range } in decode_pack_header(bytes, pack.length)? {
-        let actual = ChunkId(blake3::hash(&bytes[range.start as usize..range.end as usize]).into());
+        let actual = ChunkId::compute(&bytes[range.start as usize..range.end as usize]);
         if expected != actual {
             return Err(ChunkIdMismatch { expected, actual }.into());
         }

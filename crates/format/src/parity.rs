@@ -28,8 +28,13 @@ impl ParityEncoder {
 
     /// Adds the data pack of `row`. Each row is added once, in any order.
     pub fn add_row(&mut self, row: usize, pack_bytes: &[u8]) {
+        self.add_row_part(row, 0, pack_bytes);
+    }
+
+    /// Adds the bytes of a data pack that start at `offset`, which is a multiple of 64.
+    pub fn add_row_part(&mut self, row: usize, offset: usize, bytes: &[u8]) {
         let coefficient = self.code.get_coefficient(self.code.data_count + self.parity_index, row);
-        field::add_product(self.builder.get_chunk_mut(0), coefficient, pack_bytes);
+        field::add_product(&mut self.builder.get_chunk_mut(0)[offset..], coefficient, bytes);
     }
 
     pub fn finish(self) -> EncodedPack {

@@ -10,7 +10,7 @@ use blake3::hazmat::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{PackRef, Payload};
+use crate::{PackId, PackRef, Payload};
 
 /// Bytes per block: the unit of requests, verification and audits.
 pub const BLOCK_LENGTH: u32 = 16 * 1024;
@@ -258,23 +258,18 @@ pub struct PackTree(Vec<ChainingValue>);
 impl PackTree {
     /// Hashes `pack_bytes`, which must not be empty.
     pub fn build(pack_bytes: &[u8]) -> Self {
-        let pack_blocks = BlockRange::cover(0..pack_bytes.len() as u32);
-        let mut tree = Self(vec![[0; 32]; 2 * pack_blocks.len() as usize - 1]);
-        tree.fill_subtree(pack_blocks, pack_bytes);
-        tree
+        let mut builder = PackTreeBuilder::new(pack_bytes.len() as u32);
+        builder.add_blocks(builder.pack_blocks, pack_bytes);
+        builder.finish().1
     }
 
-    fn fill_subtree(&mut self, subtree: BlockRange, pack_bytes: &[u8]) -> ChainingValue {
-        let value = if subtree.len() == 1 {
-            let range = subtree.to_byte_range(pack_bytes.len() as u32);
-            hash_subtree(subtree, &pack_bytes[range.start as usize..range.end as usize])
-        } else {
+    fn merge_blocks(&mut self, subtree: BlockRange) -> ChainingValue {
+        if subtree.len() > 1 {
             let (left, right) = subtree.get_children();
-            let left_value = self.fill_subtree(left, pack_bytes);
-            merge_subtrees_non_root(&left_value, &self.fill_subtree(right, pack_bytes), Mode::Hash)
-        };
-        self.0[subtree.get_node_index()] = value;
-        value
+            let (left, right) = (self.merge_blocks(left), self.merge_blocks(right));
+            self.0[subtree.get_node_index()] = merge_subtrees_non_root(&left, &right, Mode::Hash);
+        }
+        self.0[subtree.get_node_index()]
     }
 
     /// Returns the length of [`Self::as_bytes`] for a pack of `pack_length` bytes.
@@ -302,12 +297,47 @@ impl PackTree {
     }
 }
 
+/// Computes the ID and the tree of a pack that is not in memory as a whole.
+pub struct PackTreeBuilder {
+    pack_blocks: BlockRange,
+    tree: PackTree,
+    /// The root of a pack of one block, which its chaining value does not determine.
+    single_block_root: Option<[u8; 32]>,
+}
+
+impl PackTreeBuilder {
+    /// `pack_length` must not be 0.
+    pub fn new(pack_length: u32) -> Self {
+        let pack_blocks = BlockRange::cover(0..pack_length);
+        let tree = PackTree(vec![[0; 32]; 2 * pack_blocks.len() as usize - 1]);
+        Self { pack_blocks, tree, single_block_root: None }
+    }
+
+    /// Hashes `bytes`, the content of `blocks`. Every block must be added, in any order.
+    pub fn add_blocks(&mut self, blocks: BlockRange, bytes: &[u8]) {
+        for (block, bytes) in blocks.split(1).zip(bytes.chunks(BLOCK_LENGTH as usize)) {
+            self.tree.0[block.get_node_index()] = hash_subtree(block, bytes);
+        }
+        self.single_block_root = (self.pack_blocks.len() == 1).then(|| blake3::hash(bytes).into());
+    }
+
+    pub fn finish(mut self) -> (PackId, PackTree) {
+        self.tree.merge_blocks(self.pack_blocks);
+        let root = self.single_block_root.unwrap_or_else(|| {
+            let (left, right) = self.pack_blocks.get_children();
+            let [left, right] = [left, right].map(|child| self.tree.0[child.get_node_index()]);
+            merge_subtrees_root(&left, &right, Mode::Hash).into()
+        });
+        (PackId(root), self.tree)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::{PackId, PackSerial};
+    use crate::PackSerial;
 
     fn create_pack(length: u32) -> (PackRef, impl Fn(BlockRange) -> Slice) {
         let mut bytes = vec![0; length as usize];
@@ -369,5 +399,19 @@ mod tests {
         let slice = Slice::model(&pack, pack.get_all_blocks());
         assert!(postcard::to_vec(&slice).is_err());
         assert!(slice.verify(&pack).is_ok());
+    }
+
+    #[test]
+    fn builds_the_same_id_and_tree_from_parts() {
+        for length in [1, BLOCK_LENGTH, BLOCK_LENGTH + 1, 7 * BLOCK_LENGTH - 5] {
+            let bytes: Vec<_> = (0..length).map(|index| (index % 251) as u8).collect();
+            let mut builder = PackTreeBuilder::new(length);
+            for blocks in BlockRange::cover(0..length).split(3) {
+                let range = blocks.to_byte_range(length);
+                builder.add_blocks(blocks, &bytes[range.start as usize..range.end as usize]);
+            }
+            let expected = (PackId(blake3::hash(&bytes).into()), PackTree::build(&bytes));
+            assert_eq!(builder.finish(), expected, "{length} bytes");
+        }
     }
 }

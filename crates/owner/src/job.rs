@@ -7,11 +7,12 @@ use std::{
 };
 
 use blindcast_format::{
-    BlockRange, ChunkId, PackBuilder, ParityCode, ParityEncoder, Payload, Slice,
+    BlockRange, ChunkId, ParityCode, ParityEncoder, Slice, encode_pack_header,
+    get_pack_header_length,
 };
 use blindcast_peer::ReadToken;
 
-use crate::{Spool, SpooledPack, source::EncryptedSource};
+use crate::{Spool, SpooledBytes, SpooledPack, source::EncryptedSource};
 
 /// The parity encoders of one stripe, which the jobs of its data packs share.
 #[derive(Default)]
@@ -27,12 +28,12 @@ impl SharedEncoders {
         self.0[index].lock().expect("no job panics while it encodes parity")
     }
 
-    fn add_row(&self, row: usize, pack_bytes: &[u8]) {
+    fn add_row_part(&self, row: usize, offset: u32, bytes: &[u8]) {
         // Concurrent rows start at different encoders, so they rarely wait for each other.
         for index in (0..self.0.len()).map(|offset| (row + offset) % self.0.len()) {
             // A finished encoder is a local one that does not cover this row.
             if let Some(encoder) = self.lock(index).as_mut() {
-                encoder.add_row(row, pack_bytes);
+                encoder.add_row_part(row, offset as usize, bytes);
             }
         }
     }
@@ -100,37 +101,51 @@ impl Task {
         match self {
             Self::HashChunks { source, leaf_indices } => {
                 let first_leaf_index = leaf_indices.start;
-                let hash_chunk = |leaf_index| {
-                    let mut buffer = vec![0; source.get_length(leaf_index) as usize];
-                    source.read_chunk(leaf_index, &mut buffer)?;
-                    Ok(ChunkId(Payload::Bytes(buffer.into()).compute_hash()))
-                };
+                let mut buffer = Vec::new();
+                let hash_chunk = |leaf_index| source.read_chunk(leaf_index, &mut buffer);
                 let chunk_ids = leaf_indices.map(hash_chunk).collect::<io::Result<_>>()?;
                 Ok(TaskOutput::ChunkIds { first_leaf_index, chunk_ids })
             }
             Self::BuildPack { slot, content, encoders, spool } => {
-                let encoded = match content {
+                let (pack, chunk_ids) = match content {
                     PackContent::Data { source, leaf_indices, row } => {
-                        let lengths = leaf_indices.iter().map(|index| source.get_length(*index));
-                        let mut builder = PackBuilder::new(lengths);
-                        for (index, leaf_index) in leaf_indices.into_iter().enumerate() {
-                            source.read_chunk(leaf_index, builder.get_chunk_mut(index))?;
-                        }
-                        let encoded = builder.finish();
-                        encoders.add_row(row, &encoded.bytes);
-                        encoded
+                        let (bytes, chunk_ids) = write_data_pack(&*spool, &source, &leaf_indices)?;
+                        let add_part =
+                            |offset, part: &[u8]| encoders.add_row_part(row, offset, part);
+                        (SpooledPack::hash_bytes(bytes, add_part)?, chunk_ids)
                     }
                     PackContent::Parity { index } => {
                         let encoder = encoders.lock(index).take();
-                        encoder.expect("each parity pack is built once").finish()
+                        let encoded = encoder.expect("each parity pack is built once").finish();
+                        let mut bytes = spool.allocate(encoded.bytes.len() as u32)?;
+                        bytes.write(0, &encoded.bytes)?;
+                        (SpooledPack::hash_bytes(bytes, |_, _| ())?, encoded.chunk_ids)
                     }
                 };
-                let pack = SpooledPack::store(&*spool, &encoded)?;
-                Ok(TaskOutput::Pack { slot, pack, chunk_ids: encoded.chunk_ids })
+                Ok(TaskOutput::Pack { slot, pack, chunk_ids })
             }
             Self::ReadSlice { token, pack, blocks } => {
                 Ok(TaskOutput::Slice { token, slice: pack.read_slice(blocks)? })
             }
         }
     }
+}
+
+/// Encrypts the chunks into the spool one at a time, so that no job holds a pack in memory.
+fn write_data_pack(
+    spool: &dyn Spool,
+    source: &EncryptedSource,
+    leaf_indices: &[usize],
+) -> io::Result<(Box<dyn SpooledBytes>, Vec<ChunkId>)> {
+    let lengths = leaf_indices.iter().map(|index| source.get_length(*index));
+    let mut offset = get_pack_header_length(leaf_indices.len());
+    let mut bytes = spool.allocate(offset + lengths.clone().sum::<u32>())?;
+    let (mut chunk, mut chunk_ids) = (Vec::new(), Vec::new());
+    for &leaf_index in leaf_indices {
+        chunk_ids.push(source.read_chunk(leaf_index, &mut chunk)?);
+        bytes.write(offset, &chunk)?;
+        offset += chunk.len() as u32;
+    }
+    bytes.write(0, &encode_pack_header(&chunk_ids, lengths))?;
+    Ok((bytes, chunk_ids))
 }

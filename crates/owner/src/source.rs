@@ -3,7 +3,7 @@
 use std::{io, ops::Range, sync::Arc};
 
 use blindcast_format::{
-    ChunkShape, Epoch, Fingerprint, MAX_CHUNK_LENGTH, MAX_LEAF_COUNT, MAX_TRACK_COUNT,
+    ChunkId, ChunkShape, Epoch, Fingerprint, MAX_CHUNK_LENGTH, MAX_LEAF_COUNT, MAX_TRACK_COUNT,
     RevisionDescription, SegmentIndex, TitleId, TrackHeader, TrackIndex,
 };
 use blindcast_keys::{CIPHERTEXT_OVERHEAD, RangeKey, RootSecret};
@@ -163,12 +163,17 @@ impl EncryptedSource {
         leaf_indices.map(|leaf_index| u64::from(self.get_length(leaf_index))).sum()
     }
 
-    /// Writes the ciphertext of a leaf to `buffer`, which has its length.
-    pub(crate) fn read_chunk(&self, leaf_index: usize, buffer: &mut [u8]) -> io::Result<()> {
+    /// Replaces the content of `buffer` with the ciphertext of a leaf, and returns its ID.
+    pub(crate) fn read_chunk(
+        &self,
+        leaf_index: usize,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<ChunkId> {
         let SourceChunk { shape, segment, range_key_index, .. } = self.chunks[leaf_index];
+        buffer.resize(shape.length as usize, 0);
         self.reader.read_segment(shape.track, segment, &mut buffer[CIPHERTEXT_OVERHEAD..])?;
         let key = self.range_keys[range_key_index as usize].derive_chunk_key(segment);
         key.encrypt_in_place(segment, buffer);
-        Ok(())
+        Ok(ChunkId::compute(buffer))
     }
 }

@@ -2,16 +2,21 @@
 
 use std::{io, ops::Range};
 
-use blindcast_format::{BlockRange, EncodedPack, PackId, PackTree, Payload, Slice};
+use blindcast_format::{BlockRange, PackId, PackTree, PackTreeBuilder, Payload, Slice};
 use bytes::Bytes;
+
+/// Blocks that are hashed and added to the parity together, while they are in the CPU's cache.
+const PART_BLOCK_COUNT: u32 = 16;
 
 /// Temporary storage for ciphertext.
 pub trait Spool: Send + Sync {
-    fn store(&self, bytes: Bytes) -> io::Result<Box<dyn SpooledBytes>>;
+    fn allocate(&self, length: u32) -> io::Result<Box<dyn SpooledBytes>>;
 }
 
-/// Stored bytes, which are freed on drop.
+/// Stored bytes, which are freed on drop. Every byte is written before it is read.
 pub trait SpooledBytes: Send + Sync {
+    fn get_length(&self) -> u32;
+    fn write(&mut self, offset: u32, bytes: &[u8]) -> io::Result<()>;
     fn read(&self, range: Range<u32>) -> io::Result<Bytes>;
 }
 
@@ -19,14 +24,23 @@ pub trait SpooledBytes: Send + Sync {
 pub struct MemorySpool;
 
 impl Spool for MemorySpool {
-    fn store(&self, bytes: Bytes) -> io::Result<Box<dyn SpooledBytes>> {
-        Ok(Box::new(bytes))
+    fn allocate(&self, length: u32) -> io::Result<Box<dyn SpooledBytes>> {
+        Ok(Box::new(vec![0; length as usize]))
     }
 }
 
-impl SpooledBytes for Bytes {
+impl SpooledBytes for Vec<u8> {
+    fn get_length(&self) -> u32 {
+        self.len() as u32
+    }
+
+    fn write(&mut self, offset: u32, bytes: &[u8]) -> io::Result<()> {
+        self[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+        Ok(())
+    }
+
     fn read(&self, range: Range<u32>) -> io::Result<Bytes> {
-        Ok(self.slice(range.start as usize..range.end as usize))
+        Ok(Bytes::copy_from_slice(&self[range.start as usize..range.end as usize]))
     }
 }
 
@@ -38,9 +52,22 @@ pub struct SpooledPack {
 }
 
 impl SpooledPack {
-    pub(crate) fn store(spool: &dyn Spool, pack: &EncodedPack) -> io::Result<Self> {
-        let (tree, bytes) = (PackTree::build(&pack.bytes), spool.store(pack.bytes.clone())?);
-        Ok(Self { id: pack.id, length: pack.bytes.len() as u32, tree, bytes })
+    /// Computes the ID and the tree of the encoded pack in `bytes`. `visit_part` gets each part of
+    /// it with its offset.
+    pub(crate) fn hash_bytes(
+        bytes: Box<dyn SpooledBytes>,
+        mut visit_part: impl FnMut(u32, &[u8]),
+    ) -> io::Result<Self> {
+        let length = bytes.get_length();
+        let mut builder = PackTreeBuilder::new(length);
+        for blocks in BlockRange::cover(0..length).split(PART_BLOCK_COUNT) {
+            let range = blocks.to_byte_range(length);
+            let part = bytes.read(range.clone())?;
+            builder.add_blocks(blocks, &part);
+            visit_part(range.start, &part);
+        }
+        let (id, tree) = builder.finish();
+        Ok(Self { id, length, tree, bytes })
     }
 
     /// `blocks` must be a part of the pack.

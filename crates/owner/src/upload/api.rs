@@ -25,7 +25,7 @@ pub struct UploadConfig {
     pub lease_duration: Duration,
     /// The upload fails after this long without progress.
     pub stall_timeout: Duration,
-    /// Concurrent long jobs. Each holds one pack in memory.
+    /// Concurrent long jobs. Each holds one chunk in memory.
     pub job_count: usize,
     /// Replaces the router's geometry, for experiments.
     pub geometry: Option<StripeGeometry>,
@@ -50,7 +50,7 @@ impl UploadConfig {
             is_rotating_keys: false,
             lease_duration: Duration::from_secs(3600),
             stall_timeout: Duration::from_secs(180),
-            job_count: 3,
+            job_count: 4,
             geometry: None,
             target_pack_length: None,
             spool: Arc::new(MemorySpool),
