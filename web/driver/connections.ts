@@ -12,8 +12,8 @@ const COLLECTION_TRIGGER_LENGTH = 256 * 1024 * 1024;
 
 export interface ConnectionListener {
   /** Reports the local description each time it gains a candidate. */
-  handleCandidates(link: number, sdp: string, isSufficient: boolean): void;
-  handleFailed(link: number, reason: string): void;
+  handleCandidates(id: number, sdp: string, isSufficient: boolean): void;
+  handleFailed(id: number, reason: string): void;
 }
 
 /** Owns the peer connections of one worker, which calls it through Comlink. */
@@ -33,59 +33,59 @@ export class Connections {
     this.#iceServers = addresses.map((address) => ({ urls: `stun:${address}` }));
   }
 
-  /** Returns the link's data channel, or a port that forwards it if it is not transferable. */
-  createChannel(link: number, offerSdp: string | undefined): RTCDataChannel | MessagePort {
+  /** Returns the connection's data channel, or a port that forwards it if it is not transferable. */
+  createChannel(id: number, offerSdp: string | undefined): RTCDataChannel | MessagePort {
     const connection = this.#createConnection();
-    this.#active.set(link, connection);
+    this.#active.set(id, connection);
     const channel = connection.createDataChannel("", { negotiated: true, id: 0 });
     connection.onconnectionstatechange = () => {
       if (connection.connectionState === "failed") {
-        this.#listener?.handleFailed(link, "ICE or DTLS failed");
+        this.#listener?.handleFailed(id, "ICE or DTLS failed");
       }
     };
-    this.#watchNegotiation(link, this.#describe(link, connection, offerSdp));
+    this.#watchNegotiation(id, this.#describe(id, connection, offerSdp));
     this.#isChannelTransferable ??= detectChannelTransfer();
     const endpoint = this.#isChannelTransferable ? channel : forwardChannel(channel);
     return transfer(endpoint, [endpoint]);
   }
 
   /** A repeated answer adds its candidates. */
-  acceptAnswer(link: number, sdp: string): void {
-    const connection = this.#active.get(link);
+  acceptAnswer(id: number, sdp: string): void {
+    const connection = this.#active.get(id);
     if (connection === undefined) {
       return;
     }
     if (!this.#answered.has(connection)) {
       this.#answered.add(connection);
-      this.#watchNegotiation(link, connection.setRemoteDescription({ type: "answer", sdp }));
+      this.#watchNegotiation(id, connection.setRemoteDescription({ type: "answer", sdp }));
       return;
     }
     for (const candidate of sdp.match(/(?<=^a=)candidate:.*$/gm) ?? []) {
-      this.#watchNegotiation(link, connection.addIceCandidate({ candidate, sdpMLineIndex: 0 }));
+      this.#watchNegotiation(id, connection.addIceCandidate({ candidate, sdpMLineIndex: 0 }));
     }
   }
 
-  close(link: number): void {
-    this.#active.get(link)?.close();
-    this.#active.delete(link);
+  close(id: number): void {
+    this.#active.get(id)?.close();
+    this.#active.delete(id);
   }
 
   closeAll(): void {
-    [...this.#active.keys()].forEach((link) => {
-      this.close(link);
+    [...this.#active.keys()].forEach((id) => {
+      this.close(id);
     });
   }
 
-  #watchNegotiation(link: number, negotiation: Promise<void>): void {
-    negotiation.catch((error: unknown) => this.#listener?.handleFailed(link, String(error)));
+  #watchNegotiation(id: number, negotiation: Promise<void>): void {
+    negotiation.catch((error: unknown) => this.#listener?.handleFailed(id, String(error)));
   }
 
-  async #describe(link: number, connection: RTCPeerConnection, offerSdp: string | undefined) {
+  async #describe(id: number, connection: RTCPeerConnection, offerSdp: string | undefined) {
     const types = new Set<RTCIceCandidateType | null>();
     const report = (isComplete: boolean) => {
       // Further candidates come from slower STUN servers or other interfaces.
       const isSufficient = isComplete || (types.has("host") && types.has("srflx"));
-      this.#listener?.handleCandidates(link, connection.localDescription?.sdp ?? "", isSufficient);
+      this.#listener?.handleCandidates(id, connection.localDescription?.sdp ?? "", isSufficient);
       if (isSufficient) {
         connection.onicecandidate = null;
       }

@@ -7,10 +7,13 @@ import { Links } from "../driver/links";
 import initialize, { Viewer, type ViewerOptions } from "../generated/viewer";
 import moduleUrl from "../generated/viewer_bg.wasm";
 
+/** A seek uses up to this many prepared offers. */
+const SPARE_OFFER_COUNT = 12;
+
 const api = {
   async startViewer(connections: Remote<Connections>, options: ViewerOptions) {
     await initialize({ module_or_path: moduleUrl });
-    return proxy(new Viewer(new Links(connections), options));
+    return proxy(new Viewer(new Links(connections, SPARE_OFFER_COUNT), options));
   },
 };
 
