@@ -25,6 +25,7 @@ import { summarizeLatencies } from "../tests/support/usage.js";
 
 const SHAPER_BINARY = join(dirname(BINARY), "examples/tun_link");
 const SETUP_TIMEOUT_MS = 600_000;
+const PHASES = ["located_ms", "connected_ms", "first_slice_ms", "completed_ms"];
 
 /** The viewers of one browser share a link, so they seek in turn. */
 const SEEK_INTERVAL_S = 1.25;
@@ -38,33 +39,34 @@ async function createShapedNamespace(fixture, index, link) {
   });
   fixture.addCleanup(() => stopProcess(shaper));
   await once(shaper.stdout, "data");
+  // Nodes must reply from the address that they announce, or Chromium repeats its first check.
   await configureNetwork(`
     ip link set inner${index} netns ${namespace}
     ip link set outer${index} up
-    ip address add 10.220.${index}.1/24 dev outer${index}`);
+    ip route add 10.220.${index}.0/24 dev outer${index} src ${PUBLIC_IP}`);
   await configureNetwork(
     `ip link set inner${index} up
     ip address add 10.220.${index}.2/24 dev inner${index}
-    ip route add default via 10.220.${index}.1`,
+    ip route add default dev inner${index}`,
     namespace,
   );
   shaper.stdin.write("\n");
   return namespace;
 }
 
-async function openViewerPage(fixture, index, link) {
+async function launchBrowser(fixture, index, link) {
   const namespace = await createShapedNamespace(fixture, index, link);
   await servePages(fixture, namespace);
-  const page = await openPage(await launchInNamespace(fixture, index, namespace), PLAYER_URL);
+  const context = await launchInNamespace(fixture, index, namespace);
   const entryPoints = [join(import.meta.dirname, "../player/session.ts")];
   const { outputFiles } = await build({ entryPoints, bundle: true, format: "esm", write: false });
-  await page.route("**/session.js", (route) =>
+  await context.route("**/session.js", (route) =>
     route.fulfill({ body: outputFiles[0].text, contentType: "text/javascript" }),
   );
-  return page;
+  return context;
 }
 
-/** Returns the seeks of one browser. Each has a viewer, which opens its title beforehand. */
+/** Returns the seeks of one browser. Each has a viewer page, which opens its title beforehand. */
 function planSeeks({ duration_s: durationS, loads, catalog }) {
   const seeks = [];
   for (let timeS = SEEK_INTERVAL_S; timeS < durationS; timeS += SEEK_INTERVAL_S) {
@@ -83,43 +85,50 @@ function planSeeks({ duration_s: durationS, loads, catalog }) {
   return seeks;
 }
 
-async function openViewers({ seeks, links, mode }) {
+async function openViewer({ link, mode }) {
   const { Session } = await import(new URL("session.js", location.href));
-  window.viewers = new Map();
-  for (const { viewerName, titleIndex } of seeks) {
-    if (!window.viewers.has(viewerName)) {
-      const session = new Session(mode, (message) => reportError(new Error(message)));
-      window.viewers.set(
-        viewerName,
-        session.open(links[titleIndex]).then(() => session.viewer),
-      );
-    }
-  }
-  await Promise.all(window.viewers.values());
+  window.session = new Session(mode, (message) => reportError(new Error(message)));
+  await window.session.open(link);
 }
 
-async function runSeek({ viewerName, positionS }) {
-  const viewer = await window.viewers.get(viewerName);
+async function runSeek({ positionS }) {
+  const viewer = await window.session.viewer;
   const startMs = performance.now();
   const report = await viewer.seek(positionS, new Uint16Array());
   return { latencyMs: report === undefined ? Infinity : performance.now() - startMs, report };
 }
 
 async function runBrowser(fixture, child, scenario, link, index) {
-  const page = await openViewerPage(fixture, index, link);
+  const context = await launchBrowser(fixture, index, link);
   const seeks = planSeeks(scenario);
+  const viewers = new Map();
+  for (const { viewerName, titleIndex } of seeks) {
+    if (!viewers.has(viewerName)) {
+      viewers.set(viewerName, { page: await openPage(context, PLAYER_URL), titleIndex });
+    }
+  }
   const links = await fixture.waitForFile("run/links.json", child, SETUP_TIMEOUT_MS);
-  await page.evaluate(openViewers, { seeks, links, mode: link.relay_only ? "relay" : "direct" });
+  const mode = link.relay_only ? "relay" : "direct";
+  await Promise.all(
+    [...viewers.values()].map(({ page, titleIndex }) =>
+      page.evaluate(openViewer, { link: links[titleIndex], mode }),
+    ),
+  );
   const startMs = (await fixture.waitForFile("run/start.json", child, SETUP_TIMEOUT_MS)) / 1000;
   const runScheduledSeek = async (seek) => {
     await sleep(startMs + seek.timeS * 1000 - Date.now());
+    const { page } = viewers.get(seek.viewerName);
     return { ...seek, linkIndex: index, ...(await page.evaluate(runSeek, seek)) };
   };
   // Titles must be open for a few seconds before a seek, as those of the native viewers are.
   const isInTime = (seek) => startMs + seek.timeS * 1000 > Date.now() + 3000;
   const results = await Promise.all(seeks.filter(isInTime).map(runScheduledSeek));
-  await page.context().close();
+  await context.close();
   return results;
+}
+
+function summarizePhase(seeks, phase) {
+  return summarizeLatencies(seeks.flatMap((seek) => seek.report?.[phase] ?? []));
 }
 
 function printComparison(results, report) {
@@ -136,6 +145,7 @@ function printComparison(results, report) {
         load: loadIndex,
         link: linkIndex,
         count,
+        phases_p50_ms: PHASES.map((phase) => summarizePhase(seeks, phase).p50).join(" "),
         p50_ms: p50,
         max_ms: max,
         relayed: Number((relayedBytes / (relayedBytes + sumBytes("direct_bytes"))).toFixed(2)),
@@ -146,10 +156,7 @@ function printComparison(results, report) {
     });
   });
   console.table(rows);
-  const reports = results.flatMap((seek) => seek.report ?? []);
-  for (const phase of ["located_ms", "connected_ms", "first_slice_ms", "completed_ms"]) {
-    console.log(phase, summarizeLatencies(reports.flatMap((report) => report[phase] ?? [])));
-  }
+  PHASES.forEach((phase) => console.log(phase, summarizePhase(results, phase)));
   console.log("Native phases:", JSON.stringify(report.seek.phases_ms));
   console.log("Chromium, all seeks:", summarizeLatencies(results.map((seek) => seek.latencyMs)));
 }
