@@ -26,6 +26,7 @@ use super::{
     partitions::Partitions,
     placement::UplinkProfile,
     scheduler::{GatewayChoice, GatewayScheduler},
+    source_queue::estimate_wait,
 };
 use crate::deadlines::DeadlineQueue;
 
@@ -61,6 +62,10 @@ const RESEND_INTERVAL: Duration = Duration::from_secs(20);
 /// lose their second replica while they wait, and the last one must be quick to copy.
 const DEEP_BACKLOG_WAIT: Duration = Duration::from_secs(60);
 
+/// A last replica is examined again after this fraction of its expected wait for its holder, and
+/// waits at most this multiple of it.
+const WAIT_LIMIT_FACTOR: u32 = 4;
+
 /// Queues in order of precedence. The last two are served in order of arrival unless the backlog is deep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Queue {
@@ -86,6 +91,8 @@ struct Task {
     attempt_count: u8,
     rejection_count: u8,
     rejected_by: Option<RouterId>,
+    /// When a last replica stops waiting for earlier ones of its holder, which may never finish.
+    wait_deadline: Option<Timestamp>,
 }
 
 #[derive(Default)]
@@ -224,6 +231,7 @@ impl Coordinator {
                     attempt_count: 0,
                     rejection_count: 0,
                     rejected_by: None,
+                    wait_deadline: None,
                 };
                 self.tasks.insert(serial, task);
                 self.queue_task(scope, serial);
@@ -335,6 +343,9 @@ impl Coordinator {
             self.tasks.remove(&serial);
             return true;
         };
+        if self.wait_for_holder(scope, &placement) {
+            return true;
+        }
         let rejected_by = self.tasks.get(&serial).and_then(|task| task.rejected_by);
         let choice = self.scheduler.choose_gateway(scope, &placement, rejected_by);
         let is_costly = choice == GatewayChoice::NoSpace
@@ -354,6 +365,21 @@ impl Coordinator {
             self.delay_task(serial, scope.now + super::SCAN_INTERVAL);
         }
         true
+    }
+
+    /// Delays the task, and returns true, if the pack's only holder has other copies to finish first.
+    fn wait_for_holder(&mut self, scope: &Scope, placement: &Placement) -> bool {
+        let serial = placement.pack.serial;
+        let Some(task) = self.tasks.get_mut(&serial).filter(|_| placement.is_urgent) else {
+            return false;
+        };
+        let Some(wait) = estimate_wait(scope.directory, placement.pack) else { return false };
+        let is_waiting =
+            scope.now < *task.wait_deadline.get_or_insert(scope.now + WAIT_LIMIT_FACTOR * wait);
+        if is_waiting {
+            self.delay_task(serial, scope.now + (wait / WAIT_LIMIT_FACTOR).min(MAX_FAILURE_DELAY));
+        }
+        is_waiting
     }
 
     fn needs_replica(&self, scope: &Scope, serial: PackSerial, entry: PackEntry) -> bool {

@@ -16,6 +16,7 @@ mod pool;
 mod preload;
 mod replication;
 mod scheduler;
+mod source_queue;
 mod synchronization;
 mod trim;
 

@@ -1,7 +1,8 @@
 //! The placement policy: the cost of giving a pack's next replica to a tab.
 //!
 //! Readers and repairs stripe over all holders, so their speed depends on the sum of the holders'
-//! uplinks. The policy steers that sum to the same value for every pack.
+//! uplinks. The policy steers that sum to the same value for every pack. It avoids two
+//! slow holders, which would be left alone with the pack when the fast one departs.
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ const MAX_USEFUL_UPLINK_KBIT_S: u32 = 200_000;
 // Weights of the terms, each of which lies between 0 and about 1.
 const SHORTFALL_WEIGHT: f32 = 2.0;
 const EXCESS_WEIGHT: f32 = 1.0;
+const SECOND_SLOW_HOLDER_WEIGHT: f32 = 1.0;
 const FILL_WEIGHT: f32 = 0.4;
 const LOAD_WEIGHT: f32 = 0.3;
 const YOUTH_WEIGHT: f32 = 0.05;
@@ -99,7 +101,11 @@ impl UplinkProfile {
 
     /// Returns half of the mean uplink. A last replica on a slower tab takes long to copy.
     pub(super) fn get_slow_threshold_kbit_s(&self) -> u32 {
-        (self.target_sum / (2 * REPLICA_COUNT) as f32) as u32
+        self.get_mean_kbit_s() / 2
+    }
+
+    pub(super) fn get_mean_kbit_s(&self) -> u32 {
+        (self.target_sum / REPLICA_COUNT as f32) as u32
     }
 
     pub(super) fn compute_cost(&self, holders: &HolderSet, candidate: &Candidate) -> f32 {
@@ -110,7 +116,11 @@ impl UplinkProfile {
         let excess = sum + later_count as f32 * self.slow - self.target_sum;
         let uplink_cost = (SHORTFALL_WEIGHT * shortfall).max(EXCESS_WEIGHT * excess).max(0.0);
         let is_prefix_shared = holders.prefixes.contains(&Some(candidate.prefix));
+        let is_slow = |uplink_kbit_s| uplink_kbit_s < self.get_slow_threshold_kbit_s();
+        let is_second_slow =
+            holders.min_uplink_kbit_s.is_some_and(is_slow) && is_slow(candidate.uplink_kbit_s);
         uplink_cost / self.target_sum
+            + if is_second_slow { SECOND_SLOW_HOLDER_WEIGHT } else { 0.0 }
             + FILL_WEIGHT * candidate.fill_ratio
             + LOAD_WEIGHT * candidate.load_ratio
             + YOUTH_WEIGHT / (1.0 + candidate.age.div_duration_f32(YOUTH_HALF_AGE))
@@ -122,6 +132,7 @@ impl UplinkProfile {
 #[derive(Clone, Copy, Default)]
 pub(super) struct HolderSet {
     uplink_sum: f32,
+    min_uplink_kbit_s: Option<u32>,
     prefixes: [Option<u32>; REPLICA_COUNT - 1],
 }
 
@@ -129,6 +140,8 @@ impl HolderSet {
     pub(super) fn add(&mut self, uplink_kbit_s: u32, prefix: u32) {
         if let Some(slot) = self.prefixes.iter_mut().find(|slot| slot.is_none()) {
             *slot = Some(prefix);
+            self.min_uplink_kbit_s =
+                Some(uplink_kbit_s.min(self.min_uplink_kbit_s.unwrap_or(u32::MAX)));
             self.uplink_sum += get_useful_uplink(uplink_kbit_s);
         }
     }

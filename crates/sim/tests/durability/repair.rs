@@ -1,6 +1,7 @@
 //! Departures, returns and reconstruction.
 
 use blindcast_sim::{AccessLink, Control};
+use blindcast_tab::TabLimits;
 
 use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, get_link, seconds};
 
@@ -66,6 +67,22 @@ fn reconstructs_data_and_parity_packs_without_a_replica() {
     // A store accepts only bytes that hash to the pack ID.
     cluster.wait_for_three_replicas(seconds(10));
     assert_eq!(cluster.sum_statistic(|repair| repair.reconstructed_pack_count), 2);
+}
+
+#[test]
+fn copies_the_last_replicas_of_a_slow_tab_in_turn() {
+    // The tab needs about 4 s per pack. All of its packs at once would take 90 s each.
+    let mut cluster = Cluster::start_with_title(3, 3);
+    let fast_tabs = cluster.tabs[1..].to_vec();
+    let (quota_bytes, upload_bytes_per_s) = (LARGE_QUOTA_BYTES, Some(28_000));
+    let limits = TabLimits { quota_bytes, upload_bytes_per_s, ..TabLimits::default() };
+    cluster.world.call_tab(cluster.tabs[0], |tab, now| tab.set_limits(now, limits));
+    cluster.world.run_for(seconds(1));
+    cluster.close_tabs(&fast_tabs);
+    cluster.add_tabs(8, LARGE_QUOTA_BYTES);
+    let count_copied = |counts: &[usize]| counts.iter().filter(|count| **count > 1).count();
+    cluster.wait_until(seconds(65), |counts| count_copied(counts) >= 11);
+    cluster.wait_for_three_replicas(seconds(65));
 }
 
 #[test]

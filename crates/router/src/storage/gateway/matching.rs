@@ -9,6 +9,7 @@ use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
     RouterId, Timestamp,
     mesh::{Placement, PlacementMethod, PlacementOutcome, RouterRequest},
+    storage::REPLICA_COUNT,
 };
 
 use super::{Gateway, LocalTab};
@@ -137,8 +138,12 @@ impl Gateway {
         let mut best: Option<(f32, usize, PeerId)> = None;
         for (position, queued) in queue.iter().enumerate().take(WINDOW_LENGTH) {
             let pack = queued.placement.pack;
-            let allows_relay =
-                queued.placement.allows_any_tab && self.relay_order_count < MAX_RELAY_ORDER_COUNT;
+            // A relayed copy has the lowest priority at its source, so an urgent one waits for a slot.
+            let awaits_slot = queued.placement.is_urgent
+                && self.load.direct.open_tab_count as usize >= REPLICA_COUNT;
+            let allows_relay = queued.placement.allows_any_tab
+                && !awaits_slot
+                && self.relay_order_count < MAX_RELAY_ORDER_COUNT;
             let wait_bonus = WAIT_WEIGHT * (scope.now - queued.queued_at).as_secs_f32();
             for pool in self.pools.iter().take(1 + usize::from(allows_relay)) {
                 pool.sample(scope.random, pack.length, |peer| {

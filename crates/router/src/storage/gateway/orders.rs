@@ -7,11 +7,12 @@ use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     Priority, RouterId, Timestamp,
     mesh::{DirectoryUpdate, Placement, PlacementMethod, PlacementOutcome, RouterRequest},
+    signal::Source,
     storage::{CopyFailure, CopyOrder, GatewayMessage},
 };
 
 use super::{Gateway, QueuedPlacement, audit::Purpose};
-use crate::storage::{Scope, pack_table::PackState};
+use crate::storage::{Scope, pack_table::PackState, placement::UplinkProfile};
 
 /// A first attempt times out after this time plus its bytes at the minimum rate.
 const BASE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -82,7 +83,7 @@ impl Gateway {
         peer: PeerId,
         placement: &Placement,
     ) -> Option<Duration> {
-        let message = create_copy_message(scope, placement)?;
+        let message = create_copy_message(scope, &self.profile, placement)?;
         self.send_to_tab(scope, peer, message);
         // An upload has no counted holder, and so gets the lowest rate.
         let holders = scope.directory.list_counted(placement.pack.serial);
@@ -131,7 +132,7 @@ impl Gateway {
             }
             if !order.is_reconstruction
                 && !order.is_written
-                && let Some(message) = create_copy_message(scope, placement)
+                && let Some(message) = create_copy_message(scope, &self.profile, placement)
             {
                 scope.network.send_control(tab.link, message);
             }
@@ -310,12 +311,27 @@ pub(super) fn compute_timeout(
 }
 
 /// Returns `None` if the pack has no source, or if the placement is not a copy.
-fn create_copy_message(scope: &Scope, placement: &Placement) -> Option<GatewayMessage> {
+fn create_copy_message(
+    scope: &Scope,
+    profile: &UplinkProfile,
+    placement: &Placement,
+) -> Option<GatewayMessage> {
     let PlacementMethod::Copy { uploaders } = &placement.method else { return None };
     let (pack, is_upload) = (placement.pack, !uploaders.is_empty());
     let mut sources = scope.directory.get_sources(pack.serial);
+    demote_slow_sources(&mut sources, profile.get_mean_kbit_s());
     sources.extend(uploaders);
     let priority = if placement.is_urgent { Priority::Playback } else { Priority::Bulk };
     (!sources.is_empty())
         .then(|| GatewayMessage::Copy(Box::new(CopyOrder { pack, sources, priority, is_upload })))
+}
+
+/// If the fastest holder has at least `min_kbit_s`, makes fallbacks of those with under half of its
+/// uplink. Their uplinks are the scarce ones, which packs with no fast holder need.
+pub(super) fn demote_slow_sources(sources: &mut [Source], min_kbit_s: u32) {
+    let fastest = sources.iter().find(|source| source.is_direct && !source.is_fallback);
+    let fastest_kbit_s = fastest.map_or(0, |source| source.uplink_kbit_s);
+    for source in sources.iter_mut().filter(|_| fastest_kbit_s >= min_kbit_s) {
+        source.is_fallback |= source.uplink_kbit_s < fastest_kbit_s / 2;
+    }
 }

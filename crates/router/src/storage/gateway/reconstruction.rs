@@ -16,11 +16,14 @@ use blindcast_protocol::{
 };
 use rand::RngExt;
 
-use super::{Gateway, LocalTab, orders::compute_timeout};
+use super::{
+    Gateway, LocalTab,
+    orders::{compute_timeout, demote_slow_sources},
+};
 use crate::storage::{Scope, directory::create_source};
 
 /// Tabs per tab that downloads rows. After a mass closure, more would only starve ordinary repair.
-const TABS_PER_READER: usize = 40;
+const TABS_PER_READER: usize = 20;
 const MIN_READER_LIMIT: usize = 3;
 
 /// Rows per helper: as many as a tab fetches at once.
@@ -106,7 +109,8 @@ impl Gateway {
         let terms = self.plan_terms(scope, &stripe, pack.serial)?;
         self.tabs.get_mut(&destination)?.reconstruction = Some(pack.serial);
         let mut helpers = self.rank_helpers(scope);
-        helpers.truncate(terms.len().div_ceil(SHARE_LENGTH).min(MAX_SHARE_COUNT));
+        let max_share_count = MAX_SHARE_COUNT.min(self.get_reader_limit());
+        helpers.truncate(terms.len().div_ceil(SHARE_LENGTH).min(max_share_count));
         if helpers.len() < MIN_SHARE_COUNT || attempt_count >= MAX_SHARED_ATTEMPT_COUNT {
             helpers.clear();
         }
@@ -311,15 +315,9 @@ fn list_sources<'a>(scope: &Scope, rows: impl Iterator<Item = &'a PackRef>) -> V
         if scope.directory.list_holders(row).all(|holder| !holder.is_responsive) {
             return Vec::new();
         }
-        // Many rows run at once, so slow holders add little, and other packs need their uplinks.
+        // Many rows run at once, so slow holders add little.
         let mut sources = scope.directory.get_sources(row);
-        let min_uplink_kbit_s = sources
-            .iter()
-            .find(|source| source.is_direct)
-            .map_or(0, |fastest| fastest.uplink_kbit_s / 2);
-        sources
-            .iter_mut()
-            .for_each(|source| source.is_fallback |= source.uplink_kbit_s < min_uplink_kbit_s);
+        demote_slow_sources(&mut sources, 0);
         sources
     };
     rows.map(get_sources).collect()
