@@ -1,61 +1,91 @@
-//! Measures a viewer's downlink, and limits the bytes that a fetch has outstanding on it.
+//! Measures a viewer's downlink, and limits the bytes that a fetch has in flight on it.
 //!
-//! A dozen channels in slow start overflow a slow downlink's queue, and every channel that loses a
-//! packet then looks late and is duplicated, which fills the downlink further.
+//! A dozen channels in slow start overflow a slow downlink's queue. Every channel that loses a
+//! packet then looks late and is duplicated, which fills the downlink further
+//! (journal/downlink-limit.md).
 
-use std::{collections::VecDeque, time::Duration};
-
-use blindcast_protocol::Timestamp;
+use std::time::Duration;
 
 use super::rate_limit::RateLimit;
 
-/// Interval over which the total arrival rate is measured.
-const RATE_INTERVAL: Duration = Duration::from_millis(40);
-
 /// Queueing that is allowed at the downlink. It also lets the measured rate grow.
-const QUEUE_DURATION: Duration = Duration::from_millis(40);
+const QUEUE_DURATION: Duration = Duration::from_millis(35);
 
-/// Fetches before the limit applies. The first is in slow start, and shows too low a rate.
-const MIN_FETCH_COUNT: u32 = 2;
+/// Round trips and bytes after which a transfer's rate is no longer that of slow start.
+const MIN_SAMPLE_BYTES: u64 = 96 * 1024;
+const MIN_SAMPLE_RTT_COUNT: f64 = 4.5;
+
+/// Share of the sources' uplinks from which they may be the bottleneck.
+const SOURCE_LIMITED_RATIO: f64 = 0.7;
 
 /// The rate is multiplied by this after each fetch, which forgets a faster network.
 const RATE_DECAY: f64 = 0.98;
 
-/// One unit for each of a seek's channels.
-const MIN_OUTSTANDING_BYTES: f64 = 384.0 * 1024.0;
+/// What the data channels of one fetch have delivered since its first request.
+pub(super) struct Sample {
+    pub(super) byte_count: u64,
+    pub(super) elapsed: Duration,
+    pub(super) rtt: Duration,
+    /// The sum of the holders' expected rates. A cache's rate is unknown, since it may wait for a fill.
+    pub(super) source_bytes_per_s: u64,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Downlink {
-    /// Times and lengths of the slices in the latest interval.
-    arrivals: VecDeque<(Timestamp, usize)>,
-    /// The highest rate so far, or 0.
-    pub(super) bytes_per_s: f64,
-    fetch_count: u32,
+    /// The highest rate so far. Slices complete in bursts, so only the rate since a fetch's first
+    /// request is a lower bound.
+    bytes_per_s: f64,
+    /// Whether a fetch was slower than slow start and its sources explain.
+    is_bottleneck: bool,
     pub(super) bulk_limit: RateLimit,
 }
 
 impl Downlink {
-    pub(super) fn record_arrival(&mut self, now: Timestamp, byte_count: usize) {
-        self.arrivals.push_back((now, byte_count));
-        while self
-            .arrivals
-            .pop_front_if(|(arrived_at, _)| now - *arrived_at >= RATE_INTERVAL)
-            .is_some()
-        {}
-        let interval_bytes: usize = self.arrivals.iter().map(|(_, byte_count)| byte_count).sum();
-        self.bytes_per_s =
-            self.bytes_per_s.max(interval_bytes as f64 / RATE_INTERVAL.as_secs_f64());
+    pub(super) fn record_sample(&mut self, sample: Sample) {
+        let duration = sample.elapsed.saturating_sub(sample.rtt).max(sample.elapsed / 2);
+        let bytes_per_s = sample.byte_count as f64 / duration.as_secs_f64().max(1e-3);
+        self.bytes_per_s = self.bytes_per_s.max(bytes_per_s);
+        self.is_bottleneck |= sample.elapsed >= sample.rtt.mul_f64(MIN_SAMPLE_RTT_COUNT)
+            && sample.byte_count >= MIN_SAMPLE_BYTES
+            && self.bytes_per_s < SOURCE_LIMITED_RATIO * sample.source_bytes_per_s as f64;
     }
 
     pub(super) fn record_completion(&mut self) {
-        self.fetch_count = self.fetch_count.saturating_add(1);
         self.bytes_per_s *= RATE_DECAY;
     }
 
-    pub(super) fn get_outstanding_limit(&self, rtt: Duration) -> f64 {
-        if self.fetch_count < MIN_FETCH_COUNT {
-            return f64::INFINITY;
-        }
-        (self.bytes_per_s * (rtt + QUEUE_DURATION).as_secs_f64()).max(MIN_OUTSTANDING_BYTES)
+    /// Returns `None` until the downlink has limited a fetch.
+    pub(super) fn get_bytes_per_s(&self) -> Option<f64> {
+        self.is_bottleneck.then_some(self.bytes_per_s)
+    }
+
+    pub(super) fn get_flight_limit(&self, rtt: Duration) -> f64 {
+        let duration_s = (rtt + QUEUE_DURATION).as_secs_f64();
+        self.get_bytes_per_s().map_or(f64::INFINITY, |bytes_per_s| bytes_per_s * duration_s)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RTT: Duration = Duration::from_millis(40);
+
+    fn measure_limit(byte_count: u64, elapsed_ms: u64, source_bytes_per_s: u64) -> f64 {
+        let (mut downlink, elapsed) = (Downlink::default(), Duration::from_millis(elapsed_ms));
+        downlink.record_sample(Sample { byte_count, elapsed, rtt: RTT, source_bytes_per_s });
+        downlink.get_flight_limit(RTT)
+    }
+
+    #[test]
+    fn slow_transfer_from_fast_sources_limits_the_flight() {
+        assert_eq!(measure_limit(1_000_000, 540, 10_000_000).round(), 150_000.0);
+    }
+
+    #[test]
+    fn slow_sources_slow_start_and_short_transfers_set_no_limit() {
+        assert_eq!(measure_limit(1_000_000, 540, 2_200_000), f64::INFINITY);
+        assert_eq!(measure_limit(300_000, 120, 10_000_000), f64::INFINITY);
+        assert_eq!(measure_limit(30_000, 540, 10_000_000), f64::INFINITY);
     }
 }

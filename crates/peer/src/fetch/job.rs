@@ -11,7 +11,7 @@ use blindcast_protocol::{
 use super::{
     FetchEvent, FetchId, FetchReport, FetchSpec, PATH_INDEX_BIT_COUNT, SourceFault,
     create_request_id,
-    downlink::Downlink,
+    downlink::{Downlink, Sample},
     path::{Path, PathState},
     schedule::{Timing, Unit, add_starvation_requests, plan_requests},
 };
@@ -78,6 +78,7 @@ pub(super) struct Job {
     started_at: Timestamp,
     progress_at: Timestamp,
     starved_at: Timestamp,
+    first_direct_request_at: Option<Timestamp>,
     is_pathless: bool,
     pub(super) tick_at: Timestamp,
     report: FetchReport,
@@ -96,6 +97,7 @@ impl Job {
             started_at: now,
             progress_at: now,
             starved_at: now,
+            first_direct_request_at: None,
             is_pathless: false,
             tick_at: now,
             report: FetchReport::default(),
@@ -195,6 +197,20 @@ impl Job {
         if unit.missing_mask == 0 {
             state.queue.retain(|&index| index as usize != unit_index);
         }
+    }
+
+    pub(super) fn sample_downlink(&self, now: Timestamp) -> Option<Sample> {
+        let elapsed = now - self.first_direct_request_at.filter(|_| self.is_interactive)?;
+        let channels = self
+            .paths
+            .iter()
+            .filter(|state| !state.path.is_through_router && state.delivered_bytes > 0);
+        Some(Sample {
+            byte_count: self.report.direct_bytes,
+            elapsed,
+            rtt: channels.clone().map(|state| state.path.rtt).min()?,
+            source_bytes_per_s: channels.filter(|state| state.path.origin == ReadOrigin::Store).map(|state| state.path.bytes_per_s).sum(),
+        })
     }
 
     pub(super) fn handle_refusal(
@@ -361,6 +377,9 @@ impl Job {
             let is_hedge = self.paths[path_index].path.is_through_router
                 && self.paths.iter().any(|state| !state.is_failed && !state.path.is_through_router);
             let state = &mut self.paths[path_index];
+            if !state.path.is_through_router {
+                self.first_direct_request_at.get_or_insert(now);
+            }
             batch.iter().for_each(|&(_, unit_index)| state.record_request(now, unit_index));
             let read = Read {
                 request: create_request_id(self.id, path_index),

@@ -186,10 +186,10 @@ impl Fetcher {
                 if !path.is_through_router {
                     *self.link_bytes.entry(link).or_default() += slice.payload.len() as u64;
                 }
-                if job.is_interactive {
-                    self.downlink.record_arrival(now, slice.payload.len());
-                }
                 job.handle_slice(now, path_index, slice, outbox, &mut self.events);
+                if let Some(sample) = job.sample_downlink(now) {
+                    self.downlink.record_sample(sample);
+                }
             }
             TransferMessage::Refuse { reason, .. } => {
                 job.handle_refusal(now, path_index, reason, outbox, &mut self.events);

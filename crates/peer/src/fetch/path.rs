@@ -133,6 +133,13 @@ impl PathState {
             ((now - since).as_secs_f64() / (modeled - modeled_before).max(1e-6)).max(0.1);
     }
 
+    /// Returns the most bytes in flight at once while the path delivers `byte_count` bytes.
+    pub(super) fn estimate_flight(&self, byte_count: f64) -> f64 {
+        let gain = self.path.get_window_gain();
+        let window = self.period_window + self.period_bytes * gain;
+        byte_count.min(window.max((window + gain * byte_count) / (1.0 + gain)))
+    }
+
     /// Seconds from a request until `byte_count` bytes have arrived, with slow start from `window`.
     fn model_duration(&self, window: f64, byte_count: f64) -> f64 {
         let rtt = self.path.rtt.as_secs_f64().max(0.0005);

@@ -111,6 +111,8 @@ struct Planner<'a> {
     downlink: Option<&'a Downlink>,
     /// Requested from paths that are not silent.
     outstanding_bytes: f64,
+    /// The part of that which the senders' windows allow in flight at once.
+    flight_bytes: f64,
     requests: Vec<(usize, u32)>,
 }
 
@@ -127,6 +129,7 @@ pub(super) fn plan_requests(
         timing,
         downlink,
         outstanding_bytes: 0.0,
+        flight_bytes: 0.0,
         requests: Vec::new(),
     };
     let get_offset_s = |time: Timestamp| (time.0 as f64 - now.0 as f64) / 1e6;
@@ -151,6 +154,7 @@ pub(super) fn plan_requests(
             queue_length: state.queue.len(),
             can_request: state.path.expected_open_at.is_none(),
         };
+        let is_silent = now - state.progress_at >= SILENCE_GAIN_COUNT * timing.min_gain;
         for &unit_index in &state.queue {
             let unit = &units[unit_index as usize];
             let arrival_s = candidate.predict_arrival(unit);
@@ -158,13 +162,14 @@ pub(super) fn plan_requests(
             let choice =
                 Choice { arrival_s, reserved_s: candidate.reserved_s, candidate_index: None };
             let (best, copy_count) = outstanding[unit_index as usize].get_or_insert((choice, 0));
-            if now - state.progress_at < SILENCE_GAIN_COUNT * timing.min_gain {
-                *copy_count += 1;
-                planner.outstanding_bytes += unit.get_byte_count();
-            }
+            *copy_count += u8::from(!is_silent);
             if arrival_s < best.arrival_s {
                 *best = choice;
             }
+        }
+        if !is_silent {
+            planner.outstanding_bytes += candidate.planned_bytes;
+            planner.flight_bytes += state.estimate_flight(candidate.planned_bytes);
         }
         planner.candidates.push(candidate);
     }
@@ -230,16 +235,19 @@ impl Planner<'_> {
         // A later request would leave the sender idle. The second round trip covers model errors.
         let horizon = 2 * candidate.state.path.rtt
             + self.timing.tick_interval.min(Duration::from_millis(100));
+        let previous_flight_bytes = candidate.state.estimate_flight(candidate.planned_bytes);
         candidate.planned_bytes += unit.get_byte_count();
         candidate.can_request &= arrival_s <= horizon.as_secs_f64()
             || candidate.queue_length < MIN_QUEUE_LENGTH
             || candidate.is_owner(unit)
             || (is_only_path && candidate.planned_bytes < super::MAX_SINGLE_PATH_BYTES);
         candidate.can_request &= self.downlink.is_none_or(|downlink| {
-            self.outstanding_bytes < downlink.get_outstanding_limit(candidate.state.path.rtt)
+            self.flight_bytes < downlink.get_flight_limit(candidate.state.path.rtt)
         });
         if candidate.can_request {
             self.outstanding_bytes += unit.get_byte_count();
+            self.flight_bytes +=
+                candidate.state.estimate_flight(candidate.planned_bytes) - previous_flight_bytes;
             candidate.queue_length += 1;
             self.requests.push((candidate.path_index, unit_index));
         }
@@ -268,12 +276,8 @@ impl Planner<'_> {
         outstanding: Option<Choice>,
     ) -> Option<Choice> {
         // A duplicate queues at the downlink behind everything that is already requested.
-        let downlink_rate = self
-            .downlink
-            .filter(|_| outstanding.is_some())
-            .map_or(0.0, |downlink| downlink.bytes_per_s);
-        let min_arrival_s =
-            if downlink_rate > 0.0 { self.outstanding_bytes / downlink_rate } else { 0.0 };
+        let downlink_rate = outstanding.and(self.downlink).and_then(Downlink::get_bytes_per_s);
+        let min_arrival_s = downlink_rate.map_or(0.0, |rate| self.outstanding_bytes / rate);
         let create_choice = |index: usize, candidate: &Candidate| Choice {
             arrival_s: candidate
                 .predict_arrival(unit)
