@@ -25,12 +25,16 @@ use crate::{
     context::{LinkContext, Outage},
     handle::Shared,
     shaping::Shaper,
+    time_share::TimeShare,
     webrtc::Channels,
     websocket::WebSockets,
 };
 
 /// Frames sent between two polls of the sockets, which bounds the delay of received messages.
 const MAX_FRAMES_PER_STEP: usize = 256;
+
+/// Least time in one step for the turns of untrusted links.
+const MIN_TURNS_DURATION: Duration = Duration::from_millis(1);
 
 /// How long a shutdown waits for the closing handshakes.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -109,7 +113,11 @@ impl<N: Node> Driver<N> {
         let mut is_busy = self.network.receive(task);
         let deadline = match self.shutdown_deadline {
             None => self.run_node(handle_event),
-            deadline => deadline,
+            deadline => {
+                // The closing handshakes are read in turns too.
+                self.network.take_turns_without_node();
+                deadline
+            }
         };
         if is_stopping {
             self.network.close_all_links();
@@ -137,10 +145,8 @@ impl<N: Node> Driver<N> {
         if std::mem::replace(&mut context.outage, control.outage) != control.outage {
             websockets.wake_all();
         }
-        for (socket, remote_ip) in control.accepted_sockets.drain(..) {
-            let link = websockets.accept(context, socket);
-            known_links.insert(link);
-            context.inputs.push_back(Input::Accepted { link, remote_ip });
+        for socket in control.accepted_sockets.drain(..) {
+            known_links.insert(websockets.accept(context, socket));
         }
         control.is_stopping
     }
@@ -155,6 +161,7 @@ impl<N: Node> Driver<N> {
         let now = get_time();
         self.network.context.now = now;
         let mut has_handled_timeout = false;
+        let mut last_turn = None;
         loop {
             while let Some(output) = node.poll_output() {
                 self.network.apply_output(output);
@@ -163,12 +170,20 @@ impl<N: Node> Driver<N> {
                 handle_event(&mut node, now, event);
             } else if let Some(input) = self.network.pop_input() {
                 node.handle_input(now, input);
+            } else if let Some(link) = last_turn.take() {
+                let Network { websockets, context, .. } = &mut *self.network;
+                websockets.finish_turn(context, link, node.is_link_trusted(link));
+            } else if let Some(link) = self.network.take_turn() {
+                last_turn = Some(link);
             } else {
                 let deadline = node.poll_timeout();
                 if has_handled_timeout || deadline.is_none_or(|deadline| deadline > now) {
                     return deadline;
                 }
                 has_handled_timeout = true;
+                if self.network.websockets.is_overloaded() {
+                    node.handle_overload(now);
+                }
                 node.handle_timeout(now);
             }
         }
@@ -200,6 +215,8 @@ struct Network {
     channels: Channels,
     /// The links that the node has neither closed nor been told are closed.
     known_links: FxHashSet<LinkId>,
+    turns_share: TimeShare,
+    transmit_share: TimeShare,
 }
 
 impl Network {
@@ -221,16 +238,34 @@ impl Network {
             websockets: WebSockets::new(config.trusted_certificates_pem.as_deref())?,
             channels: Channels::new(&config),
             known_links: FxHashSet::default(),
+            turns_share: TimeShare::default(),
+            transmit_share: TimeShare::default(),
         })
     }
 
     /// Reads the sockets and handles the links' timers. Returns whether data is left unread.
     fn receive(&mut self, task: &mut Context<'_>) -> bool {
+        self.turns_share.start_step();
+        self.transmit_share.start_step();
         self.websockets.receive(task, &mut self.context);
         for ip in self.websockets.take_local_ips() {
             self.channels.add_local_ip(ip);
         }
         self.channels.receive(task, &mut self.context)
+    }
+
+    /// Serves the next untrusted link and returns it, unless the step's time for turns is over.
+    fn take_turn(&mut self) -> Option<LinkId> {
+        let now = self.websockets.has_waiting_link().then(std::time::Instant::now)?;
+        let has_time = self.turns_share.has_time(now, MIN_TURNS_DURATION);
+        has_time.then(|| self.websockets.take_turn(&mut self.context, now))?
+    }
+
+    fn take_turns_without_node(&mut self) {
+        self.context.inputs.clear();
+        while self.take_turn().is_some() {
+            self.context.inputs.clear();
+        }
     }
 
     fn pop_input(&mut self) -> Option<Input> {
@@ -301,6 +336,18 @@ impl Network {
 
     /// Writes frames to the sockets. Returns whether another step has work to do at once.
     fn transmit(&mut self, task: &mut Context<'_>) -> bool {
+        let mut has_frames = self.transmit_batch(task);
+        while has_frames
+            && self.websockets.is_router()
+            && self.transmit_share.has_time(std::time::Instant::now(), Duration::ZERO)
+        {
+            has_frames = self.transmit_batch(task);
+        }
+        has_frames || !self.context.inputs.is_empty() || self.websockets.has_waiting_link()
+    }
+
+    /// Returns whether more frames may be ready.
+    fn transmit_batch(&mut self, task: &mut Context<'_>) -> bool {
         let context = &mut self.context;
         while let Some((link, error)) = context.multiplexer.poll_failure() {
             tracing::debug!(link = link.0, %error, "closing a link");
@@ -327,7 +374,7 @@ impl Network {
         }
         let has_unblocked_link = self.websockets.flush(context);
         self.channels.flush(task, context);
-        frame_count == MAX_FRAMES_PER_STEP || has_unblocked_link || !context.inputs.is_empty()
+        frame_count == MAX_FRAMES_PER_STEP || has_unblocked_link
     }
 
     fn get_deadline(&self) -> Option<Timestamp> {

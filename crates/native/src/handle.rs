@@ -2,7 +2,7 @@
 
 use std::{
     net::IpAddr,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, LazyLock, Mutex, MutexGuard},
 };
 
 use axum::{extract::WebSocketUpgrade, response::Response};
@@ -14,13 +14,17 @@ use tokio::sync::watch;
 use crate::{
     context::Outage,
     get_time,
-    websocket::{BoxedSocket, upgrade_request},
+    websocket::{AcceptedSocket, upgrade_request},
 };
+
+/// On one core, moving socket I/O to other tasks would only add wake-ups.
+static HAS_SEVERAL_CORES: LazyLock<bool> =
+    LazyLock::new(|| std::thread::available_parallelism().is_ok_and(|count| count.get() > 1));
 
 /// What handles and the driver exchange, apart from the node.
 #[derive(Default)]
 pub(crate) struct Control {
-    pub(crate) accepted_sockets: Vec<(BoxedSocket, IpAddr)>,
+    pub(crate) accepted_sockets: Vec<AcceptedSocket>,
     pub(crate) outage: Outage,
     pub(crate) is_stopping: bool,
     pub(crate) traffic: Traffic,
@@ -117,9 +121,11 @@ impl<N: Send + 'static> Handle<N> {
     pub fn upgrade(&self, request: WebSocketUpgrade, remote_ip: IpAddr) -> Response {
         let shared = self.guard.0.clone();
         upgrade_request(request, move |socket| {
+            let runtime = HAS_SEVERAL_CORES.then(tokio::runtime::Handle::current);
+            let accepted = AcceptedSocket { socket, remote_ip: remote_ip.to_canonical(), runtime };
             shared.update_control(|control| {
                 if !control.is_stopping {
-                    control.accepted_sockets.push((socket, remote_ip.to_canonical()));
+                    control.accepted_sockets.push(accepted);
                 }
             });
         })

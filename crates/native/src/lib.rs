@@ -10,6 +10,7 @@ mod driver;
 mod handle;
 mod sctp;
 mod shaping;
+mod time_share;
 mod webrtc;
 mod websocket;
 

@@ -30,6 +30,16 @@ pub trait Node {
     fn poll_output(&mut self) -> Option<Output>;
     fn poll_event(&mut self) -> Option<Self::Event>;
     fn poll_timeout(&self) -> Option<Timestamp>;
+
+    /// Returns whether an accepted link is exempt, from now on, from the native driver's limits
+    /// on the time and the memory that one client may use.
+    fn is_link_trusted(&self, _link: LinkId) -> bool {
+        true
+    }
+
+    /// Precedes a timeout while the driver lags behind all untrusted links, so that a reply that
+    /// seems late may only be unread.
+    fn handle_overload(&mut self, _now: Timestamp) {}
 }
 
 #[derive(Debug)]

@@ -233,6 +233,11 @@ impl Part {
     }
 }
 
+/// Decoding a revision verifies its manifest.
+pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    postcard::from_bytes(bytes).map_err(|error| format!("malformed message: {error}"))
+}
+
 /// Joins the parts that arrive on one link.
 #[derive(Debug, Default)]
 pub struct PartAssembler {
@@ -248,9 +253,16 @@ impl PartAssembler {
         part: Part,
         max_length: usize,
     ) -> Option<Result<T, String>> {
-        let decode = |bytes: &[u8]| {
-            postcard::from_bytes(bytes).map_err(|error| format!("malformed message: {error}"))
-        };
+        Some(self.join_part(id, part, max_length)?.and_then(|bytes| decode_value(&bytes)))
+    }
+
+    /// Like [`Self::add_part`], but leaves [`decode_value`] to the caller.
+    pub fn join_part(
+        &mut self,
+        id: RequestId,
+        part: Part,
+        max_length: usize,
+    ) -> Option<Result<Vec<u8>, String>> {
         let mut bytes = if part.is_first {
             Vec::new()
         } else {
@@ -261,7 +273,7 @@ impl PartAssembler {
         }
         bytes.extend_from_slice(&part.bytes);
         if part.is_last {
-            return Some(decode(&bytes));
+            return Some(Ok(bytes));
         }
         self.partial = Some((id, bytes));
         None

@@ -3,7 +3,10 @@
 //! A peer (tab, archive node, viewer or uploader) keeps sessions with two routers: its gateway and
 //! a standby. Both deliver signaling and reads to it.
 
-use std::time::Duration;
+use std::{
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    time::Duration,
+};
 
 use blindcast_format::{ClusterId, PeerId, Signable, Signed};
 use serde::{Deserialize, Serialize};
@@ -24,6 +27,22 @@ impl PeerAddress {
     pub fn uses_router(&self, router: RouterId) -> bool {
         self.gateway == router || self.standby == Some(router)
     }
+}
+
+/// Returns the part of an address that one subscriber controls. Routers apply limits to it.
+pub fn get_client_network(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) if !address.is_loopback() => {
+            Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into()
+        }
+        address => address,
+    }
+}
+
+/// Returns whether `network` is the router's own machine, where a whole local cluster runs, and
+/// so has no limits of its own.
+pub fn is_local_network(network: IpAddr) -> bool {
+    network == Ipv4Addr::LOCALHOST || network == Ipv6Addr::LOCALHOST
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -56,13 +56,17 @@ impl LinkKind {
 pub struct Limits {
     /// Manifests and directory snapshots are the longest messages on a WebSocket.
     pub max_websocket_message_length: usize,
-    /// A slice of the maximum block count is the longest message between peers.
+    /// A slice of the maximum block count is the longest message from a peer: on a data channel,
+    /// or received on an untrusted link.
     pub max_channel_message_length: usize,
-    /// Incomplete received messages of all links. Beyond it, the link that has the most fails.
+    /// Incomplete received messages of all links. Beyond it, the link that has the most fails,
+    /// an untrusted one if there is any.
     pub max_reassembly_length: usize,
     /// Unsent pack bytes of one link, which a peer causes by requesting without receiving.
     /// The link's other unsent messages together may have the maximum length of one message.
     pub max_queued_payload_length: usize,
+    /// Unsent messages of all untrusted links. Beyond it, the link that has the most fails.
+    pub max_untrusted_queued_length: usize,
 }
 
 impl Default for Limits {
@@ -72,6 +76,7 @@ impl Default for Limits {
             max_channel_message_length: 3 * MIB,
             max_reassembly_length: 384 * MIB,
             max_queued_payload_length: 64 * MIB,
+            max_untrusted_queued_length: 384 * MIB,
         }
     }
 }
@@ -114,11 +119,22 @@ struct Link {
     is_scheduled: [bool; PRIORITY_COUNT],
     is_writable: bool,
     is_closing: bool,
+    /// `None` for a trusted link; otherwise its share of `Multiplexer::untrusted_queued_length`.
+    untrusted_queued_length: Option<usize>,
 }
 
 impl Link {
     fn get_reassembly_length(&self) -> usize {
         self.reassemblers.iter().map(Reassembler::get_allocated_length).sum()
+    }
+
+    /// Updates the link's share of `total` after its queues have changed.
+    fn recount_queues(&mut self, total: &mut usize) {
+        let Some(counted) = &mut self.untrusted_queued_length else { return };
+        let lengths =
+            self.fragmenters.iter().map(|f| f.get_queued_length(true) + f.get_queued_length(false));
+        *total -= std::mem::replace(counted, lengths.sum());
+        *total += *counted;
     }
 }
 
@@ -131,6 +147,9 @@ pub struct Multiplexer {
     schedules: [VecDeque<LinkId>; PRIORITY_COUNT],
     pacer: Option<Pacer>,
     reassembly_length: usize,
+    untrusted_queued_length: usize,
+    /// Stays set once a link has been untrusted.
+    has_untrusted_links: bool,
     closed_links: VecDeque<LinkId>,
     failures: VecDeque<(LinkId, LinkError)>,
     traffic: Traffic,
@@ -159,6 +178,7 @@ impl Multiplexer {
             is_scheduled: Default::default(),
             is_writable: false,
             is_closing: false,
+            untrusted_queued_length: None,
         };
         self.links.insert(link, Box::new(state));
     }
@@ -167,7 +187,17 @@ impl Multiplexer {
     pub fn remove_link(&mut self, link: LinkId) {
         if let Some(state) = self.links.remove(&link) {
             self.reassembly_length -= state.get_reassembly_length();
+            self.untrusted_queued_length -= state.untrusted_queued_length.unwrap_or(0);
         }
+    }
+
+    /// Links are trusted unless this says otherwise. See [`Limits`].
+    pub fn set_trusted(&mut self, link: LinkId, is_trusted: bool) {
+        let Some(state) = self.links.get_mut(&link) else { return };
+        self.untrusted_queued_length -= state.untrusted_queued_length.unwrap_or(0);
+        self.has_untrusted_links |= !is_trusted;
+        state.untrusted_queued_length = (!is_trusted).then_some(0);
+        state.recount_queues(&mut self.untrusted_queued_length);
     }
 
     /// Sends only the queued control messages of `link`, then yields [`Transmit::Close`].
@@ -186,7 +216,7 @@ impl Multiplexer {
         let Some(state) = self.links.get_mut(&link) else { return };
         if state.is_writable != is_writable {
             state.is_writable = is_writable;
-            schedule_link(&mut self.schedules, link, state);
+            schedule_link(&mut self.schedules, link, state, self.has_untrusted_links);
         }
     }
 
@@ -204,7 +234,8 @@ impl Multiplexer {
         };
         let is_data = get_payload_length(&message).is_some();
         state.fragmenters[priority as usize].push(message);
-        schedule_link(&mut self.schedules, link, state);
+        state.recount_queues(&mut self.untrusted_queued_length);
+        schedule_link(&mut self.schedules, link, state, self.has_untrusted_links);
         let length: usize = state.fragmenters.iter().map(|f| f.get_queued_length(is_data)).sum();
         let limit = match is_data {
             true => self.limits.max_queued_payload_length,
@@ -213,11 +244,18 @@ impl Multiplexer {
         if length > limit {
             self.fail_link(link, LinkError::QueueLimit { limit });
         }
+        let limit = self.limits.max_untrusted_queued_length;
+        while self.untrusted_queued_length > limit {
+            let largest = self.links.iter().max_by_key(|(_, state)| state.untrusted_queued_length);
+            let (&link, _) = largest.expect("untrusted_queued_length is a sum over the links");
+            self.fail_link(link, LinkError::QueueLimit { limit });
+        }
     }
 
     pub fn discard(&mut self, link: LinkId, request: RequestId) {
         if let Some(state) = self.links.get_mut(&link).filter(|state| !state.is_closing) {
             state.fragmenters.iter_mut().for_each(|fragmenter| fragmenter.discard(request));
+            state.recount_queues(&mut self.untrusted_queued_length);
         }
     }
 
@@ -228,7 +266,10 @@ impl Multiplexer {
         }
         let limit = self.limits.max_reassembly_length;
         while self.reassembly_length > limit {
-            let largest = self.links.iter().max_by_key(|(_, state)| state.get_reassembly_length());
+            let largest = self.links.iter().max_by_key(|(_, state)| {
+                let length = state.get_reassembly_length();
+                (length > 0 && state.untrusted_queued_length.is_some(), length)
+            });
             let (&link, _) = largest.expect("reassembly_length is a sum over the links");
             self.fail_link(link, LinkError::ReassemblyLimit { limit });
         }
@@ -280,10 +321,12 @@ impl Multiplexer {
         if let Some(pacer) = &mut self.pacer {
             pacer.charge(priority, state.kind.estimate_wire_length(frame.len()));
         }
-        if state.is_closing && fragmenter.is_empty() {
+        let is_finished = state.is_closing && fragmenter.is_empty();
+        state.recount_queues(&mut self.untrusted_queued_length);
+        if is_finished {
             self.finish_closing(link);
         } else {
-            schedule_link(&mut self.schedules, link, state);
+            schedule_link(&mut self.schedules, link, state, self.has_untrusted_links);
         }
         Some(frame)
     }
@@ -297,7 +340,10 @@ impl Multiplexer {
         let Some(state) = self.links.get_mut(&link).filter(|state| !state.is_closing) else {
             return Ok(());
         };
-        let limit = self.limits.get_max_message_length(state.kind);
+        let mut limit = self.limits.get_max_message_length(state.kind);
+        if state.untrusted_queued_length.is_some() {
+            limit = limit.min(self.limits.max_channel_message_length);
+        }
         let counters = match state.kind {
             LinkKind::WebSocket => &mut self.traffic.websocket_received,
             LinkKind::DataChannel => &mut self.traffic.channel_received,
@@ -337,11 +383,18 @@ fn schedule_link(
     schedules: &mut [VecDeque<LinkId>; PRIORITY_COUNT],
     link: LinkId,
     state: &mut Link,
+    has_untrusted_links: bool,
 ) {
+    // A router's heartbeat must not wait for a message to each of thousands of sessions.
+    let is_preferred = has_untrusted_links && state.untrusted_queued_length.is_none();
     for (index, schedule) in schedules.iter_mut().enumerate() {
         if state.is_writable && !state.is_scheduled[index] && !state.fragmenters[index].is_empty() {
             state.is_scheduled[index] = true;
-            schedule.push_back(link);
+            if is_preferred && index == Priority::Control as usize {
+                schedule.push_front(link);
+            } else {
+                schedule.push_back(link);
+            }
         }
     }
 }

@@ -220,3 +220,43 @@ fn link_that_never_drains_fails_at_the_queue_limit() {
         assert_eq!(sender.poll_transmit(START), None);
     }
 }
+
+#[test]
+fn untrusted_websocket_has_the_message_limit_of_a_peer() {
+    let mut sender = create_multiplexer(Limits::default());
+    sender.send(LINKS[0], Priority::Seek, create_data(1, 4 << 20));
+    let (_, frame) = poll_frame(&mut sender);
+    let mut receiver = Multiplexer::default();
+    LINKS.iter().for_each(|link| receiver.add_link(*link, LinkKind::WebSocket));
+    receiver.set_trusted(LINKS[1], false);
+    LINKS.iter().for_each(|link| receiver.receive_frame(*link, &frame, |_| panic!("delivered")));
+    assert_eq!(receiver.poll_failure().map(|(link, _)| link), Some(LINKS[1]));
+    assert!(receiver.poll_failure().is_none());
+}
+
+#[test]
+fn queues_of_untrusted_links_share_a_limit() {
+    let mut sender =
+        create_multiplexer(Limits { max_untrusted_queued_length: 1000, ..Limits::default() });
+    LINKS[1..].iter().for_each(|link| sender.set_trusted(*link, false));
+    for _ in 0..2 {
+        drain_frames(&mut sender, START);
+        sender.send(LINKS[0], Priority::Seek, create_data(1, 5000));
+        sender.send(LINKS[1], Priority::Seek, create_data(2, 700));
+        sender.send(LINKS[2], Priority::Seek, create_data(3, 200));
+        assert!(sender.poll_failure().is_none());
+    }
+    sender.send(LINKS[2], Priority::Seek, create_data(4, 200));
+    assert_eq!(sender.poll_failure().map(|(link, _)| link), Some(LINKS[1]));
+    assert!(sender.poll_failure().is_none());
+}
+
+#[test]
+fn control_messages_of_trusted_links_precede_those_of_untrusted_ones() {
+    let mut sender = create_multiplexer(Limits::default());
+    LINKS[..2].iter().for_each(|link| sender.set_trusted(*link, false));
+    LINKS.iter().for_each(|link| sender.send(*link, Priority::Control, create_ping()));
+    let links: Vec<_> =
+        drain_frames(&mut sender, START).into_iter().map(|(link, _)| link).collect();
+    assert_eq!(links, [LINKS[2], LINKS[0], LINKS[1]]);
+}

@@ -1,9 +1,13 @@
 //! The WebSocket links of a node.
 //!
-//! Each link has its own waker, so a step polls only the links that are ready.
+//! Each link has its own waker, so a step polls only the links that are ready. An accepted link
+//! is read only in its turns, until the node trusts it.
 
+mod accepted;
+mod offload;
 mod socket;
 mod stream;
+mod turns;
 
 use std::{
     io,
@@ -13,14 +17,14 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use accepted::AcceptedSocket;
 use blindcast_protocol::{Input, LinkId, Timestamp};
-use blindcast_transport::LinkKind;
 use futures_util::{future::BoxFuture, task::AtomicWaker};
 use rustc_hash::FxHashMap;
 pub use socket::bind_listener;
 pub(crate) use socket::{BoxedSocket, upgrade_request};
 
-use self::{socket::Dialer, stream::FrameStream};
+use self::{accepted::Client, socket::Dialer, stream::FrameStream, turns::Turns};
 use crate::{
     clock::find_earliest,
     context::{LinkContext, LinkTimers, Outage},
@@ -29,6 +33,11 @@ use crate::{
 
 /// How long a closing link may take to send its control messages and its close frame.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Frames read from a trusted link in one step, so that it cannot delay the others. A router reads
+/// fewer, because a frame of directory updates takes it a millisecond.
+const MAX_FRAMES_PER_READ: usize = 32;
+const MAX_FRAMES_PER_ROUTER_READ: usize = 4;
 
 #[derive(Default)]
 struct ReadyLinks {
@@ -61,6 +70,7 @@ enum State {
 
 struct Link {
     state: State,
+    client: Option<Client>,
     waker: Waker,
     armed_time: Option<Timestamp>,
     close_deadline: Option<Timestamp>,
@@ -74,6 +84,7 @@ pub(crate) struct WebSockets {
     ready: Arc<ReadyLinks>,
     unflushed_links: Vec<LinkId>,
     timers: LinkTimers,
+    turns: Turns,
     dialer: Dialer,
     next_accepted_link: LinkId,
     local_ips: Vec<IpAddr>,
@@ -86,6 +97,7 @@ impl WebSockets {
             ready: Arc::default(),
             unflushed_links: Vec::new(),
             timers: LinkTimers::default(),
+            turns: Turns::default(),
             dialer: Dialer::new(trusted_certificates_pem)?,
             next_accepted_link: LinkId::FIRST_ACCEPTED,
             local_ips: Vec::new(),
@@ -94,6 +106,11 @@ impl WebSockets {
 
     pub(crate) fn is_empty(&self) -> bool {
         self.links.is_empty()
+    }
+
+    /// Returns whether the node has accepted a link.
+    pub(crate) fn is_router(&self) -> bool {
+        self.next_accepted_link > LinkId::FIRST_ACCEPTED
     }
 
     pub(crate) fn contains(&self, link: LinkId) -> bool {
@@ -114,22 +131,16 @@ impl WebSockets {
         self.insert(
             link,
             State::Connecting(Box::pin(self.dialer.clone().connect(url, shaped_rtt))),
+            None,
         );
     }
 
-    pub(crate) fn accept(&mut self, context: &mut LinkContext, socket: BoxedSocket) -> LinkId {
-        let link = self.next_accepted_link;
-        self.next_accepted_link.0 += 1;
-        context.multiplexer.add_link(link, LinkKind::WebSocket);
-        self.insert(link, State::Open(FrameStream::new(socket, context.shaper.as_ref())));
-        link
-    }
-
-    fn insert(&mut self, link: LinkId, state: State) {
+    fn insert(&mut self, link: LinkId, state: State, client: Option<Client>) {
         let waker = Waker::from(Arc::new(LinkWaker { link, ready: self.ready.clone() }));
         waker.wake_by_ref();
         let entry = Link {
             state,
+            client,
             waker,
             armed_time: None,
             close_deadline: None,
@@ -148,6 +159,7 @@ impl WebSockets {
         let Some(entry) = self.links.get_mut(&link) else { return };
         let timeout =
             if matches!(entry.state, State::Open(_)) { CLOSE_TIMEOUT } else { Duration::ZERO };
+        entry.client.iter_mut().for_each(Client::discard_inputs);
         entry.close_deadline.get_or_insert(context.now + timeout);
         self.timers.arm(link, &mut entry.armed_time, entry.close_deadline);
     }
@@ -188,15 +200,33 @@ impl WebSockets {
                 ready_links.push(link);
             }
         }
+        let frame_count =
+            if self.is_router() { MAX_FRAMES_PER_ROUTER_READ } else { MAX_FRAMES_PER_READ };
         for link in ready_links {
-            match self.read_link(context, link) {
-                Ok(()) => drop(self.write_link(context, link)),
-                Err(error) => {
-                    self.remove(link);
-                    context.report_closed(link, error);
-                }
+            if let Some(client) = self.links.get_mut(&link).and_then(|entry| entry.client.as_mut())
+            {
+                client.request_turn(&mut self.turns, link);
+                self.write_link(context, link);
+            } else if self.poll_link(context, link, frame_count) {
+                self.links[&link].waker.wake_by_ref();
             }
         }
+    }
+
+    /// Reads and writes. Returns whether the link is open and may have more frames to read.
+    fn poll_link(
+        &mut self,
+        context: &mut LinkContext,
+        link: LinkId,
+        max_frame_count: usize,
+    ) -> bool {
+        let result = self.read_link(context, link, max_frame_count);
+        self.write_link(context, link);
+        result.unwrap_or_else(|error| {
+            self.remove(link);
+            context.report_closed(link, error);
+            false
+        })
     }
 
     /// Writes the frames of this step. Returns whether that made room on a link that was full.
@@ -208,14 +238,19 @@ impl WebSockets {
         has_unblocked_link
     }
 
-    fn read_link(&mut self, context: &mut LinkContext, link: LinkId) -> io::Result<()> {
-        let Some(entry) = self.links.get_mut(&link) else { return Ok(()) };
+    fn read_link(
+        &mut self,
+        context: &mut LinkContext,
+        link: LinkId,
+        max_frame_count: usize,
+    ) -> io::Result<bool> {
+        let Some(entry) = self.links.get_mut(&link) else { return Ok(false) };
         let Outage { is_inbound_blocked, is_outbound_blocked } = context.outage;
         if !is_outbound_blocked && entry.close_deadline.is_some_and(|time| time <= context.now) {
             return Err(io::ErrorKind::TimedOut.into());
         }
         if is_inbound_blocked {
-            return Ok(());
+            return Ok(false);
         }
         let mut task = Context::from_waker(&entry.waker);
         if let State::Connecting(connection) = &mut entry.state
@@ -228,8 +263,8 @@ impl WebSockets {
             context.inputs.push_back(Input::Opened { link });
         }
         match &mut entry.state {
-            State::Open(stream) => stream.read_frames(&mut task, context, link),
-            State::Connecting(_) => Ok(()),
+            State::Open(stream) => stream.read_frames(&mut task, context, link, max_frame_count),
+            State::Connecting(_) => Ok(false),
         }
     }
 

@@ -10,7 +10,7 @@ use blindcast_protocol::{LinkId, Timestamp};
 use blindcast_transport::MAX_FRAME_LENGTH;
 use bytes::Bytes;
 
-use super::BoxedSocket;
+use super::{BoxedSocket, offload::offload_socket};
 use crate::{
     clock::find_earliest,
     context::{LinkContext, Outage},
@@ -19,9 +19,6 @@ use crate::{
 
 /// Bytes gathered for one write system call.
 const MAX_UNFLUSHED_LENGTH: usize = 4 * MAX_FRAME_LENGTH;
-
-/// Frames read in one turn, so that one connection cannot delay the others.
-const MAX_FRAMES_PER_READ: usize = 32;
 
 pub(super) struct FrameStream {
     socket: BoxedSocket,
@@ -53,6 +50,15 @@ impl FrameStream {
                 .map(|_| create_flow(Direction::Downlink)),
             end_reason: None,
         }
+    }
+
+    /// Returns false if a write is in progress.
+    pub(super) fn try_offload(&mut self, runtime: &tokio::runtime::Handle) -> bool {
+        if self.is_blocked {
+            return false;
+        }
+        offload_socket(&mut self.socket, runtime);
+        true
     }
 
     pub(super) fn has_room(&self, context: &LinkContext) -> bool {
@@ -103,21 +109,22 @@ impl FrameStream {
         if is_last { self.socket.as_mut().poll_close(task) } else { Poll::Ready(Ok(())) }
     }
 
-    /// Passes received frames to the multiplexer. An error means that the connection has ended.
+    /// Passes up to `max_count` received frames to the multiplexer, and returns whether more may
+    /// be ready. An error means that the connection has ended.
     pub(super) fn read_frames(
         &mut self,
         task: &mut Context<'_>,
         context: &mut LinkContext,
         link: LinkId,
-    ) -> io::Result<()> {
+        max_count: usize,
+    ) -> io::Result<bool> {
         while let Some(frame) = pop_due_frame(&mut self.downlink, context) {
             context.receive_frame(link, &frame);
         }
         let mut frame_count = 0;
         while self.end_reason.is_none() && has_flow_room(&self.downlink, context) {
-            if frame_count == MAX_FRAMES_PER_READ {
-                task.waker().wake_by_ref();
-                break;
+            if frame_count == max_count {
+                return Ok(true);
             }
             frame_count += 1;
             let Poll::Ready(item) = self.socket.as_mut().poll_next(task) else { break };
@@ -132,7 +139,7 @@ impl FrameStream {
             }
         }
         let is_drained = self.downlink.as_ref().is_none_or(|flow| flow.is_empty());
-        self.end_reason.take_if(|_| is_drained).map_or(Ok(()), Err)
+        self.end_reason.take_if(|_| is_drained).map_or(Ok(false), Err)
     }
 
     pub(super) fn get_deadline(&self, outage: Outage) -> Option<Timestamp> {
