@@ -52,6 +52,8 @@ pub trait CatalogView: Send + Sync {
     fn list_revision_roots(&self) -> Vec<MerkleRoot>;
     /// Takes about a microsecond for a cached revision, and milliseconds for another.
     fn get_revision(&self, root: MerkleRoot) -> Option<Arc<Revision>>;
+    /// Returns whether the revision exists and is not cached.
+    fn needs_loading(&self, root: MerkleRoot) -> bool;
     fn get_pack(&self, serial: PackSerial) -> PackStatus;
     /// Returns up to `limit` live packs from `start` on, in serial order.
     fn list_packs(&self, start: PackSerial, limit: usize) -> Vec<LivePack>;
@@ -112,6 +114,10 @@ pub trait TableSource: Send + Sync {
     ) -> StorageResult<Option<Arc<Revision>>> {
         tables.get::<Revisions>(&number)
     }
+
+    fn is_revision_cached(&self, _number: RevisionNumber) -> bool {
+        true
+    }
 }
 
 impl<S: TableSource> CatalogView for S {
@@ -170,6 +176,11 @@ impl<S: TableSource> CatalogView for S {
             Some(number) => self.load_revision(tables, number),
             None => Ok(None),
         })?
+    }
+
+    fn needs_loading(&self, root: MerkleRoot) -> bool {
+        let number = self.read(|tables| tables.get::<RevisionNumbers>(&root)).flatten();
+        number.is_some_and(|number| !self.is_revision_cached(number))
     }
 
     fn get_pack(&self, serial: PackSerial) -> PackStatus {

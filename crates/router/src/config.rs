@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use blindcast_protocol::RouterId;
 
+/// Sizes the cache and the relay limits if no uplink is configured: 1 Gbit/s.
+const DEFAULT_UPLINK_BYTES_PER_S: u64 = 125_000_000;
+
 #[derive(Clone)]
 pub struct RouterConfig {
     pub id: RouterId,
@@ -19,6 +22,8 @@ pub struct RouterConfig {
     pub max_session_count: usize,
     /// Sustained rate of messages from one client; tabs may send more. Block data is not counted.
     pub max_requests_per_s: u32,
+    /// Whether the sessions of one client network also share rate limits.
+    pub has_address_limits: bool,
 }
 
 impl RouterConfig {
@@ -31,7 +36,12 @@ impl RouterConfig {
             router_timeout: Duration::from_millis(400),
             max_session_count: 100_000,
             max_requests_per_s: 2000,
+            has_address_limits: true,
         }
+    }
+
+    pub(crate) fn get_uplink_bytes_per_s(&self) -> u64 {
+        self.uplink_bytes_per_s.unwrap_or(DEFAULT_UPLINK_BYTES_PER_S).max(1)
     }
 
     /// Returns a seed that is distinct for each `purpose` and router, and secret.

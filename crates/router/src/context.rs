@@ -7,11 +7,13 @@ use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{Timestamp, signal::Source};
 
 use crate::{
+    Job,
+    job::Completion,
     network::Network,
     storage::{ConfirmationId, Environment, Storage},
 };
 
-/// A request to the catalog's replication layer, answered by `Router::handle_catalog_result`.
+/// A request to the host. `Router::handle_catalog_result` answers those that have a token.
 #[derive(Debug)]
 pub enum RouterEvent {
     Propose {
@@ -22,6 +24,8 @@ pub enum RouterEvent {
     ReadBarrier {
         token: CatalogToken,
     },
+    /// Run the job, on any thread, and pass its result to `Router::handle_job_result`.
+    RunJob(Job),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -63,6 +67,13 @@ impl Context<'_> {
         let token = self.allocate_token();
         self.catalog_requests.events.push_back(RouterEvent::ReadBarrier { token });
         token
+    }
+
+    pub(crate) fn start_job(
+        &mut self,
+        work: impl FnOnce(&dyn CatalogView) -> Completion + Send + 'static,
+    ) {
+        self.catalog_requests.events.push_back(RouterEvent::RunJob(Job::new(work)));
     }
 
     /// Has the gateway of `peer` challenge it. A false report has no effect on the tab.

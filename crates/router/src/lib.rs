@@ -5,19 +5,24 @@
 //! - `delivery` serves viewers: signaling, locating chunks, relay and hot content.
 //! - `owner` serves uploads and other requests of owners.
 
+mod allowance;
 mod config;
 mod context;
 mod deadlines;
+mod deferral;
 mod delivery;
+mod job;
 mod network;
 mod owner;
 mod router;
 mod statistics;
 mod storage;
 
+pub use allowance::Allowance;
 pub use config::{RouterConfig, derive_archive_token};
 pub use context::{CatalogToken, RouterEvent};
 pub use delivery::{DeliveryStatistics, HotTitle, SEEK_LATENCY_BOUNDS_MS};
+pub use job::{Job, JobResult};
 pub use router::Router;
 pub use statistics::{
     CapacityStatistics, HealthStatistics, NetworkStatistics, RepairStatistics, RouterStatistics,

@@ -3,14 +3,17 @@
 use std::{sync::Arc, time::Duration};
 
 use blindcast_catalog::{CatalogView, Change, Outcome, Rejection};
+use blindcast_format::MerkleRoot;
 use blindcast_protocol::{
     Input, LinkId, Message, Node, Output, Timestamp, mesh::MeshMessage, storage::StorageMessage,
 };
 
 use crate::{
-    CatalogToken, RouterConfig, RouterEvent, RouterStatistics,
+    CatalogToken, JobResult, RouterConfig, RouterEvent, RouterStatistics,
     context::{CatalogRequests, Component, Context},
+    deferral::Deferral,
     delivery::Delivery,
+    job::Completion,
     network::{Network, NetworkEvent, Sender},
     owner::Owner,
     storage::{Environment, Storage},
@@ -22,6 +25,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// See [`Node`] for the polling order.
 pub struct Router {
     shared: Shared,
+    deferral: Deferral,
     delivery: Delivery,
     owner: Owner,
     next_tick: Timestamp,
@@ -63,6 +67,7 @@ impl Router {
         let storage = Storage::new(&config, &*catalog, now);
         Self {
             shared: Shared { network, storage, catalog, catalog_requests: Default::default() },
+            deferral: Deferral::default(),
             delivery: Delivery::new(&config),
             owner: Owner::default(),
             next_tick: now,
@@ -80,6 +85,23 @@ impl Router {
         match token.component {
             Component::Delivery => self.delivery.handle_catalog_result(context, token, result),
             Component::Owner => self.owner.handle_catalog_result(context, token, result),
+        }
+        self.process_pending(now);
+    }
+
+    pub fn handle_job_result(&mut self, now: Timestamp, JobResult(completion): JobResult) {
+        match completion {
+            Completion::RevisionLoaded(root) => {
+                for (link, message) in self.deferral.release(root) {
+                    if let Some(sender) = self.shared.network.get_sender(link) {
+                        self.deliver(now, link, sender, message, Some(root));
+                    }
+                }
+            }
+            Completion::Owner(result) => {
+                let context = &mut self.shared.create_context(now, Component::Owner);
+                self.owner.handle_job_result(context, result);
+            }
         }
         self.process_pending(now);
     }
@@ -138,10 +160,24 @@ impl Router {
                 self.owner.handle_message(context, link, message);
             }
             (message @ (Message::Transfer(_) | Message::Signal(_) | Message::Locate(_)), _) => {
-                let context = &mut self.shared.create_context(now, Component::Delivery);
-                self.delivery.handle_message(context, link, sender, message);
+                self.deliver(now, link, sender, message, None);
             }
             _ => self.shared.network.refuse_link(link, "unexpected message type on this link"),
+        }
+    }
+
+    /// Passes `message` to `delivery`, unless it waits for a revision other than `loaded`.
+    fn deliver(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        sender: Sender,
+        message: Message,
+        loaded: Option<MerkleRoot>,
+    ) {
+        let context = &mut self.shared.create_context(now, Component::Delivery);
+        if let Some(message) = self.deferral.admit(context, link, message, loaded) {
+            self.delivery.handle_message(context, link, sender, message);
         }
     }
 
@@ -211,5 +247,13 @@ impl Node for Router {
             .into_iter()
             .flatten()
             .min()
+    }
+
+    fn handle_overload(&mut self, now: Timestamp) {
+        self.shared.network.record_overload(now);
+    }
+
+    fn is_link_trusted(&self, link: LinkId) -> bool {
+        matches!(self.shared.network.get_sender(link), Some(Sender::Router(_)))
     }
 }

@@ -49,7 +49,9 @@ pub struct TlsConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     pub max_connection_count: usize,
-    /// Connections from one IPv4 address or IPv6 /64 network. Loopback is exempt.
+    /// Whether the clients of one IPv4 address or IPv6 /64 network share limits on connections,
+    /// requests and relayed bytes. 127.0.0.1 and ::1 are exempt.
+    pub has_address_limits: bool,
     pub max_connection_count_per_address: usize,
     /// Memory for decoded revisions.
     pub revision_cache_mib: u64,
@@ -59,6 +61,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             max_connection_count: 50_000,
+            has_address_limits: true,
             max_connection_count_per_address: 4096,
             revision_cache_mib: 256,
         }

@@ -6,6 +6,7 @@
 mod bootstrap;
 mod commands;
 mod config;
+mod core_thread;
 mod http;
 mod monitor;
 mod operator;

@@ -1,32 +1,32 @@
 //! The life cycle of a router: recovery, joining, serving and draining.
 
 use std::{
-    sync::{Arc, OnceLock, Weak},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use anyhow::{Context, anyhow, bail};
 use blindcast_catalog::{CatalogView, Rejection};
-use blindcast_native::{Driver, DriverConfig, Handle, bind_listener, get_time, serve_stun};
-use blindcast_router::{Router, RouterEvent};
+use blindcast_native::{DriverConfig, Handle, bind_listener, serve_stun};
+use blindcast_router::Router;
 use tokio::{
     net::UdpSocket,
     runtime::Runtime,
-    sync::mpsc,
-    task::{JoinSet, spawn_blocking},
+    task::JoinSet,
     time::{Instant, sleep, timeout},
 };
 
 use crate::{
     RouterConfig, RouterStatus,
     config::read_file,
+    core_thread::CoreThread,
     http::{self, ConnectionLimiter},
     monitor::Monitor,
     raft::{Replica, recovery::PHASE_TIMEOUT},
     store::{DiskState, Store, run_blocking},
 };
 
-/// The router core runs on one thread at a time; the others do TLS, framing and replication.
+/// Workers do socket I/O, TLS and replication. The router core has a thread of its own.
 const MAX_WORKER_THREAD_COUNT: usize = 4;
 /// Time for which a restarted router tries to catch up before it serves the catalog that it has.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -90,23 +90,7 @@ pub async fn start_router_with(
     tasks.spawn(http::serve(server.clone(), listener)?);
     tasks.spawn(server.clone().run(stun_socket));
     tasks.spawn(server.clone().serve_peers(driver_config));
-    start_worker_waker(Arc::downgrade(&server))?;
     Ok(RouterHandle { server, tasks })
-}
-
-/// Wakes an idle worker periodically, until the router is dropped.
-///
-/// Tokio polls sockets and timers on one worker at a time. If that worker goes on to a long step
-/// of the router core, the others stay asleep, and Raft's heartbeats would stop with the core.
-fn start_worker_waker(server: Weak<Server>) -> std::io::Result<()> {
-    let runtime = tokio::runtime::Handle::current();
-    let wake_workers = move || {
-        while server.strong_count() > 0 {
-            runtime.spawn(async {});
-            std::thread::sleep(POLL_INTERVAL);
-        }
-    };
-    std::thread::Builder::new().name("worker-waker".to_owned()).spawn(wake_workers).map(drop)
 }
 
 impl RouterHandle {
@@ -208,58 +192,11 @@ impl Server {
         }
     }
 
-    /// Runs the router core, and answers its catalog requests.
     async fn serve_peers(self: Arc<Self>, driver_config: DriverConfig) -> anyhow::Result<()> {
         self.wait_for_catalog().await?;
-        let server = self.clone();
-        let (driver, core) = run_blocking(move || server.create_core(driver_config)).await?;
-        let (sender, mut events) = mpsc::unbounded_channel();
-        let mut tasks = JoinSet::new();
-        let driver_task = tasks.spawn(driver.run(move |_, _, event| drop(sender.send(event)))).id();
-        self.core.get_or_init(|| core.clone());
+        let thread = CoreThread::start(self.replica.clone(), driver_config).await?;
+        self.core.get_or_init(|| thread.get_handle().clone());
         tracing::info!(elapsed_ms = self.started.elapsed().as_millis() as u64, "serving");
-        loop {
-            tokio::select! {
-                Some(event) = events.recv() => {
-                    tasks.spawn(answer_event(self.replica.clone(), core.clone(), event));
-                }
-                Some(result) = tasks.join_next_with_id() => {
-                    if result.context("the router core failed")?.0 == driver_task {
-                        bail!("the router core stopped");
-                    }
-                }
-            }
-        }
+        thread.answer_events().await
     }
-
-    /// Loads the catalog into a new core. The listener lock delays later changes until then.
-    fn create_core(
-        &self,
-        driver: DriverConfig,
-    ) -> anyhow::Result<(Driver<Router>, Handle<Router>)> {
-        let Replica { config, store, listener, .. } = &*self.replica;
-        let secret = *config.cluster_secret.as_bytes();
-        let mut core_config =
-            blindcast_router::RouterConfig::new(config.id, secret, rand::random());
-        core_config.uplink_bytes_per_s = config.uplink_mbit_s.map(|rate| (rate * 1e6 / 8.0) as u64);
-        let mut listener = listener.lock().expect("no listener panicked");
-        let router = Router::new(core_config, store.catalog.clone(), get_time());
-        let (driver, core) = Driver::new(router, driver)?;
-        let listener_core = core.clone();
-        *listener = Some(Box::new(move |changes| {
-            listener_core.call(|router, now| router.handle_catalog_changes(now, &changes));
-        }));
-        Ok((driver, core))
-    }
-}
-
-async fn answer_event(replica: Arc<Replica>, core: Handle<Router>, event: RouterEvent) {
-    let (token, result) = match event {
-        RouterEvent::Propose { token, command } => (token, replica.propose(command).await),
-        RouterEvent::ReadBarrier { token } => (token, replica.wait_for_barrier().await),
-    };
-    // Waiting for the core's lock must not occupy a worker.
-    spawn_blocking(move || {
-        core.call(|router, now| router.handle_catalog_result(now, token, result))
-    });
 }

@@ -60,7 +60,7 @@ pub(crate) fn create_router_config(
         public_url: Some(router_urls[router].clone()),
         router_urls,
         // All peers of one machine have one address.
-        limits: Limits { max_connection_count_per_address: usize::MAX, ..Limits::default() },
+        limits: Limits { has_address_limits: false, ..Limits::default() },
         uplink_mbit_s: Some(config.scenario.routers.uplink_mbit_s),
         ..RouterConfig::new(
             RouterId(router as u16),

@@ -22,9 +22,6 @@ use self::{
 };
 use crate::{CatalogToken, RouterConfig, context::Context, network::Sender};
 
-/// Sizes the cache and the relay limits if no uplink is configured: 1 Gbit/s.
-const DEFAULT_UPLINK_BYTES_PER_S: u64 = 125_000_000;
-
 /// Period at which expired heat, lanes and announcements are removed.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -68,8 +65,7 @@ pub(crate) struct Delivery {
 
 impl Delivery {
     pub(crate) fn new(config: &RouterConfig) -> Self {
-        let uplink_bytes_per_s =
-            config.uplink_bytes_per_s.unwrap_or(DEFAULT_UPLINK_BYTES_PER_S).max(1);
+        let uplink_bytes_per_s = config.get_uplink_bytes_per_s();
         Self {
             access: Access::default(),
             announcements: Announcements::default(),

@@ -17,7 +17,7 @@ use blindcast_protocol::{
 use rustc_hash::FxHashMap;
 
 use super::{access::Access, budget::EgressBudget};
-use crate::context::Context;
+use crate::{Allowance, context::Context};
 
 /// Carries this router's own reads of its tabs to its proxy, where they merge with other routers'.
 const LOOPBACK: LinkId = LinkId(0);
@@ -51,26 +51,6 @@ const SEEK_BYTES_PER_S: f64 = 2e6;
 /// All relayed bytes per session. Reads beyond that are refused as `Busy`.
 const RELAY_BURST_BYTES: f64 = 32e6;
 const RELAY_UPLINK_SHARE: f64 = 0.5;
-
-/// A token bucket, stored as the time at which it is full again.
-#[derive(Clone, Copy, Default)]
-struct Allowance(Timestamp);
-
-impl Allowance {
-    fn try_spend(
-        &mut self,
-        now: Timestamp,
-        byte_count: f64,
-        bytes_per_s: f64,
-        burst_bytes: f64,
-    ) -> bool {
-        let is_allowed = (self.0 - now).as_secs_f64() * bytes_per_s < burst_bytes;
-        if is_allowed {
-            self.0 = self.0.max(now) + Duration::from_secs_f64(byte_count / bytes_per_s);
-        }
-        is_allowed
-    }
-}
 
 #[derive(Default)]
 struct SessionAllowances {
@@ -172,7 +152,7 @@ impl Relay {
     /// Checks the right to read and the limits, and lowers the priority of an excessive read.
     fn admit_read(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         access: &Access,
         link: LinkId,
         read: &mut Read,
@@ -180,17 +160,18 @@ impl Relay {
         if !read.is_valid() || read.origin == ReadOrigin::Store {
             return Err(RefusalReason::Denied);
         }
-        let Some(session) = context.network.get_session(link) else {
+        let Some(role) = context.network.get_session(link).map(|session| session.role) else {
             // A read passes through at most two routers, so it cannot loop.
             let is_local = matches!(read.origin, ReadOrigin::Relay(peer) if context.network.get_peer_link(peer.id).is_some());
             return if is_local { Ok(()) } else { Err(RefusalReason::Missing) };
         };
-        if session.role != Role::Tab && !access.has_valid_ticket(context, link) {
+        if role != Role::Tab && !access.has_valid_ticket(context, link) {
             return Err(RefusalReason::Denied);
         }
         let allowances = self.allowances.entry(link).or_default();
         let byte_count = f64::from(read.get_block_count() * BLOCK_LENGTH);
         let relay_bytes_per_s = RELAY_UPLINK_SHARE * self.uplink_bytes_per_s as f64;
+        let is_contended = 2 * self.proxy.get_fill_count() >= MAX_FILL_COUNT;
         if self.proxy.get_fill_count() >= MAX_FILL_COUNT
             || !allowances.total.try_spend(
                 context.now,
@@ -198,16 +179,17 @@ impl Relay {
                 relay_bytes_per_s,
                 RELAY_BURST_BYTES,
             )
+            || !context.network.admit_relay(context.now, link, byte_count, is_contended)
         {
             return Err(RefusalReason::Busy);
         }
         if read.priority <= Priority::Seek
-            && !allowances.seek.try_spend(
+            && !(allowances.seek.try_spend(
                 context.now,
                 byte_count,
                 SEEK_BYTES_PER_S,
                 SEEK_BURST_BYTES,
-            )
+            ) && context.network.admit_seek(context.now, link, byte_count))
         {
             read.priority = Priority::Playback;
         }
@@ -215,7 +197,7 @@ impl Relay {
         // uplink equally with each cache here.
         read.priority = read.priority.max(Priority::Seek);
         // A tab that reads one holder is repairing, which must not delay viewers.
-        if session.role == Role::Tab && read.origin != ReadOrigin::Upstream {
+        if role == Role::Tab && read.origin != ReadOrigin::Upstream {
             read.priority = Priority::Bulk;
         }
         Ok(())

@@ -30,6 +30,9 @@ impl Delivery {
             return;
         }
         let next_hop = match sender {
+            Sender::Peer(_) if !context.network.admit_signal(context.now, link, signal.to.id) => {
+                None
+            }
             Sender::Peer(peer) => {
                 signal.from.id = peer;
                 context.network.find_route(&signal.to)

@@ -22,14 +22,13 @@ const STALL_RECOVERY_DURATION: Duration = Duration::from_secs(1);
 /// Duration of a partial partition after which the router with the higher ID sheds its peers.
 const PARTIAL_PARTITION_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Added to the router timeout for each full thousand of sessions, and again for each router that
-/// died recently. A busy router's heartbeats are late, and the failover of its peers would make the
+/// Added to the router timeout for each full thousand of sessions, and again for each recent death
+/// of a router. A busy router's heartbeats are late, and the failover of its peers would make the
 /// other routers late too (journal/real-machines.md).
 const TIMEOUT_PER_THOUSAND_SESSIONS: Duration = Duration::from_millis(100);
 const RECENT_DEATH_DURATION: Duration = Duration::from_secs(20);
 
-/// Below the time after which a silent link is replaced.
-const MAX_ROUTER_TIMEOUT: Duration = Duration::from_millis(2700);
+const MAX_ROUTER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Another router of the catalog.
 #[derive(Default)]
@@ -41,14 +40,19 @@ pub(super) struct Remote {
     pub(super) last_heard: Timestamp,
     pub(super) heartbeat: Option<Heartbeat>,
     is_live: bool,
-    died_at: Option<Timestamp>,
+    /// Only a message clears it. The timeout grows after a death, which must not undo that death.
+    has_timed_out: bool,
     /// Since when this router is dead here while it is live for a live router.
     unreachable_since: Option<Timestamp>,
 }
 
 impl Remote {
-    fn is_heard(&self, now: Timestamp, timeout: Duration) -> bool {
-        self.is_open && now - self.last_heard <= timeout
+    pub(super) fn record_message(&mut self, now: Timestamp) {
+        (self.last_heard, self.has_timed_out) = (now, false);
+    }
+
+    fn is_heard(&self) -> bool {
+        self.is_open && !self.has_timed_out
     }
 
     fn reaches(&self, router: RouterId) -> bool {
@@ -149,7 +153,7 @@ impl Network {
         if routers != self.view.routers {
             self.view.routers = routers;
             self.refresh_view(now);
-            self.announce_view(now);
+            self.announce_view();
         }
     }
 
@@ -171,7 +175,7 @@ impl Network {
         heartbeat: Heartbeat,
     ) {
         let Some(remote) = self.remotes.get_mut(&router) else { return };
-        remote.last_heard = now;
+        remote.record_message(now);
         let is_degraded = heartbeat.is_degraded;
         let previous = remote.heartbeat.replace(heartbeat);
         if previous.as_ref().is_none_or(|previous| previous.is_degraded != is_degraded) {
@@ -182,17 +186,18 @@ impl Network {
         }
     }
 
-    fn get_router_timeout(&self, now: Timestamp) -> Duration {
-        let deaths = self.remotes.values().filter_map(|remote| remote.died_at);
-        let death_count = deaths.filter(|died_at| now - *died_at < RECENT_DEATH_DURATION).count();
-        let step_count = self.peer_links.len() / 1000 * (1 + death_count);
+    /// Counts the sessions that the router had at each recent death too: those may have left it
+    /// since, but they are still a load on the cluster.
+    pub(super) fn get_router_timeout(&self) -> Duration {
+        let session_counts = self.recent_deaths.iter().map(|(_, session_count)| *session_count);
+        let session_count = session_counts.fold(self.peer_links.len(), usize::max);
+        let step_count = session_count / 1000 * (1 + self.recent_deaths.len());
         let base = self.config.router_timeout;
         (base + TIMEOUT_PER_THOUSAND_SESSIONS * step_count as u32).min(MAX_ROUTER_TIMEOUT.max(base))
     }
 
-    pub(super) fn send_heartbeats(&mut self, now: Timestamp) {
-        let timeout = self.get_router_timeout(now);
-        let heard = self.remotes.iter().filter(|(_, remote)| remote.is_heard(now, timeout));
+    pub(super) fn send_heartbeats(&mut self) {
+        let heard = self.remotes.iter().filter(|(_, remote)| remote.is_heard());
         let heartbeat = Heartbeat {
             heard: heard.map(|(router, _)| *router).collect(),
             live: self.list_live_routers().collect(),
@@ -206,31 +211,34 @@ impl Network {
 
     pub(super) fn update_view(&mut self, now: Timestamp) {
         if self.refresh_view(now) {
-            self.announce_view(now);
+            self.announce_view();
         }
     }
 
-    fn announce_view(&mut self, now: Timestamp) {
+    fn announce_view(&mut self) {
         tracing::info!(
             router = self.config.id.0,
             live_routers = ?self.list_live_routers().map(|router| router.0).collect::<Vec<_>>(),
             is_degraded = self.view.is_degraded,
             "cluster view changed",
         );
+        self.statistics.view_change_count += 1;
         self.events.push_back(NetworkEvent::RoutersChanged);
-        self.send_heartbeats(now);
+        self.send_heartbeats();
         self.broadcast_view();
     }
 
     /// Returns whether the view changed.
     fn refresh_view(&mut self, now: Timestamp) -> bool {
-        let (own_id, timeout) = (self.config.id, self.get_router_timeout(now));
+        self.recent_deaths.retain(|(died_at, _)| now - *died_at < RECENT_DEATH_DURATION);
+        let (own_id, timeout) = (self.config.id, self.get_router_timeout());
         let mut is_changed = false;
         for info in &mut self.view.routers {
             if let Some(remote) = self.remotes.get_mut(&info.id) {
-                remote.is_live = remote.is_heard(now, timeout) && remote.hears(own_id);
+                remote.has_timed_out |= now - remote.last_heard > timeout;
+                remote.is_live = remote.is_heard() && remote.hears(own_id);
                 if info.is_live && !remote.is_live {
-                    remote.died_at = Some(now);
+                    self.recent_deaths.push((now, self.peer_links.len()));
                 }
                 is_changed |=
                     std::mem::replace(&mut info.is_live, remote.is_live) != remote.is_live;

@@ -11,7 +11,7 @@ use super::{Link, Network, NetworkEvent};
 
 const REDIAL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Silence after which a link, open or not, is replaced. A new link starts with a snapshot.
+/// Least silence after which a link, open or not, is replaced. A new link starts with a snapshot.
 const LINK_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
@@ -23,11 +23,12 @@ pub(super) struct Dial {
 
 impl Network {
     pub(super) fn maintain_mesh_links(&mut self, now: Timestamp) {
+        let link_timeout = LINK_TIMEOUT.max(self.get_router_timeout() * 2);
         let mut expired_links = Vec::new();
         for (&router, remote) in &mut self.remotes {
             let idle_time = now - remote.last_heard.max(remote.last_dial);
             match remote.link {
-                Some(link) if idle_time > LINK_TIMEOUT.max(self.config.router_timeout * 2) => {
+                Some(link) if idle_time > link_timeout => {
                     expired_links.push(link);
                 }
                 None if router > self.config.id && idle_time >= REDIAL_INTERVAL => {
@@ -96,10 +97,11 @@ impl Network {
 
     fn attach_mesh_link(&mut self, now: Timestamp, link: LinkId, router: RouterId) {
         let Some(remote) = self.remotes.get_mut(&router) else { return self.close_link(link) };
-        (remote.link, remote.is_open, remote.last_heard) = (Some(link), true, now);
+        (remote.link, remote.is_open) = (Some(link), true);
+        remote.record_message(now);
         self.links.insert(link, Link::Mesh(router));
         self.events.push_back(NetworkEvent::MeshOpened { router });
-        self.send_heartbeats(now);
+        self.send_heartbeats();
     }
 
     pub(super) fn detach_mesh_link(&mut self, router: RouterId) {

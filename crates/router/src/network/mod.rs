@@ -2,6 +2,7 @@
 
 mod membership;
 mod mesh;
+mod quotas;
 mod sessions;
 
 use std::{
@@ -24,7 +25,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::sessions::Session;
-use self::{membership::Remote, mesh::Dial};
+use self::{membership::Remote, mesh::Dial, quotas::Quotas};
 use crate::{NetworkStatistics, RouterConfig, deadlines::DeadlineQueue};
 
 /// Time in which a link must authenticate.
@@ -32,6 +33,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Share of the configured uplink that is used, so that queues form where priorities apply.
 const EGRESS_PERCENT: u64 = 94;
+
+/// Time after an overload in which its backlog may still be draining.
+const OVERLOAD_RECOVERY_DURATION: Duration = Duration::from_millis(700);
 
 /// Lower request IDs belong to the fetcher of `delivery`.
 const FIRST_REQUEST: u64 = 1 << 62;
@@ -78,7 +82,10 @@ pub(crate) struct Network {
     peer_links: FxHashMap<PeerId, LinkId>,
     /// Handshake timeouts and session liveness checks.
     checks: DeadlineQueue<LinkId>,
+    quotas: Quotas,
     remotes: BTreeMap<RouterId, Remote>,
+    /// When another router was declared dead, and the number of sessions here at that time.
+    recent_deaths: Vec<(Timestamp, usize)>,
     view: ClusterView,
     /// Sessions that have not been sent the current view, and how many this tick may still send.
     outdated_links: Vec<LinkId>,
@@ -88,6 +95,8 @@ pub(crate) struct Network {
     last_tick: Timestamp,
     /// End of the latest period in which this process did not run.
     last_stall: Option<Timestamp>,
+    /// When the driver last had a backlog of unread messages from all sessions.
+    last_overload: Option<Timestamp>,
     last_request: u64,
     statistics: NetworkStatistics,
 }
@@ -108,7 +117,9 @@ impl Network {
             links: FxHashMap::default(),
             peer_links: FxHashMap::default(),
             checks: DeadlineQueue::default(),
+            quotas: Quotas::default(),
             remotes: BTreeMap::new(),
+            recent_deaths: Vec::new(),
             view: ClusterView { routers: Vec::new(), is_degraded: true },
             outdated_links: Vec::new(),
             view_allowance: 0,
@@ -116,6 +127,7 @@ impl Network {
             is_synchronized: false,
             last_tick: now,
             last_stall: None,
+            last_overload: None,
             last_request: FIRST_REQUEST,
             statistics: NetworkStatistics::default(),
         }
@@ -159,6 +171,16 @@ impl Network {
             .or_else(|| self.get_router_link(address.gateway))
             .or_else(|| self.get_router_link(address.standby?))
             .or(session)
+    }
+
+    pub(crate) fn record_overload(&mut self, now: Timestamp) {
+        self.statistics.overload_count += u64::from(!self.is_overloaded(now));
+        self.last_overload = Some(now);
+    }
+
+    /// Returns whether replies may be waiting unread, so that no peer is to blame for a delay.
+    pub(crate) fn is_overloaded(&self, now: Timestamp) -> bool {
+        self.last_overload.is_some_and(|time| now - time < OVERLOAD_RECOVERY_DURATION)
     }
 
     /// Returns an ID for a request that this router sends on any link.
@@ -247,10 +269,11 @@ impl Network {
                 _ => {}
             }
         }
+        self.quotas.remove_unused(now);
         self.maintain_mesh_links(now);
         self.view_allowance = sessions::VIEW_COUNT_PER_TICK;
         self.update_view(now);
-        self.send_heartbeats(now);
+        self.send_heartbeats();
         self.send_views();
     }
 
@@ -279,7 +302,11 @@ impl Network {
             (&Link::Mesh(router), Message::Mesh(MeshMessage::Heartbeat(heartbeat))) => {
                 self.handle_heartbeat(now, router, heartbeat);
             }
-            (&Link::Mesh(router), message) => return Some((link, Sender::Router(router), message)),
+            (&Link::Mesh(router), message) => {
+                // A heartbeat may be waiting behind megabytes that this router has yet to apply.
+                self.remotes.entry(router).and_modify(|remote| remote.record_message(now));
+                return Some((link, Sender::Router(router), message));
+            }
             (&Link::Dialed(dial), message) => self.continue_dial(now, link, dial, message),
             (
                 &Link::Challenged { nonce, remote_ip },

@@ -9,7 +9,8 @@ use blindcast_protocol::{
     transfer::TransferMessage,
 };
 
-use super::{Link, Network, NetworkEvent, Sender};
+use super::{Link, Network, NetworkEvent, Sender, quotas::LOCATES_PER_S};
+use crate::Allowance;
 
 /// Idle time after which a monitored session is pinged, for each started thousand of sessions and
 /// at most. A tab notices that both of its routers are silent only after this interval, and pings
@@ -27,7 +28,7 @@ const PONG_TIMEOUT: Duration = Duration::from_secs(2);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Seconds of its sustained rate that a session may send at once.
-const BURST_DURATION: Duration = Duration::from_secs(4);
+const BURST_DURATION_S: f64 = 4.0;
 
 /// Multiple of the client request rate that a tab may send, since it signals for many viewers.
 const TAB_RATE_FACTOR: u32 = 4;
@@ -50,8 +51,7 @@ pub(crate) struct Session {
     is_pong_pending: bool,
     /// Time of the entry in `Network::checks` that is valid.
     next_check: Timestamp,
-    /// The rate limit's virtual clock, which each message advances.
-    rate_clock: Timestamp,
+    requests: Allowance,
 }
 
 impl Network {
@@ -98,7 +98,7 @@ impl Network {
             last_ping: now,
             is_pong_pending: false,
             next_check: now,
-            rate_clock: now,
+            requests: Allowance::default(),
         };
         self.links.insert(link, Link::Session(session));
         self.peer_links.insert(peer, link);
@@ -118,9 +118,8 @@ impl Network {
         session.is_pong_pending = false;
         if !matches!(message, Message::Transfer(TransferMessage::Data { .. })) {
             let factor = if session.role == Role::Tab { TAB_RATE_FACTOR } else { 1 };
-            let rate = self.config.max_requests_per_s.saturating_mul(factor).max(1);
-            session.rate_clock = session.rate_clock.max(now) + Duration::from_secs(1) / rate;
-            if session.rate_clock - now > BURST_DURATION {
+            let rate = f64::from(self.config.max_requests_per_s.saturating_mul(factor).max(1));
+            if !session.requests.try_spend(now, 1.0, rate, rate * BURST_DURATION_S) {
                 self.refuse_link(link, &format!("more than {rate} requests per second"));
                 return None;
             }
@@ -141,6 +140,12 @@ impl Network {
                 self.send_control(link, SessionMessage::Pong { sequence });
             }
             Message::Session(SessionMessage::Pong { .. }) => {}
+            Message::Locate(_) if !self.admit_locate(now, link) => {
+                let reason = format!(
+                    "more than {LOCATES_PER_S} locate requests per second from this address"
+                );
+                self.refuse_link(link, &reason);
+            }
             message => return Some((link, sender, message)),
         }
         None
@@ -158,8 +163,9 @@ impl Network {
         if std::mem::replace(&mut session.ping_interval, interval) != interval {
             self.outbox.send_control(link, SessionMessage::PingInterval(interval));
         }
-        // Pongs that arrived while this process did not run are still unread.
-        let wait_start = session.last_ping.max(self.last_stall.unwrap_or_default());
+        // Pongs that arrived while this process did not run, or was overloaded, are still unread.
+        let wait_start =
+            session.last_ping.max(self.last_stall.max(self.last_overload).unwrap_or_default());
         let next_check = if !session.is_pong_pending {
             let due = session.last_received + interval;
             if now < due {

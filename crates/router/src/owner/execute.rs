@@ -18,6 +18,7 @@ use crate::{context::Context, storage::ConfirmationError};
 
 pub(super) enum Action {
     Respond(Response),
+    Query(query::Query),
     Propose(Command),
     Confirm { pack: PackRef, uploader: Option<Source>, nonce: Option<[u8; 16]> },
     Announce(MerkleRoot),
@@ -32,16 +33,10 @@ pub(super) fn plan_action(
 ) -> Result<Action, RequestError> {
     let key = caller.key;
     let command = match *request {
-        Request::PrepareUpload { title } => {
-            return query::prepare_upload(context, key, title).map(Action::Respond);
-        }
-        Request::ListTitles => return query::list_titles(context, key).map(Action::Respond),
-        Request::GetTitle { title } => {
-            return query::get_title(context, key, title).map(Action::Respond);
-        }
-        Request::GetStatus { title } => {
-            return query::get_status(context, key, title).map(Action::Respond);
-        }
+        Request::PrepareUpload { title } => return query::prepare_upload(context, key, title),
+        Request::ListTitles => return query::list_titles(context, key),
+        Request::GetTitle { title } => return query::get_title(context, key, title),
+        Request::GetStatus { title } => return query::get_status(context, key, title),
         Request::ConfirmPack { pack, nonce, source } => {
             let is_saved = authorize_pack(context, key, pack)?.is_saved;
             let is_placement = source.is_some()

@@ -8,20 +8,25 @@ mod query;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindcast_catalog::{Outcome, Rejection};
+use blindcast_catalog::{CatalogView, Outcome, Rejection};
 use blindcast_format::{MerkleRoot, PublicKey, Signed};
 use blindcast_protocol::{
     LinkId, RequestId,
     owner::{
         Authorization, MAX_PART_LENGTH, MAX_PENDING_REQUEST_COUNT, MAX_REQUEST_LENGTH,
         OwnerMessage, Part, PartAssembler, Request, RequestError, RequestResult, Response,
+        decode_value,
     },
 };
 
-use self::execute::{Action, convert_confirmation_error, convert_outcome, plan_action};
+use self::{
+    execute::{Action, convert_confirmation_error, convert_outcome, plan_action},
+    query::{Answer, TitlePacks},
+};
 use crate::{
     CatalogToken,
     context::Context,
+    job::Completion,
     storage::{ConfirmationId, ConfirmationResult},
 };
 
@@ -30,6 +35,14 @@ struct Caller {
     link: LinkId,
     request: RequestId,
     key: PublicKey,
+}
+
+pub(crate) struct OwnerJobResult(Caller, JobOutput);
+
+enum JobOutput {
+    Request(Result<Request, String>),
+    EncodedResponse(Vec<Part>),
+    TitlePacks(TitlePacks),
 }
 
 struct OwnerSession {
@@ -65,19 +78,45 @@ impl Owner {
         // Only members may make the router buffer a long request.
         let is_long = !part.is_whole() && context.catalog.get_member(caller.key).is_some();
         let max_length = if is_long { MAX_REQUEST_LENGTH } else { MAX_PART_LENGTH };
-        let Some(request) = session.assembler.add_part::<Request>(id, part, max_length) else {
-            return;
-        };
+        let Some(encoding) = session.assembler.join_part(id, part, max_length) else { return };
         if !session.pending.insert(id) {
             return;
         }
+        if session.pending.len() > MAX_PENDING_REQUEST_COUNT {
+            let cause = format!("over {MAX_PENDING_REQUEST_COUNT} pending requests in the session");
+            return self.respond(context, caller, Err(RequestError::Unavailable(cause)));
+        }
+        let decode_request = move || encoding.and_then(|bytes| decode_value(&bytes));
+        if is_long {
+            start_job(context, caller, |_| JobOutput::Request(decode_request()));
+        } else {
+            self.handle_request(context, caller, decode_request());
+        }
+    }
+
+    pub(crate) fn handle_job_result(
+        &mut self,
+        context: &mut Context,
+        OwnerJobResult(caller, output): OwnerJobResult,
+    ) {
+        match output {
+            _ if !self.sessions.contains_key(&caller.link) => {}
+            JobOutput::Request(request) => self.handle_request(context, caller, request),
+            JobOutput::EncodedResponse(parts) => self.send_response(context, caller, parts),
+            JobOutput::TitlePacks(packs) => {
+                self.respond(context, caller, Ok(query::describe_packs(context, packs)));
+            }
+        }
+    }
+
+    fn handle_request(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        request: Result<Request, String>,
+    ) {
         match request {
             Err(cause) => self.respond(context, caller, Err(RequestError::Refused(cause))),
-            Ok(_) if session.pending.len() > MAX_PENDING_REQUEST_COUNT => {
-                let cause =
-                    format!("over {MAX_PENDING_REQUEST_COUNT} pending requests in the session");
-                self.respond(context, caller, Err(RequestError::Unavailable(cause)));
-            }
             Ok(request) if query::is_catalog_query(&request) => {
                 self.synchronize(context, caller, request)
             }
@@ -137,14 +176,20 @@ impl Owner {
                 self.announcements.push(root);
                 self.respond(context, caller, Ok(Response::Done));
             }
+            Ok(Action::Query(query)) => start_job(context, caller, |catalog| {
+                let result: RequestResult = match query(catalog) {
+                    Ok(Answer::TitlePacks(packs)) => return JobOutput::TitlePacks(packs),
+                    Ok(Answer::Response(response)) => Ok(response),
+                    Err(error) => Err(error),
+                };
+                JobOutput::EncodedResponse(Part::split(&result))
+            }),
             Ok(Action::Respond(response)) => self.respond(context, caller, Ok(response)),
             Err(error) => self.respond(context, caller, Err(error)),
         }
     }
 
     fn respond(&mut self, context: &mut Context, caller: Caller, result: RequestResult) {
-        let Some(session) = self.sessions.get_mut(&caller.link) else { return };
-        session.pending.remove(&caller.request);
         let result = result.map_err(|error| match error {
             RequestError::NoSpace | RequestError::TooFewTabs { .. }
                 if !context.storage.is_view_complete(context.now) =>
@@ -153,7 +198,13 @@ impl Owner {
             }
             error => error,
         });
-        for part in Part::split(&result) {
+        self.send_response(context, caller, Part::split(&result));
+    }
+
+    fn send_response(&mut self, context: &mut Context, caller: Caller, parts: Vec<Part>) {
+        let Some(session) = self.sessions.get_mut(&caller.link) else { return };
+        session.pending.remove(&caller.request);
+        for part in parts {
             let priority = part.get_priority();
             context.network.send(
                 caller.link,
@@ -202,4 +253,12 @@ impl Owner {
             context.storage.cancel_confirmation(id);
         }
     }
+}
+
+fn start_job(
+    context: &mut Context,
+    caller: Caller,
+    work: impl FnOnce(&dyn CatalogView) -> JobOutput + Send + 'static,
+) {
+    context.start_job(move |catalog| Completion::Owner(OwnerJobResult(caller, work(catalog))));
 }

@@ -1,21 +1,37 @@
-//! Requests that only read.
+//! Requests that only read. Those that need revisions finish in a job.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use blindcast_catalog::{Member, Rejection, Title};
-use blindcast_format::{MerkleRoot, PublicKey, Revision, StripeGeometry, TitleId};
+use blindcast_catalog::{CatalogView, Member, Rejection, Title};
+use blindcast_format::{MerkleRoot, PackRef, PublicKey, Revision, StripeGeometry, TitleId};
 use blindcast_protocol::{
-    owner::{
-        PackHolders, Request, RequestError, RequestResult, Response, Status, TitleSummary,
-        UploadContext,
-    },
+    owner::{PackHolders, Request, RequestError, Response, Status, TitleSummary, UploadContext},
     storage::REPLICA_COUNT,
 };
 
 use super::execute::{
-    authorize_member, authorize_reader, authorize_title, convert_rejection, is_operator,
+    Action, authorize_member, authorize_reader, authorize_title, convert_rejection, is_operator,
 };
 use crate::context::Context;
+
+pub(super) type Query = Box<dyn FnOnce(&dyn CatalogView) -> Result<Answer, RequestError> + Send>;
+
+/// Each pack of a title, and whether it is a parity pack.
+pub(super) type TitlePacks = BTreeMap<PackRef, bool>;
+
+pub(super) enum Answer {
+    Response(Response),
+    /// For [`describe_packs`], which needs the directory.
+    TitlePacks(TitlePacks),
+}
+
+type Plan = Result<Action, RequestError>;
+
+fn plan_query(
+    query: impl FnOnce(&dyn CatalogView) -> Result<Response, RequestError> + Send + 'static,
+) -> Plan {
+    Ok(Action::Query(Box::new(|catalog| query(catalog).map(Answer::Response))))
+}
 
 /// Returns whether the answer must reflect every earlier commit, and so needs a read barrier.
 pub(super) fn is_catalog_query(request: &Request) -> bool {
@@ -51,7 +67,7 @@ pub(super) fn estimate_free_space(
     (reserved_bytes + title_bytes).saturating_add_signed(headroom_bytes)
 }
 
-pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) -> RequestResult {
+pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) -> Plan {
     let member = authorize_member(context, key)?;
     if context.catalog.is_taken_down(title) {
         return Err(convert_rejection(Rejection::TakenDown { title }));
@@ -66,53 +82,61 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
     if online_count < REPLICA_COUNT as u64 {
         return Err(RequestError::TooFewTabs { online_count });
     }
-    Ok(Response::UploadContext(UploadContext {
-        revisions: roots
-            .iter()
-            .map(|root| load_revision(context, *root))
-            .collect::<Result<_, _>>()?,
-        target_pack_length: context.storage.get_capacity().recommended_pack_length,
-        geometry: StripeGeometry::default(),
-        free_quota_bytes: member.quota_bytes.saturating_sub(sum_saved_bytes(context, key)),
-    }))
+    let target_pack_length = context.storage.get_capacity().recommended_pack_length;
+    let free_quota_bytes = member.quota_bytes.saturating_sub(sum_saved_bytes(context, key));
+    plan_query(move |catalog| {
+        let revisions = roots.into_iter().map(|root| load_revision(catalog, root));
+        Ok(Response::UploadContext(UploadContext {
+            revisions: revisions.collect::<Result<_, _>>()?,
+            target_pack_length,
+            geometry: StripeGeometry::default(),
+            free_quota_bytes,
+        }))
+    })
 }
 
-pub(super) fn list_titles(context: &Context, key: PublicKey) -> RequestResult {
+pub(super) fn list_titles(context: &Context, key: PublicKey) -> Plan {
     authorize_reader(context, key)?;
-    let titles = context.catalog.list_titles((!is_operator(context, key)).then_some(key));
-    let summaries = titles.iter().map(|(title, record)| summarize_title(context, *title, record));
-    summaries.collect::<Result<_, _>>().map(Response::Titles)
+    let owner = (!is_operator(context, key)).then_some(key);
+    plan_query(move |catalog| {
+        let titles = catalog.list_titles(owner);
+        let summaries =
+            titles.iter().map(|(title, record)| summarize_title(catalog, *title, record));
+        summaries.collect::<Result<_, _>>().map(Response::Titles)
+    })
 }
 
-pub(super) fn get_title(context: &Context, key: PublicKey, title: TitleId) -> RequestResult {
+pub(super) fn get_title(context: &Context, key: PublicKey, title: TitleId) -> Plan {
     let record = authorize_title(context, key, title)?;
-    Ok(Response::Title(summarize_title(context, title, &record)?.into()))
+    plan_query(move |catalog| Ok(Response::Title(summarize_title(catalog, title, &record)?.into())))
 }
 
-pub(super) fn get_status(
-    context: &Context,
-    key: PublicKey,
-    title: Option<TitleId>,
-) -> RequestResult {
+pub(super) fn get_status(context: &Context, key: PublicKey, title: Option<TitleId>) -> Plan {
     authorize_reader(context, key)?;
-    let (tab_count, free_bytes) = (count_tabs(context), context.storage.get_capacity().free_bytes);
     let Some(title) = title else {
         let health = context.storage.get_health();
-        return Ok(Response::Status(Status {
-            tab_count,
+        return Ok(Action::Respond(Response::Status(Status {
+            tab_count: count_tabs(context),
             pack_count: health.pack_count,
             under_replicated_pack_count: health.under_replicated_pack_count,
             unavailable_pack_count: health.unavailable_pack_count,
-            free_bytes,
+            free_bytes: context.storage.get_capacity().free_bytes,
             packs: Vec::new(),
-        }));
+        })));
     };
-    let mut packs = BTreeMap::new();
-    for root in authorize_title(context, key, title)?.revisions {
-        let revision = load_revision(context, root)?;
-        packs.extend(revision.packs.iter().map(|pack| (*pack, false)));
-        packs.extend(revision.list_parity_packs().map(|pack| (*pack, true)));
-    }
+    let roots = authorize_title(context, key, title)?.revisions;
+    Ok(Action::Query(Box::new(|catalog| {
+        let mut packs = TitlePacks::new();
+        for root in roots {
+            let revision = load_revision(catalog, root)?;
+            packs.extend(revision.packs.iter().map(|pack| (*pack, false)));
+            packs.extend(revision.list_parity_packs().map(|pack| (*pack, true)));
+        }
+        Ok(Answer::TitlePacks(packs))
+    })))
+}
+
+pub(super) fn describe_packs(context: &Context, packs: TitlePacks) -> Response {
     let packs: Vec<_> = (packs.into_iter())
         .map(|(pack, is_parity)| {
             let holders = context.storage.get_holders(pack.serial);
@@ -120,34 +144,37 @@ pub(super) fn get_status(
         })
         .collect();
     let count_below = |limit| packs.iter().filter(|pack| pack.holders.len() < limit).count() as u64;
-    Ok(Response::Status(Status {
-        tab_count,
+    Response::Status(Status {
+        tab_count: count_tabs(context),
         pack_count: packs.len() as u64,
         under_replicated_pack_count: count_below(REPLICA_COUNT),
         unavailable_pack_count: count_below(1),
-        free_bytes,
+        free_bytes: context.storage.get_capacity().free_bytes,
         packs,
-    }))
+    })
 }
 
 fn summarize_title(
-    context: &Context,
+    catalog: &dyn CatalogView,
     title: TitleId,
     record: &Title,
 ) -> Result<TitleSummary, RequestError> {
     let root = record.revisions.last().ok_or(RequestError::TitleNotFound(title))?;
     Ok(TitleSummary {
-        header: load_revision(context, *root)?.get_header().get_signed().clone(),
+        header: load_revision(catalog, *root)?.get_header().get_signed().clone(),
         revision_count: record.revisions.len() as u32,
         stored_bytes: record.stored_bytes,
         updated: record.updated,
-        is_taken_down: context.catalog.is_taken_down(title),
+        is_taken_down: catalog.is_taken_down(title),
     })
 }
 
 /// A concurrent deletion or a storage failure can hide a listed revision, so the client retries.
-fn load_revision(context: &Context, root: MerkleRoot) -> Result<Arc<Revision>, RequestError> {
+fn load_revision(
+    catalog: &dyn CatalogView,
+    root: MerkleRoot,
+) -> Result<Arc<Revision>, RequestError> {
     let create_error =
         || RequestError::Unavailable(format!("the router cannot read revision {root}"));
-    context.catalog.get_revision(root).ok_or_else(create_error)
+    catalog.get_revision(root).ok_or_else(create_error)
 }

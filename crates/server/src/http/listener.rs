@@ -6,9 +6,10 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use blindcast_native::get_time;
 use hyper::{
     Request,
     server::conn::http1,
@@ -61,10 +62,10 @@ pub(crate) fn serve(
             };
             while connections.try_join_next().is_some() {}
             let ip = address.ip().to_canonical();
-            let Some(permit) = server.connections.acquire(ip) else { continue };
+            let Some(permit) = server.connections.acquire(get_time(), ip) else { continue };
             let stream = CountedStream { stream, _permit: permit };
             let (routes, acceptor) =
-                (routes.clone(), tls.as_mut().map(ReloadingAcceptor::get_acceptor));
+                (routes.clone(), tls.as_mut().map(|tls| tls.get_acceptor(Instant::now())));
             connections.spawn(async move {
                 match acceptor {
                     None => serve_connection(stream, routes, ip).await,

@@ -12,6 +12,7 @@ use axum::{
     routing::{get, post},
 };
 use blindcast_catalog::CatalogView;
+use blindcast_native::get_time;
 use tower_http::services::ServeDir;
 
 use super::{api, listener::RemoteIp};
@@ -41,7 +42,21 @@ pub(super) fn create_routes(server: Arc<Server>) -> Router {
     routes
         .layer(from_fn(add_security_headers))
         .layer(from_fn_with_state(server.clone(), upgrade_websocket))
+        .layer(from_fn_with_state(server.clone(), limit_request_rate))
         .with_state(server)
+}
+
+async fn limit_request_rate(
+    State(server): State<Arc<Server>>,
+    Extension(RemoteIp(ip)): Extension<RemoteIp>,
+    request: Request,
+    next: Next,
+) -> Response {
+    if server.connections.admit_request(get_time(), ip) {
+        return next.run(request).await;
+    }
+    let reason = "too many requests from this address\n";
+    (StatusCode::TOO_MANY_REQUESTS, [(header::CONNECTION, "close")], reason).into_response()
 }
 
 /// Accepts a WebSocket on any path, so that a router's URL is also that of the volunteer page.

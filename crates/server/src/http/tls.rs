@@ -35,9 +35,9 @@ impl ReloadingAcceptor {
         Ok(Self { acceptor: load_acceptor(&config)?, config, loaded: Instant::now() })
     }
 
-    pub(super) fn get_acceptor(&mut self) -> TlsAcceptor {
-        if self.loaded.elapsed() >= RELOAD_INTERVAL {
-            self.loaded = Instant::now();
+    pub(super) fn get_acceptor(&mut self, now: Instant) -> TlsAcceptor {
+        if now - self.loaded >= RELOAD_INTERVAL {
+            self.loaded = now;
             match load_acceptor(&self.config) {
                 Ok(acceptor) => self.acceptor = acceptor,
                 Err(error) => tracing::error!("keeping the previous certificate: {error:#}"),
@@ -78,4 +78,53 @@ pub(crate) fn create_client(certificates_file: Option<&Path>) -> anyhow::Result<
         builder = builder.tls_certs_merge(certificates);
     }
     Ok(builder.build()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio_rustls::{
+        TlsConnector,
+        rustls::{ClientConfig, RootCertStore},
+    };
+
+    use super::*;
+
+    /// Writes a new certificate, and returns a client that trusts no other.
+    fn renew_certificate(config: &TlsConfig) -> TlsConnector {
+        let certified = rcgen::generate_simple_self_signed(["router".to_owned()]).unwrap();
+        std::fs::write(&config.certificate_file, certified.cert.pem()).unwrap();
+        std::fs::write(&config.private_key_file, certified.signing_key.serialize_pem()).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(certified.cert.der().clone()).unwrap();
+        let builder = ClientConfig::builder_with_provider(Arc::new(default_provider()));
+        let builder = builder.with_safe_default_protocol_versions().unwrap();
+        Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into()
+    }
+
+    async fn can_connect(client: &TlsConnector, acceptor: TlsAcceptor) -> bool {
+        let (client_end, server_end) = tokio::io::duplex(1 << 16);
+        let connection = client.connect("router".try_into().unwrap(), client_end);
+        tokio::join!(connection, acceptor.accept(server_end)).0.is_ok()
+    }
+
+    #[tokio::test]
+    async fn serves_a_renewed_certificate_once_both_files_match() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = TlsConfig {
+            certificate_file: directory.path().join("certificate.pem"),
+            private_key_file: directory.path().join("key.pem"),
+        };
+        let old_client = renew_certificate(&config);
+        let old_key = std::fs::read(&config.private_key_file).unwrap();
+        let mut tls = ReloadingAcceptor::new(config.clone()).unwrap();
+        let start = Instant::now();
+
+        renew_certificate(&config);
+        std::fs::write(&config.private_key_file, old_key).unwrap();
+        assert!(can_connect(&old_client, tls.get_acceptor(start + RELOAD_INTERVAL)).await);
+
+        let new_client = renew_certificate(&config);
+        assert!(can_connect(&new_client, tls.get_acceptor(start + 2 * RELOAD_INTERVAL)).await);
+        assert!(!can_connect(&old_client, tls.get_acceptor(start + 2 * RELOAD_INTERVAL)).await);
+    }
 }

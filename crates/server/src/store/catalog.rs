@@ -125,4 +125,8 @@ impl TableSource for DiskCatalog {
         let revision = tables.get::<Revisions>(&number)?;
         Ok(revision.inspect(|revision| self.revisions.insert(number, revision.clone())))
     }
+
+    fn is_revision_cached(&self, number: RevisionNumber) -> bool {
+        self.revisions.contains_key(&number)
+    }
 }

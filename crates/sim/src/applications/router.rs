@@ -76,13 +76,16 @@ impl Application for RouterApplication {
 
     fn handle_event(
         &mut self,
-        _: &mut Router,
+        router: &mut Router,
         environment: &mut Environment<'_, '_>,
         event: RouterEvent,
     ) {
         let (token, command) = match event {
             RouterEvent::Propose { token, command } => (token, Some(command)),
             RouterEvent::ReadBarrier { token } => (token, None),
+            RouterEvent::RunJob(job) => {
+                return router.handle_job_result(environment.context.now, job.run(&*self.catalog));
+            }
         };
         self.proposal_count += 1;
         let (id, deadline) =

@@ -220,7 +220,9 @@ impl Gateway {
     }
 
     pub(super) fn handle_tick(&mut self, scope: &mut Scope) {
-        while let Some(request) = self.request_deadlines.pop_expired(scope.now) {
+        while !scope.network.is_overloaded(scope.now)
+            && let Some(request) = self.request_deadlines.pop_expired(scope.now)
+        {
             self.expire_challenge(scope, request);
             self.forwarded_probes.remove(&request);
         }

@@ -79,7 +79,8 @@ impl Gateway {
             + self.placements.len() / ORDERS_PER_QUEUED_PLACEMENT
             + 1;
         let credit = capacity.saturating_sub(self.queues.iter().map(|queue| queue.len()).sum());
-        let credit = if scope.network.is_draining() { 0 } else { credit as u32 };
+        let is_closed = scope.network.is_draining() || scope.network.is_overloaded(scope.now);
+        let credit = if is_closed { 0 } else { credit as u32 };
         GatewayLoad { credit, tab_count: self.tabs.len() as u32, ..self.load }
     }
 }

@@ -1,0 +1,123 @@
+//! Rate limits that all sessions of one client network share.
+//!
+//! Identities are free, so a limit per session bounds nothing. These limits protect what the
+//! driver's fair scheduling does not: the links of tabs, the caches and the router's uplink
+//! (journal/abusive-clients.md).
+
+use std::{net::IpAddr, time::Duration};
+
+use blindcast_format::PeerId;
+use blindcast_protocol::{
+    LinkId, Timestamp,
+    session::{get_client_network, is_local_network},
+};
+use rustc_hash::FxHashMap;
+
+use super::Network;
+use crate::Allowance;
+
+/// Requests to open, locate, report or probe. A playing viewer sends about one per second.
+pub(super) const LOCATES_PER_S: f64 = 500.0;
+const LOCATE_BURST: f64 = 2000.0;
+
+/// Offers and answers to one addressee. A seek sends at most four offers to a holder.
+const SIGNALS_PER_S: f64 = 50.0;
+const SIGNAL_BURST: f64 = 200.0;
+
+/// Addressees share this many allowances, so that a network's state has a fixed size.
+const ADDRESSEE_BUCKET_COUNT: usize = 32;
+
+/// Relayed bytes with seek priority, as a share of the uplink, and relayed bytes in all.
+const SEEK_UPLINK_SHARE: f64 = 0.05;
+const SEEK_BURST_BYTES: f64 = 16e6;
+const RELAY_UPLINK_SHARE: f64 = 0.5;
+const RELAY_BURST_BYTES: f64 = 32e6;
+
+/// Reads while the relay's table of fetches is half full. One network cannot fill the other half
+/// before its fetches time out.
+const CONTENDED_READS_PER_S: f64 = 50.0;
+const CONTENDED_READ_BURST: f64 = 500.0;
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Quota {
+    locates: Allowance,
+    signals: [Allowance; ADDRESSEE_BUCKET_COUNT],
+    seek_bytes: Allowance,
+    relay_bytes: Allowance,
+    contended_reads: Allowance,
+}
+
+/// A quota outlives its sessions until it is full again, so that reconnecting gains nothing.
+#[derive(Default)]
+pub(super) struct Quotas {
+    by_network: FxHashMap<IpAddr, Box<Quota>>,
+    sweep_at: Timestamp,
+}
+
+impl Quotas {
+    pub(super) fn remove_unused(&mut self, now: Timestamp) {
+        if now < self.sweep_at {
+            return;
+        }
+        self.sweep_at = now + SWEEP_INTERVAL;
+        self.by_network.retain(|_, quota| {
+            let Quota { locates, signals, seek_bytes, relay_bytes, contended_reads } = &**quota;
+            let mut allowances =
+                signals.iter().chain([locates, seek_bytes, relay_bytes, contended_reads]);
+            !allowances.all(|allowance| allowance.is_full(now))
+        });
+    }
+}
+
+impl Network {
+    /// Returns true also if `link` has no quota, as another router's has none.
+    fn spend_quota(&mut self, link: LinkId, try_spend: impl FnOnce(&mut Quota) -> bool) -> bool {
+        let session = self.get_session(link).filter(|_| self.config.has_address_limits);
+        let network = session.map(|session| get_client_network(session.remote_ip));
+        (network.filter(|network| !is_local_network(*network)))
+            .is_none_or(|network| try_spend(self.quotas.by_network.entry(network).or_default()))
+    }
+
+    pub(super) fn admit_locate(&mut self, now: Timestamp, link: LinkId) -> bool {
+        self.spend_quota(link, |quota| {
+            quota.locates.try_spend(now, 1.0, LOCATES_PER_S, LOCATE_BURST)
+        })
+    }
+
+    pub(crate) fn admit_signal(&mut self, now: Timestamp, link: LinkId, addressee: PeerId) -> bool {
+        let bucket = usize::from(addressee.0[0]) % ADDRESSEE_BUCKET_COUNT;
+        self.spend_quota(link, |quota| {
+            quota.signals[bucket].try_spend(now, 1.0, SIGNALS_PER_S, SIGNAL_BURST)
+        })
+    }
+
+    pub(crate) fn admit_relay(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        byte_count: f64,
+        is_contended: bool,
+    ) -> bool {
+        let bytes_per_s = RELAY_UPLINK_SHARE * self.config.get_uplink_bytes_per_s() as f64;
+        self.spend_quota(link, |quota| {
+            (!is_contended
+                || quota.contended_reads.try_spend(
+                    now,
+                    1.0,
+                    CONTENDED_READS_PER_S,
+                    CONTENDED_READ_BURST,
+                ))
+                && quota.relay_bytes.try_spend(now, byte_count, bytes_per_s, RELAY_BURST_BYTES)
+        })
+    }
+
+    /// Returns whether an admitted read may keep seek priority.
+    pub(crate) fn admit_seek(&mut self, now: Timestamp, link: LinkId, byte_count: f64) -> bool {
+        let bytes_per_s = SEEK_UPLINK_SHARE * self.config.get_uplink_bytes_per_s() as f64;
+        self.spend_quota(link, |quota| {
+            quota.seek_bytes.try_spend(now, byte_count, bytes_per_s, SEEK_BURST_BYTES)
+        })
+    }
+}
