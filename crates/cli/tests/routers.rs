@@ -4,7 +4,6 @@ mod support;
 
 use std::{
     fs,
-    net::TcpListener,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
@@ -496,7 +495,7 @@ fn routers_are_added_and_removed_while_running() {
     let config = RouterConfig {
         id: RouterId(3),
         data_directory: fixture.cluster.get_path("added"),
-        listen_address: TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap(),
+        listen_address: ([127, 0, 0, 1], blindcast_bench::find_free_ports(1).unwrap()[0]).into(),
         public_url: None,
         ..fixture.routers[0].config.clone()
     };

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use blindcast_format::{
     BlockRange, ChunkId, ChunkLocation, Manifest, PackId, PackRef, PackSerial, PackTree, Payload,
-    Revision, RevisionDescription, Segment, SigningKey, Slice, Stripe, StripeGeometry, TitleId,
-    TrackHeader, get_parity_pack_length,
+    Revision, RevisionDescription, Segment, SegmentRange, SigningKey, Slice, Stripe,
+    StripeGeometry, Ticket, TicketClaims, TicketId, TitleId, TrackHeader, TrackIndex,
+    get_parity_pack_length,
 };
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -78,6 +79,21 @@ pub(crate) fn generate_revisions(
     })
 }
 
+fn derive_owner_key(title_index: u32) -> SigningKey {
+    SigningKey::from_seed(blake3::hash(&(title_index % OWNER_COUNT).to_le_bytes()).as_bytes())
+}
+
+/// Returns a ticket for all of the first title.
+pub(crate) fn issue_ticket(segment_count: u32) -> Ticket {
+    let revision = generate_revisions(1, segment_count).next().expect("one title is generated");
+    let create_range =
+        |track| SegmentRange { track: TrackIndex(track), start: 0, end: segment_count };
+    let ranges = (0..TRACK_COUNT as u16).map(create_range).collect();
+    let claims =
+        TicketClaims { id: TicketId(0), root: revision.get_root(), ranges, expiry_s: None };
+    Ticket::issue(&derive_owner_key(0), None, claims)
+}
+
 fn generate_manifest(
     title_index: u32,
     segment_count: u32,
@@ -107,7 +123,6 @@ fn generate_manifest(
             )
         })
         .unzip();
-    let seed = blake3::hash(&(title_index % OWNER_COUNT).to_le_bytes());
-    let manifest = Manifest::sign(&SigningKey::from_seed(seed.as_bytes()), description, segments);
+    let manifest = Manifest::sign(&derive_owner_key(title_index), description, segments);
     (manifest.expect("the manifest is within the limits"), locations)
 }

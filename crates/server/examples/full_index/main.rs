@@ -1,67 +1,52 @@
-//! Measures real router processes with a full-size catalog, and optionally under full churn.
+//! Measures real router processes with a full-size catalog, and optionally under churn and a premiere.
 //!
-//! `docs/deployment.md` has the commands and the figures. The data is deleted afterwards.
+//! `docs/deployment.md` has the commands and the figures. Each result is one line of JSON, and the
+//! data is deleted afterwards. Several machines coordinate only through the routers' status.
 
+mod arguments;
 mod catalog;
+mod period;
 mod population;
 mod process;
 mod tab;
+mod viewer;
 
 use std::{
+    collections::BTreeMap,
     fs,
     io::Write,
-    net::TcpListener,
+    ops::Range,
     os::unix::fs::MetadataExt,
-    path::PathBuf,
     process::{Command, Stdio},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
 use blindcast_format::{PackSerial, PublicKey};
-use blindcast_protocol::RouterId;
 use blindcast_router::RouterStatistics;
-use blindcast_server::{
-    OperatorClient, RouterConfig, Secret, bootstrap_with_revisions, open_catalog,
-};
+use blindcast_server::{OperatorClient, RouterConfig, bootstrap_with_revisions, open_catalog};
 use clap::Parser;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::{population::Population, process::Process};
+use crate::{
+    arguments::Arguments,
+    period::{Sample, summarize_period},
+    population::{Load, PREMIERE_DURATION, Population},
+    process::Process,
+};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(600);
 const SAMPLE_COUNT: u32 = 200;
-/// Each tab has two sockets, and many systems limit a process to about 20,000.
-const TABS_PER_PROCESS: usize = 4000;
+/// Each peer has two sockets, and many systems limit a process to about 20,000.
+const PEERS_PER_PROCESS: usize = 2500;
 const POPULATION_VARIABLE: &str = "FULL_INDEX_POPULATION";
-/// Time from the start of the churn until the repair rate is steady.
-const WARM_UP_DURATION: Duration = Duration::from_secs(45);
-
-#[derive(Parser)]
-struct Arguments {
-    /// Directory for the routers' temporary data: 8 GB each at the default size
-    #[arg(long)]
-    directory: PathBuf,
-    #[arg(long, default_value = "target/release/blindcast")]
-    binary: PathBuf,
-    #[arg(long, default_value_t = 16_150)]
-    title_count: u32,
-    /// Segments per track, a multiple of 240; with 240 a catalog has as many packs in 1.5 GB
-    #[arg(long, default_value_t = 3600)]
-    segment_count: u32,
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(2..))]
-    router_count: u16,
-    /// Tabs that hold the packs, depart and obey repair orders without moving bytes
-    #[arg(long, default_value_t = 0)]
-    tab_count: usize,
-    /// Multiple of the departure rate of tabs that live 40 minutes
-    #[arg(long, default_value_t = 1.0)]
-    churn_factor: f64,
-    /// Measured period of the churn
-    #[arg(long, default_value_t = 60)]
-    duration_s: u64,
-}
+/// Time from a change of the churn until the repair rate is steady.
+const WARM_UP_DURATION: Duration = Duration::from_secs(20);
+/// Time for every machine to see that the routers are ready, before any restarts them.
+const MACHINE_SKEW: Duration = Duration::from_secs(2);
+/// Time for which the load outlasts the restart of a router, on every machine.
+const RESTART_DURATION: Duration = Duration::from_secs(25);
 
 struct Benchmark {
     arguments: Arguments,
@@ -69,7 +54,8 @@ struct Benchmark {
     urls: Vec<String>,
     client: OperatorClient,
     pack_count: u64,
-    routers: Vec<Process>,
+    /// The routers of this machine.
+    routers: BTreeMap<usize, Process>,
 }
 
 /// Returns the mean microseconds of `operation` over `items`.
@@ -95,11 +81,8 @@ impl Benchmark {
     }
 
     async fn read_statistics(&self, router: usize) -> anyhow::Result<RouterStatistics> {
-        self.client
-            .get_status(&self.urls[router])
-            .await?
-            .statistics
-            .context("the router is not serving")
+        let status = self.client.get_status(&self.urls[router]).await?;
+        status.statistics.context("the router is not serving")
     }
 
     async fn wait_until(
@@ -115,101 +98,179 @@ impl Benchmark {
         Ok(())
     }
 
-    /// Starts the next router, and returns the seconds until it is ready with all packs.
-    async fn start_router(&mut self) -> anyhow::Result<f64> {
-        let (index, started) = (self.routers.len(), Instant::now());
-        self.routers.push(Process::start_router(&self.arguments.binary, &self.configs[index])?);
-        self.wait_until(index, |statistics| {
-            !statistics.network.is_degraded && statistics.health.pack_count == self.pack_count
-        })
-        .await?;
-        Ok(started.elapsed().as_secs_f64())
+    /// Starts or restarts routers, and prints the seconds until each is ready with all packs.
+    async fn start_routers(&mut self, routers: &[usize], figure: &str) -> anyhow::Result<()> {
+        self.routers.retain(|router, _| !routers.contains(router));
+        let started = Instant::now();
+        for &router in routers {
+            let process = Process::start_router(&self.arguments.binary, &self.configs[router])?;
+            self.routers.insert(router, process);
+        }
+        for &router in routers {
+            self.wait_until(router, |statistics| {
+                !statistics.network.is_degraded && statistics.health.pack_count == self.pack_count
+            })
+            .await?;
+            println!("{}", json!({ "router": router, figure: started.elapsed().as_secs_f64() }));
+        }
+        Ok(())
     }
 
-    fn start_tabs(&self) -> anyhow::Result<Vec<Process>> {
-        let Arguments { tab_count, churn_factor, .. } = self.arguments;
+    /// Starts the processes for this machine's share of `count` peers.
+    fn start_peers(
+        &self,
+        count: usize,
+        create_load: impl Fn(Range<usize>) -> Load,
+    ) -> anyhow::Result<Vec<Process>> {
+        let own_peers = self.arguments.get_own_peers(count);
         let start_process = |start: usize| {
-            let own_tabs = start..tab_count.min(start + TABS_PER_PROCESS);
-            let (router_urls, pack_count) = (self.urls.clone(), self.pack_count);
-            let population =
-                Population { router_urls, pack_count, tab_count, own_tabs, churn_factor };
+            let load = create_load(start..own_peers.end.min(start + PEERS_PER_PROCESS));
+            let population = Population { router_urls: self.urls.clone(), load };
             let mut command = Command::new(std::env::current_exe()?);
             command.env(POPULATION_VARIABLE, serde_json::to_string(&population)?);
-            Ok(Process(command.stdin(Stdio::piped()).spawn()?))
+            Ok(Process(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?))
         };
-        (0..tab_count).step_by(TABS_PER_PROCESS).map(start_process).collect()
+        own_peers.clone().step_by(PEERS_PER_PROCESS).map(start_process).collect()
     }
 
-    async fn sample_routers(&self) -> anyhow::Result<Vec<(f64, RouterStatistics)>> {
-        let mut samples = Vec::new();
-        for (index, router) in self.routers.iter().enumerate() {
-            samples.push((router.read_cpu_s()?, self.read_statistics(index).await?));
+    /// Prints the load of this machine's routers over the next `duration`.
+    async fn measure_period(&self, name: &str, duration: Duration) -> anyhow::Result<()> {
+        let (mut samples, end) = (BTreeMap::<_, Vec<_>>::new(), Instant::now() + duration);
+        let mut ticks = tokio::time::interval(Duration::from_secs(1));
+        while Instant::now() < end {
+            ticks.tick().await;
+            for (&router, process) in &self.routers {
+                // An overloaded router may not answer.
+                if let Ok(statistics) = self.read_statistics(router).await {
+                    samples.entry(router).or_default().push(Sample::take(process, statistics)?);
+                }
+            }
         }
-        Ok(samples)
-    }
-
-    async fn measure_churn(&self, tabs: &mut [Process]) -> anyhow::Result<Value> {
-        let (started, tab_count) = (Instant::now(), self.arguments.tab_count as u64);
-        self.wait_until(0, |statistics| statistics.tabs.counted_count == tab_count).await?;
-        let registration_s = started.elapsed().as_secs_f64();
-        self.wait_until(0, |statistics| statistics.repair.is_coordinating).await?;
-        for process in tabs {
-            process.0.stdin.as_mut().context("no input pipe")?.write_all(b"\n")?;
+        for (&router, process) in &self.routers {
+            let load = samples.get(&router).and_then(|samples| summarize_period(samples));
+            let peak_rss_mib = process.read_peak_rss_mib()?;
+            println!(
+                "{}",
+                json!({ "period": name, "router": router, "load": load, "peak_rss_mib": peak_rss_mib })
+            );
         }
-        sleep(WARM_UP_DURATION).await;
-        let (started, before) = (Instant::now(), self.sample_routers().await?);
-        sleep(Duration::from_secs(self.arguments.duration_s)).await;
-        let (elapsed_s, after) = (started.elapsed().as_secs_f64(), self.sample_routers().await?);
-        let list_rates = |get_count: fn(&(f64, RouterStatistics)) -> f64| {
-            before.iter().zip(&after).map(move |(a, b)| (get_count(b) - get_count(a)) / elapsed_s)
-        };
-        let message_rates = list_rates(|(_, RouterStatistics { network, .. })| {
-            (network.received_control_message_count + network.sent_control_message_count) as f64
-        });
-        Ok(json!({
-            "registration_s": registration_s,
-            "max_cpu_cores": list_rates(|(cpu_s, _)| *cpu_s).fold(0.0, f64::max),
-            "max_control_messages_per_s": message_rates.fold(0.0, f64::max),
-            "departures_per_s": list_rates(|(_, router)| router.repair.departure_count as f64).sum::<f64>(),
-            "copies_per_s": list_rates(|(_, router)| router.repair.copied_pack_count as f64).sum::<f64>(),
-            "false_silences_per_s": list_rates(|(_, router)| router.repair.false_silent_count as f64).sum::<f64>(),
-            "health_before": before[0].1.health,
-            "health_after": after[0].1.health,
-        }))
+        Ok(())
     }
 
-    async fn run(mut self) -> anyhow::Result<Value> {
-        let Arguments { title_count, segment_count, router_count, tab_count, .. } = self.arguments;
+    async fn measure_premiere(&self) -> anyhow::Result<()> {
+        let Arguments { viewer_count, segment_count, .. } = self.arguments;
+        let processes = self
+            .start_peers(viewer_count, |own| Load::Viewers { count: own.len(), segment_count })?;
+        self.measure_period("premiere", PREMIERE_DURATION).await?;
+        let mut latencies_ms = Vec::new();
+        for mut process in processes {
+            let output = process.0.stdout.take().context("no output pipe")?;
+            latencies_ms.extend(serde_json::from_reader::<_, Vec<Option<f64>>>(output)?);
+        }
+        let (count, mut answered) =
+            (latencies_ms.len(), Vec::from_iter(latencies_ms.into_iter().flatten()));
+        answered.sort_by(f64::total_cmp);
+        if count > 0 {
+            let percentiles = [50, 99, 100]
+                .map(|percent| answered.get(answered.len().saturating_sub(1) * percent / 100));
+            println!(
+                "{}",
+                json!({ "locate_p50_p99_max_ms": percentiles, "unanswered_count": count - answered.len() })
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the tabs' processes, with the churn still running.
+    async fn measure_churn(&mut self) -> anyhow::Result<Vec<Process>> {
+        let (started, tab_count, pack_count) =
+            (Instant::now(), self.arguments.tab_count, self.pack_count);
+        let mut tabs =
+            self.start_peers(tab_count, |own_tabs| Load::Tabs { pack_count, tab_count, own_tabs })?;
+        // Routers that have been running would repair the packs of the tabs that are yet to arrive.
+        let own_routers: Vec<_> = self.routers.keys().copied().collect();
+        self.start_routers(&own_routers, "restart_of_all_s").await?;
+        // The churn of a machine that passed this point earlier keeps the counts from being exact.
+        self.wait_until(0, |statistics| {
+            statistics.tabs.counted_count * 100 >= tab_count as u64 * 98
+                && statistics.health.backlog_replica_count * 100 < pack_count
+                && statistics.repair.is_coordinating
+        })
+        .await?;
+        println!("{}", json!({ "registration_s": started.elapsed().as_secs_f64() }));
+        for (index, factor) in self.arguments.churn_factors.clone().into_iter().enumerate() {
+            for process in &mut tabs {
+                writeln!(process.0.stdin.as_mut().context("no input pipe")?, "{factor}")?;
+            }
+            sleep(WARM_UP_DURATION).await;
+            self.measure_period(
+                &format!("churn {factor}"),
+                Duration::from_secs(self.arguments.duration_s),
+            )
+            .await?;
+            if index == 0 {
+                if self.arguments.viewer_count > 0 {
+                    self.measure_premiere().await?;
+                }
+                let end = tokio::time::Instant::now() + RESTART_DURATION;
+                self.restart_last_router().await?;
+                tokio::time::sleep_until(end).await;
+            }
+        }
+        Ok(tabs)
+    }
+
+    async fn restart_last_router(&mut self) -> anyhow::Result<()> {
+        let router = self.configs.len() - 1;
+        if self.arguments.is_own_router(router) {
+            self.start_routers(&[router], "restart_after_kill_s").await?;
+            let file = fs::metadata(self.configs[router].data_directory.join("catalog.redb"))?;
+            println!("{}", json!({ "catalog_disk_mib": (file.blocks() * 512) >> 20 }));
+        }
+        Ok(())
+    }
+
+    async fn start_first_router(&mut self) -> anyhow::Result<()> {
+        let Arguments { title_count, segment_count, .. } = self.arguments;
         let revisions = catalog::generate_revisions(title_count, segment_count);
         bootstrap_with_revisions(&self.configs[0], self.client.get_public_key(), revisions)?;
-        let mut report = json!({
-            "pack_count": self.pack_count,
-            "chunk_count": u64::from(title_count) * u64::from(catalog::TRACK_COUNT * segment_count),
-            "mean_lookup_us": self.measure_lookups()?,
-            "first_start_s": self.start_router().await?,
-            "catch_up_from_empty_s": self.start_router().await?,
-        });
-        for _ in 2..router_count {
-            self.start_router().await?;
-        }
-        self.client.wait_until_ready(READY_TIMEOUT).await?;
+        let chunk_count = u64::from(title_count) * u64::from(catalog::TRACK_COUNT * segment_count);
+        let lookups = self.measure_lookups()?;
+        println!(
+            "{}",
+            json!({ "pack_count": self.pack_count, "chunk_count": chunk_count, "mean_lookup_us": lookups })
+        );
+        self.start_routers(&[0], "first_start_s").await
+    }
+
+    async fn measure_commands(&self) -> anyhow::Result<()> {
         let started = Instant::now();
         for index in 0..SAMPLE_COUNT {
             self.client.set_member(PublicKey([index as u8; 32]), "", 0).await?;
         }
-        report["mean_command_ms"] =
-            json!(started.elapsed().as_secs_f64() * 1e3 / f64::from(SAMPLE_COUNT));
-        let mut tabs = self.start_tabs()?;
-        if tab_count > 0 {
-            report["churn"] = self.measure_churn(&mut tabs).await?;
+        let mean_ms = started.elapsed().as_secs_f64() * 1e3 / f64::from(SAMPLE_COUNT);
+        println!("{}", json!({ "mean_command_ms": mean_ms }));
+        Ok(())
+    }
+
+    async fn run(mut self) -> anyhow::Result<()> {
+        if self.arguments.is_own_router(0) {
+            self.start_first_router().await?;
         }
-        let peaks = self.routers.iter().map(Process::read_peak_rss_mib);
-        report["peak_rss_mib"] = json!(peaks.collect::<Result<Vec<_>, _>>()?);
-        self.routers.pop();
-        report["restart_after_kill_s"] = json!(self.start_router().await?);
-        let file = fs::metadata(self.configs[1].data_directory.join("catalog.redb"))?;
-        report["catalog_disk_mib"] = json!((file.blocks() * 512) >> 20);
-        Ok(report)
+        self.wait_until(0, |_| true).await?;
+        for router in 1..self.configs.len() {
+            if self.arguments.is_own_router(router) {
+                self.start_routers(&[router], "catch_up_from_empty_s").await?;
+            }
+        }
+        self.client.wait_until_ready(READY_TIMEOUT).await?;
+        if self.arguments.tab_count > 0 {
+            sleep(MACHINE_SKEW).await;
+            return self.measure_churn().await.map(drop);
+        }
+        self.measure_commands().await?;
+        self.measure_period("idle", Duration::from_secs(3)).await?;
+        self.restart_last_router().await
     }
 }
 
@@ -219,23 +280,12 @@ async fn main() -> anyhow::Result<()> {
         return serde_json::from_str::<Population>(&population)?.run().await;
     }
     let arguments = Arguments::parse();
-    let is_valid = arguments.segment_count > 0
-        && arguments.segment_count.is_multiple_of(catalog::DATA_PACK_COUNT);
-    ensure!(is_valid, "--segment-count must be a multiple of {}", catalog::DATA_PACK_COUNT);
+    arguments.validate()?;
     let directory = tempfile::tempdir_in(std::path::absolute(&arguments.directory)?)?;
-    let (secret, mut configs, mut urls) = (Secret::generate(), Vec::new(), Vec::new());
-    for id in 0..arguments.router_count {
-        let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
-        let data_directory = directory.path().join(id.to_string());
-        let mut config = RouterConfig::new(RouterId(id), data_directory, address, secret.clone());
-        urls.push(config.to_record()?.url);
-        config.router_urls.clone_from(&urls);
-        config.uplink_mbit_s = Some(1000.0);
-        configs.push(config);
-    }
-    let client = OperatorClient::new(urls.clone(), Secret::generate().to_signing_key())?;
+    let secret = arguments.get_secret();
+    let configs = arguments.create_router_configs(directory.path(), &secret)?;
+    let urls = configs.last().context("no router")?.router_urls.clone();
+    let client = OperatorClient::new(urls.clone(), secret.to_signing_key())?;
     let pack_count = catalog::count_packs(arguments.title_count);
-    let benchmark = Benchmark { arguments, configs, urls, client, pack_count, routers: Vec::new() };
-    println!("{:#}", benchmark.run().await?);
-    Ok(())
+    Benchmark { arguments, configs, urls, client, pack_count, routers: BTreeMap::new() }.run().await
 }

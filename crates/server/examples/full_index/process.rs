@@ -31,11 +31,24 @@ impl Process {
     }
 
     pub(crate) fn read_cpu_s(&self) -> anyhow::Result<f64> {
-        let stat = fs::read_to_string(format!("/proc/{}/stat", self.0.id()))?;
-        let (_, fields) = stat.rsplit_once(')').context("malformed stat file")?;
-        let user_and_system = fields.split_whitespace().skip(11).take(2).map(str::parse::<f64>);
-        Ok(user_and_system.sum::<Result<f64, _>>()? / TICKS_PER_SECOND)
+        parse_cpu_s(&fs::read_to_string(format!("/proc/{}/stat", self.0.id()))?)
     }
+
+    pub(crate) fn read_thread_cpu_s(&self, name: &str) -> anyhow::Result<f64> {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.0.id()))?.flatten();
+        let stats =
+            threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
+        stats
+            .filter(|stat| stat.contains(&format!("({name})")))
+            .map(|stat| parse_cpu_s(&stat))
+            .sum()
+    }
+}
+
+fn parse_cpu_s(stat: &str) -> anyhow::Result<f64> {
+    let (_, fields) = stat.rsplit_once(')').context("malformed stat file")?;
+    let user_and_system = fields.split_whitespace().skip(11).take(2).map(str::parse::<f64>);
+    Ok(user_and_system.sum::<Result<f64, _>>()? / TICKS_PER_SECOND)
 }
 
 impl Drop for Process {

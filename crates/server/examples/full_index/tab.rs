@@ -17,9 +17,11 @@ use blindcast_protocol::{
         StorageMessage, TabMessage, TabStatus,
     },
 };
+use tokio::sync::watch;
 
 use crate::catalog::{Contents, PACK_LENGTH};
 
+const MEAN_COPY_DURATION: Duration = Duration::from_secs(4);
 const QUOTA_BYTES: u64 = 5 << 30;
 const SLOT_COUNT: u8 = 8;
 const UPLINK_KBIT_S: u32 = 30_000;
@@ -35,7 +37,8 @@ enum Timer {
 pub(crate) struct LoadTab {
     endpoint: Endpoint,
     contents: Arc<Contents>,
-    copy_duration: Duration,
+    /// Divides the duration of copies.
+    churn_factor: watch::Receiver<f64>,
     address: Option<PeerAddress>,
     counter: u64,
     uplink_kbit_s: Option<u32>,
@@ -49,15 +52,18 @@ impl LoadTab {
         router_urls: Vec<String>,
         contents: Arc<Contents>,
         inventory: Vec<PackSerial>,
-        copy_duration: Duration,
+        churn_factor: watch::Receiver<f64>,
         now: Timestamp,
     ) -> Self {
         let identity = SigningKey::from_seed(&rand::random());
         let config = EndpointConfig::new(router_urls, identity, Role::Tab, rand::random());
         Self {
-            endpoint: Endpoint::new(EndpointConfig { is_relay_only: true, ..config }, now),
+            endpoint: Endpoint::new(
+                EndpointConfig { is_relay_only: true, is_caching: false, ..config },
+                now,
+            ),
             contents,
-            copy_duration,
+            churn_factor,
             address: None,
             counter: 0,
             uplink_kbit_s: (!inventory.is_empty()).then_some(UPLINK_KBIT_S),
@@ -106,7 +112,8 @@ impl LoadTab {
     }
 
     fn handle_order(&mut self, now: Timestamp, order: GatewayMessage) {
-        let copy_duration = self.copy_duration.mul_f64(rand::random_range(0.5..1.5));
+        let copy_duration =
+            MEAN_COPY_DURATION.mul_f64(rand::random_range(0.5..1.5) / *self.churn_factor.borrow());
         match order {
             GatewayMessage::Copy(order) => self.start_copy(order.pack.serial, now + copy_duration),
             GatewayMessage::Reconstruct(order) => {
