@@ -44,6 +44,10 @@ const MAX_EMPTY_LANE_COUNT: usize = LANE_COUNT / 3;
 /// Caches that one cache fills. Only the first cache of a lane is filled by the router.
 const MAX_CHILD_COUNT: usize = 4;
 
+/// Least interval between two checks of all of a title's caches. A premiere brings a router a
+/// request every millisecond, and hundreds of caches.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(50);
+
 /// A cache that was dropped is not used again for this long.
 const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
 
@@ -70,6 +74,7 @@ struct Cache {
 struct TitleLanes {
     title_id: TitleId,
     lanes: [Vec<Cache>; LANE_COUNT],
+    refresh_at: Timestamp,
 }
 
 /// A viewer's need for caches.
@@ -150,7 +155,15 @@ impl Lanes {
         let mut title = self.titles.remove(&request.root).unwrap_or_else(|| TitleLanes {
             title_id: request.title_id,
             lanes: Default::default(),
+            refresh_at: now,
         });
+        if now >= title.refresh_at {
+            title.refresh_at = now + REFRESH_INTERVAL;
+            for caches in &mut title.lanes {
+                self.refresh_caches(context, caches);
+                link_caches(context, caches);
+            }
+        }
         let mut recruits: Option<Vec<Source>> = None;
         let mut assignments = [None; LANE_COUNT];
         let mut empty_lane_count = 0;
@@ -158,7 +171,6 @@ impl Lanes {
         let slack = self.get_fill_backlog(now);
 
         for (lane, caches) in title.lanes.iter_mut().enumerate() {
-            self.refresh_caches(context, caches);
             let current = request.current_lanes.get(lane).copied().flatten();
             let current_index =
                 caches.iter().position(|cache| Some(cache.source.get_id()) == current);
@@ -178,6 +190,7 @@ impl Lanes {
                     caches.push(self.recruit_cache(context, request, &mut recruits)?);
                     self.fills_until = self.fills_until.max(now)
                         + Duration::from_secs_f64(byte_count / self.uplink_bytes_per_s);
+                    link_caches(context, caches);
                     Some(caches.len() - 1)
                 });
             let Some(index) = index
@@ -198,7 +211,6 @@ impl Lanes {
             }
             assignments[lane] =
                 Some(Assignment { source: cache.source, is_new: current_index.is_none() });
-            link_caches(context, caches);
         }
         self.titles.insert(request.root, title);
         (empty_lane_count <= MAX_EMPTY_LANE_COUNT).then_some(assignments)
@@ -267,8 +279,12 @@ impl Lanes {
                 )
             })
             .collect();
+        if ranked.len() > LANE_COUNT {
+            ranked.select_nth_unstable_by_key(LANE_COUNT, |(rank, _)| *rank);
+            ranked.truncate(LANE_COUNT);
+        }
         ranked.sort_unstable_by_key(|(rank, _)| *rank);
-        ranked.into_iter().take(LANE_COUNT).rev().map(|(_, source)| source).collect()
+        ranked.into_iter().rev().map(|(_, source)| source).collect()
     }
 
     /// Retires the cache `suspect` once two different viewers have reported it.
