@@ -21,7 +21,10 @@ use anyhow::Context;
 use blindcast_volunteer::create_runtime;
 
 use crate::arguments::{BenchArguments, BenchCommand};
-pub use crate::ports::find_free_ports;
+pub use crate::{
+    ports::find_free_ports,
+    usage::{ProcessUsage, read_process_usage},
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

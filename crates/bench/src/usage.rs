@@ -6,14 +6,14 @@ use procfs::{CurrentSI, KernelStats, process::Process};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct ProcessUsage {
+pub struct ProcessUsage {
     /// User and system time since the process started.
-    pub(crate) cpu_s: f64,
-    pub(crate) rss_bytes: u64,
+    pub cpu_s: f64,
+    pub rss_bytes: u64,
 }
 
 /// Returns `None` if the process has been reaped.
-pub(crate) fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
+pub fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
     let stat = Process::new(pid as i32).and_then(|process| process.stat()).ok()?;
     let cpu_s = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
     Some(ProcessUsage { cpu_s, rss_bytes: stat.rss * procfs::page_size() })

@@ -6,12 +6,13 @@
 use std::{
     collections::VecDeque,
     io::{BufRead, BufReader},
-    net::{SocketAddr, TcpListener},
+    net::SocketAddr,
     process::{Command, Stdio},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
+use blindcast_bench::{find_free_ports, read_process_usage};
 use blindcast_format::SigningKey;
 use blindcast_native::DriverConfig;
 use blindcast_protocol::{
@@ -170,16 +171,8 @@ async fn serve(address: SocketAddr) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the CPU seconds and the resident KiB of a process.
-fn read_usage(pid: u32) -> anyhow::Result<(f64, f64)> {
-    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
-    let fields: Vec<_> = stat.rsplit(')').next().unwrap_or_default().split_whitespace().collect();
-    let read_field = |number: usize| fields[number - 3].parse::<f64>();
-    Ok(((read_field(14)? + read_field(15)?) / 100.0, read_field(24)? * 4.0))
-}
-
 async fn measure(arguments: Arguments) -> anyhow::Result<()> {
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = SocketAddr::from(([127, 0, 0, 1], find_free_ports(1)?[0]));
     let mut router = Command::new("taskset")
         .args(["-c", &arguments.router_cpu.to_string()])
         .arg(std::env::current_exe()?)
@@ -189,7 +182,9 @@ async fn measure(arguments: Arguments) -> anyhow::Result<()> {
         .spawn()?;
     let output = BufReader::new(router.stdout.take().context("the output is piped")?);
     output.lines().next().context("the router did not start")??;
-    let (_, empty_kib) = read_usage(router.id())?;
+    let pid = router.id();
+    let read_usage = || read_process_usage(pid).context("the router has ended");
+    let empty = read_usage()?;
 
     let peer_count = arguments.connection_count / GENERATOR_COUNT;
     let mut generators = Vec::new();
@@ -204,7 +199,7 @@ async fn measure(arguments: Arguments) -> anyhow::Result<()> {
         generators.push((handle, failures));
     }
 
-    let (start, (start_cpu_s, _)) = (Instant::now(), read_usage(router.id())?);
+    let (start, connected) = (Instant::now(), read_usage()?);
     for (handle, _) in &generators {
         handle.call(|node, _| (0..BATCH_COUNT).for_each(|batch| node.start_batch(batch)));
     }
@@ -214,13 +209,12 @@ async fn measure(arguments: Arguments) -> anyhow::Result<()> {
         relayed_count += handle.call(|node, _| node.relayed_count);
         ensure!(failures.is_empty(), "a session failed: {}", failures.try_recv()?);
     }
-    let (elapsed_s, (cpu_s, loaded_kib)) =
-        (start.elapsed().as_secs_f64(), read_usage(router.id())?);
+    let (elapsed_s, loaded) = (start.elapsed().as_secs_f64(), read_usage()?);
     println!(
         "{:.0} offers and answers per second on {:.2} cores, {:.1} KiB per connection",
         relayed_count as f64 / elapsed_s,
-        (cpu_s - start_cpu_s) / elapsed_s,
-        (loaded_kib - empty_kib) / arguments.connection_count as f64,
+        (loaded.cpu_s - connected.cpu_s) / elapsed_s,
+        (loaded.rss_bytes - empty.rss_bytes) as f64 / 1024.0 / arguments.connection_count as f64,
     );
     router.wait()?;
     Ok(())

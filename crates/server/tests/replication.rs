@@ -1,8 +1,9 @@
 //! Routers in one process, for the faults that need control of their traffic or certificates.
 //! `crates/cli/tests/routers.rs` has those that need real processes.
 
-use std::{net::TcpListener, path::Path, time::Duration};
+use std::{path::Path, time::Duration};
 
+use blindcast_bench::find_free_ports;
 use blindcast_format::PublicKey;
 use blindcast_protocol::RouterId;
 use blindcast_server::{
@@ -22,7 +23,7 @@ struct Cluster {
 }
 
 fn create_config(directory: &Path, id: u16, secret: &Secret) -> RouterConfig {
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let address = ([127, 0, 0, 1], find_free_ports(1).unwrap()[0]).into();
     RouterConfig::new(RouterId(id), directory.join(id.to_string()), address, secret.clone())
 }
 

@@ -1,8 +1,9 @@
 //! The command line, and one machine's share of the routers, tabs and viewers.
 
-use std::{net::TcpListener, ops::Range, path::PathBuf};
+use std::{ops::Range, path::PathBuf};
 
 use anyhow::ensure;
+use blindcast_bench::find_free_ports;
 use blindcast_protocol::RouterId;
 use blindcast_server::{RouterConfig, Secret};
 
@@ -96,7 +97,7 @@ impl Arguments {
             let host = self.machines.get(usize::from(id) % self.router_machines);
             let address = match host {
                 Some(_) => ([0, 0, 0, 0], self.first_port + id).into(),
-                None => TcpListener::bind("127.0.0.1:0")?.local_addr()?,
+                None => ([127, 0, 0, 1], find_free_ports(1)?[0]).into(),
             };
             let mut config = RouterConfig::new(
                 RouterId(id),

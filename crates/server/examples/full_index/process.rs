@@ -7,10 +7,8 @@ use std::{
 };
 
 use anyhow::Context;
+use blindcast_bench::read_process_usage;
 use blindcast_server::RouterConfig;
-
-/// Linux reports CPU time in units of this many per second.
-const TICKS_PER_SECOND: f64 = 100.0;
 
 /// Killed with SIGKILL when dropped.
 pub(crate) struct Process(pub(crate) Child);
@@ -24,31 +22,24 @@ impl Process {
         Ok(Self(command.spawn().with_context(|| format!("cannot run {}", binary.display()))?))
     }
 
+    fn inspect(&self) -> procfs::ProcResult<procfs::process::Process> {
+        procfs::process::Process::new(self.0.id() as i32)
+    }
+
     pub(crate) fn read_peak_rss_mib(&self) -> anyhow::Result<u64> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.0.id()))?;
-        let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
-        Ok(value.context("no VmHWM")?.trim_end_matches("kB").trim().parse::<u64>()? >> 10)
+        Ok(self.inspect()?.status()?.vmhwm.context("no VmHWM")? >> 10)
     }
 
     pub(crate) fn read_cpu_s(&self) -> anyhow::Result<f64> {
-        parse_cpu_s(&fs::read_to_string(format!("/proc/{}/stat", self.0.id()))?)
+        Ok(read_process_usage(self.0.id()).context("the router has ended")?.cpu_s)
     }
 
     pub(crate) fn read_thread_cpu_s(&self, name: &str) -> anyhow::Result<f64> {
-        let threads = fs::read_dir(format!("/proc/{}/task", self.0.id()))?.flatten();
-        let stats =
-            threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
-        stats
-            .filter(|stat| stat.contains(&format!("({name})")))
-            .map(|stat| parse_cpu_s(&stat))
-            .sum()
+        let stats = self.inspect()?.tasks()?.filter_map(|thread| thread.ok()?.stat().ok());
+        let tick_count: u64 =
+            stats.filter(|stat| stat.comm == name).map(|stat| stat.utime + stat.stime).sum();
+        Ok(tick_count as f64 / procfs::ticks_per_second() as f64)
     }
-}
-
-fn parse_cpu_s(stat: &str) -> anyhow::Result<f64> {
-    let (_, fields) = stat.rsplit_once(')').context("malformed stat file")?;
-    let user_and_system = fields.split_whitespace().skip(11).take(2).map(str::parse::<f64>);
-    Ok(user_and_system.sum::<Result<f64, _>>()? / TICKS_PER_SECOND)
 }
 
 impl Drop for Process {

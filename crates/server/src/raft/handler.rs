@@ -1,7 +1,6 @@
 //! Requests from other routers.
 
 use anyhow::{Context, bail, ensure};
-use blindcast_catalog::Command;
 
 use super::{
     Replica, Vote,
@@ -60,11 +59,9 @@ impl Replica {
                 self.install_snapshot(vote, transfer, batch_count).await?
             }
             Request::Probe => Response::Probe(Box::new(self.create_probe().await?)),
-            Request::Propose { id, command } => self.commit_as_leader(id, command).await?,
-            Request::Register(router) => {
-                self.commit_as_leader(self.create_proposal_id(), Command::SetRouter(router)).await?
+            Request::Propose { .. } | Request::Register(_) | Request::ReadIndex => {
+                self.answer_as_leader(&request).await?
             }
-            Request::ReadIndex => self.confirm_leadership().await?,
             Request::Status => bail!("a status request is not for the replica"),
         })
     }

@@ -5,6 +5,7 @@
 mod handler;
 pub(crate) mod leader;
 mod network;
+mod probe;
 mod proposals;
 pub(crate) mod recovery;
 mod replica;

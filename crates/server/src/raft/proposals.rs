@@ -26,7 +26,7 @@ pub(super) struct Barrier {
 }
 
 impl Replica {
-    pub(super) fn create_proposal_id(&self) -> ProposalId {
+    fn create_proposal_id(&self) -> ProposalId {
         let last_applied = self.raft.metrics().borrow_watched().last_applied;
         ProposalId { base_index: last_applied.map_or(0, |id| id.index), nonce: rand::random() }
     }
@@ -99,16 +99,10 @@ impl Replica {
     ) -> anyhow::Result<(u64, CatalogResult)> {
         let leader = self.find_leader().context("none is known")?;
         let attempt = async {
-            match request {
-                _ if leader != self.get_id() => self.rpc.call(leader, request, timeout).await,
-                Request::Propose { id, command } => {
-                    self.commit_as_leader(*id, command.clone()).await
-                }
-                Request::Register(router) => {
-                    let command = Command::SetRouter(router.clone());
-                    self.commit_as_leader(self.create_proposal_id(), command).await
-                }
-                _ => self.confirm_leadership().await,
+            if leader == self.get_id() {
+                self.answer_as_leader(request).await
+            } else {
+                self.rpc.call(leader, request, timeout).await
             }
         };
         let leader_change = async {
@@ -125,11 +119,14 @@ impl Replica {
         }
     }
 
-    pub(super) async fn commit_as_leader(
-        &self,
-        id: ProposalId,
-        command: Command,
-    ) -> anyhow::Result<Response> {
+    pub(super) async fn answer_as_leader(&self, request: &Request) -> anyhow::Result<Response> {
+        let (id, command) = match request {
+            Request::Propose { id, command } => (*id, command.clone()),
+            Request::Register(router) => {
+                (self.create_proposal_id(), Command::SetRouter(router.clone()))
+            }
+            _ => return self.confirm_leadership().await,
+        };
         let response = self.raft.client_write(Proposal { id, time: get_time(), command }).await?;
         Ok(Response::Committed { index: response.log_id.index, result: response.data })
     }

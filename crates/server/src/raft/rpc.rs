@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::{
-    CatalogResult, LogId, NodeId, TypeConfig, Vote, recovery::Probe, state_machine::ProposalId,
+    CatalogResult, LogId, NodeId, TypeConfig, Vote, probe::Probe, state_machine::ProposalId,
 };
 use crate::{
     RouterConfig,

@@ -1,0 +1,112 @@
+//! Asks the other routers for their Raft state, which they answer even before they are admitted.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use anyhow::ensure;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use openraft::async_runtime::WatchReceiver;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    LogId, NodeId, Replica, StoredMembership, Vote,
+    rpc::{Request, Response},
+};
+use crate::store::{DiskState, tables::History};
+
+/// Exceeds the time for which a leader without a quorum tries to confirm its leadership.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// A router's Raft state, as it reports it to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    pub(super) id: NodeId,
+    url: String,
+    pub(super) history: Option<History>,
+    pub(super) disk: DiskState,
+    pub(super) vote: Vote,
+    pub(super) last_log_id: Option<LogId>,
+    pub(super) membership: StoredMembership,
+    /// A quorum acknowledged the router as leader after the probe arrived.
+    pub(super) is_confirmed_leader: bool,
+}
+
+impl Replica {
+    pub(super) fn get_last_log_id(&self) -> Option<LogId> {
+        self.raft.data_metrics().borrow_watched().last_log
+    }
+
+    pub(super) async fn create_probe(&self) -> anyhow::Result<Probe> {
+        let vote = self.get_metrics().vote;
+        let is_confirmed = self.raft.is_leader() && self.confirm_leadership().await.is_ok();
+        let metrics = self.get_metrics();
+        Ok(Probe {
+            id: self.get_id(),
+            url: self.config.to_record()?.url,
+            history: self.rpc.get_history()?,
+            disk: if self.is_admitted() { DiskState::Original } else { self.store.initial_state },
+            vote: metrics.vote,
+            last_log_id: self.get_last_log_id(),
+            membership: (*metrics.membership_config).clone(),
+            is_confirmed_leader: is_confirmed && metrics.vote == vote,
+        })
+    }
+
+    /// Probes the other routers, and returns whether a leader is known afterwards.
+    pub(crate) async fn discover_leader(&self) -> anyhow::Result<bool> {
+        self.probe_routers().await?;
+        Ok(self.find_leader().is_some())
+    }
+
+    /// Probes every known router, and learns their URLs.
+    pub(super) async fn probe_routers(&self) -> anyhow::Result<BTreeMap<NodeId, Probe>> {
+        let own_url = self.config.to_record()?.url;
+        let history = self.rpc.get_history()?;
+        let mut urls: BTreeSet<_> = self.rpc.list_urls().into_values().collect();
+        urls.extend(self.config.router_urls.iter().cloned());
+        urls.remove(&own_url);
+        let request = Request::Probe;
+        let mut calls: FuturesUnordered<_> =
+            urls.iter().map(|url| self.rpc.call_url(url, None, &request, PROBE_TIMEOUT)).collect();
+        let (mut probes, mut leader) = (BTreeMap::new(), None);
+        // A router without a catalog awaits every answer, to notice another that has its ID.
+        while (leader.is_none() || history.is_none())
+            && let Some(response) = calls.next().await
+        {
+            let probe = match response {
+                Ok(Response::Probe(probe)) => *probe,
+                Ok(_) => continue,
+                Err(error) => {
+                    *self.lock_probe_error() = Some(format!("{error:#}"));
+                    continue;
+                }
+            };
+            let url = &probe.url;
+            if let Some((own, other)) =
+                history.zip(probe.history).filter(|(own, other)| own != other)
+            {
+                ensure!(
+                    own.cluster != other.cluster || own.created > other.created,
+                    "router {url} has a catalog that was restored after this one was created; \
+                     empty this router's data directory, then start it again"
+                );
+                *self.lock_probe_error() = Some(format!("router {url} has another catalog"));
+            } else if probe.id == self.get_id() {
+                let is_self = *url == own_url;
+                ensure!(is_self || self.is_admitted(), "router {url} also has id {}", probe.id);
+            } else {
+                self.rpc.learn_url(probe.id, url);
+                leader = leader.or(probe.is_confirmed_leader.then_some(probe.id));
+                probes.insert(probe.id, probe);
+            }
+        }
+        *self.probed_leader.lock().expect("no thread panics with the lock") = leader;
+        Ok(probes)
+    }
+
+    pub(super) fn lock_probe_error(&self) -> std::sync::MutexGuard<'_, Option<String>> {
+        self.probe_error.lock().expect("no thread panics with the lock")
+    }
+}
