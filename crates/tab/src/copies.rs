@@ -78,7 +78,7 @@ impl Tab {
                 salvage.set_sources(sources.clone(), priority);
             }
             self.endpoint.set_fetch_priority(fetch, priority);
-            return self.endpoint.add_sources(now, fetch, sources);
+            return self.endpoint.replace_sources(now, fetch, sources);
         }
         if !self.admit_order(pack) {
             return;
@@ -197,7 +197,12 @@ impl Tab {
             &mut Stage::Fetching { started, expected_duration, is_slow, .. } => {
                 self.statistics.repair_received_bytes += received_bytes;
                 if !is_slow {
-                    self.slots.record_copy(expected_duration, now - started, active_count);
+                    self.slots.record_copy(
+                        pack.length,
+                        expected_duration,
+                        now - started,
+                        active_count,
+                    );
                 }
                 self.start_write(pack, payload, false);
             }

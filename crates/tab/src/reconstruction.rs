@@ -125,7 +125,7 @@ impl RowFetches {
             endpoint.cancel_fetch(fetch);
         }
         for (fetch, row) in &self.fetches {
-            endpoint.add_sources(now, *fetch, self.rows[*row].1.clone());
+            endpoint.replace_sources(now, *fetch, self.rows[*row].1.clone());
         }
         self.replan_rows(endpoint);
     }

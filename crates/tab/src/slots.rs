@@ -12,6 +12,12 @@ const MIN_SLOT_COUNT: f32 = 3.0;
 const MAX_SLOT_COUNT: f32 = 20.0;
 const INITIAL_SLOT_COUNT: f32 = 4.0;
 
+/// The least count covers this many bytes, up to the least count for the shortest packs. A short copy
+/// is mostly handshake and slow start, so with few slots the sources' uplinks idle just when repair
+/// is behind (journal/repair-storms.md).
+const MIN_SLOT_BYTES: f32 = 24e6;
+const MIN_SHORT_SLOT_COUNT: f32 = 12.0;
+
 /// The rate that a copy is expected to reach unless the downlink is full: a share of its sources'
 /// uplinks, which serve other copies too, up to a limit. See `journal/copy-slots.md`.
 const TARGET_SOURCE_SHARE: f32 = 0.25;
@@ -38,14 +44,18 @@ impl Slots {
     /// `active_count` includes the copy that finished.
     pub(crate) fn record_copy(
         &mut self,
+        length: u32,
         expected: Duration,
         actual: Duration,
         active_count: usize,
     ) {
         let step = (1.0 - actual.div_duration_f32(expected)).max(-0.5);
         if step < 0.0 || 2 * active_count >= usize::from(self.get_count()) {
-            self.count = (self.count + 2.0 * step).clamp(MIN_SLOT_COUNT, MAX_SLOT_COUNT);
+            self.count += 2.0 * step;
         }
+        let min_count =
+            (MIN_SLOT_BYTES / length as f32).clamp(MIN_SLOT_COUNT, MIN_SHORT_SLOT_COUNT);
+        self.count = self.count.clamp(min_count, MAX_SLOT_COUNT);
     }
 }
 

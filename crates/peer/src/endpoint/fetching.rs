@@ -112,8 +112,19 @@ impl Endpoint {
         self.process_changes(now);
     }
 
+    /// Stops using the holders that are not in `sources`. A departed peer does not close its channels.
+    pub fn replace_sources(&mut self, now: Timestamp, fetch: FetchId, sources: Vec<Source>) {
+        let Some(active) = self.fetches.get_mut(&fetch) else { return };
+        let is_removed =
+            |known: &mut Source| sources.iter().all(|source| source.get_id() != known.get_id());
+        for removed in active.sources.holders.extract_if(.., is_removed) {
+            self.fetcher.remove_peer(fetch, removed.get_id(), &mut self.outbox);
+        }
+        self.add_sources(now, fetch, sources);
+    }
+
     pub fn set_fetch_priority(&mut self, fetch: FetchId, priority: Priority) {
-        self.fetcher.set_priority(fetch, priority);
+        self.fetcher.set_priority(fetch, priority, &mut self.outbox);
     }
 
     /// Limits the total rate of the fetches that have no deadline.

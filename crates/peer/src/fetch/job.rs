@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use blindcast_format::{PackRef, Slice};
+use blindcast_format::{PackRef, PeerId, Slice};
 use blindcast_protocol::{
     LinkId, Outbox, Priority, Timestamp,
     transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, RefusalReason, TransferMessage},
@@ -70,7 +70,7 @@ const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(900);
 pub(super) struct Job {
     id: FetchId,
     pack: PackRef,
-    pub(super) priority: Priority,
+    priority: Priority,
     pub(super) is_interactive: bool,
     units: Vec<Unit>,
     missing_unit_count: usize,
@@ -112,6 +112,13 @@ impl Job {
         }
     }
 
+    pub(super) fn set_priority(&mut self, priority: Priority, outbox: &mut Outbox) {
+        if priority < std::mem::replace(&mut self.priority, priority) {
+            self.cancel_requests(outbox);
+            self.paths.iter_mut().for_each(PathState::forget_requests);
+        }
+    }
+
     pub(super) fn is_complete(&self) -> bool {
         self.missing_unit_count == 0
     }
@@ -129,10 +136,9 @@ impl Job {
     }
 
     pub(super) fn add_path(&mut self, now: Timestamp, path: Path, link_bytes: u64) {
-        let is_known = self
-            .paths
-            .iter()
-            .any(|state| (state.path.link, state.path.origin) == (path.link, path.origin));
+        let is_known = self.paths.iter().any(|state| {
+            !state.is_removed && (state.path.link, state.path.origin) == (path.link, path.origin)
+        });
         if is_known || self.paths.len() == 1 << PATH_INDEX_BIT_COUNT {
             return;
         }
@@ -153,6 +159,22 @@ impl Job {
         for state in self.paths.iter_mut().filter(|state| state.path.link == link) {
             state.is_failed = true;
             state.queue.clear();
+        }
+    }
+
+    pub(super) fn remove_peer(
+        &mut self,
+        peer: PeerId,
+        outbox: &mut Outbox,
+        events: &mut VecDeque<FetchEvent>,
+    ) {
+        for path_index in 0..self.paths.len() {
+            let PathState { path, is_failed, .. } = &self.paths[path_index];
+            let is_relay = matches!(path.origin, ReadOrigin::Relay(address) if address.id == peer);
+            if !is_failed && (is_relay || path.peer == Some(peer)) {
+                self.fail_path(path_index, None, outbox, events);
+                self.paths[path_index].is_removed = true;
+            }
         }
     }
 
@@ -209,7 +231,10 @@ impl Job {
             byte_count: self.report.direct_bytes,
             elapsed,
             rtt: channels.clone().map(|state| state.path.rtt).min()?,
-            source_bytes_per_s: channels.filter(|state| state.path.origin == ReadOrigin::Store).map(|state| state.path.bytes_per_s).sum(),
+            source_bytes_per_s: channels
+                .filter(|state| state.path.origin == ReadOrigin::Store)
+                .map(|state| state.path.bytes_per_s)
+                .sum(),
         })
     }
 

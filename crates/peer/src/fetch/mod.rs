@@ -126,10 +126,17 @@ impl Fetcher {
         self.advance(now, fetch, outbox);
     }
 
-    /// Applies to the units that are not requested yet.
-    pub fn set_priority(&mut self, fetch: FetchId, priority: Priority) {
+    /// A higher priority also replaces the outstanding requests, from the fetch's next plan.
+    pub fn set_priority(&mut self, fetch: FetchId, priority: Priority, outbox: &mut Outbox) {
         if let Some(job) = self.jobs.get_mut(&fetch) {
-            job.priority = priority;
+            job.set_priority(priority, outbox);
+        }
+    }
+
+    /// Removes the direct and relayed paths to `peer`, from the fetch's next plan.
+    pub fn remove_peer(&mut self, fetch: FetchId, peer: PeerId, outbox: &mut Outbox) {
+        if let Some(job) = self.jobs.get_mut(&fetch) {
+            job.remove_peer(peer, outbox, &mut self.events);
         }
     }
 

@@ -66,6 +66,8 @@ pub struct Path {
 pub(super) struct PathState {
     pub(super) path: Path,
     pub(super) is_failed: bool,
+    /// The path failed only because its peer left the sources, so it may be added again.
+    pub(super) is_removed: bool,
     /// A server that replied `Busy` gets no request before this time.
     pub(super) paused_until: Timestamp,
     /// Indices of the requested units that the path has not delivered, in request order.
@@ -96,6 +98,7 @@ impl PathState {
             period_window: INITIAL_WINDOW + link_bytes as f64 * path.get_window_gain(),
             path,
             is_failed: false,
+            is_removed: false,
             paused_until: Timestamp::default(),
             queue: Vec::new(),
             delivered_bytes: 0,
@@ -117,6 +120,12 @@ impl PathState {
                 std::mem::take(&mut self.period_bytes) * self.path.get_window_gain();
         }
         self.queue.push(unit_index);
+    }
+
+    /// Also forgets the measured rate, which was that of the requests' priority.
+    pub(super) fn forget_requests(&mut self) {
+        self.queue.clear();
+        self.slowdown = 1.0;
     }
 
     pub(super) fn record_delivery(&mut self, now: Timestamp, byte_count: usize) {
