@@ -128,6 +128,10 @@ impl EgressRate {
     /// A `max_lead` with which messages never wait. It also bounds how long they delay paced ones.
     pub const UNLIMITED_LEAD: Duration = Duration::from_millis(500);
 
+    /// Messages within a limited lead drain this much faster. The paced rate is that far below the
+    /// link's, and they may use all of the link.
+    pub const LEAD_SPEEDUP: f64 = 1.12;
+
     /// Returns a rate that every priority but `Priority::Control` waits for.
     pub fn limit_all(wire_bytes_per_s: u64) -> Self {
         Self { wire_bytes_per_s, first_paced_priority: Priority::Fill, max_lead: Duration::ZERO }

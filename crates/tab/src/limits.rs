@@ -16,8 +16,8 @@ const VOLUME_PERIOD: Duration = Duration::from_secs(24 * 3600);
 /// the volunteer's modem empty, which would otherwise delay the handshakes of seeks.
 const PACED_UPLINK_PERCENT: u64 = 92;
 
-/// How far seeks run ahead of the paced rate. It makes up for the unused share, and fits in a modem's
-/// queue. An overflow would cost a seek a retransmission timeout (journal/uplink-pacing.md).
+/// How far seeks run ahead of the paced rate. That fits in a modem's queue, whose overflow would cost
+/// a seek a retransmission timeout (journal/uplink-pacing.md).
 const SEEK_LEAD: Duration = Duration::from_millis(25);
 
 /// A measurement above this rate says more about the two processes than about the link.

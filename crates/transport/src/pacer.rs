@@ -39,13 +39,14 @@ impl Pacer {
     }
 
     pub(crate) fn charge(&mut self, priority: Priority, wire_length: usize) {
-        let floor = match self.rate.get_lead(priority) {
+        let cost = wire_length as f64;
+        self.credit = match self.rate.get_lead(priority) {
+            Duration::ZERO => self.credit - cost,
             lead @ EgressRate::UNLIMITED_LEAD => {
-                self.credit.min(-self.bytes_per_s * lead.as_secs_f64())
+                (self.credit - cost).max(self.credit.min(-self.bytes_per_s * lead.as_secs_f64()))
             }
-            _ => f64::MIN,
+            _ => self.credit - cost / EgressRate::LEAD_SPEEDUP,
         };
-        self.credit = (self.credit - wire_length as f64).max(floor);
     }
 
     /// Returns the time from which a frame of `priority` is allowed.

@@ -147,7 +147,7 @@ fn seek_runs_ahead_of_the_rate_by_its_lead_only() {
     let mut sender = create_multiplexer(Limits::default());
     sender.set_egress_rate(START, create_rate(Duration::from_millis(40)));
     sender.send(LINKS[0], Priority::Seek, create_data(1, 800_000));
-    // A frame is 17.5 ms of the rate, so the third starts within the lead.
+    // A frame costs 15.6 ms, so the third starts within the lead.
     assert_eq!(drain_frames(&mut sender, START).len(), 3);
     let deadline = sender.poll_timeout().unwrap();
     assert!(deadline - START < Duration::from_millis(15));

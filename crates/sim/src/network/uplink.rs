@@ -4,6 +4,8 @@
 //! pacer serves flows by priority. Behind it, the access link serves them equally, and builds a
 //! queue if it is the bottleneck.
 
+use std::time::Duration;
+
 use blindcast_protocol::{EgressRate, LinkId, Priority};
 
 use super::{
@@ -19,9 +21,6 @@ const SATURATION_RATIO: f64 = 0.99;
 
 /// Seconds over which the rate of acknowledgements is averaged.
 const ACKNOWLEDGEMENT_AVERAGING_S: f64 = 1.0;
-
-/// Seconds for which a holder sends a typical seek. A lead raises the mean rate over that time.
-const SEEK_DURATION_S: f64 = 0.2;
 
 /// The message that a link is sending.
 #[derive(Clone, Copy)]
@@ -101,11 +100,11 @@ impl Uplink {
     /// Returns the highest rate that the pacer allows for `priority`.
     pub(super) fn get_paced_rate(&self, priority: Priority) -> f64 {
         let Some(pacing) = self.pacing else { return f64::INFINITY };
+        let rate = pacing.wire_bytes_per_s.max(1) as f64;
         match pacing.get_lead(priority) {
+            Duration::ZERO => rate,
             EgressRate::UNLIMITED_LEAD => f64::INFINITY,
-            lead => {
-                pacing.wire_bytes_per_s.max(1) as f64 * (1.0 + lead.as_secs_f64() / SEEK_DURATION_S)
-            }
+            _ => rate * EgressRate::LEAD_SPEEDUP,
         }
     }
 

@@ -209,6 +209,12 @@ impl Gateway {
     fn finish_measurement(&mut self, scope: &mut Scope, peer: PeerId, kbit_s: u32) {
         self.measured_tabs.retain(|measured| *measured != peer);
         let Some(tab) = self.tabs.get_mut(&peer) else { return };
+        tracing::debug!(
+            ?peer,
+            kbit_s,
+            previous = tab.measurement.uplink_kbit_s,
+            "measured an uplink"
+        );
         // Other traffic lowers a sample, so one sample cannot reduce the estimate by much.
         let kbit_s = kbit_s.max(tab.measurement.uplink_kbit_s.unwrap_or(0) / 4 * 3);
         (tab.measurement.burst, tab.measurement.uplink_kbit_s) = (None, Some(kbit_s));
