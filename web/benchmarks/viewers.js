@@ -1,6 +1,8 @@
 // Runs `blindcast bench` with one Chromium per link class among its native viewers.
 // Usage: npm run benchmark:viewers -- SCENARIO_FILE [BENCH_OPTION]...
 //
+// LINK_INDEX restricts the browsers to one link class, for a machine that four would saturate.
+//
 // Generated titles are not playable, so the player's worker reads and verifies without a video.
 
 import { spawn } from "node:child_process";
@@ -24,6 +26,10 @@ import {
 import { summarizeLatencies } from "../tests/support/usage.js";
 
 const SHAPER_BINARY = join(dirname(BINARY), "examples/tun_link");
+
+/** A document in the player's directory that runs no script and renders no frames. */
+const BLANK_PAGE_URL = `${PLAYER_URL}style.css`;
+
 const SETUP_TIMEOUT_MS = 600_000;
 const PHASES = ["located_ms", "connected_ms", "first_slice_ms", "completed_ms"];
 
@@ -104,7 +110,7 @@ async function runBrowser(fixture, child, scenario, link, index) {
   const viewers = new Map();
   for (const { viewerName, titleIndex } of seeks) {
     if (!viewers.has(viewerName)) {
-      viewers.set(viewerName, { page: await openPage(context, PLAYER_URL), titleIndex });
+      viewers.set(viewerName, { page: await openPage(context, BLANK_PAGE_URL), titleIndex });
     }
   }
   const links = await fixture.waitForFile("run/links.json", child, SETUP_TIMEOUT_MS);
@@ -155,7 +161,7 @@ function printComparison(results, report) {
       });
     });
   });
-  console.table(rows);
+  console.table(rows.filter(({ count }) => count > 0));
   PHASES.forEach((phase) => console.log(phase, summarizePhase(results, phase)));
   console.log("Native phases:", JSON.stringify(report.seek.phases_ms));
   console.log("Chromium, all seeks:", summarizeLatencies(results.map((seek) => seek.latencyMs)));
@@ -179,7 +185,11 @@ try {
   );
   fixture.routerUrls = addresses.map(({ host, port }) => `ws://${host}:${port}`);
   const results = await Promise.all(
-    scenario.links.map((link, index) => runBrowser(fixture, child, scenario, link, index)),
+    scenario.links.map((link, index) =>
+      index === Number(process.env.LINK_INDEX ?? index)
+        ? runBrowser(fixture, child, scenario, link, index)
+        : [],
+    ),
   );
   await exit;
   await runProgram(BINARY, ["bench", "merge", historyPath, "--report", reportPath]);
