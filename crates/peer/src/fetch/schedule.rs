@@ -26,8 +26,8 @@ const SILENCE_GAIN_COUNT: u32 = 10;
 /// A lost last packet is otherwise repaired only by a retransmission timeout.
 const ENDGAME_DIVISOR: usize = 6;
 
-/// Missing units up to which a starved seek asks all of its paths.
-const MAX_BROADCAST_UNIT_COUNT: usize = 2;
+/// Units that a starved seek asks of each idle path.
+const PROBE_UNIT_COUNT: usize = 2;
 
 /// Units that a path may always have outstanding, so that it is never idle for a round trip.
 const MIN_QUEUE_LENGTH: usize = 2;
@@ -61,7 +61,7 @@ pub(super) struct Timing {
     pub(super) tick_interval: Duration,
     /// The least predicted gain that justifies a duplicate request or a reserved path.
     pub(super) min_gain: Duration,
-    /// Whether `ENDGAME_DIVISOR` and `MAX_BROADCAST_UNIT_COUNT` apply. During playback they would
+    /// Whether `ENDGAME_DIVISOR` and `PROBE_UNIT_COUNT` apply. During playback they would
     /// cost routers too much.
     pub(super) has_endgame: bool,
 }
@@ -195,10 +195,10 @@ pub(super) fn plan_requests(
     planner.requests
 }
 
-/// Replaces the `requests` of some idle paths with requests for all missing units.
+/// Replaces the `requests` of idle paths when a fetch has made no progress.
 ///
-/// Predictions prefer each untried path in turn, so with many dead ones they never return to the
-/// path that delivered last. The last units of a seek are cheap enough to ask of every path.
+/// Predictions prefer each untried path in turn, so with many dead ones they are slow to find one
+/// that works. The path that delivered last gets all missing units, and a seek probes all others.
 pub(super) fn add_starvation_requests(
     now: Timestamp,
     units: &[Unit],
@@ -207,19 +207,21 @@ pub(super) fn add_starvation_requests(
     requests: &mut Vec<(usize, u32)>,
 ) {
     let missing = (0..).zip(units).filter(|(_, unit)| unit.missing_mask != 0);
-    let is_broadcast = timing.has_endgame && missing.clone().count() <= MAX_BROADCAST_UNIT_COUNT;
     let idle = paths.iter().enumerate().filter(|(_, state)| {
         state.is_usable(now) && state.queue.is_empty() && state.path.expected_open_at.is_none()
     });
     let proven = idle.clone().filter(|(_, state)| state.delivered_bytes > 0);
-    let others = idle.filter(|(_, PathState { path, .. })| {
-        is_broadcast && (path.affinity.is_none() || path.origin != ReadOrigin::Upstream)
-    });
-    for (path_index, _) in
-        proven.max_by_key(|(_, state)| state.progress_at).into_iter().chain(others)
-    {
+    let proven_index = proven.max_by_key(|(_, state)| state.progress_at).map(|(index, _)| index);
+    for (path_index, PathState { path, .. }) in idle {
+        let is_lane = path.affinity.is_some() && path.origin == ReadOrigin::Upstream;
+        let unit_count = match proven_index == Some(path_index) {
+            true => units.len(),
+            false if timing.has_endgame && !is_lane => PROBE_UNIT_COUNT,
+            false => continue,
+        };
         requests.retain(|(index, _)| *index != path_index);
-        requests.extend(missing.clone().map(|(unit_index, _)| (path_index, unit_index)));
+        let unit_indices = missing.clone().take(unit_count).map(|(unit_index, _)| unit_index);
+        requests.extend(unit_indices.map(|unit_index| (path_index, unit_index)));
     }
 }
 

@@ -27,7 +27,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// as long. The head start of the first, random choice balances the routers.
 const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(100);
 
-/// A degraded standby is replaced after this time if another router is known.
+/// Interval between attempts to replace a degraded standby. It stays until another router answers,
+/// because it may be the only one that runs.
 const DEGRADED_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Routers that are slow and not dead would be overloaded if every peer tried all of them.
@@ -185,9 +186,15 @@ impl Sessions {
             {
                 self.close(now, overdue.link, "ping timed out", outbox);
             }
-            if self.sessions.len() == SESSION_COUNT
-                || self.sessions.iter().any(|session| session.router == router)
+            let is_known = self.sessions.iter().any(|session| session.router == router);
+            // Even a degraded router replaces it, because that one has just shown that it receives.
+            if let Some(standby) = self.sessions.get(1)
+                && standby.degraded_check_at.is_some()
+                && !is_known
             {
+                self.close(now, standby.link, "router is degraded", outbox);
+            }
+            if self.sessions.len() == SESSION_COUNT || is_known {
                 // Two URLs may name one router.
                 self.candidates.record_failure(now, &url, &mut self.rng);
                 outbox.push(Output::Close { link });
@@ -197,6 +204,7 @@ impl Sessions {
             let advertised = view.routers.iter().find(|info| info.id == router);
             self.candidates.record_success(&url);
             let url = advertised.map_or(url, |info| info.url.clone());
+            tracing::debug!(peer = ?self.peer_id, ?now, url, "session started");
             self.sessions.push(Session::new(now, link, router, url, now - hello_at));
         }
         let Some(session) = self.sessions.iter_mut().find(|session| session.link == link) else {
@@ -246,6 +254,7 @@ impl Sessions {
             .map(|attempt| attempt.url);
         let Some(url) = session_url.or(attempt_url) else { return false };
         outbox.push(Output::Close { link });
+        tracing::debug!(peer = ?self.peer_id, ?now, url, reason, "closing a router link");
         self.closed_links.push(link);
         self.candidates.record_failure(now, &url, &mut self.rng);
         self.last_error = Some(format!("router {url}: {reason}"));
@@ -305,17 +314,24 @@ impl Sessions {
             {
                 return;
             }
-            let ready = self.list_unused_candidates().filter(|candidate| candidate.retry_at <= now);
-            let urls: Vec<String> = ready.map(|candidate| candidate.url.clone()).collect();
-            let Some(url) = urls.choose(&mut self.rng).cloned() else {
+            if !self.start_attempt(now, outbox) {
                 self.connect_at =
                     self.list_unused_candidates().map(|candidate| candidate.retry_at).min();
                 return;
-            };
-            let link = outbox.allocate_link();
-            outbox.push(Output::Connect { link, url: url.clone() });
-            self.attempts.push(Attempt { link, url, started_at: now, hello: None });
+            }
         }
+    }
+
+    /// Returns false if no router may be tried now.
+    fn start_attempt(&mut self, now: Timestamp, outbox: &mut Outbox) -> bool {
+        let ready = self.list_unused_candidates().filter(|candidate| candidate.retry_at <= now);
+        let urls: Vec<String> = ready.map(|candidate| candidate.url.clone()).collect();
+        let Some(url) = urls.choose(&mut self.rng).cloned() else { return false };
+        let link = outbox.allocate_link();
+        tracing::debug!(peer = ?self.peer_id, ?now, url, "connecting to a router");
+        outbox.push(Output::Connect { link, url: url.clone() });
+        self.attempts.push(Attempt { link, url, started_at: now, hello: None });
+        true
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Timestamp, outbox: &mut Outbox) {
@@ -326,16 +342,14 @@ impl Sessions {
             self.attempts.iter().filter(|attempt| attempt.started_at + CONNECT_TIMEOUT <= now);
         let mut failures: Vec<_> =
             expired_attempts.map(|attempt| (attempt.link, "connection timed out")).collect();
-        let has_alternative = self.list_unused_candidates().next().is_some();
+        let mut needs_replacement = false;
         for (index, session) in self.sessions.iter_mut().enumerate() {
             if !session.check_liveness(now, index, outbox) {
                 failures.push((session.link, "ping timed out"));
             }
             if session.degraded_check_at.is_some_and(|check_at| check_at <= now) {
                 session.degraded_check_at = Some(now + DEGRADED_TIMEOUT);
-                if index > 0 && has_alternative {
-                    failures.push((session.link, "router is degraded"));
-                }
+                needs_replacement |= index > 0;
             }
         }
         if self.sessions.iter().any(|session| session.is_overdue) {
@@ -343,6 +357,9 @@ impl Sessions {
         }
         for (link, reason) in failures {
             self.close(now, link, reason, outbox);
+        }
+        if needs_replacement && self.attempts.len() < MAX_ATTEMPT_COUNT {
+            self.start_attempt(now, outbox);
         }
         self.connect(now, outbox);
     }
@@ -394,6 +411,21 @@ mod tests {
             run_until(&mut sessions, elapsed_ms, outbox);
             assert_eq!(sessions.attempts.len(), 5);
         }
+    }
+
+    #[test]
+    fn keeps_a_degraded_standby_while_no_other_router_answers() {
+        let outbox = &mut Outbox::default();
+        let mut sessions = start_sessions(outbox);
+        sessions.attempts.clear();
+        for index in 0..2 {
+            let (link, url) = (outbox.allocate_link(), format!("ws://router{index}"));
+            let mut session = Session::new(START, link, RouterId(index), url, Duration::ZERO);
+            session.degraded_check_at = Some(START + DEGRADED_TIMEOUT);
+            sessions.sessions.push(session);
+        }
+        run_until(&mut sessions, 2500, outbox);
+        assert_eq!((sessions.list().len(), sessions.attempts.len()), (2, 1));
     }
 
     #[test]
