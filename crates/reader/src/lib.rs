@@ -95,7 +95,9 @@ impl Reader {
     /// `config.is_caching` opts in to serving other viewers.
     pub fn new(config: EndpointConfig, now: Timestamp) -> Self {
         let mut endpoint = Endpoint::new(config, now);
-        endpoint.set_prepared_offer_count(now, PREPARED_OFFER_COUNT);
+        if !blindcast_peer::is_variant("no-offers") {
+            endpoint.set_prepared_offer_count(now, PREPARED_OFFER_COUNT);
+        }
         Self {
             endpoint,
             titles: BTreeMap::new(),

@@ -324,7 +324,9 @@ impl Endpoint {
                     }
                 }
             }
-            (Message::Locate(LocateMessage::SetParent(parent)), Some(_)) => self.parent = parent,
+            (Message::Locate(LocateMessage::SetParent(parent)), Some(_)) => {
+                self.parent = parent.filter(|_| !crate::is_variant("router-push"));
+            }
             (message, Some(router)) => {
                 self.events.push_back(EndpointEvent::Message { router, message })
             }
