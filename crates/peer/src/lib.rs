@@ -21,11 +21,3 @@ pub use fetch::{
 };
 pub use paths::SourceSet;
 pub use proxy::{Proxy, UpstreamRead};
-
-/// Returns whether `BLINDCAST_VARIANT` selects the rejected design `name`. Each is slower than the
-/// default, and exists to repeat the comparisons in `journal/cold-seek.md`.
-pub fn is_variant(name: &str) -> bool {
-    static VARIANT: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("BLINDCAST_VARIANT").unwrap_or_default());
-    *VARIANT == name
-}

@@ -95,9 +95,7 @@ impl Reader {
     /// `config.is_caching` opts in to serving other viewers.
     pub fn new(config: EndpointConfig, now: Timestamp) -> Self {
         let mut endpoint = Endpoint::new(config, now);
-        if !blindcast_peer::is_variant("no-offers") {
-            endpoint.set_prepared_offer_count(now, PREPARED_OFFER_COUNT);
-        }
+        endpoint.set_prepared_offer_count(now, PREPARED_OFFER_COUNT);
         Self {
             endpoint,
             titles: BTreeMap::new(),

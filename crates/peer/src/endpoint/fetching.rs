@@ -139,9 +139,7 @@ impl Endpoint {
 
     pub(super) fn start_fill(&mut self, now: Timestamp, read: UpstreamRead) {
         // An idle router fills a cache for a seek sooner than the handshake with its parent ends.
-        let is_racing = read.priority <= Priority::Seek
-            && self.parent.is_some()
-            && !crate::is_variant("tree-only");
+        let is_racing = read.priority <= Priority::Seek && self.parent.is_some();
         let deadline = if is_racing { now } else { now + FILL_HEDGE_DELAY };
         let lanes = self.parent.map(Some).into_iter().collect();
         let sources = SourceSet { holders: Vec::new(), lanes, is_hot: true };

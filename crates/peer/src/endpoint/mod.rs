@@ -324,9 +324,7 @@ impl Endpoint {
                     }
                 }
             }
-            (Message::Locate(LocateMessage::SetParent(parent)), Some(_)) => {
-                self.parent = parent.filter(|_| !crate::is_variant("router-push"));
-            }
+            (Message::Locate(LocateMessage::SetParent(parent)), Some(_)) => self.parent = parent,
             (message, Some(router)) => {
                 self.events.push_back(EndpointEvent::Message { router, message })
             }

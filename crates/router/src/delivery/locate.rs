@@ -83,13 +83,7 @@ impl Delivery {
         let spans = list_spans(&chunks);
         let mut packs = Vec::new();
         for &(pack, blocks) in &spans {
-            let mut holders = context.storage.get_sources(pack.serial);
-            if blindcast_peer::is_variant("one-holder") {
-                holders.sort_by_key(|holder| {
-                    (holder.is_fallback, !holder.is_direct, std::cmp::Reverse(holder.uplink_kbit_s))
-                });
-                holders.iter_mut().skip(1).for_each(|holder| holder.is_fallback = true);
-            }
+            let holders = context.storage.get_sources(pack.serial);
             if matches!(locate.mode, ReadMode::Seek | ReadMode::Playback) {
                 let is_seek = locate.mode == ReadMode::Seek;
                 let demand = Demand {
@@ -118,11 +112,6 @@ impl Delivery {
             seek_deadline: self.relay.budget.get_seek_deadline(context.now)
                 + self.lanes.get_fill_backlog(context.now),
         };
-        if blindcast_peer::is_variant("race-relay") {
-            located.seek_deadline = std::time::Duration::ZERO;
-        } else if blindcast_peer::is_variant("direct-only") {
-            located.seek_deadline = std::time::Duration::from_secs(2);
-        }
         if locate.mode != ReadMode::Prepare {
             self.relay.budget.record_demand(context.now, count_bytes(&located.chunks));
         }
@@ -216,9 +205,7 @@ fn choose_offer_targets(locate: &Locate, located: &Located) -> Vec<PeerAddress> 
         0
     };
     while targets.len() < channel_count {
-        let available = holders.iter_mut().filter(|(_, count)| {
-            *count < MAX_HOLDER_CHANNEL_COUNT && !blindcast_peer::is_variant("one-channel")
-        });
+        let available = holders.iter_mut().filter(|(_, count)| *count < MAX_HOLDER_CHANNEL_COUNT);
         let Some((source, count)) =
             available.max_by_key(|(source, count)| source.get_payload_bytes_per_s() / *count)
         else {
