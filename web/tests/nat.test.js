@@ -3,7 +3,12 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
-import { countReceivedBytes, getReceivedBytes, instrumentWorkers } from "./support/browser.js";
+import {
+  countReceivedBytes,
+  getReceivedBytes,
+  instrumentWorkers,
+  recordConnections,
+} from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
 import {
@@ -42,15 +47,7 @@ before(async () => {
   url = `${PLAYER_URL}#${link.split("#")[1]}`;
   context = await launchInNamespace(cluster, "viewer", viewerNat.host);
   await instrumentWorkers(context, countReceivedBytes);
-  await context.addInitScript(() => {
-    window.connections = [];
-    window.RTCPeerConnection = class extends RTCPeerConnection {
-      constructor(configuration) {
-        super(configuration);
-        window.connections.push(this);
-      }
-    };
-  });
+  await context.addInitScript(recordConnections);
 });
 
 after(() => cluster?.stop());

@@ -11,6 +11,7 @@ import {
   instrumentWorkers,
   launchProfile,
   openPage,
+  recordConnections,
 } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
@@ -54,15 +55,7 @@ before(async () => {
   url = cluster.getPlayerUrl(film.link);
   context = await launchProfile(cluster, "viewer");
   await instrumentWorkers(context, countReceivedBytes);
-  await context.addInitScript(() => {
-    window.connectionCount = 0;
-    window.RTCPeerConnection = class extends RTCPeerConnection {
-      constructor(configuration) {
-        super(configuration);
-        window.connectionCount++;
-      }
-    };
-  });
+  await context.addInitScript(recordConnections);
 });
 
 afterEach(async () => {
@@ -171,11 +164,11 @@ test("relay-only mode creates no peer connection", async () => {
   await page.getByRole("button", { name: "Start watching" }).click();
   await waitForPlayback(page);
   await seekTo(page, 90);
-  assert.equal(await page.evaluate(() => window.connectionCount), 0);
+  assert.equal(await page.evaluate(() => window.connections.length), 0);
   assert.ok((await getReceivedBytes(page)).WebSocket > 500_000);
 
   await page.getByLabel(/^\s*Direct\s+Fastest/).check();
-  await page.waitForFunction(() => window.connectionCount > 0);
+  await page.waitForFunction(() => window.connections.length > 0);
   await waitForPlayback(page);
   assert.ok((await getTime(page)) > 90, "playback continues from its position");
 });

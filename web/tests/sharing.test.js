@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
-import { launchProfile, openPage } from "./support/browser.js";
+import { launchProfile, openPage, recordConnections } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
 import { seekTo, waitForPlayback } from "./support/player.js";
@@ -13,16 +13,6 @@ import { waitUntil } from "./support/wait.js";
 const MIN_SERVED_BYTES = 32 * 1024;
 
 let cluster, url;
-
-function recordConnections() {
-  window.connections = [];
-  window.RTCPeerConnection = class extends RTCPeerConnection {
-    constructor(configuration) {
-      super(configuration);
-      window.connections.push(this);
-    }
-  };
-}
 
 /** Returns the page's connections, each with the ICE username fragments of both ends. */
 function listConnections(page) {

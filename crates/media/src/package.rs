@@ -104,7 +104,7 @@ fn run_recipes(
                 spool.capture_samples(invocation, &action, time, &add_progress)
             })
             .collect::<Result<_, _>>()?;
-        let track = SpooledTrack::cut(runs, plan.get_segment_starts())?;
+        let track = SpooledTrack::cut_segments(runs, plan.get_segment_starts())?;
         Ok((describe_track(recipe, &track, &timeline)?, TrackContent::Samples(track)))
     };
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);

@@ -105,7 +105,10 @@ impl SpooledTrack {
     /// Joins `runs`, of which there is at least one, and cuts them at `segment_starts`.
     ///
     /// Video is cut at the nearest keyframe, and audio before the sample that covers the time.
-    pub(crate) fn cut(runs: Vec<SampleRun>, segment_starts: &[i64]) -> Result<Self, MediaError> {
+    pub(crate) fn cut_segments(
+        runs: Vec<SampleRun>,
+        segment_starts: &[i64],
+    ) -> Result<Self, MediaError> {
         let run = join_runs(runs)?;
         let get_time = |&index: &usize| run.samples[index].get_presentation_time();
         let sync_indices: Vec<_> = (0..run.samples.len())

@@ -81,3 +81,14 @@ export function disableChannelTransfer() {
     throw new DOMException("not transferable", "DataCloneError");
   };
 }
+
+/** An initialization script that lists the page's peer connections in `window.connections`. */
+export function recordConnections() {
+  window.connections = [];
+  window.RTCPeerConnection = class extends RTCPeerConnection {
+    constructor(configuration) {
+      super(configuration);
+      window.connections.push(this);
+    }
+  };
+}

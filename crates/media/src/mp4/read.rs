@@ -13,7 +13,7 @@ const MAX_FRAGMENT_SAMPLE_COUNT: u32 = 1 << 20;
 /// Bytes of a video sample entry before its child boxes.
 const VISUAL_SAMPLE_ENTRY_LENGTH: usize = 78;
 
-fn malformed(cause: impl Into<String>) -> MediaError {
+fn create_malformed_error(cause: impl Into<String>) -> MediaError {
     MediaError::MalformedMp4(cause.into())
 }
 
@@ -39,9 +39,10 @@ fn find_box<'a>(mut bytes: &'a [u8], path: &str) -> Result<&'a [u8], MediaError>
     for name in path.split('/') {
         loop {
             let length = bytes.first_chunk().map_or(0, |word| u32::from_be_bytes(*word)) as usize;
-            let (current, rest) = (bytes.split_at_checked(length))
-                .filter(|_| length >= 8)
-                .ok_or_else(|| malformed(format!("no complete {name} box in {path}")))?;
+            let (current, rest) =
+                (bytes.split_at_checked(length)).filter(|_| length >= 8).ok_or_else(|| {
+                    create_malformed_error(format!("no complete {name} box in {path}"))
+                })?;
             if &current[4..8] == name.as_bytes() {
                 bytes = &current[8..];
                 break;
@@ -53,7 +54,9 @@ fn find_box<'a>(mut bytes: &'a [u8], path: &str) -> Result<&'a [u8], MediaError>
 }
 
 fn skip_bytes(bytes: &[u8], count: usize) -> Result<&[u8], MediaError> {
-    bytes.get(count..).ok_or_else(|| malformed(format!("a box is shorter than {count} bytes")))
+    bytes
+        .get(count..)
+        .ok_or_else(|| create_malformed_error(format!("a box is shorter than {count} bytes")))
 }
 
 /// Reads a field that has 64 bits in version 1 of a box and 32 bits in version 0.
@@ -103,7 +106,7 @@ pub(crate) fn parse_fragment<'a>(
     let mut tfhd = find_box(fragment, "tfhd")?;
     let (flags, _track_id) = (tfhd.try_get_u32()?, tfhd.try_get_u32()?);
     if flags & 0x01 != 0 {
-        return Err(malformed("a fragment has an absolute data offset"));
+        return Err(create_malformed_error("a fragment has an absolute data offset"));
     }
     let _description_index = get_optional_field(&mut tfhd, flags, 0x02)?;
     let default_duration = get_optional_field(&mut tfhd, flags, 0x08)?.unwrap_or(0);
@@ -118,7 +121,7 @@ pub(crate) fn parse_fragment<'a>(
     let mut trun = find_box(fragment, "trun")?;
     let (flags, sample_count) = (trun.try_get_u32()?, trun.try_get_u32()?);
     if !(1..=MAX_FRAGMENT_SAMPLE_COUNT).contains(&sample_count) {
-        return Err(malformed(format!("a fragment has {sample_count} samples")));
+        return Err(create_malformed_error(format!("a fragment has {sample_count} samples")));
     }
     let _data_offset = get_optional_field(&mut trun, flags, 0x001)?;
     let mut first_flags = get_optional_field(&mut trun, flags, 0x004)?;
@@ -136,7 +139,10 @@ pub(crate) fn parse_fragment<'a>(
     let data = find_box(bytes, "mdat")?;
     let expected: u64 = samples.iter().map(|sample| u64::from(sample.length)).sum();
     if expected != data.len() as u64 {
-        return Err(malformed(format!("expected {expected} sample bytes, actual {}", data.len())));
+        return Err(create_malformed_error(format!(
+            "expected {expected} sample bytes, actual {}",
+            data.len()
+        )));
     }
     Ok((samples, data))
 }
@@ -161,7 +167,7 @@ impl TrackHeader {
             let depth = if flags & 0x40 == 0 { 8 } else { 10 };
             Ok(format!("av01.{}.{:02}{tier}.{depth:02}", sequence >> 5, sequence & 0x1f))
         } else {
-            Err(malformed("no H.264, VP9 or AV1 decoder configuration"))
+            Err(create_malformed_error("no H.264, VP9 or AV1 decoder configuration"))
         }
     }
 }
