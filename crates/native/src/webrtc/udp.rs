@@ -19,7 +19,7 @@ use crate::{clock::find_earliest, context::LinkContext, shaping::Direction};
 /// Bytes. With segmentation offload, one buffer holds many datagrams of one peer.
 const BATCH_LENGTH: usize = 64 * 1024;
 const MAX_SEND_BATCH_LENGTH: usize = 63 * 1024;
-const RECEIVE_BATCH_COUNT: usize = 16;
+const RECEIVE_BATCH_COUNT: usize = 8;
 
 /// Bytes requested for each kernel buffer. The system's limit may be lower.
 const SOCKET_BUFFER_LENGTH: usize = 4 * 1024 * 1024;
