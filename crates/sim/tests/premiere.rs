@@ -32,3 +32,12 @@ fn full_caches_take_further_viewers_when_no_tab_is_idle() {
         "loads.0.sharing_ratio=0",
     ]));
 }
+
+#[test]
+fn announced_premiere_fills_every_cache_through_the_tree() {
+    assert_no_collapse(&run_premiere(&[
+        "duration_s=80",
+        "loads.0.announced=true",
+        "loads.0.start_s=62",
+    ]));
+}

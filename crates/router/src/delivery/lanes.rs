@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use blindcast_format::{MerkleRoot, PeerId, TitleId};
+use blindcast_format::{BlockRange, MerkleRoot, PackSerial, PeerId, TitleId};
 use blindcast_protocol::{
     LinkId, PeerAddress, Timestamp,
     locate::{LANE_COUNT, LocateMessage},
@@ -75,6 +75,8 @@ struct TitleLanes {
     title_id: TitleId,
     lanes: [Vec<Cache>; LANE_COUNT],
     refresh_at: Timestamp,
+    /// The latest scene that every cache was told to fill.
+    scene: Option<(PackSerial, BlockRange)>,
 }
 
 /// A viewer's need for caches.
@@ -156,6 +158,7 @@ impl Lanes {
             title_id: request.title_id,
             lanes: Default::default(),
             refresh_at: now,
+            scene: None,
         });
         if now >= title.refresh_at {
             title.refresh_at = now + REFRESH_INTERVAL;
@@ -214,6 +217,25 @@ impl Lanes {
         }
         self.titles.insert(request.root, title);
         (empty_lane_count <= MAX_EMPTY_LANE_COUNT).then_some(assignments)
+    }
+
+    /// Returns every cache of the title with its lane, unless the scene has started.
+    pub(super) fn start_scene(
+        &mut self,
+        root: MerkleRoot,
+        serial: PackSerial,
+        blocks: BlockRange,
+    ) -> Option<Vec<(usize, Source)>> {
+        let title = self.titles.get_mut(&root)?;
+        if title.scene.replace((serial, blocks)) == Some((serial, blocks)) {
+            return None;
+        }
+        let lanes = title.lanes.iter().enumerate();
+        Some(
+            lanes
+                .flat_map(|(lane, caches)| caches.iter().map(move |cache| (lane, cache.source)))
+                .collect(),
+        )
     }
 
     /// `recruits` keeps the ranking of idle peers between the lanes of one request.

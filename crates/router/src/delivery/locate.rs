@@ -1,18 +1,16 @@
 //! Answers a reader's request with proofs and sources, and forwards its offers to those sources.
 
-use blindcast_format::{BLOCK_LENGTH, BlockRange, LocatedChunk, PackRef, PeerId, Revision};
-use blindcast_peer::{Affinity, UNIT_BLOCK_COUNT};
+use blindcast_format::{BlockRange, LocatedChunk, PackRef, PeerId};
 use blindcast_protocol::{
-    LinkId, PeerAddress, Priority, RequestId,
+    LinkId, PeerAddress,
     locate::{
-        Demand, Denial, LANE_COUNT, Locate, LocateMessage, Located, MAX_LOCATE_CHUNK_COUNT,
+        Demand, Denial, Locate, LocateMessage, Located, MAX_LOCATE_CHUNK_COUNT,
         MAX_LOCATE_PEER_COUNT, PackSources, ReadMode,
     },
     signal::{SignalBody, SignalMessage, Source},
-    transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, TransferMessage},
 };
 
-use super::{Delivery, lanes::LaneRequest};
+use super::Delivery;
 use crate::{context::Context, network::Sender};
 
 /// A new channel delivers this much in four round trips, so a further one would gain little.
@@ -125,60 +123,6 @@ impl Delivery {
         }
         Ok(located)
     }
-
-    /// Fills `located.lanes` if a pack is hot. Without enough caches, the holders serve the pack.
-    fn assign_lanes(
-        &mut self,
-        context: &mut Context,
-        (link, viewer): (LinkId, PeerId),
-        locate: &Locate,
-        revision: &Revision,
-        spans: &[(PackRef, BlockRange)],
-        located: &mut Located,
-    ) {
-        let Some(hot_index) = located.packs.iter().position(|pack| pack.is_hot) else { return };
-        let (pack, blocks) = spans[hot_index];
-        let mut lane_units: [Vec<BlockRange>; LANE_COUNT] = Default::default();
-        if locate.mode != ReadMode::Prepare {
-            for unit in blocks.split_aligned(UNIT_BLOCK_COUNT) {
-                lane_units[Affinity::get_residue(unit, LANE_COUNT as u32) as usize].push(unit);
-            }
-        }
-        let count_lane_bytes = |units: &Vec<BlockRange>| {
-            units.iter().map(|unit| u64::from(unit.len() * BLOCK_LENGTH)).sum()
-        };
-        let request = LaneRequest {
-            title_id: revision.get_header().get_title_id(),
-            root: locate.root,
-            link,
-            viewer,
-            current_lanes: &locate.lanes,
-            excluded_peers: &locate.excluded_peers,
-            holders: &located.packs[hot_index].holders,
-            lane_bytes: lane_units.each_ref().map(count_lane_bytes),
-            is_seek: locate.mode == ReadMode::Seek,
-            playback_bytes_per_s: estimate_bytes_per_s(revision),
-        };
-        let Some(assignments) = self.lanes.assign(context, &request) else {
-            return located.packs.iter_mut().for_each(|pack| pack.is_hot = false);
-        };
-        if request.is_seek && assignments.iter().flatten().any(|assignment| assignment.is_new) {
-            let units: Vec<_> = blocks.split_aligned(UNIT_BLOCK_COUNT).collect();
-            self.relay.prefetch(context, create_prefetch(pack, &units));
-        }
-        for (assignment, units) in assignments.into_iter().zip(lane_units) {
-            located.lanes.push(
-                assignment
-                    .filter(|assignment| assignment.is_new)
-                    .map(|assignment| assignment.source),
-            );
-            if let Some(assignment) =
-                assignment.filter(|assignment| assignment.is_new && locate.mode == ReadMode::Seek)
-            {
-                send_prefetch(context, &assignment.source, pack, &units);
-            }
-        }
-    }
 }
 
 /// Returns the addressee of each offer: every new source once, and for a seek or a prepared one,
@@ -252,38 +196,6 @@ fn list_spans(chunks: &[LocatedChunk]) -> Vec<(PackRef, BlockRange)> {
         }
     }
     spans
-}
-
-/// Returns the mean rate of all tracks together, which bounds what one viewer plays.
-fn estimate_bytes_per_s(revision: &Revision) -> u64 {
-    let header = revision.get_header();
-    let (track, _) = header.get_position(0);
-    let (_, last_segment) = header.get_position(header.get_leaf_range(track).end - 1);
-    let end_ms = revision
-        .manifest
-        .prove(track, last_segment)
-        .map_or(0, |(leaf, _)| u64::from(leaf.start_ms) + u64::from(leaf.duration_ms));
-    let byte_count: u64 = revision.packs.iter().map(|pack| u64::from(pack.length)).sum();
-    (byte_count * 1000).checked_div(end_ms).unwrap_or(0)
-}
-
-/// Has a cache fill its lane before the viewer's handshake ends.
-fn send_prefetch(context: &mut Context, cache: &Source, pack: PackRef, units: &[BlockRange]) {
-    let Some(link) = context.network.get_peer_link(cache.get_id()) else { return };
-    let read = Box::new(create_prefetch(pack, units));
-    context.network.send_control(link, TransferMessage::Prefetch(read));
-}
-
-fn create_prefetch(pack: PackRef, units: &[BlockRange]) -> Read {
-    let slices =
-        units.iter().copied().take((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize).collect();
-    Read {
-        request: RequestId(0),
-        pack,
-        slices,
-        priority: Priority::Seek,
-        origin: ReadOrigin::Upstream,
-    }
 }
 
 pub(super) fn broadcast(context: &mut Context, message: &LocateMessage) {

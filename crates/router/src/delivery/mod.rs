@@ -4,6 +4,7 @@ mod access;
 mod announce;
 mod budget;
 mod heat;
+mod hot;
 mod lanes;
 mod locate;
 mod relay;
