@@ -63,9 +63,25 @@ first seek has no limit.
 SNAP would save two round trips, but default Chromium does not offer it. Sending the first request with the offer would save half a
 round trip, and needs the router to choose the stripes.
 
-## Seeks during heavy repair: an open miss
+## The rejected designs again
 
-`bench scenarios/repair.toml` had a p99 of 879 ms and repaired 1.07 times the departed bytes shortly after the baseline, on a busy
-machine. At a6c82d2 it has 1,398 ms and 1.21 times on an idle one, with 2 seeks over 2 s; without churn the p99 is about 620 ms. So
-it regressed, and the commit is not identified. The simulator does not show it. One untested suspect: since 3825cd3, native SCTP
-recovers from an overrun buffer as slowly as Chromium does, and bulk fetches do not bound their outstanding bytes per channel.
+Commit d17ff10 has each behind `BLINDCAST_VARIANT`. `sim peak.toml --set loads.1.play_s=10`, seeds 21-32, in ms:
+
+| Variant | Cold p50 / mean p99 / max | Premiere p50 / mean p99 | Routers' share | Worst stall |
+| --- | --- | --- | --- | --- |
+| Default | 295 / 576 / 837 | 257 / 517 | 6.8% | 0 |
+| `no-offers` | 432 / 842 / 1,397 | 316 / 639 | 7.9% | 0.01% |
+| `one-channel` | 377 / 725 / 1,117 | 257 / 537 | 7.0% | 0 |
+| `one-holder` | 320 / 608 / 1,251 | 257 / 517 | 6.8% | 0.04% |
+| `direct-only` | 295 / 576 / 813 | 257 / 526 | 6.7% | 0 |
+| `race-relay` | 277 / 652 / 1,163 | 269 / 546 | 23.0% | 1.7% |
+| `router-push` | 295 / 577 / 837 | 257 / 505 | 7.4% | 0.01% |
+| `tree-only` | 295 / 578 / 837 | 257 / 526 | 6.6% | 0 |
+| 1 MiB packs, 64 MiB quotas | 281 / 565 / 901 | 257 / 511 | 6.6% | 0 |
+| 8 MiB packs, 64 MiB quotas | 280 / 561 / 819 | 257 / 510 | 6.7% | 0 |
+
+On `swarm.toml` the mean p99 is 572 ms by default, 598 with `tree-only`, and 549 with `router-push`, which stalls 97%.
+`direct-only` still relays after 1.2 s. The adaptive deadline no longer gains anything on this scenario's cold seeks; it is kept for
+holders that fail. Racing no longer collapses, because routers refuse optional reads, but it triples their share.
+
+Seeks during heavy repair are in uplink-pacing.md, and the second downlink limit is in downlink-limit.md.

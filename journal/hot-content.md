@@ -69,3 +69,19 @@ premiere's demand exceeded the routers' whole uplink, so hedges kept a queue the
   692 to 634 ms with 0.5% loss. Applied to playback too, it stalled `swarm.toml` by 64%, so only seeks use it.
 - **`announce`** lowered the premiere's p50 from 252 to 154 ms, left its p99 at about 550 ms, and raised the router share from 7.5%
   to 9.1%. The first viewers wait for the fill, not for their handshakes, so I did not connect lanes without an announcement.
+
+## The first half second
+
+The slowest 1% of `swarm.toml` are its first viewers, who wait for the fill. `sim`, seeds 11-22, each row adding to the one before:
+
+| Step | Mean p99 |
+| --- | --- |
+| Before | 690 |
+| The router starts its own fill when it assigns the caches, not when their reads arrive | 602 |
+| A path through another router is planned with at most 1/4 of the uplink | 563 |
+| 1/8 | 535 |
+| **1/20** | 494 |
+
+Sending each block out of a holder once had made the routers send two thirds of a segment to each other, on the uplinks that fill
+their caches. 1/40 gained nothing more. `peak.toml` did not change (490-497 ms), and with gigabit routers the cap does not bind.
+On real processes the p99 of `swarm.toml` fell from 671-779 ms to 513-528 ms. Overload is in premiere-overload.md.

@@ -26,3 +26,20 @@ The fault sweep found seeks of 2 to 11 s, some ending in errors, when a majority
 | The same, 100 ms and then every 200 ms | Those seeds pass |
 
 At full scale the interval is 1.5 s, to bound control messages. A holder that loses both routers is then unreachable for about 2 s.
+
+## Most routers silent
+
+With 4 of 5 routers paused, a new client took up to 5.1 s: it waited 1.5 s between attempts after its second. It now waits that long
+only once a router has answered, and 300 ms otherwise.
+
+In sweep seeds 0-2999, nine seeks were late, eight of them after most routers had failed. In the five that I traced, the viewer
+closed its only running router for being degraded, and its five attempts to silent routers then blocked it for 4 s.
+
+| Rule | Seeds with a late seek |
+| --- | --- |
+| Close a degraded standby, then look for another | 9 |
+| Replace it only by a healthy router | 6: routers that send but do not receive were never replaced |
+| Replace it by any router that has answered; a starved seek probes each idle path | 1 |
+
+The remaining one (seed 1007, 2,167 ms) is a relay-only viewer, 0.6 s after 4 of 6 routers stopped receiving. Its holders had not
+yet found a running router.
