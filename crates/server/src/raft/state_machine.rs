@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use blindcast_catalog::{Change, Command, Outcome, Rejection, apply};
+use blindcast_catalog::{CatalogView, Change, Command, Outcome, Rejection, apply};
 use blindcast_protocol::Timestamp;
 use futures_util::{Stream, StreamExt};
 use openraft::{
@@ -102,6 +102,12 @@ impl StateMachine {
             tables.write_meta(&meta)?;
             Ok(results)
         })?;
+        // The core may read a new revision at once, and must find it in the cache.
+        for change in &changes {
+            if let Change::RevisionAdded(root) = change {
+                self.catalog.get_revision(*root);
+            }
+        }
         self.notify(changes);
         Ok(results)
     }
