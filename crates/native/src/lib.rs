@@ -8,6 +8,7 @@ mod config;
 mod context;
 mod driver;
 mod handle;
+mod network;
 mod sctp;
 mod shaping;
 mod time_share;
