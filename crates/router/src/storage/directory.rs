@@ -241,6 +241,7 @@ impl Directory {
         self.set_record(index, record);
         self.remove_damaged_replicas(index);
         self.detached.remove(&peer);
+        self.packs.prefetch(serials);
         let packs: FxHashSet<_> = serials.iter().copied().collect();
         let previous = self.tabs[index as usize].take().map(|tab| tab.packs).unwrap_or_default();
         for &serial in previous.difference(&packs) {
@@ -265,6 +266,7 @@ impl Directory {
         let change = i16::from(record.is_counted()) - i16::from(tab.record.is_counted());
         tab.record = *record;
         if change != 0 {
+            self.packs.prefetch(&tab.packs);
             tab.packs.iter().for_each(|serial| self.packs.adjust_count(*serial, change));
             self.changed_packs.extend(&tab.packs);
         }
@@ -276,6 +278,7 @@ impl Directory {
         let Some(tab) = self.tabs[index as usize].take() else { return };
         self.free_indices.push(index);
         self.detached.remove(&peer);
+        self.packs.prefetch(&tab.packs);
         for &serial in &tab.packs {
             self.packs.remove_holder(serial, index, tab.record.is_counted());
         }

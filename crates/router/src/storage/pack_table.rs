@@ -54,6 +54,13 @@ impl PackTable {
         self.page_indices.get(&page).map(|index| self.pages[*index][offset]).unwrap_or_default()
     }
 
+    /// Loads the entries into the processor's cache. Here the loads overlap, and in an update each
+    /// waits for the one before.
+    pub(super) fn prefetch<'a>(&self, serials: impl IntoIterator<Item = &'a PackSerial>) {
+        let counts = serials.into_iter().map(|serial| self.get(*serial).inline_count);
+        std::hint::black_box(counts.fold(0, u8::wrapping_add));
+    }
+
     pub(super) fn list_holders(&self, serial: PackSerial) -> impl Iterator<Item = TabIndex> + '_ {
         let entry = self.get(serial);
         let inline_count = usize::from(entry.inline_count);

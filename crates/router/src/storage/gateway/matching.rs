@@ -71,6 +71,7 @@ impl Gateway {
                 None => queued.reject(scope, PlacementOutcome::Busy),
             }
         } else {
+            self.queued_serials.insert(serial);
             self.queues[usize::from(!queued.placement.is_urgent)].push_back(queued);
             self.needs_matching = true;
         }
@@ -89,6 +90,7 @@ impl Gateway {
             while let Some((position, peer)) = self.find_match(scope, queue_index)
                 && let Some(queued) = self.queues[queue_index].remove(position)
             {
+                self.queued_serials.remove(&queued.placement.pack.serial);
                 self.start_order(scope, peer, queued);
             }
         }
@@ -108,6 +110,7 @@ impl Gateway {
             while let Some(queued) =
                 queue.pop_front_if(|queued| scope.now - queued.queued_at > timeout)
             {
+                self.queued_serials.remove(&queued.placement.pack.serial);
                 queued.reject(scope, outcome);
                 self.needs_matching = true;
             }
@@ -121,6 +124,9 @@ impl Gateway {
         serial: PackSerial,
         successor: Option<RouterId>,
     ) {
+        if !self.queued_serials.remove(&serial) {
+            return;
+        }
         for queue in &mut self.queues {
             let position = queue.iter().position(|queued| queued.placement.pack.serial == serial);
             let queued = position.and_then(|position| queue.remove(position));

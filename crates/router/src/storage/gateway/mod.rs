@@ -21,7 +21,7 @@ use blindcast_protocol::{
     signal::Source,
     storage::{Connectivity, GatewayMessage, MAX_SLOT_COUNT, TabMessage, TabStatus},
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::{
     archive::Archive,
@@ -102,6 +102,8 @@ pub(super) struct Gateway {
     mean_pack_length: u32,
     /// Placements that wait for a tab: the urgent ones, then the others.
     queues: [VecDeque<QueuedPlacement>; 2],
+    /// The packs in `queues`, which may be thousands long.
+    queued_serials: FxHashSet<PackSerial>,
     needs_matching: bool,
     /// The tab that carries out each placement.
     placements: FxHashMap<PackSerial, PeerId>,
@@ -125,6 +127,7 @@ impl Gateway {
             load: GatewayLoad::default(),
             mean_pack_length: 0,
             queues: Default::default(),
+            queued_serials: FxHashSet::default(),
             needs_matching: false,
             placements: FxHashMap::default(),
             relay_order_count: 0,
