@@ -17,9 +17,12 @@ use crate::{
     websocket::{AcceptedSocket, upgrade_request},
 };
 
-/// On one core, moving socket I/O to other tasks would only add wake-ups.
-static HAS_SEVERAL_CORES: LazyLock<bool> =
-    LazyLock::new(|| std::thread::available_parallelism().is_ok_and(|count| count.get() > 1));
+/// On one core, dividing a node's work among threads only adds context switches.
+pub fn has_several_cores() -> bool {
+    static CORE_COUNT: LazyLock<usize> =
+        LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+    *CORE_COUNT > 1
+}
 
 /// What handles and the driver exchange, apart from the node.
 #[derive(Default)]
@@ -121,7 +124,7 @@ impl<N: Send + 'static> Handle<N> {
     pub fn upgrade(&self, request: WebSocketUpgrade, remote_ip: IpAddr) -> Response {
         let shared = self.guard.0.clone();
         upgrade_request(request, move |socket| {
-            let runtime = HAS_SEVERAL_CORES.then(tokio::runtime::Handle::current);
+            let runtime = has_several_cores().then(tokio::runtime::Handle::current);
             let accepted = AcceptedSocket { socket, remote_ip: remote_ip.to_canonical(), runtime };
             shared.update_control(|control| {
                 if !control.is_stopping {

@@ -19,7 +19,7 @@ pub use blindcast_transport::{Tap, Traffic, TrafficCounters};
 pub use clock::get_time;
 pub use config::DriverConfig;
 pub use driver::{Driver, spawn};
-pub use handle::Handle;
+pub use handle::{Handle, has_several_cores};
 pub use shaping::{Direction, LinkShape, Shaper};
 pub use webrtc::serve_stun;
 pub use websocket::bind_listener;

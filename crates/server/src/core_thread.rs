@@ -1,11 +1,12 @@
 //! The thread that runs the router's state machine, and the answers to its events.
 //!
-//! The thread has its own runtime, so a long step delays neither Raft nor any socket.
+//! The thread has its own runtime, so a long step delays neither Raft nor any socket. On one core
+//! the state machine is an ordinary task instead, which saves a context switch per message.
 
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use blindcast_native::{Driver, DriverConfig, Handle, get_time};
+use blindcast_native::{Driver, DriverConfig, Handle, get_time, has_several_cores};
 use blindcast_router::{Router, RouterEvent};
 use tokio::{
     sync::{Semaphore, mpsc, oneshot},
@@ -37,12 +38,11 @@ impl CoreThread {
                 _ = stopped => {}
             }
         };
-        std::thread::Builder::new().name("router-core".to_owned()).spawn(move || {
-            match tokio::runtime::Builder::new_current_thread().enable_all().build() {
-                Ok(runtime) => runtime.block_on(run_driver),
-                Err(error) => tracing::error!(%error, "cannot create the router core's runtime"),
-            }
-        })?;
+        if has_several_cores() {
+            spawn_thread(run_driver)?;
+        } else {
+            tokio::spawn(run_driver);
+        }
         Ok(Self { replica, core, events, _stop_guard: stop_guard })
     }
 
@@ -64,6 +64,15 @@ impl CoreThread {
             }
         }
     }
+}
+
+fn spawn_thread(task: impl Future<Output = ()> + Send + 'static) -> std::io::Result<()> {
+    let run_task = move || match tokio::runtime::Builder::new_current_thread().enable_all().build()
+    {
+        Ok(runtime) => runtime.block_on(task),
+        Err(error) => tracing::error!(%error, "cannot create the router core's runtime"),
+    };
+    std::thread::Builder::new().name("router-core".to_owned()).spawn(run_task).map(drop)
 }
 
 /// Loads the catalog into a new core. The listener lock delays later changes until then.

@@ -8,6 +8,13 @@ use blindcast_transport::LinkKind;
 use super::{BoxedSocket, State, WebSockets, stream::FrameStream, turns::Turns};
 use crate::context::LinkContext;
 
+/// With two, the turn that reads a link's only frame also finds its socket empty, while the link's
+/// state is still in the processor's cache.
+const MAX_FRAMES_PER_TURN: usize = 2;
+
+/// The offers of one seek stay together, and so their answers often share a write.
+const MAX_INPUTS_PER_TURN: usize = 12;
+
 pub(crate) struct AcceptedSocket {
     pub(crate) socket: BoxedSocket,
     pub(crate) remote_ip: IpAddr,
@@ -19,7 +26,7 @@ pub(crate) struct AcceptedSocket {
 /// The state of an accepted link that the node does not trust.
 pub(super) struct Client {
     network: IpAddr,
-    /// The messages of the last frame that the node has not handled yet.
+    /// The messages of the last frames that the node has not handled yet.
     inputs: VecDeque<Input>,
     /// The link is in `WebSockets::turns`.
     is_waiting: bool,
@@ -66,19 +73,22 @@ impl WebSockets {
         self.has_waiting_link() && self.turns.is_overloaded(Instant::now())
     }
 
-    /// Adds at most one input of the next untrusted link to `context.inputs`, which is empty.
-    /// Returns that link.
+    /// Adds a few inputs of the next untrusted link to `context.inputs`, which is empty, or all that
+    /// are left if it has closed. Returns that link.
     pub(crate) fn take_turn(&mut self, context: &mut LinkContext, now: Instant) -> Option<LinkId> {
         let link = self.turns.pop(now)?;
         let Some(client) = self.links.get_mut(&link).and_then(|entry| entry.client.as_mut()) else {
             return Some(link);
         };
         client.is_waiting = false;
-        let has_more = !client.inputs.is_empty() || self.poll_link(context, link, 1);
+        let has_more =
+            !client.inputs.is_empty() || self.poll_link(context, link, MAX_FRAMES_PER_TURN);
         if let Some(client) = self.links.get_mut(&link).and_then(|entry| entry.client.as_mut()) {
             client.has_sent_message |= !context.inputs.is_empty();
             client.inputs.extend(context.inputs.drain(..));
-            context.inputs.extend(client.inputs.pop_front());
+            context
+                .inputs
+                .extend(client.inputs.drain(..client.inputs.len().min(MAX_INPUTS_PER_TURN)));
             if has_more || !client.inputs.is_empty() {
                 client.request_turn(&mut self.turns, link);
             }
@@ -86,7 +96,7 @@ impl WebSockets {
         Some(link)
     }
 
-    /// Call it after the node has handled the input of a turn.
+    /// Call it after the node has handled the inputs of a turn.
     pub(crate) fn finish_turn(
         &mut self,
         context: &mut LinkContext,

@@ -205,8 +205,8 @@ impl WebSockets {
         for link in ready_links {
             if let Some(client) = self.links.get_mut(&link).and_then(|entry| entry.client.as_mut())
             {
+                // The turn also writes.
                 client.request_turn(&mut self.turns, link);
-                self.write_link(context, link);
             } else if self.poll_link(context, link, frame_count) {
                 self.links[&link].waker.wake_by_ref();
             }

@@ -1,7 +1,7 @@
 //! The order in which a node handles the messages of links that it does not trust.
 //!
 //! Client networks take turns of equal duration, and within a turn the network's links alternate
-//! message by message. No client is slowed while the node has spare time, and one that floods the
+//! every few messages. No client is slowed while the node has spare time, and one that floods the
 //! node delays a message of another network by one turn (journal/abusive-clients.md).
 
 use std::{
@@ -13,7 +13,7 @@ use std::{
 use blindcast_protocol::LinkId;
 use rustc_hash::FxHashMap;
 
-/// A turn ends with the first message after this time. It spans dozens of ordinary messages.
+/// A turn ends with the first link after this time. It spans dozens of ordinary messages.
 const TURN_DURATION: Duration = Duration::from_micros(250);
 
 /// The node is overloaded if no link waited less than this during a whole window. A flood delays
@@ -50,7 +50,7 @@ impl Turns {
         links.push_back((link, now));
     }
 
-    /// Removes and returns the link whose message is next.
+    /// Removes and returns the link whose messages are next.
     pub(super) fn pop(&mut self, now: Instant) -> Option<LinkId> {
         if self.turn_start.take_if(|start| now - *start >= TURN_DURATION).is_some() {
             self.order.rotate_left(1);
