@@ -10,7 +10,7 @@ The same argv must also work after an ordinary restart, and a restart of all rou
 
 ## Options
 
-Only the last one was built; the others were rejected on paper.
+Only the last two were built; the others were rejected on paper.
 
 | Option | Why not |
 | --- | --- |
@@ -18,7 +18,8 @@ Only the last one was built; the others were rejected on paper.
 | A new identity at every start | After a restart of all routers no old voter exists to admit the new ones |
 | A boot counter that peers remember | Misses a copy taken during the last boot, and the peers that know may be the ones that are down |
 | Never vote after a start until all other voters or a leader have answered | Safe, but one dead voter and one restart then stop a three-router cluster for good |
-| **That rule, with a timeout only for a disk that is demonstrably the original** | Chosen |
+| That rule, with a timeout for a disk that looks like the original | The first release. It lost commits after a volume rollback; see below |
+| **That rule, with a timeout only for a log that a witness outside the volume vouches for** | Chosen |
 
 With the chosen rule the Raft ID is simply the router ID, and no membership change is needed. A starting router is silent until
 it has an upper bound of what it may have forgotten: the log and vote of a leader that a quorum confirms without it, or the
@@ -32,18 +33,41 @@ maximum over all other voters. It takes entries at once, but campaigns only when
 3. Now: the log names an empty marker file by inode and creation time, and the router replaces the marker at each start and
    within 2 s of each log change. An old log names a marker that was deleted, and restoring that marker gives it a new creation time.
 
-The rollback of a whole volume restores the marker too. Peers then expose it, unless they are unreachable for 3 s.
-`docs/recovery.md` states this limit.
-
 If a majority of the voters is unverified, no bound exists. We considered skipping serials and continuing automatically, and
 decided against it: a missing mount at boot looks the same, and continuing would fork the history. The routers wait, and name
 the two commands that resolve it.
+
+## The rollback of a whole volume
+
+A volume snapshot restores the marker too, so the first release voted after 3 s and documented the risk. A test that keeps the
+inodes through hard links showed the loss on that release: the rolled-back router and a lagging one elected a leader without the title.
+
+No evidence on the volume can help, and with three voters neither can the survivor: the two others may have committed without it.
+
+| Option | Why not |
+| --- | --- |
+| No timeout at all | Every crash or upgrade beside a dead voter would need the operator |
+| The boot ID, or the mount's ID, in the log | `zfs rollback` changes neither |
+| Assume that at most one voter is rolled back | Helps only with five voters, and trades a promise for a guess |
+| A witness with the marker's name | The marker changes every 2 s, so the last 2 s of commits stay exposed |
+| A witness with a write counter | After a rollback and new writes, two different logs reach the same count |
+| **A random stamp per log transaction, copied to `/dev/shm` before the acknowledgement** | Chosen. One 16-byte `pwrite` per flush |
+
+The log keeps its last two stamps, because the process may end between the commit and the copy. A witness that matches neither proves
+a rollback, and the router then neither votes nor serves until it has caught up.
+
+A reboot leaves no evidence. The router then needs a leader, all other voters, or `routers confirm`. That command goes to the running
+router and is kept in memory: a confirmation on disk would itself return with a snapshot. The router serves seeks and repair meanwhile.
+We chose that over silence, because with two of three routers waiting, repair would stop and films would be lost within the hour. The
+cost is that of any router without a leader: it may not know the latest revocations. It cannot order a wrong deletion, because a pack
+that an old catalog has removed is removed in every later one.
 
 ## Evidence
 
 Three tests in `crates/cli/tests/routers.rs` stage the scenario above on real processes: an empty directory, replaced files and
 overwritten files. With a seeded bug that treats every disk as the original, the first two (all that existed then) failed, because
-a leader was elected without the title.
+a leader was elected without the title. Four more cover a rolled-back volume with and without a reboot, a reboot of all
+routers, and a reboot beside a dead voter.
 
 One wrong guess: the first version registered a new router in the catalog only after it had caught up. The leader replicates
 only to registered routers, so no router ever joined. Registration now runs beside recovery.

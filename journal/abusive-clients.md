@@ -1,0 +1,53 @@
+# Clients that misbehave
+
+## Problem
+
+An abusive client must not push other viewers past 2 s. The first release limited each session to 2,000 messages per second and to
+half of the uplink, and nobody had tried it. `crates/cli/tests/abuse.rs` runs ten kinds of client, 500 sessions per router from one
+address, beside `seek` commands. On that release six of the ten broke the deadline, five of them by failing nearly every seek, and
+routers grew to 3.9 GiB. `docs/threat-model.md` has both columns.
+
+Reading the code gave the causes:
+
+- Identities are free, so a limit per session bounds nothing, and a reconnection refills its burst.
+- One step of the driver read up to 512 KiB from every ready socket, and handled all of it before any timer or write.
+- Any stranger could send a 128 MiB message, and leave 192 MiB unread on each connection.
+- Offers were forwarded to a tab with control priority at whatever rate they came.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A cost table per message type, charged to the address | Not built. It misses decoding and whatever message is added next, and it throttles a busy but honest address while the router is idle |
+| Throttling the TCP stream by bytes | Not built. A 7-byte request can cost 50 µs, and a 16 KiB block less |
+| Fair queuing by measured time, with virtual clocks | Not built. A preempted thread would charge a light client 10 ms, which it would repay behind hundreds of heavy ones |
+| **Round robin over addresses, 250 µs each, and over an address's links** | Chosen. It needs no weights and keeps no debt, and it slows nobody while there is spare time |
+
+Turns protect only the router's own thread. Quotas per address protect what lies behind it: signals per addressee, locate requests
+(which recruit caches), relayed bytes, and new connections. They went in together with the turns, so their separate gains were not
+measured. The quotas' values are estimates of what a large NAT needs, not measurements.
+
+## What the turns broke
+
+1. **A fixed millisecond per step starved them.** After a mass arrival a tick takes 100 ms, so sessions got 1% of the time: 1,128
+   links were refused and 114,634 challenges failed on one router. A phase that leaves work undone now gets half as long as the others
+   took. Writes had the same flaw from the start, at 256 frames per step.
+2. **Timers overtook replies.** The old loop read everything before any timer, which protected tabs by accident. With the budget
+   fixed, 39,000 challenges still expired unread on a starved machine. The driver now reports an overload when no address has waited
+   less than 50 ms for half a second. A flood cannot cause that while any other client is active. The router then blames no tab and takes
+   no new copy. This change was not measured alone.
+3. **One message per turn cost a quarter of the signaling rate on one core** (28,000 against 35,000 per second). I first blamed the
+   context switches of the new core thread, which were 12% of the profile, and then cache misses; fixing both gained nothing
+   measurable. The five offers of a batch left a round apart, so their answers no longer shared a write. With 12 messages per turn, three
+   alternating runs on an idle machine gave 43,100, 40,400 and 49,400 per second, against 39,800, 48,400 and 57,500 before the turns.
+
+## Long work on the state machine
+
+Verifying a million-leaf manifest took the router's thread for 0.33 s, and an operator's `list` would have decoded all 16,150 revisions
+there, at 4 ms each. The core now emits jobs, which the server runs on other threads and the simulator at once. A viewer's requests wait
+in order while their revision loads, and a new revision is cached before the core hears of it. A reconstruction order and an archive
+node's backlog still read an uncached revision on the core.
+
+## Not covered
+
+Many addresses together, a flood of the router's downlink, and abuse of a tab over data channels.
