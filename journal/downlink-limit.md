@@ -3,8 +3,8 @@
 ## Problem
 
 On real processes the slowest seeks came from viewers with slow downlinks, and were far slower than in the simulator. A test
-scenario isolates that: 80 tabs without churn, and viewers at 500, 50 and 20 Mbit/s who seek 7 times a second for 60 s. The slow
-viewers received 15-25% duplicate bytes.
+scenario isolates that: 80 tabs without churn, and viewers at 500, 50 and 20 Mbit/s who seek 7 times a second for 60 s. The slowest
+seeks received 10-40% duplicate bytes.
 
 The existing limit took the highest rate in any 40 ms, and never went below 384 KiB. Slices of 12 channels complete together, so that
 rate can be several times the link's. It also limited requested bytes, although a channel in slow start has only a fraction of

@@ -5,7 +5,7 @@
 `repair.toml` had only been checked on a few seeds. In `sim`, seeds 11-34, five fell into a storm and one lost data. A storm starts
 when departures exceed their mean for some seconds. The backlog grows to 1,200 packs, about one pack in two seconds loses its last
 replica, and each reconstruction reads 256 MB ahead of ordinary repair. That takes half of all uplinks and sustains the backlog.
-Pacing acknowledgements and sharing reconstructions among tabs each made it more likely: up to 7 of 24 seeds lost data.
+With the new pacer 2 of the 24 seeds lost data, and with shared reconstructions and the other changes of that hour 3 to 7 did.
 
 ## Options
 
