@@ -107,7 +107,11 @@ impl SourceHasher {
         self
     }
 
-    pub fn update_reader(&mut self, reader: impl io::Read) -> io::Result<&mut Self> {
+    pub fn update_reader(&mut self, mut reader: impl io::Read) -> io::Result<&mut Self> {
+        // BLAKE3 reads this many bytes at a time, and uses its full SIMD width only on aligned input.
+        const READ_LENGTH: u64 = 64 * 1024;
+        let unaligned_length = READ_LENGTH - self.0.count() % READ_LENGTH;
+        self.0.update_reader(io::Read::take(&mut reader, unaligned_length))?;
         self.0.update_reader(reader)?;
         Ok(self)
     }

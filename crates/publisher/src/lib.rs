@@ -4,6 +4,7 @@ mod access;
 mod config;
 mod input;
 mod keygen;
+mod memory;
 mod progress;
 mod request;
 mod runner;

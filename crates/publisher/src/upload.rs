@@ -12,6 +12,7 @@ use crate::{
     ClientConfig, FileSpool, Report, RunnerConfig,
     access::{LinkScope, issue_link},
     input::{InputFile, create_film_source, create_raw_source},
+    memory,
     progress::ProgressDisplay,
     run_upload,
 };
@@ -38,7 +39,7 @@ pub struct UploadOptions {
 }
 
 pub(crate) fn upload_file(config: &ClientConfig, options: UploadOptions) -> anyhow::Result<Report> {
-    release_large_buffers_promptly();
+    memory::release_large_buffers_promptly();
     let display = ProgressDisplay::new();
     let result = save_file(config, options, &display);
     display.clear();
@@ -68,17 +69,6 @@ pub(crate) fn upload_file(config: &ClientConfig, options: UploadOptions) -> anyh
             "epoch": header.get_description().epoch,
         }),
     })
-}
-
-/// After the first pack is freed, glibc would raise its thresholds and keep up to two packs in each
-/// thread's arena. Fixed thresholds save about 100 MiB; see `journal/upload-protocol.md`.
-#[allow(unsafe_code, reason = "the allocator's parameters have no safe interface")]
-fn release_large_buffers_promptly() {
-    #[cfg(target_env = "gnu")]
-    for parameter in [libc::M_MMAP_THRESHOLD, libc::M_TRIM_THRESHOLD] {
-        // SAFETY: `mallopt` takes no pointer, and no other thread has been started.
-        unsafe { libc::mallopt(parameter, 3 << 20) };
-    }
 }
 
 fn save_file(
@@ -111,6 +101,7 @@ fn save_file(
         .worker_threads(sender_count + 1)
         .enable_all()
         .build()?;
+    runtime.spawn(memory::release_free_memory_periodically());
     let source_display = display.clone();
     let create_source = move || create_source(options, input, &subtitles, &source_display);
     let result = runtime.block_on(run_upload(upload_config, runner, create_source, |progress| {

@@ -49,3 +49,15 @@ fn matches_the_published_vectors() {
         serde_json::from_str(include_str!("../../../../docs/test-vectors.json")).unwrap();
     assert!(actual == expected, "actual vectors:\n{actual:#}");
 }
+
+#[test]
+fn source_digest_is_the_same_from_a_reader() {
+    let content: Vec<_> = (0..200_000).map(|index| (index % 251) as u8).collect();
+    let create_hasher = || crate::create_owner().create_source_hasher();
+    for length in [0, 65_532, content.len()] {
+        let expected = create_hasher().update(b"film").update(&content[..length]).finish();
+        let actual =
+            create_hasher().update(b"film").update_reader(&content[..length]).unwrap().finish();
+        assert_eq!(actual, expected, "{length} bytes");
+    }
+}
