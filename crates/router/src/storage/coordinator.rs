@@ -117,6 +117,8 @@ pub(super) struct Coordinator {
     allows_repair: bool,
     /// Free space is kept for packs with one replica.
     is_space_reserved: bool,
+    /// When a pack with under two replicas last fitted on no tab.
+    pub(super) last_urgent_misfit: Option<Timestamp>,
     costly_task_budget: u32,
     needs_dispatch: bool,
 }
@@ -257,6 +259,13 @@ impl Coordinator {
             }
             PlacementOutcome::Failed => (&mut task.attempt_count, MAX_FAILURE_DELAY),
             PlacementOutcome::Busy | PlacementOutcome::NoSpace => {
+                if outcome == PlacementOutcome::NoSpace
+                    && task.rejection_count >= MAX_SELECTIVE_REJECTION_COUNT
+                    && task.replica_count < 2
+                    && scope.directory.get_pack(serial).state == PackState::Saved
+                {
+                    self.last_urgent_misfit = Some(scope.now);
+                }
                 task.rejected_by = Some(gateway);
                 (&mut task.rejection_count, MAX_REJECTION_DELAY)
             }
@@ -362,6 +371,9 @@ impl Coordinator {
                 RouterRequest::Place(Placement { allows_any_tab, ..placement }),
             );
         } else {
+            if placement.is_urgent {
+                self.last_urgent_misfit = Some(scope.now);
+            }
             self.delay_task(serial, scope.now + super::SCAN_INTERVAL);
         }
         true

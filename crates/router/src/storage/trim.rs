@@ -67,8 +67,12 @@ impl Trimmer {
     ) {
         self.deletions.retain(|_, deletion| deletion.expiry > scope.now);
         self.probes.retain(|_, serial| self.deletions.contains_key(serial));
-        self.deficit_since =
-            (capacity.space_deficit > 0).then(|| self.deficit_since.unwrap_or(scope.now));
+        // The deficit counts packs of the mean length, and a longer one may fit in none of the gaps.
+        let has_misfit = coordinator
+            .last_urgent_misfit
+            .is_some_and(|time| scope.now - time < 2 * super::SCAN_INTERVAL);
+        self.deficit_since = (capacity.space_deficit > 0 || has_misfit)
+            .then(|| self.deficit_since.unwrap_or(scope.now));
         if !capacity.is_space_low {
             return;
         }
@@ -85,12 +89,13 @@ impl Trimmer {
         {
             // A pack's third replica gives way to another pack's second.
             let partitions = coordinator.get_partitions();
-            let share =
-                (capacity.space_deficit as usize).div_ceil(partitions.get_router_count().max(1));
+            let share = (capacity.space_deficit as usize)
+                .div_ceil(partitions.get_router_count().max(1))
+                .max(1);
             let packs = directory.get_packs().list_live().filter(|(serial, entry)| {
                 entry.state == PackState::Saved
                     && entry.get_replica_count() == REPLICA_COUNT
-                    && partitions.is_own(*serial)
+                    && (has_misfit || partitions.is_own(*serial))
                     && !self.deletions.contains_key(serial)
             });
             // At random, because the space that one deletion frees may be on an unsuitable tab.
