@@ -69,6 +69,18 @@ fn catalog_that_exceeds_the_quotas_is_an_error() {
 }
 
 #[test]
+fn third_replica_gives_way_to_a_pack_that_is_longer_than_every_gap() {
+    let report = run_sweep(523..524);
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
+fn reconstruction_avoids_rows_whose_holders_are_on_probation() {
+    let report = run_sweep(1509..1510);
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
 fn randomized_faults_break_no_promise() {
     let report = run_sweep(0..3 * Theme::CYCLE.len() as u64);
     assert!(report.failures.is_empty(), "{report}");

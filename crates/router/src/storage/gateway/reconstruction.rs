@@ -62,11 +62,26 @@ pub(super) struct ActiveReconstruction {
     destination: PeerId,
     /// Empty if the destination downloads all rows itself.
     shares: Vec<Share>,
+    planned_rows: Vec<PackSerial>,
     output: SumOutput,
     next_update: Timestamp,
 }
 
 impl ActiveReconstruction {
+    /// Returns the sources of every row, for a destination that chooses among them itself.
+    fn list_sources(&self, scope: &Scope) -> Vec<Vec<Source>> {
+        let mut sources = list_sources(scope, self.stripe.list_packs());
+        for (row, sources) in self.stripe.list_packs().zip(&mut sources) {
+            // Holders on probation may stall, which only a long timeout would show.
+            let is_doubtful =
+                scope.directory.list_holders(row.serial).all(|holder| !holder.is_trusted);
+            if is_doubtful && !self.planned_rows.contains(&row.serial) {
+                sources.clear();
+            }
+        }
+        sources
+    }
+
     /// Counts the tabs that are downloading rows.
     fn count_busy_readers(&self) -> usize {
         let pending = self.shares.iter().filter(|share| share.partial_sum.is_none());
@@ -124,13 +139,13 @@ impl Gateway {
             pack,
             destination,
             shares: helpers.iter().enumerate().map(create_share).collect(),
+            planned_rows: terms.iter().map(|term| term.pack.serial).collect(),
             output: if is_parity { SumOutput::ParityPack } else { SumOutput::DataPack },
             stripe,
             next_update: scope.now + SOURCE_UPDATE_INTERVAL,
         };
         if helpers.is_empty() {
-            let (stripe, sources) =
-                (active.stripe.clone(), list_sources(scope, active.stripe.list_packs()));
+            let (stripe, sources) = (active.stripe.clone(), active.list_sources(scope));
             let order = ReconstructionOrder { pack, stripe, sources };
             self.send_to_tab(scope, destination, GatewayMessage::Reconstruct(Box::new(order)));
         }
@@ -240,7 +255,7 @@ impl Gateway {
             let mut updates: Vec<_> =
                 pending.map(|share| (share.helper, share.list_sources(scope))).collect();
             if active.shares.is_empty() {
-                updates.push((active.destination, list_sources(scope, active.stripe.list_packs())));
+                updates.push((active.destination, active.list_sources(scope)));
             }
             for (peer, sources) in updates {
                 let Some(tab) = self.tabs.get(&peer) else { continue };
@@ -261,23 +276,21 @@ impl Gateway {
 
     fn plan_terms(&self, scope: &Scope, stripe: &Stripe, target: PackSerial) -> Option<Vec<Term>> {
         let reconstruction = Reconstruction::new(stripe, target).ok()?;
-        let get_best_uplink = |row: &PackRef| {
-            let holders = scope.directory.list_holders(row.serial);
-            let responsive = holders.filter(|holder| holder.is_responsive);
-            responsive
+        let get_best_rank = |row: &PackRef| {
+            let holders =
+                scope.directory.list_holders(row.serial).filter(|holder| holder.is_responsive);
+            holders
                 .map(|holder| {
-                    u32::from(holder.is_direct && holder.is_trusted) * holder.uplink_kbit_s
+                    (holder.is_trusted, u32::from(holder.is_direct) * holder.uplink_kbit_s)
                 })
                 .max()
         };
-        let uplinks: Vec<_> = stripe.list_packs().map(get_best_uplink).collect();
-        let list_terms =
-            |min_kbit_s| reconstruction.list_terms(|row| uplinks[row] >= Some(min_kbit_s));
+        let ranks: Vec<_> = stripe.list_packs().map(get_best_rank).collect();
+        let list_terms = |min_rank| reconstruction.list_terms(|row| ranks[row] >= Some(min_rank));
         // The slowest row decides the duration, but leaving one out takes the whole stripe.
         let has_spare_capacity = 2 * self.count_busy_readers() < self.get_reader_limit();
-        let fast_terms =
-            has_spare_capacity.then(|| list_terms(self.profile.get_slow_threshold_kbit_s()));
-        fast_terms.flatten().or_else(|| list_terms(0))
+        let min_kbit_s = u32::from(has_spare_capacity) * self.profile.get_slow_threshold_kbit_s();
+        [(true, min_kbit_s), (true, 0), (false, 0)].into_iter().find_map(list_terms)
     }
 
     /// Returns the fast tabs that could take a share, the best first.
