@@ -2,7 +2,7 @@
 //!
 //! A tab does that alone, or adds up a share of the rows, or adds up other tabs' partial sums.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::{PackRef, PartialSum, Payload, Reconstruction, RowSum};
 use blindcast_peer::{Endpoint, FetchId, FetchRequest};
@@ -16,6 +16,10 @@ use crate::slots::sum_uplinks_kbit_s;
 
 /// Rows in progress. Each occupies a pack's length of memory and a data channel per source.
 const MAX_FETCH_COUNT: usize = 12;
+
+/// Time for which rows yield to copies of last replicas. Rows that delay those copies cause further
+/// losses, and so further reconstructions; see `journal/distributed-reconstruction.md`.
+const YIELD_DURATION: Duration = Duration::from_secs(10);
 
 enum Decoder {
     /// Any sufficient set of the stripe's rows will do.
@@ -37,6 +41,8 @@ pub(crate) struct RowFetches {
     rows: Vec<(PackRef, Vec<Source>)>,
     /// Required rows that have not started, the next one last.
     waiting: Vec<usize>,
+    priority: Priority,
+    started: Option<Timestamp>,
     fetches: BTreeMap<FetchId, usize>,
 }
 
@@ -63,8 +69,15 @@ impl RowFetches {
     }
 
     fn new(target: PackRef, decoder: Decoder, rows: Vec<(PackRef, Vec<Source>)>) -> Option<Self> {
-        let mut fetches =
-            Self { target, decoder, rows, waiting: Vec::new(), fetches: BTreeMap::new() };
+        let mut fetches = Self {
+            target,
+            decoder,
+            rows,
+            waiting: Vec::new(),
+            priority: Priority::Bulk,
+            started: None,
+            fetches: BTreeMap::new(),
+        };
         fetches.plan_rows().then_some(fetches)
     }
 
@@ -78,6 +91,15 @@ impl RowFetches {
 
     /// Returns false once no row is left to fetch.
     pub(crate) fn start_fetches(&mut self, now: Timestamp, endpoint: &mut Endpoint) -> bool {
+        // Partial sums are few, and the helpers have done the rest of the work.
+        let is_last_stage = matches!(self.decoder, Decoder::Sum(..)) && !self.is_partial();
+        let is_urgent = is_last_stage || now - *self.started.get_or_insert(now) >= YIELD_DURATION;
+        if is_urgent && self.priority == Priority::Bulk {
+            self.priority = Priority::Playback;
+            self.fetches
+                .keys()
+                .for_each(|fetch| endpoint.set_fetch_priority(*fetch, self.priority));
+        }
         while self.fetches.len() < MAX_FETCH_COUNT
             && let Some(row) = self.waiting.pop()
         {
@@ -86,7 +108,7 @@ impl RowFetches {
                 pack,
                 blocks: pack.get_all_blocks(),
                 sources,
-                priority: Priority::Playback,
+                priority: self.priority,
             };
             self.fetches.insert(endpoint.start_fetch(now, request), row);
         }

@@ -23,7 +23,7 @@ use super::{
 use crate::storage::{Scope, directory::create_source};
 
 /// Tabs per tab that downloads rows. After a mass closure, more would only starve ordinary repair.
-const TABS_PER_READER: usize = 20;
+const TABS_PER_READER: usize = 12;
 const MIN_READER_LIMIT: usize = 3;
 
 /// Rows per helper: as many as a tab fetches at once.
