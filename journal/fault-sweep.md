@@ -46,3 +46,15 @@ the price of a rebuild per bug, and fails if the text that it replaces has chang
 Two of the bugs needed a provocation before anything could notice them. Skipping the proof is harmless among honest routers, so
 scenarios got `wrong_proof_ratio`. Deleting without a challenge is harmless unless two holders of one pack lie at that moment, so a
 dedicated history arranges that.
+
+## Later themes
+
+Deletion with a re-upload, exhausted space and wide stripes had only hand-written tests. They took every second seed of three themes,
+so that all other seeds, and every seed that had ever failed, kept their scenarios. The P7 check now demands two replicas where three do
+not fit.
+
+| Symptom | Seeds | Cause | Fix |
+| --- | --- | --- | --- |
+| An upload refused for "no space" | 2079, 2095 | Routers that heard nobody computed their capacity from no tabs | Such a router answers "unavailable" |
+| A pack stayed at one replica in an overfull cluster | 523, 1867, 2331 | The space deficit counted packs of the mean length, and this one was longer than every gap | A pack that fits nowhere causes an eviction too |
+| A recoverable pack was lost | 1509 | Two absent packs of a stripe each waited for the other's stalling holders, with doubling timeouts | Rows on probation are used only if parity needs them |

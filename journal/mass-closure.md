@@ -28,14 +28,45 @@ In a deep backlog, packs lose their second replica while they wait. Copying the 
 holder, 7 s from 30 Mbit/s and 51 s from 10 Mbit/s. Once third replicas wait over a minute, packs with a slow holder therefore go
 first, and copies from a lone slow holder then became too rare to list. The cost is throughput, because those copies are slower.
 
-## Still open
-
-- Seeks suffer: 16 of 100,020 took over 2 s at full scale, the first of them 14 s into the closure.
-- At 15% the same population loses data. Reconstruction does not prefer the stripes with the most losses.
-
 ## The whole hour
 
 A 2,000 s version of `navalia.toml` (a859b5f; closure at 1,100 s) ended with no lost chunk, but only because loss was counted after
 the final read: 60 s after the end, 22 packs were still being reconstructed. Parity restored 11,397 packs, 340 per hour before the
-closure, and 16 of 100,020 seeks took over 2 s. The whole hour (8c47080, counted the same way) ended with 160 chunks lost. The cause
-is not known: the report does not say whether their stripes had failed or their reconstruction was still waiting for space.
+closure, and 16 of 100,020 seeks took over 2 s. The whole hour (8c47080, counted the same way) ended with 160 chunks lost. The report
+did not say whether their stripes had failed or their reconstruction was still waiting.
+
+## One slow holder
+
+The report now tells the two apart. In 1/40-scale runs that end 500 s after the closure, every lost chunk was recoverable, and no
+stripe ever lacked more than 5 packs. The full-scale run was not repeated with the old code, so its cause is inferred from these.
+
+A log of every order showed what the late reconstructions waited for: a row whose only holder had 10 Mbit/s, or had been measured
+at 4 to 6. Such a tab had dozens of last replicas copied at once. Each copy then got a unit less often than the stall timeout, so all
+failed and started again. Its packs stayed at one replica for minutes, and even the final read of one of them timed out.
+
+Copies from a slow last holder now go two at a time. The coordinators need no message for that, since each has the whole directory.
+
+| Change, by itself (1/40 scale, closure at 200 s, 700 s, seed 1) | Lost chunks | Packs with no replica, mean of the last 200 s | Median time without a replica |
+| --- | --- | --- | --- |
+| None, 12 routers | 0 | 65 | 168 s |
+| Do not read from a holder 5 times slower than another | 0 | 27 | 141 s |
+| Avoid two slow holders in a pack | 0 | 19 | 165 s |
+| Both, and shared reconstruction, 3 routers | 94 | 47 | 160 s |
+| **The same with the source queue** | 0 | 12 | 125 s |
+| The last two rows with seed 3 | 0; 0 | 25; 2 | 174; 103 s |
+
+With the first two changes repair p99 before the closure fell from 59 to 46 s. At full scale (e1f2969) nothing was lost, repair p99 fell
+from 24.2 to 17.8 s, and seeks over 2 s from 11 to 2, the slowest from 7.7 to 2.2 s.
+
+What failed:
+
+- More copy slots. Tabs with 50 Mbit/s downlinks then missed their gateway's pings, changed gateway and dropped their orders, five
+  times as often.
+- Never reading from a holder under half as fast as another. Beside a 30 Mbit/s holder a 10 Mbit/s one is a quarter of the scarcest
+  capacity, so the rule applies only beside a holder above the mean.
+- Giving 30% of the slots to packs with two fast holders. It shortened the backlog by 4 to 9%, but left no fewer packs with one replica.
+
+## Still open
+
+- After the closure the share of empty quota rises from 13.5% to 17%: the uplinks of packs with no fast holder limit repair, not space.
+- Reconstruction does not prefer the stripes with the most losses.

@@ -37,4 +37,4 @@ the repair message rate by the same factor.
 ## Parity off
 
 At 1/40 scale for 1,000 s, 128 chunks are lost without parity and 6,058 with a 10% closure; with parity, none. At full scale
-340 packs per hour lose all replicas, or 5.5 GB. `StripeGeometry::DISABLED` exists for this measurement.
+340 packs per hour lost all replicas (a859b5f), or 5.5 GB. `StripeGeometry::DISABLED` exists for this measurement.

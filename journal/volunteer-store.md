@@ -21,7 +21,7 @@ The plan was a disk store of its own beside an `object_store` archive. `LocalFil
 file, flushes, renames and flushes the directory, so both use one implementation. The directory adds only a lock and the deletion
 of staging files. `with_fsync` is off by default, which would have silently broken P1.
 
-Every slice is verified again before it is sent. At over 6 GB/s that costs 0.2 ms per seek, and bit rot becomes "missing" instead of
+Every slice is verified again before it is sent. At over 6 GB/s that costs 0.2 ms per seek, and bit rot becomes ["damaged"](damaged-replicas.md) instead of
 "liar". Tabs also verify every byte at start, so that a damaged pack is not counted again; an archive cannot, at 60 TB.
 
 Without an access key, the S3 client falls back to a cloud's instance metadata service. The archive requires a key instead, so that

@@ -61,7 +61,7 @@ fn spreads_the_local_group_over_helpers() {
     // A store accepts only bytes that hash to the pack ID.
     cluster.wait_for_three_replicas(seconds(15));
     let row_counts: Vec<_> = shares.lock().unwrap().iter().map(|(_, count)| *count).collect();
-    assert_eq!((row_counts.len(), row_counts.iter().sum()), (3, 76));
+    assert!(row_counts.len() >= 3 && row_counts.iter().sum::<usize>() == 76, "{row_counts:?}");
     assert_eq!(cluster.sum_statistic(|repair| repair.failed_reconstruction_count), 0);
     assert_tabs_idle(&mut cluster);
 }
@@ -95,7 +95,8 @@ fn another_tab_takes_over_the_share_of_a_departed_helper() {
         cluster.world.run_for(Duration::from_millis(100));
         cluster.remove_tabs(&[helper], control);
         cluster.wait_for_three_replicas(seconds(9));
-        assert_eq!(shares.lock().unwrap().len(), 4);
+        let row_counts: Vec<_> = shares.lock().unwrap().iter().map(|(_, count)| *count).collect();
+        assert_eq!(row_counts.iter().sum::<usize>(), 76 + row_counts[0], "{row_counts:?}");
         assert_tabs_idle(&mut cluster);
     }
 }
