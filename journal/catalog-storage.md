@@ -34,19 +34,17 @@ not charge for CPU time, so it could not show this. Two changes followed:
    polled the sockets. Queries now use blocking threads, and a thread wakes a worker every 100 ms. We did not measure these apart.
 2. The scan now creates 16,384 tasks per tick.
 
-An uncached revision costs 4 ms, on the core's thread. Decoding verifies the manifest and rebuilds its tree; storing the tree
-would be the first thing to try.
+An uncached revision costs 4 ms, because decoding verifies the manifest and rebuilds its tree. That work and the core have since moved to
+threads of their own (`abusive-clients.md`, `router-load.md`), which replaced the thread that woke a worker.
 
 ## Full churn on real routers
 
 `full_index --tab-count N` adds tabs that have real sessions and inventories, answer challenges, and complete repair orders
-after a delay without moving bytes. Both runs so far failed to produce a figure. The machine's load average was about 90 on 32 cores.
+after a delay without moving bytes. The first two runs failed to produce a figure. The machine's load average was about 90 on 32 cores.
 
 | Run | Outcome |
 | --- | --- |
 | 12 routers, 4 million packs, 40,000 tabs arriving in 10 s | Routers declared each other dead from the first seconds of the arrivals: 500 to 1,200 view changes per 10 s, until the run was stopped after 3 minutes. Some drivers also panicked on a WebSocket write after an error, which is fixed |
 | 4 routers, 1.3 million packs, 13,333 tabs, with that fix | 100 to 180 view changes per 10 s, for the 160 s until the run was stopped |
 
-The cause is not established. CPU starvation beyond the 400 ms router timeout may explain it. The other hypothesis is a loop that
-sustains itself: each verdict moves tabs and resends directory snapshots, and that work causes the next verdict. A run on an idle
-machine will tell them apart.
+`router-load.md` has the causes and the later runs.

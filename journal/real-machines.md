@@ -22,8 +22,8 @@ loop outlasted its trigger. The final read failed for 109,260 chunks.
 
 Four changes went in together, so their separate gains are unknown: at most 700 views per tick; a router timeout that grows with the
 session count and with recent deaths; at most 5 connection attempts, and slow ones for a new peer; a ping margin that follows the
-router's load. The same router then had 13 view changes before the premiere, all from start-up. No automated test covers this loop.
-A run with payload-free full-size inventories had shown the same symptom on one overloaded machine, and was not repeated.
+router's load. The same router then had 13 view changes before the premiere, all from start-up. A run with payload-free
+full-size inventories had shown the same symptom on one overloaded machine. `router-load.md` has the test for this loop, and a bug in this fix.
 
 ## Too few machines
 
