@@ -41,9 +41,11 @@ impl Router {
         match &mut self.child {
             Some(child) => wait_until("the router exits", || child.0.try_wait().unwrap().is_some()),
             None => wait_until("the router exits", || {
-                // The process is a zombie until the cluster reaps it, and then has no threads.
-                let threads = fs::read_dir(format!("/proc/{}/task", self.pid));
-                threads.map_or(0, Iterator::count) <= 1
+                // Its files stay locked until its main thread is a zombie and the others are gone.
+                let Ok(status) = fs::read_to_string(format!("/proc/{}/status", self.pid)) else {
+                    return true;
+                };
+                status.contains("State:\tZ") && status.contains("Threads:\t1\n")
             }),
         }
     }
