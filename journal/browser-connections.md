@@ -49,10 +49,47 @@ nothing because answers leave early.
 This is not the change's gain alone: the second run had no router fault, a newer build and half the
 machine's load. The trace confirms the mechanism, as holders' checks now arrive before the answer.
 
-The target of 1.25 times the native latency is met on the slow and relay-only links and missed on
-the two fast ones (1.28 to 1.52). The gap is in the handshake. In the trace Chromium holds the
+The target of 1.25 times the native latency was then met on the slow and relay-only links and missed on
+the two fast ones (1.28 to 1.52). The gap was in the handshake. In the trace Chromium holds the
 holder's DTLS ClientHello until its own check has succeeded, and it sends that check only after the
 answer has come through the routers, 3 to 90 ms after in the two connections that we read.
+
+## Why the first check was late
+
+We had blamed Chromium's ICE timer. A capture of 410 connections on the fastest link showed its first
+check leaving 86 ms (median) after the connection's first packet, with every later step on time. The
+cause was ours: a node replaces each prepared offer as soon as a router has used it, so 12 peer
+connections were being constructed on the main thread just when the 12 answers arrived.
+
+Medians on the 500 Mbit/s link, as a ratio to native viewers; one run each, 32 cores under other load:
+
+| Change | Channel open, all links | Cold seek | Premiere |
+| --- | --- | --- | --- |
+| None (a busier machine than below) | 238 ms | 1.55 | 1.45 |
+| The benchmark's native peers reply from their announced address | 194 ms | 1.33 | 1.54 |
+| Every offer is created 600 ms late (an experiment) | 144 ms | 1.13 | 1.31 |
+| Spare offers instead, and a page for each viewer | 148 ms | 1.16 | 1.44 |
+| Native viewers | 131 ms | | |
+
+The delay would leave a second seek without offers, and the driver cannot tell a replacement from an
+offer that a fetch needs now. So the player keeps 12 spare offers, hands them out at once, and refills
+a second after the last one was taken. When they run out it behaves as before. The cost is 12 more
+idle connections in a player.
+
+The premiere did not follow, and we guessed that a page's first seek pays for compiling wasm. With
+`--js-flags=--no-liftoff,--no-wasm-lazy-compilation` it was no faster (1.18 against 1.10), so no
+warm-up was added. The benchmark's 80 pages were the likelier cause: their renderers took 4.8 of 8
+cores. On an 8-core virtual machine with blank pages and one browser:
+
+| Seed | Cold seek, without / with spare offers | Premiere, without / with |
+| --- | --- | --- |
+| 2 | 1.34 / 1.11 | 1.47 / 1.10 |
+| 3 | 1.04 / 1.05 | 1.12 / 1.06 |
+| 4 | 1.06 / 1.05 | 1.14 / 0.97 |
+
+Seeds 3 and 4 ran 20 minutes after seed 2, when the same machine was about 82% idle under the same
+load instead of 70%. The gain is therefore 60 to 100 ms on a slow or busy computer, and 0 to 35 ms on
+a fast one.
 
 ## The limit of 500
 

@@ -83,7 +83,27 @@ One run each, on 8 cores of a busy machine. The last row is a wider stripe and i
 measure alone: a local parity pack is finished right after its last input, so 5 encoders of a full stripe's 8 are in memory
 at a time, which saves 48 MiB by arithmetic.
 
-With 10 GB and 8 sending threads the peak was 235 MiB behind a 100 Mbit/s link, but 267 MiB at 294 MB/s, and a 3.5 GB film
-reached 281 MiB, so the limit is not met at full speed. Not yet tried: 2 jobs instead of 3, which saves 16 MiB, and smaller
-requests from tabs, whose queues take up to 64 MiB. One 3.5 GB upload that directly followed a deletion took 69 s and 165 s of
-CPU time, four times the usual; the cause is unknown.
+With 10 GB and 8 sending threads that was not enough. Peak RSS and the uploader's CPU time for 10 GB, on a saturated machine:
+
+| Change, with those above it | Peak RSS | CPU time |
+| --- | --- | --- |
+| None | 265 MiB | 127 s |
+| Packs are built in the spool, a chunk at a time, by 4 jobs instead of 3; one codegen unit | 250, 256 MiB | 114, 122 s |
+| Instead of the next row: at most two arenas | 186 MiB | 158 s |
+| `malloc_trim` every 200 ms | 222 MiB | 124 s |
+| The source hash reads aligned blocks | 211 to 225 MiB | 91, 96, 124 s |
+
+Building in the spool should have saved 44 MiB and saved about 12. Much of the rest was free memory: each sending thread's arena kept the
+pages of its longest queue. Two arenas are smaller still, but the threads then contend for every packet's allocation. A 3.4 GB film
+went from 281 to 218 MiB.
+
+## Speed
+
+The best traced run of 10 GB took 38 s: 4 s to hash the source, 30 s at about 22 packs a second, and 3.5 s for the final receipts.
+Tabs rehash a pack before each receipt, so that last phase reads all three replicas again. It stays: it is what makes a repeated upload
+heal damaged replicas, and its tenth of the time shrinks to nothing on a real uplink. A tab could skip the rehash for the first
+receipt after its own verified write; that was not built.
+
+Single uploads had taken two to four times as long as usual. It recurred, at 88 and 116 s. In the traced run packs were
+acknowledged steadily, with no gap over 2 s, while 50 to 100 threads were runnable on 22 cores, and the CPU time was the usual. So those
+runs were starved of CPU and hit no timeout. One earlier run that also used four times the CPU time remains unexplained.

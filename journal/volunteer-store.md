@@ -39,12 +39,34 @@ RSS in MiB of an idle tab, before and after a 300 MiB upload to a cluster of 6 t
 
 These are release builds without link-time optimization; [the manual](../docs/archive.md#memory) has the default build's figures.
 
-With the default build the 12 MiB target is met only by a fresh `blindcast-tab` (10.3 MiB; 12.6 after work). `blindcast tab` was
-measured at 15 to 22 MiB.
-
 The wrong guess was that an idle tab's size is its heap. Almost all of it is code: the kernel maps 64 KiB around each fault, and a
 tab's functions are scattered over a 39 MB binary. Dropping those mappings with `madvise` would lower the figure without freeing a
 byte, so it was not done. A separate 9 MB program does need less page cache and 1.1 MiB less of relocated data.
 
 The real leak was elsewhere, and the target would not have shown it: after a burst of copies, glibc kept one arena for each of 24
 disk threads and had raised its trim threshold to two packs. The two allocator changes were measured only together.
+
+## The last megabytes of an idle tab
+
+`blindcast tab` had 12 MiB of the main program's code mapped, 3.7 MiB of its read-only data and relocations, and 1.2 MiB of relocated
+data. RSS in MiB of four tabs, 2 s after joining and 22 s after a 150 MiB upload and its download; each row includes those above it:
+
+| Change | After joining | After the transfers |
+| --- | --- | --- |
+| None | 19.8 to 20.2 | 21.8 to 22.2 |
+| `blindcast tab` executes `blindcast-tab` | 10.3 to 10.4 | 12.6 to 12.8 |
+| One codegen unit per crate | 9.3 to 9.5 | 11.3 to 11.4 |
+| The same, built again 20 minutes later with other changes to the tab | 9.8 to 11.6 | 12.1 to 12.3 |
+| Half the UDP receive buffer; four start-up crates optimized for size (two runs) | 9.7 to 11.5 | 11.6 to 12.4 |
+
+So the target is met by a tab that has only joined, and by most but not all tabs after traffic. The kernel maps nine tenths of the
+6 MiB of code, whichever functions run, so what counts is the program's size, and the mapped part varies by 0.5 MiB between builds. A
+third of that code is AWS-LC. The receive buffer's size made no difference to the CPU time of `--example throughput` (4.1 to 4.4 s
+against 4.0 to 4.3 s).
+
+| Not done | Why |
+| --- | --- |
+| A position-dependent executable (0.5 MiB) | A program that parses strangers' packets should keep address randomization |
+| Packed relocations (0.3 MiB) | They need glibc 2.36 at run time |
+| AWS-LC's small build | It drops the AVX-512 AES-GCM code on the data path |
+| Fat link-time optimization | It cannot be set for one program, and is single-threaded for the 40 MB one |
