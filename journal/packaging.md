@@ -31,3 +31,6 @@ Node.js, so `scripts/ensure-node` installs one in the user's cache: conda-forge'
 
 Debian has neither micromamba nor SeaweedFS, and the scripts download no program from outside a package manager. The S3 test is
 therefore skipped on such a machine, and `scripts/test` says so in its last lines; with `CI` set it fails instead.
+
+As a new user with sudo on a minimal Debian 12 container, `scripts/demo` passed at once. `scripts/test` failed twice because of the container:
+it forbade `mlock`, about which ffmpeg then warned, and its `/proc/sys` was read-only, which the NAT tests write in their own namespaces.

@@ -99,7 +99,9 @@ went from 281 to 218 MiB.
 
 ## Speed
 
-The best traced run of 10 GB took 38 s: 4 s to hash the source, 30 s at about 22 packs a second, and 3.5 s for the final receipts.
+With the cores mostly idle, 10 GB take 24 and 25 s, in 235 and 239 MiB; the earlier code was not rerun there, so its 34 s are not
+comparable. A traced run on the busy machine took 38 s:
+4 s to hash the source, 30 s at about 22 packs a second, and 3.5 s for the final receipts.
 Tabs rehash a pack before each receipt, so that last phase reads all three replicas again. It stays: it is what makes a repeated upload
 heal damaged replicas, and its tenth of the time shrinks to nothing on a real uplink. A tab could skip the rehash for the first
 receipt after its own verified write; that was not built.
