@@ -34,3 +34,4 @@ therefore skipped on such a machine, and `scripts/test` says so in its last line
 
 As a new user with sudo on a minimal Debian 12 container, `scripts/demo` passed at once. `scripts/test` failed twice because of the container:
 it forbade `mlock`, about which ffmpeg then warned, and its `/proc/sys` was read-only, which the NAT tests write in their own namespaces.
+With both allowed, every step passed; the browser tests were repeated alone.
