@@ -8,6 +8,7 @@ mod config;
 mod context;
 mod driver;
 mod handle;
+pub mod memory;
 mod network;
 mod sctp;
 mod shaping;

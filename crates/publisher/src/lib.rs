@@ -4,7 +4,6 @@ mod access;
 mod config;
 mod input;
 mod keygen;
-mod memory;
 mod progress;
 mod request;
 mod runner;

@@ -1,10 +1,11 @@
 //! The `upload` command.
 
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 use blindcast_format::{Fingerprint, TitleId};
 use blindcast_keys::{LinkIssuer, RootSecret};
 use blindcast_media::{PackageOptions, package_film};
+use blindcast_native::memory;
 use blindcast_owner::{SavedUpload, Source, UploadConfig, UploadError};
 use serde_json::json;
 
@@ -12,7 +13,6 @@ use crate::{
     ClientConfig, FileSpool, Report, RunnerConfig,
     access::{LinkScope, issue_link},
     input::{InputFile, create_film_source, create_raw_source},
-    memory,
     progress::ProgressDisplay,
     run_upload,
 };
@@ -20,6 +20,9 @@ use crate::{
 /// Bytes of input per additional endpoint, so that small uploads open no further sessions.
 const BYTES_PER_SENDER: u64 = 128 << 20;
 const MAX_SENDER_COUNT: usize = 8;
+
+/// Without a release, each sending thread's arena keeps the pages of its longest queue of slices.
+const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct UploadOptions {
@@ -101,7 +104,7 @@ fn save_file(
         .worker_threads(sender_count + 1)
         .enable_all()
         .build()?;
-    runtime.spawn(memory::release_free_memory_periodically());
+    runtime.spawn(memory::release_free_memory_periodically(MEMORY_RELEASE_INTERVAL));
     let source_display = display.clone();
     let create_source = move || create_source(options, input, &subtitles, &source_display);
     let result = runtime.block_on(run_upload(upload_config, runner, create_source, |progress| {

@@ -2,7 +2,6 @@
 
 mod command;
 mod location;
-mod memory;
 mod pack_store;
 mod process;
 mod store;

@@ -2,20 +2,23 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use blindcast_native::DriverConfig;
+use blindcast_native::{DriverConfig, memory};
 use blindcast_tab::{Tab, TabConfig};
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
 };
 
-use crate::{PackStore, memory, serve_store};
+use crate::{PackStore, serve_store};
 
 /// Exceeds a tab's usual number of concurrent writes, so that a read rarely waits for an fsync.
 const MAX_DISK_THREAD_COUNT: usize = 24;
 
 /// An idle tab has only its network thread.
 const DISK_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A tab is small again this long after a burst of copies.
+const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Returns a runtime with one network thread, and disk threads on demand. Call it before any other
 /// thread exists.
@@ -26,7 +29,7 @@ pub fn create_runtime() -> io::Result<Runtime> {
         .max_blocking_threads(MAX_DISK_THREAD_COUNT)
         .thread_keep_alive(DISK_THREAD_IDLE_TIMEOUT)
         .build()?;
-    runtime.spawn(memory::release_free_memory_periodically());
+    runtime.spawn(memory::release_free_memory_periodically(MEMORY_RELEASE_INTERVAL));
     Ok(runtime)
 }
 
