@@ -44,3 +44,28 @@ all routers lost power.
 The premiere had a p50 of 261, a p99 of 585 and a maximum of 906 ms; cold seeks had 331, 953 and 1,361 ms. All 30 titles were saved
 and read back, and nothing was lost. The checker could not verify 588 acknowledgements, because a machine's history was missing.
 These faults were not run at 40,000 tabs or in one site.
+
+## Machine faults in one site
+
+A second run (1efcf6f) had 10,000 tabs on 16 machines, 3,750 premiere viewers on 10, and 12 routers on 2 cores each. That is the load per
+tab and client machine of the 40,000-tab run, with a quarter of its load per router. The premiere's seeks began at 20 s and ended at
+30 s. The faults were planned for that window but started late, so they hit its playback: the leader lost power at 36 s, a router was
+partitioned at 38 s, a machine with 625 tabs was destroyed at 40 s, and a router was replaced by an empty one at 96 s. All routers lost
+power at 144 s, 1.9 s after an upload had been acknowledged and with four devices still uploading.
+
+All 30 titles were saved, all 89 saved revisions were read back, and no seek failed. The histories were collected after that final read
+but before the commands had exited, so `bench merge` first counted every tab as departed and every chunk as lost. With an end marker
+appended to each history it reports no violation. It could not check 1,444 acknowledgements that name the destroyed machine's tabs.
+
+| Viewers' link | Premiere p50 / p99 | Cold p50 / p99 |
+| --- | --- | --- |
+| All | 326 / 744 | 293 / 794 |
+| 50 Mbit/s | 270 / 444 | 233 / 392 |
+| 20 Mbit/s | 321 / 487 | 283 / 452 |
+| 5 Mbit/s | 615 / 816 | 500 / 984 |
+| Relay-only | 273 / 344 | 319 / 419 |
+
+During the premiere a sampled router used 0.15 cores, and sampled tab and client machines were 55-60% busy, so neither set the limit.
+The 5 Mbit/s viewers did. The roofline is 472 ms for the premiere and 544 ms for cold seeks. Dividing the rates by 10 leaves a
+channel's initial window at 12 KB, so three or four channels can overflow such a viewer's 32 KiB queue before its downlink has been
+measured (downlink-limit.md). That explanation is inferred from the same effect at 20 Mbit/s; drops were not counted in this run.

@@ -42,3 +42,29 @@ The scheduler gave a relayed path the holder's full rate, beside the direct chan
 channels, which moved more bytes to the relay: the slowest simulated seeks relayed 1.5 MB of 2. A relay's prediction now includes
 everything that is planned on its holder. In `sim repair.toml` (12 seeds) the routers' share fell from 4.2% to 1.7%, and the mean
 p99 from 637 to 618 ms.
+
+## At full size
+
+`bench repair.toml` at f1262b8 on an idle machine, seeds 3-5, had a p99 of 1,167, 1,121 and 1,338 ms, against 564, 581 and 598 without
+churn, and one seek of 2,361 ms. The slow seeks had lost handshake packets. At 8ba8329 seed 5 had 802 ms, with 0.05% of packets
+dropped. I did not isolate the cause; the likeliest is 09ae823, since until then a reconstruction read 12 packs at once on each of 12
+tabs at playback priority.
+
+More variants at half size, 80 s, on separate 8-core machines that were 80-90% busy. Cells are the mean of the slowest 20 seeks in ms,
+and repair bytes. One run each, so differences under 100 ms mean little.
+
+| Variant (none kept) | Seed 4 | Seed 5 |
+| --- | --- | --- |
+| Default | 821, 1.19x | 765, 1.03x |
+| No further slots for short packs | 793, 1.09x | |
+| Seeks charged in full | 716, 1.04x | |
+| Repair downloads limited to 4 times the uplink | 723, 1.00x | |
+| 16 KiB of unsent data per channel | 915, 1.12x | |
+| Repair pauses for seeks | 647, 1.06x | 967, **1.75x** |
+| The pause, and the download limit | | 640, 1.00x |
+| The pause, and seeks charged in full | | 681, 1.05x |
+| All three | | 688, 1.17x |
+
+The pause gains about 100 ms, which would nearly reach 1.2 times the latency without churn. It also takes capacity from repair, and one
+of its five runs fell into a storm. Durability comes first, so the target stays missed. What remains is about 6 ms of queue behind
+repair's 16 KiB frames in each of a seek's round trips, and the tenth of all packs that lack a replica at any moment.
