@@ -65,3 +65,65 @@ them. That is a race in the script.
 | `b02979e` | Loosened after a failure: it resized the nearly full clusters, and excuses missing replicas when they exceed the quota. Replaying 100 such seeds, the mean fill is 69% (at most 83%, so the exception never applies), against 71% with the previous formula, under which only one seed, at 105%, lacked replicas. The change is justified, but in an overfull scenario it also excuses packs with one replica |
 | `34d1bb3` | Removed a last assertion that asked for the status as a removed member. No fault is involved |
 | `dd3e673`, `7ca8990`, `e8db419`, `d0c2716` | As strict or stricter |
+
+## Third check, at `aa26716`
+
+A model that had written none of the code ran the same script on a release build, with new phases for damaged replicas and
+rolled-back volumes. Three clusters of 5 routers and 30 tabs shared 10 of 32 cores for 4 minutes, at a load average of 14 to 55.
+A fourth was aborted by a bug in the script, and is not counted.
+
+| | Count |
+| --- | --- |
+| Uploads; groups of duplicates; races with a deletion | 1,351; 402; 99 |
+| Packs hashed on disk at an acknowledgement; with fewer than 3 intact replicas | 4,753; 0 |
+| Seeks; downloads; of both, reads that had to be refused, and were | 4,974; 1,966; 620 |
+| Grants; deletions; status requests | 346; 628; 1,904 |
+| Routers killed; paused; given an empty disk; an old one; rolled back in place | 47; 59; 3; 3; 2 |
+| Tabs killed; paused; wiped | 82; 10; 9 |
+| Records flipped, swapped, truncated or removed | 85 |
+| Wrong bytes, lost titles, partial files, plaintext, orphans | 0 |
+| Seeks over 2 s; of those, while a router ran throughout | 13; 1 |
+
+Not checked: browsers, archive nodes, partitions, power loss, audio packets, a nearly full cluster, the limits per address,
+premieres, `routers confirm`, restoring a backup, a rolling upgrade, and stripes wide enough for a shared reconstruction.
+
+### Findings
+
+1. **P4 is still missed when 4 of 5 routers pause while a command connects; open.** One seek that started 9 ms before the pause
+   took 3.1 s. The 290 seeks that started during such a pause took at most 1.4 s. To reproduce it, start 8 `seek` commands 0 to
+   3 ms apart, and then pause 4 routers: 4 of 64 took 4.1 to 5.2 s, against 16 of 64 at `691aeb4` (one run each). With one router
+   paused, none of 32 was late. The durations suggest that the client waits for the timeouts of sessions with paused routers, but
+   this was not confirmed.
+2. The other 12 late seeks spanned a kill of all routers. They ended within 2 s of a plain restart. When only a rolled-back router and two
+   lagging ones restarted, they ended after 3.8 to 5.2 s; the manual says that such routers serve after 3 s.
+3. **Unread damage still stays counted.** Two packs had fewer than 3 intact replicas after 40 s, while `status` showed none. Both
+   stayed readable.
+4. A router was rolled back in place behind a confirmed upload, with and without its file in shared memory, and restarted with the
+   two routers that had missed that upload. No upload or listing succeeded until the other two returned, and the title was intact.
+5. A last replica with one damaged block served all 30 segments with parity, and was repaired. Without parity it served 29, was
+   kept, and the seek to the damaged segment failed with an explicit error after 10 to 12 s.
+6. Two replicas damaged in different blocks, with no third and no parity, gave correct bytes and were merged into three intact
+   ones in 4 of 4 trials. The 60 seeks took at most 0.9 s, but the two downloads of a 3 MB file took 9 and 15 s.
+7. After all holders of a pack were killed and wiped, its title was readable within 1.5 s in two trials. In a third, with 32 packs,
+   the pack had three replicas again after 1 s.
+
+### Compatibility
+
+A cluster of 3 routers and 8 tabs made by `691aeb4` resumed with the new programs. Six links (two revisions of a raw file, a
+film, a chapter, a subtitle track and a seek) gave identical files with both the new and the old client. A revoked link and a deleted
+title were still refused. Repeated uploads gave the same roots and no new chunk, and a new upload read back correctly.
+
+### Changes to tests since `691aeb4`
+
+No limit or timing of an existing fault test was loosened. One commit changed seeds and weakened an assertion.
+
+| Commit | Verdict |
+| --- | --- |
+| `e821b96` | Stricter: an overfull cluster no longer excuses a pack with one replica while two fit |
+| `16bb790`, the sweep | It grew from 32 to 48 seeds, but seeds 9, 11, 14, 25, 27 and 30 got new themes, so three themes have 3 seeds instead of 4. This hides no failure: the six earlier scenarios, printed by `691aeb4`, show no violation in the new simulator |
+| `16bb790`, the wide stripe | Slightly weaker. The removed test measured the bytes that a reconstruction received, with 100 tabs. Its replacement counts the 76 rows that were ordered, with 150 tabs and the same 15 s, so it would miss rows that are read twice |
+| `9492fb7` | Two store tests expected a damaged record to be deleted, and now expect it to be kept and to serve its intact blocks. This follows the new behavior and is as strict |
+| `6bcd969`, `e1f2969`, `96dd359` | They change tests that `16bb790` added. The expected number of helpers went from 7 to 3, and then to at least 3, which is looser. The total of 76 rows and all deadlines stayed, and the takeover test now checks that exactly one share is repeated |
+| `50144bd`, `a4650ff` | As strict or stricter: new rollback cases, an extracted function and a more exact wait for a process to exit |
+| `102d0a3`, `f1262b8`, `14d697c`, `1ef3b70`, `60d6366` | Unchanged assertions: a new signature, a comment, port allocation and a shared function |
+| All others | They only add tests |
