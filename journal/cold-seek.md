@@ -85,3 +85,11 @@ On `swarm.toml` the mean p99 is 572 ms by default, 598 with `tree-only`, and 549
 holders that fail. Racing no longer collapses, because routers refuse optional reads, but it triples their share.
 
 Seeks during heavy repair are in uplink-pacing.md, and the second downlink limit is in downlink-limit.md.
+
+## Seeks over 2 s after a mass closure
+
+`sim navalia.toml` has 2 such seeks in 180,000, down from 11, and the slowest fell from 7.7 to 2.2 s. At 1/40 scale the slowest seeks
+after the closure had the paths of a single holder, and ran at the rate of a 10 Mbit/s uplink. Such a holder sends 1.08 MB/s,
+so with 0.25 s of set-up no protocol delivers more than 1.9 MB from it in 2 s, and less while it acknowledges its own downloads. Not
+relaying duplicates, and giving a seek the whole uplink, are in uplink-pacing.md. The rest needs fewer packs with one replica, which
+needs free space: the closure leaves the cluster 97% full.

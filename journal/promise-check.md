@@ -121,7 +121,7 @@ No limit or timing of an existing fault test was loosened. One commit changed se
 | --- | --- |
 | `e821b96` | Stricter: an overfull cluster no longer excuses a pack with one replica while two fit |
 | `16bb790`, the sweep | It grew from 32 to 48 seeds, but seeds 9, 11, 14, 25, 27 and 30 got new themes, so three themes have 3 seeds instead of 4. This hides no failure: the six earlier scenarios, printed by `691aeb4`, show no violation in the new simulator |
-| `16bb790`, the wide stripe | Slightly weaker. The removed test measured the bytes that a reconstruction received, with 100 tabs. Its replacement counts the 76 rows that were ordered, with 150 tabs and the same 15 s, so it would miss rows that are read twice |
+| `16bb790`, the wide stripe | Slightly weaker. The removed test measured the bytes that a reconstruction received, with 100 tabs. Its replacement counts the 76 rows that were ordered, with 150 tabs and the same 15 s, so it would miss rows that are read twice. The test has since regained the check of the received bytes |
 | `9492fb7` | Two store tests expected a damaged record to be deleted, and now expect it to be kept and to serve its intact blocks. This follows the new behavior and is as strict |
 | `6bcd969`, `e1f2969`, `96dd359` | They change tests that `16bb790` added. The expected number of helpers went from 7 to 3, and then to at least 3, which is looser. The total of 76 rows and all deadlines stayed, and the takeover test now checks that exactly one share is repeated |
 | `50144bd`, `a4650ff` | As strict or stricter: new rollback cases, an extracted function and a more exact wait for a process to exit |

@@ -54,14 +54,28 @@ fn assert_tabs_idle(cluster: &mut Cluster) {
     }
 }
 
+/// Returns the packs' worth of repair bytes that the tabs have received, less their stored copies.
+fn count_row_reads(cluster: &mut Cluster) -> i64 {
+    let get_statistics = |tab: &_| cluster.world.call_tab(*tab, |tab, _| tab.get_statistics());
+    let byte_counts = cluster
+        .tabs
+        .iter()
+        .filter_map(get_statistics)
+        .map(|tab| tab.repair_received_bytes as i64 - 100_000 * tab.copied_pack_count as i64);
+    byte_counts.sum::<i64>() / 100_000
+}
+
 #[test]
 fn spreads_the_local_group_over_helpers() {
     let (mut cluster, revision, shares) = start_cluster(|_| {});
     close_holders(&mut cluster, &[revision.packs[100]]);
+    let earlier_count = count_row_reads(&mut cluster);
     // A store accepts only bytes that hash to the pack ID.
     cluster.wait_for_three_replicas(seconds(15));
     let row_counts: Vec<_> = shares.lock().unwrap().iter().map(|(_, count)| *count).collect();
     assert!(row_counts.len() >= 3 && row_counts.iter().sum::<usize>() == 76, "{row_counts:?}");
+    let read_count = count_row_reads(&mut cluster) - earlier_count - row_counts.len() as i64;
+    assert!((70..=80).contains(&read_count), "read {read_count} packs");
     assert_eq!(cluster.sum_statistic(|repair| repair.failed_reconstruction_count), 0);
     assert_tabs_idle(&mut cluster);
 }
