@@ -25,5 +25,4 @@ cold p99 and 50 ms of premiere p50, for 12-20% more CPU, a worse cold maximum, a
 recovered from loss up to a third faster than Chromium's, which flatters it. Most later work went into `swarm.toml`, failover and
 scale, where the baseline collapses in the simulator (hot-content.md).
 
-The published `peak.toml` and `navalia.toml` figures are from 8c47080. Later code changed receipts, failover at scale and the last
-units of a starved seek; the runs on 8-core machines include those changes.
+The published `peak.toml` figures are from aa26716.

@@ -47,7 +47,7 @@ p99 from 637 to 618 ms.
 
 `bench repair.toml` at f1262b8 on an idle machine, seeds 3-5, had a p99 of 1,167, 1,121 and 1,338 ms, against 564, 581 and 598 without
 churn, and one seek of 2,361 ms. The slow seeks had lost handshake packets. At 8ba8329 seed 5 had 802 ms, with 0.05% of packets
-dropped. I did not isolate the cause; the likeliest is 09ae823, since until then a reconstruction read 12 packs at once on each of several
+dropped, and at aa26716 the three seeds had 729, 730 and 786 ms. I did not isolate the cause; the likeliest is 09ae823, since until then a reconstruction read 12 packs at once on each of several
 tabs at playback priority.
 
 More variants at half size, 80 s, on separate 8-core machines that were 80-90% busy. Cells are the mean of the slowest 20 seeks in ms,
