@@ -25,4 +25,19 @@ cold p99 and 50 ms of premiere p50, for 12-20% more CPU, a worse cold maximum, a
 recovered from loss up to a third faster than Chromium's, which flatters it. Most later work went into `swarm.toml`, failover and
 scale, where the baseline collapses in the simulator (hot-content.md).
 
-The published `peak.toml` figures are from aa26716.
+## Against aa26716
+
+The same method, p50 / p99 / max in milliseconds. Neither stalled.
+
+| Seed | Commit | Cold | Premiere | Router share |
+| --- | --- | --- | --- | --- |
+| 2 | baseline | 305 / 626 / 823 | 360 / 605 / 610 | 8.0% |
+| 2 | aa26716 | 299 / 557 / 823 | 278 / 696 / 824 | 6.5% |
+| 3 | baseline | 294 / 622 / 1,001 | 284 / 497 / 610 | 8.9% |
+| 3 | aa26716 | 291 / 561 / 818 | 244 / 431 / 761 | 7.1% |
+| 4 | baseline | 306 / 702 / 959 | 304 / 583 / 650 | 7.5% |
+| 4 | aa26716 | 298 / 599 / 1,222 | 249 / 500 / 555 | 6.4% |
+
+Cold p99 gains 60-100 ms. Seed 2's premiere p99 is 90 ms worse than the baseline's, in this run and in the published one, and I have not
+found out why. The same machine repeated `repair.toml` (p99 769, 732 and 776) and `faults.toml` (588, 551 and 586, with one seek of
+1,909 ms), without a violation.
