@@ -22,8 +22,12 @@ pub struct BenchArguments {
 pub(crate) enum BenchCommand {
     /// Build the report of a run from its machines' histories
     Merge {
+        /// The --history file of each machine
         #[arg(required = true, value_name = "HISTORY")]
         histories: Vec<PathBuf>,
+        /// Machines whose history ends early or is missing because they failed
+        #[arg(long, value_name = "INDEX", value_delimiter = ',')]
+        failed_machines: Vec<usize>,
         /// Write the report to this JSON file
         #[arg(long, value_name = "FILE")]
         report: Option<PathBuf>,

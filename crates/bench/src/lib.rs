@@ -55,8 +55,9 @@ pub fn run(command: Command, is_json: bool) -> anyhow::Result<()> {
 }
 
 fn run_bench(arguments: BenchArguments, is_json: bool) -> anyhow::Result<()> {
-    if let Some(BenchCommand::Merge { histories, report }) = arguments.command {
-        return Ok(merge::merge_files(&histories)?.publish(report.as_deref(), is_json)?);
+    if let Some(BenchCommand::Merge { histories, failed_machines, report }) = arguments.command {
+        let merged = merge::merge_files(&histories, &failed_machines)?;
+        return Ok(merged.publish(report.as_deref(), is_json)?);
     }
     let scenario_arguments = arguments.scenario.context("expected a scenario FILE")?;
     let run = coordinator::run_machine(scenario_arguments.load_scenario()?, &arguments.run);

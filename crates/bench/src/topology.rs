@@ -33,6 +33,10 @@ impl fmt::Display for MachineAddress {
 pub(crate) struct MachineGroup(Range<usize>);
 
 impl MachineGroup {
+    pub(crate) fn contains(&self, machine: usize) -> bool {
+        self.0.contains(&machine)
+    }
+
     pub(crate) fn get_machine(&self, node: usize) -> usize {
         self.0.start + node % self.0.len()
     }

@@ -1,9 +1,15 @@
 //! CPU and memory figures from `/proc`, which show whether a machine limited the result.
 
-use std::{collections::BTreeMap, time::Instant};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use procfs::{CurrentSI, KernelStats, process::Process};
 use serde::{Deserialize, Serialize};
+
+/// How often a coordinator samples usage and looks for failed processes.
+pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ProcessUsage {

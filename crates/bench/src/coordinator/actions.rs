@@ -2,7 +2,6 @@
 
 use std::{fs, time::Duration};
 
-use blindcast_format::SigningKey;
 use blindcast_harness::{
     EventKind,
     history::UploadOutcome,
@@ -99,7 +98,7 @@ impl Coordinator {
 
     pub(super) fn start_tab(&mut self, tab: usize) -> anyhow::Result<()> {
         let plan = self.plan.tabs[tab];
-        let id = SigningKey::from_seed(&plan.seed).get_public_key().to_peer_id();
+        let id = plan.derive_peer_id();
         self.processes.history.record(EventKind::TabStarted { tab, id });
         self.processes.start(Role::Tab { tab, plan })
     }

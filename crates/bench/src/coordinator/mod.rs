@@ -79,7 +79,7 @@ pub(crate) async fn run_machine(
     }
     processes.read_history()?;
     let entries = std::mem::take(&mut processes.observations.entries);
-    build_report(&config.scenario, plan, topology, vec![entries]).map(Some)
+    build_report(&config.scenario, plan, topology, vec![entries], &[]).map(Some)
 }
 
 impl Coordinator {

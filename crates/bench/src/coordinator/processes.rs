@@ -18,14 +18,11 @@ use crate::{
     nodes::{ProcessName, Role},
     process_group::{Process, ProcessGroup},
     run_directory::{RunDirectory, sleep_until},
-    usage::UsageSampler,
+    usage::{SAMPLE_INTERVAL, UsageSampler},
 };
 
 /// How often a waiting coordinator reads the history.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-/// How often it samples usage and looks for failed processes.
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the history says so far.
 #[derive(Default)]

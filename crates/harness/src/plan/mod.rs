@@ -7,7 +7,7 @@ mod loads;
 
 use std::time::Duration;
 
-use blindcast_format::SegmentIndex;
+use blindcast_format::{PeerId, SegmentIndex, SigningKey};
 use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +78,12 @@ pub struct TabPlan {
     pub link: usize,
     pub behavior: Behavior,
     pub seed: [u8; 32],
+}
+
+impl TabPlan {
+    pub fn derive_peer_id(&self) -> PeerId {
+        SigningKey::from_seed(&self.seed).get_public_key().to_peer_id()
+    }
 }
 
 /// How a tab's store behaves. Dishonest tabs are honest until the measured period starts.
