@@ -47,6 +47,16 @@ pub enum EventKind {
         tab: usize,
         pack: PackSerial,
     },
+    /// A block of the stored pack became unreadable, which the tab does not know yet.
+    PackDamaged {
+        tab: usize,
+        pack: PackSerial,
+    },
+    /// The store told the tab that the pack is damaged.
+    DamageDetected {
+        tab: usize,
+        pack: PackSerial,
+    },
     /// A tab rebuilt the pack from its stripe.
     PackReconstructed {
         pack: PackSerial,
@@ -87,6 +97,10 @@ pub enum EventKind {
         title: usize,
         track: TrackIndex,
         segment: SegmentIndex,
+    },
+    /// A router told a client that a saved title does not exist.
+    SavedTitleNotFound {
+        title: usize,
     },
     /// A router or a tab received or stored plaintext or a key.
     SecretExposed {

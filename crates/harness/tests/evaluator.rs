@@ -115,6 +115,40 @@ fn rejects_a_deletion_that_leaves_one_replica_even_if_repair_follows() {
 }
 
 #[test]
+fn restarted_tab_is_one_replica_for_a_deletion() {
+    let report = evaluate([
+        (1, EventKind::TabStopped { tab: 2 }),
+        (2, EventKind::TabStarted { tab: 2, id: to_id(2) }),
+        (3, EventKind::PackDeleted { tab: 0, pack: PACK }),
+        (3, EventKind::PackDeleted { tab: 1, pack: PACK }),
+    ]);
+    assert_eq!(report.violations.get_count(Promise::P2), 1);
+}
+
+#[test]
+fn damaged_replica_needs_repair_once_detected_and_backs_no_acknowledgement() {
+    let damage = |tab| (1, EventKind::PackDamaged { tab, pack: PACK });
+    let detect = |tab| (2, EventKind::DamageDetected { tab, pack: PACK });
+    let delete = |tab| (30, EventKind::PackDeleted { tab, pack: PACK });
+    for (events, expected) in [
+        (vec![damage(0)], &[][..]),
+        (vec![damage(0), (30, acknowledge(&[0, 1, 2]))], &[Promise::P1]),
+        (vec![damage(0), detect(0)], &[Promise::P7]),
+        (vec![damage(0), detect(0), (3, store(0, PACK))], &[]),
+        (vec![damage(0), detect(0), (3, store(3, PACK)), delete(0)], &[]),
+        (vec![damage(0), damage(1), detect(0), detect(1), delete(0)], &[Promise::P2, Promise::P7]),
+    ] {
+        assert_eq!(list_violated(&evaluate(events.clone())), expected, "{events:?}");
+    }
+}
+
+#[test]
+fn rejects_not_found_for_a_saved_title() {
+    let report = evaluate([(1, EventKind::SavedTitleNotFound { title: 0 })]);
+    assert_eq!(list_violated(&report), [Promise::P2]);
+}
+
+#[test]
 fn counts_loss_from_the_stores_and_from_the_final_read() {
     let report = evaluate((0..3).map(|tab| (1, EventKind::TabStopped { tab })));
     assert_eq!(

@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use blindcast_harness::ScenarioArguments;
 
-use crate::{Options, generate_scenario, run_sweep, simulate};
+use crate::{Options, Theme, generate_scenario, run_sweep, simulate};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -26,13 +26,17 @@ pub enum Command {
     },
     /// Simulate small randomized fault scenarios, and fail if any breaks a promise
     Sweep {
+        /// First of the consecutive seeds
         #[arg(long, value_name = "SEED", default_value_t = 0)]
         first_seed: u32,
         /// Number of consecutive seeds
         #[arg(long, default_value_t = 1000)]
         count: u32,
+        /// Skip the seeds that have another theme
+        #[arg(long)]
+        theme: Option<Theme>,
         /// Print the scenario file of one seed instead
-        #[arg(long, value_name = "SEED", conflicts_with_all = ["first_seed", "count"])]
+        #[arg(long, value_name = "SEED", conflicts_with_all = ["first_seed", "count", "theme"])]
         print: Option<u32>,
     },
 }
@@ -52,8 +56,12 @@ pub fn run(command: Command, is_json: bool) -> anyhow::Result<()> {
         Command::Sweep { print: Some(seed), .. } => {
             print!("{}", toml::to_string(&generate_scenario(seed.into()))?)
         }
-        Command::Sweep { first_seed, count, print: None } => {
-            let report = run_sweep(first_seed.into()..u64::from(first_seed) + u64::from(count));
+        Command::Sweep { first_seed, count, theme, print: None } => {
+            let seeds = first_seed.into()..u64::from(first_seed) + u64::from(count);
+            let is_selected =
+                |seed: &u64| theme.is_none_or(|theme| Theme::from_seed(*seed) == theme);
+            let report = run_sweep(seeds.clone().filter(is_selected));
+            ensure!(report.seed_count > 0, "the options select no seed in {seeds:?}");
             // With `--json`, the error is the only object on standard output.
             match (is_json, report.failures.is_empty()) {
                 (true, true) => println!("{}", serde_json::to_string(&report)?),
@@ -62,8 +70,9 @@ pub fn run(command: Command, is_json: bool) -> anyhow::Result<()> {
             }
             ensure!(
                 report.failures.is_empty(),
-                "{} of {count} seeds failed",
-                report.failures.len()
+                "{} of {} seeds failed",
+                report.failures.len(),
+                report.seed_count
             );
         }
     }

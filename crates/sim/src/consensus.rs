@@ -105,11 +105,13 @@ struct Replica {
     votes_from: Option<Timestamp>,
     /// Signals to one replica arrive in order.
     last_arrival: Timestamp,
+    /// While the replica lags, the entries and results that it has not received.
+    held_signals: Option<Vec<ConsensusSignal>>,
 }
 
 impl Replica {
     fn is_healthy(&self) -> bool {
-        self.is_running && !self.is_paused && !self.is_partitioned
+        self.is_running && !self.is_paused && !self.is_partitioned && self.held_signals.is_none()
     }
 }
 
@@ -143,6 +145,7 @@ impl Consensus {
             is_partitioned: false,
             votes_from: Some(Timestamp::default()),
             last_arrival: Timestamp::default(),
+            held_signals: None,
         };
         Self {
             catalog,
@@ -189,8 +192,40 @@ impl Consensus {
         signal: ConsensusSignal,
     ) {
         let replica = &mut self.replicas[router];
+        if let Some(signals) = &mut replica.held_signals {
+            return signals.push(signal);
+        }
         replica.last_arrival = replica.last_arrival.max(context.now + self.latency + delay);
         context.send(replica.host, replica.last_arrival, signal.into());
+    }
+
+    fn start_fault(&mut self, context: &mut Context<'_>, router: usize, kind: RouterFaultKind) {
+        let control = match kind {
+            RouterFaultKind::Kill => Control::Stop { is_silent: false },
+            RouterFaultKind::Wipe => Control::Wipe,
+            RouterFaultKind::Pause => Control::Pause,
+            RouterFaultKind::Partition(direction) => Control::Partition(direction),
+            RouterFaultKind::LagCatalog => {
+                self.replicas[router].held_signals = Some(Vec::new());
+                return;
+            }
+        };
+        self.control_router(context, router, control);
+    }
+
+    fn end_fault(&mut self, context: &mut Context<'_>, router: usize, kind: RouterFaultKind) {
+        let control = match kind {
+            RouterFaultKind::Kill | RouterFaultKind::Wipe => Control::Start,
+            RouterFaultKind::Pause => Control::Resume,
+            RouterFaultKind::Partition(_) => Control::Heal,
+            RouterFaultKind::LagCatalog => {
+                for signal in self.replicas[router].held_signals.take().unwrap_or_default() {
+                    self.send(context, router, Duration::ZERO, signal);
+                }
+                return;
+            }
+        };
+        self.control_router(context, router, control);
     }
 
     fn control_router(&mut self, context: &mut Context<'_>, router: usize, control: Control) {
@@ -206,7 +241,7 @@ impl Consensus {
             Control::Partition(_) | Control::Heal => {
                 replica.is_partitioned = control != Control::Heal
             }
-            Control::Sample => {}
+            Control::DamageDisk | Control::Sample => {}
         }
         context.send(replica.host, context.now + self.latency, Signal::Control(control));
     }
@@ -241,7 +276,7 @@ impl Consensus {
     }
 
     /// Does what only a leader can do. Returns when to continue.
-    fn lead(&mut self, context: &mut Context<'_>) -> Option<Timestamp> {
+    fn run_leader(&mut self, context: &mut Context<'_>) -> Option<Timestamp> {
         let now = context.now;
         for (router, applied_count) in std::mem::take(&mut self.joins) {
             if let Some(first_index) = applied_count {
@@ -288,26 +323,13 @@ impl Actor<Signal> for Consensus {
             ConsensusSignal::StartFault { fault, plan } => {
                 let routers =
                     plan.select_routers(self.leader, |router| self.replicas[router].is_healthy());
-                let control = match plan.kind {
-                    RouterFaultKind::Kill => Control::Stop { is_silent: false },
-                    RouterFaultKind::Wipe => Control::Wipe,
-                    RouterFaultKind::Pause => Control::Pause,
-                    RouterFaultKind::Partition(direction) => Control::Partition(direction),
-                };
-                routers.iter().for_each(|router| self.control_router(context, *router, control));
+                routers.iter().for_each(|router| self.start_fault(context, *router, plan.kind));
                 self.faults.insert(fault, (plan.kind, routers));
             }
             ConsensusSignal::EndFault { fault } => {
                 let (kind, routers) =
                     self.faults.remove(&fault).expect("a fault starts before it ends");
-                let control = match kind {
-                    RouterFaultKind::Kill | RouterFaultKind::Wipe => Control::Start,
-                    RouterFaultKind::Pause => Control::Resume,
-                    RouterFaultKind::Partition(_) => Control::Heal,
-                };
-                routers
-                    .into_iter()
-                    .for_each(|router| self.control_router(context, router, control));
+                routers.into_iter().for_each(|router| self.end_fault(context, router, kind));
             }
             ConsensusSignal::Control { router, control } => {
                 self.control_router(context, router, control)
@@ -320,7 +342,8 @@ impl Actor<Signal> for Consensus {
             }
         }
         self.update_leader(context);
-        let next_work = if self.leader.is_some() { self.lead(context) } else { self.election_at };
+        let next_work =
+            if self.leader.is_some() { self.run_leader(context) } else { self.election_at };
         let promotions = self
             .replicas
             .iter()

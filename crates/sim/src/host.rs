@@ -50,6 +50,8 @@ pub(crate) trait Application: Send + 'static {
 
     fn erase_disk(&mut self) {}
 
+    fn damage_disk(&mut self, _context: &mut Context<'_>) {}
+
     /// Returns true once the process has done its work and should exit.
     fn is_finished(&self, _node: &Self::Node) -> bool {
         false
@@ -170,6 +172,7 @@ impl<A: Application> Host<A> {
                     self.application.erase_disk();
                 }
             }
+            (Control::DamageDisk, _) => self.application.damage_disk(context),
             (Control::Pause, Some(process)) => process.is_paused = true,
             (Control::Resume, Some(process)) if process.is_paused => {
                 process.is_paused = false;

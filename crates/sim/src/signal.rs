@@ -42,6 +42,8 @@ pub enum Control {
     },
     /// Ends the process and erases its disk.
     Wipe,
+    /// Makes one block of each pack on the disk unreadable.
+    DamageDisk,
     Pause,
     Resume,
     Partition(Direction),

@@ -55,6 +55,7 @@ impl Coordinator {
             Action::StartTab { tab }
             | Action::StopTab { tab, .. }
             | Action::PauseTab { tab }
+            | Action::DamageStore { tab }
             | Action::ResumeTab { tab } => self.topology.tabs.get_machine(tab),
             Action::StartUpload { device } | Action::AbortUpload { device } => {
                 self.topology.clients.get_machine(device)
@@ -78,6 +79,7 @@ impl Coordinator {
                 processes.send_signal(ProcessName::Tab(tab), Signal::CONT);
                 processes.history.record(EventKind::TabResumed { tab });
             }
+            Action::DamageStore { .. } => unreachable!("run_machine rejects this fault"),
             Action::StartUpload { device } => processes.start(Role::Device { device })?,
             Action::AbortUpload { device } => {
                 processes.kill(ProcessName::Device(device));
@@ -141,6 +143,7 @@ impl Coordinator {
                         self.processes.send_signal(name, *signal);
                     }
                 }
+                RouterFaultKind::LagCatalog => unreachable!("run_machine rejects this fault"),
                 RouterFaultKind::Wipe => {
                     self.processes.kill_and_wait(name);
                     fs::remove_dir_all(self.directory.get_data_directory(name))?;
@@ -161,6 +164,7 @@ impl Coordinator {
                 }
                 RouterFaultKind::Pause => self.processes.send_signal(name, Signal::CONT),
                 RouterFaultKind::Partition(_) => self.processes.send_signal(name, HEAL_SIGNAL),
+                RouterFaultKind::LagCatalog => unreachable!("run_machine rejects this fault"),
             }
         }
         Ok(())

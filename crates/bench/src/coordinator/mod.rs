@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use blindcast_harness::{Plan, Report, Scenario};
+use blindcast_harness::{Plan, Report, Scenario, scenario::Fault};
 
 use self::processes::Processes;
 use crate::{
@@ -53,6 +53,13 @@ pub(crate) async fn run_machine(
         "routers.rtt_ms is {}: bench cannot delay links between routers, but sim can",
         scenario.routers.rtt_ms
     );
+    let is_simulated_only =
+        |fault: &Fault| matches!(fault, Fault::LagCatalog(_) | Fault::DamageStores(_));
+    if let Some(index) = scenario.faults.iter().position(is_simulated_only) {
+        bail!(
+            "faults[{index}].kind: bench cannot inject lag_catalog or damage_stores, but sim can"
+        );
+    }
     let termination = blindcast_volunteer::listen_for_termination()?;
     let mut coordinator = Coordinator::create(scenario, arguments).await?;
     let run = async {

@@ -28,6 +28,10 @@ use crate::{
 /// Periodic traffic samples that arrive this long after the measured period still belong to it.
 const SAMPLE_TOLERANCE: Duration = Duration::from_millis(500);
 
+/// Audits and the final read keep finding damage. Damage that is detected later than this after the
+/// measured period counts as undetected, because repair has had too little time for it.
+const DAMAGE_DETECTION_CUTOFF: Duration = SETTLE_DURATION.saturating_sub(Duration::from_secs(10));
+
 pub struct Evaluator<'a> {
     scenario: &'a Scenario,
     plan: &'a Plan,
@@ -100,6 +104,12 @@ impl<'a> Evaluator<'a> {
             EventKind::PackDeleted { tab, pack } => {
                 replicas.delete_pack(now, tab, pack, violations)
             }
+            EventKind::PackDamaged { tab, pack } => replicas.damage_pack(now, tab, pack),
+            EventKind::DamageDetected { tab, pack } => {
+                if end.is_none_or(|end| now <= end + DAMAGE_DETECTION_CUTOFF) {
+                    replicas.detect_damage(now, tab, pack);
+                }
+            }
             EventKind::PackReconstructed { pack } => replicas.mark_reconstructed(pack),
             EventKind::PackArchived { pack } => replicas.mark_archived(pack),
             EventKind::PackUnreadable { pack } => replicas.mark_unreadable(pack),
@@ -123,6 +133,10 @@ impl<'a> Evaluator<'a> {
                 self.wrong_bytes_count += 1;
                 let text = format!("wrong bytes for {segment:?} of {track:?} of title {title}");
                 violations.add(Promise::P3, text);
+            }
+            EventKind::SavedTitleNotFound { title } => {
+                violations
+                    .add(Promise::P2, format!("saved title {title} was reported as not found"));
             }
             EventKind::SecretExposed { description } => violations.add(Promise::P5, description),
             EventKind::TabTraffic { tab, traffic } => {
@@ -275,6 +289,7 @@ impl<'a> Evaluator<'a> {
         };
         let tab_fault_times = self.scenario.faults.iter().filter_map(|fault| match fault {
             Fault::CloseTabs(fault) | Fault::PauseTabs(fault) => Some(fault.at_s),
+            Fault::DamageStores(fault) => Some(fault.at_s),
             _ => None,
         });
         let first_tab_fault = tab_fault_times.reduce(f64::min).map(Duration::from_secs_f64);

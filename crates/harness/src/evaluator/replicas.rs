@@ -1,4 +1,7 @@
 //! Ground truth about which tab holds which pack, with the checks of P1, P2, P6 and P7.
+//!
+//! Nobody can act on damage before a store detects it. Until then a damaged replica counts for
+//! repair and deletion, but does not make a seek reachable or an acknowledgement valid.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -15,6 +18,7 @@ use crate::{
     report::{DurabilityReport, Promise, Violations},
 };
 
+/// The promised count. It is not imported, so that the checker notices a change in the product.
 pub(super) const REPLICA_COUNT: usize = 3;
 
 /// How long after a replica disappeared a router may still rely on it: no router can know of a
@@ -27,7 +31,10 @@ struct TabState {
     /// `None` while the tab is stopped or paused.
     responsive_since: Option<Timestamp>,
     is_running: bool,
+    /// Without those whose damage has been detected.
     packs: FxHashSet<PackSerial>,
+    /// The stored packs that are damaged, each with the time since which it is.
+    damaged_packs: FxHashMap<PackSerial, Timestamp>,
 }
 
 #[derive(Default)]
@@ -61,6 +68,7 @@ pub(super) struct Replicas {
     /// Replicas that stopped or were deleted within the grace period, oldest first.
     recent_removals: VecDeque<(Timestamp, usize, PackSerial)>,
     chunk_packs: FxHashMap<ChunkId, PackSerial>,
+    detected_damage_count: u64,
     pub(super) outages: Outages,
     pub(super) repairs: Vec<RepairSample>,
     pub(super) departed_bytes: u64,
@@ -92,13 +100,31 @@ impl Replicas {
         }
         self.set_responsive(tab, None);
         for serial in self.tabs[tab].packs.clone() {
-            let pack = self.remove_holder(now, tab, serial);
-            if pack.is_saved {
-                if pack.holders.len() < REPLICA_COUNT {
-                    pack.degraded_at.get_or_insert(now);
-                }
-                self.departed_bytes += u64::from(pack.length);
+            self.lose_replica(now, tab, serial);
+        }
+    }
+
+    pub(super) fn damage_pack(&mut self, now: Timestamp, tab: usize, serial: PackSerial) {
+        self.tabs[tab].damaged_packs.entry(serial).or_insert(now);
+    }
+
+    pub(super) fn detect_damage(&mut self, now: Timestamp, tab: usize, serial: PackSerial) {
+        if self.tabs[tab].packs.remove(&serial) {
+            self.detected_damage_count += 1;
+            if self.tabs[tab].is_running {
+                self.lose_replica(now, tab, serial);
             }
+        }
+    }
+
+    /// Removes a holder that repair has to replace.
+    fn lose_replica(&mut self, now: Timestamp, tab: usize, serial: PackSerial) {
+        let pack = self.remove_holder(now, tab, serial);
+        if pack.is_saved {
+            if pack.holders.len() < REPLICA_COUNT {
+                pack.degraded_at.get_or_insert(now);
+            }
+            self.departed_bytes += u64::from(pack.length);
         }
     }
 
@@ -118,6 +144,7 @@ impl Replicas {
         if pack.length == 0 {
             (pack.length, pack.chunk_count) = (length, chunk_count);
         }
+        self.tabs[tab].damaged_packs.remove(&serial);
         if self.tabs[tab].packs.insert(serial) && self.tabs[tab].is_running {
             self.add_holder(now, tab, serial);
         }
@@ -131,20 +158,26 @@ impl Replicas {
         serial: PackSerial,
         violations: &mut Violations,
     ) {
-        if !self.tabs[tab].packs.remove(&serial) {
+        let was_damaged = self.tabs[tab].damaged_packs.remove(&serial).is_some();
+        if self.tabs[tab].packs.remove(&serial) {
+            self.remove_holder(now, tab, serial);
+        } else if !was_damaged {
             return;
         }
-        let is_honest = self.tabs[tab].is_honest;
-        let pack = self.remove_holder(now, tab, serial);
+        let pack = &self.packs[&serial];
         let holder_count = pack.holders.len();
-        if !is_honest || !pack.is_saved || holder_count >= REPLICA_COUNT - 1 {
+        if !self.tabs[tab].is_honest || !pack.is_saved || holder_count >= REPLICA_COUNT - 1 {
             return;
         }
-        let stopped_count = self
-            .list_recent_holders(now, serial)
-            .filter(|other| self.tabs[*other].packs.contains(&serial))
-            .count();
-        if holder_count + stopped_count < REPLICA_COUNT - 1 {
+        let has_record = |other: &usize| {
+            let state = &self.tabs[*other];
+            state.packs.contains(&serial) || state.damaged_packs.contains_key(&serial)
+        };
+        // A tab that has restarted is both a recent and a current holder.
+        let mut holders: FxHashSet<_> =
+            self.list_recent_holders(now, serial).filter(has_record).collect();
+        holders.extend(pack.holders.iter().map(|(other, _)| *other as usize));
+        if holders.len() < REPLICA_COUNT - 1 {
             let text =
                 format!("tab {tab} deleted saved {serial:?}, leaving {holder_count} replicas");
             violations.add(Promise::P2, text);
@@ -172,8 +205,10 @@ impl Replicas {
     ) {
         let is_holder = |tab: &usize| {
             let state = &self.tabs[*tab];
-            state.is_running && state.packs.contains(&serial)
-                || self.list_recent_holders(now, serial).any(|other| other == *tab)
+            let damaged_at = state.damaged_packs.get(&serial);
+            damaged_at.is_none_or(|time| now - *time <= DETECTION_GRACE)
+                && (state.is_running && state.packs.contains(&serial)
+                    || self.list_recent_holders(now, serial).any(|other| other == *tab))
         };
         let tabs = holders.iter().filter_map(|id| self.tab_indices.get(id).copied());
         let actual = tabs.filter(is_holder).collect::<FxHashSet<_>>().len();
@@ -209,13 +244,14 @@ impl Replicas {
         }
     }
 
-    /// Returns whether an honest, running, unpaused tab has held the pack ever since `since`.
+    /// Returns whether an honest, running, unpaused tab has held the intact pack ever since `since`.
     pub(super) fn is_reachable(&self, serial: PackSerial, since: Timestamp) -> bool {
         let mut holders = self.packs.get(&serial).into_iter().flat_map(|pack| &pack.holders);
         holders.any(|&(tab, stored_at)| {
             let tab = &self.tabs[tab as usize];
             let is_responsive = tab.responsive_since.is_some_and(|time| time <= since);
-            tab.is_honest && is_responsive && stored_at <= since
+            let is_intact = !tab.damaged_packs.contains_key(&serial);
+            tab.is_honest && is_responsive && is_intact && stored_at <= since
         })
     }
 
@@ -247,6 +283,7 @@ impl Replicas {
     pub(super) fn summarize_durability(&self) -> DurabilityReport {
         let mut report = DurabilityReport {
             last_replica_loss_count: self.outages.get_count(),
+            damaged_replica_count: self.detected_damage_count,
             outage: self.outages.summarize(),
             ..DurabilityReport::default()
         };

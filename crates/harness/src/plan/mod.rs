@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     TitleContent,
     random::create_rng,
-    scenario::{Direction, Fault, RouterFault, RouterTarget, Scenario},
+    scenario::{DamageFault, Direction, Fault, RouterFault, RouterTarget, Scenario},
 };
 
 /// Time that repair and collection get after the measured period, with no churn and no fault.
@@ -51,6 +51,10 @@ pub enum Action {
         tab: usize,
     },
     ResumeTab {
+        tab: usize,
+    },
+    /// Makes one block of each stored pack unreadable, whether or not the tab is running.
+    DamageStore {
         tab: usize,
     },
     StartUpload {
@@ -133,6 +137,8 @@ pub enum RouterFaultKind {
     Partition(Direction),
     /// Kills the router and erases its disk.
     Wipe,
+    /// The router applies no catalog entry and does not vote, but serves peers and reaches the leader.
+    LagCatalog,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -179,13 +185,18 @@ impl Plan {
         };
         churn::plan_churn(scenario, &mut plan);
         loads::plan_loads(scenario, &mut plan);
-        for fault in &scenario.faults {
+        for (index, fault) in (0..).zip(&scenario.faults) {
             let (kind, fault) = match fault {
                 Fault::KillRouter(fault) => (RouterFaultKind::Kill, fault),
                 Fault::PauseRouter(fault) => (RouterFaultKind::Pause, fault),
                 Fault::WipeRouter(fault) => (RouterFaultKind::Wipe, fault),
                 Fault::PartitionRouter(fault) => {
                     (RouterFaultKind::Partition(fault.direction), fault)
+                }
+                Fault::LagCatalog(fault) => (RouterFaultKind::LagCatalog, fault),
+                Fault::DamageStores(fault) => {
+                    plan.add_damage(fault, create_rng(scenario.seed, "damage", &[index]));
+                    continue;
                 }
                 Fault::CloseTabs(_) | Fault::PauseTabs(_) => continue,
             };
@@ -209,6 +220,15 @@ impl Plan {
         self.add_action(fault.at_s, Action::StartRouterFault { fault: index });
         let end_s = fault.at_s + fault.duration_s.unwrap_or(scenario.duration_s);
         self.add_action(end_s, Action::EndRouterFault { fault: index });
+    }
+
+    fn add_damage(&mut self, fault: &DamageFault, mut rng: StdRng) {
+        for tab in 0..self.tabs.len() {
+            if rng.random_bool(fault.ratio) {
+                let time_s = fault.at_s + fault.window_s * rng.random::<f64>();
+                self.add_action(time_s, Action::DamageStore { tab });
+            }
+        }
     }
 
     /// Schedules `action` at `time_s`, or at the nearest end of the measured period.

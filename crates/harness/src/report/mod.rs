@@ -121,6 +121,8 @@ pub struct DurabilityReport {
     pub endangered_pack_count: u64,
     pub over_replicated_pack_count: u64,
     pub last_replica_loss_count: u64,
+    /// Replicas in which their stores detected damage during the run.
+    pub damaged_replica_count: u64,
     pub saved_bytes: u64,
     pub parity_bytes: u64,
     pub stored_bytes: u64,

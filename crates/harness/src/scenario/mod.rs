@@ -215,8 +215,10 @@ pub enum Fault {
     PauseRouter(RouterFault),
     PartitionRouter(RouterFault),
     WipeRouter(RouterFault),
+    LagCatalog(RouterFault),
     CloseTabs(TabFault),
     PauseTabs(TabFault),
+    DamageStores(DamageFault),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -268,6 +270,17 @@ pub struct TabFault {
     pub suppress_arrivals_s: f64,
     /// Without it, closed tabs never reopen, and paused tabs resume when the measured period ends.
     pub duration_s: Option<f64>,
+}
+
+/// Makes one random block of every pack unreadable in the stores of `ratio` of all tabs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DamageFault {
+    pub at_s: f64,
+    #[serde(default)]
+    pub ratio: f64,
+    #[serde(default)]
+    pub window_s: f64,
 }
 
 pub fn convert_mbit_s_to_bytes_per_s(mbit_s: f64) -> f64 {

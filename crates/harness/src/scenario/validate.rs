@@ -169,10 +169,16 @@ impl Scenario {
                 Fault::KillRouter(fault)
                 | Fault::PauseRouter(fault)
                 | Fault::PartitionRouter(fault)
-                | Fault::WipeRouter(fault) => {
+                | Fault::WipeRouter(fault)
+                | Fault::LagCatalog(fault) => {
                     check_fields!(section, fault, {
                         at_s: 0.0..=self.duration_s, duration_s: TIME,
                         count: 1.0..=self.routers.count as f64,
+                    });
+                }
+                Fault::DamageStores(fault) => {
+                    check_fields!(section, fault, {
+                        at_s: 0.0..=self.duration_s, ratio: RATIO, window_s: TIME,
                     });
                 }
                 Fault::CloseTabs(fault) | Fault::PauseTabs(fault) => {

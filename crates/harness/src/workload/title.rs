@@ -6,7 +6,7 @@ use blindcast_format::{
     PackRef, PackSerial, Payload, Revision, Stripe, TicketId, TrackIndex, VerifiedChunk,
 };
 use blindcast_keys::{Link, LinkIssuer, TrackSelection};
-use blindcast_reader::ChunkPosition;
+use blindcast_reader::{ChunkPosition, Denial, ReadError, ReaderEvent};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -60,6 +60,16 @@ impl SavedTitle {
         wrong_positions
             .map(|(track, segment)| EventKind::WrongBytesRead { title, track, segment })
             .collect()
+    }
+
+    /// Returns an event if `event` says that this title does not exist.
+    pub(super) fn check_denial(&self, event: &ReaderEvent) -> Option<EventKind> {
+        let (ReaderEvent::OpenFailed { error, .. } | ReaderEvent::ReadFailed { error, .. }) = event
+        else {
+            return None;
+        };
+        (*error == ReadError::Denied(Denial::NotFound))
+            .then_some(EventKind::SavedTitleNotFound { title: self.content.title })
     }
 
     fn is_expected(

@@ -65,6 +65,8 @@ impl Verifier {
     fn advance(&mut self, now: Timestamp) {
         while let Some(title) = self.titles.front().cloned() {
             if let Some(event) = self.reader.poll_event() {
+                self.events
+                    .extend(title.check_denial(&event).map(|kind| Event { time: now, kind }));
                 let (read, chunks) = match event {
                     ReaderEvent::ReadCompleted { read, chunks, .. } => (read, Some(chunks)),
                     ReaderEvent::ReadFailed { read, .. } => (read, None),

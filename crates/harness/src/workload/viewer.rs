@@ -109,6 +109,9 @@ impl Viewer {
     fn advance(&mut self, now: Timestamp) {
         loop {
             while let Some(event) = self.reader.poll_event() {
+                if let Some(kind) = self.title.check_denial(&event) {
+                    self.record(now, kind);
+                }
                 match event {
                     ReaderEvent::TitleOpened { .. } => self.is_open = true,
                     ReaderEvent::OpenFailed { .. } => self.reopen_at = Some(now + REOPEN_DELAY),

@@ -1,6 +1,9 @@
 //! Clients: the harness's workloads, and nodes that a test drives itself.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use blindcast_harness::{
     Event, EventKind, TitleContent,
@@ -10,7 +13,10 @@ use blindcast_harness::{
     workload::{Device, DeviceEvent, SavedTitle, Verifier, Viewer, create_requester},
 };
 use blindcast_owner::{ClientEvent, OwnerClient, OwnerClientConfig};
-use blindcast_protocol::{Node, Timestamp, owner::Request};
+use blindcast_protocol::{
+    Node, Timestamp,
+    owner::{Request, RequestError},
+};
 
 use crate::{
     ActorId,
@@ -18,9 +24,22 @@ use crate::{
     signal::{Control, Signal},
 };
 
-/// Time from the end of one client to the start of the next. It exceeds any link's latency, by
-/// which another thread may be ahead.
-const SUCCESSOR_DELAY: Duration = Duration::from_millis(250);
+/// Time from the end of one client to the start of the next. No thread may be further ahead.
+pub(crate) const SUCCESSOR_DELAY: Duration = Duration::from_millis(250);
+
+/// A title that is set once it is saved, before its reader starts.
+pub(crate) type SharedTitle = Arc<OnceLock<Arc<SavedTitle>>>;
+
+/// The clients that start when a device has saved its title.
+pub(crate) enum Successors {
+    None,
+    /// Deletes the title. The history then never calls it saved, so its packs must be gone at the end.
+    Deleter(ActorId),
+    Readers {
+        hosts: Vec<ActorId>,
+        title: SharedTitle,
+    },
+}
 
 pub(crate) struct ViewerApplication {
     pub(crate) plan: ViewerPlan,
@@ -63,9 +82,7 @@ pub(crate) struct DeviceApplication {
     pub(crate) content: TitleContent,
     pub(crate) storage: Storage,
     pub(crate) client: OwnerClientConfig,
-    /// The host that deletes the title once it is saved. The history then never calls it saved, so
-    /// its packs must be gone at the end.
-    pub(crate) deleter: Option<ActorId>,
+    pub(crate) successors: Successors,
     pub(crate) result: Option<Result<Arc<SavedTitle>, String>>,
 }
 
@@ -94,12 +111,20 @@ impl Application for DeviceApplication {
                     EventKind::RevisionSaved { .. }
                     | EventKind::UploadFinished { outcome: UploadOutcome::Saved, .. },
                 ..
-            }) if self.deleter.is_some() => {}
+            }) if matches!(self.successors, Successors::Deleter(_)) => {}
             DeviceEvent::History(event) => environment.context.record(event.kind),
             DeviceEvent::Job(job) => device.complete_job(environment.context.now, job.run()),
             DeviceEvent::Finished(result) => {
-                start_successor(self.deleter.filter(|_| result.is_ok()), environment);
-                self.result = Some(result.map(Arc::from));
+                let result = result.map(Arc::<SavedTitle>::from);
+                match (&self.successors, &result) {
+                    (Successors::Deleter(host), Ok(_)) => start_successors(&[*host], environment),
+                    (Successors::Readers { hosts, title }, Ok(saved)) => {
+                        title.get_or_init(|| saved.clone());
+                        start_successors(hosts, environment);
+                    }
+                    (Successors::None, _) | (_, Err(_)) => {}
+                }
+                self.result = Some(result);
             }
         }
     }
@@ -121,7 +146,9 @@ impl Application for DeviceApplication {
 }
 
 pub(crate) struct VerifierApplication {
-    pub(crate) title: Arc<SavedTitle>,
+    pub(crate) title: SharedTitle,
+    /// Before the final read, a pack may be unreadable because its holders are absent.
+    pub(crate) is_final: bool,
     pub(crate) router_urls: Arc<[String]>,
     pub(crate) seed: [u8; 32],
 }
@@ -131,7 +158,7 @@ impl Application for VerifierApplication {
 
     fn start_node(&mut self, environment: &mut Environment<'_, '_>) -> Verifier {
         Verifier::new(
-            vec![self.title.clone()],
+            vec![self.title.get().expect("the title is saved before it is read").clone()],
             self.router_urls.to_vec(),
             &self.seed,
             environment.context.now,
@@ -144,7 +171,9 @@ impl Application for VerifierApplication {
         environment: &mut Environment<'_, '_>,
         event: Event,
     ) {
-        environment.context.record(event.kind);
+        if self.is_final || !matches!(event.kind, EventKind::PackUnreadable { .. }) {
+            environment.context.record(event.kind);
+        }
     }
 
     fn is_finished(&self, verifier: &Verifier) -> bool {
@@ -152,7 +181,7 @@ impl Application for VerifierApplication {
     }
 }
 
-/// Sends one request as the owner of `content`.
+/// Sends one request as the owner of `content`, which is saved.
 pub(crate) struct RequestApplication {
     pub(crate) content: TitleContent,
     pub(crate) request: Request,
@@ -176,9 +205,16 @@ impl Application for RequestApplication {
         environment: &mut Environment<'_, '_>,
         event: ClientEvent,
     ) {
-        if let ClientEvent::Response { .. } = event {
+        if let ClientEvent::Response { result, .. } = event {
+            // A deletion that is repeated after a lost response finds no title.
+            if matches!(result, Err(RequestError::TitleNotFound(_)))
+                && !matches!(self.request, Request::DeleteTitle { .. })
+            {
+                let title = self.content.title;
+                environment.context.record(EventKind::SavedTitleNotFound { title });
+            }
             self.is_answered = true;
-            start_successor(self.successor, environment);
+            start_successors(self.successor.as_slice(), environment);
         }
     }
 
@@ -187,8 +223,8 @@ impl Application for RequestApplication {
     }
 }
 
-fn start_successor(successor: Option<ActorId>, environment: &mut Environment<'_, '_>) {
-    if let Some(host) = successor {
+fn start_successors(hosts: &[ActorId], environment: &mut Environment<'_, '_>) {
+    for &host in hosts {
         let time = environment.context.now + SUCCESSOR_DELAY;
         environment.context.send(host, time, Signal::Control(Control::Start));
     }

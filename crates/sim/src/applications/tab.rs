@@ -20,12 +20,13 @@ use blindcast_harness::{
 use blindcast_protocol::Timestamp;
 use blindcast_tab::{ArchiveConfig, Tab, TabConfig, TabEvent, TabStatistics, WriteError};
 use bytes::Bytes;
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
 use crate::{
     host::{Application, Environment},
     network::AccessLink,
-    signal::{Control, Signal},
+    signal::{Context, Control, Signal},
 };
 
 /// Time to flush a pack, besides writing it.
@@ -166,13 +167,9 @@ impl TabApplication {
         }
     }
 
-    fn record(
-        &self,
-        environment: &mut Environment<'_, '_>,
-        describe: impl FnOnce(usize) -> EventKind,
-    ) {
+    fn record(&self, context: &mut Context<'_>, describe: impl FnOnce(usize) -> EventKind) {
         if let Some(tab) = self.specification.index {
-            environment.context.record(describe(tab));
+            context.record(describe(tab));
         }
     }
 
@@ -203,7 +200,7 @@ impl TabApplication {
 
     fn delete(&mut self, environment: &mut Environment<'_, '_>, pack: PackSerial) {
         if self.packs.remove(&pack).is_some() {
-            self.record(environment, |tab| EventKind::PackDeleted { tab, pack });
+            self.record(environment.context, |tab| EventKind::PackDeleted { tab, pack });
         }
     }
 }
@@ -214,7 +211,10 @@ impl Application for TabApplication {
     fn start_node(&mut self, environment: &mut Environment<'_, '_>) -> Tab {
         let (identity, seed) = derive_identity(&self.specification.seed);
         let id = identity.get_public_key().to_peer_id();
-        self.record(environment, |tab| EventKind::TabStarted { tab, id });
+        for PackRef { serial: pack, .. } in self.list_damaged_packs() {
+            self.record(environment.context, |tab| EventKind::DamageDetected { tab, pack });
+        }
+        self.record(environment.context, |tab| EventKind::TabStarted { tab, id });
         for (pack, chunk_count) in std::mem::take(&mut self.specification.packs) {
             self.store(environment, StoredPack::new(pack, None), chunk_count);
         }
@@ -248,6 +248,10 @@ impl Application for TabApplication {
         match event {
             TabEvent::BindCluster { cluster } => self.cluster = Some(cluster),
             TabEvent::ReadSlice { token, pack, blocks } if self.is_damaged(pack.serial, blocks) => {
+                self.record(environment.context, |tab| EventKind::DamageDetected {
+                    tab,
+                    pack: pack.serial,
+                });
                 tab.mark_damaged(now, pack.serial);
                 tab.complete_read(now, token, None);
             }
@@ -299,16 +303,31 @@ impl Application for TabApplication {
         if matches!(control, Control::Sample | Control::Stop { .. } | Control::Wipe) {
             let statistics = tab.get_statistics();
             let traffic = TabTraffic::between(&self.last_sample, &statistics);
-            self.record(environment, |tab| EventKind::TabTraffic { tab, traffic });
+            self.record(environment.context, |tab| EventKind::TabTraffic { tab, traffic });
             self.last_sample = statistics;
         }
         match control {
             Control::Stop { .. } | Control::Wipe => {
-                self.record(environment, |tab| EventKind::TabStopped { tab })
+                self.record(environment.context, |tab| EventKind::TabStopped { tab })
             }
-            Control::Pause => self.record(environment, |tab| EventKind::TabPaused { tab }),
-            Control::Resume => self.record(environment, |tab| EventKind::TabResumed { tab }),
+            Control::Pause => self.record(environment.context, |tab| EventKind::TabPaused { tab }),
+            Control::Resume => {
+                self.record(environment.context, |tab| EventKind::TabResumed { tab })
+            }
             _ => {}
+        }
+    }
+
+    fn erase_disk(&mut self) {
+        (self.cluster, self.packs, self.manifests) = Default::default();
+    }
+
+    fn damage_disk(&mut self, context: &mut Context<'_>) {
+        let (_, seed) = derive_identity(&self.specification.seed);
+        let mut rng = SmallRng::seed_from_u64(seed ^ context.now.0);
+        for pack in self.select_packs(|_| true) {
+            self.damage_blocks(pack.serial, &[rng.random_range(0..pack.get_all_blocks().end)]);
+            self.record(context, |tab| EventKind::PackDamaged { tab, pack: pack.serial });
         }
     }
 }

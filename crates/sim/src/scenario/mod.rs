@@ -1,5 +1,6 @@
 //! Runs a scenario: warm-up, the measured period, settling, and a final read.
 
+mod clients;
 mod preload;
 mod setup;
 
@@ -140,12 +141,7 @@ impl Run<'_> {
         let mut verifiers = Vec::new();
         for (index, title) in (0..).zip(&titles) {
             let seed = derive_seed(self.scenario.seed, "verifier", &[index]);
-            let application = VerifierApplication {
-                title: title.clone(),
-                router_urls: self.world.router_urls.clone(),
-                seed,
-            };
-            let host = self.world.add_host(application, self.get_harness_link());
+            let host = self.add_verifier(Arc::new(title.clone().into()), seed, true);
             self.world.control(host, Control::Start);
             verifiers.push(host);
         }

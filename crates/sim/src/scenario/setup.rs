@@ -10,21 +10,21 @@ use anyhow::anyhow;
 use blindcast_catalog::MemoryCatalog;
 use blindcast_harness::{
     EventKind, Plan, Scenario, TitleContent,
-    plan::{Action, Behavior, DevicePlan},
+    plan::{Action, Behavior},
     random::derive_seed,
     secrets::SecretScanner,
     workload::describe_saved_stripes,
 };
-use blindcast_owner::OwnerClientConfig;
 use blindcast_protocol::{Timestamp, owner::Request};
 
 use super::{
     Options, Run,
+    clients::VIEWER_LEAD,
     preload::{Preload, preload_catalog},
 };
 use crate::{
-    AccessLink, ActorId, Control, START_TIME, TabSpecification, World, WorldConfig,
-    applications::{DeviceApplication, RequestApplication, ViewerApplication},
+    AccessLink, Control, START_TIME, TabSpecification, World, WorldConfig,
+    applications::{DeviceApplication, SUCCESSOR_DELAY, Successors},
     consensus::ConsensusSignal,
     engine::HistoryBatch,
     world::create_enrollment,
@@ -38,9 +38,6 @@ const WARM_UP_DURATION: Duration = Duration::from_secs(25);
 
 /// The same per tab of one gateway, which measures a limited number at once.
 const WARM_UP_DURATION_PER_TAB: Duration = Duration::from_millis(75);
-
-/// A load's viewers connect in the first half of this time before the load starts.
-const VIEWER_LEAD: Duration = Duration::from_secs(20);
 
 /// Tabs per thread below which synchronization costs more than another thread gains.
 const TABS_PER_THREAD: usize = 1250;
@@ -81,7 +78,8 @@ impl<'a> Run<'a> {
                 .thread_count
                 .unwrap_or((scenario.tabs.count / TABS_PER_THREAD).min(core_count - 1))
                 .max(1),
-            min_peer_rtt: Duration::from_micros((get_min_rtt_ms(scenario) * 1e3) as u64),
+            min_peer_rtt: Duration::from_micros((get_min_rtt_ms(scenario) * 1e3) as u64)
+                .min(SUCCESSOR_DELAY),
         };
         let world = World::with_catalog(config, catalog);
         let (tabs, devices, exposures) = (Vec::new(), Vec::new(), mpsc::channel());
@@ -173,7 +171,8 @@ impl<'a> Run<'a> {
         let mut hosts = Vec::new();
         for content in &self.plan.catalog {
             let seed = derive_seed(self.scenario.seed, "catalog device", &[content.title as u64]);
-            let host = self.add_device(None, content, seed, self.get_harness_link(), None);
+            let host =
+                self.add_device(None, content, seed, self.get_harness_link(), Successors::None);
             self.world.control(host, Control::Start);
             hosts.push(host);
         }
@@ -191,78 +190,6 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    fn add_device(
-        &mut self,
-        index: Option<usize>,
-        content: &TitleContent,
-        seed: [u8; 32],
-        access_link: AccessLink,
-        deleter: Option<ActorId>,
-    ) -> ActorId {
-        let client = OwnerClientConfig {
-            router_urls: self.world.get_router_urls(),
-            seed,
-            is_relay_only: false,
-        };
-        let (content, storage) = (content.clone(), self.scenario.storage.clone());
-        self.world.add_host(
-            DeviceApplication { index, content, storage, client, deleter, result: None },
-            access_link,
-        )
-    }
-
-    fn add_requester(
-        &mut self,
-        content: &TitleContent,
-        request: Request,
-        successor: Option<ActorId>,
-    ) -> ActorId {
-        let (content, router_urls) = (content.clone(), self.world.router_urls.clone());
-        let application =
-            RequestApplication { content, request, router_urls, successor, is_answered: false };
-        self.world.add_host(application, self.get_harness_link())
-    }
-
-    /// Adds the hosts of each planned device. Returns those that begin the uploads.
-    fn add_planned_devices(&mut self) -> Vec<ActorId> {
-        let mut first_hosts = Vec::new();
-        for (index, DevicePlan { content, seed, link, .. }) in self.plan.devices.iter().enumerate()
-        {
-            let access_link = (&self.scenario.links[*link]).into();
-            let mut host = self.add_device(Some(index), content, *seed, access_link, None);
-            self.devices.push(host);
-            if self.options.reuploads_titles {
-                let request = Request::DeleteTitle { title: content.get_title_id() };
-                let deleter = self.add_requester(content, request, Some(host));
-                let seed = derive_seed(self.scenario.seed, "deleted upload", &[index as u64]);
-                host = self.add_device(Some(index), content, seed, access_link, Some(deleter));
-            }
-            first_hosts.push(host);
-        }
-        first_hosts
-    }
-
-    fn schedule_viewers(&mut self, measurement_start: Timestamp) {
-        for viewers in self.plan.viewers.chunk_by(|left, right| left.load == right.load) {
-            let first_seek =
-                viewers.iter().map(|viewer| viewer.seeks[0].0).min().unwrap_or_default();
-            for (index, plan) in viewers.iter().enumerate() {
-                let (title, router_urls) =
-                    (self.titles[plan.title].clone(), self.world.router_urls.clone());
-                let application =
-                    ViewerApplication { plan: plan.clone(), title, router_urls, measurement_start };
-                let host =
-                    self.world.add_host(application, (&self.scenario.links[plan.link]).into());
-                let offset = (VIEWER_LEAD / 2).mul_f64(index as f64 / viewers.len() as f64);
-                self.world.schedule_control(
-                    self.world.get_time() + first_seek + offset,
-                    host,
-                    Control::Start,
-                );
-            }
-        }
-    }
-
     fn schedule_actions(&mut self, start: Timestamp) {
         let devices = self.add_planned_devices();
         for &(offset, action) in &self.plan.actions {
@@ -272,6 +199,7 @@ impl<'a> Run<'a> {
                 Action::StopTab { tab, is_silent } => (self.tabs[tab], Control::Stop { is_silent }),
                 Action::PauseTab { tab } => (self.tabs[tab], Control::Pause),
                 Action::ResumeTab { tab } => (self.tabs[tab], Control::Resume),
+                Action::DamageStore { tab } => (self.tabs[tab], Control::DamageDisk),
                 Action::StartUpload { device } => (devices[device], Control::Start),
                 Action::AbortUpload { device } => {
                     (devices[device], Control::Stop { is_silent: false })

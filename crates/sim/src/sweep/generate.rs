@@ -7,13 +7,14 @@ use blindcast_harness::{
     plan::{Action, Behavior, TabPlan},
     random::create_rng,
     scenario::{
-        Catalog, Direction, Distribution, Fault, LinkClass, Load, PremiereLoad, RouterFault,
-        RouterTarget, Routers, SeekLoad, Storage, TabFault, Tabs, UploadLoad,
+        Catalog, DamageFault, Direction, Distribution, Fault, LinkClass, Load, PremiereLoad,
+        RouterFault, RouterTarget, Routers, SeekLoad, Storage, TabFault, Tabs, UploadLoad,
     },
     workload::LEASE_DURATION,
 };
 use rand::{RngExt, rngs::StdRng};
-use serde::Serialize;
+
+use super::Theme;
 
 const DURATION_S: f64 = 100.0;
 const VIDEO_MBIT_S: f64 = 0.4;
@@ -25,62 +26,8 @@ const UPLOAD_DURATION_S: f64 = 24.0;
 /// Seconds after all routers have restarted in which no seek is planned.
 const RESTART_ALLOWANCE_S: f64 = 5.0;
 
-/// Seconds before a fault in which a seek may start and still be in progress when it strikes.
+/// Seconds before a fault in which a seek may start and still be in progress when it begins.
 const IN_FLIGHT_S: f64 = 2.0;
-
-/// The situation that a scenario provokes, on top of churn, seeks and router faults.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Theme {
-    /// Devices reserve the same packs, or commit overlapping revisions, while routers fail.
-    RacingUploads,
-    /// A title is uploaded again just as the packs of its aborted upload are collected.
-    LateCollection,
-    /// Holders depart faster than a slow upload proceeds.
-    LongUpload,
-    /// Tabs return to a nearly full cluster, so coordinators with different views delete replicas.
-    SurplusDeletion,
-    /// The same, with tabs that claim replicas which they have discarded.
-    FalseSurplus,
-    /// Tabs corrupt, stall and discard, also as caches of a premiere. Routers send wrong proofs.
-    DishonestTabs,
-    /// Many tabs close or pause at once, and later register again.
-    MassAbsence,
-    /// A majority of the routers fails, or all of them do.
-    QuorumLoss,
-    /// A title is deleted and uploaded again, while tabs and routers that miss the deletion return.
-    Reupload,
-    /// Tabs leave until three replicas do not fit, so third replicas give way to second ones.
-    SpaceExhaustion,
-    /// Many tabs are absent, and the stripe is wide enough for tabs to share its reconstructions.
-    WideStripe,
-}
-
-impl Theme {
-    /// The theme of each seed, modulo the length.
-    pub const CYCLE: [Self; 16] = [
-        Self::RacingUploads,
-        Self::LateCollection,
-        Self::LongUpload,
-        Self::SurplusDeletion,
-        Self::FalseSurplus,
-        Self::DishonestTabs,
-        Self::MassAbsence,
-        Self::QuorumLoss,
-        Self::RacingUploads,
-        Self::Reupload,
-        Self::LongUpload,
-        Self::SpaceExhaustion,
-        Self::FalseSurplus,
-        Self::DishonestTabs,
-        Self::WideStripe,
-        Self::QuorumLoss,
-    ];
-
-    pub(super) fn from_seed(seed: u64) -> Self {
-        Self::CYCLE[(seed % Self::CYCLE.len() as u64) as usize]
-    }
-}
 
 pub fn generate_scenario(seed: u64) -> Scenario {
     let rng = &mut create_rng(seed, "sweep", &[]);
@@ -96,7 +43,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         stagger_s: rng.random_range(0.0..0.5),
     };
     let mut first_fault_s = upload.start_s + rng.random_range(0.0..3.0);
-    let absence = |rng: &mut StdRng, at_s, ratio| TabFault {
+    let create_absence = |rng: &mut StdRng, at_s, ratio| TabFault {
         at_s,
         ratio,
         window_s: rng.random_range(0.0..4.0),
@@ -129,7 +76,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             scenario.tabs.quota_mib =
                 3.0 * catalog_mib * rng.random_range(1.75..2.05) / useful_count as f64;
             for at_s in [5.0, 25.0, 45.0, 65.0] {
-                scenario.faults.push(Fault::CloseTabs(absence(rng, at_s, 0.25)));
+                scenario.faults.push(Fault::CloseTabs(create_absence(rng, at_s, 0.25)));
             }
             (upload.title_count, first_fault_s) = (0, rng.random_range(15.0..35.0));
         }
@@ -141,9 +88,26 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             (upload.device_count, upload.abort_ratio, upload.title_count) = (1, 0.0, 3);
             for create_fault in [Fault::PauseTabs, Fault::CloseTabs] {
                 let at_s = upload.start_s + rng.random_range(1.0..8.0);
-                scenario.faults.push(create_fault(absence(rng, at_s, 0.2)));
+                scenario.faults.push(create_fault(create_absence(rng, at_s, 0.2)));
             }
             first_fault_s += rng.random_range(0.0..4.0);
+        }
+        Theme::LaggingCatalog => {
+            (upload.title_count, upload.stagger_s) = (3, rng.random_range(0.0..8.0));
+            scenario.faults.push(Fault::LagCatalog(RouterFault {
+                at_s: upload.start_s + rng.random_range(-2.0..2.0),
+                count: rng.random_range(1..=(scenario.routers.count - 1) / 2),
+                target: RouterTarget::Random,
+                direction: Direction::default(),
+                duration_s: Some(rng.random_range(3.0..60.0)),
+            }));
+            first_fault_s += rng.random_range(0.0..15.0);
+        }
+        Theme::DamagedReplicas => {
+            for at_s in [upload.start_s, rng.random_range(30.0..80.0)] {
+                let (ratio, window_s) = (rng.random_range(0.05..0.4), rng.random_range(0.0..10.0));
+                scenario.faults.push(Fault::DamageStores(DamageFault { at_s, ratio, window_s }));
+            }
         }
         Theme::SpaceExhaustion => {
             exhaust_space(&mut scenario, rng);
@@ -155,7 +119,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
                 scenario.catalog.title_duration_s *= 5.0;
             }
             let (at_s, ratio) = (rng.random_range(5.0..50.0), rng.random_range(0.2..0.6));
-            let fault = absence(rng, at_s, ratio);
+            let fault = create_absence(rng, at_s, ratio);
             scenario.faults.push(if rng.random() {
                 Fault::CloseTabs(fault)
             } else {
@@ -193,7 +157,7 @@ fn exhaust_space(scenario: &mut Scenario, rng: &mut StdRng) {
 }
 
 fn generate_base(seed: u64, theme: Theme, rng: &mut StdRng) -> Scenario {
-    let link = |share, uplink_mbit_s, rtt_ms, loss_ratio, relay_only| LinkClass {
+    let create_link = |share, uplink_mbit_s, rtt_ms, loss_ratio, relay_only| LinkClass {
         share,
         uplink_mbit_s,
         downlink_mbit_s: 100.0,
@@ -227,9 +191,9 @@ fn generate_base(seed: u64, theme: Theme, rng: &mut StdRng) -> Scenario {
             discard_ratio: 0.0,
         },
         links: vec![
-            link(0.55, 30.0, rng.random_range(5.0..40.0), 0.0, false),
-            link(0.4, slow_uplink_mbit_s, rng.random_range(30.0..70.0), 0.0005, false),
-            link(0.05, 15.0, 45.0, 0.0, true),
+            create_link(0.55, 30.0, rng.random_range(5.0..40.0), 0.0, false),
+            create_link(0.4, slow_uplink_mbit_s, rng.random_range(30.0..70.0), 0.0005, false),
+            create_link(0.05, 15.0, 45.0, 0.0, true),
         ],
         catalog: Catalog {
             owner_count: 2,
@@ -270,10 +234,12 @@ fn add_router_faults(scenario: &mut Scenario, theme: Theme, mut at_s: f64, rng: 
                 [rng.random_range(0..3)],
             duration_s: Some(duration_s),
         };
-        // Erasing a majority of the disks loses the catalog, which only a backup restores.
+        // Erasing a majority of the disks loses the catalog, which only a backup restores. A wiped
+        // router stays empty while a lagging one leaves the cluster without a quorum.
+        let may_wipe = count == 1 && theme != Theme::LaggingCatalog;
         let kinds =
             [Fault::KillRouter, Fault::PauseRouter, Fault::PartitionRouter, Fault::WipeRouter];
-        scenario.faults.push(kinds[rng.random_range(0..if count == 1 { 4 } else { 3 })](fault));
+        scenario.faults.push(kinds[rng.random_range(0..if may_wipe { 4 } else { 3 })](fault));
         if count == router_count {
             add_seeks(scenario, seeks_from_s..at_s - IN_FLIGHT_S);
             seeks_from_s = at_s + duration_s + RESTART_ALLOWANCE_S;

@@ -3,14 +3,15 @@
 //! Any violation and any failed upload fails the seed.
 
 mod generate;
+mod theme;
 
-use std::{collections::BTreeMap, fmt, ops::Range};
+use std::{collections::BTreeMap, fmt};
 
 use blindcast_harness::Report;
 use rayon::prelude::*;
 use serde::Serialize;
 
-pub use self::generate::{Theme, generate_scenario};
+pub use self::{generate::generate_scenario, theme::Theme};
 use crate::{Options, simulate};
 
 #[derive(Debug, Default, Serialize)]
@@ -30,8 +31,9 @@ pub struct SweepFailure {
 }
 
 /// Runs the scenario of each seed, on all cores.
-pub fn run_sweep(seeds: Range<u64>) -> SweepReport {
-    let results: Vec<_> = seeds.into_par_iter().map(|seed| (seed, run_seed(seed))).collect();
+pub fn run_sweep(seeds: impl IntoIterator<Item = u64>) -> SweepReport {
+    let results: Vec<_> =
+        Vec::from_iter(seeds).into_par_iter().map(|seed| (seed, run_seed(seed))).collect();
     let mut sweep = SweepReport { seed_count: results.len(), ..SweepReport::default() };
     for (seed, result) in results {
         let problems = result.as_ref().map_or_else(|error| vec![error.clone()], list_problems);
@@ -69,7 +71,7 @@ fn list_problems(report: &Report) -> Vec<String> {
     violations.chain(report.upload.errors.iter().cloned()).chain(incomplete).collect()
 }
 
-fn list_occurrences(report: &Report) -> [(&'static str, bool); 8] {
+fn list_occurrences(report: &Report) -> [(&'static str, bool); 9] {
     let is_counted = |name: &str| {
         let routers = report.extra["sim"]["routers"].as_array().into_iter().flatten();
         routers.filter_map(|router| router["repair"][name].as_u64()).any(|count| count > 0)
@@ -80,6 +82,7 @@ fn list_occurrences(report: &Report) -> [(&'static str, bool); 8] {
         ("challenge failed", is_counted("failed_challenge_count")),
         ("silent tab answered again", is_counted("false_silent_count")),
         ("pack lost its last replica", report.durability.last_replica_loss_count > 0),
+        ("damaged replica detected", report.durability.damaged_replica_count > 0),
         ("pack reconstructed", report.durability.reconstructed_chunk_count > 0),
         ("catalog exceeded the quotas", report.durability.required_quota_ratio > 1.0),
         ("seek served from a cache", report.seek.figures.cache_hit_ratio > 0.0),

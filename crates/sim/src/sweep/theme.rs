@@ -1,0 +1,67 @@
+//! The theme of each seed.
+
+use serde::Serialize;
+
+/// The situation that a scenario provokes, on top of churn, seeks and router faults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Theme {
+    /// Devices reserve the same packs, or commit overlapping revisions, while routers fail.
+    RacingUploads,
+    /// A title is uploaded again just as the packs of its aborted upload are collected.
+    LateCollection,
+    /// Holders depart faster than a slow upload proceeds.
+    LongUpload,
+    /// Tabs return to a nearly full cluster, so coordinators with different views delete replicas.
+    SurplusDeletion,
+    /// The same, with tabs that claim replicas which they have discarded.
+    FalseSurplus,
+    /// Tabs corrupt, stall and discard, also as caches of a premiere. Routers send wrong proofs.
+    DishonestTabs,
+    /// Many tabs close or pause at once, and later register again.
+    MassAbsence,
+    /// A majority of the routers fails, or all of them do.
+    QuorumLoss,
+    /// A title is deleted and uploaded again, while tabs and routers that miss the deletion return.
+    Reupload,
+    /// Tabs leave until three replicas do not fit, so third replicas give way to second ones.
+    SpaceExhaustion,
+    /// Many tabs are absent, and the stripe is wide enough for tabs to share its reconstructions.
+    WideStripe,
+    /// Titles are saved and requested at once, while the catalogs of some routers lag.
+    LaggingCatalog,
+    /// Stores develop unreadable blocks, often in several replicas of one pack.
+    DamagedReplicas,
+}
+
+impl Theme {
+    /// The theme of each seed modulo the length, but for the exceptions in `from_seed`.
+    pub const CYCLE: [Self; 16] = [
+        Self::RacingUploads,
+        Self::LateCollection,
+        Self::LongUpload,
+        Self::SurplusDeletion,
+        Self::FalseSurplus,
+        Self::DishonestTabs,
+        Self::MassAbsence,
+        Self::QuorumLoss,
+        Self::RacingUploads,
+        Self::Reupload,
+        Self::LongUpload,
+        Self::SpaceExhaustion,
+        Self::FalseSurplus,
+        Self::DishonestTabs,
+        Self::WideStripe,
+        Self::QuorumLoss,
+    ];
+
+    pub fn from_seed(seed: u64) -> Self {
+        let length = Self::CYCLE.len() as u64;
+        // The first three cycles are regression tests, so they keep their scenarios.
+        match (seed / length, seed % length) {
+            (3.., 8) => Self::LaggingCatalog,
+            (3.., 10) => Self::DamagedReplicas,
+            (_, index) => Self::CYCLE[index as usize],
+        }
+    }
+}
