@@ -57,20 +57,50 @@ The log keeps its last two stamps, because the process may end between the commi
 a rollback, and the router then neither votes nor serves until it has caught up.
 
 A reboot leaves no evidence. The router then needs a leader, all other voters, or `routers confirm`. That command goes to the running
-router and is kept in memory: a confirmation on disk would itself return with a snapshot. The router serves seeks and repair meanwhile.
-We chose that over silence, because with two of three routers waiting, repair would stop and films would be lost within the hour. The
-cost is that of any router without a leader: it may not know the latest revocations. It cannot order a wrong deletion, because a pack
+router and is kept in memory: a confirmation on disk would itself return with a snapshot. The router repairs meanwhile.
+We chose that over silence, because with two of three routers waiting, repair would stop and films would be lost within the hour.
+It cannot order a wrong deletion, because a pack
 that an old catalog has removed is removed in every later one.
 
 ## Evidence
 
-Three tests in `crates/cli/tests/routers.rs` stage the scenario above on real processes: an empty directory, replaced files and
+Three tests in `crates/cli/tests/routers/damaged_disks.rs` stage the scenario above on real processes: an empty directory, replaced files and
 overwritten files. With a seeded bug that treats every disk as the original, the first two (all that existed then) failed, because
 a leader was elected without the title. Four more cover a rolled-back volume with and without a reboot, a reboot of all
 routers, and a reboot beside a dead voter.
 
 One wrong guess: the first version registered a new router in the catalog only after it had caught up. The leader replicates
 only to registered routers, so no router ever joined. Registration now runs beside recovery.
+
+## Answers from an old catalog
+
+Until now a router that found no leader within 3 s also served seeks. We had taken its cost for that of any router without a leader.
+That was wrong: a running router lags by the length of a partition, and a restarted one by its whole downtime, with no partition at all.
+It gave two wrong answers:
+
+- It delivered a link that had been revoked while it was down.
+- As a gateway it left the packs of later titles out of the directory, and as a coordinator it never repaired them. A router that had
+  kept running then found fewer holders of those packs, or none.
+
+Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| Silence until a leader answers | Repair stops, as above |
+| Serve if the catalog equals that of a router that kept running, or copy that catalog | With five voters both may have missed a commit of the other three. It would spread one stale catalog to further routers |
+| Fetch only the denylist from running routers | The same, and a second replication protocol |
+| Accept viewers and deny each request | A viewer whose two routers both deny stays with them, although a third could answer |
+| **Refuse the session until a leader or half of the voters prove the catalog current; take tabs unless a running router has a later revision** | Chosen |
+
+Half of the voters is enough because every quorum includes one of them. It needs logs that are known to be complete, and a majority of
+those would elect a leader anyway, so the rule adds availability only with two or four voters. It also ends the wait for the election
+after a restart of all routers.
+
+Tabs are refused only for a missing revision, not for any missing entry. After a power failure during an upload, one router may be a
+reservation ahead of all others, and it could not carry every tab alone.
+
+The cost: after a reboot of two routers beside a dead third, viewers wait for `routers confirm`. The test that required them to be served
+now requires a refusal. `crates/cli/tests/routers/stale_catalog.rs` has it and three more.
 
 ## Restore
 

@@ -1,5 +1,5 @@
 # Prometheus alert rules for a scrape job named "blindcast" that has every router as a target.
-# Each ready router reports the tab, health and capacity figures of the whole cluster.
+# Each router that is not degraded reports the tab, health and capacity figures of the whole cluster.
 groups:
   - name: blindcast
     rules:
@@ -15,10 +15,10 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: A majority of the voters is down. Uploads fail; seeks and repair continue.
+          summary: A majority of the voters is down. Uploads fail, and a router that restarts refuses viewers.
 
       - alert: BlindcastPacksUnavailable
-        expr: min(blindcast_health_unavailable_pack_count and blindcast_is_ready == 1) > 0
+        expr: min(blindcast_health_unavailable_pack_count and blindcast_network_is_degraded == 0) > 0
         for: 15m
         labels: { severity: warning }
         annotations:
@@ -28,7 +28,7 @@ groups:
       - alert: BlindcastRepairBacklog
         expr: >
           max(blindcast_health_backlog_replica_count / blindcast_health_pack_count
-            and blindcast_is_ready == 1) > 0.1
+            and blindcast_network_is_degraded == 0) > 0.1
         for: 10m
         labels: { severity: critical }
         annotations:
@@ -37,14 +37,14 @@ groups:
       - alert: BlindcastCapacityLow
         expr: >
           min(blindcast_capacity_headroom_bytes / blindcast_capacity_quota_bytes
-            and blindcast_is_ready == 1) < 0.02
+            and blindcast_network_is_degraded == 0) < 0.02
         for: 10m
         labels: { severity: critical }
         annotations:
           summary: The tabs offer too little space. Uploads stop when the headroom is 0.
 
       - alert: BlindcastCapacityDeclining
-        expr: min(blindcast_capacity_exhaustion_s and blindcast_is_ready == 1) < 6 * 3600
+        expr: min(blindcast_capacity_exhaustion_s and blindcast_network_is_degraded == 0) < 6 * 3600
         for: 30m
         labels: { severity: warning }
         annotations:

@@ -11,6 +11,7 @@ mod context;
 mod deadlines;
 mod deferral;
 mod delivery;
+mod freshness;
 mod job;
 mod network;
 mod owner;
@@ -22,6 +23,7 @@ pub use allowance::Allowance;
 pub use config::{RouterConfig, derive_archive_token};
 pub use context::{CatalogToken, RouterEvent};
 pub use delivery::{DeliveryStatistics, HotTitle, SEEK_LATENCY_BOUNDS_MS};
+pub use freshness::CatalogFreshness;
 pub use job::{Job, JobResult};
 pub use router::Router;
 pub use statistics::{

@@ -9,7 +9,7 @@ use blindcast_protocol::{
 };
 
 use crate::{
-    CatalogToken, JobResult, RouterConfig, RouterEvent, RouterStatistics,
+    CatalogFreshness, CatalogToken, JobResult, RouterConfig, RouterEvent, RouterStatistics,
     context::{CatalogRequests, Component, Context},
     deferral::Deferral,
     delivery::Delivery,
@@ -118,16 +118,25 @@ impl Router {
         self.process_pending(now);
     }
 
+    /// A new router takes its catalog as current. A host that cannot prove that calls this method
+    /// before the first input, and again whenever it learns more.
+    pub fn set_catalog_freshness(&mut self, now: Timestamp, freshness: CatalogFreshness) {
+        self.shared.network.set_catalog_freshness(now, freshness);
+        self.process_pending(now);
+    }
+
     /// Tells peers to move to other routers, and hands repair coordination to them.
     pub fn start_drain(&mut self, now: Timestamp) {
         self.shared.network.start_drain(now);
         self.process_pending(now);
     }
 
-    /// Returns whether the router has a synchronized directory, reaches most routers and is not
-    /// draining.
-    pub fn is_ready(&self) -> bool {
-        !self.shared.network.is_degraded()
+    /// Returns why peers should use other routers, unless this one is ready.
+    pub fn describe_unreadiness(&self) -> Option<&'static str> {
+        let network = &self.shared.network;
+        let degradation = "draining, synchronizing its directory, or cut off from most routers";
+        (network.get_catalog_freshness().describe_refusal())
+            .or(network.is_degraded().then_some(degradation))
     }
 
     pub fn get_statistics(&self) -> RouterStatistics {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use blindcast_native::{Driver, DriverConfig, Handle, get_time, has_several_cores};
-use blindcast_router::{Router, RouterEvent};
+use blindcast_router::{CatalogFreshness, Router, RouterEvent};
 use tokio::{
     sync::{Semaphore, mpsc, oneshot},
     task::{JoinSet, spawn_blocking},
@@ -27,9 +27,14 @@ pub(crate) struct CoreThread {
 }
 
 impl CoreThread {
-    pub(crate) async fn start(replica: Arc<Replica>, config: DriverConfig) -> anyhow::Result<Self> {
+    pub(crate) async fn start(
+        replica: Arc<Replica>,
+        config: DriverConfig,
+        freshness: CatalogFreshness,
+    ) -> anyhow::Result<Self> {
         let core_replica = replica.clone();
         let (driver, core) = run_blocking(move || create_core(&core_replica, config)).await?;
+        core.call(|router, now| router.set_catalog_freshness(now, freshness));
         let (sender, events) = mpsc::unbounded_channel();
         let (stop_guard, stopped) = oneshot::channel();
         let run_driver = async move {

@@ -8,11 +8,11 @@ use std::{
 use anyhow::{Context, anyhow, bail};
 use blindcast_catalog::{CatalogView, Rejection};
 use blindcast_native::{DriverConfig, Handle, bind_listener, serve_stun};
-use blindcast_router::Router;
+use blindcast_router::{CatalogFreshness, Router};
 use tokio::{
     net::UdpSocket,
     runtime::Runtime,
-    task::JoinSet,
+    task::{JoinSet, spawn_blocking},
     time::{Instant, sleep, timeout},
 };
 
@@ -28,8 +28,8 @@ use crate::{
 
 /// Workers do socket I/O, TLS and replication. The router core has a thread of its own.
 const MAX_WORKER_THREAD_COUNT: usize = 4;
-/// Time for which a restarted router tries to catch up before it serves the catalog that it has.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// Time between the assessments of a catalog that is not current. Each asks every router.
+const ASSESSMENT_INTERVAL: Duration = Duration::from_millis(250);
 const REGISTRATION_INTERVAL: Duration = Duration::from_millis(250);
 /// A removed voter keeps voting for this long, because its removal needs the old quorum too.
 const REMOVAL_DELAY: Duration = Duration::from_secs(5);
@@ -175,28 +175,51 @@ impl Server {
     }
 
     /// Waits until the catalog is current, or is an original one and cannot be made current.
-    async fn wait_for_catalog(&self) -> anyhow::Result<()> {
+    async fn wait_for_catalog(&self) -> anyhow::Result<CatalogFreshness> {
         let replica = &self.replica;
         let started = Instant::now();
         loop {
-            let is_current = replica.is_admitted()
-                && matches!(timeout(CATCH_UP_TIMEOUT, replica.wait_for_barrier()).await, Ok(Ok(_)));
-            // Seeks and repair must not wait for a vote that may need the operator.
+            // Repair must not wait for a vote that may need the operator.
             let is_stale_allowed = replica.store.initial_state == DiskState::Original
                 && started.elapsed() >= PHASE_TIMEOUT
                 && replica.find_leader().is_none();
-            if (is_current || is_stale_allowed) && self.is_registered()? {
-                return Ok(());
+            if replica.is_admitted() || is_stale_allowed {
+                let freshness = replica.assess_catalog().await?;
+                let is_usable = freshness == CatalogFreshness::Current || is_stale_allowed;
+                if is_usable && self.is_registered()? {
+                    return Ok(freshness);
+                }
             }
             sleep(POLL_INTERVAL).await;
         }
     }
 
+    /// Tells the core of each change of `freshness`, and returns once the catalog is current.
+    async fn track_freshness(
+        &self,
+        core: Handle<Router>,
+        mut freshness: CatalogFreshness,
+    ) -> anyhow::Result<()> {
+        while freshness != CatalogFreshness::Current {
+            sleep(ASSESSMENT_INTERVAL).await;
+            let previous = std::mem::replace(&mut freshness, self.replica.assess_catalog().await?);
+            if freshness != previous {
+                tracing::info!(?freshness, "the catalog's freshness changed");
+                let core = core.clone();
+                let notify_core =
+                    move || core.call(|router, now| router.set_catalog_freshness(now, freshness));
+                spawn_blocking(notify_core).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn serve_peers(self: Arc<Self>, driver_config: DriverConfig) -> anyhow::Result<()> {
-        self.wait_for_catalog().await?;
-        let thread = CoreThread::start(self.replica.clone(), driver_config).await?;
-        self.core.get_or_init(|| thread.get_handle().clone());
-        tracing::info!(elapsed_ms = self.started.elapsed().as_millis() as u64, "serving");
-        thread.answer_events().await
+        let freshness = self.wait_for_catalog().await?;
+        let thread = CoreThread::start(self.replica.clone(), driver_config, freshness).await?;
+        let core = self.core.get_or_init(|| thread.get_handle().clone()).clone();
+        let elapsed_ms = self.started.elapsed().as_millis() as u64;
+        tracing::info!(elapsed_ms, ?freshness, "serving");
+        tokio::try_join!(self.track_freshness(core, freshness), thread.answer_events()).map(drop)
     }
 }

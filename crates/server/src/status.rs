@@ -15,11 +15,11 @@ pub struct RouterStatus {
     pub id: RouterId,
     pub version: String,
     pub uptime_s: u64,
-    /// The router accepts sessions and has a synchronized directory.
+    /// The router accepts all sessions and has a synchronized directory.
     pub is_ready: bool,
     /// Why the router is not ready.
     pub reason: Option<String>,
-    /// What the router waits for before it votes. It may serve seeks and repair meanwhile.
+    /// What the router waits for before it votes. It may repair meanwhile.
     #[serde(default)]
     pub recovery: Option<String>,
     pub is_leader: bool,
@@ -62,8 +62,7 @@ impl Server {
         let Some(core) = self.core.get() else {
             return self.replica.describe_recovery().or(Some("joining the cluster".to_owned()));
         };
-        let reason = "draining, synchronizing its directory, or cut off from most routers";
-        (!core.call(|router, _| router.is_ready())).then(|| reason.to_owned())
+        core.call(|router, _| router.describe_unreadiness()).map(str::to_owned)
     }
 
     pub(crate) fn get_status(&self) -> RouterStatus {

@@ -1,5 +1,5 @@
 //! Routers in one process, for the faults that need control of their traffic or certificates.
-//! `crates/cli/tests/routers.rs` has those that need real processes.
+//! `crates/cli/tests/routers` has those that need real processes.
 
 use std::{path::Path, time::Duration};
 

@@ -12,6 +12,7 @@ use blindcast_protocol::{
 };
 
 use super::{Network, NetworkEvent};
+use crate::CatalogFreshness;
 
 /// Gap between ticks from which this process considers that it did not run.
 const STALL_THRESHOLD: Duration = Duration::from_millis(300);
@@ -133,6 +134,15 @@ impl Network {
         }
     }
 
+    pub(crate) fn get_catalog_freshness(&self) -> CatalogFreshness {
+        self.catalog_freshness
+    }
+
+    pub(crate) fn set_catalog_freshness(&mut self, now: Timestamp, freshness: CatalogFreshness) {
+        self.catalog_freshness = freshness;
+        self.update_view(now);
+    }
+
     pub(crate) fn load_routers(&mut self, now: Timestamp, catalog: &dyn CatalogView) {
         self.cluster = self.cluster.or_else(|| catalog.get_cluster().map(|cluster| cluster.id));
         let records = catalog.list_routers();
@@ -248,6 +258,7 @@ impl Network {
         let is_degraded = self.is_partially_partitioned(now)
             || !is_listed
             || self.is_draining
+            || self.catalog_freshness == CatalogFreshness::Outdated
             || !self.is_synchronized
             || !self.has_majority();
         is_changed | (std::mem::replace(&mut self.view.is_degraded, is_degraded) != is_degraded)

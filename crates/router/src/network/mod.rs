@@ -26,7 +26,7 @@ use rustc_hash::FxHashMap;
 
 pub(crate) use self::sessions::Session;
 use self::{membership::Remote, mesh::Dial, quotas::Quotas};
-use crate::{NetworkStatistics, RouterConfig, deadlines::DeadlineQueue};
+use crate::{CatalogFreshness, NetworkStatistics, RouterConfig, deadlines::DeadlineQueue};
 
 /// Time in which a link must authenticate.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -92,6 +92,7 @@ pub(crate) struct Network {
     view_allowance: usize,
     is_draining: bool,
     is_synchronized: bool,
+    catalog_freshness: CatalogFreshness,
     last_tick: Timestamp,
     /// End of the latest period in which this process did not run.
     last_stall: Option<Timestamp>,
@@ -125,6 +126,7 @@ impl Network {
             view_allowance: 0,
             is_draining: false,
             is_synchronized: false,
+            catalog_freshness: CatalogFreshness::Current,
             last_tick: now,
             last_stall: None,
             last_overload: None,

@@ -5,12 +5,13 @@ use std::{net::IpAddr, time::Duration};
 use blindcast_format::{PeerId, Signed};
 use blindcast_protocol::{
     LinkId, Message, Timestamp,
+    locate::LocateMessage,
     session::{Hello, Role, SessionMessage},
     transfer::TransferMessage,
 };
 
 use super::{Link, Network, NetworkEvent, Sender, quotas::LOCATES_PER_S};
-use crate::Allowance;
+use crate::{Allowance, CatalogFreshness};
 
 /// Idle time after which a monitored session is pinged, for each started thousand of sessions and
 /// at most. A tab notices that both of its routers are silent only after this interval, and pings
@@ -82,6 +83,11 @@ impl Network {
             Ok(hello) if hello.router == self.config.id && hello.nonce == nonce => hello.role,
             _ => return self.refuse_link(link, "the hello message does not sign the challenge"),
         };
+        if let Some(reason) = self.catalog_freshness.describe_refusal()
+            && (role, self.catalog_freshness) != (Role::Tab, CatalogFreshness::Unconfirmed)
+        {
+            return self.refuse_link(link, reason);
+        }
         let peer = hello.get_signer().to_peer_id();
         if let Some(previous) = self.get_peer_link(peer) {
             self.refuse_link(previous, "a newer session has the same identity");
@@ -140,6 +146,12 @@ impl Network {
                 self.send_control(link, SessionMessage::Pong { sequence });
             }
             Message::Session(SessionMessage::Pong { .. }) => {}
+            // A peer chooses its role, so a client may have opened a tab's session.
+            Message::Locate(LocateMessage::Open { .. }) | Message::Owner(_)
+                if let Some(reason) = self.catalog_freshness.describe_refusal() =>
+            {
+                self.refuse_link(link, reason);
+            }
             Message::Locate(_) if !self.admit_locate(now, link) => {
                 let reason = format!(
                     "more than {LOCATES_PER_S} locate requests per second from this address"

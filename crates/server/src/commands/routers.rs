@@ -41,6 +41,9 @@ fn format_router(router: &RouterRecord, status: &anyhow::Result<RouterStatus>) -
                 _ => "learner",
             };
             let readiness = match (&status.reason, &status.recovery) {
+                (Some(reason), Some(recovery)) if reason != recovery => {
+                    format!("{reason}; not voting: {recovery}")
+                }
                 (Some(reason), _) => reason.clone(),
                 (None, Some(recovery)) => format!("ready but not voting: {recovery}"),
                 (None, None) => "ready".to_owned(),

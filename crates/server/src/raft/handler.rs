@@ -59,6 +59,7 @@ impl Replica {
                 self.install_snapshot(vote, transfer, batch_count).await?
             }
             Request::Probe => Response::Probe(Box::new(self.create_probe().await?)),
+            Request::Position => Response::Position(self.read_position().await?),
             Request::Propose { .. } | Request::Register(_) | Request::ReadIndex => {
                 self.answer_as_leader(&request).await?
             }

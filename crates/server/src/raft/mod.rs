@@ -2,6 +2,7 @@
 //!
 //! Raft is on the upload and administration paths only. Seeks and repair read the local replica.
 
+mod freshness;
 mod handler;
 pub(crate) mod leader;
 mod network;

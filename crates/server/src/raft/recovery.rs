@@ -216,14 +216,17 @@ impl Replica {
         }
     }
 
+    /// Reads the store, because Raft's own view includes a snapshot that is not on disk yet.
+    pub(super) async fn read_last_log_id(&self) -> anyhow::Result<Option<LogId>> {
+        let last_log_id = self.store.log.clone().get_log_state().await?.last_log_id;
+        Ok(last_log_id.max(self.store.catalog.get_version().read_meta()?.last_applied))
+    }
+
     /// Returns whether the log and the vote reached `bound` before the leader's contact ended.
     async fn wait_for_log(&self, bound: Bound) -> anyhow::Result<bool> {
         let mut last_contact = Instant::now();
         while last_contact.elapsed() < PHASE_TIMEOUT {
-            // Raft's own view includes a snapshot that is not on disk yet.
-            let last_log_id = self.store.log.clone().get_log_state().await?.last_log_id;
-            let last_applied = self.store.catalog.get_version().read_meta()?.last_applied;
-            if last_log_id.max(last_applied) >= bound.last_log_id {
+            if self.read_last_log_id().await? >= bound.last_log_id {
                 if self.get_metrics().vote.leader_id >= bound.vote.leader_id {
                     self.store.log.flush().await?;
                     return Ok(true);

@@ -21,7 +21,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::{
-    CatalogResult, LogId, NodeId, TypeConfig, Vote, probe::Probe, state_machine::ProposalId,
+    CatalogResult, LogId, NodeId, TypeConfig, Vote, freshness::Position, probe::Probe,
+    state_machine::ProposalId,
 };
 use crate::{
     RouterConfig,
@@ -68,6 +69,7 @@ pub(crate) enum Request {
     ReadIndex,
     /// For the dashboard.
     Status,
+    Position,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,6 +87,7 @@ pub(crate) enum Response {
     },
     /// A `RouterStatus` in JSON, which tolerates fields of a later version.
     Status(String),
+    Position(Position),
 }
 
 /// openraft's `AppendResult`, which has no encoding of its own.

@@ -1,0 +1,71 @@
+//! The operator's commands for members, titles and routers.
+
+use std::fs;
+
+use blindcast_protocol::RouterId;
+use blindcast_server::RouterConfig;
+use rustix::process::Signal;
+
+use crate::{
+    fixture::{FILE_LENGTH, Fixture},
+    router::Router,
+    support::wait_until,
+};
+
+#[test]
+fn operator_manages_members_and_titles() {
+    let fixture = Fixture::start(1);
+    let (cluster, upload) = (&fixture.cluster, fixture.files[0].0.clone());
+    let member = cluster.run_command(&["member", "list"])["members"][0].clone();
+    let key = member["key"].as_str().unwrap();
+    assert!(member["used_bytes"].as_u64().unwrap() > FILE_LENGTH as u64);
+    fs::write(cluster.get_path("other.bin"), "other").unwrap();
+    assert_eq!(cluster.run_command(&["member", "add", key, "--quota=1kB"])["name"], member["name"]);
+    cluster.assert_failure(&["upload", "other.bin", "--raw"], "quota");
+    cluster.run_command(&["member", "remove", key]);
+    cluster.assert_failure(&["upload", "other.bin", "--raw"], "enroll");
+
+    cluster.run_command(&["catalog", "takedown", &upload.title_id]);
+    cluster.assert_failure(&["download", &upload.link, "--output=denied"], "down");
+    cluster.run_command(&["catalog", "takedown", &upload.title_id, "--lift"]);
+    fixture.assert_files_are_readable();
+    cluster.run_command(&["catalog", "delete", &upload.title_id]);
+    assert_eq!(cluster.run_command(&["member", "list"])["members"], serde_json::json!([]));
+    cluster.assert_failure(&["routers", "remove", "0"], "only router");
+}
+
+#[test]
+fn routers_are_added_and_removed_while_running() {
+    let mut fixture = Fixture::start(3);
+    let config = RouterConfig {
+        id: RouterId(3),
+        data_directory: fixture.cluster.get_path("added"),
+        listen_address: ([127, 0, 0, 1], blindcast_bench::find_free_ports(1).unwrap()[0]).into(),
+        public_url: None,
+        ..fixture.routers[0].config.clone()
+    };
+    let (config_path, log) =
+        (fixture.cluster.get_path("added.toml"), fixture.cluster.get_path("added.log"));
+    fs::write(&config_path, toml::to_string(&config).unwrap()).unwrap();
+    let mut added = Router { config_path, config, log, pid: fixture.routers[0].pid, child: None };
+    added.start();
+    let [leader, follower, _] = fixture.list_roles();
+    fixture.routers.push(added);
+    wait_until("the router has joined", || fixture.list_statuses().len() == 4);
+    fixture.assert_recovery(4);
+
+    fixture.cluster.run_command(&["routers", "remove", &leader.to_string()]);
+    fixture.routers[leader].wait_for_exit();
+    fixture.assert_recovery(3);
+    // The quorum now needs the added router.
+    fixture.routers[follower].stop(Signal::KILL);
+    fixture.save_file();
+    fixture.routers[follower].start();
+
+    let argument = fixture.get_config_argument(leader);
+    fixture.cluster.assert_failure(&["router", &argument], "was removed");
+    fixture.cluster.run_command(&["routers", "add", &leader.to_string()]);
+    fixture.routers[leader].start();
+    wait_until("the router has joined again", || fixture.list_statuses().len() == 4);
+    fixture.assert_recovery(4);
+}

@@ -1,0 +1,77 @@
+//! Routers that are killed, paused or restarted with their disks intact.
+
+use rustix::process::Signal;
+
+use crate::{fixture::Fixture, router::Router};
+
+#[test]
+fn uploads_continue_when_the_leader_is_killed_or_paused() {
+    let mut fixture = Fixture::start(3);
+    let [leader, ..] = fixture.list_roles();
+    fixture.routers[leader].stop(Signal::KILL);
+    fixture.assert_files_are_readable();
+    fixture.save_file();
+    fixture.routers[leader].start();
+    fixture.assert_recovery(3);
+
+    let [leader, ..] = fixture.list_roles();
+    fixture.routers[leader].send_signal(Signal::STOP);
+    fixture.save_file();
+    fixture.routers[leader].send_signal(Signal::CONT);
+    fixture.assert_recovery(3);
+}
+
+#[test]
+fn reads_and_repair_continue_without_a_quorum() {
+    let mut fixture = Fixture::start(7);
+    let voters: Vec<usize> =
+        serde_json::from_value(fixture.list_statuses()[0]["voters"].clone()).unwrap();
+    voters[..3].iter().for_each(|voter| fixture.routers[*voter].stop(Signal::KILL));
+    fixture.assert_files_are_readable();
+    fixture.cluster.assert_failure(&["member", "add", &"1".repeat(64)], "no leader");
+
+    fixture.wait_for_replicas();
+    fixture.assert_holder_is_replaced();
+    assert_eq!(fixture.find_leader(), None);
+
+    // The quorum returns although two voters stay down.
+    fixture.routers[voters[0]].start();
+    fixture.list_roles();
+    fixture.save_file();
+    fixture.assert_files_are_readable();
+}
+
+#[test]
+fn one_of_three_routers_serves_reads() {
+    let mut fixture = Fixture::start(3);
+    let [leader, follower, _] = fixture.list_roles();
+    fixture.routers[leader].stop(Signal::KILL);
+    fixture.routers[follower].stop(Signal::KILL);
+    fixture.assert_files_are_readable();
+}
+
+#[test]
+fn restart_of_all_routers_loses_nothing() {
+    let mut fixture = Fixture::start(3);
+    fixture.routers.iter().for_each(|router| router.send_signal(Signal::KILL));
+    fixture.routers.iter_mut().for_each(Router::wait_for_exit);
+    fixture.routers.iter_mut().for_each(Router::start);
+    fixture.assert_recovery(3);
+    for index in 0..3 {
+        fixture.routers[index].stop(Signal::TERM);
+        assert!(fixture.routers[index].child.as_mut().unwrap().0.wait().unwrap().success());
+        fixture.save_file();
+        fixture.routers[index].start();
+        fixture.assert_recovery(3);
+    }
+}
+
+#[test]
+fn reboot_of_all_routers_needs_no_operator() {
+    let mut fixture = Fixture::start(3);
+    fixture.routers.iter_mut().for_each(|router| router.stop(Signal::KILL));
+    fixture.routers.iter().for_each(Router::clear_shared_memory);
+    fixture.routers.iter_mut().for_each(Router::start);
+    fixture.assert_recovery(3);
+    fixture.save_file();
+}

@@ -1,0 +1,31 @@
+//! What a restarted router may do with a catalog that it has not brought up to date.
+
+/// What the host knows about the local catalog. See `journal/router-recovery.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CatalogFreshness {
+    /// It has every command that was committed before the router started.
+    Current,
+    /// It may lack a revocation or a deletion, so the router refuses clients. Repair is safe,
+    /// because a pack that an old catalog has removed is removed in every later one.
+    Unconfirmed,
+    /// A running router has a revision that it lacks. The router refuses tabs too, because it
+    /// would neither list their replicas of that revision nor repair them.
+    Outdated,
+}
+
+impl CatalogFreshness {
+    /// Returns whom the router refuses and why, unless the catalog is current.
+    pub fn describe_refusal(self) -> Option<&'static str> {
+        match self {
+            Self::Current => None,
+            Self::Unconfirmed => Some(
+                "the router has restarted and refuses viewers and owners until a leader confirms \
+                 its catalog",
+            ),
+            Self::Outdated => Some(
+                "the router has restarted and refuses all sessions until a leader updates its \
+                 catalog",
+            ),
+        }
+    }
+}
