@@ -1,5 +1,6 @@
 //! Clients that misbehave toward a test's own routers. Each reconnects when it is refused.
 
+mod channels;
 mod session;
 
 use std::{
@@ -26,6 +27,7 @@ use tokio::{
     time::sleep,
 };
 
+pub(crate) use self::channels::{ChannelAbuse, ChannelBehavior};
 use self::session::{Reader, Writer, connect_tcp, encode_frames, open_session};
 
 /// Pause after a refusal, and between the rounds of a flood. A round is 100 messages, which keeps

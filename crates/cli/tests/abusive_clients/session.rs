@@ -54,6 +54,12 @@ pub(super) async fn connect_tcp(url: &str) -> anyhow::Result<TcpStream> {
     Ok(socket.connect(address).await?)
 }
 
+pub(super) fn generate_identity() -> SigningKey {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).unwrap();
+    SigningKey::from_seed(&seed)
+}
+
 /// Authenticates with a new identity.
 pub(super) async fn open_session(url: &str, role: Role) -> anyhow::Result<(Writer, Reader)> {
     let (socket, _) = tokio_tungstenite::client_async(url, connect_tcp(url).await?).await?;
@@ -65,9 +71,7 @@ pub(super) async fn open_session(url: &str, role: Role) -> anyhow::Result<(Write
     else {
         anyhow::bail!("the router sent no challenge");
     };
-    let mut seed = [0; 32];
-    getrandom::fill(&mut seed)?;
-    let hello = SigningKey::from_seed(&seed).sign(Hello { router, nonce, role });
+    let hello = generate_identity().sign(Hello { router, nonce, role });
     writer.send_frames(&encode_frames([SessionMessage::Hello(Box::new(hello)).into()])).await?;
     reader.receive().await?;
     Ok((writer, reader))
