@@ -88,6 +88,10 @@ impl Channels {
         }
     }
 
+    pub(crate) fn contains(&self, link: LinkId) -> bool {
+        self.channels.contains_key(&link)
+    }
+
     pub(crate) fn count_open(&self) -> usize {
         self.channels.values().filter(|channel| channel.is_open).count()
     }

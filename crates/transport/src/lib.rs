@@ -2,8 +2,10 @@
 
 mod description;
 mod frame;
+mod limits;
 mod multiplexer;
 mod pacer;
+mod saturation;
 mod sdp;
 mod traffic;
 
@@ -11,7 +13,6 @@ pub use description::{
     Candidate, CandidateAddress, CandidateKind, Description, DescriptionError, DtlsRole,
 };
 pub use frame::{FrameError, MAX_FRAME_LENGTH};
-pub use multiplexer::{
-    Limits, LinkError, LinkKind, MAX_BUFFERED_LENGTH, Multiplexer, Tap, Transmit,
-};
+pub use limits::{Limits, LinkError};
+pub use multiplexer::{LinkKind, MAX_BUFFERED_LENGTH, Multiplexer, Tap, Transmit};
 pub use traffic::{Traffic, TrafficCounters};

@@ -1,8 +1,9 @@
 //! Schedules the messages of all of a node's links and reassembles the received ones.
 //!
-//! Priorities are strict across the node. Within a priority, links take turns frame by frame and
-//! each link sends in FIFO order. Frames leave only for links that the driver marks as writable,
-//! so messages wait here, where they can be overtaken or discarded, and not in a socket.
+//! Priorities are strict across the node, except under `Saturation`. Within a priority, links take
+//! turns frame by frame and each link sends in FIFO order. Frames leave only for links that the driver
+//! marks as writable, so messages wait here, where they can be overtaken or discarded, and not in a
+//! socket.
 //!
 //! Polling order: after any other call, drain [`Multiplexer::poll_transmit`], marking each link
 //! that becomes full, then [`Multiplexer::poll_failure`], then set a timer from
@@ -10,19 +11,18 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use blindcast_protocol::{
-    EgressRate, LinkId, Message, Priority, RequestId, Timestamp, message::DecodeError,
-};
+use blindcast_protocol::{EgressRate, LinkId, Message, Priority, RequestId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    frame::{Fragmenter, FrameError, MAX_FRAME_LENGTH, Reassembler, parse_frame},
+    Limits, LinkError,
+    frame::{Fragmenter, MAX_FRAME_LENGTH, Reassembler, parse_frame},
     pacer::Pacer,
+    saturation::Saturation,
     traffic::{Traffic, get_payload_length},
 };
 
 const PRIORITY_COUNT: usize = Priority::ALL.len();
-const MIB: usize = 1024 * 1024;
 
 /// Bytes. A data channel is writable while less than this waits for its congestion window.
 pub const MAX_BUFFERED_LENGTH: usize = 64 * 1024;
@@ -49,57 +49,6 @@ impl LinkKind {
         };
         frame_length + frame_length.div_ceil(packet_payload_length) * packet_overhead
     }
-}
-
-/// Limits in bytes. A link that exceeds one fails.
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    /// Manifests and directory snapshots are the longest messages on a WebSocket.
-    pub max_websocket_message_length: usize,
-    /// A slice of the maximum block count is the longest message from a peer: on a data channel,
-    /// or received on an untrusted link.
-    pub max_channel_message_length: usize,
-    /// Incomplete received messages of all links. Beyond it, the link that has the most fails,
-    /// an untrusted one if there is any.
-    pub max_reassembly_length: usize,
-    /// Unsent pack bytes of one link, which a peer causes by requesting without receiving.
-    /// The link's other unsent messages together may have the maximum length of one message.
-    pub max_queued_payload_length: usize,
-    /// Unsent messages of all untrusted links. Beyond it, the link that has the most fails.
-    pub max_untrusted_queued_length: usize,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self {
-            max_websocket_message_length: 128 * MIB,
-            max_channel_message_length: 3 * MIB,
-            max_reassembly_length: 384 * MIB,
-            max_queued_payload_length: 64 * MIB,
-            max_untrusted_queued_length: 384 * MIB,
-        }
-    }
-}
-
-impl Limits {
-    fn get_max_message_length(&self, kind: LinkKind) -> usize {
-        match kind {
-            LinkKind::WebSocket => self.max_websocket_message_length,
-            LinkKind::DataChannel => self.max_channel_message_length,
-        }
-    }
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum LinkError {
-    #[error(transparent)]
-    Frame(#[from] FrameError),
-    #[error(transparent)]
-    Decode(#[from] DecodeError),
-    #[error("incomplete messages of all links exceed the limit of {limit} bytes")]
-    ReassemblyLimit { limit: usize },
-    #[error("unsent messages exceed the limit of {limit} bytes")]
-    QueueLimit { limit: usize },
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -146,6 +95,7 @@ pub struct Multiplexer {
     /// Round-robin queues. An entry is dropped when it turns out to have nothing to send.
     schedules: [VecDeque<LinkId>; PRIORITY_COUNT],
     pacer: Option<Pacer>,
+    saturation: Saturation,
     reassembly_length: usize,
     untrusted_queued_length: usize,
     /// Stays set once a link has been untrusted.
@@ -181,6 +131,7 @@ impl Multiplexer {
             untrusted_queued_length: None,
         };
         self.links.insert(link, Box::new(state));
+        self.set_trusted(link, kind == LinkKind::WebSocket);
     }
 
     /// Drops a link and everything queued for it.
@@ -191,7 +142,7 @@ impl Multiplexer {
         }
     }
 
-    /// Links are trusted unless this says otherwise. See [`Limits`].
+    /// A WebSocket starts as trusted, and a data channel as untrusted. See [`Limits`].
     pub fn set_trusted(&mut self, link: LinkId, is_trusted: bool) {
         let Some(state) = self.links.get_mut(&link) else { return };
         self.untrusted_queued_length -= state.untrusted_queued_length.unwrap_or(0);
@@ -286,8 +237,16 @@ impl Multiplexer {
             if self.pacer.as_ref().is_some_and(|pacer| !pacer.allows(priority)) {
                 break;
             }
+            if self.saturation.take_websocket_turn()
+                && let Some((priority, link)) = self.find_waiting_websocket()
+                && let Some(frame) = self.create_frame(now, link, priority)
+            {
+                return Some(Transmit::Frame { link, frame });
+            }
             while let Some(link) = self.schedules[priority as usize].pop_front() {
-                if let Some(frame) = self.create_frame(link, priority) {
+                let Some(state) = self.links.get_mut(&link) else { continue };
+                state.is_scheduled[priority as usize] = false;
+                if let Some(frame) = self.create_frame(now, link, priority) {
                     return Some(Transmit::Frame { link, frame });
                 }
             }
@@ -306,9 +265,26 @@ impl Multiplexer {
         Some(self.pacer.as_ref()?.get_ready_time(Priority::ALL.into_iter().find(is_waiting)?))
     }
 
-    fn create_frame(&mut self, link: LinkId, priority: Priority) -> Option<Vec<u8>> {
+    /// Returns the writable WebSocket that has the unsent message of the highest priority.
+    fn find_waiting_websocket(&self) -> Option<(Priority, LinkId)> {
+        let websockets = self
+            .links
+            .iter()
+            .filter(|(_, state)| state.kind == LinkKind::WebSocket && state.is_writable);
+        let waiting = websockets.filter_map(|(&link, state)| {
+            let index = state.fragmenters.iter().position(|fragmenter| !fragmenter.is_empty())?;
+            Some((Priority::ALL[index], link))
+        });
+        waiting.min()
+    }
+
+    fn create_frame(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        priority: Priority,
+    ) -> Option<Vec<u8>> {
         let state = self.links.get_mut(&link)?;
-        state.is_scheduled[priority as usize] = false;
         let fragmenter = &mut state.fragmenters[priority as usize];
         if !state.is_writable || fragmenter.is_empty() {
             return None;
@@ -320,6 +296,9 @@ impl Multiplexer {
         let frame = fragmenter.create_frame(priority, MAX_FRAME_LENGTH, counters);
         if let Some(pacer) = &mut self.pacer {
             pacer.charge(priority, state.kind.estimate_wire_length(frame.len()));
+        }
+        if state.kind == LinkKind::DataChannel {
+            self.saturation.record_channel_frame(now, priority);
         }
         let is_finished = state.is_closing && fragmenter.is_empty();
         state.recount_queues(&mut self.untrusted_queued_length);

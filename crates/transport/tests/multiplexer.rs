@@ -238,7 +238,7 @@ fn untrusted_websocket_has_the_message_limit_of_a_peer() {
 fn queues_of_untrusted_links_share_a_limit() {
     let mut sender =
         create_multiplexer(Limits { max_untrusted_queued_length: 1000, ..Limits::default() });
-    LINKS[1..].iter().for_each(|link| sender.set_trusted(*link, false));
+    sender.set_trusted(LINKS[0], true);
     for _ in 0..2 {
         drain_frames(&mut sender, START);
         sender.send(LINKS[0], Priority::Seek, create_data(1, 5000));
@@ -254,9 +254,25 @@ fn queues_of_untrusted_links_share_a_limit() {
 #[test]
 fn control_messages_of_trusted_links_precede_those_of_untrusted_ones() {
     let mut sender = create_multiplexer(Limits::default());
-    LINKS[..2].iter().for_each(|link| sender.set_trusted(*link, false));
+    sender.set_trusted(LINKS[2], true);
     LINKS.iter().for_each(|link| sender.send(*link, Priority::Control, create_ping()));
     let links: Vec<_> =
         drain_frames(&mut sender, START).into_iter().map(|(link, _)| link).collect();
     assert_eq!(links, [LINKS[2], LINKS[0], LINKS[1]]);
+}
+
+#[test]
+fn websocket_gets_every_second_frame_once_channels_have_sent_for_a_second() {
+    let (mut sender, websocket) = (create_multiplexer(Limits::default()), LinkId(9));
+    sender.add_link(websocket, LinkKind::WebSocket);
+    sender.set_writable(websocket, true);
+    sender.set_egress_rate(START, EgressRate::limit_all(1_000_000));
+    LINKS.iter().for_each(|link| sender.send(*link, Priority::Fill, create_data(1, 1 << 20)));
+    sender.send(websocket, Priority::Playback, create_data(2, 1 << 20));
+    let websocket_ratios = [0..1000, 1000..2000].map(|milliseconds| {
+        let times = milliseconds.map(|elapsed_ms| START + Duration::from_millis(elapsed_ms));
+        let frames: Vec<_> = times.flat_map(|now| drain_frames(&mut sender, now)).collect();
+        frames.iter().filter(|(link, _)| *link == websocket).count() as f64 / frames.len() as f64
+    });
+    assert!(matches!(websocket_ratios, [0.0, 0.45..0.55]), "{websocket_ratios:?}");
 }

@@ -99,7 +99,7 @@ pub enum EndpointEvent {
         pack: PackRef,
         fault: SourceFault,
     },
-    /// Must be answered with [`Endpoint::complete_read`]. The owner checks that it stores a pack
+    /// Must be answered once, with [`Endpoint::complete_read`]. The owner checks that it stores a pack
     /// equal to `pack` in every field, because the pack ID authorizes the read.
     ReadRequested {
         token: ReadToken,
@@ -130,6 +130,8 @@ pub struct Endpoint {
     reachability: Reachability,
     fetcher: Fetcher,
     proxy: Proxy,
+    /// Blocks of the `ReadRequested` events that have not been answered.
+    pending_block_count: u64,
     /// The cache from which this one is filled, if not from a router.
     parent: Option<Source>,
     fetches: BTreeMap<FetchId, ActiveFetch>,
@@ -159,6 +161,7 @@ impl Endpoint {
             reachability: Reachability::new(config.is_relay_only),
             fetcher: Fetcher::default(),
             proxy: Proxy::new(CACHE_CAPACITY),
+            pending_block_count: 0,
             parent: None,
             fetches: BTreeMap::new(),
             unreachable_peers: RecentFailures::default(),
@@ -197,7 +200,7 @@ impl Endpoint {
 
     /// Returns why the latest session or connection attempt ended, for error messages.
     pub fn get_last_error(&self) -> Option<&str> {
-        self.sessions.last_error.as_deref()
+        self.sessions.get_last_error()
     }
 
     /// Returns whether data channels work, or `None` until that is known.
@@ -244,6 +247,14 @@ impl Endpoint {
     /// Replaces the routers that do not answer a ping soon.
     pub fn check_routers(&mut self, now: Timestamp) {
         self.sessions.check_routers(now, &mut self.outbox);
+    }
+
+    /// Ends the session with the gateway, which runs but cannot serve. The standby takes over.
+    pub fn replace_gateway(&mut self, now: Timestamp, reason: &str) {
+        if let Some(link) = self.sessions.list().first().map(|session| session.link) {
+            self.sessions.handle_closed(now, link, reason, &mut self.outbox);
+            self.process_changes(now);
+        }
     }
 
     /// Keeps `offer_count` offers ready, so that a seek does not wait for their creation.

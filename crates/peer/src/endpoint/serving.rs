@@ -1,6 +1,6 @@
 //! Answers reads from the owner's store or from the memory cache.
 
-use blindcast_format::Slice;
+use blindcast_format::{BLOCK_LENGTH, BlockRange, Slice};
 use blindcast_protocol::{
     LinkId, Priority, RequestId, Timestamp,
     transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
@@ -11,12 +11,17 @@ use super::{Endpoint, EndpointEvent};
 /// Concurrent cache fills above which a caching peer replies `Busy`.
 const MAX_FILL_COUNT: usize = 256;
 
+/// Blocks that wait for the store, above which reads on data channels are refused as `Busy`. Routers
+/// limit their own reads, and are the fallback of a refused reader.
+const MAX_PENDING_BLOCK_COUNT: u64 = (128 << 20) / BLOCK_LENGTH as u64;
+
 /// Identifies the reader of one [`EndpointEvent::ReadRequested`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReadToken {
     link: LinkId,
     request: RequestId,
     priority: Priority,
+    block_count: u32,
 }
 
 impl ReadToken {
@@ -28,7 +33,8 @@ impl ReadToken {
 impl Endpoint {
     /// Sends `slice`, or reports the pack as missing if it is `None`.
     pub fn complete_read(&mut self, token: ReadToken, slice: Option<Slice>) {
-        let ReadToken { link, request, priority } = token;
+        let ReadToken { link, request, priority, block_count } = token;
+        self.pending_block_count -= u64::from(block_count);
         match slice {
             Some(slice) => {
                 self.totals.served_bytes[priority as usize] += slice.payload.len() as u64;
@@ -55,10 +61,19 @@ impl Endpoint {
             _ if !self.is_serving || !read.is_valid() => {
                 self.refuse_read(link, read.request, RefusalReason::Denied)
             }
+            ReadOrigin::Store
+                if self.pending_block_count >= MAX_PENDING_BLOCK_COUNT
+                    && self.channels.contains(link) =>
+            {
+                self.refuse_read(link, read.request, RefusalReason::Busy);
+            }
             ReadOrigin::Store => {
-                let token = ReadToken { link, request: read.request, priority: read.priority };
-                let create_event =
-                    |blocks| EndpointEvent::ReadRequested { token, pack: read.pack, blocks };
+                self.pending_block_count += u64::from(read.get_block_count());
+                let Read { request, pack, priority, .. } = read;
+                let create_event = |blocks: BlockRange| {
+                    let token = ReadToken { link, request, priority, block_count: blocks.len() };
+                    EndpointEvent::ReadRequested { token, pack, blocks }
+                };
                 self.events.extend(read.slices.into_iter().map(create_event));
             }
             ReadOrigin::Upstream

@@ -3,8 +3,11 @@
 //! A session ends when its link closes, when its router does not answer a ping, or when the other
 //! router reports that router as dead. The standby then becomes the gateway without a round trip.
 
+mod attempts;
 mod candidates;
 mod session;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -15,38 +18,17 @@ use blindcast_protocol::{
 };
 use rand::{rngs::StdRng, seq::IndexedRandom};
 
-use self::candidates::{Candidate, Candidates};
 pub(crate) use self::session::Session;
+use self::{
+    attempts::{Attempt, MAX_ATTEMPT_COUNT, get_hedge_time},
+    candidates::{Candidate, Candidates},
+};
 
 const SESSION_COUNT: usize = 2;
-
-/// Covers TCP, TLS, the WebSocket upgrade and authentication on a slow link.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
-
-/// While no session exists, a further router is tried after this delay, and later ones after twice
-/// as long. The head start of the first, random choice balances the routers.
-const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(100);
 
 /// Interval between attempts to replace a degraded standby. It stays until another router answers,
 /// because it may be the only one that runs.
 const DEGRADED_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Routers that are slow and not dead would be overloaded if every peer tried all of them.
-const MAX_ATTEMPT_COUNT: usize = 5;
-
-/// Delay between the attempts of a new peer after its second, while no router has answered and once
-/// one has. The viewers of a premiere arrive together, so slow answers are normal.
-const SILENT_CONNECT_DELAY: Duration = Duration::from_millis(300);
-const SLOW_CONNECT_DELAY: Duration = Duration::from_millis(1500);
-
-#[derive(Debug)]
-struct Attempt {
-    link: LinkId,
-    url: String,
-    started_at: Timestamp,
-    /// The router's ID and the time of the hello.
-    hello: Option<(RouterId, Timestamp)>,
-}
 
 #[derive(Debug)]
 pub(crate) struct Sessions {
@@ -63,7 +45,9 @@ pub(crate) struct Sessions {
     closed_links: Vec<LinkId>,
     stun_addresses: Vec<String>,
     pub(crate) cluster_id: Option<ClusterId>,
-    pub(crate) last_error: Option<String>,
+    last_error: Option<String>,
+    /// The latest refusal since a session started. It explains more than a later connection error.
+    last_refusal: Option<String>,
 }
 
 impl Sessions {
@@ -86,6 +70,7 @@ impl Sessions {
             stun_addresses: Vec::new(),
             cluster_id: None,
             last_error: None,
+            last_refusal: None,
         };
         router_urls.into_iter().for_each(|url| sessions.candidates.update(url, true));
         sessions
@@ -93,6 +78,10 @@ impl Sessions {
 
     pub(crate) fn get_peer_id(&self) -> PeerId {
         self.peer_id
+    }
+
+    pub(crate) fn get_last_error(&self) -> Option<&str> {
+        self.last_refusal.as_deref().or(self.last_error.as_deref())
     }
 
     pub(crate) fn list(&self) -> &[Session] {
@@ -148,6 +137,9 @@ impl Sessions {
             SessionMessage::Welcome(view) => self.handle_welcome(now, link, view, outbox),
             SessionMessage::Refuse { reason } => {
                 let is_own_link = self.close(now, link, &reason, outbox);
+                if is_own_link {
+                    self.last_refusal.clone_from(&self.last_error);
+                }
                 self.connect(now, outbox);
                 return is_own_link.then_some(reason);
             }
@@ -203,6 +195,7 @@ impl Sessions {
             // The router's own URL identifies it in later views.
             let advertised = view.routers.iter().find(|info| info.id == router);
             self.candidates.record_success(&url);
+            self.last_refusal = None;
             let url = advertised.map_or(url, |info| info.url.clone());
             tracing::debug!(peer = ?self.peer_id, ?now, url, "session started");
             self.sessions.push(Session::new(now, link, router, url, now - hello_at));
@@ -293,17 +286,7 @@ impl Sessions {
     /// Starts attempts until there are enough, and sets `connect_at`.
     pub(crate) fn connect(&mut self, now: Timestamp, outbox: &mut Outbox) {
         loop {
-            let hedge_delay = if self.last_error.is_some() || self.attempts.len() < 2 {
-                CONNECT_HEDGE_DELAY * self.attempts.len().min(2) as u32
-            } else if self.attempts.iter().any(|attempt| attempt.hello.is_some()) {
-                SLOW_CONNECT_DELAY
-            } else {
-                SILENT_CONNECT_DELAY
-            };
-            let hedge_at = self
-                .attempts
-                .last()
-                .map(|attempt| attempt.started_at + hedge_delay)
+            let hedge_at = get_hedge_time(&self.attempts, self.last_error.is_none())
                 .filter(|_| self.sessions.is_empty());
             self.connect_at = hedge_at.filter(|hedge_at| *hedge_at > now);
             let is_complete = !self.sessions.is_empty()
@@ -338,8 +321,7 @@ impl Sessions {
         if self.poll_timeout().is_none_or(|timeout| timeout > now) {
             return;
         }
-        let expired_attempts =
-            self.attempts.iter().filter(|attempt| attempt.started_at + CONNECT_TIMEOUT <= now);
+        let expired_attempts = self.attempts.iter().filter(|attempt| attempt.get_deadline() <= now);
         let mut failures: Vec<_> =
             expired_attempts.map(|attempt| (attempt.link, "connection timed out")).collect();
         let mut needs_replacement = false;
@@ -374,68 +356,7 @@ impl Sessions {
             let ping_timeout = session.get_ping_timeout(index);
             session.degraded_check_at.map_or(ping_timeout, |check_at| check_at.min(ping_timeout))
         });
-        let attempt_timeouts =
-            self.attempts.iter().map(|attempt| attempt.started_at + CONNECT_TIMEOUT);
+        let attempt_timeouts = self.attempts.iter().map(Attempt::get_deadline);
         session_timeouts.chain(attempt_timeouts).chain(self.connect_at).min()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::SeedableRng;
-
-    use super::*;
-
-    const START: Timestamp = Timestamp(1_000_000_000);
-
-    fn start_sessions(outbox: &mut Outbox) -> Sessions {
-        let urls = (0..12).map(|index| format!("ws://router{index}")).collect();
-        let (identity, rng) = (SigningKey::from_seed(&[1; 32]), StdRng::seed_from_u64(1));
-        let mut sessions = Sessions::new(urls, identity, Role::Client, rng);
-        sessions.connect(START, outbox);
-        sessions
-    }
-
-    fn run_until(sessions: &mut Sessions, elapsed_ms: u64, outbox: &mut Outbox) {
-        let end = START + Duration::from_millis(elapsed_ms);
-        while let Some(now) = sessions.poll_timeout().filter(|timeout| *timeout <= end) {
-            sessions.handle_timeout(now, outbox);
-        }
-    }
-
-    #[test]
-    fn tries_five_silent_routers_within_a_second_and_then_waits() {
-        let outbox = &mut Outbox::default();
-        let mut sessions = start_sessions(outbox);
-        for elapsed_ms in [1000, 3900] {
-            run_until(&mut sessions, elapsed_ms, outbox);
-            assert_eq!(sessions.attempts.len(), 5);
-        }
-    }
-
-    #[test]
-    fn keeps_a_degraded_standby_while_no_other_router_answers() {
-        let outbox = &mut Outbox::default();
-        let mut sessions = start_sessions(outbox);
-        sessions.attempts.clear();
-        for index in 0..2 {
-            let (link, url) = (outbox.allocate_link(), format!("ws://router{index}"));
-            let mut session = Session::new(START, link, RouterId(index), url, Duration::ZERO);
-            session.degraded_check_at = Some(START + DEGRADED_TIMEOUT);
-            sessions.sessions.push(session);
-        }
-        run_until(&mut sessions, 2500, outbox);
-        assert_eq!((sessions.list().len(), sessions.attempts.len()), (2, 1));
-    }
-
-    #[test]
-    fn waits_for_a_slow_router_that_has_answered() {
-        let outbox = &mut Outbox::default();
-        let mut sessions = start_sessions(outbox);
-        let (cluster, router) = (ClusterId(Default::default()), RouterId(0));
-        let challenge = SessionMessage::Challenge { cluster, router, nonce: Default::default() };
-        sessions.handle_message(START, sessions.attempts[0].link, challenge, outbox);
-        run_until(&mut sessions, 1500, outbox);
-        assert_eq!(sessions.attempts.len(), 2);
     }
 }

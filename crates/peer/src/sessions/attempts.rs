@@ -1,0 +1,56 @@
+//! Connection attempts to routers, and how soon a peer without a session starts another.
+
+use std::time::Duration;
+
+use blindcast_protocol::{LinkId, RouterId, Timestamp};
+
+/// Covers TCP, TLS, the WebSocket upgrade and authentication on a slow link.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Routers that are slow and not dead would be overloaded if every peer tried all of them.
+pub(super) const MAX_ATTEMPT_COUNT: usize = 5;
+
+/// Delay before the second attempt. The first one's head start balances the routers. A peer that has
+/// seen a failure starts the later ones after twice as long.
+const HEDGE_DELAY: Duration = Duration::from_millis(100);
+
+/// Least delay between the later attempts of a new peer.
+const NEW_PEER_HEDGE_DELAY: Duration = Duration::from_millis(300);
+
+/// A new peer also waits for a welcome: this many times as long as the challenge took, up to the
+/// maximum. The viewers of a premiere arrive together, so a slow router is normal, but a fast one that
+/// falls silent has failed.
+const WELCOME_DELAY_FACTOR: u32 = 4;
+const MAX_WELCOME_DELAY: Duration = Duration::from_millis(1500);
+
+#[derive(Debug)]
+pub(super) struct Attempt {
+    pub(super) link: LinkId,
+    pub(super) url: String,
+    pub(super) started_at: Timestamp,
+    /// The router's ID and the time of the hello.
+    pub(super) hello: Option<(RouterId, Timestamp)>,
+}
+
+impl Attempt {
+    pub(super) fn get_deadline(&self) -> Timestamp {
+        self.started_at + CONNECT_TIMEOUT
+    }
+
+    fn get_expected_welcome_time(&self) -> Option<Timestamp> {
+        let (_, hello_at) = self.hello?;
+        Some(
+            hello_at + (WELCOME_DELAY_FACTOR * (hello_at - self.started_at)).min(MAX_WELCOME_DELAY),
+        )
+    }
+}
+
+/// Returns when to start an attempt beside `attempts`, or `None` if there are none.
+pub(super) fn get_hedge_time(attempts: &[Attempt], is_new_peer: bool) -> Option<Timestamp> {
+    let last_started_at = attempts.last()?.started_at;
+    if !is_new_peer || attempts.len() < 2 {
+        return Some(last_started_at + HEDGE_DELAY * attempts.len().min(2) as u32);
+    }
+    let welcome_times = attempts.iter().filter_map(Attempt::get_expected_welcome_time);
+    welcome_times.chain([last_started_at + NEW_PEER_HEDGE_DELAY]).max()
+}

@@ -1,0 +1,58 @@
+//! The memory that links may use, and the errors with which a link fails.
+
+use blindcast_protocol::message::DecodeError;
+
+use crate::{FrameError, LinkKind};
+
+const MIB: usize = 1024 * 1024;
+
+/// Limits in bytes. A link that exceeds one fails.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Manifests and directory snapshots are the longest messages on a WebSocket.
+    pub max_websocket_message_length: usize,
+    /// A slice of the maximum block count is the longest message from a peer: on a data channel,
+    /// or received on an untrusted link.
+    pub max_channel_message_length: usize,
+    /// Incomplete received messages of all links. Beyond it, the link that has the most fails,
+    /// an untrusted one if there is any.
+    pub max_reassembly_length: usize,
+    /// Unsent pack bytes of one link, which a peer causes by requesting without receiving.
+    /// The link's other unsent messages together may have the maximum length of one message.
+    pub max_queued_payload_length: usize,
+    /// Unsent messages of all untrusted links. Beyond it, the link that has the most fails.
+    pub max_untrusted_queued_length: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_websocket_message_length: 128 * MIB,
+            max_channel_message_length: 3 * MIB,
+            max_reassembly_length: 384 * MIB,
+            max_queued_payload_length: 64 * MIB,
+            max_untrusted_queued_length: 384 * MIB,
+        }
+    }
+}
+
+impl Limits {
+    pub(crate) fn get_max_message_length(&self, kind: LinkKind) -> usize {
+        match kind {
+            LinkKind::WebSocket => self.max_websocket_message_length,
+            LinkKind::DataChannel => self.max_channel_message_length,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("incomplete messages of all links exceed the limit of {limit} bytes")]
+    ReassemblyLimit { limit: usize },
+    #[error("unsent messages exceed the limit of {limit} bytes")]
+    QueueLimit { limit: usize },
+}
