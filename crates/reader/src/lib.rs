@@ -164,7 +164,7 @@ impl Reader {
         while let Some(event) = self.endpoint.poll_event() {
             match event {
                 EndpointEvent::SessionsChanged { .. } => {
-                    self.open_titles_on_new_routers();
+                    self.open_titles_on_new_routers(now);
                     self.resend_lost_locates(now);
                     self.offer_sharing();
                 }
@@ -207,7 +207,7 @@ impl Reader {
             }
             LocateMessage::Located(located) => self.handle_located(now, router, *located),
             LocateMessage::LocateRefused { request, denial } => {
-                self.handle_denial(router, ReadId(request.0), denial)
+                self.handle_denial(now, router, ReadId(request.0), denial)
             }
             LocateMessage::Premiere { root, duration } => self.handle_premiere(now, root, duration),
             _ => {}
@@ -239,6 +239,7 @@ impl Node for Reader {
         self.handle_open_timeouts(now);
         self.handle_locate_timeouts(now);
         self.warm_premieres(now);
+        self.process_endpoint_events(now);
     }
 
     fn poll_output(&mut self) -> Option<Output> {

@@ -108,14 +108,20 @@ impl Reader {
         }
     }
 
-    pub(crate) fn handle_denial(&mut self, router: RouterId, read: ReadId, denial: Denial) {
+    pub(crate) fn handle_denial(
+        &mut self,
+        now: Timestamp,
+        router: RouterId,
+        read: ReadId,
+        denial: Denial,
+    ) {
         let Some(active) = self.reads.get_mut(&read) else { return };
         if !matches!(denial, Denial::NotOpen | Denial::Unavailable) {
             return self.fail_read(read, denial.into());
         }
         active.last_error = Some(denial.into());
         let root = active.root;
-        self.reopen_title(root, router);
+        self.reopen_title(now, root, router);
     }
 
     pub(crate) fn handle_located(&mut self, now: Timestamp, router: RouterId, located: Located) {

@@ -11,8 +11,13 @@ use blindcast_protocol::{
 
 use crate::{ReadError, Reader, ReaderEvent};
 
+/// Covers a failover and the election of a leader, which a router needs for a title that it lacks.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Added to two round trips before unanswered routers are pinged. It is long, because the viewers of a
+/// premiere open a title together, and would all replace routers that are only busy.
+const OPEN_REPLY_MARGIN: Duration = Duration::from_millis(500);
 
 /// Shorter than the time after which a router releases an idle viewer's lanes.
 const WARM_INTERVAL: Duration = Duration::from_secs(6);
@@ -38,6 +43,8 @@ struct Premiere {
 
 #[derive(Debug)]
 struct PendingOpen {
+    /// When to ping the routers. `None` while no reply is expected.
+    check_at: Option<Timestamp>,
     retry_at: Timestamp,
     fails_at: Timestamp,
     error: Option<ReadError>,
@@ -47,6 +54,7 @@ impl Title {
     pub(crate) fn get_timeout(&self) -> Option<Timestamp> {
         self.get_retry_time()
             .into_iter()
+            .chain(self.pending.as_ref().and_then(|pending| pending.check_at))
             .chain(self.premiere.map(|premiere| premiere.warm_at))
             .min()
     }
@@ -64,6 +72,7 @@ impl Reader {
             .remove(&root)
             .map_or((None, vec![None; LANE_COUNT]), |title| (title.header, title.lanes));
         let pending = PendingOpen {
+            check_at: None,
             retry_at: now + OPEN_RETRY_INTERVAL,
             fails_at: now + OPEN_TIMEOUT,
             error: None,
@@ -81,10 +90,12 @@ impl Reader {
                 lanes,
             },
         );
-        self.open_titles_on_new_routers();
+        self.open_titles_on_new_routers(now);
     }
 
-    pub(crate) fn open_titles_on_new_routers(&mut self) {
+    pub(crate) fn open_titles_on_new_routers(&mut self, now: Timestamp) {
+        let check_at =
+            now + 2 * self.endpoint.get_gateway_rtt().unwrap_or_default() + OPEN_REPLY_MARGIN;
         let routers = self.endpoint.list_routers();
         for title in self.titles.values_mut() {
             for &router in routers.iter().filter(|router| !title.routers.contains(router)) {
@@ -92,16 +103,19 @@ impl Reader {
                     (Box::new(title.ticket.clone()), title.header.is_none());
                 let open = LocateMessage::Open { request: title.request, ticket, needs_header };
                 self.endpoint.send_to_router(router, Priority::Control, open);
+                if let Some(pending) = &mut title.pending {
+                    pending.check_at.get_or_insert(check_at);
+                }
             }
             title.routers.clone_from(&routers);
         }
     }
 
-    pub(crate) fn reopen_title(&mut self, root: MerkleRoot, router: RouterId) {
+    pub(crate) fn reopen_title(&mut self, now: Timestamp, root: MerkleRoot, router: RouterId) {
         if let Some(title) = self.titles.get_mut(&root) {
             title.routers.retain(|known| *known != router);
         }
-        self.open_titles_on_new_routers();
+        self.open_titles_on_new_routers(now);
     }
 
     pub(crate) fn handle_opened(
@@ -149,6 +163,11 @@ impl Reader {
     }
 
     pub(crate) fn handle_open_timeouts(&mut self, now: Timestamp) {
+        for pending in self.titles.values_mut().filter_map(|title| title.pending.as_mut()) {
+            if pending.check_at.take_if(|check_at| *check_at <= now).is_some() {
+                self.endpoint.check_routers(now);
+            }
+        }
         while let Some((&root, title)) = self
             .titles
             .iter_mut()
@@ -161,7 +180,10 @@ impl Reader {
             } else {
                 pending.retry_at = now + OPEN_RETRY_INTERVAL;
                 title.routers.clear();
-                self.open_titles_on_new_routers();
+                if let Some(error @ ReadError::Denied(Denial::Unavailable)) = &pending.error {
+                    self.endpoint.replace_gateway(now, &error.to_string());
+                }
+                self.open_titles_on_new_routers(now);
             }
         }
     }

@@ -3,7 +3,7 @@
 use blindcast_harness::{Report, Scenario};
 use blindcast_sim::{Options, simulate};
 
-const SWARM: &str = include_str!("../../../scenarios/swarm.toml");
+const SWARM: &str = include_str!("../../../../scenarios/swarm.toml");
 
 fn run_premiere(overrides: &[&str]) -> Report {
     let common = ["duration_s=16", "loads.0.play_s=6", "catalog.title_duration_s=60"];

@@ -1,29 +1,17 @@
 //! P3 with real bytes: a read returns the source's bytes or an explicit error, whoever lies.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::atomic::Ordering, time::Duration};
 
-use blindcast_format::{SegmentIndex, SigningKey, Slice};
+use blindcast_format::Slice;
 use blindcast_harness::{
-    Scenario, TitleContent,
-    content::{AUDIO_TRACK, VIDEO_TRACK},
     misbehavior::{Corruption, substitute_proofs},
-    workload::{Device, DeviceEvent, SavedTitle},
+    workload::SavedTitle,
 };
-use blindcast_owner::OwnerClientConfig;
-use blindcast_protocol::{
-    Message, locate::LocateMessage, session::Role, transfer::TransferMessage,
-};
-use blindcast_reader::{ChunkPosition, EndpointConfig, ReadError, ReadMode, Reader, ReaderEvent};
-use blindcast_sim::{AccessLink, ActorId, World, WorldConfig};
+use blindcast_protocol::{Message, locate::LocateMessage, transfer::TransferMessage};
+use blindcast_reader::{ReadError, ReaderEvent};
+use blindcast_sim::{AccessLink, ActorId};
 
-const TARGET: [ChunkPosition; 2] = [(VIDEO_TRACK, SegmentIndex(3)), (AUDIO_TRACK, SegmentIndex(3))];
-const TIMEOUT: Duration = Duration::from_secs(120);
+use crate::fixture::{Cluster, TARGET};
 
 #[derive(Clone, Copy, Debug)]
 enum Tampering {
@@ -39,56 +27,7 @@ const TAMPERINGS: [Tampering; 4] = [
     Tampering::Replay,
 ];
 
-struct Cluster {
-    world: World,
-    title: Arc<SavedTitle>,
-    tabs: Vec<ActorId>,
-    /// The tabs that hold the target.
-    holders: Vec<ActorId>,
-    altered_count: Arc<AtomicUsize>,
-}
-
 impl Cluster {
-    fn start() -> Self {
-        let scenario = Scenario::parse(include_str!("../../../scenarios/smoke.toml"), &[]).unwrap();
-        let content = TitleContent::new(&scenario, 0, 16.0);
-        let mut world = World::new(WorldConfig::new(1, 3));
-        let link = AccessLink::new(40.0, 20.0);
-        let tabs = world.start_tabs(8, link, 64 << 20);
-        world.enroll_owner(content.get_owner().derive_signing_key().get_public_key());
-        world.run_for(Duration::from_secs(15));
-        let client = OwnerClientConfig {
-            router_urls: world.get_router_urls(),
-            seed: [1; 32],
-            is_relay_only: false,
-        };
-        let device = world.spawn(
-            link,
-            move |now| Device::new(None, content.clone(), &scenario.storage, client.clone(), now),
-            |device, now, event| match event {
-                DeviceEvent::Job(job) => {
-                    device.complete_job(now, job.run());
-                    None
-                }
-                DeviceEvent::History(_) => None,
-                finished @ DeviceEvent::Finished(_) => Some(finished),
-            },
-        );
-        let Some((_, DeviceEvent::Finished(Ok(title)))) =
-            world.run_until(TIMEOUT, |world| world.take_events(device).pop())
-        else {
-            panic!("the upload failed")
-        };
-        let (pack, _) = title.locate(TARGET[0]);
-        let holders: Vec<_> = tabs
-            .iter()
-            .copied()
-            .filter(|tab| world.list_stored_packs(*tab).contains(&pack))
-            .collect();
-        assert_eq!(holders.len(), 3);
-        Self { world, title: title.into(), tabs, holders, altered_count: Arc::default() }
-    }
-
     /// Makes `hosts` alter the slices that they send.
     fn tamper_with_slices(&mut self, hosts: &[ActorId], tampering: Tampering) {
         for &host in hosts {
@@ -128,38 +67,16 @@ impl Cluster {
 
     /// Seeks to the target. Panics on wrong bytes, and if nothing was tampered with.
     fn seek(&mut self, is_relay_only: bool) -> Result<Duration, ReadError> {
-        let config = EndpointConfig::new(
-            self.world.get_router_urls(),
-            SigningKey::from_seed(&[2; 32]),
-            Role::Client,
-            2,
-        );
-        let config = EndpointConfig { is_relay_only, ..config };
-        let reader = self.world.spawn(
-            AccessLink::new(40.0, 20.0),
-            move |now| Reader::new(config.clone(), now),
-            |_, _, event| Some(event),
-        );
-        self.world
-            .call(reader, |reader, now| reader.open_title(now, self.title.link.ticket.clone()));
+        let reader = self.start_reader(AccessLink::new(40.0, 20.0), is_relay_only);
         self.world.run_for(Duration::from_secs(3));
         assert!(matches!(
             self.world.take_events(reader)[..],
             [(_, ReaderEvent::TitleOpened { .. })]
         ));
-        self.world.call(reader, |reader, now| {
-            reader.read(now, self.title.link.get_root(), &TARGET, ReadMode::Seek)
-        });
-        let result = self.world.run_until(TIMEOUT, |world| world.take_events(reader).pop());
+        self.start_seek(reader);
+        let result = self.finish_seek(reader);
         assert!(self.altered_count.load(Ordering::Relaxed) > 0);
-        match result {
-            Some((_, ReaderEvent::ReadCompleted { chunks, report, .. })) => {
-                assert_eq!(self.title.list_wrong_reads(&TARGET, &chunks), []);
-                Ok(report.completed)
-            }
-            Some((_, ReaderEvent::ReadFailed { error, .. })) => Err(error),
-            other => panic!("expected the end of the read, actual {other:?}"),
-        }
+        result
     }
 }
 

@@ -1,0 +1,54 @@
+//! P4 for a viewer whose routers fail before its title is open.
+
+use std::time::Duration;
+
+use blindcast_protocol::{
+    Message,
+    locate::{Denial, LocateMessage},
+};
+use blindcast_sim::{AccessLink, Control};
+
+use crate::fixture::Cluster;
+
+#[test]
+fn seek_completes_in_two_seconds_if_four_of_five_routers_pause_while_the_viewer_connects() {
+    for running_index in 0..5 {
+        let mut cluster = Cluster::start_with_routers(5);
+        let mut paused = cluster.world.list_routers();
+        paused.remove(running_index);
+        for pause_ms in (0..140).step_by(5) {
+            let reader = cluster.start_reader(AccessLink::new(100.0, 20.0), false);
+            cluster.start_seek(reader);
+            cluster.world.run_for(Duration::from_millis(pause_ms));
+            paused.iter().for_each(|router| cluster.world.control(*router, Control::Pause));
+            let result = cluster.finish_seek(reader);
+            assert!(
+                result.as_ref().is_ok_and(|latency| latency.as_secs() < 2),
+                "all but router {running_index} paused after {pause_ms} ms: {result:?}"
+            );
+            paused.iter().for_each(|router| cluster.world.control(*router, Control::Resume));
+            cluster.world.run_for(Duration::from_secs(120));
+        }
+    }
+}
+
+#[test]
+fn viewer_leaves_routers_that_cannot_confirm_the_title() {
+    for current_index in 0..4 {
+        let mut cluster = Cluster::start_with_routers(4);
+        let mut lagging = cluster.world.list_routers();
+        lagging.remove(current_index);
+        for router in lagging {
+            cluster.world.intercept_sent(router, |_, message| {
+                if let Message::Locate(LocateMessage::Opened { request, .. }) = *message {
+                    let denial = Denial::Unavailable;
+                    *message = LocateMessage::OpenRefused { request, denial }.into();
+                }
+                true
+            });
+        }
+        let reader = cluster.start_reader(AccessLink::new(100.0, 20.0), false);
+        cluster.start_seek(reader);
+        cluster.finish_seek(reader).unwrap();
+    }
+}

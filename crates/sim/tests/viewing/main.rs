@@ -1,0 +1,6 @@
+//! Reads in virtual time.
+
+mod failover;
+mod fixture;
+mod premiere;
+mod tampering;
