@@ -19,6 +19,9 @@ pub struct TabConfig {
     pub is_relay_only: bool,
     /// Result of an earlier measurement. Without it, the gateway measures before it places packs.
     pub uplink_kbit_s: Option<u32>,
+    /// Rereads the store continuously to find damage. Turn it off for a store that checks itself and
+    /// charges for reads, such as a bucket; see `journal/damaged-replicas.md`.
+    pub is_scrubbing: bool,
     pub archive: Option<ArchiveConfig>,
 }
 
@@ -40,6 +43,7 @@ impl TabConfig {
             limits: TabLimits { quota_bytes, ..TabLimits::default() },
             is_relay_only: false,
             uplink_kbit_s: None,
+            is_scrubbing: true,
             archive: None,
         }
     }

@@ -15,13 +15,15 @@ pub(crate) enum ReadPurpose {
     Verification {
         end: u32,
     },
+    Scrub,
 }
 
 #[derive(Debug)]
 pub enum TabEvent {
     /// Persist `cluster` as `TabConfig::cluster`. This event precedes the first `WritePack`.
     BindCluster { cluster: ClusterId },
-    /// Answer with `Tab::complete_read`.
+    /// Verify the blocks and answer with `Tab::complete_read`. If the record is damaged or missing,
+    /// first call `Tab::mark_damaged` or `Tab::forget_pack`.
     ReadSlice { token: StoreToken, pack: PackRef, blocks: BlockRange },
     /// Check `payload` with `verify_pack`, write and flush it, then call `Tab::complete_write`.
     /// It replaces a damaged record of the pack.

@@ -43,7 +43,13 @@ impl Inventory {
     }
 
     pub(crate) fn list_intact(&self) -> Vec<PackSerial> {
-        self.packs.keys().copied().filter(|serial| !self.damaged.contains(serial)).collect()
+        self.iterate_intact_from(PackSerial(0)).map(|pack| pack.serial).collect()
+    }
+
+    /// Returns the intact packs whose serial is at least `start`, by ascending serial.
+    pub(crate) fn iterate_intact_from(&self, start: PackSerial) -> impl Iterator<Item = PackRef> {
+        let packs = self.packs.range(start..).map(|(_, pack)| *pack);
+        packs.filter(|pack| !self.damaged.contains(&pack.serial))
     }
 
     pub(crate) fn list_damaged(&self) -> Vec<PackSerial> {

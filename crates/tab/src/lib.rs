@@ -1,7 +1,8 @@
 //! State machine of a volunteer tab or archive node. It holds no decryption key.
 //!
 //! A tab registers its store with a gateway, copies or reconstructs the packs that the gateway
-//! orders, and serves block reads. The driver owns the store and answers each [`TabEvent`].
+//! orders, serves block reads and scrubs its store. The driver owns the store and answers each
+//! [`TabEvent`].
 
 mod config;
 mod copies;
@@ -12,6 +13,7 @@ mod receipts;
 mod reconstruction;
 mod registration;
 mod salvage;
+mod scrub;
 mod slots;
 mod statistics;
 mod tab;

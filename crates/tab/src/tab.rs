@@ -17,7 +17,7 @@ use bytes::BytesMut;
 use crate::{
     ArchiveConfig, StoreToken, TabConfig, TabEvent, TabLimits, TabStatistics, WriteError,
     copies::PendingCopy, event::ReadPurpose, inventory::Inventory, limits::VolumePeriod,
-    receipts::Verifications, reconstruction::RowFetches, slots::Slots,
+    receipts::Verifications, reconstruction::RowFetches, scrub::Scrub, slots::Slots,
 };
 
 /// Age up to which a deletion nonce is honored.
@@ -34,6 +34,7 @@ pub struct Tab {
     pub(crate) inventory: Inventory,
     pub(crate) copies: BTreeMap<PackSerial, PendingCopy>,
     pub(crate) verifications: Verifications,
+    scrub: Option<Scrub>,
     pub(crate) slots: Slots,
     pub(crate) limits: TabLimits,
     pub(crate) is_paused: bool,
@@ -70,6 +71,7 @@ impl Tab {
             endpoint: Endpoint::new(endpoint_config, now),
             identity: config.identity,
             cluster: config.cluster,
+            scrub: config.is_scrubbing.then(|| Scrub::new(now, &inventory, config.seed)),
             inventory,
             copies: BTreeMap::new(),
             verifications: Verifications::default(),
@@ -116,6 +118,11 @@ impl Tab {
             }
             ReadPurpose::Verification { end } => {
                 self.continue_verification(now, end, slice.is_some());
+            }
+            ReadPurpose::Scrub => {
+                if let Some(scrub) = &mut self.scrub {
+                    self.events.extend(scrub.complete_read(now, &self.inventory, slice.is_some()));
+                }
             }
         }
         self.check_volume(now);
@@ -307,6 +314,11 @@ impl Node for Tab {
     fn handle_timeout(&mut self, now: Timestamp) {
         self.endpoint.handle_timeout(now);
         self.check_volume(now);
+        if self.is_serving()
+            && let Some(scrub) = &mut self.scrub
+        {
+            self.events.extend(scrub.handle_timeout(now, &self.inventory));
+        }
         self.process_events(now);
     }
 
@@ -319,6 +331,12 @@ impl Node for Tab {
     }
 
     fn poll_timeout(&self) -> Option<Timestamp> {
-        self.endpoint.poll_timeout().into_iter().chain(self.volume.poll_timeout()).min()
+        let scrub = self.scrub.as_ref().filter(|_| self.is_serving());
+        let timeouts = [
+            self.endpoint.poll_timeout(),
+            self.volume.poll_timeout(),
+            scrub.and_then(Scrub::poll_timeout),
+        ];
+        timeouts.into_iter().flatten().min()
     }
 }
