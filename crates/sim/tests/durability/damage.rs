@@ -93,3 +93,32 @@ fn full_tab_gives_up_a_damaged_replica_for_an_intact_one() {
     });
     cluster.wait_for_three_replicas(seconds(70));
 }
+
+#[test]
+fn scrub_finds_damage_that_no_peer_reads() {
+    let mut cluster = Cluster::start_with_title(3, 6);
+    for (block, (serial, holders)) in (0..7).cycle().zip(cluster.list_holders()) {
+        cluster.world.damage_blocks(holders[0], serial, &[block]);
+    }
+    cluster.wait_for_three_replicas(seconds(30));
+    cluster.world.run_for(seconds(3));
+    assert_eq!(list_damaged_replicas(&mut cluster), []);
+    cluster.assert_directories_complete();
+}
+
+#[test]
+fn does_not_count_a_new_replica_that_is_found_damaged_during_its_first_challenge() {
+    let (mut cluster, _) = start_cluster(3);
+    cluster.close_tabs(&[cluster.tabs[0]]);
+    let tab = cluster.add_tabs(1, LARGE_QUOTA_BYTES)[0];
+    let first_pack = (0..10_000).find_map(|_| {
+        cluster.world.run_for(seconds(1) / 1000);
+        cluster.world.list_stored_packs(tab).pop()
+    });
+    let serial = first_pack.unwrap().serial;
+    cluster.world.damage_blocks(tab, serial, &[0]);
+    cluster.world.call_tab(tab, |tab, now| tab.mark_damaged(now, serial));
+    cluster.wait_for_three_replicas(seconds(10));
+    cluster.world.run_for(seconds(1));
+    cluster.assert_directories_complete();
+}

@@ -23,6 +23,7 @@ const FULL_TAB_DELAY: Duration = Duration::from_secs(60);
 
 impl Gateway {
     pub(super) fn handle_damage(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
+        self.withdraw_new_replica(peer, serial);
         let Some(tab) = self.tabs.get_mut(&peer) else { return };
         if tab.damaged.len() < MAX_INVENTORY_LENGTH && !scope.directory.is_damaged(peer, serial) {
             tab.damaged.push_back((serial, scope.now));

@@ -184,6 +184,7 @@ impl Gateway {
             }
             TabMessage::Dropped { serial, capacity } => {
                 tab.status.capacity = capacity;
+                self.withdraw_new_replica(peer, serial);
                 self.remove_holding(scope, peer, serial);
             }
             TabMessage::PartialSum { serial, id } => {

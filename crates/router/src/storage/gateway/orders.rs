@@ -37,6 +37,8 @@ pub(super) struct Order {
     is_relayed: bool,
     /// The tab has reported the pack as stored, and a challenge is pending.
     pub(super) is_written: bool,
+    /// The tab has since reported the new replica as damaged or dropped.
+    is_withdrawn: bool,
 }
 
 impl Order {
@@ -48,6 +50,7 @@ impl Order {
             is_reconstruction: false,
             is_relayed: false,
             is_written: false,
+            is_withdrawn: false,
         }
     }
 }
@@ -196,7 +199,15 @@ impl Gateway {
         }
     }
 
-    /// Enters a new replica into the directory, unless the catalog has removed its pack.
+    /// Keeps a replica out of the directory even if its pending challenge passes.
+    pub(super) fn withdraw_new_replica(&mut self, peer: PeerId, serial: PackSerial) {
+        let orders = self.tabs.get_mut(&peer).into_iter().flat_map(|tab| &mut tab.orders);
+        for order in orders.filter(|order| order.pack.serial == serial) {
+            order.is_withdrawn = order.is_written;
+        }
+    }
+
+    /// Enters a new replica into the directory, unless it was withdrawn or its pack was removed.
     pub(super) fn accept_replica(
         &mut self,
         scope: &mut Scope,
@@ -204,6 +215,9 @@ impl Gateway {
         serial: PackSerial,
         outcome: PlacementOutcome,
     ) {
+        if self.find_order(peer, serial).is_some_and(|order| order.is_withdrawn) {
+            return self.finish_order(scope, peer, serial, PlacementOutcome::Failed);
+        }
         if scope.directory.get_pack(serial).state == PackState::Absent
             && scope.catalog.get_pack(serial) == PackStatus::Removed
         {
