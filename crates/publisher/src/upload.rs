@@ -86,7 +86,7 @@ fn save_file(
         subtitle_paths.map(|path| InputFile::open(path)).collect::<Result<_, _>>()?;
     let (title_id, fingerprint) = identify_source(owner, &options, &input, &subtitles, display)?;
     let upload_config = UploadConfig {
-        is_title_required: options.revision_of.is_some(),
+        is_revision: options.revision_of.is_some(),
         is_rotating_keys: options.rotate_keys,
         spool: Arc::new(FileSpool),
         ..UploadConfig::new(

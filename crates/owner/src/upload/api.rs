@@ -17,8 +17,9 @@ pub struct UploadConfig {
     pub title_id: TitleId,
     /// Identifies the input. If a revision of the title has it, that revision is the result.
     pub source_fingerprint: Fingerprint,
-    /// Fails instead of creating the title.
-    pub is_title_required: bool,
+    /// Fails instead of creating the title, and makes the source its latest revision even if an
+    /// earlier revision has the same fingerprint.
+    pub is_revision: bool,
     /// Starts a new epoch, so that no existing grant opens the revision.
     pub is_rotating_keys: bool,
     /// How long the packs of an interrupted upload remain, and therefore how long it can resume.
@@ -46,7 +47,7 @@ impl UploadConfig {
             owner,
             title_id,
             source_fingerprint,
-            is_title_required: false,
+            is_revision: false,
             is_rotating_keys: false,
             lease_duration: Duration::from_secs(3600),
             stall_timeout: Duration::from_secs(180),

@@ -5,7 +5,14 @@ use std::{collections::BTreeSet, sync::Arc};
 use blindcast_format::{Epoch, Fingerprint, PackSerial, PublicKey, Revision, TitleId};
 use blindcast_protocol::owner::UploadContext;
 
-use super::UploadError;
+use super::{UploadConfig, UploadError};
+
+/// Limits the saved revisions that can be the result of an upload.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ReuseBounds {
+    pub(super) min_epoch: Epoch,
+    pub(super) min_revision_index: usize,
+}
 
 /// The router's context, with revisions that are signed by the owner for this title.
 pub(super) struct History(pub(super) UploadContext);
@@ -30,16 +37,42 @@ impl History {
         epochs.max().map_or(Epoch(0), |epoch| Epoch(epoch.0.saturating_add(1)))
     }
 
-    /// Returns the latest revision of the source whose epoch is at least `min_epoch`.
+    pub(super) fn compute_reuse_bounds(&self, config: &UploadConfig) -> ReuseBounds {
+        let mut bounds = ReuseBounds::default();
+        if config.is_rotating_keys {
+            // A deleted title may have used epoch 0, so a rotation never chooses it.
+            bounds.min_epoch = self.get_unused_epoch().max(Epoch(1));
+        }
+        if config.is_revision {
+            bounds.min_revision_index = self.0.revisions.len().saturating_sub(1);
+        }
+        bounds
+    }
+
+    /// Returns the latest revision of the configured source that is within `bounds`.
     pub(super) fn find_saved(
         &self,
-        source: Fingerprint,
-        min_epoch: Epoch,
+        config: &UploadConfig,
+        bounds: ReuseBounds,
     ) -> Option<&Arc<Revision>> {
-        self.0.revisions.iter().rfind(|revision| {
-            let description = revision.get_header().get_description();
-            description.source_fingerprint == source && description.epoch >= min_epoch
-        })
+        let mut revisions = self.0.revisions.iter().enumerate().skip(bounds.min_revision_index);
+        let saved = revisions.rfind(|(index, revision)| {
+            let fingerprint = get_source_fingerprint(revision);
+            get_epoch(revision) >= bounds.min_epoch
+                && (fingerprint == config.source_fingerprint
+                    || fingerprint == compute_rollback_fingerprint(config, *index))
+        });
+        saved.map(|(_, revision)| revision)
+    }
+
+    /// Returns the source fingerprint of a new revision of `epoch`.
+    pub(super) fn choose_fingerprint(&self, config: &UploadConfig, epoch: Epoch) -> Fingerprint {
+        let mut fingerprints = self.list_revisions(epoch).map(get_source_fingerprint);
+        if fingerprints.any(|fingerprint| fingerprint == config.source_fingerprint) {
+            compute_rollback_fingerprint(config, self.0.revisions.len())
+        } else {
+            config.source_fingerprint
+        }
     }
 
     /// Keeps the latest revision's epoch unless the film was recut or `min_epoch` excludes it.
@@ -65,4 +98,15 @@ pub(super) fn get_epoch(revision: &Revision) -> Epoch {
 
 pub(super) fn has_any_pack(revision: &Revision, serials: &BTreeSet<PackSerial>) -> bool {
     revision.list_all_packs().any(|pack| serials.contains(&pack.serial))
+}
+
+fn get_source_fingerprint(revision: &Revision) -> Fingerprint {
+    revision.get_header().get_description().source_fingerprint
+}
+
+/// A revision that repeats an earlier one needs its own fingerprint, or both would have one root.
+fn compute_rollback_fingerprint(config: &UploadConfig, revision_index: usize) -> Fingerprint {
+    let index_bytes = (revision_index as u64).to_le_bytes();
+    let content = [&b"rollback"[..], &config.source_fingerprint.0, &index_bytes].concat();
+    config.owner.compute_fingerprint(config.title_id, &content)
 }

@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-use blindcast_format::{BlockRange, Epoch, PackRef, PackSerial};
+use blindcast_format::{BlockRange, PackRef, PackSerial};
 use blindcast_protocol::{
     Input, Node, Output, PeerAddress, RequestId, Timestamp,
     owner::{Request, RequestError},
@@ -32,7 +32,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 pub use self::api::{
     SavedUpload, UploadConfig, UploadError, UploadEvent, UploadProgress, UploadStage,
 };
-use self::{requests::Purpose, stage::Stage};
+use self::{history::ReuseBounds, requests::Purpose, stage::Stage};
 use crate::{
     ClientEvent, Job, JobResult, OwnerClient, OwnerClientConfig, Source, SpooledPack,
     job::{Task, TaskOutput},
@@ -60,8 +60,8 @@ pub struct Uploader {
     lease: u128,
     /// `None` while no lease has been requested.
     next_renewal: Option<Timestamp>,
-    /// Revisions below this epoch are not reused. `None` until the first lookup.
-    min_epoch: Option<Epoch>,
+    /// `None` until the first lookup of the title.
+    reuse_bounds: Option<ReuseBounds>,
     /// Packs that the latest confirmation found without a replica.
     lost_packs: BTreeSet<PackSerial>,
     healed_pack_count: usize,
@@ -86,7 +86,7 @@ impl Uploader {
             running_job_count: 0,
             requests: BTreeMap::new(),
             next_renewal: None,
-            min_epoch: None,
+            reuse_bounds: None,
             lost_packs: BTreeSet::new(),
             healed_pack_count: 0,
             last_progress: now,
@@ -218,7 +218,7 @@ impl Uploader {
         let limit = match self.stage {
             Stage::AwaitingSource(_) | Stage::Hashing { .. } | Stage::Finished => return None,
             Stage::Releasing(_) => SHORT_TIMEOUT,
-            _ if self.min_epoch.is_none() => SHORT_TIMEOUT,
+            _ if self.reuse_bounds.is_none() => SHORT_TIMEOUT,
             _ => Duration::MAX,
         };
         Some(self.config.stall_timeout.min(limit))

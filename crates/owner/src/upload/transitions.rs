@@ -2,7 +2,7 @@
 
 use std::{mem, sync::Arc};
 
-use blindcast_format::{ChunkId, Epoch, PackRef, Revision};
+use blindcast_format::{ChunkId, PackRef, Revision};
 use blindcast_protocol::{
     Timestamp,
     owner::{Request, RequestError, UploadContext},
@@ -26,16 +26,10 @@ impl Uploader {
     pub(super) fn handle_context(&mut self, context: UploadContext) -> Result<(), UploadError> {
         let owner = self.config.owner.derive_signing_key().get_public_key();
         let history = History::verify(context, owner, self.config.title_id)?;
-        if self.config.is_title_required && history.0.revisions.is_empty() {
+        if self.config.is_revision && history.0.revisions.is_empty() {
             return Err(RequestError::TitleNotFound(self.config.title_id).into());
         }
-        // A deleted title may have used epoch 0, so a rotation never chooses it.
-        let rotated_epoch = history.get_unused_epoch().max(Epoch(1));
-        self.min_epoch.get_or_insert(if self.config.is_rotating_keys {
-            rotated_epoch
-        } else {
-            Epoch(0)
-        });
+        self.reuse_bounds.get_or_insert(history.compute_reuse_bounds(&self.config));
         match self.find_saved(&history) {
             Some(saved) if !has_any_pack(&saved, &self.lost_packs) => {
                 self.start_confirmation(saved, 0, None);
@@ -49,8 +43,7 @@ impl Uploader {
     }
 
     fn find_saved(&self, history: &History) -> Option<Arc<Revision>> {
-        let min_epoch = self.min_epoch.unwrap_or_default();
-        history.find_saved(self.config.source_fingerprint, min_epoch).cloned()
+        history.find_saved(&self.config, self.reuse_bounds.unwrap_or_default()).cloned()
     }
 
     fn start_encryption(&mut self, history: History) -> Result<(), UploadError> {
@@ -59,11 +52,11 @@ impl Uploader {
         let epoch = self.find_saved(&history).map_or_else(
             || {
                 let cut = owner.compute_fingerprint(title_id, &source.cut);
-                history.choose_epoch(cut, self.min_epoch.unwrap_or_default())
+                history.choose_epoch(cut, self.reuse_bounds.unwrap_or_default().min_epoch)
             },
             |saved| get_epoch(&saved),
         );
-        let fingerprint = self.config.source_fingerprint;
+        let fingerprint = history.choose_fingerprint(&self.config, epoch);
         let source = Arc::new(EncryptedSource::new(source, owner, title_id, epoch, fingerprint));
         if history.list_revisions(epoch).next().is_none() {
             let chunk_ids = vec![None; source.chunks.len()];
@@ -84,7 +77,7 @@ impl Uploader {
             if has_any_pack(&saved, &(&self.lost_packs - &plan.healed_packs)) {
                 // The source no longer reproduces a lost pack, and a root has only one layout.
                 tracing::warn!("the saved revision cannot be healed: saving a copy under new keys");
-                self.min_epoch = Some(history.get_unused_epoch());
+                self.reuse_bounds.get_or_insert_default().min_epoch = history.get_unused_epoch();
                 return self.start_encryption(history);
             }
         } else {

@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use blindcast_catalog::CatalogView;
 use blindcast_format::Epoch;
 use blindcast_owner::{SavedUpload, UploadConfig};
 use blindcast_sim::Control;
 
-use crate::{Cluster, Film, SEGMENT_COUNT};
+use crate::{Cluster, Film, SEGMENT_COUNT, TITLE};
 
 fn get_epoch(saved: &SavedUpload) -> Epoch {
     saved.revision.get_header().get_description().epoch
@@ -40,6 +41,25 @@ fn revision_adds_only_changed_segments_and_new_tracks() {
     for (saved, film) in uploads.iter().zip(&films) {
         assert_eq!(get_epoch(saved), Epoch(0));
         cluster.assert_readable(&saved.revision, film);
+    }
+    assert_eq!(cluster.assert_no_orphans(), [3].into());
+}
+
+#[test]
+fn earlier_source_becomes_the_latest_revision_again_without_new_chunks() {
+    let mut cluster = Cluster::start(8);
+    let (original, corrected) = (Film::default(), Film::change_segments(&[3]));
+    cluster.upload_film(&original);
+    cluster.upload_film(&corrected);
+    for (film, expected_count) in [(&original, 3), (&original, 3), (&corrected, 4), (&original, 5)]
+    {
+        let config = UploadConfig { is_revision: true, ..cluster.create_upload_config(film) };
+        let uploader = cluster.start_configured_upload(film, config);
+        let saved = cluster.finish_upload(uploader).result.unwrap();
+        cluster.assert_readable(&saved.revision, film);
+        let roots = cluster.world.get_catalog().get_title(TITLE).unwrap().revisions;
+        assert_eq!((roots.len(), saved.new_chunk_count), (expected_count, 0));
+        assert_eq!(roots.last(), Some(&saved.revision.get_root()));
     }
     assert_eq!(cluster.assert_no_orphans(), [3].into());
 }
