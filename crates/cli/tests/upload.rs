@@ -152,8 +152,12 @@ fn revisions_deduplicate_and_rotation_does_not() {
     }
 
     cluster.run_command(&["announce", &first.title_id]);
-    cluster.run_command(&["revoke", &first.title_id, "--link", &granted]);
-    cluster.assert_failure(&["download", &granted, "--output=revoked.mp4"], "revoked");
+    let other = cluster.upload_file(&cluster.get_path("en.vtt"), &["--raw"]);
+    for link in [&granted, &first.link] {
+        cluster.assert_failure(&["revoke", &other.title_id, "--link", link], "is not a link to");
+        cluster.run_command(&["revoke", &first.title_id, "--link", link]);
+        cluster.assert_failure(&["download", link, "--output=revoked.mp4"], "revoked");
+    }
     let unknown_title = format!("--revision-of={}", "0".repeat(32));
     cluster.assert_failure(&["upload", "film.mp4", &unknown_title], "is not in the catalog");
 }

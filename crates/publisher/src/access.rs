@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use blindcast_format::{PublicKey, TicketId, TitleId};
-use blindcast_keys::{Link, LinkIssuer};
+use anyhow::bail;
+use blindcast_format::{Epoch, PublicKey, TicketId, TitleId};
+use blindcast_keys::{Grant, Link, LinkIssuer};
 use blindcast_protocol::owner::Request;
 use blindcast_title::Metadata;
 use serde_json::json;
@@ -85,7 +86,9 @@ pub(crate) fn revoke_access(
     };
     let (subject, request) = match (target.link, target.ticket, target.delegate) {
         (Some(link), _, _) => {
-            revoke_ticket(link.parse::<Link>()?.ticket.get_unverified_claims().id)
+            let link: Link = link.parse()?;
+            check_link_title(config, &link, title)?;
+            revoke_ticket(link.ticket.get_unverified_claims().id)
         }
         (_, Some(ticket), _) => revoke_ticket(ticket),
         (_, _, delegate) => {
@@ -100,4 +103,19 @@ pub(crate) fn revoke_access(
             "Revoked {subject}. Routers stop delivery; keys already given out still decrypt."
         ),
     })
+}
+
+/// A revocation applies to one title, so it would have no effect on a link to another.
+fn check_link_title(config: &ClientConfig, link: &Link, title: TitleId) -> anyhow::Result<()> {
+    // A link does not name its title, but its metadata key derives from the title and an epoch.
+    let header = fetch_title(config, title)?.header;
+    for epoch in (0..=header.get_description().epoch.0).map(Epoch) {
+        let title_key = config.get_owner()?.derive_title_key(title, epoch);
+        let mut expected = Grant::derive(&title_key, &header, &[])?;
+        expected.merge(link.grant.clone());
+        if expected == link.grant {
+            return Ok(());
+        }
+    }
+    bail!("--link is not a link to title {title}: nothing was revoked")
 }
