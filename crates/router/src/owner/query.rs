@@ -82,7 +82,12 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
     if online_count < REPLICA_COUNT as u64 {
         return Err(RequestError::TooFewTabs { online_count });
     }
-    let target_pack_length = context.storage.get_capacity().recommended_pack_length;
+    let capacity = context.storage.get_capacity();
+    if capacity.quota_bytes == 0 {
+        // The pack length depends on the quotas, which gateways report after their next scan.
+        return Err(RequestError::NoSpace);
+    }
+    let target_pack_length = capacity.recommended_pack_length;
     let free_quota_bytes = member.quota_bytes.saturating_sub(sum_saved_bytes(context, key));
     plan_query(move |catalog| {
         let revisions = roots.into_iter().map(|root| load_revision(catalog, root));

@@ -1,5 +1,7 @@
 //! Who may read, delete and revoke.
 
+use std::time::Duration;
+
 use blindcast_format::{SigningKey, TitleId};
 use blindcast_keys::{DelegatedTitle, Link, LinkIssuer, RootSecret};
 use blindcast_owner::{ClientEvent, OwnerClient};
@@ -98,12 +100,25 @@ fn status_of_a_title_needs_no_leader() {
     for router in &cluster.world.list_routers()[..2] {
         cluster.world.control(*router, Control::Stop { is_silent: false });
     }
-    cluster.world.run_for(std::time::Duration::from_secs(10));
+    cluster.world.run_for(Duration::from_secs(10));
     let owner = cluster.owner.derive_signing_key();
     let result = cluster.send_request(&owner, Request::GetStatus { title: Some(TITLE) });
     let Ok(Response::Status(status)) = result else { panic!("{result:?}") };
     assert_eq!((status.tab_count, status.packs.len()), (6, pack_count));
     assert!(status.packs.iter().all(|pack| pack.holders.len() == 3));
+}
+
+#[test]
+fn pack_length_fits_the_quotas_of_tabs_that_have_just_registered() {
+    for delay_ms in [0, 300, 600] {
+        let mut cluster = Cluster::start(0);
+        cluster.world.run_for(Duration::from_millis(delay_ms));
+        cluster.world.start_tabs(3, AccessLink::new(50.0, 30.0), 8 << 20);
+        let owner = cluster.owner.derive_signing_key();
+        let result = cluster.send_request(&owner, Request::PrepareUpload { title: TITLE });
+        let Ok(Response::UploadContext(context)) = result else { panic!("{result:?}") };
+        assert_eq!(context.target_pack_length, 1 << 20, "delay {delay_ms} ms");
+    }
 }
 
 #[test]
