@@ -199,6 +199,22 @@ impl Coordinator {
         self.evaluate(scope, serial);
     }
 
+    fn expire_offers(&mut self, scope: &mut Scope) {
+        let expired = self.uploaders.extract_if(|_, uploaders| {
+            uploaders.retain(|(_, expiry)| *expiry > scope.now);
+            uploaders.is_empty()
+        });
+        for serial in expired.map(|(serial, _)| serial).collect::<Vec<_>>() {
+            // Parity replaces a copy from the uploader, which would fail only at its timeout.
+            if let Some(&Task { stage: Stage::Dispatched(gateway), replica_count: 0, .. }) =
+                self.tasks.get(&serial)
+                && scope.directory.get_pack(serial).state == PackState::Saved
+            {
+                self.send_placement(scope, serial, gateway);
+            }
+        }
+    }
+
     /// Creates, reprioritizes or ends the task of a pack.
     pub(super) fn evaluate(&mut self, scope: &mut Scope, serial: PackSerial) {
         if !self.partitions.is_own(serial) {
@@ -297,10 +313,7 @@ impl Coordinator {
             self.resend_placements(scope);
         }
         self.scheduler.refill_credits(scope);
-        self.uploaders.retain(|_, uploaders| {
-            uploaders.retain(|(_, expiry)| *expiry > scope.now);
-            !uploaders.is_empty()
-        });
+        self.expire_offers(scope);
         while let Some(serial) = self.delayed.pop_expired(scope.now) {
             let stage = self.tasks.get(&serial).map(|task| task.stage);
             if matches!(stage, Some(Stage::Delayed(deadline)) if deadline <= scope.now) {

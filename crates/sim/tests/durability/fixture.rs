@@ -97,7 +97,7 @@ impl Cluster {
         )
     }
 
-    pub(crate) fn finish_upload(
+    pub(crate) fn wait_for_upload(
         &mut self,
         uploader: NodeHandle<Uploader>,
     ) -> Result<Arc<Revision>, UploadError> {
@@ -105,11 +105,19 @@ impl Cluster {
         let Some((_, UploadEvent::Finished(result))) = event else {
             panic!("the upload did not finish")
         };
-        self.world.control(uploader.host, Control::Stop { is_silent: false });
         let revision = result?.revision;
         self.serials.extend(revision.list_all_packs().map(|pack| pack.serial));
-        self.world.run_for(seconds(1));
         Ok(revision)
+    }
+
+    /// Also stops the uploader, and gives the routers time to learn of a saved title.
+    pub(crate) fn finish_upload(
+        &mut self,
+        uploader: NodeHandle<Uploader>,
+    ) -> Result<Arc<Revision>, UploadError> {
+        let result = self.wait_for_upload(uploader);
+        self.world.control(uploader.host, Control::Stop { is_silent: false });
+        result.inspect(|_| self.world.run_for(seconds(1)))
     }
 
     pub(crate) fn save_title(&mut self, title: u8, pack_count: u32) -> Arc<Revision> {

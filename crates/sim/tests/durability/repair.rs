@@ -70,6 +70,17 @@ fn reconstructs_data_and_parity_packs_without_a_replica() {
 }
 
 #[test]
+fn reconstructs_without_waiting_for_an_uploader_that_has_left() {
+    let mut cluster = Cluster::start(3, 80, LARGE_QUOTA_BYTES);
+    let uploader = cluster.start_upload(1, 1);
+    let serial = cluster.wait_for_upload(uploader).unwrap().packs[0].serial;
+    cluster.world.control(uploader.host, Control::Stop { is_silent: true });
+    let holders = cluster.list_holders();
+    cluster.close_tabs(&holders[&serial]);
+    cluster.wait_for_three_replicas(seconds(5));
+}
+
+#[test]
 fn copies_the_last_replicas_of_a_slow_tab_in_turn() {
     // The tab needs about 4 s per pack. All of its packs at once would take 90 s each.
     let mut cluster = Cluster::start_with_title(3, 3);
