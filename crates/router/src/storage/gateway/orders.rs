@@ -274,7 +274,7 @@ impl Gateway {
         let order = tab.orders.swap_remove(index);
         self.relay_order_count -= usize::from(order.is_relayed);
         if order.is_reconstruction {
-            self.end_reconstruction(scope, serial);
+            self.end_reconstruction(scope, serial, outcome);
         }
         if let Some(coordinator) = order.coordinator {
             self.placements.remove(&serial);

@@ -230,8 +230,17 @@ impl Gateway {
     }
 
     /// Releases the tabs of a reconstruction whose order has ended.
-    pub(super) fn end_reconstruction(&mut self, scope: &mut Scope, serial: PackSerial) {
+    pub(super) fn end_reconstruction(
+        &mut self,
+        scope: &mut Scope,
+        serial: PackSerial,
+        outcome: PlacementOutcome,
+    ) {
         let Some(active) = self.reconstructions.remove(&serial) else { return };
+        if outcome == PlacementOutcome::Stored {
+            let helper_count = active.shares.len();
+            tracing::debug!(serial = serial.0, helper_count, "reconstructed a pack");
+        }
         active.shares.iter().for_each(|share| self.release_helper(scope, share.helper, serial));
         if let Some(tab) = self.tabs.get_mut(&active.destination) {
             tab.reconstruction = None;
