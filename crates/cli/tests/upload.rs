@@ -70,17 +70,20 @@ fn concurrent_uploads_leave_one_replica_set_and_owners_share_no_chunk() {
     let copy_path = cluster.get_path("another name.bin");
     fs::copy(&path, &copy_path).unwrap();
 
-    // The victim is stopped while it is the only source, so the others must take its packs over.
-    let mut victim = ChildGuard(start_raw_upload(&cluster, &path));
+    // The first device is stopped while it is the only source, so the others must take its packs over.
+    let mut first_device = ChildGuard(start_raw_upload(&cluster, &path));
     while list_pack_files(&cluster).is_empty() {
-        assert!(victim.0.try_wait().unwrap().is_none(), "the upload ended without storing a pack");
+        assert!(
+            first_device.0.try_wait().unwrap().is_none(),
+            "the upload ended without storing a pack"
+        );
         std::thread::sleep(std::time::Duration::from_millis(1));
     }
-    rustix::process::kill_process(rustix::process::Pid::from_child(&victim.0), Signal::STOP)
+    rustix::process::kill_process(rustix::process::Pid::from_child(&first_device.0), Signal::STOP)
         .unwrap();
     assert_eq!(cluster.run_command(&["list"])["titles"].as_array().unwrap().len(), 0);
     let devices = [&path, &path, &copy_path].map(|path| start_raw_upload(&cluster, path));
-    victim.0.kill().unwrap();
+    first_device.0.kill().unwrap();
     let uploads: [Upload; 3] = devices.map(|device| {
         let output = device.wait_with_output().unwrap();
         assert!(output.status.success());

@@ -15,6 +15,7 @@ const MIN_STRIPE_DATA_COUNT: u64 = 64;
 /// Bytes. Shorter packs hold about one segment, so playback needs a new channel for each.
 const MIN_LIMITED_PACK_LENGTH: u32 = 2 << 20;
 
+/// Limits of a stripe, which bound the reads and the memory of a reconstruction.
 const MAX_DATA_PACK_COUNT: usize = 1024;
 const MAX_PARITY_PACK_COUNT: usize = 16;
 

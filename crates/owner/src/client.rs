@@ -1,7 +1,7 @@
 //! Owner requests with retries.
 //!
 //! A request is repeated after a transient error, a change of gateway or a long silence, until it
-//! has a final result or is cancelled. The caller sets the deadline.
+//! has a final result or is canceled. The caller sets the deadline.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -30,7 +30,7 @@ const RESEND_INTERVAL: Duration = Duration::from_secs(15);
 /// Time allowed for sending each part of a long request before it is repeated.
 const PART_SEND_DURATION: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct OwnerClientConfig {
     pub router_urls: Vec<String>,
     /// Secret and unique per client, because the session identity is derived from it.

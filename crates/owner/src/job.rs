@@ -24,7 +24,7 @@ impl SharedEncoders {
         Self((0..code.parity_count).map(create_encoder).collect())
     }
 
-    fn lock(&self, index: usize) -> MutexGuard<'_, Option<ParityEncoder>> {
+    fn lock_encoder(&self, index: usize) -> MutexGuard<'_, Option<ParityEncoder>> {
         self.0[index].lock().expect("no job panics while it encodes parity")
     }
 
@@ -32,7 +32,7 @@ impl SharedEncoders {
         // Concurrent rows start at different encoders, so they rarely wait for each other.
         for index in (0..self.0.len()).map(|offset| (row + offset) % self.0.len()) {
             // A finished encoder is a local one that does not cover this row.
-            if let Some(encoder) = self.lock(index).as_mut() {
+            if let Some(encoder) = self.lock_encoder(index).as_mut() {
                 encoder.add_row_part(row, offset as usize, bytes);
             }
         }
@@ -115,7 +115,7 @@ impl Task {
                         (SpooledPack::hash_bytes(bytes, add_part)?, chunk_ids)
                     }
                     PackContent::Parity { index } => {
-                        let encoder = encoders.lock(index).take();
+                        let encoder = encoders.lock_encoder(index).take();
                         let encoded = encoder.expect("each parity pack is built once").finish();
                         let mut bytes = spool.allocate(encoded.bytes.len() as u32)?;
                         bytes.write(0, &encoded.bytes)?;

@@ -11,7 +11,7 @@ mod upload;
 
 pub use client::{ClientEvent, OwnerClient, OwnerClientConfig};
 pub use job::{Job, JobResult};
-pub use source::{SegmentReader, Source, SourceSegment, SourceTrack};
+pub use source::{SegmentReader, Source, SourceError, SourceSegment, SourceTrack};
 pub use spool::{MemorySpool, Spool, SpooledBytes, SpooledPack};
 pub use upload::{
     SavedUpload, UploadConfig, UploadError, UploadEvent, UploadProgress, UploadStage, Uploader,

@@ -8,6 +8,9 @@ use blindcast_format::{
 };
 use blindcast_keys::{CIPHERTEXT_OVERHEAD, RangeKey, RootSecret};
 
+/// Bytes of plaintext in the longest chunk.
+const MAX_SEGMENT_LENGTH: u32 = MAX_CHUNK_LENGTH - CIPHERTEXT_OVERHEAD as u32;
+
 /// Random access to plaintext segments. Jobs call it concurrently.
 pub trait SegmentReader: Send + Sync {
     /// Fills `buffer`, which has the segment's length. Every call yields the same bytes.
@@ -62,29 +65,44 @@ pub struct Source {
     pub reader: Arc<dyn SegmentReader>,
 }
 
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SourceError {
+    #[error("{0} tracks: expected at most {MAX_TRACK_COUNT}")]
+    TrackCount(usize),
+    #[error("{0} segments: expected 1 to {MAX_LEAF_COUNT}")]
+    SegmentCount(usize),
+    #[error("two tracks are named {0:?}")]
+    DuplicateTrack(String),
+    #[error("the ranges of track {0:?} do not partition its segments")]
+    RangeMismatch(String),
+    #[error(
+        "track {name:?} has a segment of {length} bytes: expected at most {MAX_SEGMENT_LENGTH}"
+    )]
+    SegmentLength { name: String, length: u32 },
+}
+
 impl Source {
     /// Returns why the source cannot be uploaded, before any work is spent on it.
-    pub(crate) fn validate(&self) -> Result<(), String> {
-        let track_count = self.tracks.len();
-        let chunk_count: usize = self.tracks.iter().map(|track| track.segments.len()).sum();
-        if track_count > MAX_TRACK_COUNT || !(1..=MAX_LEAF_COUNT as usize).contains(&chunk_count) {
-            return Err(format!(
-                "{track_count} tracks with {chunk_count} segments: expected at most \
-                 {MAX_TRACK_COUNT} tracks and 1 to {MAX_LEAF_COUNT} segments"
-            ));
+    pub(crate) fn validate(&self) -> Result<(), SourceError> {
+        if self.tracks.len() > MAX_TRACK_COUNT {
+            return Err(SourceError::TrackCount(self.tracks.len()));
         }
-        let max_length = MAX_CHUNK_LENGTH - CIPHERTEXT_OVERHEAD as u32;
+        let segment_count: usize = self.tracks.iter().map(|track| track.segments.len()).sum();
+        if !(1..=MAX_LEAF_COUNT as usize).contains(&segment_count) {
+            return Err(SourceError::SegmentCount(segment_count));
+        }
         for (index, SourceTrack { name, range_lengths, segments, .. }) in
             self.tracks.iter().enumerate()
         {
             if self.tracks[..index].iter().any(|other| other.name == *name) {
-                return Err(format!("two tracks are named {name:?}"));
+                return Err(SourceError::DuplicateTrack(name.clone()));
             }
             if range_lengths.iter().copied().map(u64::from).sum::<u64>() != segments.len() as u64 {
-                return Err(format!("the ranges of track {name:?} do not partition its segments"));
+                return Err(SourceError::RangeMismatch(name.clone()));
             }
-            if segments.iter().any(|segment| segment.length > max_length) {
-                return Err(format!("track {name:?} has a segment of over {max_length} bytes"));
+            let mut lengths = segments.iter().map(|segment| segment.length);
+            if let Some(length) = lengths.find(|length| *length > MAX_SEGMENT_LENGTH) {
+                return Err(SourceError::SegmentLength { name: name.clone(), length });
             }
         }
         Ok(())

@@ -15,6 +15,7 @@ use blindcast_media::PackagedFilm;
 use blindcast_owner::{Source, SourceSegment, SourceTrack};
 use blindcast_title::Metadata;
 
+/// Bytes. Another length would prevent deduplication against saved revisions.
 const RAW_SEGMENT_LENGTH: u64 = 1 << 20;
 
 /// Segments per key range of a raw file. A change of length re-encrypts only the last range.

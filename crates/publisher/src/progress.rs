@@ -17,7 +17,7 @@ impl ProgressDisplay {
         Self(ProgressBar::no_length().with_finish(ProgressFinish::AndClear))
     }
 
-    fn update(&self, label: &'static str, template: &str, position: u64, length: u64) {
+    fn update_bar(&self, label: &'static str, template: &str, position: u64, length: u64) {
         if self.0.message() != label {
             let style = ProgressStyle::with_template(template).expect("the templates are valid");
             self.0.set_style(style.progress_chars("=> "));
@@ -29,13 +29,13 @@ impl ProgressDisplay {
     }
 
     pub(crate) fn wrap_file<'a>(&self, file: &'a File, length: u64) -> impl Read + use<'a> {
-        self.update("Reading", BYTES_TEMPLATE, 0, length);
+        self.update_bar("Reading", BYTES_TEMPLATE, 0, length);
         self.0.wrap_read(file)
     }
 
     pub(crate) fn show_packaging(&self, ratio: f64) {
         let position = (ratio * RATIO_STEP_COUNT as f64) as u64;
-        self.update("Packaging", PERCENT_TEMPLATE, position, RATIO_STEP_COUNT);
+        self.update_bar("Packaging", PERCENT_TEMPLATE, position, RATIO_STEP_COUNT);
     }
 
     pub(crate) fn show_upload(&self, progress: UploadProgress) {
@@ -45,7 +45,7 @@ impl ProgressDisplay {
             UploadStage::Sending => ("Sending", BYTES_TEMPLATE),
             UploadStage::Confirming => ("Confirming", PERCENT_TEMPLATE),
         };
-        self.update(label, template, progress.completed_bytes, progress.total_bytes);
+        self.update_bar(label, template, progress.completed_bytes, progress.total_bytes);
     }
 
     pub(crate) fn print_note(&self, note: &str) {

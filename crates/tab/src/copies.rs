@@ -256,7 +256,7 @@ impl Tab {
                 self.inventory.insert(pack);
                 self.statistics.reconstructed_pack_count += u64::from(is_reconstructed);
                 self.statistics.copied_pack_count += u64::from(!is_reconstructed);
-                self.send(TabMessage::Stored { serial, capacity: self.get_capacity() });
+                self.send_to_gateway(TabMessage::Stored { serial, capacity: self.get_capacity() });
             }
             Err(WriteError::Full) => {
                 self.limits.quota_bytes =
@@ -273,7 +273,7 @@ impl Tab {
     fn admit_order(&mut self, pack: PackRef) -> bool {
         let (serial, capacity) = (pack.serial, self.get_capacity());
         if self.inventory.is_intact(&pack) {
-            self.send(TabMessage::Stored { serial, capacity });
+            self.send_to_gateway(TabMessage::Stored { serial, capacity });
             return false;
         }
         if self.copies.contains_key(&serial) {
@@ -305,7 +305,7 @@ impl Tab {
         match rows.finish() {
             Some(Decoded::Pack(payload)) => self.start_write(pack, payload, true),
             Some(Decoded::PartialSum(sum)) => {
-                self.send(TabMessage::PartialSum { serial, id: sum.get_pack().id });
+                self.send_to_gateway(TabMessage::PartialSum { serial, id: sum.get_pack().id });
                 self.copies
                     .insert(serial, PendingCopy { pack, stage: Stage::Serving(Box::new(sum)) });
                 self.report_status();
@@ -327,7 +327,11 @@ impl Tab {
 
     fn send_failure(&mut self, serial: PackSerial, reason: CopyFailure) {
         self.statistics.failed_copy_count += 1;
-        self.send(TabMessage::CopyFailed { serial, reason, capacity: self.get_capacity() });
+        self.send_to_gateway(TabMessage::CopyFailed {
+            serial,
+            reason,
+            capacity: self.get_capacity(),
+        });
     }
 }
 

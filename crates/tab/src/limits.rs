@@ -8,8 +8,9 @@ use blindcast_protocol::{
 };
 use bytes::Bytes;
 
-use crate::{Tab, TabState};
+use crate::{BYTES_PER_KBIT, Tab, TabState};
 
+/// The period of `TabLimits::daily_volume_bytes`.
 const VOLUME_PERIOD: Duration = Duration::from_secs(24 * 3600);
 
 /// Share of the measured uplink at which playback and repair are sent. The rest keeps the queue of
@@ -97,7 +98,8 @@ impl Tab {
     pub(crate) fn apply_rates(&mut self) {
         let measured =
             self.statistics.uplink_kbit_s.filter(|kbit_s| *kbit_s <= MAX_PACED_UPLINK_KBIT_S);
-        let paced = measured.map(|kbit_s| u64::from(kbit_s) * 125 * PACED_UPLINK_PERCENT / 100);
+        let paced =
+            measured.map(|kbit_s| u64::from(kbit_s) * BYTES_PER_KBIT * PACED_UPLINK_PERCENT / 100);
         self.set_egress_rate(paced.unwrap_or(UNLIMITED_BYTES_PER_S), SEEK_LEAD);
         self.endpoint.set_bulk_fetch_rate(self.limits.download_bytes_per_s);
     }

@@ -95,6 +95,6 @@ impl Tab {
         let cluster = self.cluster.filter(|_| is_intact && self.inventory.is_intact(&pack));
         let receipt =
             cluster.map(|cluster| Box::new(self.identity.sign(Receipt { cluster, pack, nonce })));
-        self.send(TabMessage::Receipt { request, receipt });
+        self.send_to_gateway(TabMessage::Receipt { request, receipt });
     }
 }

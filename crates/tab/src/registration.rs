@@ -5,7 +5,7 @@ use blindcast_protocol::{
     storage::{Capacity, Connectivity, MAX_INVENTORY_LENGTH, Registration, TabMessage, TabStatus},
 };
 
-use crate::{Tab, TabEvent};
+use crate::{BYTES_PER_KBIT, Tab, TabEvent};
 
 /// Manifest roots per inventory message.
 const MANIFESTS_PER_MESSAGE: usize = 8192;
@@ -15,7 +15,7 @@ impl Tab {
         if gateway == self.gateway {
             return self.report_status();
         }
-        self.send(TabMessage::Unregister);
+        self.send_to_gateway(TabMessage::Unregister);
         self.gateway = None;
         self.manifest_buffer.clear();
         self.cancel_partial_sums();
@@ -32,16 +32,16 @@ impl Tab {
             Some(_) => {}
         }
         (self.cluster, self.gateway) = (Some(actual), Some(gateway));
-        self.register(now);
+        self.send_registration(now);
     }
 
-    pub(crate) fn register(&mut self, now: Timestamp) {
+    pub(crate) fn send_registration(&mut self, now: Timestamp) {
         // An unfinished measurement has suspended playback and repair.
         self.apply_rates();
         // The clock orders the registrations of successive processes on one store.
         self.registration_counter = self.registration_counter.saturating_add(1).max(now.0);
         let (status, mut serials) = (self.get_status(), self.inventory.list_intact());
-        self.send(TabMessage::Register(Box::new(Registration {
+        self.send_to_gateway(TabMessage::Register(Box::new(Registration {
             counter: self.registration_counter,
             status,
             uplink_kbit_s: self.statistics.uplink_kbit_s,
@@ -53,7 +53,7 @@ impl Tab {
             },
         })));
         for serial in self.inventory.list_damaged() {
-            self.send(TabMessage::Damaged { serial });
+            self.send_to_gateway(TabMessage::Damaged { serial });
         }
         let (Some(archive), Some(gateway)) = (&self.archive, self.gateway) else { return };
         let packs = serials
@@ -73,7 +73,7 @@ impl Tab {
 
     pub(crate) fn report_status(&mut self) {
         let status = self.get_status();
-        self.send(TabMessage::Status(status));
+        self.send_to_gateway(TabMessage::Status(status));
     }
 
     pub(crate) fn get_capacity(&self) -> Capacity {
@@ -96,7 +96,8 @@ impl Tab {
     }
 
     fn get_status(&self) -> TabStatus {
-        let to_kbit_s = |bytes_per_s: u64| (bytes_per_s / 125).clamp(1, u32::MAX.into()) as u32;
+        let to_kbit_s =
+            |bytes_per_s: u64| (bytes_per_s / BYTES_PER_KBIT).clamp(1, u32::MAX.into()) as u32;
         TabStatus {
             standby: self.endpoint.get_address().and_then(|address| address.standby),
             capacity: self.get_capacity(),

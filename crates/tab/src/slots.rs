@@ -8,6 +8,9 @@ use std::time::Duration;
 
 use blindcast_protocol::signal::Source;
 
+use crate::BYTES_PER_KBIT;
+
+/// Bounds of the count. Each slot occupies a pack's length of memory.
 const MIN_SLOT_COUNT: f32 = 3.0;
 const MAX_SLOT_COUNT: f32 = 20.0;
 const INITIAL_SLOT_COUNT: f32 = 4.0;
@@ -62,11 +65,11 @@ impl Slots {
 /// Returns whether a copy from `sources` uses too little of a downlink to occupy a slot. Such
 /// copies last longest, and would otherwise end up in all slots.
 pub(crate) fn are_sources_slow(sources: &[Source]) -> bool {
-    sum_uplinks_kbit_s(sources) * 125 < MAX_TARGET_BYTES_PER_S as u64
+    sum_uplinks_kbit_s(sources) * BYTES_PER_KBIT < MAX_TARGET_BYTES_PER_S as u64
 }
 
 pub(crate) fn estimate_copy_duration(length: u32, sources: &[Source]) -> Duration {
-    let source_bytes_per_s = sum_uplinks_kbit_s(sources).max(1) as f32 * 125.0;
+    let source_bytes_per_s = sum_uplinks_kbit_s(sources).max(1) as f32 * BYTES_PER_KBIT as f32;
     let bytes_per_s = (TARGET_SOURCE_SHARE * source_bytes_per_s).min(MAX_TARGET_BYTES_PER_S);
     SETUP_DURATION + Duration::from_secs_f32(length as f32 / bytes_per_s)
 }

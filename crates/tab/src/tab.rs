@@ -146,7 +146,7 @@ impl Tab {
         if let Some(archive) = self.archive.as_mut().filter(|_| is_ok) {
             archive.manifests.push(root);
         }
-        self.send(TabMessage::ManifestStored { root, is_ok });
+        self.send_to_gateway(TabMessage::ManifestStored { root, is_ok });
         self.process_events(now);
     }
 
@@ -154,7 +154,7 @@ impl Tab {
     /// other blocks, until the gateway has it deleted or replaced.
     pub fn mark_damaged(&mut self, now: Timestamp, serial: PackSerial) {
         if self.inventory.mark_damaged(serial) {
-            self.send(TabMessage::Damaged { serial });
+            self.send_to_gateway(TabMessage::Damaged { serial });
         }
         self.process_events(now);
     }
@@ -181,7 +181,7 @@ impl Tab {
     }
 
     /// Sends to the gateway. Without one the message is dropped: a registration replaces it.
-    pub(crate) fn send(&mut self, message: TabMessage) {
+    pub(crate) fn send_to_gateway(&mut self, message: TabMessage) {
         if let Some(gateway) = self.gateway {
             self.endpoint.send_to_router(gateway, Priority::Control, message);
         }
@@ -189,7 +189,7 @@ impl Tab {
 
     fn drop_pack(&mut self, serial: PackSerial) -> Option<PackRef> {
         let pack = self.inventory.remove(serial)?;
-        self.send(TabMessage::Dropped { serial, capacity: self.get_capacity() });
+        self.send_to_gateway(TabMessage::Dropped { serial, capacity: self.get_capacity() });
         Some(pack)
     }
 
@@ -236,12 +236,11 @@ impl Tab {
                         report.direct_bytes + report.relayed_bytes,
                     );
                 }
-
                 EndpointEvent::FetchFailed { fetch, error } => {
                     self.handle_fetch_failure(now, fetch, error)
                 }
                 EndpointEvent::SourceFailed { peer, pack, .. } => {
-                    self.send(TabMessage::Report { peer, serial: pack.serial });
+                    self.send_to_gateway(TabMessage::Report { peer, serial: pack.serial });
                 }
             }
         }
@@ -251,7 +250,7 @@ impl Tab {
         match message {
             GatewayMessage::StaleRegistration { counter } => {
                 self.registration_counter = self.registration_counter.max(counter);
-                self.register(now);
+                self.send_registration(now);
             }
             GatewayMessage::MeasureUplink { length } => self.send_padding(length),
             GatewayMessage::UplinkMeasured { kbit_s } => {
@@ -277,7 +276,10 @@ impl Tab {
                 self.request_receipt(now, request, pack, nonce);
             }
             GatewayMessage::IssueDeletionNonce { request } => {
-                self.send(TabMessage::DeletionNonce { request, nonce: DeletionNonce(now.0) });
+                self.send_to_gateway(TabMessage::DeletionNonce {
+                    request,
+                    nonce: DeletionNonce(now.0),
+                });
             }
             GatewayMessage::Delete { serial, nonce } => {
                 let issued_at = Timestamp(nonce.0);

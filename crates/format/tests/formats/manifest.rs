@@ -1,3 +1,5 @@
+//! Merkle proofs, signed headers and revision layouts.
+
 use blindcast_format::{
     ChunkLocation, HeaderError, Leaf, Manifest, ManifestError, Payload, Proof, ProofError,
     Revision, RevisionError, SegmentIndex, Stripe, TrackIndex, VerifiedHeader, encode_pack,

@@ -1,3 +1,5 @@
+//! The pack encoding, and the assignment of chunks to packs.
+
 use blindcast_format::{
     ChunkShape, PackError, PackId, PackRef, PackSerial, Payload, TrackIndex, decode_pack_header,
     encode_pack, plan_packs, verify_pack,

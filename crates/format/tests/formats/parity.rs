@@ -1,3 +1,5 @@
+//! Stripe geometry, and reconstruction by one tab or from partial sums.
+
 use blindcast_format::{
     EncodedPack, PackRef, ParityCode, ParityEncoder, Payload, Reconstruction, ReconstructionError,
     RowSum, Stripe, StripeGeometry, Term, encode_pack, get_parity_pack_length, limit_pack_length,

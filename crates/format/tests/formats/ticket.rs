@@ -1,3 +1,5 @@
+//! Ticket ranges, expiry and delegation.
+
 use blindcast_format::{
     Delegation, MerkleRoot, SegmentIndex, SegmentRange, Ticket, TicketClaims, TicketError,
     TicketId, TitleId, TrackIndex, VerifiedTicket,
@@ -8,7 +10,7 @@ use crate::{TITLE_ID, create_config, create_key, mutate_bytes};
 
 const OWNER: u8 = 1;
 const DELEGATE: u8 = 2;
-const STRANGER: u8 = 3;
+const THIRD_PARTY: u8 = 3;
 
 /// `delegation` is its signer and title. Tickets expire at 200 s, and delegations at 100 s.
 fn issue_ticket(issuer: u8, delegation: Option<(u8, TitleId)>) -> Ticket {
@@ -45,8 +47,8 @@ fn allows_exactly_its_ranges_until_the_earliest_expiry() {
 fn rejects_issuers_without_the_owners_delegation_for_the_title() {
     for ticket in [
         issue_ticket(DELEGATE, None),
-        issue_ticket(STRANGER, Some((OWNER, TITLE_ID))),
-        issue_ticket(DELEGATE, Some((STRANGER, TITLE_ID))),
+        issue_ticket(THIRD_PARTY, Some((OWNER, TITLE_ID))),
+        issue_ticket(DELEGATE, Some((THIRD_PARTY, TITLE_ID))),
         issue_ticket(DELEGATE, Some((OWNER, TitleId([9; 16])))),
     ] {
         assert!(matches!(verify_at(&ticket, 0), Err(TicketError::UnauthorizedIssuer(_))));

@@ -8,7 +8,7 @@ use blindcast_format::{
 use blindcast_keys::RootSecret;
 use blindcast_protocol::owner::RequestError;
 
-use crate::{Job, MemorySpool, OwnerClientConfig, Spool};
+use crate::{Job, MemorySpool, OwnerClientConfig, SourceError, Spool};
 
 #[derive(Clone)]
 pub struct UploadConfig {
@@ -92,7 +92,7 @@ pub enum UploadError {
     #[error("quota exceeded: the upload needs {required_bytes} bytes and {free_bytes} are free")]
     QuotaExceeded { required_bytes: u64, free_bytes: u64 },
     #[error("invalid source: {0}")]
-    InvalidSource(String),
+    InvalidSource(SourceError),
     #[error("the source changed during the upload")]
     SourceChanged,
     #[error("cannot read the source or use the spool: {0}")]

@@ -30,7 +30,11 @@ impl Uploader {
     }
 
     /// Starts another attempt. The lease is kept, so that its packs need not be sent again.
-    pub(super) fn restart(&mut self, now: Timestamp, cause: &str) -> Result<(), UploadError> {
+    pub(super) fn restart_attempt(
+        &mut self,
+        now: Timestamp,
+        cause: &str,
+    ) -> Result<(), UploadError> {
         tracing::debug!(attempt = self.attempt, cause, "restarting the upload");
         if self.attempt >= MAX_ATTEMPT_COUNT {
             let (attempt_count, cause) = (self.attempt, cause.to_owned());
@@ -59,16 +63,22 @@ impl Uploader {
 
     pub(super) fn handle_released(&mut self, now: Timestamp) {
         match mem::replace(&mut self.stage, Stage::Finished) {
-            Stage::Releasing(Some(result)) => self.finish(now, result),
+            Stage::Releasing(Some(result)) => self.finish_upload(now, result),
             _ => {
-                if let Err(error) = self.restart(now, &RequestError::RevisionConflict.to_string()) {
-                    self.finish(now, Err(error));
+                if let Err(error) =
+                    self.restart_attempt(now, &RequestError::RevisionConflict.to_string())
+                {
+                    self.finish_upload(now, Err(error));
                 }
             }
         }
     }
 
-    pub(super) fn finish(&mut self, now: Timestamp, result: Result<SavedUpload, UploadError>) {
+    pub(super) fn finish_upload(
+        &mut self,
+        now: Timestamp,
+        result: Result<SavedUpload, UploadError>,
+    ) {
         self.end_attempt(now);
         self.stage = Stage::Finished;
         self.next_renewal = None;
@@ -85,7 +95,7 @@ impl Uploader {
                 _,
                 UploadError::Stalled { .. } | UploadError::Request(RequestError::TooFewTabs { .. }),
             ) => {
-                self.finish(now, Err(error));
+                self.finish_upload(now, Err(error));
             }
             _ => self.release_lease(now, Some(Err(error))),
         }

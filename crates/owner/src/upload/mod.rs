@@ -44,6 +44,7 @@ const CAPACITY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Limits the stall timeout until a router first answers, and for the release of a lease.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Lets a lease survive several delayed renewals.
 const RENEWALS_PER_LEASE_DURATION: u32 = 4;
 
 /// Saves one source. See [`UploadEvent`] for the driver's duties.
@@ -102,7 +103,7 @@ impl Uploader {
         self.record_progress(now);
         let validation = source.validate().map_err(UploadError::InvalidSource);
         self.source = Some(source);
-        self.advance(now, validation);
+        self.advance_upload(now, validation);
     }
 
     pub fn complete_job(&mut self, now: Timestamp, result: JobResult) {
@@ -119,7 +120,7 @@ impl Uploader {
             }
             Err(error) => Err(error.into()),
         };
-        self.advance(now, step);
+        self.advance_upload(now, step);
     }
 
     /// Names endpoints on other threads that serve packs instead of this node, because one thread
@@ -136,7 +137,7 @@ impl Uploader {
         blocks: BlockRange,
     ) -> Option<Arc<SpooledPack>> {
         let content = self.find_offered_pack(now, pack, blocks);
-        self.advance(now, Ok(()));
+        self.advance_upload(now, Ok(()));
         content
     }
 
@@ -176,7 +177,7 @@ impl Uploader {
     }
 
     /// Handles the result of the latest step, then takes every step that has become possible.
-    fn advance(&mut self, now: Timestamp, mut step: Result<(), UploadError>) {
+    fn advance_upload(&mut self, now: Timestamp, mut step: Result<(), UploadError>) {
         loop {
             if let Err(error) = step.and_then(|()| self.advance_stage(now)) {
                 self.handle_error(now, error);
@@ -247,13 +248,13 @@ impl Node for Uploader {
 
     fn handle_input(&mut self, now: Timestamp, input: Input) {
         self.client.handle_input(now, input);
-        self.advance(now, Ok(()));
+        self.advance_upload(now, Ok(()));
     }
 
     fn handle_timeout(&mut self, now: Timestamp) {
         self.client.handle_timeout(now);
         let step = self.check_deadlines(now);
-        self.advance(now, step);
+        self.advance_upload(now, step);
     }
 
     fn poll_output(&mut self) -> Option<Output> {

@@ -105,15 +105,15 @@ impl Uploader {
                 Stage::Committing(upload),
             ) => {
                 let upload = upload.clone();
-                self.finish(now, Ok(upload));
+                self.finish_upload(now, Ok(upload));
             }
             // The saved revision may use other packs than those that this attempt confirmed.
             (Purpose::Commit, Ok(Response::Committed { is_new: false }), _) => {
-                self.restart(now, "the revision was saved concurrently")?;
+                self.restart_attempt(now, "the revision was saved concurrently")?;
             }
             (_, Err(RequestError::RevisionConflict), _) => self.release_lease(now, None),
             (_, Err(error @ (RequestError::PackRemoved | RequestError::NoReplica)), _) => {
-                self.restart(now, &error.to_string())?
+                self.restart_attempt(now, &error.to_string())?
             }
             (_, Err(error), _) => return Err(error.into()),
             (_, Ok(_), _) => return Err(UploadError::InvalidResponse),

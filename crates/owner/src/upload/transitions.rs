@@ -143,7 +143,7 @@ impl Uploader {
     ) -> Result<(), UploadError> {
         let Confirmation { upload, expected_revision_count, .. } = confirmation;
         if has_any_pack(&upload.revision, &self.lost_packs) {
-            return self.restart(now, "a pack lost all of its replicas");
+            return self.restart_attempt(now, "a pack lost all of its replicas");
         }
         if let Some(expected_revision_count) = expected_revision_count {
             let (lease, revision) = (self.lease, upload.revision.clone());

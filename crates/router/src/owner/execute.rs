@@ -25,7 +25,7 @@ pub(super) enum Action {
 }
 
 /// Decides from local state. The catalog repeats its own checks when it applies a command; those
-/// here keep the requests of strangers out of its log.
+/// here keep the unauthorized requests out of its log.
 pub(super) fn plan_action(
     context: &Context,
     caller: Caller,

@@ -72,7 +72,7 @@ impl Owner {
             return context.network.refuse_link(link, "a router accepts no owner response");
         };
         let caller = Caller { link, request: id, key: authorization.get_signer() };
-        let Some(session) = self.authenticate(context, link, *authorization) else {
+        let Some(session) = self.authenticate_session(context, link, *authorization) else {
             return context.network.refuse_link(link, "invalid owner authorization");
         };
         // Only members may make the router buffer a long request.
@@ -84,7 +84,7 @@ impl Owner {
         }
         if session.pending.len() > MAX_PENDING_REQUEST_COUNT {
             let cause = format!("over {MAX_PENDING_REQUEST_COUNT} pending requests in the session");
-            return self.respond(context, caller, Err(RequestError::Unavailable(cause)));
+            return self.send_result(context, caller, Err(RequestError::Unavailable(cause)));
         }
         let decode_request = move || encoding.and_then(|bytes| decode_value(&bytes));
         if is_long {
@@ -104,7 +104,7 @@ impl Owner {
             JobOutput::Request(request) => self.handle_request(context, caller, request),
             JobOutput::EncodedResponse(parts) => self.send_response(context, caller, parts),
             JobOutput::TitlePacks(packs) => {
-                self.respond(context, caller, Ok(query::describe_packs(context, packs)));
+                self.send_result(context, caller, Ok(query::describe_packs(context, packs)));
             }
         }
     }
@@ -116,14 +116,16 @@ impl Owner {
         request: Result<Request, String>,
     ) {
         match request {
-            Err(cause) => self.respond(context, caller, Err(RequestError::Refused(cause))),
+            Err(cause) => self.send_result(context, caller, Err(RequestError::Refused(cause))),
             Ok(request) if query::is_catalog_query(&request) => {
-                self.synchronize(context, caller, request)
+                self.wait_for_read_barrier(context, caller, request)
             }
             Ok(request) => match plan_action(context, caller, &request) {
                 // The refusal may be due to a replica that is behind the leader.
-                Err(error) if !error.is_transient() => self.synchronize(context, caller, request),
-                action => self.perform(context, caller, action),
+                Err(error) if !error.is_transient() => {
+                    self.wait_for_read_barrier(context, caller, request)
+                }
+                action => self.perform_action(context, caller, action),
             },
         }
     }
@@ -134,7 +136,7 @@ impl Owner {
     }
 
     /// A session acts for one key.
-    fn authenticate(
+    fn authenticate_session(
         &mut self,
         context: &Context,
         link: LinkId,
@@ -155,11 +157,11 @@ impl Owner {
         (session.authorization == authorization).then_some(session)
     }
 
-    fn synchronize(&mut self, context: &mut Context, caller: Caller, request: Request) {
+    fn wait_for_read_barrier(&mut self, context: &mut Context, caller: Caller, request: Request) {
         self.catalog_waits.insert(context.request_read_barrier(), (caller, Some(request)));
     }
 
-    fn perform(
+    fn perform_action(
         &mut self,
         context: &mut Context,
         caller: Caller,
@@ -174,7 +176,7 @@ impl Owner {
             }
             Ok(Action::Announce(root)) => {
                 self.announcements.push(root);
-                self.respond(context, caller, Ok(Response::Done));
+                self.send_result(context, caller, Ok(Response::Done));
             }
             Ok(Action::Query(query)) => start_job(context, caller, |catalog| {
                 let result: RequestResult = match query(catalog) {
@@ -184,12 +186,12 @@ impl Owner {
                 };
                 JobOutput::EncodedResponse(Part::split(&result))
             }),
-            Ok(Action::Respond(response)) => self.respond(context, caller, Ok(response)),
-            Err(error) => self.respond(context, caller, Err(error)),
+            Ok(Action::Respond(response)) => self.send_result(context, caller, Ok(response)),
+            Err(error) => self.send_result(context, caller, Err(error)),
         }
     }
 
-    fn respond(&mut self, context: &mut Context, caller: Caller, result: RequestResult) {
+    fn send_result(&mut self, context: &mut Context, caller: Caller, result: RequestResult) {
         let result = result.map_err(|error| match error {
             RequestError::NoSpace | RequestError::TooFewTabs { .. }
                 if !context.storage.is_view_complete(context.now) =>
@@ -229,7 +231,7 @@ impl Owner {
             }
             (_, result) => result.map(Action::Respond),
         };
-        self.perform(context, caller, action);
+        self.perform_action(context, caller, action);
     }
 
     pub(crate) fn handle_confirmation(
@@ -240,7 +242,7 @@ impl Owner {
     ) {
         if let Some(caller) = self.confirmations.remove(&id) {
             let result = result.map_err(convert_confirmation_error);
-            self.respond(context, caller, result.map(Response::Receipts));
+            self.send_result(context, caller, result.map(Response::Receipts));
         }
     }
 

@@ -27,6 +27,7 @@ const SMALL_PACK_LENGTH: u64 = 2 << 20;
 /// Packs that fit in the median quota, at least, which bounds the space lost to fragmentation.
 const MIN_PACKS_PER_QUOTA: u64 = 8;
 
+/// Time between headroom samples, which is long enough to span several departures.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Headroom samples from which the time to exhaustion is extrapolated.

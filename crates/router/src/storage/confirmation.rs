@@ -27,6 +27,7 @@ const PROBE_LIFETIME: Duration = Duration::from_secs(3);
 /// Duration of a shortage of tabs or sources after which a confirmation fails.
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Exceeds the timeout of a first copy of a recommended pack from an uploader.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(900);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -100,7 +101,7 @@ impl Confirmations {
         self.pending.insert(id, confirmation);
         self.by_serial.insert((pack.serial, id));
         self.retries.push(now + RETRY_INTERVAL, id);
-        self.advance(scope, coordinator, id);
+        self.advance_confirmation(scope, coordinator, id);
         id
     }
 
@@ -130,7 +131,7 @@ impl Confirmations {
         }
         let range = (serial, ConfirmationId(0))..=(serial, ConfirmationId(u64::MAX));
         let ids: Vec<_> = self.by_serial.range(range).map(|(_, id)| *id).collect();
-        ids.into_iter().for_each(|id| self.advance(scope, coordinator, id));
+        ids.into_iter().for_each(|id| self.advance_confirmation(scope, coordinator, id));
     }
 
     pub(super) fn handle_probe_outcome(
@@ -146,7 +147,7 @@ impl Confirmations {
         let Some(probe) = probes.find(|probe| probe.request == request) else { return };
         if let ProbeOutcome::Receipt(receipt) = outcome {
             probe.receipt = Some(*receipt);
-            self.advance(scope, coordinator, id);
+            self.advance_confirmation(scope, coordinator, id);
         } else {
             probe.expiry = scope.now + RETRY_INTERVAL / 2;
         }
@@ -156,15 +157,20 @@ impl Confirmations {
         while let Some(id) = self.retries.pop_expired(scope.now) {
             let Some(confirmation) = self.pending.get_mut(&id) else { continue };
             if let Err(error) = confirmation.check_feasibility(scope) {
-                self.finish(id, Err(error));
+                self.finish_confirmation(id, Err(error));
             } else {
                 self.retries.push(scope.now + RETRY_INTERVAL, id);
-                self.advance(scope, coordinator, id);
+                self.advance_confirmation(scope, coordinator, id);
             }
         }
     }
 
-    fn advance(&mut self, scope: &mut Scope, coordinator: &Coordinator, id: ConfirmationId) {
+    fn advance_confirmation(
+        &mut self,
+        scope: &mut Scope,
+        coordinator: &Coordinator,
+        id: ConfirmationId,
+    ) {
         let Some(confirmation) = self.pending.get_mut(&id) else { return };
         let Confirmation { pack, uploader, nonce, .. } = *confirmation;
         let holders: Vec<_> =
@@ -176,7 +182,7 @@ impl Confirmations {
         }
         let Some(nonce) = nonce else {
             if !holders.is_empty() {
-                self.finish(id, Ok(Vec::new()));
+                self.finish_confirmation(id, Ok(Vec::new()));
             }
             return;
         };
@@ -190,7 +196,7 @@ impl Confirmations {
         let receipts = probes.iter().filter_map(|probe| probe.receipt.as_ref());
         if receipts.clone().count() >= REPLICA_COUNT {
             let receipts = receipts.take(REPLICA_COUNT).cloned().collect();
-            return self.finish(id, Ok(receipts));
+            return self.finish_confirmation(id, Ok(receipts));
         }
         for holder in holders.iter().filter(|_| holders.len() >= REPLICA_COUNT) {
             if probes.iter().all(|probe| probe.tab != holder.id) {
@@ -211,7 +217,7 @@ impl Confirmations {
         }
     }
 
-    fn finish(&mut self, id: ConfirmationId, result: ConfirmationResult) {
+    fn finish_confirmation(&mut self, id: ConfirmationId, result: ConfirmationResult) {
         self.cancel(id);
         self.results.push_back((id, result));
     }

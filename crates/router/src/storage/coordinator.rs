@@ -30,12 +30,16 @@ use super::{
 };
 use crate::deadlines::DeadlineQueue;
 
+/// The delay of a task doubles from the first value. A rejection transfers no byte, so its limit is
+/// lower than that of a failure.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_FAILURE_DELAY: Duration = Duration::from_secs(8);
 const MAX_REJECTION_DELAY: Duration = Duration::from_secs(1);
 
 /// Time for which an uploader remains a source after its latest offer.
 const OFFER_LIFETIME: Duration = Duration::from_secs(3);
+
+/// Devices per pack that a copy order names, which bounds its length.
 const MAX_UPLOADER_COUNT: usize = 4;
 
 /// Placements that found no tab, after which any tab is acceptable.
@@ -118,7 +122,7 @@ pub(super) struct Coordinator {
     /// Free space is kept for packs with one replica.
     is_space_reserved: bool,
     /// When a pack with under two replicas last fitted on no tab.
-    pub(super) last_urgent_misfit: Option<Timestamp>,
+    pub(super) last_urgent_space_failure: Option<Timestamp>,
     costly_task_budget: u32,
     needs_dispatch: bool,
 }
@@ -164,7 +168,7 @@ impl Coordinator {
             let Some(serial) = self.unevaluated.pop_front() else {
                 return self.unevaluated.shrink_to_fit();
             };
-            self.evaluate(scope, serial);
+            self.evaluate_pack(scope, serial);
         }
     }
 
@@ -178,7 +182,7 @@ impl Coordinator {
             |_, task| matches!(task.stage, Stage::Dispatched(gateway) if is_failed(gateway)),
         );
         let serials: Vec<_> = failed.map(|(serial, _)| serial).collect();
-        serials.into_iter().for_each(|serial| self.evaluate(scope, serial));
+        serials.into_iter().for_each(|serial| self.evaluate_pack(scope, serial));
     }
 
     pub(super) fn add_uploader(&mut self, scope: &mut Scope, serial: PackSerial, uploader: Source) {
@@ -196,7 +200,7 @@ impl Coordinator {
             }
             _ => {}
         }
-        self.evaluate(scope, serial);
+        self.evaluate_pack(scope, serial);
     }
 
     fn expire_offers(&mut self, scope: &mut Scope) {
@@ -216,7 +220,7 @@ impl Coordinator {
     }
 
     /// Creates, reprioritizes or ends the task of a pack.
-    pub(super) fn evaluate(&mut self, scope: &mut Scope, serial: PackSerial) {
+    pub(super) fn evaluate_pack(&mut self, scope: &mut Scope, serial: PackSerial) {
         if !self.partitions.is_own(serial) {
             return;
         }
@@ -271,7 +275,7 @@ impl Coordinator {
         let (failure_count, max_delay) = match outcome {
             PlacementOutcome::Stored => {
                 self.tasks.remove(&serial);
-                return self.evaluate(scope, serial);
+                return self.evaluate_pack(scope, serial);
             }
             PlacementOutcome::Failed => (&mut task.attempt_count, MAX_FAILURE_DELAY),
             PlacementOutcome::Busy | PlacementOutcome::NoSpace => {
@@ -280,7 +284,7 @@ impl Coordinator {
                     && task.replica_count < 2
                     && scope.directory.get_pack(serial).state == PackState::Saved
                 {
-                    self.last_urgent_misfit = Some(scope.now);
+                    self.last_urgent_space_failure = Some(scope.now);
                 }
                 task.rejected_by = Some(gateway);
                 (&mut task.rejection_count, MAX_REJECTION_DELAY)
@@ -324,7 +328,7 @@ impl Coordinator {
     }
 
     /// Sends queued tasks to gateways, as far as their credits allow.
-    pub(super) fn dispatch(&mut self, scope: &mut Scope) {
+    pub(super) fn dispatch_tasks(&mut self, scope: &mut Scope) {
         if !std::mem::take(&mut self.needs_dispatch) {
             return;
         }
@@ -385,7 +389,7 @@ impl Coordinator {
             );
         } else {
             if placement.is_urgent {
-                self.last_urgent_misfit = Some(scope.now);
+                self.last_urgent_space_failure = Some(scope.now);
             }
             self.delay_task(serial, scope.now + super::SCAN_INTERVAL);
         }

@@ -163,7 +163,12 @@ impl Directory {
     }
 
     /// Applies an update from the gateway `origin`.
-    pub(super) fn apply(&mut self, now: Timestamp, origin: RouterId, update: &DirectoryUpdate) {
+    pub(super) fn apply_update(
+        &mut self,
+        now: Timestamp,
+        origin: RouterId,
+        update: &DirectoryUpdate,
+    ) {
         let peer = match update {
             DirectoryUpdate::Register { record, serials } => {
                 return self.register_tab(now, record, serials);

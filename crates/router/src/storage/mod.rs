@@ -85,8 +85,8 @@ impl Shared {
 
 impl Scope<'_> {
     /// Changes the entry of one of this gateway's tabs, here and on every other router.
-    fn publish(&mut self, update: DirectoryUpdate) {
-        self.directory.apply(self.now, self.network.get_router_id(), &update);
+    fn publish_update(&mut self, update: DirectoryUpdate) {
+        self.directory.apply_update(self.now, self.network.get_router_id(), &update);
         self.replication.push_update(update);
     }
 
@@ -260,7 +260,7 @@ impl Storage {
             return link.into_iter().for_each(|link| scope.network.close_link(link));
         }
         for update in batch.updates.iter() {
-            scope.directory.apply(scope.now, from, update);
+            scope.directory.apply_update(scope.now, from, update);
             if let DirectoryUpdate::Register { record, .. } = update {
                 self.gateway.release_superseded_tab(scope, record);
             }
@@ -340,7 +340,7 @@ impl Storage {
         self.coordinator.handle_tick(scope, allows_repair, &self.capacity, &self.gateway.profile);
         self.confirmations.handle_tick(scope, &self.coordinator);
         if allows_repair && is_scan_due {
-            self.trimmer.scan(scope, &mut self.coordinator, &self.capacity);
+            self.trimmer.start_deletions(scope, &mut self.coordinator, &self.capacity);
         }
     }
 
@@ -357,10 +357,10 @@ impl Storage {
             }
             let scope = &mut self.shared.create_scope(environment);
             while let Some(serial) = scope.directory.changed_packs.pop() {
-                self.coordinator.evaluate(scope, serial);
+                self.coordinator.evaluate_pack(scope, serial);
                 self.confirmations.handle_pack_changed(scope, &self.coordinator, serial);
             }
-            self.coordinator.dispatch(scope);
+            self.coordinator.dispatch_tasks(scope);
             self.gateway.match_placements(scope);
             if !scope.replication.has_local_request() {
                 if scope.replication.poll_timeout().is_some_and(|deadline| deadline <= scope.now) {

@@ -82,7 +82,7 @@ impl PackTable {
     }
 
     pub(super) fn set_state(&mut self, serial: PackSerial, state: PackState) {
-        self.modify(serial, |entry| entry.state = state);
+        self.modify_entry(serial, |entry| entry.state = state);
     }
 
     pub(super) fn clear_states(&mut self) {
@@ -92,13 +92,13 @@ impl PackTable {
 
     /// Records that a holder started or stopped being counted.
     pub(super) fn adjust_count(&mut self, serial: PackSerial, change: i16) {
-        self.modify(serial, |entry| {
+        self.modify_entry(serial, |entry| {
             entry.counted_count = entry.counted_count.wrapping_add_signed(change);
         });
     }
 
     pub(super) fn add_holder(&mut self, serial: PackSerial, tab: TabIndex, is_counted: bool) {
-        let is_inline = self.modify(serial, |entry| {
+        let is_inline = self.modify_entry(serial, |entry| {
             entry.counted_count = entry.counted_count.wrapping_add(is_counted.into());
             let Some(slot) = entry.holders.get_mut(usize::from(entry.inline_count)) else {
                 return false;
@@ -117,7 +117,7 @@ impl PackTable {
         // The last holder takes the position of the removed one.
         let is_full = usize::from(self.get(serial).inline_count) == INLINE_HOLDER_COUNT;
         let last_overflow = is_full.then(|| self.pop_overflow(serial, tab)).flatten();
-        self.modify(serial, |entry| {
+        self.modify_entry(serial, |entry| {
             entry.counted_count = entry.counted_count.wrapping_sub(is_counted.into());
             let holders = &mut entry.holders[..usize::from(entry.inline_count)];
             let Some(position) = holders.iter().position(|holder| *holder == tab) else { return };
@@ -137,7 +137,11 @@ impl PackTable {
         Some(last)
     }
 
-    fn modify<R>(&mut self, serial: PackSerial, change: impl FnOnce(&mut PackEntry) -> R) -> R {
+    fn modify_entry<R>(
+        &mut self,
+        serial: PackSerial,
+        change: impl FnOnce(&mut PackEntry) -> R,
+    ) -> R {
         let (page, offset) = split_serial(serial);
         let index = *self.page_indices.entry(page).or_insert_with(|| {
             self.pages.push(vec![PackEntry::default(); PAGE_LENGTH].into());

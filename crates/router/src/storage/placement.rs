@@ -21,11 +21,11 @@ const EXCESS_WEIGHT: f32 = 1.0;
 const SECOND_SLOW_HOLDER_WEIGHT: f32 = 1.0;
 const FILL_WEIGHT: f32 = 0.4;
 const LOAD_WEIGHT: f32 = 0.3;
-const YOUTH_WEIGHT: f32 = 0.05;
+const AGE_WEIGHT: f32 = 0.05;
 const SHARED_PREFIX_WEIGHT: f32 = 10.0;
 
-/// Age at which the youth term has halved. Real session lengths have a decreasing hazard rate.
-const YOUTH_HALF_AGE: Duration = Duration::from_secs(600);
+/// Age at which the age term has halved. Real session lengths have a decreasing hazard rate.
+const HALF_COST_AGE: Duration = Duration::from_secs(600);
 
 /// The fastest tabs that offer this multiple of the used space define the target.
 const TARGET_SPACE_FACTOR: f32 = 1.4;
@@ -123,7 +123,7 @@ impl UplinkProfile {
             + if is_second_slow { SECOND_SLOW_HOLDER_WEIGHT } else { 0.0 }
             + FILL_WEIGHT * candidate.fill_ratio
             + LOAD_WEIGHT * candidate.load_ratio
-            + YOUTH_WEIGHT / (1.0 + candidate.age.div_duration_f32(YOUTH_HALF_AGE))
+            + AGE_WEIGHT / (1.0 + candidate.age.div_duration_f32(HALF_COST_AGE))
             + if is_prefix_shared { SHARED_PREFIX_WEIGHT } else { 0.0 }
     }
 }

@@ -108,7 +108,14 @@ impl Replication {
         let mut stream = Stream::default();
         let mut parts = split_updates(snapshot).into_iter().peekable();
         while let Some(updates) = parts.next() {
-            stream.send(network, router, updates, self.own_load, parts.peek().is_none(), false);
+            stream.send_batch(
+                network,
+                router,
+                updates,
+                self.own_load,
+                parts.peek().is_none(),
+                false,
+            );
         }
         self.streams.insert(router, stream);
     }
@@ -139,10 +146,10 @@ impl Replication {
         for (&router, stream) in &mut self.streams {
             for (index, updates) in parts.iter().enumerate().filter(|_| is_broadcast) {
                 let is_last = index + 1 == parts.len();
-                stream.send(network, router, updates.clone(), self.own_load, true, is_last);
+                stream.send_batch(network, router, updates.clone(), self.own_load, true, is_last);
             }
             while !stream.requests.is_empty() {
-                stream.send(network, router, Arc::default(), self.own_load, true, true);
+                stream.send_batch(network, router, Arc::default(), self.own_load, true, true);
             }
         }
         (self.last_flush, self.has_pending) = (now, false);
@@ -150,7 +157,7 @@ impl Replication {
 }
 
 impl Stream {
-    fn send(
+    fn send_batch(
         &mut self,
         network: &mut Network,
         router: RouterId,

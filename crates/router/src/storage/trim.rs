@@ -23,6 +23,7 @@ use crate::RouterConfig;
 /// Deletions that one coordinator starts per scan.
 const MAX_DELETION_COUNT: usize = 512;
 
+/// Time after which a deletion is abandoned, because the tab no longer honors its nonce.
 const DELETION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Duration of a space deficit after which third replicas are deleted.
@@ -59,7 +60,7 @@ impl Trimmer {
         self.probes.contains_key(&request)
     }
 
-    pub(super) fn scan(
+    pub(super) fn start_deletions(
         &mut self,
         scope: &mut Scope,
         coordinator: &mut Coordinator,
@@ -68,10 +69,10 @@ impl Trimmer {
         self.deletions.retain(|_, deletion| deletion.expiry > scope.now);
         self.probes.retain(|_, serial| self.deletions.contains_key(serial));
         // The deficit counts packs of the mean length, and a longer one may fit in none of the gaps.
-        let has_misfit = coordinator
-            .last_urgent_misfit
+        let has_space_failure = coordinator
+            .last_urgent_space_failure
             .is_some_and(|time| scope.now - time < 2 * super::SCAN_INTERVAL);
-        self.deficit_since = (capacity.space_deficit > 0 || has_misfit)
+        self.deficit_since = (capacity.space_deficit > 0 || has_space_failure)
             .then(|| self.deficit_since.unwrap_or(scope.now));
         if !capacity.is_space_low {
             return;
@@ -95,7 +96,7 @@ impl Trimmer {
             let packs = directory.get_packs().list_live().filter(|(serial, entry)| {
                 entry.state == PackState::Saved
                     && entry.get_replica_count() == REPLICA_COUNT
-                    && (has_misfit || partitions.is_own(*serial))
+                    && (has_space_failure || partitions.is_own(*serial))
                     && !self.deletions.contains_key(serial)
             });
             // At random, because the space that one deletion frees may be on an unsuitable tab.

@@ -56,8 +56,8 @@ fn never_counts_an_inventory_that_the_tab_lacks() {
     let mut cluster = Cluster::start_with_title(3, 3);
     cluster.close_tabs(&[cluster.tabs[0]]);
     let serials: Vec<_> = cluster.serials.iter().copied().collect();
-    let liar = cluster.add_tabs(1, 0)[0];
-    cluster.world.intercept_sent(liar, move |_, message| {
+    let dishonest_tab = cluster.add_tabs(1, 0)[0];
+    cluster.world.intercept_sent(dishonest_tab, move |_, message| {
         if let Message::Storage(StorageMessage::FromTab(TabMessage::Register(registration))) =
             message
         {

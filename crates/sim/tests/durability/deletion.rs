@@ -25,10 +25,10 @@ fn prepare_surplus(quota_bytes: u64) -> (Cluster, ActorId) {
     (cluster, closed_tab)
 }
 
-const TIGHT_QUOTA_BYTES: u64 = 24 * PACK_LENGTH;
+const SMALL_QUOTA_BYTES: u64 = 24 * PACK_LENGTH;
 
 #[test]
-fn keeps_surplus_replicas_while_space_is_ample() {
+fn keeps_surplus_replicas_while_space_is_sufficient() {
     let (mut cluster, closed_tab) = prepare_surplus(LARGE_QUOTA_BYTES);
     cluster.restore_tabs(&[closed_tab], Control::Start);
     cluster.world.run_for(seconds(60));
@@ -37,7 +37,7 @@ fn keeps_surplus_replicas_while_space_is_ample() {
 
 #[test]
 fn deletes_surplus_replicas_when_space_is_short() {
-    let (mut cluster, closed_tab) = prepare_surplus(TIGHT_QUOTA_BYTES);
+    let (mut cluster, closed_tab) = prepare_surplus(SMALL_QUOTA_BYTES);
     cluster.restore_tabs(&[closed_tab], Control::Start);
     cluster.wait_until(seconds(10), |counts| {
         assert!(counts.iter().all(|count| *count >= 3));
@@ -46,8 +46,8 @@ fn deletes_surplus_replicas_when_space_is_short() {
 }
 
 #[test]
-fn deletes_no_replica_on_the_strength_of_a_discarded_one() {
-    let (mut cluster, closed_tab) = prepare_surplus(TIGHT_QUOTA_BYTES);
+fn deletes_no_replica_because_of_a_discarded_one() {
+    let (mut cluster, closed_tab) = prepare_surplus(SMALL_QUOTA_BYTES);
     let discarding_tab = cluster.tabs.pop().unwrap();
     cluster.world.set_behavior(discarding_tab, Behavior::Discard);
     cluster.restore_tabs(&[closed_tab], Control::Start);
@@ -60,7 +60,7 @@ fn deletes_no_replica_on_the_strength_of_a_discarded_one() {
 
 #[test]
 fn ignores_a_deletion_order_whose_nonce_has_expired() {
-    let (mut cluster, closed_tab) = prepare_surplus(TIGHT_QUOTA_BYTES);
+    let (mut cluster, closed_tab) = prepare_surplus(SMALL_QUOTA_BYTES);
     cluster.restore_tabs(&[closed_tab], Control::Start);
     let order_count = Arc::new(AtomicUsize::new(0));
     for tab in cluster.tabs.clone() {
@@ -86,7 +86,7 @@ fn ignores_a_deletion_order_whose_nonce_has_expired() {
 #[test]
 fn keeps_three_replicas_when_coordinators_change_during_deletion() {
     for delay_ms in (0..2400).step_by(150) {
-        let (mut cluster, closed_tab) = prepare_surplus(TIGHT_QUOTA_BYTES);
+        let (mut cluster, closed_tab) = prepare_surplus(SMALL_QUOTA_BYTES);
         cluster.restore_tabs(&[closed_tab], Control::Start);
         let pause_time = cluster.world.get_time() + seconds(delay_ms) / 1000;
         let router = cluster.routers[delay_ms as usize / 150 % 3];

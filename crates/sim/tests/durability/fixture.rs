@@ -55,7 +55,7 @@ impl Cluster {
         cluster
     }
 
-    /// Starts a cluster with ample space and one title of 20 data packs and 2 parity packs.
+    /// Starts a cluster with large quotas and one title of 20 data packs and 2 parity packs.
     pub(crate) fn start_with_title(router_count: usize, tab_count: usize) -> Self {
         let mut cluster = Self::start(router_count, tab_count, LARGE_QUOTA_BYTES);
         cluster.save_title(1, 20);

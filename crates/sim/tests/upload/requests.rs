@@ -35,10 +35,10 @@ impl Cluster {
 fn only_the_owner_and_the_operator_see_or_delete_a_title() {
     let mut cluster = Cluster::start(6);
     let pack = cluster.upload_film(&Film::default()).revision.packs[0];
-    let [member, stranger] =
+    let [member, non_member] =
         [2, 3].map(|seed| RootSecret::from_bytes([seed; 32]).derive_signing_key());
     cluster.world.enroll_owner(member.get_public_key());
-    for key in [&member, &stranger] {
+    for key in [&member, &non_member] {
         for request in [
             Request::PrepareUpload { title: TITLE },
             Request::GetTitle { title: TITLE },

@@ -85,16 +85,16 @@ fn recut_and_rotation_start_epochs_that_later_revisions_keep() {
 }
 
 #[test]
-fn four_devices_leave_one_replica_set_although_one_dies() {
+fn four_devices_leave_one_replica_set_although_one_stops() {
     let (mut cluster, film) = (Cluster::start(12), Film::default());
     let mut uploaders = [(); 4].map(|()| cluster.start_upload(&film));
     cluster.run_until_partly_stored();
     uploaders.sort_by_cached_key(|uploader| {
         cluster.world.call(*uploader, |uploader, _| uploader.get_progress().completed_bytes)
     });
-    // The device that tabs have read most from dies.
-    let [others @ .., victim] = uploaders;
-    cluster.world.control(victim.host, Control::Stop { is_silent: true });
+    // The device that tabs have read most from stops.
+    let [others @ .., stopped_uploader] = uploaders;
+    cluster.world.control(stopped_uploader.host, Control::Stop { is_silent: true });
     let uploads = others.map(|uploader| cluster.finish_upload(uploader).result.unwrap());
     assert!(uploads.iter().all(|saved| saved.revision == uploads[0].revision));
     assert_eq!(uploads.iter().map(|saved| saved.new_chunk_count).sum::<usize>(), 24);

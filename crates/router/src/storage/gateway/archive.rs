@@ -93,7 +93,7 @@ impl Gateway {
         }
     }
 
-    pub(super) fn feed_archives(&mut self, scope: &mut Scope) {
+    pub(super) fn send_archive_orders(&mut self, scope: &mut Scope) {
         for (&peer, archive) in &mut self.archives {
             let Some(tab) = self.tabs.get_mut(&peer) else { continue };
             if !tab.record.is_responsive || tab.cooldown_end.is_some() {

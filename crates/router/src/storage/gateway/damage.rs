@@ -27,7 +27,7 @@ impl Gateway {
         let Some(tab) = self.tabs.get_mut(&peer) else { return };
         if tab.damaged.len() < MAX_INVENTORY_LENGTH && !scope.directory.is_damaged(peer, serial) {
             tab.damaged.push_back((serial, scope.now));
-            scope.publish(DirectoryUpdate::Damage { tab: peer, serial });
+            scope.publish_update(DirectoryUpdate::Damage { tab: peer, serial });
             self.requeue_archive_pack(peer, serial);
         }
     }
@@ -43,10 +43,10 @@ impl Gateway {
             }
             let is_needed = match scope.catalog.get_pack(serial) {
                 PackStatus::Live(live) => {
-                    let is_in_the_way = tab.get_free_bytes() < live.pack.length.into()
+                    let needs_space = tab.get_free_bytes() < live.pack.length.into()
                         && scope.now - reported_at >= FULL_TAB_DELAY;
                     scope.directory.get_pack(serial).get_replica_count()
-                        < REPLICA_COUNT - usize::from(is_in_the_way)
+                        < REPLICA_COUNT - usize::from(needs_space)
                 }
                 PackStatus::Unknown => true,
                 PackStatus::Removed => false,

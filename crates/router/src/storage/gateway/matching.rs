@@ -155,7 +155,9 @@ impl Gateway {
                 pool.sample(scope.random, pack.length, |peer| {
                     let tab = &self.tabs[&peer];
                     let is_damaged = scope.directory.is_damaged(peer, pack.serial);
-                    let cost = self.profile.compute_cost(&queued.holders, &tab.describe(scope.now))
+                    let cost = self
+                        .profile
+                        .compute_cost(&queued.holders, &tab.create_candidate(scope.now))
                         + if is_damaged { DAMAGED_HOLDER_COST } else { 0.0 }
                         - wait_bonus;
                     if best.is_none_or(|(lowest, ..)| cost < lowest)
@@ -178,7 +180,7 @@ impl Gateway {
 }
 
 impl LocalTab {
-    fn describe(&self, now: Timestamp) -> Candidate {
+    fn create_candidate(&self, now: Timestamp) -> Candidate {
         let free_ratio = self.get_free_bytes() as f32 / self.get_quota_bytes().max(1) as f32;
         Candidate {
             uplink_kbit_s: self.record.uplink_kbit_s,

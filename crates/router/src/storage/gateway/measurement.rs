@@ -14,14 +14,18 @@ use blindcast_protocol::{
 };
 use rand::RngExt;
 
-use super::Gateway;
+use super::{BYTES_PER_KBIT, Gateway};
 use crate::storage::Scope;
 
+/// Bytes, which suffice for a slow uplink.
 const FIRST_BURST_LENGTH: u32 = 256 << 10;
 
 /// Duration from which a burst is long enough, and the number of such bursts.
 const MIN_BURST_DURATION: Duration = Duration::from_millis(120);
 const LONG_BURST_COUNT: u32 = 2;
+
+/// A burst is sized for this multiple of that duration, because earlier ones understate the rate.
+const BURST_MARGIN_FACTOR: f64 = 1.5;
 
 /// A tab that does not finish a burst in this time gets the rate of what it has sent.
 const BURST_TIMEOUT: Duration = Duration::from_secs(8);
@@ -180,8 +184,10 @@ impl Gateway {
             u32::from(duration >= min_duration || burst.length == MAX_PADDING_LENGTH);
         let burst = *burst;
         if burst.long_burst_count < LONG_BURST_COUNT {
-            let length =
-                (f64::from(burst.max_kbit_s) * 125.0 * 1.5 * min_duration.as_secs_f64()) as u32;
+            let length = (f64::from(burst.max_kbit_s)
+                * BYTES_PER_KBIT as f64
+                * BURST_MARGIN_FACTOR
+                * min_duration.as_secs_f64()) as u32;
             self.request_burst(
                 scope,
                 peer,

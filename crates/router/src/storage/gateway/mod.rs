@@ -35,6 +35,8 @@ use self::{
 use super::{Scope, directory::create_source, placement::UplinkProfile, pool::Pool};
 use crate::{RouterConfig, deadlines::DeadlineQueue, derive_archive_token};
 
+const BYTES_PER_KBIT: u64 = 125;
+
 /// Quota up to which a tab's claim is believed, so that one tab cannot fake the cluster's capacity.
 const MAX_QUOTA_BYTES: u64 = 1 << 40;
 
@@ -232,7 +234,7 @@ impl Gateway {
         }
         self.expire_placements(scope);
         self.start_measurements(scope);
-        self.feed_archives(scope);
+        self.send_archive_orders(scope);
     }
 
     /// Publishes the tab's record if it changed, and updates its entry in the pools.
@@ -244,7 +246,7 @@ impl Gateway {
                 self.pools[usize::from(!tab.record.is_direct)].set(peer, 0);
             }
             tab.record = record;
-            scope.publish(DirectoryUpdate::SetRecord(Box::new(record)));
+            scope.publish_update(DirectoryUpdate::SetRecord(Box::new(record)));
         }
         let tab = &self.tabs[&peer];
         let is_open = tab.accepts_orders() && tab.has_free_slot();
@@ -280,7 +282,7 @@ impl Gateway {
         if self.tabs.contains_key(&peer)
             && (directory.is_holder(peer, serial) || directory.is_damaged(peer, serial))
         {
-            scope.publish(DirectoryUpdate::Remove { tab: peer, serial });
+            scope.publish_update(DirectoryUpdate::Remove { tab: peer, serial });
             self.requeue_archive_pack(peer, serial);
         }
     }

@@ -11,7 +11,7 @@ use blindcast_protocol::{
     storage::{CopyFailure, CopyOrder, GatewayMessage},
 };
 
-use super::{Gateway, QueuedPlacement, audit::Purpose};
+use super::{BYTES_PER_KBIT, Gateway, QueuedPlacement, audit::Purpose};
 use crate::storage::{Scope, pack_table::PackState, placement::UplinkProfile};
 
 /// A first attempt times out after this time plus its bytes at the minimum rate.
@@ -19,11 +19,15 @@ const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_COPY_BYTES_PER_S: u64 = 150_000;
 const MIN_UPLOAD_BYTES_PER_S: u64 = 30_000;
 
+/// Failed attempts that each double the timeout.
+const MAX_TIMEOUT_EXPONENT: u8 = 5;
+
 /// Transfers among which slow sources may be shared before a copy from them times out.
 const MAX_SOURCE_SHARE_COUNT: u64 = 24;
 
 /// Time for which a tab gets no order after it fails one. It doubles with each further failure.
 const MIN_COOLDOWN: Duration = Duration::from_millis(500);
+const MAX_COOLDOWN_EXPONENT: u8 = 6;
 
 /// Consecutive failures of a tab's sources after which the tab is the likelier cause.
 const MAX_SOURCE_FAILURE_COUNT: u8 = 3;
@@ -91,7 +95,7 @@ impl Gateway {
         // An upload has no counted holder, and so gets the lowest rate.
         let holders = scope.directory.list_counted(placement.pack.serial);
         let source_bytes_per_s: u64 =
-            holders.map(|holder| u64::from(holder.uplink_kbit_s) * 125).sum();
+            holders.map(|holder| u64::from(holder.uplink_kbit_s) * BYTES_PER_KBIT).sum();
         let min_bytes_per_s = (source_bytes_per_s / MAX_SOURCE_SHARE_COUNT)
             .clamp(MIN_UPLOAD_BYTES_PER_S, MIN_COPY_BYTES_PER_S);
         Some(compute_timeout(
@@ -223,7 +227,7 @@ impl Gateway {
         {
             self.discard_replica(scope, peer, serial);
         } else {
-            scope.publish(DirectoryUpdate::Add { tab: peer, serial });
+            scope.publish_update(DirectoryUpdate::Add { tab: peer, serial });
         }
         self.finish_order(scope, peer, serial, outcome);
     }
@@ -250,7 +254,8 @@ impl Gateway {
         if let Some(tab) = self.tabs.get_mut(&peer) {
             tab.failed_order_count = failed_order_count;
             if let Some(excess) = failed_order_count.checked_sub(tolerated_count + 1) {
-                tab.cooldown_end = Some(scope.now + MIN_COOLDOWN * (1 << excess.min(6)));
+                tab.cooldown_end =
+                    Some(scope.now + MIN_COOLDOWN * (1 << excess.min(MAX_COOLDOWN_EXPONENT)));
             }
         }
         let outcome = if is_refused { PlacementOutcome::Busy } else { PlacementOutcome::Failed };
@@ -321,7 +326,8 @@ pub(super) fn compute_timeout(
     min_bytes_per_s: u64,
     attempt_count: u8,
 ) -> Duration {
-    (BASE_TIMEOUT + Duration::from_secs(byte_count / min_bytes_per_s)) * (1 << attempt_count.min(5))
+    (BASE_TIMEOUT + Duration::from_secs(byte_count / min_bytes_per_s))
+        * (1 << attempt_count.min(MAX_TIMEOUT_EXPONENT))
 }
 
 /// Returns `None` if the pack has no source, or if the placement is not a copy.

@@ -73,9 +73,9 @@ impl ActiveReconstruction {
         let mut sources = list_sources(scope, self.stripe.list_packs());
         for (row, sources) in self.stripe.list_packs().zip(&mut sources) {
             // Holders on probation may stall, which only a long timeout would show.
-            let is_doubtful =
+            let is_untrusted =
                 scope.directory.list_holders(row.serial).all(|holder| !holder.is_trusted);
-            if is_doubtful && !self.planned_rows.contains(&row.serial) {
+            if is_untrusted && !self.planned_rows.contains(&row.serial) {
                 sources.clear();
             }
         }

@@ -106,7 +106,7 @@ impl Gateway {
             damaged: VecDeque::new(),
         };
         tab.record = tab.derive_record();
-        scope.publish(DirectoryUpdate::Register { record: Box::new(tab.record), serials });
+        scope.publish_update(DirectoryUpdate::Register { record: Box::new(tab.record), serials });
         scope.network.set_monitored(scope.now, link, true);
         self.tabs.insert(peer, tab);
         if is_archive {
@@ -131,7 +131,7 @@ impl Gateway {
         if self.tabs.get(&peer).is_some_and(|tab| tab.link == link) {
             self.release_tab(scope, peer);
             scope.statistics.departure_count += u64::from(!is_moving);
-            scope.publish(if is_moving {
+            scope.publish_update(if is_moving {
                 DirectoryUpdate::Detach { tab: peer }
             } else {
                 DirectoryUpdate::Depart { tab: peer }
@@ -154,7 +154,7 @@ impl Gateway {
         {
             self.release_tab(scope, peer);
             // A router that lacks the other gateway's stream must not count the tab forever.
-            scope.publish(DirectoryUpdate::Detach { tab: peer });
+            scope.publish_update(DirectoryUpdate::Detach { tab: peer });
         }
     }
 
@@ -202,7 +202,7 @@ impl Gateway {
         tab.unknown_serials.extend(unknown_serials);
         tab.unknown_serials.truncate(MAX_INVENTORY_LENGTH);
         for &serial in &live_serials {
-            scope.publish(DirectoryUpdate::Add { tab: peer, serial });
+            scope.publish_update(DirectoryUpdate::Add { tab: peer, serial });
         }
         if let Some(&serial) = live_serials.first() {
             self.audit_tab(scope, peer, Some(serial));
