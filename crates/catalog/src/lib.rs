@@ -17,6 +17,7 @@ mod memory;
 mod records;
 mod restore;
 pub mod schema;
+mod serials;
 pub mod table;
 mod titles;
 mod view;
@@ -29,5 +30,6 @@ pub use command::{
 pub use memory::MemoryCatalog;
 pub use records::{Cluster, LivePack, Member, PackStatus, RouterRecord, Title, Totals};
 pub use restore::prepare_restored_catalog;
+pub use serials::{LiveSerials, SerialSet, scan_live_serials};
 pub use titles::preload_revision;
 pub use view::{AccessError, CatalogView, TableSource, iterate_packs};

@@ -68,6 +68,11 @@ impl ReadTables for MemoryTables {
         let rows = T::get_map(self).range(*start..).take_while(|(key, _)| is_included(key));
         Ok(rows.map(|(key, value)| (*key, value.clone())).collect())
     }
+
+    fn visit_keys<T: Table>(&self, visit: impl FnMut(T::Key)) -> StorageResult<()> {
+        T::get_map(self).keys().copied().for_each(visit);
+        Ok(())
+    }
 }
 
 impl WriteTables for MemoryTables {

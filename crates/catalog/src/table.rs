@@ -35,6 +35,9 @@ pub trait ReadTables {
         is_included: impl FnMut(&T::Key) -> bool,
     ) -> StorageResult<Vec<(T::Key, T::Value)>>;
 
+    /// Passes every key to `visit`, in key order, and decodes no value.
+    fn visit_keys<T: Table>(&self, visit: impl FnMut(T::Key)) -> StorageResult<()>;
+
     fn list_all<T: Table>(&self) -> StorageResult<Vec<(T::Key, T::Value)>> {
         self.list_while::<T>(&T::Key::MIN, |_| true)
     }

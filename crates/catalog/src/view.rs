@@ -9,10 +9,11 @@ use blindcast_format::{
 use blindcast_protocol::Timestamp;
 
 use crate::{
-    Cluster, LivePack, Member, PackStatus, RevocationTarget, RouterRecord, Title, Totals,
+    Cluster, LivePack, LiveSerials, Member, PackStatus, RevocationTarget, RouterRecord, SerialSet,
+    Title, Totals, scan_live_serials,
     schema::{
-        Clusters, Counters, Leases, Members, OwnerTitles, Packs, RevisionNumber, RevisionNumbers,
-        Revisions, Revocations, Routers, Takedowns, Titles, UnknownSerials,
+        Clusters, Counters, Leases, Members, OwnerTitles, Packs, Reservations, RevisionNumber,
+        RevisionNumbers, Revisions, Revocations, Routers, Takedowns, Titles, UnknownSerials,
     },
     table::{ReadTables, StorageResult},
 };
@@ -57,6 +58,7 @@ pub trait CatalogView: Send + Sync {
     fn get_pack(&self, serial: PackSerial) -> PackStatus;
     /// Returns up to `limit` live packs from `start` on, in serial order.
     fn list_packs(&self, start: PackSerial, limit: usize) -> Vec<LivePack>;
+    fn get_live_serials(&self) -> LiveSerials;
     /// Returns the stripe of a saved data or parity pack. Costs one `get_revision`.
     fn get_stripe(&self, serial: PackSerial) -> Option<Stripe>;
     /// Returns the time from which `Command::ExpireLeases` has an effect. The replication layer
@@ -117,6 +119,11 @@ pub trait TableSource: Send + Sync {
 
     fn is_revision_cached(&self, _number: RevisionNumber) -> bool {
         true
+    }
+
+    /// A backend on disk overrides this method with a stored summary.
+    fn load_live_serials(&self, tables: &Self::Tables) -> StorageResult<SerialSet> {
+        scan_live_serials(tables)
     }
 }
 
@@ -192,6 +199,15 @@ impl<S: TableSource> CatalogView for S {
         let rows =
             self.read(|tables| tables.list_while::<Packs>(&start, |_| indices.next().is_some()));
         rows.into_iter().flatten().map(|(serial, row)| row.to_live_pack(serial)).collect()
+    }
+
+    fn get_live_serials(&self) -> LiveSerials {
+        let serials = self.read(|tables| {
+            let reservations = tables.list_all::<Reservations>()?.into_iter();
+            let unsaved = reservations.map(|(_, reservation)| reservation.serial).collect();
+            Ok(LiveSerials { all: self.load_live_serials(tables)?, unsaved })
+        });
+        serials.unwrap_or_default()
     }
 
     fn get_stripe(&self, serial: PackSerial) -> Option<Stripe> {

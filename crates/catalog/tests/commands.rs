@@ -319,6 +319,9 @@ fn random_commands_keep_the_invariants() {
             assert_eq!(fixture.catalog.apply(fixture.now, &command).changes, [], "seed {seed}");
             let packs = fixture.list_live_packs();
             assert!(packs.iter().map(|pack| &pack.serial).eq(&expected), "seed {seed}");
+            let states =
+                iterate_packs(&fixture.catalog).map(|live| (live.pack.serial, live.is_saved));
+            assert!(fixture.catalog.get_live_serials().into_states().eq(states), "seed {seed}");
             let ids: BTreeSet<_> = packs.iter().map(|pack| pack.id).collect();
             assert_eq!(ids.len(), packs.len(), "seed {seed}: a pack has two serials");
             assert_eq!(fixture.get_used_bytes(), packs.len() as u64 * u64::from(PACK_LENGTH));

@@ -60,7 +60,6 @@ impl Shared {
 }
 
 impl Router {
-    /// Reads every live pack of `catalog`, which takes about a second at full scale.
     pub fn new(config: RouterConfig, catalog: Arc<dyn CatalogView>, now: Timestamp) -> Self {
         let mut network = Network::new(&config, now);
         network.load_routers(now, &*catalog);

@@ -115,6 +115,7 @@ fn start_history(
     let cluster = file.write(|tables| {
         let cluster = tables.get::<Clusters>(&())?.context("the catalog has no cluster ID")?.id;
         apply(tables, get_time(), &Command::SetRouter(config.to_record()?))?.result?;
+        tables.update_live_serials(tables.read_pack_set_version()?, &[])?;
         tables.write_meta(&CatalogMeta {
             history: Some(History { cluster, created: get_time() }),
             last_applied: log_id,

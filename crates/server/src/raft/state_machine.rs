@@ -85,6 +85,7 @@ impl StateMachine {
         let mut changes = Vec::new();
         let results = self.catalog.write(|tables| {
             let mut meta = tables.read_meta()?;
+            let pack_set_version = tables.read_pack_set_version()?;
             let mut results = Vec::new();
             for Entry { log_id, payload } in entries {
                 meta.last_applied = Some(log_id);
@@ -99,6 +100,7 @@ impl StateMachine {
                     EntryPayload::Blank => Ok(Outcome::Done),
                 });
             }
+            tables.update_live_serials(pack_set_version, &changes)?;
             tables.write_meta(&meta)?;
             Ok(results)
         })?;

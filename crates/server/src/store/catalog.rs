@@ -6,7 +6,7 @@ use std::{
 };
 
 use blindcast_catalog::{
-    TableSource,
+    SerialSet, TableSource, scan_live_serials,
     schema::{RevisionNumber, Revisions},
     table::{ReadTables, StorageResult},
 };
@@ -128,5 +128,10 @@ impl TableSource for DiskCatalog {
 
     fn is_revision_cached(&self, number: RevisionNumber) -> bool {
         self.revisions.contains_key(&number)
+    }
+
+    fn load_live_serials(&self, tables: &ReadOnlyTables) -> StorageResult<SerialSet> {
+        let summary = tables.read_live_serials(tables.read_pack_set_version()?)?;
+        summary.map_or_else(|| scan_live_serials(tables), Ok)
     }
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod backup;
 pub(crate) mod catalog;
+mod live_serials;
 pub(crate) mod log;
 mod marker;
 pub(crate) mod snapshot;

@@ -17,14 +17,14 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::raft::{LogId, StoredMembership};
 
-/// Holds `SCHEMA_VERSION` and [`CatalogMeta`].
-const META_TABLE: &str = "meta";
+/// Holds `SCHEMA_VERSION`, [`CatalogMeta`] and the summary of `live_serials`.
+pub(super) const META_TABLE: &str = "meta";
 const VERSION_KEY: &[u8] = b"version";
 const META_KEY: &[u8] = b"meta";
 /// Results of recent proposals, by `ProposalId`.
 pub(crate) const PROPOSAL_TABLE: &str = "proposals";
 
-type Raw = &'static [u8];
+pub(super) type Raw = &'static [u8];
 
 /// Identifies one Raft history: a bootstrap or a restore starts a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,14 +156,20 @@ impl<R: ReadableTable<Raw, Raw>> ReadTables for Tables<R> {
         let mut rows = Vec::new();
         for row in self.0[T::NAME].range(&*start..).map_err(to_storage_error)? {
             let (key, value) = row.map_err(to_storage_error)?;
-            let key = T::Key::decode(&mut key.value())
-                .ok_or_else(|| StorageError(format!("truncated key in {}", T::NAME).into()))?;
+            let key = decode_key::<T>(key.value())?;
             if !is_included(&key) {
                 break;
             }
             rows.push((key, postcard::from_bytes(value.value()).map_err(to_storage_error)?));
         }
         Ok(rows)
+    }
+
+    fn visit_keys<T: Table>(&self, mut visit: impl FnMut(T::Key)) -> StorageResult<()> {
+        for row in self.0[T::NAME].iter().map_err(to_storage_error)? {
+            visit(decode_key::<T>(row.map_err(to_storage_error)?.0.value())?);
+        }
+        Ok(())
     }
 }
 
@@ -182,6 +188,11 @@ pub(crate) fn encode_key(key: &impl TableKey) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(size_of_val(key));
     key.encode(&mut bytes);
     bytes
+}
+
+fn decode_key<T: Table>(mut bytes: &[u8]) -> StorageResult<T::Key> {
+    let create_error = || StorageError(format!("truncated key in {}", T::NAME).into());
+    T::Key::decode(&mut bytes).ok_or_else(create_error)
 }
 
 fn to_storage_error(error: impl Error + Send + Sync + 'static) -> StorageError {

@@ -1,0 +1,127 @@
+//! A summary of the pack table: the ranges of its serials.
+//!
+//! A starting router reads it instead of millions of rows (journal/router-load.md). It is derived
+//! data, which version 0.1.0 neither writes nor updates, so it names the state that it describes.
+
+use std::ops::Range;
+
+use blindcast_catalog::{
+    Change, SerialSet, scan_live_serials,
+    schema::Counters,
+    table::{ReadTables, StorageResult},
+};
+use redb::ReadableTable;
+use serde::{Deserialize, Serialize};
+
+use super::tables::{META_TABLE, Raw, Tables, WritableTables};
+
+const SERIALS_KEY: &[u8] = b"live_serials";
+const VERSION_KEY: &[u8] = b"live_serials_version";
+
+/// Identifies a set of live packs: an addition raises `next_serial`, and a removal lowers the count.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PackSetVersion {
+    next_serial: u64,
+    pack_count: u64,
+}
+
+impl<T: ReadableTable<Raw, Raw>> Tables<T> {
+    pub(crate) fn read_pack_set_version(&self) -> StorageResult<PackSetVersion> {
+        let totals = self.get::<Counters>(&())?.unwrap_or_default().totals;
+        Ok(PackSetVersion { next_serial: totals.next_serial, pack_count: totals.pack_count })
+    }
+
+    /// Returns the summary if it describes `version`.
+    pub(super) fn read_live_serials(
+        &self,
+        version: PackSetVersion,
+    ) -> StorageResult<Option<SerialSet>> {
+        if !self.has_summary(version)? {
+            return Ok(None);
+        }
+        Ok(self.read_value::<Vec<Range<u64>>>(META_TABLE, SERIALS_KEY)?.map(SerialSet::from_iter))
+    }
+
+    fn has_summary(&self, version: PackSetVersion) -> StorageResult<bool> {
+        Ok(self.read_value(META_TABLE, VERSION_KEY)? == Some(version))
+    }
+}
+
+impl WritableTables<'_> {
+    /// Brings the summary up to date, after `changes` were made to the packs of `previous`.
+    pub(crate) fn update_live_serials(
+        &mut self,
+        previous: PackSetVersion,
+        changes: &[Change],
+    ) -> StorageResult<()> {
+        let version = self.read_pack_set_version()?;
+        if self.has_summary(version)? {
+            return Ok(());
+        }
+        let serials = match self.read_live_serials(previous)? {
+            Some(serials) => apply_changes(serials, changes),
+            None => scan_live_serials(self)?,
+        };
+        self.write_value(META_TABLE, SERIALS_KEY, &Vec::from_iter(serials))?;
+        self.write_value(META_TABLE, VERSION_KEY, &version)
+    }
+}
+
+fn apply_changes(mut serials: SerialSet, changes: &[Change]) -> SerialSet {
+    for change in changes {
+        match change {
+            Change::PackAdded(live) => serials.insert(live.pack.serial.0..live.pack.serial.0 + 1),
+            Change::PackRemoved(serial) => serials.remove(serial.0..serial.0 + 1),
+            _ => {}
+        }
+    }
+    serials
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use blindcast_catalog::{CatalogView, Command, LeaseId, PackReservation, apply, iterate_packs};
+    use blindcast_format::{PackId, PublicKey, TitleId};
+    use blindcast_protocol::Timestamp;
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use crate::store::catalog::DiskCatalog;
+
+    const OWNER: PublicKey = PublicKey([1; 32]);
+
+    fn generate_command(random: &mut StdRng) -> Command {
+        let lease = LeaseId(random.random_range(0..4));
+        if random.random_bool(0.3) {
+            return Command::Release { owner: OWNER, lease };
+        }
+        let packs =
+            vec![PackReservation { id: PackId(random.random()), length: 1, is_parity: false }];
+        let (title, duration) = (TitleId([1; 16]), Duration::ZERO);
+        Command::Reserve { owner: OWNER, lease, title, duration, packs }
+    }
+
+    #[test]
+    fn equals_the_pack_table_also_after_writes_that_skip_the_summary() {
+        let (directory, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
+        let catalog = DiskCatalog::open(directory.path(), 1).unwrap();
+        let mut command = Command::SetMember { key: OWNER, name: String::new(), quota_bytes: 1000 };
+        for step in 0..60 {
+            let is_skipped = random.random_bool(0.25);
+            let result = catalog.write(|tables| {
+                let previous = tables.read_pack_set_version()?;
+                let applied = apply(tables, Timestamp(0), &command)?;
+                if !is_skipped {
+                    tables.update_live_serials(previous, &applied.changes)?;
+                    assert!(tables.has_summary(tables.read_pack_set_version()?)?);
+                }
+                Ok(applied.result?)
+            });
+            result.unwrap();
+            let expected = iterate_packs(&catalog).map(|live| (live.pack.serial, live.is_saved));
+            assert!(catalog.get_live_serials().into_states().eq(expected), "step {step}");
+            command = generate_command(&mut random);
+        }
+    }
+}
