@@ -27,6 +27,10 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Covers a session that was replaced unnoticed. A router ignores a request that it is working on.
 const RESEND_INTERVAL: Duration = Duration::from_secs(15);
 
+/// Time for which a gateway may answer a request with `Unavailable` before the standby replaces it.
+/// It covers a leader election, which no other router would shorten.
+const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// Time allowed for sending each part of a long request before it is repeated.
 const PART_SEND_DURATION: Duration = Duration::from_secs(2);
 
@@ -61,6 +65,8 @@ pub enum ClientEvent {
 
 struct PendingRequest {
     request: Request,
+    /// When the request was first due at the current gateway.
+    first_send: Timestamp,
     next_send: Timestamp,
     retry_delay: Duration,
 }
@@ -100,7 +106,12 @@ impl OwnerClient {
     pub fn send_request(&mut self, now: Timestamp, request: Request) -> RequestId {
         self.last_request += 1;
         let id = RequestId(self.last_request);
-        let pending = PendingRequest { request, next_send: now, retry_delay: MIN_RETRY_DELAY };
+        let pending = PendingRequest {
+            request,
+            first_send: now,
+            next_send: now,
+            retry_delay: MIN_RETRY_DELAY,
+        };
         self.pending.insert(id, pending);
         self.send_due_requests(now);
         id
@@ -168,6 +179,12 @@ impl OwnerClient {
             Err::<_, RequestError>(error) if error.is_transient() => {
                 pending.next_send = now + pending.retry_delay;
                 pending.retry_delay = MAX_RETRY_DELAY.min(2 * pending.retry_delay);
+                if let RequestError::Unavailable(cause) = &error
+                    && now - pending.first_send >= UNAVAILABLE_TIMEOUT
+                    && self.get_address().is_some_and(|address| address.standby.is_some())
+                {
+                    self.endpoint.replace_gateway(now, cause);
+                }
                 self.last_error = Some(error.clone());
                 self.events.push_back(ClientEvent::Retrying { error });
             }
@@ -186,7 +203,9 @@ impl OwnerClient {
                     let gateway = address.map(|address| address.gateway);
                     if std::mem::replace(&mut self.gateway, gateway) != gateway {
                         self.assembler = PartAssembler::default();
-                        self.pending.values_mut().for_each(|pending| pending.next_send = now);
+                        for pending in self.pending.values_mut() {
+                            (pending.first_send, pending.next_send) = (now, now);
+                        }
                     }
                 }
                 EndpointEvent::Message {
