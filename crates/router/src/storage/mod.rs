@@ -22,7 +22,7 @@ mod trim;
 
 use std::time::Duration;
 
-use blindcast_catalog::{CatalogView, Change, LivePack, iterate_packs};
+use blindcast_catalog::{CatalogView, Change};
 use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     LinkId, RouterId, Timestamp,
@@ -113,7 +113,7 @@ pub(crate) struct Storage {
 impl Storage {
     pub(crate) fn new(config: &RouterConfig, catalog: &dyn CatalogView, now: Timestamp) -> Self {
         let mut directory = Directory::default();
-        directory.load_pack_states(iterate_packs(catalog).map(get_pack_state));
+        directory.load_pack_states(catalog.get_live_serials().into_states().map(get_pack_state));
         Self {
             shared: Shared {
                 directory,
@@ -307,7 +307,7 @@ impl Storage {
         let scope = &mut self.shared.create_scope(environment);
         match *change {
             Change::PackAdded(pack) => {
-                let (serial, state) = get_pack_state(pack);
+                let (serial, state) = get_pack_state((pack.pack.serial, pack.is_saved));
                 scope.directory.set_pack_state(serial, state);
             }
             Change::PackSaved(serial) => scope.directory.set_pack_state(serial, PackState::Saved),
@@ -315,7 +315,9 @@ impl Storage {
                 scope.directory.set_pack_state(serial, PackState::Absent)
             }
             Change::Reset => {
-                scope.directory.load_pack_states(iterate_packs(scope.catalog).map(get_pack_state));
+                scope.directory.load_pack_states(
+                    scope.catalog.get_live_serials().into_states().map(get_pack_state),
+                );
                 self.coordinator.request_scan();
             }
             _ => {}
@@ -412,6 +414,6 @@ impl Storage {
     }
 }
 
-fn get_pack_state(pack: LivePack) -> (PackSerial, PackState) {
-    (pack.pack.serial, if pack.is_saved { PackState::Saved } else { PackState::Unsaved })
+fn get_pack_state((serial, is_saved): (PackSerial, bool)) -> (PackSerial, PackState) {
+    (serial, if is_saved { PackState::Saved } else { PackState::Unsaved })
 }
