@@ -27,7 +27,7 @@ struct Arguments {
     mbit_s: Option<u64>,
 }
 
-async fn transfer(arguments: Arguments, sender_runtime: runtime::Handle) {
+async fn run_transfer(arguments: Arguments, sender_runtime: runtime::Handle) {
     let start_peer = move || {
         let shaped_config = arguments.mbit_s.map(|mbit_s| create_shape(30, mbit_s, 0.0, 0));
         Peer::start(shaped_config.unwrap_or_default())
@@ -57,7 +57,7 @@ async fn main() {
         runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let start = Instant::now();
     let transfers =
-        (0..arguments.pair_count).map(|_| transfer(arguments, sender_runtime.handle().clone()));
+        (0..arguments.pair_count).map(|_| run_transfer(arguments, sender_runtime.handle().clone()));
     JoinSet::from_iter(transfers).join_all().await;
     let length = arguments.pair_count * arguments.size_mib * REQUEST_LENGTH;
     println!("{:.0} MB/s", length as f64 / 1e6 / start.elapsed().as_secs_f64());

@@ -25,7 +25,7 @@ fn get_host_address(description: &SessionDescription) -> SocketAddr {
 }
 
 /// Forwards datagrams between `ends`, which both see its address. `alter` may add datagrams.
-async fn forward(
+async fn forward_datagrams(
     socket: UdpSocket,
     ends: [SocketAddr; 2],
     mut alter: impl FnMut(&[u8]) -> Vec<Vec<u8>>,
@@ -47,7 +47,9 @@ async fn offer_has_the_address_that_the_stun_server_sees() {
     // The first datagram that the server gets is not STUN.
     nat.send_to(&[0, 1, 2], server_address).await.unwrap();
     tokio::spawn(serve_stun(server));
-    tokio::spawn(forward(nat, [host_address, server_address], |bytes| vec![bytes.to_vec()]));
+    tokio::spawn(forward_datagrams(nat, [host_address, server_address], |bytes| {
+        vec![bytes.to_vec()]
+    }));
     peer.push(Output::SetStunServers { addresses: vec![nat_address.to_string()] });
     let expected =
         [(CandidateKind::Host, host_address), (CandidateKind::ServerReflexive, nat_address)]
@@ -83,15 +85,19 @@ async fn damaged_copies_of_datagrams_cause_no_panic_and_no_wrong_data() {
             let (link, offer) = offerer.create_offer().await;
             let answer = answerer.accept_offer(redirect(&offer)).await;
             let mut rng = StdRng::seed_from_u64(seed);
-            tokio::spawn(forward(proxy, [&offer, &answer].map(get_host_address), move |bytes| {
-                let mut damaged = bytes.to_vec();
-                let bound = if rng.random() { bytes.len() } else { bytes.len().min(32) };
-                damaged[rng.random_range(0..bound)] ^= 1 << rng.random_range(0..8);
-                if rng.random_bool(0.3) {
-                    damaged.truncate(rng.random_range(0..bound));
-                }
-                vec![damaged, bytes.to_vec()]
-            }));
+            tokio::spawn(forward_datagrams(
+                proxy,
+                [&offer, &answer].map(get_host_address),
+                move |bytes| {
+                    let mut damaged = bytes.to_vec();
+                    let bound = if rng.random() { bytes.len() } else { bytes.len().min(32) };
+                    damaged[rng.random_range(0..bound)] ^= 1 << rng.random_range(0..8);
+                    if rng.random_bool(0.3) {
+                        damaged.truncate(rng.random_range(0..bound));
+                    }
+                    vec![damaged, bytes.to_vec()]
+                },
+            ));
             offerer.push(Output::AcceptAnswer { link, answer: redirect(&answer) });
             let is_open = matches!(offerer.receive_input().await, Input::Opened { .. });
             if is_open {

@@ -116,7 +116,7 @@ impl Endpoint {
 }
 
 /// Returns the fresh and the warm delivery time of `length` bytes.
-async fn measure(
+async fn measure_delivery(
     arguments: &Arguments,
     [viewer, tab]: &mut [Endpoint; 2],
     length: usize,
@@ -137,8 +137,9 @@ async fn measure(
 
     let proxy = (!shaper).then(|| Proxy::start(arguments, seed));
     let signal = |index, description: SessionDescription| {
-        let description =
-            proxy.as_ref().map_or(description.clone(), |p| p.intercept(index, &description));
+        let description = proxy
+            .as_ref()
+            .map_or(description.clone(), |proxy| proxy.intercept(index, &description));
         // The thread's sleep is more precise than tokio's, and the peers run on other threads.
         std::thread::sleep(rtt / 2);
         description
@@ -163,7 +164,7 @@ async fn main() {
     for size_kib in &arguments.sizes_kib {
         let mut samples = Vec::new();
         for seed in 0..arguments.sample_count {
-            samples.push(measure(&arguments, &mut endpoints, size_kib * 1024, seed).await);
+            samples.push(measure_delivery(&arguments, &mut endpoints, size_kib * 1024, seed).await);
         }
         let [fresh, warm] = [0, 1].map(|column| {
             let mut times: Vec<_> = samples.iter().map(|row| row[column].as_millis()).collect();

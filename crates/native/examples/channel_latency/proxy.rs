@@ -63,7 +63,10 @@ impl Proxy {
                 }
             });
         }
-        Self { public_addresses: sockets.map(|s| s.local_addr().unwrap()), peer_addresses }
+        Self {
+            public_addresses: sockets.map(|socket| socket.local_addr().unwrap()),
+            peer_addresses,
+        }
     }
 
     /// Replaces the candidates in the description of peer `index` with the proxy's address.

@@ -110,7 +110,7 @@ impl Association {
         let control_packets = VecDeque::from([request.clone()]);
         Self {
             local,
-            state: await_reply(now, request, None),
+            state: create_connecting_state(now, request, None),
             control_packets,
             burst: Burst::default(),
         }
@@ -208,9 +208,10 @@ impl Association {
                 let remote = Init::read(&mut value)?;
                 let cookie = find_cookie(value).ok_or(SctpError::Malformed)?;
                 let tag = remote.verification_tag;
-                let request = create_packet(tag, chunk_type::COOKIE_ECHO, |p| p.put_slice(cookie));
+                let request =
+                    create_packet(tag, chunk_type::COOKIE_ECHO, |packet| packet.put_slice(cookie));
                 self.control_packets.push_back(request.clone());
-                self.state = await_reply(now, request, Some(remote));
+                self.state = create_connecting_state(now, request, Some(remote));
             }
             (chunk_type::COOKIE_ECHO, _) => {
                 let remote = Init::read(&mut value)?;
@@ -291,7 +292,7 @@ impl Association {
     }
 }
 
-fn await_reply(now: Timestamp, request: Vec<u8>, remote: Option<Init>) -> State {
+fn create_connecting_state(now: Timestamp, request: Vec<u8>, remote: Option<Init>) -> State {
     let timeout = INITIAL_HANDSHAKE_TIMEOUT;
     State::Connecting { request, remote, timeout, deadline: now + timeout }
 }

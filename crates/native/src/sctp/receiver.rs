@@ -17,6 +17,7 @@ pub(super) const RECEIVE_WINDOW: usize = 5 * 1024 * 1024;
 /// Bounds the reordering buffer's slots. A full window of full chunks needs about half of them.
 const MAX_TSN_DISTANCE: usize = 8192;
 
+/// Chromium's limit per SACK, and its delay of an acknowledgement.
 const MAX_GAP_BLOCK_COUNT: usize = 20;
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(200);
 
@@ -65,7 +66,9 @@ impl Receiver {
         if index == 0 {
             self.reordered.pop_front();
             self.append_chunk(flags, value, deliver)?;
-            while let Some(Some((flags, payload))) = self.reordered.pop_front_if(|s| s.is_some()) {
+            while let Some(Some((flags, payload))) =
+                self.reordered.pop_front_if(|slot| slot.is_some())
+            {
                 self.reordered_length -= payload.len();
                 self.append_chunk(flags, &payload, deliver)?;
             }

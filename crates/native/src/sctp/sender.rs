@@ -222,9 +222,9 @@ impl Sender {
         self.write_lost_chunks(packet, max_length);
         // Like Chromium, this fills the rest of the window even with a very short chunk.
         while let Some(message) = self.unsent.front()
-            && let room @ 1.. = max_length.saturating_sub(packet.len() + DATA_HEADER_LENGTH)
+            && let free_length @ 1.. = max_length.saturating_sub(packet.len() + DATA_HEADER_LENGTH)
         {
-            let chunk = self.split_chunk(now, room.min(message.len()));
+            let chunk = self.split_chunk(now, free_length.min(message.len()));
             self.outstanding.push_back(chunk);
             self.write_chunk(self.outstanding.len() - 1, packet);
         }

@@ -74,7 +74,9 @@ impl Endpoint {
             }
             Self::Reference(sctp) => {
                 sctp.handle_input(packet);
-                inbox.extend(std::iter::from_fn(|| sctp.get_next_message()).map(|m| m.payload));
+                inbox.extend(
+                    std::iter::from_fn(|| sctp.get_next_message()).map(|message| message.payload),
+                );
             }
         }
     }

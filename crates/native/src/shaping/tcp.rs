@@ -79,7 +79,7 @@ impl TcpFlow {
     }
 
     /// Returns whether the socket would accept another frame.
-    pub(crate) fn has_room(&self, shaper: &Shaper) -> bool {
+    pub(crate) fn has_capacity(&self, shaper: &Shaper) -> bool {
         let length: usize = if shaper.get_rtt().is_zero() {
             self.frames.iter().map(|frame| frame.bytes.len()).sum()
         } else {
@@ -116,7 +116,8 @@ impl TcpFlow {
 
     pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
         let is_waiting = |segment: &&Segment| segment.is_lost || !self.unsent.is_empty();
-        let feedback_time = self.in_flight.iter().find(is_waiting).map(|s| s.feedback_time);
+        let feedback_time =
+            self.in_flight.iter().find(is_waiting).map(|segment| segment.feedback_time);
         find_earliest([self.get_release_time(), feedback_time])
     }
 

@@ -25,6 +25,8 @@ pub(super) const TAG_MARKER: u8 = 0xff;
 
 /// From the remote description until the channel is open.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Spans several of ICE's periodic checks, which an idle peer still answers.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// How long a closing channel may take to deliver its control messages.
@@ -141,6 +143,7 @@ impl Channel {
         if self.remote.is_some() {
             return;
         }
+        // A decoded description has a ufrag of at least 4 bytes.
         let tag = [&[TAG_MARKER], &description.ufrag.as_bytes()[..size_of::<Ufrag>()]].concat();
         self.remote = Some(Remote {
             fingerprint: description.fingerprint,
@@ -275,8 +278,8 @@ impl Channel {
         }
         self.exchange_packets(context, resources)?;
         if let Some(sctp) = self.sctp.as_ref().filter(|_| self.is_open) {
-            let has_room = sctp.get_unsent_length() < MAX_BUFFERED_LENGTH;
-            context.multiplexer.set_writable(self.link, has_room);
+            let has_capacity = sctp.get_unsent_length() < MAX_BUFFERED_LENGTH;
+            context.multiplexer.set_writable(self.link, has_capacity);
         }
         Ok(())
     }
@@ -312,7 +315,11 @@ impl Channel {
                 }
                 Some(DtlsEvent::Progress) => {}
                 // One packet at a time, so that each has its own datagram, as in a browser.
-                None if self.sctp.as_mut().is_some_and(|s| s.poll_packet(now, sctp_packet)) => {
+                None if self
+                    .sctp
+                    .as_mut()
+                    .is_some_and(|sctp| sctp.poll_packet(now, sctp_packet)) =>
+                {
                     dtls.send(sctp_packet)?;
                 }
                 None => return Ok(()),

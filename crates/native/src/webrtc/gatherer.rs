@@ -13,6 +13,7 @@ use futures_util::future::{BoxFuture, join_all};
 
 use super::stun::BindingRequest;
 
+/// Exceeds a usual round trip, and bounds how long the first description waits.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Attempts of one refresh. Descriptions wait for those of the first refresh only.
@@ -38,9 +39,17 @@ pub(super) struct Gatherer {
 impl Gatherer {
     pub(super) fn set_servers(&mut self, names: Vec<String>) {
         if names != self.server_names {
-            self.server_names = names.clone();
-            self.resolution = Some(Box::pin(resolve_servers(names)));
+            self.server_names = names;
+            self.start_resolution();
+            // Without an address, the new servers must not wait for the next refresh.
+            if self.list_addresses().next().is_none() {
+                self.deadline = None;
+            }
         }
+    }
+
+    fn start_resolution(&mut self) {
+        self.resolution = Some(Box::pin(resolve_servers(self.server_names.clone())));
     }
 
     pub(super) fn has_servers(&self) -> bool {
@@ -73,10 +82,13 @@ impl Gatherer {
             (self.resolution, self.servers) = (None, servers);
             self.deadline.get_or_insert(now);
         }
-        if self.deadline.take_if(|deadline| *deadline <= now).is_none() || self.servers.is_empty() {
+        if self.deadline.take_if(|deadline| *deadline <= now).is_none() || !self.has_servers() {
             return;
         }
-        if self.attempt_count == ATTEMPT_COUNT {
+        if self.attempt_count == ATTEMPT_COUNT || self.servers.is_empty() {
+            // The lookups may have failed, or the servers may have other addresses by now.
+            self.start_resolution();
+            task.waker().wake_by_ref();
             return self.finish_refresh(now);
         }
         if self.attempt_count == 0 {
@@ -96,7 +108,9 @@ impl Gatherer {
     }
 
     pub(super) fn handle_response(&mut self, now: Timestamp, datagram: &[u8]) {
-        if let Some(address) = self.request.as_ref().and_then(|r| r.read_response(datagram)) {
+        if let Some(address) =
+            self.request.as_ref().and_then(|request| request.read_response(datagram))
+        {
             self.reflexive_addresses[usize::from(address.is_ipv6())] = Some(address);
             self.finish_refresh(now);
         }
@@ -116,4 +130,28 @@ async fn resolve_servers(names: Vec<String>) -> Vec<SocketAddr> {
         lookup.await.ok()?.ok()
     });
     join_all(lookups).await.into_iter().flatten().flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn resolves_names_again_after_a_failed_lookup_or_an_unanswered_refresh() {
+        let expected: SocketAddr = "127.0.0.1:3478".parse().unwrap();
+        for first_name in ["no port", "127.0.0.1:9"] {
+            let (mut gatherer, mut last_destination) = (Gatherer::default(), None);
+            gatherer.set_servers(vec![first_name.to_owned()]);
+            // Stands for a name whose next lookup has another result.
+            gatherer.server_names = vec![expected.to_string()];
+            for time_s in 0..2 * REFRESH_INTERVAL.as_secs() {
+                let now = Timestamp::from_unix_seconds(time_s);
+                let task = &mut Context::from_waker(Waker::noop());
+                gatherer.poll(task, now, |server, _| last_destination = Some(server));
+            }
+            assert_eq!(last_destination, Some(expected), "{first_name}");
+        }
+    }
 }

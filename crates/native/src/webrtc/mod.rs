@@ -139,9 +139,11 @@ impl Channels {
     pub(crate) fn receive(&mut self, task: &mut Context<'_>, context: &mut LinkContext) -> bool {
         let has_more = self.socket.as_mut().is_some_and(|socket| {
             socket.receive(task, context, |context, source, datagram| {
-                // The first byte tells STUN from DTLS (RFC 7983).
                 if self.is_udp_blocked {
-                } else if datagram.first().is_some_and(|byte| *byte > 3) {
+                    return;
+                }
+                // The first byte tells STUN from DTLS (RFC 7983).
+                if datagram.first().is_some_and(|byte| *byte > 3) {
                     self.table.handle_dtls(context, source, datagram);
                 } else if self.gatherer.is_server(source) {
                     self.gatherer.handle_response(context.now, datagram);

@@ -60,7 +60,8 @@ impl DatagramQueue {
         prefix: &[u8],
         body: &[u8],
     ) {
-        if let Some(release_time) = schedule(context, Direction::Uplink, prefix.len() + body.len())
+        if let Some(release_time) =
+            schedule_datagram(context, Direction::Uplink, prefix.len() + body.len())
         {
             self.push(release_time, address, [prefix, body]);
         }
@@ -117,7 +118,11 @@ impl DatagramQueue {
 }
 
 /// Returns when a datagram passes the node's link, or `None` if it is lost.
-fn schedule(context: &mut LinkContext, direction: Direction, length: usize) -> Option<Timestamp> {
+fn schedule_datagram(
+    context: &mut LinkContext,
+    direction: Direction,
+    length: usize,
+) -> Option<Timestamp> {
     let is_blocked = match direction {
         Direction::Uplink => context.outage.is_outbound_blocked,
         Direction::Downlink => context.outage.is_inbound_blocked,
@@ -182,7 +187,7 @@ impl DatagramSocket {
             for (batch, meta) in buffer.chunks(BATCH_LENGTH).zip(&metadata[..batch_count]) {
                 let address = to_canonical(meta.addr);
                 for bytes in batch[..meta.len].chunks(meta.stride.max(1)) {
-                    match schedule(context, Direction::Downlink, bytes.len()) {
+                    match schedule_datagram(context, Direction::Downlink, bytes.len()) {
                         Some(time) if time <= context.now => deliver(context, address, bytes),
                         Some(time) => self.inbound.push(time, address, [&[], bytes]),
                         None => {}

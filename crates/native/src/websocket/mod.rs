@@ -178,7 +178,7 @@ impl WebSockets {
             return;
         };
         stream.push_frame(context, frame.into());
-        if !stream.has_room(context) {
+        if !stream.has_capacity(context) {
             context.multiplexer.set_writable(link, false);
         }
         if !std::mem::replace(is_flush_queued, true) {
@@ -273,16 +273,16 @@ impl WebSockets {
         let Some(entry) = self.links.get_mut(&link) else { return false };
         let State::Open(stream) = &mut entry.state else { return false };
         entry.is_flush_queued = false;
-        let had_room = stream.has_room(context);
+        let had_capacity = stream.has_capacity(context);
         let mut task = Context::from_waker(&entry.waker);
         if !context.outage.is_outbound_blocked {
             stream.write_frames(&mut task, context, entry.is_sending_finished);
         }
-        let has_room = stream.has_room(context);
-        context.multiplexer.set_writable(link, has_room);
+        let has_capacity = stream.has_capacity(context);
+        context.multiplexer.set_writable(link, has_capacity);
         let close_deadline = entry.close_deadline.filter(|_| !context.outage.is_outbound_blocked);
         let deadline = find_earliest([stream.get_deadline(context.outage), close_deadline]);
         self.timers.arm(link, &mut entry.armed_time, deadline);
-        has_room && !had_room
+        has_capacity && !had_capacity
     }
 }

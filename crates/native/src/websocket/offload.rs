@@ -53,7 +53,7 @@ impl SharedExchange {
     }
 }
 
-fn wake(waker: &mut Option<Waker>) {
+fn wake_waiter(waker: &mut Option<Waker>) {
     waker.take().into_iter().for_each(Waker::wake);
 }
 
@@ -85,7 +85,7 @@ impl SocketTask {
         if is_writing && let Poll::Ready(result) = self.poll_write(context) {
             let mut exchange = self.shared.lock();
             exchange.write_end = Some(result.map_err(|error| error.kind()));
-            wake(&mut exchange.write_waker);
+            wake_waiter(&mut exchange.write_waker);
         }
         if is_dropped {
             return Poll::Ready(());
@@ -108,7 +108,7 @@ impl SocketTask {
                 ready!(self.socket.as_mut().poll_flush(context))?;
                 let mut exchange = self.shared.lock();
                 exchange.unsent_length -= std::mem::take(&mut self.unflushed_length);
-                wake(&mut exchange.write_waker);
+                wake_waiter(&mut exchange.write_waker);
             } else if is_closing {
                 return self.socket.as_mut().poll_close(context);
             } else {
@@ -118,10 +118,10 @@ impl SocketTask {
     }
 
     fn read_frames(&mut self, context: &mut Context<'_>) {
-        let has_room = |exchange: &Exchange| {
+        let has_capacity = |exchange: &Exchange| {
             !exchange.has_read_ended && exchange.inbound_length < MAX_INBOUND_LENGTH
         };
-        while has_room(&self.shared.lock())
+        while has_capacity(&self.shared.lock())
             && let Poll::Ready(item) = self.socket.as_mut().poll_next(context)
         {
             let mut exchange = self.shared.lock();
@@ -130,7 +130,7 @@ impl SocketTask {
             exchange.inbound.extend(item);
             let mut waker = exchange.read_waker.take();
             drop(exchange);
-            wake(&mut waker);
+            wake_waiter(&mut waker);
         }
     }
 }
@@ -155,7 +155,7 @@ impl DriverEnd {
         };
         let mut waker = exchange.task_waker.take();
         drop(exchange);
-        wake(&mut waker);
+        wake_waiter(&mut waker);
         result
     }
 }
@@ -170,7 +170,7 @@ impl Stream for DriverEnd {
             return if exchange.has_read_ended { Poll::Ready(None) } else { Poll::Pending };
         };
         if exchange.inbound_length >= MAX_INBOUND_LENGTH {
-            wake(&mut exchange.task_waker);
+            wake_waiter(&mut exchange.task_waker);
         }
         exchange.inbound_length -= count_length(&item);
         Poll::Ready(Some(item))
@@ -206,6 +206,6 @@ impl Drop for DriverEnd {
     fn drop(&mut self) {
         let mut exchange = self.0.lock();
         exchange.is_dropped = true;
-        wake(&mut exchange.task_waker);
+        wake_waiter(&mut exchange.task_waker);
     }
 }

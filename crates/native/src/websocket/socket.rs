@@ -12,13 +12,16 @@ use std::{
 use axum::{extract::ws, http::Uri, response::Response};
 use blindcast_transport::MAX_FRAME_LENGTH;
 use bytes::Bytes;
-use futures_util::{Sink, SinkExt, Stream, TryStreamExt};
+use futures_util::{Sink, SinkExt, Stream, StreamExt, TryStreamExt, stream::FuturesUnordered};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_tungstenite::{Connector, tungstenite};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Wait for one of a host's addresses before the next is tried as well (RFC 8305).
+const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// Bytes per connection. A router has thousands, and the buffer is cleared before every read.
 const SERVER_READ_BUFFER_LENGTH: usize = 4 * 1024;
@@ -145,7 +148,12 @@ impl Dialer {
             _ => return Err(io::Error::other("the URL must start with ws:// or wss://")),
         };
         let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
-        let stream = connect_tcp(host, uri.port_u16().unwrap_or(default_port), is_shaped).await?;
+        let port = uri.port_u16().unwrap_or(default_port);
+        let addresses: Vec<_> = tokio::net::lookup_host((host, port)).await?.collect();
+        if addresses.is_empty() {
+            return Err(io::Error::other(format!("host {host:?} has no address")));
+        }
+        let stream = connect_to_any(&addresses, is_shaped).await?;
         let local_ip = stream.local_addr()?.ip();
         let config = tungstenite::protocol::WebSocketConfig::default()
             .read_buffer_size(CLIENT_READ_BUFFER_LENGTH)
@@ -179,19 +187,47 @@ impl Dialer {
     }
 }
 
-async fn connect_tcp(host: &str, port: u16, is_shaped: bool) -> io::Result<TcpStream> {
-    let mut last_error = io::Error::other(format!("host {host:?} has no address"));
-    for address in tokio::net::lookup_host((host, port)).await? {
-        let socket = create_tcp_socket(address)?;
-        if is_shaped {
-            // A large loopback window would hide the shaped link's backpressure from the router.
-            socket.set_recv_buffer_size(2 * MAX_FRAME_LENGTH as u32)?;
-            SockRef::from(&socket).set_tcp_mss(MAX_FRAME_LENGTH as u32 / 2)?;
-        }
-        match socket.connect(address).await {
-            Ok(stream) => return Ok(stream),
-            Err(error) => last_error = error,
+/// Tries `addresses`, which must not be empty, in order and returns the first connection.
+async fn connect_to_any(addresses: &[SocketAddr], is_shaped: bool) -> io::Result<TcpStream> {
+    let (mut untried, mut attempts) = (addresses.iter(), FuturesUnordered::new());
+    loop {
+        attempts.extend(untried.next().map(|address| connect_tcp(*address, is_shaped)));
+        match tokio::time::timeout(CONNECTION_ATTEMPT_DELAY, attempts.next()).await {
+            Ok(Some(Err(_))) if untried.len() + attempts.len() > 0 => {}
+            Ok(result) => return result.expect("an attempt is in progress"),
+            Err(_) => {}
         }
     }
-    Err(last_error)
+}
+
+async fn connect_tcp(address: SocketAddr, is_shaped: bool) -> io::Result<TcpStream> {
+    let socket = create_tcp_socket(address)?;
+    if is_shaped {
+        // A large loopback window would hide the shaped link's backpressure from the router.
+        socket.set_recv_buffer_size(2 * MAX_FRAME_LENGTH as u32)?;
+        SockRef::from(&socket).set_tcp_mss(MAX_FRAME_LENGTH as u32 / 2)?;
+    }
+    socket.connect(address).await
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn connects_although_earlier_addresses_refuse_or_do_not_answer() {
+        let sockets = [(); 3].map(|()| TcpSocket::new_v4().unwrap());
+        let addresses = sockets.each_ref().map(|socket| {
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            socket.local_addr().unwrap()
+        });
+        let [_refusing, silent, working] = sockets;
+        let _listeners = [silent.listen(0).unwrap(), working.listen(1).unwrap()];
+        // With its accept queue full, a listener drops SYN segments.
+        let _queued = TcpStream::connect(addresses[1]).await.unwrap();
+        let result = tokio::time::timeout(CONNECT_TIMEOUT, connect_to_any(&addresses, false)).await;
+        assert_eq!(result.unwrap().unwrap().peer_addr().unwrap(), addresses[2]);
+        let error = connect_to_any(&addresses[..1], false).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
+    }
 }

@@ -61,10 +61,10 @@ impl FrameStream {
         true
     }
 
-    pub(super) fn has_room(&self, context: &LinkContext) -> bool {
+    pub(super) fn has_capacity(&self, context: &LinkContext) -> bool {
         !self.is_blocked
             && self.unflushed_length < MAX_UNFLUSHED_LENGTH
-            && has_flow_room(&self.uplink, context)
+            && has_flow_capacity(&self.uplink, context)
     }
 
     pub(super) fn push_frame(&mut self, context: &mut LinkContext, frame: Bytes) {
@@ -122,7 +122,7 @@ impl FrameStream {
             context.receive_frame(link, &frame);
         }
         let mut frame_count = 0;
-        while self.end_reason.is_none() && has_flow_room(&self.downlink, context) {
+        while self.end_reason.is_none() && has_flow_capacity(&self.downlink, context) {
             if frame_count == max_count {
                 return Ok(true);
             }
@@ -149,8 +149,10 @@ impl FrameStream {
     }
 }
 
-fn has_flow_room(flow: &Option<Box<TcpFlow>>, context: &LinkContext) -> bool {
-    flow.as_ref().zip(context.shaper.as_ref()).is_none_or(|(flow, shaper)| flow.has_room(shaper))
+fn has_flow_capacity(flow: &Option<Box<TcpFlow>>, context: &LinkContext) -> bool {
+    flow.as_ref()
+        .zip(context.shaper.as_ref())
+        .is_none_or(|(flow, shaper)| flow.has_capacity(shaper))
 }
 
 fn pop_due_frame(flow: &mut Option<Box<TcpFlow>>, context: &mut LinkContext) -> Option<Bytes> {
