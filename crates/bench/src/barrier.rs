@@ -1,6 +1,6 @@
 //! Barriers between the machines of a run.
 //!
-//! Each machine sends one JSON line with its value to the host. Once all have arrived, the host
+//! Each machine sends one JSON line with its value to the server. Once all have arrived, the server
 //! replies to each with all values. Nothing else passes between the machines' coordinators.
 
 use std::{collections::BTreeMap, net::IpAddr, time::Duration};
@@ -30,25 +30,25 @@ struct Arrival<T> {
 
 pub(crate) enum Barrier {
     Single,
-    Host { listener: TcpListener, machine_count: usize },
-    Guest { host: MachineAddress, machine: usize },
+    Server { listener: TcpListener, machine_count: usize },
+    Client { server: MachineAddress, machine: usize },
 }
 
 impl Barrier {
-    /// The last of `machines` is the host, so that a fault on a router's machine spares it.
+    /// The last of `machines` is the server, so that a fault on a router's machine does not end it.
     pub(crate) async fn create(
         machines: &[MachineAddress],
         machine: usize,
         listen_ip: IpAddr,
     ) -> anyhow::Result<Self> {
-        let [_, .., host] = machines else { return Ok(Self::Single) };
+        let [_, .., server] = machines else { return Ok(Self::Single) };
         if machine + 1 < machines.len() {
-            return Ok(Self::Guest { host: host.clone(), machine });
+            return Ok(Self::Client { server: server.clone(), machine });
         }
-        let listener = TcpListener::bind((listen_ip, host.port))
+        let listener = TcpListener::bind((listen_ip, server.port))
             .await
-            .with_context(|| format!("cannot listen on {listen_ip}:{}", host.port))?;
-        Ok(Self::Host { listener, machine_count: machines.len() })
+            .with_context(|| format!("cannot listen on {listen_ip}:{}", server.port))?;
+        Ok(Self::Server { listener, machine_count: machines.len() })
     }
 
     /// Waits until every machine has called this with `name`, and returns their values in order.
@@ -56,26 +56,26 @@ impl Barrier {
         &self,
         name: &str,
         value: T,
-        duration: Duration,
+        max_wait: Duration,
     ) -> anyhow::Result<Vec<T>> {
         match self {
             Self::Single => Ok(vec![value]),
-            Self::Host { listener, machine_count } => {
-                collect_values(listener, machine_count - 1, name, value, duration).await
+            Self::Server { listener, machine_count } => {
+                collect_values(listener, machine_count - 1, name, value, max_wait).await
             }
-            Self::Guest { host, machine } => {
+            Self::Client { server, machine } => {
                 let arrival = Arrival { name: name.to_owned(), machine: *machine, value };
                 let line = encode_line(&arrival)?;
                 let exchange = async {
                     loop {
-                        match exchange_line(host, &line).await {
+                        match exchange_line(server, &line).await {
                             Ok(values) => return values,
                             Err(_) => sleep(RETRY_INTERVAL).await,
                         }
                     }
                 };
-                timeout(duration, exchange).await.ok().with_context(|| {
-                    format!("barrier {name:?} on {host} did not open within {duration:?}")
+                timeout(max_wait, exchange).await.ok().with_context(|| {
+                    format!("barrier {name:?} on {server} did not open within {max_wait:?}")
                 })
             }
         }
@@ -84,15 +84,15 @@ impl Barrier {
 
 async fn collect_values<T: Serialize + DeserializeOwned + Send + 'static>(
     listener: &TcpListener,
-    guest_count: usize,
+    client_count: usize,
     name: &str,
     own_value: T,
-    duration: Duration,
+    max_wait: Duration,
 ) -> anyhow::Result<Vec<T>> {
-    let mut guests = BTreeMap::new();
+    let mut clients = BTreeMap::new();
     let mut reads = JoinSet::new();
-    let mut deadline = std::pin::pin!(sleep(duration));
-    while guests.len() < guest_count {
+    let mut deadline = std::pin::pin!(sleep(max_wait));
+    while clients.len() < client_count {
         tokio::select! {
             accepted = listener.accept() => {
                 let (mut stream, _) = accepted?;
@@ -101,34 +101,34 @@ async fn collect_values<T: Serialize + DeserializeOwned + Send + 'static>(
             Some(read) = reads.join_next() => {
                 if let (Ok(arrival), stream) = read?
                     && arrival.name == name
-                    && arrival.machine < guest_count
+                    && arrival.machine < client_count
                 {
-                    guests.insert(arrival.machine, (stream, arrival.value));
+                    clients.insert(arrival.machine, (stream, arrival.value));
                 }
             }
             () = &mut deadline => {
-                let absent: Vec<_> = (0..guest_count).filter(|guest| !guests.contains_key(guest)).collect();
-                bail!("machines {absent:?} did not reach barrier {name:?} within {duration:?}");
+                let absent: Vec<_> = (0..client_count).filter(|client| !clients.contains_key(client)).collect();
+                bail!("machines {absent:?} did not reach barrier {name:?} within {max_wait:?}");
             }
         }
     }
-    let (streams, mut values): (Vec<_>, Vec<_>) = guests.into_values().unzip();
+    let (streams, mut values): (Vec<_>, Vec<_>) = clients.into_values().unzip();
     values.push(own_value);
     let line = encode_line(&values)?;
     let line = &line;
     let writes = streams.into_iter().map(|mut stream| async move {
-        // A guest that fails here times out by itself.
-        let _ = timeout(duration, stream.write_all(line)).await;
+        // A client that fails here times out by itself.
+        let _ = timeout(max_wait, stream.write_all(line)).await;
     });
     futures_util::future::join_all(writes).await;
     Ok(values)
 }
 
 async fn exchange_line<T: DeserializeOwned>(
-    host: &MachineAddress,
+    server: &MachineAddress,
     line: &[u8],
 ) -> anyhow::Result<T> {
-    let mut stream = TcpStream::connect(host.to_string()).await?;
+    let mut stream = TcpStream::connect(server.to_string()).await?;
     stream.write_all(line).await?;
     read_line(&mut stream).await
 }
@@ -174,8 +174,8 @@ mod tests {
 
     #[tokio::test]
     async fn names_absent_machines() {
-        let [_, _, host] = create_barriers().await;
-        let error = host.gather("start", (), Duration::from_millis(10)).await.unwrap_err();
+        let [_, _, server] = create_barriers().await;
+        let error = server.gather("start", (), Duration::from_millis(10)).await.unwrap_err();
         assert!(error.to_string().starts_with("machines [0, 1] did not reach"), "{error}");
     }
 }

@@ -8,12 +8,8 @@ use walkdir::WalkDir;
 
 use crate::{history::HistoryWriter, nodes::ProcessName, run_directory::RunDirectory};
 
-fn create_scanner(plan: &Plan) -> SecretScanner {
-    SecretScanner::new(plan.catalog.iter().chain(plan.devices.iter().map(|device| &device.content)))
-}
-
 pub(crate) fn create_tap(scenario: &Scenario, history: HistoryWriter, name: ProcessName) -> Tap {
-    let scanner = create_scanner(&Plan::new(scenario));
+    let scanner = SecretScanner::new(Plan::new(scenario).list_contents());
     Arc::new(move |message| {
         if let Some(secret) = scanner.find_secret(message) {
             let description = format!("{name} received {secret}");
@@ -28,7 +24,7 @@ pub(crate) fn scan_files(
     directory: &RunDirectory,
     history: &HistoryWriter,
 ) -> anyhow::Result<()> {
-    let scanner = create_scanner(plan);
+    let scanner = SecretScanner::new(plan.list_contents());
     let roots = [directory.get_node_directory(), directory.get_log_directory()];
     for entry in roots.into_iter().flat_map(WalkDir::new) {
         let entry = entry?;

@@ -11,6 +11,8 @@ pub mod plan;
 pub mod random;
 pub mod report;
 pub mod scenario;
+pub mod secrets;
+pub mod workload;
 
 pub use content::TitleContent;
 pub use evaluator::Evaluator;
@@ -18,5 +20,3 @@ pub use history::{Event, EventKind};
 pub use plan::Plan;
 pub use report::Report;
 pub use scenario::{Scenario, ScenarioArguments};
-pub mod secrets;
-pub mod workload;

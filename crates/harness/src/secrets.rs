@@ -1,7 +1,6 @@
 //! Detection of plaintext and keys in bytes that a router or a tab sees.
 
 use blindcast_format::{Epoch, SegmentIndex};
-
 use rustc_hash::FxHashMap;
 
 use crate::{TitleContent, content::CANARY};

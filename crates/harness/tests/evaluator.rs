@@ -4,7 +4,7 @@ use blindcast_format::{ChunkId, PackSerial, PeerId, SegmentIndex};
 use blindcast_harness::{
     Evaluator, Event, EventKind, Plan, Report, Scenario,
     content::CANARY,
-    history::{SavedPack, SavedStripe, SeekRecord},
+    history::{SavedPack, SavedStripe, SeekRecord, TabTraffic},
     report::Promise,
     secrets::SecretScanner,
 };
@@ -16,15 +16,15 @@ fn load_scenario() -> Scenario {
     Scenario::parse(include_str!("../../../scenarios/smoke.toml"), &[]).unwrap()
 }
 
-fn to_id(tab: usize) -> PeerId {
+fn to_peer_id(tab: usize) -> PeerId {
     PeerId([tab as u8; 16])
 }
 
-fn store(tab: usize, pack: PackSerial) -> EventKind {
+fn store_pack(tab: usize, pack: PackSerial) -> EventKind {
     EventKind::PackStored { tab, pack, length: 1000, chunk_count: 2 }
 }
 
-fn save(serial: PackSerial) -> EventKind {
+fn save_pack(serial: PackSerial) -> EventKind {
     let chunk_ids = vec![ChunkId([1; 32]), ChunkId([2; 32])];
     EventKind::RevisionSaved {
         packs: vec![SavedPack {
@@ -38,8 +38,11 @@ fn save(serial: PackSerial) -> EventKind {
     }
 }
 
-fn acknowledge(tabs: &[usize]) -> EventKind {
-    EventKind::PackAcknowledged { pack: PACK, holders: tabs.iter().copied().map(to_id).collect() }
+fn acknowledge_pack(tabs: &[usize]) -> EventKind {
+    EventKind::PackAcknowledged {
+        pack: PACK,
+        holders: tabs.iter().copied().map(to_peer_id).collect(),
+    }
 }
 
 fn finish_seek(scheduled_s: u64, error: Option<&str>) -> EventKind {
@@ -59,17 +62,20 @@ fn finish_seek(scheduled_s: u64, error: Option<&str>) -> EventKind {
 }
 
 /// Evaluates `events`, each at its time in seconds, after tabs 0 to 2 of 5 have saved `PACK`.
-fn evaluate(events: impl IntoIterator<Item = (u64, EventKind)>) -> Report {
-    evaluate_in(load_scenario(), events)
+fn evaluate_events(events: impl IntoIterator<Item = (u64, EventKind)>) -> Report {
+    evaluate_in_scenario(load_scenario(), events)
 }
 
-fn evaluate_in(scenario: Scenario, events: impl IntoIterator<Item = (u64, EventKind)>) -> Report {
+fn evaluate_in_scenario(
+    scenario: Scenario,
+    events: impl IntoIterator<Item = (u64, EventKind)>,
+) -> Report {
     let plan = Plan::new(&scenario);
     let mut evaluator = Evaluator::new(&scenario, &plan);
     let prefix = (0..5)
-        .map(|tab| EventKind::TabStarted { tab, id: to_id(tab) })
-        .chain((0..3).map(|tab| store(tab, PACK)))
-        .chain([save(PACK), EventKind::MeasurementStarted]);
+        .map(|tab| EventKind::TabStarted { tab, id: to_peer_id(tab) })
+        .chain((0..3).map(|tab| store_pack(tab, PACK)))
+        .chain([save_pack(PACK), EventKind::MeasurementStarted]);
     for (time_s, kind) in prefix.map(|kind| (0, kind)).chain(events) {
         evaluator.observe(Event { time: Timestamp::from_unix_seconds(time_s), kind });
     }
@@ -82,11 +88,11 @@ fn list_violated(report: &Report) -> Vec<Promise> {
 
 #[test]
 fn accepts_a_repaired_departure_and_measures_it() {
-    let report = evaluate([
+    let report = evaluate_events([
         (1, EventKind::TabStopped { tab: 0 }),
-        (2, acknowledge(&[0, 1, 2])),
+        (2, acknowledge_pack(&[0, 1, 2])),
         (3, finish_seek(2, None)),
-        (5, store(3, PACK)),
+        (5, store_pack(3, PACK)),
     ]);
     assert_eq!(list_violated(&report), []);
     assert_eq!((report.repair.departed_bytes, report.repair.p99_s), (1000, 4.0));
@@ -96,10 +102,10 @@ fn accepts_a_repaired_departure_and_measures_it() {
 #[test]
 fn rejects_acknowledgements_without_three_distinct_live_holders() {
     for tabs in [&[1, 2][..], &[1, 2, 2], &[1, 2, 4], &[0, 1, 2], &[1, 2, 3, 4]] {
-        let report = evaluate([
+        let report = evaluate_events([
             (1, EventKind::TabStopped { tab: 0 }),
-            (2, store(3, PACK)),
-            (30, acknowledge(tabs)),
+            (2, store_pack(3, PACK)),
+            (30, acknowledge_pack(tabs)),
         ]);
         assert_eq!((list_violated(&report), report.upload.early_ack_count), (vec![Promise::P1], 1));
     }
@@ -108,17 +114,21 @@ fn rejects_acknowledgements_without_three_distinct_live_holders() {
 #[test]
 fn rejects_a_deletion_that_leaves_one_replica_even_if_repair_follows() {
     let delete = |tab| EventKind::PackDeleted { tab, pack: PACK };
-    assert_eq!(list_violated(&evaluate([(1, delete(0)), (3, store(3, PACK))])), []);
-    let report =
-        evaluate([(1, delete(0)), (2, delete(1)), (3, store(3, PACK)), (3, store(4, PACK))]);
+    assert_eq!(list_violated(&evaluate_events([(1, delete(0)), (3, store_pack(3, PACK))])), []);
+    let report = evaluate_events([
+        (1, delete(0)),
+        (2, delete(1)),
+        (3, store_pack(3, PACK)),
+        (3, store_pack(4, PACK)),
+    ]);
     assert_eq!(list_violated(&report), [Promise::P2]);
 }
 
 #[test]
 fn restarted_tab_is_one_replica_for_a_deletion() {
-    let report = evaluate([
+    let report = evaluate_events([
         (1, EventKind::TabStopped { tab: 2 }),
-        (2, EventKind::TabStarted { tab: 2, id: to_id(2) }),
+        (2, EventKind::TabStarted { tab: 2, id: to_peer_id(2) }),
         (3, EventKind::PackDeleted { tab: 0, pack: PACK }),
         (3, EventKind::PackDeleted { tab: 1, pack: PACK }),
     ]);
@@ -132,31 +142,41 @@ fn damaged_replica_needs_repair_once_detected_and_backs_no_acknowledgement() {
     let delete = |tab| (30, EventKind::PackDeleted { tab, pack: PACK });
     for (events, expected) in [
         (vec![damage(0)], &[][..]),
-        (vec![damage(0), (30, acknowledge(&[0, 1, 2]))], &[Promise::P1]),
+        (vec![damage(0), (30, acknowledge_pack(&[0, 1, 2]))], &[Promise::P1]),
         (vec![damage(0), detect(0)], &[Promise::P7]),
-        (vec![damage(0), detect(0), (3, store(0, PACK))], &[]),
-        (vec![damage(0), detect(0), (3, store(3, PACK)), delete(0)], &[]),
+        (vec![damage(0), detect(0), (3, store_pack(0, PACK))], &[]),
+        (vec![damage(0), detect(0), (3, store_pack(3, PACK)), delete(0)], &[]),
         (vec![damage(0), damage(1), detect(0), detect(1), delete(0)], &[Promise::P2, Promise::P7]),
     ] {
-        assert_eq!(list_violated(&evaluate(events.clone())), expected, "{events:?}");
+        assert_eq!(list_violated(&evaluate_events(events.clone())), expected, "{events:?}");
     }
 }
 
 #[test]
+fn online_time_ends_with_the_measured_period() {
+    let traffic = TabTraffic { sent_bytes: 1_000_000, repair_bytes: 0 };
+    let sample = (1, EventKind::TabTraffic { tab: 0, traffic });
+    let expected = evaluate_events([sample.clone()]).tab;
+    assert_eq!(evaluate_events([sample, (70, EventKind::TabStopped { tab: 4 })]).tab, expected);
+}
+
+#[test]
 fn rejects_not_found_for_a_saved_title() {
-    let report = evaluate([(1, EventKind::SavedTitleNotFound { title: 0 })]);
+    let report = evaluate_events([(1, EventKind::SavedTitleNotFound { title: 0 })]);
     assert_eq!(list_violated(&report), [Promise::P2]);
 }
 
 #[test]
 fn counts_loss_from_the_stores_and_from_the_final_read() {
-    let report = evaluate((0..3).map(|tab| (1, EventKind::TabStopped { tab })));
+    let report = evaluate_events((0..3).map(|tab| (1, EventKind::TabStopped { tab })));
     assert_eq!(
         (report.durability.lost_chunk_count, list_violated(&report)),
         (2, vec![Promise::P2, Promise::P7])
     );
     assert_eq!(
-        evaluate([(1, EventKind::PackUnreadable { pack: PACK })]).durability.lost_chunk_count,
+        evaluate_events([(1, EventKind::PackUnreadable { pack: PACK })])
+            .durability
+            .lost_chunk_count,
         2
     );
 }
@@ -168,9 +188,11 @@ fn tells_unrecoverable_chunks_from_those_that_await_reconstruction() {
         let parity =
             SavedPack { serial, length: 1000, is_parity: true, chunk_count: 1, chunk_ids: vec![] };
         let stripes = vec![SavedStripe { packs: vec![PACK, serial], parity_count: 1 }];
-        let saved = [store(3, serial), EventKind::RevisionSaved { packs: vec![parity], stripes }];
+        let saved =
+            [store_pack(3, serial), EventKind::RevisionSaved { packs: vec![parity], stripes }];
         let departures = (0..tab_count).map(|tab| EventKind::TabStopped { tab });
-        let report = evaluate(saved.into_iter().chain(departures).map(|kind| (1, kind))).durability;
+        let report =
+            evaluate_events(saved.into_iter().chain(departures).map(|kind| (1, kind))).durability;
         let stripe_counts = report.outage.stripe_counts_by_max_absent_count;
         (report.lost_chunk_count, report.unrecoverable_chunk_count, stripe_counts)
     };
@@ -184,8 +206,10 @@ fn excuses_only_the_replicas_that_exceed_the_quotas() {
         let mut scenario = load_scenario();
         scenario.links.iter_mut().for_each(|link| link.relay_only = false);
         scenario.tabs.quota_mib = total_quota_bytes / 2.0 / f64::from(1 << 20);
-        let report =
-            evaluate_in(scenario, stopped_tabs.map(|tab| (1, EventKind::TabStopped { tab })));
+        let report = evaluate_in_scenario(
+            scenario,
+            stopped_tabs.map(|tab| (1, EventKind::TabStopped { tab })),
+        );
         list_violated(&report) == [Promise::P7]
     };
     let quotas = [3100.0, 2900.0, 2100.0, 1900.0];
@@ -197,8 +221,9 @@ fn excuses_only_the_replicas_that_exceed_the_quotas() {
 fn repair_after_the_settling_period_does_not_count() {
     let evaluate_repair_at = |time_s| {
         let departures = (0..3).map(|tab| (1, EventKind::TabStopped { tab }));
-        let returns = (0..3).map(|tab| (time_s, EventKind::TabStarted { tab, id: to_id(tab) }));
-        let durability = evaluate(departures.chain(returns)).durability;
+        let returns =
+            (0..3).map(|tab| (time_s, EventKind::TabStarted { tab, id: to_peer_id(tab) }));
+        let durability = evaluate_events(departures.chain(returns)).durability;
         (durability.lost_chunk_count, durability.under_replicated_pack_count)
     };
     assert_eq!([79, 81].map(evaluate_repair_at), [(0, 0), (2, 1)]);
@@ -206,12 +231,12 @@ fn repair_after_the_settling_period_does_not_count() {
 
 #[test]
 fn failed_seek_is_infinite_unless_no_replica_was_reachable_throughout() {
-    let report = evaluate([(3, finish_seek(2, Some("timeout"))), (6, finish_seek(3, None))]);
+    let report = evaluate_events([(3, finish_seek(2, Some("timeout"))), (6, finish_seek(3, None))]);
     assert_eq!((report.seek.figures.error_count, report.violations.get_count(Promise::P4)), (1, 2));
     assert!(serde_json::to_value(&report).unwrap()["seek"]["p99_ms"].is_null());
 
     let pauses = (0..3).map(|tab| (1, EventKind::TabPaused { tab }));
-    let report = evaluate(
+    let report = evaluate_events(
         pauses.chain([(3, EventKind::TabResumed { tab: 0 }), (9, finish_seek(2, Some("timeout")))]),
     );
     assert_eq!((report.seek.figures.unreachable_count, list_violated(&report)), (1, vec![]));
@@ -219,13 +244,15 @@ fn failed_seek_is_infinite_unless_no_replica_was_reachable_throughout() {
 
 #[test]
 fn rejects_orphans_and_duplicate_replica_sets() {
-    let report = evaluate([(1, store(4, PackSerial(8)))]);
+    let report = evaluate_events([(1, store_pack(4, PackSerial(8)))]);
     assert_eq!(
         (report.durability.orphan_chunk_count, list_violated(&report)),
         (2, vec![Promise::P6])
     );
-    let report = evaluate(
-        (0..3).map(|tab| (1, store(tab, PackSerial(8)))).chain([(2, save(PackSerial(8)))]),
+    let report = evaluate_events(
+        (0..3)
+            .map(|tab| (1, store_pack(tab, PackSerial(8))))
+            .chain([(2, save_pack(PackSerial(8)))]),
     );
     assert_eq!((report.upload.duplicate_set_count, list_violated(&report)), (2, vec![Promise::P6]));
 }

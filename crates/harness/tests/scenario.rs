@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindcast_harness::{
-    Plan, Scenario,
+    Plan, Scenario, ScenarioArguments,
     plan::Action,
     scenario::{Distribution, Load},
 };
@@ -11,7 +11,7 @@ use blindcast_harness::{
 const SMOKE: &str = include_str!("../../../scenarios/smoke.toml");
 const FAULTS: &str = include_str!("../../../scenarios/faults.toml");
 
-fn parse(text: &str, overrides: &[&str]) -> Result<Scenario, String> {
+fn parse_scenario(text: &str, overrides: &[&str]) -> Result<Scenario, String> {
     let overrides: Vec<_> = overrides.iter().map(ToString::to_string).collect();
     Scenario::parse(text, &overrides).map_err(|error| error.to_string())
 }
@@ -36,8 +36,8 @@ fn every_scenario_file_is_valid_and_survives_a_round_trip() {
     assert!(entries.len() >= 6);
     for entry in entries {
         let scenario =
-            parse(&std::fs::read_to_string(entry.unwrap().path()).unwrap(), &[]).unwrap();
-        assert_eq!(parse(&toml::to_string(&scenario).unwrap(), &[]), Ok(scenario));
+            parse_scenario(&std::fs::read_to_string(entry.unwrap().path()).unwrap(), &[]).unwrap();
+        assert_eq!(parse_scenario(&toml::to_string(&scenario).unwrap(), &[]), Ok(scenario));
     }
 }
 
@@ -61,9 +61,21 @@ fn errors_name_the_key() {
         ("loads.0.seeks_per_s=1e6", "seeks_per_s"),
         ("seed", "KEY=VALUE"),
     ] {
-        let error = parse(FAULTS, &[assignment]).unwrap_err();
+        let error = parse_scenario(FAULTS, &[assignment]).unwrap_err();
         assert!(error.contains(expected), "{assignment}: {error}");
     }
+}
+
+#[test]
+fn report_path_is_checked_before_the_run() {
+    let is_accepted = |report: &str| {
+        let (file, report) = ("../../scenarios/smoke.toml".into(), Some(report.into()));
+        ScenarioArguments { file, report, seed: None, overrides: Vec::new() }
+            .load_scenario()
+            .is_ok()
+    };
+    let paths = ["report.json", "src/report.json", "absent/report.json", "src"];
+    assert_eq!(paths.map(is_accepted), [true, true, false, false]);
 }
 
 #[test]
@@ -75,7 +87,7 @@ fn overrides_replace_values_arrays_and_absent_tables() {
         "name=a b",
         "tabs.lifetime={distribution='weibull',mean_s=9,shape=0.5}",
     ];
-    let scenario = parse(FAULTS, &overrides).unwrap();
+    let scenario = parse_scenario(FAULTS, &overrides).unwrap();
     assert!(matches!(&scenario.loads[0], Load::Seek(load) if load.seeks_per_s == 7.0));
     assert!(scenario.faults.is_empty() && !scenario.storage.parity);
     assert_eq!(scenario.name, "a b");
@@ -84,7 +96,7 @@ fn overrides_replace_values_arrays_and_absent_tables() {
 
 #[test]
 fn plan_depends_only_on_the_scenario_and_its_seed() {
-    let create_plan = |overrides| Plan::new(&parse(FAULTS, overrides).unwrap());
+    let create_plan = |overrides| Plan::new(&parse_scenario(FAULTS, overrides).unwrap());
     assert_eq!(create_plan(&[]), create_plan(&[]));
     assert_ne!(create_plan(&[]).viewers, create_plan(&["seed=5"]).viewers);
     assert_eq!(create_plan(&[]).viewers, create_plan(&["tabs.count=10"]).viewers);
@@ -99,7 +111,7 @@ fn population_is_stationary_with_heavy_tailed_lifetimes_and_returns() {
         "tabs.return_ratio=0.5",
         "tabs.return_delay={distribution='exponential',mean_s=50}",
     ];
-    let plan = Plan::new(&parse(SMOKE, &overrides).unwrap());
+    let plan = Plan::new(&parse_scenario(SMOKE, &overrides).unwrap());
     for time_s in [50, 200, 1000] {
         let actual = count_online_tabs(&plan, Duration::from_secs(time_s));
         assert!((actual - 20_000).abs() < 600, "{actual} tabs at {time_s} s");
@@ -112,8 +124,9 @@ fn population_is_stationary_with_heavy_tailed_lifetimes_and_returns() {
 #[test]
 fn closed_tabs_stay_away_for_the_duration_of_the_fault() {
     let fault = "faults=[{kind='close_tabs',at_s=5,ratio=0.25,window_s=2,duration_s=8}]";
-    let plan =
-        Plan::new(&parse(SMOKE, &["tabs.count=1000", "tabs.lifetime.mean_s=1e12", fault]).unwrap());
+    let plan = Plan::new(
+        &parse_scenario(SMOKE, &["tabs.count=1000", "tabs.lifetime.mean_s=1e12", fault]).unwrap(),
+    );
     let actual = [4, 8, 16].map(|time_s| count_online_tabs(&plan, Duration::from_secs(time_s)));
     assert_eq!(actual, [1000, 750, 1000]);
 }
@@ -121,7 +134,7 @@ fn closed_tabs_stay_away_for_the_duration_of_the_fault() {
 #[test]
 fn copies_of_a_title_differ_in_the_stated_share_of_segments() {
     let overrides = ["loads.1.title_duration_s=4000", "loads.1.changed_segment_ratio=0.1"];
-    let plan = Plan::new(&parse(SMOKE, &overrides).unwrap());
+    let plan = Plan::new(&parse_scenario(SMOKE, &overrides).unwrap());
     let [original, copy] = [0, 1].map(|device| plan.devices[device].content.generate_tracks());
     let changed =
         original[0].segments.iter().zip(&copy[0].segments).filter(|(left, right)| left != right);

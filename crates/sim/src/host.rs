@@ -112,12 +112,12 @@ impl<A: Application> Host<A> {
         context: &mut Context<'_>,
         action: impl FnOnce(&mut A, &mut A::Node, &mut Environment<'_, '_>) -> R,
     ) -> Option<R> {
-        let result = self.enter(context, action);
-        self.drive(context);
+        let result = self.call_application(context, action);
+        self.drive_node(context);
         result
     }
 
-    fn enter<R>(
+    fn call_application<R>(
         &mut self,
         context: &mut Context<'_>,
         action: impl FnOnce(&mut A, &mut A::Node, &mut Environment<'_, '_>) -> R,
@@ -128,7 +128,7 @@ impl<A: Application> Host<A> {
     }
 
     /// Drains the node's outputs and events, and arms its timers.
-    fn drive(&mut self, context: &mut Context<'_>) {
+    fn drive_node(&mut self, context: &mut Context<'_>) {
         let Some(process) = self.process.as_mut().filter(|process| !process.is_paused) else {
             return;
         };
@@ -159,7 +159,7 @@ impl<A: Application> Host<A> {
     }
 
     fn handle_control(&mut self, context: &mut Context<'_>, control: Control) {
-        self.enter(context, |application, node, environment| {
+        self.call_application(context, |application, node, environment| {
             application.handle_control(node, environment, control)
         });
         match (control, &mut self.process) {
@@ -222,7 +222,7 @@ impl<A: Application> Actor<Signal> for Host<A> {
         match signal {
             Signal::Control(control) => {
                 self.handle_control(context, control);
-                self.drive(context);
+                self.drive_node(context);
             }
             Signal::InterceptSent(interceptor) => self.send_interceptor = Some(interceptor),
             Signal::InterceptReceived(interceptor) => self.receive_interceptor = Some(interceptor),
@@ -256,7 +256,7 @@ impl<A: Application> Host<A> {
             Signal::NodeTimer => {
                 if process.timer.fire(now) {
                     process.handle_timeout(now);
-                    self.drive(context);
+                    self.drive_node(context);
                 }
                 return;
             }
@@ -284,7 +284,7 @@ impl<A: Application> Host<A> {
         if is_delivered {
             process.node.handle_input(now, input);
         }
-        self.drive(context);
+        self.drive_node(context);
     }
 }
 

@@ -10,7 +10,9 @@ use blindcast_router::{Router, RouterConfig, derive_archive_token};
 use blindcast_tab::Tab;
 
 use crate::{
-    applications::{ContentPool, Custom, RouterApplication, TabApplication, TabSpecification},
+    applications::{
+        ContentPool, CustomApplication, RouterApplication, TabApplication, TabSpecification,
+    },
     consensus::{Consensus, ConsensusSignal},
     engine::{ActorId, Engine},
     host::{Application, Environment, Host},
@@ -210,7 +212,7 @@ impl World {
         create_node: impl FnMut(Timestamp) -> N + Send + 'static,
         handle_event: impl FnMut(&mut N, Timestamp, N::Event) -> Option<N::Event> + Send + 'static,
     ) -> NodeHandle<N> {
-        let application = Custom {
+        let application = CustomApplication {
             create_node: Box::new(create_node),
             handle_event: Box::new(handle_event),
             events: Vec::new(),
@@ -227,7 +229,7 @@ impl World {
         handle: NodeHandle<N>,
         action: impl FnOnce(&mut N, Timestamp) -> R,
     ) -> R {
-        self.call_host(handle.host, |_: &mut Custom<N>, node, environment| {
+        self.call_host(handle.host, |_: &mut CustomApplication<N>, node, environment| {
             action(node, environment.context.now)
         })
         .expect("the node is running")
@@ -238,7 +240,7 @@ impl World {
         &mut self,
         handle: NodeHandle<N>,
     ) -> Vec<(Timestamp, N::Event)> {
-        self.inspect(handle.host, |application: &mut Custom<N>| {
+        self.inspect(handle.host, |application: &mut CustomApplication<N>| {
             std::mem::take(&mut application.events)
         })
     }

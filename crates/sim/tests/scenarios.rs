@@ -5,7 +5,7 @@ use blindcast_sim::{Options, Theme, generate_scenario, run_sweep, simulate};
 
 const SMOKE: &str = include_str!("../../../scenarios/smoke.toml");
 
-fn parse(text: &str, overrides: &[&str]) -> Scenario {
+fn parse_scenario(text: &str, overrides: &[&str]) -> Scenario {
     Scenario::parse(text, &overrides.iter().map(ToString::to_string).collect::<Vec<_>>()).unwrap()
 }
 
@@ -21,7 +21,8 @@ fn run_on_threads(scenario: &Scenario, thread_count: usize) -> Report {
 fn smoke_scenario_keeps_every_promise_with_modeled_and_real_bytes() {
     for has_real_bytes in [false, true] {
         let report =
-            simulate(&parse(SMOKE, &[]), Options { has_real_bytes, ..Options::default() }).unwrap();
+            simulate(&parse_scenario(SMOKE, &[]), Options { has_real_bytes, ..Options::default() })
+                .unwrap();
         assert!(report.violations.is_empty(), "{report}");
         assert_eq!((report.upload.saved_count, report.upload.error_count), (1, 0));
         assert_eq!(
@@ -52,7 +53,7 @@ fn closing_every_tab_loses_the_catalog_unless_an_archive_runs() {
         "tabs.lifetime.mean_s=30",
         "faults=[{kind='close_tabs',at_s=1,ratio=1}]",
     ];
-    let mut scenario = parse(SMOKE, &overrides);
+    let mut scenario = parse_scenario(SMOKE, &overrides);
     let durability = run_on_threads(&scenario, 1).durability;
     assert_eq!(durability.lost_chunk_count, durability.saved_chunk_count);
 
@@ -63,8 +64,8 @@ fn closing_every_tab_loses_the_catalog_unless_an_archive_runs() {
 
 #[test]
 fn catalog_that_exceeds_the_quotas_is_an_error() {
-    let error =
-        simulate(&parse(SMOKE, &["catalog.title_count=30"]), Options::default()).unwrap_err();
+    let error = simulate(&parse_scenario(SMOKE, &["catalog.title_count=30"]), Options::default())
+        .unwrap_err();
     assert!(error.to_string().contains("does not fit"), "{error}");
 }
 

@@ -114,7 +114,9 @@ impl Coordinator {
         }
         self.processes.history.record(EventKind::TabStopped { tab });
         let later_actions = &self.plan.actions[action_index..];
-        if later_actions.iter().all(|(_, action)| *action != Action::StartTab { tab }) {
+        let will_return =
+            later_actions.iter().any(|(_, action)| *action == Action::StartTab { tab });
+        if !will_return && !self.config.is_scanning_secrets {
             // Otherwise the disk would hold every byte that repair ever copied.
             let directory = self.directory.get_data_directory(name);
             tokio::task::spawn_blocking(|| fs::remove_dir_all(directory));

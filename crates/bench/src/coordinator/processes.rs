@@ -32,7 +32,7 @@ pub(super) struct Observations {
     pub(super) finished: BTreeSet<ProcessName>,
     /// The processes that saved a revision.
     pub(super) savers: Vec<ProcessName>,
-    /// The router of this machine that most recently became the leader, unless it has resigned.
+    /// The router of this machine that most recently became the leader, while it is the leader.
     pub(super) leader: Option<usize>,
 }
 
@@ -99,7 +99,7 @@ impl Processes {
     /// Starts a process, after its predecessor of the same name has ended.
     pub(super) fn start(&mut self, role: Role) -> anyhow::Result<()> {
         let name = role.get_name();
-        drop((self.running.remove(&name), self.killed.remove(&name)));
+        self.kill_and_wait(name);
         let mut arguments: Vec<OsString> = vec![
             "bench-process".into(),
             self.directory.get_path().into(),
@@ -143,7 +143,7 @@ impl Processes {
         self.running.clear();
     }
 
-    /// Returns how many clients that `is_selected` accepts are still at work.
+    /// Returns how many clients that `is_selected` accepts have not finished.
     pub(super) fn count_unfinished(&self, is_selected: impl Fn(&ProcessName) -> bool) -> usize {
         let names = self.running.keys().filter(|name| is_selected(name));
         names.filter(|name| !self.observations.finished.contains(name)).count()

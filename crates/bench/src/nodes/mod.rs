@@ -2,6 +2,7 @@
 
 mod clients;
 mod router;
+mod store;
 mod tab;
 
 use std::{fmt, path::PathBuf};
@@ -132,7 +133,6 @@ impl ProcessContext {
         link: Option<&LinkClass>,
         seed: &[u8; 32],
     ) -> DriverConfig {
-        let to_bit_s = |mbit_s| 8 * convert_mbit_s_to_bytes_per_s(mbit_s) as u64;
         let shape = link.map(|link| LinkShape {
             uplink_bit_s: to_bit_s(link.uplink_mbit_s),
             downlink_bit_s: to_bit_s(link.downlink_mbit_s),
@@ -147,6 +147,10 @@ impl ProcessContext {
             ..DriverConfig::default()
         }
     }
+}
+
+fn to_bit_s(mbit_s: f64) -> u64 {
+    8 * convert_mbit_s_to_bytes_per_s(mbit_s) as u64
 }
 
 pub(crate) fn run_process(arguments: ProcessArguments) -> anyhow::Result<()> {

@@ -1,12 +1,8 @@
-//! A router with a shaped uplink, which signals partition and heal.
+//! A router with a shaped uplink. Unix signals start and end its partitions.
 
 use std::time::Duration;
 
-use blindcast_harness::{
-    EventKind,
-    history::RouterTraffic,
-    scenario::{Direction, convert_mbit_s_to_bytes_per_s},
-};
+use blindcast_harness::{EventKind, history::RouterTraffic, scenario::Direction};
 use blindcast_native::{DriverConfig, LinkShape, get_time};
 use blindcast_protocol::{RouterId, Timestamp};
 use blindcast_router::RouterStatistics;
@@ -14,7 +10,7 @@ use blindcast_server::{Limits, RouterConfig, RouterHandle, Secret, start_router_
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::{ProcessContext, ProcessName};
+use super::{ProcessContext, ProcessName, to_bit_s};
 use crate::{
     history::EntryKind,
     run_directory::{RunConfig, RunDirectory},
@@ -76,8 +72,7 @@ pub(super) async fn run_router(context: &ProcessContext, router: usize) -> anyho
     let mut block_inbound = listen(BLOCK_INBOUND_SIGNAL)?;
     let mut block_outbound = listen(BLOCK_OUTBOUND_SIGNAL)?;
     let mut heal = listen(HEAL_SIGNAL)?;
-    let uplink_bit_s =
-        8 * convert_mbit_s_to_bytes_per_s(context.config.scenario.routers.uplink_mbit_s) as u64;
+    let uplink_bit_s = to_bit_s(context.config.scenario.routers.uplink_mbit_s);
     let driver_config = DriverConfig {
         shape: Some(LinkShape::limit_uplink(uplink_bit_s)),
         tap: context.create_tap(),
@@ -85,7 +80,7 @@ pub(super) async fn run_router(context: &ProcessContext, router: usize) -> anyho
     };
     let config = create_router_config(&context.config, &context.directory, router);
     let mut handle = start_router_with(config, driver_config).await?;
-    let mut observer = Observer {
+    let mut recorder = StatusRecorder {
         router,
         is_leader: false,
         sampled_at: get_time(),
@@ -99,7 +94,7 @@ pub(super) async fn run_router(context: &ProcessContext, router: usize) -> anyho
         tokio::select! {
             result = handle.wait() => return result,
             _ = ticks.tick() => {
-                observer.record_status(context, &handle)?;
+                recorder.record_status(context, &handle)?;
                 continue;
             }
             _ = block_inbound.recv() => is_inbound_blocked = true,
@@ -110,7 +105,7 @@ pub(super) async fn run_router(context: &ProcessContext, router: usize) -> anyho
     }
 }
 
-struct Observer {
+struct StatusRecorder {
     router: usize,
     is_leader: bool,
     /// The time of the previous sample, whose counters follow.
@@ -119,7 +114,7 @@ struct Observer {
     cpu_s: f64,
 }
 
-impl Observer {
+impl StatusRecorder {
     fn record_status(
         &mut self,
         context: &ProcessContext,

@@ -1,32 +1,17 @@
-//! A tab or archive node whose store is recorded, and is dishonest if the plan says so.
+//! A tab or archive node that records its readiness and its traffic.
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, Mutex, OnceLock},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, anyhow};
-use blindcast_format::{BlockRange, ClusterId, MerkleRoot, PackRef, Payload, Slice};
-use blindcast_harness::{
-    EventKind,
-    history::{TabTraffic, count_chunks},
-    misbehavior::apply_behavior,
-    plan::{Behavior, TabPlan},
-    scenario::LinkClass,
-};
+use anyhow::Context;
+use blindcast_harness::{EventKind, history::TabTraffic, plan::TabPlan, scenario::LinkClass};
 use blindcast_native::{Driver, DriverConfig, Handle, get_time};
 use blindcast_protocol::Timestamp;
 use blindcast_tab::{ArchiveConfig, Tab, TabConfig, TabEvent, TabLimits, TabState, TabStatistics};
-use blindcast_volunteer::{InventoryCheck, Location, PackStore, Store, StoreError, serve_store};
-use bytes::Bytes;
+use blindcast_volunteer::{InventoryCheck, Location, PackStore, serve_store};
 use tokio::{sync::mpsc, time::sleep};
 
-use super::{ProcessContext, router::derive_cluster_secret};
-use crate::{
-    history::{EntryKind, HistoryWriter},
-    run_directory::sleep_until,
-};
+use super::{ProcessContext, router::derive_cluster_secret, store::ObservedStore};
+use crate::{history::EntryKind, run_directory::sleep_until};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -35,94 +20,6 @@ const MIN_SAMPLE_INTERVAL_S: f64 = 1.0;
 
 /// Of all tabs together. It bounds the size of a large run's history.
 const MAX_SAMPLES_PER_S: f64 = 2000.0;
-
-struct ObservedStore {
-    store: PackStore,
-    history: HistoryWriter,
-    /// `None` for the archive node.
-    tab: Option<usize>,
-    /// Set when the measured period starts. Until then every store is honest.
-    behavior: OnceLock<Behavior>,
-    packs: Mutex<BTreeSet<PackRef>>,
-}
-
-impl ObservedStore {
-    fn get_behavior(&self) -> Behavior {
-        self.behavior.get().copied().unwrap_or(Behavior::Honest)
-    }
-
-    fn update_packs<T>(&self, update: impl FnOnce(&mut BTreeSet<PackRef>) -> T) -> T {
-        update(&mut self.packs.lock().expect("a panic ends the process"))
-    }
-
-    fn record_pack(&self, pack: PackRef, payload: &Payload) {
-        self.update_packs(|packs| packs.insert(pack));
-        let chunk_count = count_chunks(payload);
-        self.history.record(match self.tab {
-            Some(tab) => {
-                EventKind::PackStored { tab, pack: pack.serial, length: pack.length, chunk_count }
-            }
-            None => EventKind::PackArchived { pack: pack.serial },
-        });
-    }
-
-    /// A previous process may have been killed between a write and its record.
-    async fn record_inventory(&self, packs: &[PackRef]) -> Result<(), StoreError> {
-        for pack in packs {
-            let slice = self.store.read_slice(*pack, pack.get_all_blocks()).await?;
-            self.record_pack(*pack, &slice.payload);
-        }
-        Ok(())
-    }
-
-    async fn start_behavior(&self, behavior: Behavior) -> Result<(), StoreError> {
-        if *self.behavior.get_or_init(|| behavior) == Behavior::Discard {
-            for pack in self.update_packs(|packs| packs.clone()) {
-                self.delete_pack(pack).await?;
-            }
-        }
-        Ok(())
-    }
-}
-
-impl Store for ObservedStore {
-    async fn bind_cluster(&self, cluster: ClusterId) -> Result<(), StoreError> {
-        self.store.bind_cluster(cluster).await
-    }
-
-    async fn write_pack(&self, pack: PackRef, bytes: Bytes) -> Result<(), StoreError> {
-        self.store.write_pack(pack, bytes.clone()).await?;
-        self.record_pack(pack, &Payload::Bytes(bytes));
-        match self.get_behavior() {
-            Behavior::Discard => self.delete_pack(pack).await,
-            _ => Ok(()),
-        }
-    }
-
-    async fn read_slice(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
-        let behavior = self.get_behavior();
-        if behavior == Behavior::Discard {
-            // `Missing` would make the tab withdraw the pack.
-            return Err(StoreError::Unavailable(anyhow!("this store discards packs")));
-        }
-        match apply_behavior(behavior, self.store.read_slice(pack, blocks).await?) {
-            Some(slice) => Ok(slice),
-            None => std::future::pending().await,
-        }
-    }
-
-    async fn delete_pack(&self, pack: PackRef) -> Result<(), StoreError> {
-        self.update_packs(|packs| packs.remove(&pack));
-        if let Some(tab) = self.tab {
-            self.history.record(EventKind::PackDeleted { tab, pack: pack.serial });
-        }
-        self.store.delete_pack(pack).await
-    }
-
-    async fn write_manifest(&self, root: MerkleRoot, bytes: Bytes) -> Result<(), StoreError> {
-        self.store.write_manifest(root, bytes).await
-    }
-}
 
 pub(super) async fn run_tab(
     context: &ProcessContext,
@@ -172,9 +69,7 @@ async fn open_store(
     let location = Location::open_directory(&context.directory.get_data_directory(context.name))?;
     let (store, inventory) =
         PackStore::open(location, InventoryCheck::Content, identity_seed).await?;
-    let history = context.history.clone();
-    let store =
-        ObservedStore { store, history, tab, behavior: OnceLock::new(), packs: Mutex::default() };
+    let store = ObservedStore::new(store, context.history.clone(), tab);
     store.record_inventory(&inventory.packs).await?;
     let limits = TabLimits { quota_bytes, ..TabLimits::default() };
     Ok((Arc::new(store), inventory.into_tab_config(context.config.list_router_urls(), limits)))

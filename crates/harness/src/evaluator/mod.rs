@@ -75,6 +75,7 @@ impl<'a> Evaluator<'a> {
         let now = event.time;
         let end = self.start.map(|start| start + self.plan.duration + SAMPLE_TOLERANCE);
         let is_measured = end.is_some_and(|end| now <= end);
+        let measured_time = self.start.map_or(now, |start| now.min(start + self.plan.duration));
         if self.settled.is_none() && end.is_some_and(|end| now > end + SETTLE_DURATION) {
             self.replicas.mark_absent_packs();
             self.settled = Some(self.replicas.summarize_durability());
@@ -90,11 +91,11 @@ impl<'a> Evaluator<'a> {
             }
             EventKind::TabStarted { tab, id } => {
                 replicas.start_tab(now, tab, id);
-                self.traffic.set_online(now, tab, true);
+                self.traffic.set_online(measured_time, tab, true);
             }
             EventKind::TabStopped { tab } => {
                 replicas.stop_tab(now, tab);
-                self.traffic.set_online(now, tab, false);
+                self.traffic.set_online(measured_time, tab, false);
             }
             EventKind::TabPaused { tab } => replicas.set_responsive(tab, None),
             EventKind::TabResumed { tab } => replicas.set_responsive(tab, Some(now)),

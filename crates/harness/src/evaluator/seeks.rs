@@ -63,15 +63,16 @@ pub(super) fn summarize_seeks(
 }
 
 fn compute_figures(samples: &[&SeekSample]) -> SeekFigures {
-    let reachable = || samples.iter().filter(|sample| sample.is_reachable);
-    let count_if =
-        |predicate: fn(&SeekSample) -> bool| reachable().filter(|sample| predicate(sample)).count();
-    let latencies = Percentiles::new(reachable().map(|sample| sample.latency_ms));
+    let list_reachable = || samples.iter().filter(|sample| sample.is_reachable);
+    let count_if = |predicate: fn(&SeekSample) -> bool| {
+        list_reachable().filter(|sample| predicate(sample)).count()
+    };
+    let latencies = Percentiles::new(list_reachable().map(|sample| sample.latency_ms));
     let cache_hit_count = samples.iter().filter(|sample| sample.record.is_cache_hit).count();
     SeekFigures {
         count: samples.len(),
         error_count: count_if(|sample| sample.record.error.is_some()),
-        unreachable_count: samples.len() - reachable().count(),
+        unreachable_count: samples.len() - list_reachable().count(),
         over_2s_count: count_if(|sample| sample.latency_ms > SEEK_DEADLINE_MS),
         cache_hit_ratio: compute_ratio(cache_hit_count as f64, samples.len() as f64),
         p50_ms: latencies.get(0.5),

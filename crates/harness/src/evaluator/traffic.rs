@@ -64,7 +64,8 @@ impl Traffic {
         if is_measured {
             total.interval_s += traffic.interval_s;
             total.control_message_count += traffic.control_message_count;
-            total.cpu_s = [total.cpu_s, traffic.cpu_s].into_iter().flatten().reduce(|a, b| a + b);
+            total.cpu_s =
+                [total.cpu_s, traffic.cpu_s].into_iter().flatten().reduce(std::ops::Add::add);
         }
     }
 

@@ -25,7 +25,7 @@ enum Step {
     StartFault {
         fault: usize,
     },
-    Hit {
+    ApplyFault {
         tab: usize,
         session: u32,
         fault: usize,
@@ -114,7 +114,7 @@ impl<'a> Churn<'a> {
                 self.start_tab(tab);
             }
             Step::StartFault { fault } => self.start_fault(fault),
-            Step::Hit { tab, session, fault } if self.is_in_session(tab, session) => {
+            Step::ApplyFault { tab, session, fault } if self.is_in_session(tab, session) => {
                 let (is_pause, fault) = self.get_fault(fault);
                 let recovery = if !is_pause {
                     self.stop_tab(tab);
@@ -134,7 +134,7 @@ impl<'a> Churn<'a> {
                     self.record(Action::ResumeTab { tab });
                 }
             }
-            Step::Depart { .. } | Step::Hit { .. } | Step::Resume { .. } => {}
+            Step::Depart { .. } | Step::ApplyFault { .. } | Step::Resume { .. } => {}
         }
     }
 
@@ -158,7 +158,7 @@ impl<'a> Churn<'a> {
         for tab in online_tabs {
             let delay_s = fault.window_s * self.rng.random::<f64>();
             let session = self.states[tab].session;
-            self.schedule(delay_s, Step::Hit { tab, session, fault: index });
+            self.schedule(delay_s, Step::ApplyFault { tab, session, fault: index });
         }
     }
 

@@ -106,7 +106,7 @@ impl LoadPlanner<'_> {
                 let link = sample_link(self.scenario, &mut self.rng);
                 let content = original.derive_copy(copy, load.changed_segment_ratio);
                 let seed = self.rng.random();
-                self.plan.devices.push(DevicePlan { load: self.load, link, seed, content });
+                self.plan.devices.push(DevicePlan { link, seed, content });
                 let start_s = load.start_s + f64::from(copy) * load.stagger_s;
                 self.plan.add_action(start_s, Action::StartUpload { device });
                 let (draw, progress): (f64, f64) = self.rng.random();

@@ -124,7 +124,6 @@ pub struct ViewerPlan {
 /// One device's upload of one title.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DevicePlan {
-    pub load: usize,
     pub link: usize,
     pub seed: [u8; 32],
     pub content: TitleContent,
@@ -204,6 +203,11 @@ impl Plan {
         }
         plan.actions.sort_by_key(|(time, _)| *time);
         plan
+    }
+
+    /// Returns the titles of the catalog, and each device's copy of an uploaded one.
+    pub fn list_contents(&self) -> impl Iterator<Item = &TitleContent> {
+        self.catalog.iter().chain(self.devices.iter().map(|device| &device.content))
     }
 
     fn add_router_fault(

@@ -40,12 +40,17 @@ pub struct Report {
 impl Report {
     /// Writes the report to `path`, if there is one, and prints it as JSON or as a summary.
     pub fn publish(&self, path: Option<&Path>, is_json: bool) -> io::Result<()> {
-        if is_json {
-            println!("{}", serde_json::to_string(self)?);
-        } else {
-            print!("{self}");
+        let result = path.map_or(Ok(()), |path| self.write_file(path));
+        match (is_json, &result) {
+            (true, Ok(())) => println!("{}", serde_json::to_string(self)?),
+            // The error must be the only object on standard output.
+            (true, Err(_)) => eprint!("{self}"),
+            (false, _) => print!("{self}"),
         }
-        let Some(path) = path else { return Ok(()) };
+        result
+    }
+
+    fn write_file(&self, path: &Path) -> io::Result<()> {
         fs::write(path, serde_json::to_vec_pretty(self)?).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot write report {}: {error}", path.display()))
         })

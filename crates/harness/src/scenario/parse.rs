@@ -10,6 +10,8 @@ use super::Scenario;
 pub enum ScenarioError {
     #[error("cannot read scenario file {}: {error}", path.display())]
     Read { path: PathBuf, error: io::Error },
+    #[error("--report is {}: expected a file in an existing directory", path.display())]
+    ReportPath { path: PathBuf },
     #[error("invalid scenario syntax: {0}")]
     Syntax(#[from] toml::de::Error),
     #[error("invalid scenario key `{key}`: {reason}")]
@@ -35,7 +37,13 @@ pub struct ScenarioArguments {
 }
 
 impl ScenarioArguments {
+    /// Also checks the report's path, so that a long run does not end without its report.
     pub fn load_scenario(&self) -> Result<Scenario, ScenarioError> {
+        if let Some(path) = &self.report
+            && (path.is_dir() || !path.with_file_name(".").is_dir())
+        {
+            return Err(ScenarioError::ReportPath { path: path.clone() });
+        }
         let text = fs::read_to_string(&self.file)
             .map_err(|error| ScenarioError::Read { path: self.file.clone(), error })?;
         let mut scenario = Scenario::parse(&text, &self.overrides)?;

@@ -1,23 +1,13 @@
 //! A device that uploads one generated title.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
-use blindcast_format::{SegmentIndex, StripeGeometry, TrackIndex};
-use blindcast_owner::{
-    Job, JobResult, OwnerClientConfig, Source, SourceSegment, SourceTrack, UploadConfig,
-    UploadEvent, Uploader,
-};
+use blindcast_format::StripeGeometry;
+use blindcast_owner::{Job, JobResult, OwnerClientConfig, UploadConfig, UploadEvent, Uploader};
 use blindcast_protocol::{Input, Node, Output, Timestamp};
 
-use blindcast_title::{Chapter, Metadata, Track, TrackKind};
-
-use super::{SavedTitle, describe_saved_packs, describe_saved_stripes};
-use crate::{
-    Event, EventKind, TitleContent,
-    content::{CANARY, TrackContent},
-    history::UploadOutcome,
-    scenario::Storage,
-};
+use super::{SavedTitle, describe_saved_packs, describe_saved_stripes, source::create_source};
+use crate::{Event, EventKind, TitleContent, history::UploadOutcome, scenario::Storage};
 
 /// Short enough for the packs of an aborted upload to be collected within the settling period.
 pub const LEASE_DURATION: Duration = Duration::from_secs(45);
@@ -170,59 +160,4 @@ pub fn get_geometry(storage: &Storage) -> Option<StripeGeometry> {
         None => StripeGeometry { max_data_count, ..default },
     };
     (geometry != default).then_some(geometry)
-}
-
-/// Returns metadata with which the player opens the title, although it cannot decode the segments.
-fn describe_title(tracks: &[TrackContent]) -> Metadata {
-    let describe_track = |track: &TrackContent| {
-        let (codec, peak_bit_s) = (String::new(), 0);
-        let kind = match track.name.as_str() {
-            "video" => TrackKind::Video { codec, peak_bit_s, width: 0, height: 0 },
-            "audio" => TrackKind::Audio { codec, peak_bit_s, channel_count: 2 },
-            _ => TrackKind::Subtitle,
-        };
-        Track { name: track.name.clone(), label: track.name.clone(), language: None, kind }
-    };
-    let chapters = tracks[0].list_range_lengths().into_iter().scan(0, |start, length| {
-        let first_segment = SegmentIndex(std::mem::replace(start, *start + length));
-        Some(Chapter { title: String::new(), first_segment })
-    });
-    Metadata {
-        name: CANARY.escape_ascii().to_string(),
-        packaging_version: 0,
-        timeline: tracks[0]
-            .segments
-            .iter()
-            .map(|segment| segment.duration_ms)
-            .collect::<Vec<_>>()
-            .into(),
-        chapters: chapters.collect(),
-        tracks: tracks.iter().map(describe_track).collect(),
-    }
-}
-
-fn create_source(content: &TitleContent) -> Source {
-    let (content, tracks) = (content.clone(), content.generate_tracks());
-    let describe_track = |track: &TrackContent| SourceTrack {
-        name: track.name.clone(),
-        initialization: CANARY.to_vec(),
-        range_lengths: track.list_range_lengths(),
-        segments: (track.segments.iter())
-            .map(|segment| SourceSegment {
-                start_ms: segment.start_ms,
-                duration_ms: segment.duration_ms,
-                length: segment.length,
-            })
-            .collect(),
-    };
-    Source {
-        metadata: describe_title(&tracks).encode(),
-        cut: content.get_segment_count().to_le_bytes().to_vec(),
-        tracks: tracks.iter().map(describe_track).collect(),
-        reader: Arc::new(move |track: TrackIndex, segment: SegmentIndex, buffer: &mut [u8]| {
-            let segment_content = &tracks[usize::from(track.0)].segments[segment.0 as usize];
-            content.fill_plaintext(track, segment, segment_content, buffer);
-            Ok(())
-        }),
-    }
 }

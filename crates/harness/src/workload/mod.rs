@@ -4,6 +4,7 @@
 mod device;
 mod playback;
 mod requests;
+mod source;
 mod title;
 mod verifier;
 mod viewer;
@@ -20,7 +21,7 @@ pub use self::{
     viewer::Viewer,
 };
 
-/// Returns the configuration of a node whose identity and random choices follow from `seed`.
+/// Returns a node's signing key and the seed of its random choices.
 pub fn derive_identity(seed: &[u8; 32]) -> (SigningKey, u64) {
     let hash = blake3::hash(seed);
     let rng_seed = hash.as_bytes().first_chunk().expect("a hash is longer than 8 bytes");

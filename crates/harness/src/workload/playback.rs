@@ -75,15 +75,15 @@ mod tests {
 
     #[test]
     fn reads_two_segments_ahead_and_counts_late_arrivals_as_stalls() {
-        let at = |seconds| Timestamp::from_unix_seconds(100) + SECOND * seconds;
-        let mut playback = Playback::new(at(0), SegmentIndex(5), 100, 2 * SECOND, 7 * SECOND);
-        playback.complete_read(at(1), true);
-        assert_eq!(playback.get_next_read(), Some((SegmentIndex(7), at(0))));
-        playback.complete_read(at(1), true);
-        assert_eq!(playback.get_next_read(), Some((SegmentIndex(8), at(2))));
-        playback.complete_read(at(9), true);
+        let to_time = |seconds| Timestamp::from_unix_seconds(100) + SECOND * seconds;
+        let mut playback = Playback::new(to_time(0), SegmentIndex(5), 100, 2 * SECOND, 7 * SECOND);
+        playback.complete_read(to_time(1), true);
+        assert_eq!(playback.get_next_read(), Some((SegmentIndex(7), to_time(0))));
+        playback.complete_read(to_time(1), true);
+        assert_eq!(playback.get_next_read(), Some((SegmentIndex(8), to_time(2))));
+        playback.complete_read(to_time(9), true);
         assert_eq!(playback.get_next_read(), None);
-        assert_eq!(playback.summarize(at(9)), (7 * SECOND, 3 * SECOND));
+        assert_eq!(playback.summarize(to_time(9)), (7 * SECOND, 3 * SECOND));
     }
 
     #[test]

@@ -7,7 +7,6 @@ use blindcast_protocol::{Input, Node, Output, Timestamp};
 use blindcast_reader::{
     ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode, ReadReport, Reader, ReaderEvent,
 };
-
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{SavedTitle, configure_client, playback::Playback};

@@ -234,13 +234,13 @@ type EventHook<N> =
     Box<dyn FnMut(&mut N, Timestamp, <N as Node>::Event) -> Option<<N as Node>::Event> + Send>;
 
 /// Any node. Events that `handle_event` returns are kept for the test.
-pub(crate) struct Custom<N: Node> {
+pub(crate) struct CustomApplication<N: Node> {
     pub(crate) create_node: Box<dyn FnMut(Timestamp) -> N + Send>,
     pub(crate) handle_event: EventHook<N>,
     pub(crate) events: Vec<(Timestamp, N::Event)>,
 }
 
-impl<N: Node<Event: Send> + Send + 'static> Application for Custom<N> {
+impl<N: Node<Event: Send> + Send + 'static> Application for CustomApplication<N> {
     type Node = N;
 
     fn start_node(&mut self, environment: &mut Environment<'_, '_>) -> N {

@@ -7,8 +7,8 @@ mod tab;
 pub use self::tab::TabSpecification;
 pub(crate) use self::{
     client::{
-        Custom, DeviceApplication, RequestApplication, SUCCESSOR_DELAY, SharedTitle, Successors,
-        VerifierApplication, ViewerApplication,
+        CustomApplication, DeviceApplication, RequestApplication, SUCCESSOR_DELAY, SharedTitle,
+        Successors, VerifierApplication, ViewerApplication,
     },
     router::RouterApplication,
     tab::{ContentPool, TabApplication},

@@ -163,7 +163,9 @@ impl TabApplication {
     ) {
         self.specification.behavior = behavior;
         if behavior == Behavior::Discard {
-            self.list_packs().into_iter().for_each(|pack| self.delete(environment, pack.serial));
+            self.list_packs()
+                .into_iter()
+                .for_each(|pack| self.delete_pack(environment, pack.serial));
         }
     }
 
@@ -173,7 +175,7 @@ impl TabApplication {
         }
     }
 
-    fn read(&self, pack: &PackRef, blocks: BlockRange) -> Option<Slice> {
+    fn read_slice(&self, pack: &PackRef, blocks: BlockRange) -> Option<Slice> {
         let stored = self.packs.get(&pack.serial).filter(|stored| stored.pack == *pack)?;
         let Some(content) = &stored.content else { return Some(Slice::model(pack, blocks)) };
         let range = blocks.to_byte_range(pack.length);
@@ -181,7 +183,7 @@ impl TabApplication {
         Some(content.tree.create_slice(blocks, Payload::Bytes(bytes)))
     }
 
-    fn store(
+    fn store_pack(
         &mut self,
         environment: &mut Environment<'_, '_>,
         stored: StoredPack,
@@ -194,11 +196,11 @@ impl TabApplication {
             None => EventKind::PackArchived { pack },
         });
         if self.specification.behavior == Behavior::Discard {
-            self.delete(environment, pack);
+            self.delete_pack(environment, pack);
         }
     }
 
-    fn delete(&mut self, environment: &mut Environment<'_, '_>, pack: PackSerial) {
+    fn delete_pack(&mut self, environment: &mut Environment<'_, '_>, pack: PackSerial) {
         if self.packs.remove(&pack).is_some() {
             self.record(environment.context, |tab| EventKind::PackDeleted { tab, pack });
         }
@@ -216,7 +218,7 @@ impl Application for TabApplication {
         }
         self.record(environment.context, |tab| EventKind::TabStarted { tab, id });
         for (pack, chunk_count) in std::mem::take(&mut self.specification.packs) {
-            self.store(environment, StoredPack::new(pack, None), chunk_count);
+            self.store_pack(environment, StoredPack::new(pack, None), chunk_count);
         }
         self.writes.clear();
         self.last_sample = TabStatistics::default();
@@ -256,7 +258,7 @@ impl Application for TabApplication {
                 tab.complete_read(now, token, None);
             }
             TabEvent::ReadSlice { token, pack, blocks } => {
-                let answer = match self.read(&pack, blocks) {
+                let answer = match self.read_slice(&pack, blocks) {
                     Some(slice) => apply_behavior(self.specification.behavior, slice).map(Some),
                     None => Some(None),
                 };
@@ -270,7 +272,7 @@ impl Application for TabApplication {
                 self.writes.push_back(Write { flushed_at, pack, payload, is_reconstructed });
                 environment.context.schedule(flushed_at, Signal::ApplicationTimer);
             }
-            TabEvent::DeletePack { pack } => self.delete(environment, pack.serial),
+            TabEvent::DeletePack { pack } => self.delete_pack(environment, pack.serial),
             TabEvent::WriteManifest { root, .. } => {
                 self.manifests.push(root);
                 tab.complete_manifest_write(now, root, true);
@@ -285,7 +287,11 @@ impl Application for TabApplication {
             self.writes.pop_front_if(|write| write.flushed_at <= now)
         {
             let result = self.pool.verify(&pack, &payload).map(|content| {
-                self.store(environment, StoredPack::new(pack, content), count_chunks(&payload));
+                self.store_pack(
+                    environment,
+                    StoredPack::new(pack, content),
+                    count_chunks(&payload),
+                );
                 if is_reconstructed {
                     environment.context.record(EventKind::PackReconstructed { pack: pack.serial });
                 }

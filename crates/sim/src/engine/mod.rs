@@ -198,7 +198,7 @@ impl<S: Send + 'static> Engine<S> {
         action: impl FnOnce(&mut A, &mut Context<'_, S>) -> R,
     ) -> R {
         let shard = self.placements[id.0 as usize].shard as usize;
-        let (actor, mut context) = self.shards[shard].enter(self.now, id, &self.placements);
+        let (actor, mut context) = self.shards[shard].borrow_actor(self.now, id, &self.placements);
         let actor: &mut dyn Any = actor;
         let result = action(actor.downcast_mut().expect("the actor has type A"), &mut context);
         for to in 0..self.shards.len() {
@@ -226,7 +226,7 @@ impl<S: Send + 'static> Engine<S> {
             }
         });
         for (shard, mailbox) in self.shards.iter_mut().zip(&mailboxes) {
-            shard.receive_mail(mailbox, self.now, &mut Vec::new());
+            shard.drain_inbox(mailbox, self.now, &mut Vec::new());
         }
     }
 
@@ -236,7 +236,7 @@ impl<S: Send + 'static> Engine<S> {
 }
 
 impl<S: 'static> Shard<S> {
-    fn enter<'a>(
+    fn borrow_actor<'a>(
         &'a mut self,
         now: Timestamp,
         id: ActorId,
@@ -249,7 +249,7 @@ impl<S: 'static> Shard<S> {
     fn run_window(&mut self, end: Timestamp, placements: &[Placement]) {
         let started_at = Instant::now();
         while let Some((now, to, signal)) = self.io.queue.pop_before(end) {
-            let (actor, mut context) = self.enter(now, to, placements);
+            let (actor, mut context) = self.borrow_actor(now, to, placements);
             actor.handle_signal(&mut context, signal);
             self.load.signal_count += 1;
         }
@@ -289,7 +289,7 @@ impl<S: 'static> Shard<S> {
                     }
                 }
             }
-            self.receive_mail(mailbox, Timestamp(clock), &mut buffer);
+            self.drain_inbox(mailbox, Timestamp(clock), &mut buffer);
             self.run_window(Timestamp(target), placements);
             for (outbox, mailbox) in self.io.outboxes.iter_mut().zip(mailboxes) {
                 if !outbox.is_empty() {
@@ -301,7 +301,7 @@ impl<S: 'static> Shard<S> {
         }
     }
 
-    fn receive_mail(
+    fn drain_inbox(
         &mut self,
         mailbox: &Mailbox<S>,
         clock: Timestamp,

@@ -72,7 +72,7 @@ impl Interface {
             let queued = link.queue.pop_front().expect("a flow is a queued message");
             let progress = queued.progress.expect("a flow has started");
             let delay_s = link.queue_delay_s + progress.recovery_s;
-            self.emit(context, id, queued, delay_s, now_s - progress.started_s);
+            self.send_packet(context, id, queued, delay_s, now_s - progress.started_s);
             self.start_next_message(context, id);
         }
     }
@@ -167,10 +167,10 @@ impl Interface {
             &mut self.rng,
         );
         let delay_s = self.uplink.send_short(to_seconds(context.now), queued.length) + recovery_s;
-        self.emit(context, id, queued, delay_s, 0.0);
+        self.send_packet(context, id, queued, delay_s, 0.0);
     }
 
-    fn emit(
+    fn send_packet(
         &mut self,
         context: &mut Context<'_>,
         id: LinkId,

@@ -5,6 +5,7 @@ mod preload;
 mod setup;
 
 use std::{
+    cmp::Reverse,
     sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
@@ -73,8 +74,8 @@ pub fn simulate(scenario: &Scenario, options: Options) -> anyhow::Result<Report>
             evaluator.finish()
         });
         let mut run = Run::set_up(scenario, &plan, options, history)?;
-        let timeline = run.measure(started_at);
-        let verified_title_count = run.read_back()?;
+        let timeline = run.run_measurement(started_at);
+        let verified_title_count = run.verify_titles()?;
         let routers: Vec<_> = run.list_router_statistics();
         let loads = run.world.engine.list_loads();
         drop(run);
@@ -84,7 +85,12 @@ pub fn simulate(scenario: &Scenario, options: Options) -> anyhow::Result<Report>
             "signal_count": loads.iter().map(|load| load.signal_count).sum::<u64>(),
             "busy_s_by_thread": loads.iter().map(|load| load.busy_time.as_secs_f64().round()).collect::<Vec<_>>(),
         });
-        let extra = json!({ "timeline": timeline, "routers": routers, "verified_title_count": verified_title_count, "resources": resources });
+        let extra = json!({
+            "timeline": timeline,
+            "routers": routers,
+            "verified_title_count": verified_title_count,
+            "resources": resources,
+        });
         report.extra.insert("sim".into(), extra);
         Ok(report)
     })
@@ -101,12 +107,13 @@ struct Run<'a> {
     /// Hosts by index in the plan.
     tabs: Vec<ActorId>,
     devices: Vec<ActorId>,
+    archive: Option<ActorId>,
     titles: Vec<Arc<SavedTitle>>,
 }
 
 impl Run<'_> {
     /// Runs the measured period and the settling period. Returns the timeline.
-    fn measure(&mut self, started_at: Instant) -> Vec<Value> {
+    fn run_measurement(&mut self, started_at: Instant) -> Vec<Value> {
         let start = self.world.get_time();
         self.record(EventKind::MeasurementStarted);
         let interval = (self.plan.duration / TIMELINE_SAMPLE_COUNT).max(EPOCH_DURATION);
@@ -126,7 +133,7 @@ impl Run<'_> {
     }
 
     /// Reads saved titles in full. Returns their number.
-    fn read_back(&mut self) -> anyhow::Result<usize> {
+    fn verify_titles(&mut self) -> anyhow::Result<usize> {
         let uploads = self.devices.iter().filter_map(|&host| {
             self.world.inspect(host, |device: &mut DeviceApplication| device.result.clone()?.ok())
         });
@@ -207,9 +214,9 @@ impl Run<'_> {
         let routers = self.list_router_statistics();
         let sum =
             |get_count: fn(&RouterStatistics) -> u64| routers.iter().map(get_count).sum::<u64>();
-        let view = routers
-            .iter()
-            .min_by_key(|router| (router.network.is_degraded, router.network.live_routers.len()));
+        let view = routers.iter().min_by_key(|router| {
+            (router.network.is_degraded, Reverse(router.network.live_routers.len()))
+        });
         json!({
             "time_s": (self.world.get_time() - start).as_secs_f64().round(),
             "tab_count": view.map(|router| router.tabs.counted_count),

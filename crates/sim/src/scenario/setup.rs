@@ -9,7 +9,7 @@ use std::{
 use anyhow::anyhow;
 use blindcast_catalog::MemoryCatalog;
 use blindcast_harness::{
-    EventKind, Plan, Scenario, TitleContent,
+    EventKind, Plan, Scenario,
     plan::{Action, Behavior},
     random::derive_seed,
     secrets::SecretScanner,
@@ -52,7 +52,7 @@ impl<'a> Run<'a> {
     ) -> anyhow::Result<Self> {
         let catalog = MemoryCatalog::default();
         let mut owners = BTreeSet::new();
-        for content in list_contents(plan).filter(|content| owners.insert(content.owner)) {
+        for content in plan.list_contents().filter(|content| owners.insert(content.owner)) {
             catalog
                 .apply(
                     START_TIME,
@@ -91,6 +91,7 @@ impl<'a> Run<'a> {
             history,
             exposures,
             tabs,
+            archive: None,
             devices,
             titles: preload.titles,
         };
@@ -150,13 +151,15 @@ impl<'a> Run<'a> {
                 packs: archive_packs,
             });
             self.world.schedule_control(START_TIME + TAB_START_WINDOW.start, host, Control::Start);
+            self.archive = Some(host);
         }
     }
 
-    /// Checks P5 on every message that a router or a tab receives, and so on all that they store.
+    /// Checks P5 on every message that a router, a tab or the archive node receives.
     fn scan_traffic(&mut self) {
-        let scanner = Arc::new(SecretScanner::new(list_contents(self.plan)));
-        for host in self.world.list_routers().into_iter().chain(self.tabs.iter().copied()) {
+        let scanner = Arc::new(SecretScanner::new(self.plan.list_contents()));
+        let stores = self.tabs.iter().copied().chain(self.archive);
+        for host in self.world.list_routers().into_iter().chain(stores) {
             let (scanner, exposures) = (scanner.clone(), self.exposures.0.clone());
             self.world.intercept_received(host, move |_, message| {
                 if let Some(secret) = scanner.find_secret(&message.encode()) {
@@ -230,10 +233,6 @@ impl<'a> Run<'a> {
             self.world.schedule_control(time, host, control);
         }
     }
-}
-
-fn list_contents(plan: &Plan) -> impl Iterator<Item = &TitleContent> {
-    plan.catalog.iter().chain(plan.devices.iter().map(|device| &device.content))
 }
 
 pub(super) fn get_min_rtt_ms(scenario: &Scenario) -> f64 {

@@ -57,7 +57,7 @@ fn run_seed(seed: u64) -> Result<Report, String> {
     };
     match std::panic::catch_unwind(|| simulate(&generate_scenario(seed), options)) {
         Ok(result) => result.map_err(|error| format!("{error:#}")),
-        Err(_) => Err("a node panicked".into()),
+        Err(_) => Err("the simulation panicked; standard error has the message".into()),
     }
 }
 
