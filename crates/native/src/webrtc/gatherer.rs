@@ -147,6 +147,9 @@ mod tests {
             // Stands for a name whose next lookup has another result.
             gatherer.server_names = vec![expected.to_string()];
             for time_s in 0..2 * REFRESH_INTERVAL.as_secs() {
+                if let Some(resolution) = &mut gatherer.resolution {
+                    *resolution = Box::pin(std::future::ready(resolution.as_mut().await));
+                }
                 let now = Timestamp::from_unix_seconds(time_s);
                 let task = &mut Context::from_waker(Waker::noop());
                 gatherer.poll(task, now, |server, _| last_destination = Some(server));
