@@ -106,9 +106,12 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
             Command::SetTakedown { title, is_taken_down: true } => {
                 self.tables.get::<Titles>(&title)?.ok_or(Rejection::TitleNotFound { title })?;
                 self.tables.insert::<Takedowns>(title, ())?;
-                self.changes.push(Change::AccessChanged(title));
             }
             Command::SetTakedown { title, is_taken_down: false } => {
+                // A takedown outlives its title.
+                if self.tables.get::<Takedowns>(&title)?.is_none() {
+                    self.tables.get::<Titles>(&title)?.ok_or(Rejection::TitleNotFound { title })?;
+                }
                 self.tables.remove::<Takedowns>(&title)?;
             }
             Command::ExpireLeases => self.expire_leases()?,

@@ -178,8 +178,6 @@ pub enum Change {
     RevisionAdded(MerkleRoot),
     RevisionRemoved(MerkleRoot),
     RoutersChanged,
-    /// A title was deleted or taken down, or its denylist grew. Accepted tickets may be invalid.
-    AccessChanged(TitleId),
     /// Anything may have changed, as after a snapshot installation. Compare with the view again.
     Reset,
 }

@@ -173,7 +173,6 @@ impl<T: WriteTables> Transaction<'_, T> {
         self.tables.remove::<Titles>(&title)?;
         self.tables.remove::<OwnerTitles>(&(row.owner, title))?;
         self.counters.totals.title_count -= 1;
-        self.changes.push(Change::AccessChanged(title));
         Ok(())
     }
 
@@ -185,7 +184,6 @@ impl<T: WriteTables> Transaction<'_, T> {
     ) -> ApplyResult {
         self.authorize_title(requester, title)?;
         self.tables.insert::<Revocations>((title, target.to_key()), ())?;
-        self.changes.push(Change::AccessChanged(title));
         Ok(())
     }
 }

@@ -79,15 +79,7 @@ pub trait CatalogView: Send + Sync {
         &self,
         now: Timestamp,
         ticket: &Ticket,
-    ) -> Result<(Arc<Revision>, VerifiedTicket), AccessError> {
-        let root = ticket.get_root();
-        let revision = self.get_revision(root).ok_or(AccessError::NotFound { root })?;
-        let title = revision.get_header().get_title_id();
-        let ticket =
-            ticket.verify(revision.get_header().get_owner(), title, now.to_unix_seconds())?;
-        self.check_access(now, title, &ticket)?;
-        Ok((revision, ticket))
-    }
+    ) -> Result<(Arc<Revision>, VerifiedTicket), AccessError>;
 }
 
 /// Returns every live pack in serial order, reading one page at a time.
@@ -179,10 +171,7 @@ impl<S: TableSource> CatalogView for S {
     }
 
     fn get_revision(&self, root: MerkleRoot) -> Option<Arc<Revision>> {
-        self.read(|tables| match tables.get::<RevisionNumbers>(&root)? {
-            Some(number) => self.load_revision(tables, number),
-            None => Ok(None),
-        })?
+        read_revision(self, root).ok()
     }
 
     fn needs_loading(&self, root: MerkleRoot) -> bool {
@@ -236,6 +225,31 @@ impl<S: TableSource> CatalogView for S {
         let denial = self.read(|tables| find_denial(tables, title, ticket));
         denial.ok_or(AccessError::Unavailable)?.map_or(Ok(()), Err)
     }
+
+    fn check_ticket(
+        &self,
+        now: Timestamp,
+        ticket: &Ticket,
+    ) -> Result<(Arc<Revision>, VerifiedTicket), AccessError> {
+        let revision = read_revision(self, ticket.get_root())?;
+        let title = revision.get_header().get_title_id();
+        let ticket =
+            ticket.verify(revision.get_header().get_owner(), title, now.to_unix_seconds())?;
+        self.check_access(now, title, &ticket)?;
+        Ok((revision, ticket))
+    }
+}
+
+/// Separates a storage failure from a missing revision, after which a viewer asks no other router.
+fn read_revision(
+    source: &impl TableSource,
+    root: MerkleRoot,
+) -> Result<Arc<Revision>, AccessError> {
+    let revision = source.read(|tables| match tables.get::<RevisionNumbers>(&root)? {
+        Some(number) => source.load_revision(tables, number),
+        None => Ok(None),
+    });
+    revision.ok_or(AccessError::Unavailable)?.ok_or(AccessError::NotFound { root })
 }
 
 fn read_pack_status(tables: &impl ReadTables, serial: PackSerial) -> StorageResult<PackStatus> {

@@ -4,8 +4,10 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use blindcast_catalog::{
     AccessError, CatalogView, Change, Cluster, Command, LeaseId, MemoryCatalog, Outcome,
-    PackReservation, PackStatus, Rejection, RevocationTarget, iterate_packs,
+    PackReservation, PackStatus, Rejection, RevocationTarget, TableSource, iterate_packs,
     prepare_restored_catalog,
+    schema::{MemoryTables, RevisionNumber},
+    table::{StorageError, StorageResult},
 };
 use blindcast_format::{
     ChunkId, ChunkLocation, ClusterId, Delegation, Manifest, PackId, PackRef, PackSerial,
@@ -227,15 +229,16 @@ fn denies_revoked_tickets_even_after_a_new_upload() {
     let delegate = SigningKey::from_seed(&[3; 32]);
     let delegation =
         Delegation { delegate: delegate.get_public_key(), title_id: TITLE, expiry_s: None };
-    let claims = |id| TicketClaims { id: TicketId(id), root, ranges: Vec::new(), expiry_s: None };
+    let create_claims =
+        |id| TicketClaims { id: TicketId(id), root, ranges: Vec::new(), expiry_s: None };
     let tickets = [
-        Ticket::issue(&fixture.key, None, claims(1)),
-        Ticket::issue(&fixture.key, None, claims(2)),
-        Ticket::issue(&delegate, Some(fixture.key.sign(delegation)), claims(3)),
+        Ticket::issue(&fixture.key, None, create_claims(1)),
+        Ticket::issue(&fixture.key, None, create_claims(2)),
+        Ticket::issue(&delegate, Some(fixture.key.sign(delegation)), create_claims(3)),
     ];
-    let check =
+    let list_denials =
         || tickets.each_ref().map(|ticket| fixture.catalog.check_ticket(fixture.now, ticket).err());
-    assert_eq!(check(), [None, None, None]);
+    assert_eq!(list_denials(), [None, None, None]);
     let (requester, title) = (fixture.owner, TITLE);
     for target in [
         RevocationTarget::Ticket(TicketId(1)),
@@ -244,12 +247,56 @@ fn denies_revoked_tickets_even_after_a_new_upload() {
         fixture.apply(Command::Revoke { requester, title, target }).unwrap();
     }
     fixture.apply(Command::DeleteTitle { requester, title }).unwrap();
-    assert_eq!(check()[1], Some(AccessError::NotFound { root }));
+    assert_eq!(list_denials()[1], Some(AccessError::NotFound { root }));
     fixture.commit(2, 0, &fixture.reserve(2, &[1]).unwrap()).unwrap();
-    assert_eq!(check(), [Some(AccessError::Revoked), None, Some(AccessError::Revoked)]);
+    assert_eq!(list_denials(), [Some(AccessError::Revoked), None, Some(AccessError::Revoked)]);
     fixture.apply(Command::SetTakedown { title, is_taken_down: true }).unwrap();
-    assert_eq!(check()[1], Some(AccessError::TakenDown { title }));
+    assert_eq!(list_denials()[1], Some(AccessError::TakenDown { title }));
     assert_eq!(fixture.reserve(3, &[2]), Err(Rejection::TakenDown { title }));
+}
+
+/// A replica on a disk that fails to read revisions.
+struct DamagedCatalog(MemoryCatalog);
+
+impl TableSource for DamagedCatalog {
+    type Tables = MemoryTables;
+
+    fn read<R>(&self, query: impl FnOnce(&MemoryTables) -> StorageResult<R>) -> Option<R> {
+        self.0.read(query)
+    }
+
+    fn load_revision(
+        &self,
+        _: &MemoryTables,
+        _: RevisionNumber,
+    ) -> StorageResult<Option<Arc<Revision>>> {
+        Err(StorageError("input/output error".into()))
+    }
+}
+
+#[test]
+fn reports_an_unreadable_revision_as_unavailable_and_not_as_deleted() {
+    let fixture = Fixture::new();
+    let packs = fixture.reserve(1, &[1]).unwrap();
+    fixture.commit(1, 0, &packs).unwrap();
+    let root = fixture.create_revision(&packs).get_root();
+    let claims = TicketClaims { id: TicketId(1), root, ranges: Vec::new(), expiry_s: None };
+    let ticket = Ticket::issue(&fixture.key, None, claims);
+    let result = DamagedCatalog(fixture.catalog).check_ticket(fixture.now, &ticket);
+    assert_eq!(result.err(), Some(AccessError::Unavailable));
+}
+
+#[test]
+fn lifts_the_takedown_of_a_deleted_title_but_not_of_an_unknown_one() {
+    let fixture = Fixture::new();
+    let set_takedown =
+        |is_taken_down| fixture.apply(Command::SetTakedown { title: TITLE, is_taken_down });
+    assert_eq!(set_takedown(false), Err(Rejection::TitleNotFound { title: TITLE }));
+    fixture.commit(1, 0, &fixture.reserve(1, &[1]).unwrap()).unwrap();
+    set_takedown(true).unwrap();
+    fixture.apply(Command::DeleteTitle { requester: OPERATOR, title: TITLE }).unwrap();
+    assert_eq!(set_takedown(false), Ok(Outcome::Done));
+    assert!(!fixture.catalog.is_taken_down(TITLE));
 }
 
 #[test]
