@@ -12,7 +12,7 @@ use std::{
 };
 
 use abusive_clients::{Abuse, Behavior, ChannelAbuse, ChannelBehavior, Target};
-use blindcast_protocol::storage::REPLICA_COUNT;
+use blindcast_protocol::{Priority, storage::REPLICA_COUNT};
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use support::{ChildGuard, Cluster, Node, wait_until};
 
@@ -89,7 +89,7 @@ impl Fixture {
     /// through the relay. Returns the durations in ascending order, `Duration::MAX` for a failure.
     fn measure_seeks(&self, times_s: &[u32], duration: Duration) -> Vec<Duration> {
         let (end, mut seek_durations) = (Instant::now() + duration, Vec::new());
-        while Instant::now() < end || seek_durations.len() < 4 {
+        while Instant::now() < end || seek_durations.len() < times_s.len().max(4) {
             let time = format!("--time={}", times_s[seek_durations.len() % times_s.len()]);
             let arguments = ["seek", &self.film_link, &time, "--output=clip.mp4"];
             let mut command = self.cluster.create_command(&arguments);
@@ -109,12 +109,8 @@ impl Fixture {
         Outcome { seek_durations, refusal_count: abuse.get_refusal_count() }
     }
 
-    /// Seeks to different segments, because a router's cache would answer a repeated seek.
-    fn seek_during_channel_abuse(
-        &self,
-        behavior: ChannelBehavior,
-        duration: Duration,
-    ) -> Vec<Duration> {
+    /// Seeks once to each of eight segments, because a router's cache would answer a repeated seek.
+    fn seek_during_channel_abuse(&self, behavior: ChannelBehavior) -> Vec<Duration> {
         let abuse = ChannelAbuse::start(&self.target, behavior, FLOODING_VIEWER_COUNT);
         let has_reads =
             !matches!(behavior, ChannelBehavior::IdleChannels | ChannelBehavior::HandshakeFlood);
@@ -122,7 +118,7 @@ impl Fixture {
             abuse.count_opened_channels() > 0 && (!has_reads || abuse.count_received_blocks() > 0)
         });
         sleep(CHANNEL_WARM_UP_DURATION);
-        self.measure_seeks(&[21, 15, 9, 3, 19, 13, 7, 1], duration)
+        self.measure_seeks(&[21, 15, 9, 3, 19, 13, 7, 1], Duration::ZERO)
     }
 
     /// Returns `None` if a router does not answer.
@@ -150,8 +146,11 @@ fn read_peak_rss_mib(pids: impl Iterator<Item = i32>) -> u64 {
 fn format_seeks(seek_durations: &[Duration]) -> String {
     let count = seek_durations.len();
     let late_count = seek_durations.iter().filter(|duration| **duration >= SEEK_DEADLINE).count();
-    let (median, maximum) = (seek_durations[count / 2], seek_durations[count - 1]);
-    format!("{count}, {median:.0?}, {maximum:.0?}, {late_count}")
+    let [median, maximum] = [count / 2, count - 1].map(|index| match seek_durations[index] {
+        Duration::MAX => "failed".to_owned(),
+        duration => format!("{} ms", duration.as_millis()),
+    });
+    format!("{count}, {median}, {maximum}, {late_count}")
 }
 
 fn count_exits(processes: &mut [ChildGuard]) -> usize {
@@ -167,6 +166,17 @@ fn seeks_meet_their_deadline_beside_misbehaving_clients() {
         assert!(slowest < SEEK_DEADLINE, "{behavior:?}: a seek took {slowest:?}");
     }
     assert_eq!(fixture.count_tab_departures(), Some(0));
+}
+
+#[test]
+fn seeks_meet_their_deadline_beside_viewers_that_flood_the_holders() {
+    for behavior in [ChannelBehavior::ContinuousReads(Priority::Fill), ChannelBehavior::ReadFlood] {
+        // Each behavior gets a router with an empty cache.
+        let (fixture, mut tabs) = Fixture::start_with_paced_holders();
+        let slowest = fixture.seek_during_channel_abuse(behavior).pop().unwrap();
+        assert!(slowest < SEEK_DEADLINE, "{behavior:?}: a seek took {slowest:?}");
+        assert_eq!(count_exits(&mut tabs), 0, "{behavior:?} ended a tab");
+    }
 }
 
 #[test]
@@ -211,7 +221,7 @@ fn measure_seeks_beside_viewers_that_flood_the_holders() {
     println!("behavior, seeks, p50, max, over 2 s or failed, tab exits, tabs' peak RSS");
     for behavior in ChannelBehavior::ALL {
         let (fixture, mut tabs) = Fixture::start_with_paced_holders();
-        let seek_durations = fixture.seek_during_channel_abuse(behavior, Duration::from_secs(5));
+        let seek_durations = fixture.seek_during_channel_abuse(behavior);
         let peak_rss_mib = read_peak_rss_mib(tabs.iter().map(|tab| tab.0.id() as i32));
         let (seeks, exit_count) = (format_seeks(&seek_durations), count_exits(&mut tabs));
         println!("{behavior:?}, {seeks}, {exit_count}, {peak_rss_mib} MiB");
