@@ -1,9 +1,6 @@
 //! Routers whose disk is empty, old, copied or full.
 
-use std::{
-    process::{Command, Stdio},
-    thread::sleep,
-};
+use std::{process::Stdio, thread::sleep};
 
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
 
@@ -100,11 +97,7 @@ fn leader_that_cannot_write_exits_and_loses_nothing() {
     // With SIGXFSZ ignored, a write beyond the file size limit fails as one to a full disk does.
     for router in &mut fixture.routers {
         router.stop(Signal::TERM);
-        let script = r#"trap '' XFSZ; exec "$0" "$@""#;
-        let mut command = Command::new("sh");
-        router.spawn(
-            command.args(["-c", script, env!("CARGO_BIN_EXE_blindcast")]).stderr(Stdio::piped()),
-        );
+        router.start_after("trap '' XFSZ", Stdio::piped());
     }
     fixture.assert_recovery(3);
     let [leader, ..] = fixture.list_roles();

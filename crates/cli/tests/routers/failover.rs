@@ -1,6 +1,9 @@
 //! Routers that are killed, paused or restarted with their disks intact.
 
+use std::{process::Stdio, thread::sleep, time::Duration};
+
 use rustix::process::Signal;
+use tokio::{net::TcpSocket, runtime::Runtime};
 
 use crate::{fixture::Fixture, router::Router};
 
@@ -74,4 +77,29 @@ fn reboot_of_all_routers_needs_no_operator() {
     fixture.routers.iter_mut().for_each(Router::start);
     fixture.assert_recovery(3);
     fixture.save_file();
+}
+
+#[test]
+fn router_survives_more_connections_than_it_may_open_files() {
+    /// Exceeds the time after a commit in which a router creates a new marker file.
+    const MARKER_DELAY: Duration = Duration::from_secs(3);
+    let mut fixture = Fixture::start(3);
+    let [_, follower, _] = fixture.list_roles();
+    fixture.routers[follower].stop(Signal::TERM);
+    fixture.routers[follower].start_after("ulimit -n 200", Stdio::null());
+    fixture.assert_recovery(3);
+    let address = fixture.routers[follower].config.listen_address;
+    let runtime = Runtime::new().unwrap();
+    // 127.0.0.1 is the address of the other routers, which may exceed the limit.
+    let open_connection = |_| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        runtime.block_on(socket.connect(address)).unwrap()
+    };
+    let connections: Vec<_> = (0..250).map(open_connection).collect();
+    fixture.save_file();
+    sleep(MARKER_DELAY);
+    assert_eq!(fixture.routers[follower].child.as_mut().unwrap().0.try_wait().unwrap(), None);
+    drop(connections);
+    fixture.assert_recovery(3);
 }

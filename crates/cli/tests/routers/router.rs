@@ -49,7 +49,14 @@ impl Router {
         self.spawn(create_command().stderr(log));
     }
 
-    pub(crate) fn spawn(&mut self, command: &mut Command) {
+    /// Starts the router from a shell, after the command `setup`.
+    pub(crate) fn start_after(&mut self, setup: &str, stderr: Stdio) {
+        let script = format!(r#"{setup}; exec "$0" "$@""#);
+        let arguments = ["-c", &script, env!("CARGO_BIN_EXE_blindcast")];
+        self.spawn(Command::new("sh").args(arguments).stderr(stderr));
+    }
+
+    fn spawn(&mut self, command: &mut Command) {
         command.args(["router", "--config-file"]).arg(&self.config_path).stdout(Stdio::null());
         let child = command.spawn().unwrap();
         self.pid = Pid::from_child(&child);

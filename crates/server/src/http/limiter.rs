@@ -43,7 +43,7 @@ const REQUEST_BURST: f64 = 1000.0;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Connections beyond the limits that routers may open, so that clients cannot block replication.
-const ROUTER_RESERVE_COUNT: usize = 1024;
+pub(crate) const ROUTER_RESERVE_COUNT: usize = 1024;
 
 /// Counts one connection until it is dropped.
 pub(super) struct ConnectionPermit {
@@ -88,7 +88,7 @@ impl ConnectionLimiter {
         }
     }
 
-    pub(super) fn acquire(
+    pub(super) fn acquire_permit(
         self: &Arc<Self>,
         now: Timestamp,
         address: IpAddr,
@@ -133,16 +133,17 @@ mod tests {
             ..Limits::default()
         };
         let limiter = Arc::new(ConnectionLimiter::new(&limits));
-        let acquire = |address: &str| limiter.acquire(Timestamp(0), address.parse().unwrap());
-        let first = acquire("2001:db8::1").unwrap();
-        let _second = acquire("2001:db8::2").unwrap();
-        assert!(acquire("2001:db8::3").is_none());
-        let _third = acquire("192.0.2.1").unwrap();
-        assert!(acquire("192.0.2.2").is_none());
+        let acquire_permit =
+            |address: &str| limiter.acquire_permit(Timestamp(0), address.parse().unwrap());
+        let first = acquire_permit("2001:db8::1").unwrap();
+        let _second = acquire_permit("2001:db8::2").unwrap();
+        assert!(acquire_permit("2001:db8::3").is_none());
+        let _third = acquire_permit("192.0.2.1").unwrap();
+        assert!(acquire_permit("192.0.2.2").is_none());
         limiter.add_router_address("192.0.2.2".parse().unwrap());
-        assert!(acquire("192.0.2.2").is_some());
+        assert!(acquire_permit("192.0.2.2").is_some());
         drop(first);
-        assert!(acquire("2001:db8::3").is_some());
+        assert!(acquire_permit("2001:db8::3").is_some());
         assert_eq!(limiter.get_counts(), (2, 2));
     }
 
@@ -151,7 +152,7 @@ mod tests {
         let limiter = Arc::new(ConnectionLimiter::new(&Limits::default()));
         let count_accepted = |time_s, address: &str| {
             let (now, address) = (Timestamp::from_unix_seconds(time_s), address.parse().unwrap());
-            (0..5000).filter(|_| limiter.acquire(now, address).is_some()).count()
+            (0..5000).filter(|_| limiter.acquire_permit(now, address).is_some()).count()
         };
         assert_eq!(count_accepted(100, "192.0.2.1"), REQUEST_BURST as usize);
         assert_eq!(count_accepted(101, "192.0.2.1"), REQUESTS_PER_S as usize);

@@ -62,7 +62,7 @@ pub(crate) fn serve(
             };
             while connections.try_join_next().is_some() {}
             let ip = address.ip().to_canonical();
-            let Some(permit) = server.connections.acquire(get_time(), ip) else { continue };
+            let Some(permit) = server.connections.acquire_permit(get_time(), ip) else { continue };
             let stream = CountedStream { stream, _permit: permit };
             let (routes, acceptor) =
                 (routes.clone(), tls.as_mut().map(|tls| tls.get_acceptor(Instant::now())));

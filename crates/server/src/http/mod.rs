@@ -7,4 +7,8 @@ mod metrics;
 mod routes;
 mod tls;
 
-pub(crate) use self::{limiter::ConnectionLimiter, listener::serve, tls::create_client};
+pub(crate) use self::{
+    limiter::{ConnectionLimiter, ROUTER_RESERVE_COUNT},
+    listener::serve,
+    tls::create_client,
+};
