@@ -24,7 +24,9 @@ use std::{
 use anyhow::{Context, ensure};
 use blindcast_format::{PackSerial, PublicKey};
 use blindcast_router::RouterStatistics;
-use blindcast_server::{OperatorClient, RouterConfig, bootstrap_with_revisions, open_catalog};
+use blindcast_server::{
+    OperatorClient, RouterConfig, RouterStatus, bootstrap_with_revisions, open_catalog,
+};
 use clap::Parser;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -68,8 +70,8 @@ fn measure_mean_us<T>(items: &[T], operation: impl Fn(&T)) -> f64 {
 impl Benchmark {
     fn measure_lookups(&self) -> anyhow::Result<Value> {
         let catalog = open_catalog(&self.configs[0])?;
-        let draw_serial = |_| PackSerial(rand::random_range(0..self.pack_count));
-        let serials: Vec<_> = (0..1000 * SAMPLE_COUNT).map(draw_serial).collect();
+        let generate_serial = |_| PackSerial(rand::random_range(0..self.pack_count));
+        let serials: Vec<_> = (0..1000 * SAMPLE_COUNT).map(generate_serial).collect();
         let mut roots = catalog.list_revision_roots();
         roots.truncate(SAMPLE_COUNT as usize);
         let read_revision = |root: &_| assert!(catalog.get_revision(*root).is_some());
@@ -85,13 +87,17 @@ impl Benchmark {
         status.statistics.context("the router is not serving")
     }
 
+    /// Waits until the router is ready, and `is_done` accepts its statistics.
     async fn wait_until(
         &self,
         router: usize,
         is_done: impl Fn(&RouterStatistics) -> bool,
     ) -> anyhow::Result<()> {
         let started = Instant::now();
-        while !self.read_statistics(router).await.is_ok_and(|statistics| is_done(&statistics)) {
+        let is_reached = |status: RouterStatus| {
+            status.is_ready && status.statistics.as_ref().is_some_and(&is_done)
+        };
+        while !self.client.get_status(&self.urls[router]).await.is_ok_and(is_reached) {
             ensure!(started.elapsed() < READY_TIMEOUT, "timed out waiting for router {router}");
             sleep(Duration::from_millis(100)).await;
         }

@@ -13,12 +13,16 @@ use tokio::{
 };
 
 use crate::{
-    catalog::{Contents, issue_ticket},
+    catalog::{Contents, PACK_LENGTH, issue_ticket},
     tab::LoadTab,
     viewer::LoadViewer,
 };
 
 const MEAN_LIFETIME: Duration = Duration::from_secs(2400);
+/// A tab's quota is this multiple of the mean inventory, so that few tabs can hold a large catalog.
+/// With Navalia's 40,000 tabs it is just under the minimum.
+const QUOTA_FACTOR: f64 = 1.19;
+const MIN_QUOTA_BYTES: u64 = 5 << 30;
 const SILENT_DEPARTURE_RATIO: f64 = 0.3;
 /// Time for which a tab that departed silently keeps its sockets.
 const SILENCE_DURATION: Duration = Duration::from_secs(40);
@@ -126,12 +130,16 @@ async fn run_tabs(
         let factors = std::io::stdin().lines().map_while(|line| line.ok()?.parse().ok());
         factors.for_each(|factor| _ = sender.send(factor));
     });
+    let mean_pack_count = inventories.iter().map(Vec::len).sum::<usize>() / inventories.len();
+    let quota_bytes = MIN_QUOTA_BYTES
+        .max((QUOTA_FACTOR * f64::from(PACK_LENGTH)) as u64 * mean_pack_count as u64);
     let tab_factor = churn_factor.clone();
     let create_tab = |inventory| {
         LoadTab::new(
             router_urls.clone(),
             contents.clone(),
             inventory,
+            quota_bytes,
             tab_factor.clone(),
             get_time(),
         )

@@ -22,12 +22,12 @@ impl Process {
         Ok(Self(command.spawn().with_context(|| format!("cannot run {}", binary.display()))?))
     }
 
-    fn inspect(&self) -> procfs::ProcResult<procfs::process::Process> {
+    fn open_procfs(&self) -> procfs::ProcResult<procfs::process::Process> {
         procfs::process::Process::new(self.0.id() as i32)
     }
 
     pub(crate) fn read_peak_rss_mib(&self) -> anyhow::Result<u64> {
-        Ok(self.inspect()?.status()?.vmhwm.context("no VmHWM")? >> 10)
+        Ok(self.open_procfs()?.status()?.vmhwm.context("no VmHWM")? >> 10)
     }
 
     pub(crate) fn read_cpu_s(&self) -> anyhow::Result<f64> {
@@ -35,7 +35,7 @@ impl Process {
     }
 
     pub(crate) fn read_thread_cpu_s(&self, name: &str) -> anyhow::Result<f64> {
-        let stats = self.inspect()?.tasks()?.filter_map(|thread| thread.ok()?.stat().ok());
+        let stats = self.open_procfs()?.tasks()?.filter_map(|thread| thread.ok()?.stat().ok());
         let tick_count: u64 =
             stats.filter(|stat| stat.comm == name).map(|stat| stat.utime + stat.stime).sum();
         Ok(tick_count as f64 / procfs::ticks_per_second() as f64)

@@ -22,7 +22,6 @@ use tokio::sync::watch;
 use crate::catalog::{Contents, PACK_LENGTH};
 
 const MEAN_COPY_DURATION: Duration = Duration::from_secs(4);
-const QUOTA_BYTES: u64 = 5 << 30;
 const SLOT_COUNT: u8 = 8;
 const UPLINK_KBIT_S: u32 = 30_000;
 /// A reconstruction reads a whole stripe at several times the rate of one copy.
@@ -37,6 +36,7 @@ enum Timer {
 pub(crate) struct LoadTab {
     endpoint: Endpoint,
     contents: Arc<Contents>,
+    quota_bytes: u64,
     /// Divides the duration of copies.
     churn_factor: watch::Receiver<f64>,
     address: Option<PeerAddress>,
@@ -52,6 +52,7 @@ impl LoadTab {
         router_urls: Vec<String>,
         contents: Arc<Contents>,
         inventory: Vec<PackSerial>,
+        quota_bytes: u64,
         churn_factor: watch::Receiver<f64>,
         now: Timestamp,
     ) -> Self {
@@ -63,6 +64,7 @@ impl LoadTab {
                 now,
             ),
             contents,
+            quota_bytes,
             churn_factor,
             address: None,
             counter: 0,
@@ -81,14 +83,17 @@ impl LoadTab {
 
     fn get_capacity(&self) -> Capacity {
         let stored_bytes = self.inventory.len() as u64 * u64::from(PACK_LENGTH);
-        Capacity { free_bytes: QUOTA_BYTES.saturating_sub(stored_bytes), slot_count: SLOT_COUNT }
+        Capacity {
+            free_bytes: self.quota_bytes.saturating_sub(stored_bytes),
+            slot_count: SLOT_COUNT,
+        }
     }
 
     fn get_status(&self) -> TabStatus {
         TabStatus {
             standby: self.address.and_then(|address| address.standby),
             capacity: self.get_capacity(),
-            quota_bytes: QUOTA_BYTES,
+            quota_bytes: self.quota_bytes,
             max_uplink_kbit_s: None,
             connectivity: Connectivity::Direct,
             is_serving: true,
