@@ -71,6 +71,14 @@ pub enum DecodeError {
 }
 
 impl Message {
+    /// Returns the pack bytes of a `TransferMessage::Data`, and `None` for any other message.
+    pub fn get_payload_length(&self) -> Option<usize> {
+        match self {
+            Self::Transfer(TransferMessage::Data { slice, .. }) => Some(slice.payload.len()),
+            _ => None,
+        }
+    }
+
     /// Panics on a modeled payload, which exists only in the simulator.
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_vec(&(WIRE_VERSION, self))

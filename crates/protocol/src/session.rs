@@ -11,7 +11,7 @@ use std::{
 use blindcast_format::{ClusterId, PeerId, Signable, Signed};
 use serde::{Deserialize, Serialize};
 
-/// Identifies a router process slot. It is independent of the router's Raft identity.
+/// Identifies a router across restarts and disk replacements. It is also its Raft node ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RouterId(pub u16);
 
@@ -95,7 +95,7 @@ pub enum Role {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterView {
     pub routers: Vec<RouterInfo>,
-    /// The sender is draining, unsynchronized, or reaches no more than half of the routers.
+    /// The sender is draining, unsynchronized or outdated, or reaches no more than half of the routers.
     /// Peers prefer any other router and ignore its `is_live` values.
     pub is_degraded: bool,
 }

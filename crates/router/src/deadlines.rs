@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use blindcast_protocol::Timestamp;
 
 /// Microseconds to which deadlines are rounded up.
-const RESOLUTION: u64 = 50_000;
+const RESOLUTION_US: u64 = 50_000;
 
 /// Entries cannot be canceled: the consumer ignores those that no longer apply.
 pub(crate) struct DeadlineQueue<T> {
@@ -20,12 +20,12 @@ impl<T> Default for DeadlineQueue<T> {
 
 impl<T> DeadlineQueue<T> {
     pub(crate) fn push(&mut self, deadline: Timestamp, value: T) {
-        self.buckets.entry(deadline.0.div_ceil(RESOLUTION)).or_default().push_back(value);
+        self.buckets.entry(deadline.0.div_ceil(RESOLUTION_US)).or_default().push_back(value);
     }
 
     pub(crate) fn pop_expired(&mut self, now: Timestamp) -> Option<T> {
         let mut bucket =
-            self.buckets.first_entry().filter(|bucket| *bucket.key() <= now.0 / RESOLUTION)?;
+            self.buckets.first_entry().filter(|bucket| *bucket.key() <= now.0 / RESOLUTION_US)?;
         let value = bucket.get_mut().pop_front();
         if bucket.get().is_empty() {
             bucket.remove();

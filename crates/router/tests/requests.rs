@@ -141,7 +141,11 @@ impl Fixture {
     }
 
     /// Opens 50 sessions from `address`, which each send `message` 100 times. Returns the output.
-    fn flood(&mut self, address: [u8; 4], message: impl Into<Message>) -> Vec<(LinkId, Message)> {
+    fn flood_from(
+        &mut self,
+        address: [u8; 4],
+        message: impl Into<Message>,
+    ) -> Vec<(LinkId, Message)> {
         let (message, first_link) = (message.into(), SESSION.0 + 100 * u64::from(address[3]));
         let links = (first_link..first_link + 50).map(LinkId);
         links
@@ -212,7 +216,7 @@ fn sessions_of_one_address_share_a_quota_of_signals_to_a_peer() {
     let body = SignalBody::Offer(SessionDescription(Default::default()));
     let signal = SignalMessage { from: to, to, offer: OfferId(1), body };
     for address in [[192, 0, 2, 2], [192, 0, 2, 3]] {
-        let messages = fixture.flood(address, signal.clone());
+        let messages = fixture.flood_from(address, signal.clone());
         let forwarded_count = messages.iter().filter(|(link, _)| *link == SESSION).count();
         assert_eq!((forwarded_count, messages.len()), (200, 5000), "the others are rejected");
     }
@@ -224,7 +228,7 @@ fn address_that_floods_locate_requests_is_refused_until_its_quota_refills() {
     let is_refusal = |(_, message): &&(_, Message)| {
         matches!(message, Message::Session(SessionMessage::Refuse { .. }))
     };
-    let messages = fixture.flood([192, 0, 2, 2], LocateMessage::FindProbeTargets);
+    let messages = fixture.flood_from([192, 0, 2, 2], LocateMessage::FindProbeTargets);
     assert_eq!(messages.iter().filter(is_refusal).count(), 30);
     let (link, later) = (LinkId(SESSION.0 + 1), START + Duration::from_secs(1));
     open_session(&mut fixture.router, later, link, [192, 0, 2, 2].into());

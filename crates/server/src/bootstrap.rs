@@ -94,10 +94,10 @@ pub(crate) fn open_existing_store(config: &RouterConfig) -> anyhow::Result<Store
     Ok(store)
 }
 
-/// Installs the catalog that `fill` writes, as the first entry of a new Raft history.
+/// Installs the catalog that `write_content` writes, as the first entry of a new Raft history.
 fn start_history(
     config: &RouterConfig,
-    fill: impl FnOnce(&mut SnapshotFile) -> anyhow::Result<()>,
+    write_content: impl FnOnce(&mut SnapshotFile) -> anyhow::Result<()>,
 ) -> anyhow::Result<ClusterId> {
     config.validate()?;
     let store = Store::open(config)?;
@@ -107,7 +107,7 @@ fn start_history(
         config.data_directory.display()
     );
     let mut file = SnapshotFile::create(&config.data_directory)?;
-    fill(&mut file)?;
+    write_content(&mut file)?;
     // Not committed, so that the first start is an ordinary election.
     let vote = Vote::new(1, config.id.0);
     let log_id = Some(LogId::new(vote.leader_id, 0));

@@ -112,6 +112,13 @@ impl RouterConfig {
             ensure!(rate.is_finite() && rate > 0.0, "uplink_mbit_s is {rate}: expected over 0");
         }
         ensure!(self.listen_address.port() != 0, "listen_address must name a port other than 0");
+        let Limits { max_connection_count, max_connection_count_per_address, .. } = self.limits;
+        for (name, count) in [
+            ("max_connection_count", max_connection_count),
+            ("max_connection_count_per_address", max_connection_count_per_address),
+        ] {
+            ensure!(count > 0, "limits.{name} is 0, which would refuse every client");
+        }
         for url in &self.router_urls {
             to_http_url(url, "/")?;
         }

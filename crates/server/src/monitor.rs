@@ -26,6 +26,7 @@ use crate::{
     raft::rpc::{Request, Response},
 };
 
+/// The resolution of the shortest series.
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Points per series, about one for every two pixels of a chart.
@@ -184,7 +185,7 @@ impl Monitor {
         self.0.lock().expect("no thread panics with the monitor lock")
     }
 
-    fn record(&self, time_s: u64, routers: Vec<RouterEntry>) {
+    fn record_poll(&self, time_s: u64, routers: Vec<RouterEntry>) {
         let mut state = self.lock();
         let mut counters = state.latest.map(|sample| sample.counters).unwrap_or_default();
         for (id, statistics) in list_statistics(&routers) {
@@ -240,13 +241,13 @@ impl Server {
                 RouterEntry { status: self.poll_router(router.id).await, router }
             });
             let entries = join_all(entries).await;
-            self.monitor.record(get_time().to_unix_seconds(), entries);
+            self.monitor.record_poll(get_time().to_unix_seconds(), entries);
         }
     }
 
     async fn poll_router(self: &Arc<Self>, id: RouterId) -> Option<RouterStatus> {
         if id == self.replica.config.id {
-            return Some(self.inspect(Self::get_status).await);
+            return Some(self.run_query(Self::get_status).await);
         }
         match self.replica.rpc.call(id.0, &Request::Status, POLL_TIMEOUT).await {
             Ok(Response::Status(json)) => serde_json::from_str(&json).ok(),

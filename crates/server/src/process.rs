@@ -129,7 +129,7 @@ impl RouterHandle {
                 sleep(POLL_INTERVAL).await;
             }
         };
-        let _ = tokio::join!(replica.resign(), timeout(DRAIN_TIMEOUT, drain_sessions));
+        let _ = tokio::join!(replica.transfer_leadership(), timeout(DRAIN_TIMEOUT, drain_sessions));
         self.tasks.shutdown().await;
         replica.shutdown().await;
     }
@@ -142,7 +142,7 @@ impl Server {
             Err(error) = replica.run_recovery() => Err(error),
             result = self.maintain_registration() => result,
             error = replica.wait_for_failure() => Err(error),
-            () = replica.run_leader_duties() => Err(anyhow!("the leader's duties ended")),
+            () = replica.run_leader_maintenance() => Err(anyhow!("the leader's maintenance task stopped")),
             () = self.run_monitor() => Err(anyhow!("the monitor stopped")),
             _ = serve_stun(stun_socket) => Err(anyhow!("the STUN server stopped")),
         }

@@ -4,14 +4,15 @@ use std::{fmt, str::FromStr};
 
 use blindcast_format::SigningKey;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use zeroize::Zeroizing;
 
 /// 32 random bytes, hexadecimal in configuration files.
 #[derive(Clone)]
-pub struct Secret([u8; 32]);
+pub struct Secret(Zeroizing<[u8; 32]>);
 
 impl Secret {
     pub fn generate() -> Self {
-        Self(rand::random())
+        Self(Zeroizing::new(rand::random()))
     }
 
     pub fn as_bytes(&self) -> &[u8; 32] {
@@ -19,12 +20,12 @@ impl Secret {
     }
 
     pub fn to_hex(&self) -> String {
-        hex::encode(self.0)
+        hex::encode(self.as_bytes())
     }
 
     /// Returns the operator's signing key, if this is the operator secret.
     pub fn to_signing_key(&self) -> SigningKey {
-        SigningKey::from_seed(&blake3::derive_key("blindcast v1 operator key", &self.0))
+        SigningKey::from_seed(&blake3::derive_key("blindcast v1 operator key", self.as_bytes()))
     }
 }
 
@@ -38,8 +39,8 @@ impl FromStr for Secret {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut bytes = [0; 32];
-        hex::decode_to_slice(text, &mut bytes)
+        let mut bytes = Zeroizing::new([0; 32]);
+        hex::decode_to_slice(text, &mut *bytes)
             .map_err(|_| "invalid secret: expected 64 hexadecimal digits")?;
         Ok(Self(bytes))
     }

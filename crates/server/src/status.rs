@@ -47,7 +47,7 @@ pub struct CatalogStatistics {
 
 impl Server {
     /// Runs `query`, which may wait for the router core, without occupying an async worker.
-    pub(crate) async fn inspect<T: Send + 'static>(self: &Arc<Self>, query: fn(&Self) -> T) -> T {
+    pub(crate) async fn run_query<T: Send + 'static>(self: &Arc<Self>, query: fn(&Self) -> T) -> T {
         let server = self.clone();
         match tokio::task::spawn_blocking(move || query(&server)).await {
             Ok(result) => result,

@@ -77,7 +77,7 @@ impl Cluster {
     }
 
     /// Returns a client that reaches only the router at `index`.
-    fn connect(&self, index: usize) -> OperatorClient {
+    fn create_client(&self, index: usize) -> OperatorClient {
         let router_urls = vec![self.operator.router_urls[index].clone()];
         OperatorClient::from_config(&OperatorConfig { router_urls, ..self.operator.clone() })
             .unwrap()
@@ -94,7 +94,7 @@ impl Cluster {
             .await
             .unwrap();
         for index in 0..self.routers.len() {
-            assert_eq!(self.connect(index).list_members().await.unwrap().len(), expected);
+            assert_eq!(self.create_client(index).list_members().await.unwrap().len(), expected);
         }
     }
 }
@@ -104,13 +104,14 @@ async fn commits_through_a_learner_over_tls() {
     let cluster = Cluster::start(7, true).await;
     let status = cluster.routers[0].get_status();
     assert_eq!((status.voters.len(), status.learners.len()), (5, 2));
-    let learner = cluster.connect(status.learners[0].0.into());
+    let learner = cluster.create_client(status.learners[0].0.into());
     learner.set_member(PublicKey([1; 32]), "owner", 1).await.unwrap();
     cluster.assert_member_count(1).await;
 
     let key = cluster.operator.operator_secret.to_signing_key();
-    let untrusting = OperatorClient::new(cluster.operator.router_urls.clone(), key).unwrap();
-    let error = untrusting.list_routers().await.unwrap_err().to_string();
+    let client_without_certificate =
+        OperatorClient::new(cluster.operator.router_urls.clone(), key).unwrap();
+    let error = client_without_certificate.list_routers().await.unwrap_err().to_string();
     assert!(error.contains("certificate"), "{error}");
 }
 
@@ -122,12 +123,11 @@ async fn commits_while_the_leader_is_partitioned_in_any_direction() {
     {
         let leader = cluster.find_leader();
         cluster.routers[leader].set_blocked(is_inbound, is_outbound);
-        let started = Instant::now();
-        cluster.connect((leader + 1) % 3).set_member(PublicKey([round; 32]), "", 1).await.unwrap();
-        println!(
-            "inbound {is_inbound}, outbound {is_outbound}: commit after {:?}",
-            started.elapsed()
-        );
+        cluster
+            .create_client((leader + 1) % 3)
+            .set_member(PublicKey([round; 32]), "", 1)
+            .await
+            .unwrap();
         cluster.routers[leader].set_blocked(false, false);
         cluster.assert_member_count(round.into()).await;
     }
@@ -138,8 +138,8 @@ async fn partitioned_leader_refuses_reads_that_would_be_stale() {
     let cluster = Cluster::start(3, false).await;
     let leader = cluster.find_leader();
     cluster.routers[leader].set_blocked(true, true);
-    cluster.connect((leader + 1) % 3).set_member(PublicKey([1; 32]), "", 1).await.unwrap();
-    let error = cluster.connect(leader).list_members().await.unwrap_err().to_string();
+    cluster.create_client((leader + 1) % 3).set_member(PublicKey([1; 32]), "", 1).await.unwrap();
+    let error = cluster.create_client(leader).list_members().await.unwrap_err().to_string();
     assert!(error.contains("no leader"), "{error}");
 }
 
@@ -149,12 +149,12 @@ async fn refuses_another_cluster_secret_and_another_operator() {
     let directory = TempDir::new().unwrap();
     let mut config = create_config(directory.path(), 1, &Secret::generate());
     config.router_urls.clone_from(&cluster.configs[0].router_urls);
-    let stranger = start_router(config).await.unwrap();
+    let foreign_router = start_router(config).await.unwrap();
     wait_until("the router reports the cause", || {
-        stranger.get_status().reason.is_some_and(|reason| reason.contains("cluster_secret"))
+        foreign_router.get_status().reason.is_some_and(|reason| reason.contains("cluster_secret"))
     })
     .await;
-    assert_eq!(cluster.connect(0).list_routers().await.unwrap().len(), 1);
+    assert_eq!(cluster.create_client(0).list_routers().await.unwrap().len(), 1);
 
     let key = Secret::generate().to_signing_key();
     let client = OperatorClient::new(cluster.operator.router_urls.clone(), key).unwrap();

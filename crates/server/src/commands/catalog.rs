@@ -1,13 +1,10 @@
 //! `blindcast catalog`.
 
 use std::{
-    fs::OpenOptions,
     io::{BufWriter, Write},
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
-use anyhow::Context;
 use blindcast_catalog::Command;
 use blindcast_format::{ClusterId, PublicKey, TitleId};
 use bytesize::ByteSize;
@@ -59,16 +56,15 @@ pub enum CatalogCommand {
     ArchiveToken(RouterOptions),
 }
 
-fn load_or_create_operator(path: &Path, config: &RouterConfig) -> anyhow::Result<PublicKey> {
+async fn load_or_create_operator(path: &Path, config: &RouterConfig) -> anyhow::Result<PublicKey> {
     if !path.exists() {
-        create_operator_file(path, config)
-            .with_context(|| format!("cannot create {}", path.display()))?;
+        create_operator_file(path, config).await?;
     }
     Ok(load_client(path)?.get_public_key())
 }
 
 /// Creates the operator's file, readable only by its owner.
-fn create_operator_file(path: &Path, config: &RouterConfig) -> anyhow::Result<()> {
+async fn create_operator_file(path: &Path, config: &RouterConfig) -> anyhow::Result<()> {
     let mut router_urls = config.router_urls.clone();
     let own_url = config.to_record()?.url;
     if !router_urls.contains(&own_url) {
@@ -80,9 +76,7 @@ fn create_operator_file(path: &Path, config: &RouterConfig) -> anyhow::Result<()
         operator_secret: Secret::generate(),
         trusted_certificates_file: certificates_file.map(std::path::absolute).transpose()?,
     })?;
-    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-    file.write_all(text.as_bytes())?;
-    Ok(file.sync_all()?)
+    write_atomically(path, async |file| Ok(file.write_all(text.as_bytes())?)).await.map(drop)
 }
 
 fn report_cluster(action: &str, cluster: ClusterId) -> Report {
@@ -95,7 +89,8 @@ impl CatalogCommand {
         match self {
             Self::Bootstrap(router) => {
                 let config = RouterConfig::load(&router.config_file)?;
-                let cluster = bootstrap(&config, load_or_create_operator(operator_path, &config)?)?;
+                let operator = load_or_create_operator(operator_path, &config).await?;
+                let cluster = bootstrap(&config, operator)?;
                 let mut report = report_cluster("Created", cluster);
                 report.text += &format!("\nKeep a copy of {}.", operator_path.display());
                 Ok(report)
@@ -118,9 +113,12 @@ impl CatalogCommand {
             }
             Self::Restore { backup, replace_operator, router } => {
                 let config = RouterConfig::load(&router.config_file)?;
-                let operator =
-                    replace_operator.then(|| load_or_create_operator(operator_path, &config));
-                let cluster = restore(&config, &backup, operator.transpose()?)?;
+                let operator = if replace_operator {
+                    Some(load_or_create_operator(operator_path, &config).await?)
+                } else {
+                    None
+                };
+                let cluster = restore(&config, &backup, operator)?;
                 Ok(report_cluster("Restored", cluster))
             }
             Self::ConfirmDirectory(router) => {

@@ -31,10 +31,13 @@ pub enum MemberCommand {
 }
 
 fn format_member(MemberEntry { key, member }: &MemberEntry) -> String {
-    let [used, quota] =
-        [member.used_bytes, member.quota_bytes].map(|bytes| ByteSize(bytes).display().si());
+    let used = ByteSize(member.used_bytes).display().si();
+    let quota = match member.quota_bytes {
+        u64::MAX => "with no limit".to_owned(),
+        bytes => format!("of {}", ByteSize(bytes).display().si()),
+    };
     let state = if member.is_enrolled { "" } else { " (removed)" };
-    format!("{key}  {used} of {quota}  {:?}{state}", member.name)
+    format!("{key}  {used} {quota}  {:?}{state}", member.name)
 }
 
 impl MemberCommand {

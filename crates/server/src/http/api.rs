@@ -94,11 +94,11 @@ fn to_api_error(rejection: Rejection) -> ApiError {
 }
 
 async fn get_metrics(Observer(server, _): Observer) -> String {
-    format_metrics(&server.inspect(Server::get_status).await)
+    format_metrics(&server.run_query(Server::get_status).await)
 }
 
 async fn get_status(Observer(server, _): Observer) -> Json<RouterStatus> {
-    Json(server.inspect(Server::get_status).await)
+    Json(server.run_query(Server::get_status).await)
 }
 
 #[derive(serde::Deserialize)]

@@ -92,7 +92,7 @@ async fn add_security_headers(request: Request, next: Next) -> Response {
 }
 
 async fn get_readiness(State(server): State<Arc<Server>>) -> (StatusCode, String) {
-    match server.inspect(Server::describe_unreadiness).await {
+    match server.run_query(Server::describe_unreadiness).await {
         None => (StatusCode::OK, "ready\n".to_owned()),
         Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
     }
@@ -129,7 +129,7 @@ async fn handle_replication(
         rpc.wait_for_inbound().await;
         match envelope.decode_request(&body)? {
             rpc::Request::Status => Ok(rpc::Response::Status(serde_json::to_string(
-                &server.inspect(Server::get_status).await,
+                &server.run_query(Server::get_status).await,
             )?)),
             request => server.replica.handle_request(&envelope, request).await,
         }

@@ -36,7 +36,7 @@ pub struct OperatorClient {
     client: reqwest::Client,
 }
 
-async fn send(request: RequestBuilder) -> anyhow::Result<Response> {
+async fn send_request(request: RequestBuilder) -> anyhow::Result<Response> {
     let response = timeout(RESPONSE_TIMEOUT, request.send()).await.context("no response")??;
     match response.status() {
         StatusCode::OK => Ok(response),
@@ -82,12 +82,12 @@ impl OperatorClient {
         Ok(self.client.request(method, to_http_url(url, path)?).bearer_auth(token))
     }
 
-    async fn get<T: DeserializeOwned>(&self, url: &str, path: &str) -> anyhow::Result<T> {
-        Ok(send(self.create_request(Method::GET, url, path)?).await?.json().await?)
+    async fn get_json<T: DeserializeOwned>(&self, url: &str, path: &str) -> anyhow::Result<T> {
+        Ok(send_request(self.create_request(Method::GET, url, path)?).await?.json().await?)
     }
 
     pub async fn get_status(&self, url: &str) -> anyhow::Result<RouterStatus> {
-        let status = timeout(STATUS_TIMEOUT, self.get(url, "/api/v1/status")).await;
+        let status = timeout(STATUS_TIMEOUT, self.get_json(url, "/api/v1/status")).await;
         status.unwrap_or_else(|_| Err(anyhow!("no response within {STATUS_TIMEOUT:?}")))
     }
 
@@ -123,14 +123,20 @@ impl OperatorClient {
     }
 
     /// Waits until every router in `router_urls` is ready and they agree on a full set of voters.
-    pub async fn wait_until_ready(&self, limit: Duration) -> anyhow::Result<()> {
-        let deadline = Instant::now() + limit;
+    pub async fn wait_until_ready(&self, timeout: Duration) -> anyhow::Result<()> {
+        self.poll_readiness(Instant::now(), timeout).await
+    }
+
+    async fn poll_readiness(&self, started: Instant, timeout: Duration) -> anyhow::Result<()> {
         loop {
             let results =
                 join_all(self.router_urls.iter().map(|url| self.check_readiness(url))).await;
             let Some(index) = results.iter().position(Result::is_err) else { return Ok(()) };
-            if let (true, Err(error)) = (Instant::now() >= deadline, &results[index]) {
-                bail!("router {} is not ready after {limit:?}: {error:#}", self.router_urls[index]);
+            if let (true, Err(error)) = (started.elapsed() >= timeout, &results[index]) {
+                bail!(
+                    "router {} is not ready after {timeout:?}: {error:#}",
+                    self.router_urls[index]
+                );
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -140,9 +146,9 @@ impl OperatorClient {
     pub async fn wait_for_all_routers(
         &self,
         min_count: usize,
-        limit: Duration,
+        timeout: Duration,
     ) -> anyhow::Result<usize> {
-        let deadline = Instant::now() + limit;
+        let started = Instant::now();
         let routers = loop {
             let routers = self.list_routers().await.and_then(|routers| {
                 let count = routers.len();
@@ -150,26 +156,29 @@ impl OperatorClient {
                 Ok(routers)
             });
             match routers {
-                Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                Err(_) if started.elapsed() < timeout => sleep(POLL_INTERVAL).await,
                 result => break result?,
             }
         };
         let router_urls = routers.into_iter().map(|router| router.url).collect();
         let cluster = Self { router_urls, key: self.key.clone(), client: self.client.clone() };
-        cluster.wait_until_ready(limit).await?;
+        cluster.poll_readiness(started, timeout).await?;
         Ok(cluster.router_urls.len())
     }
 
     /// Commits `command` to the catalog.
     pub async fn execute(&self, command: &Command) -> anyhow::Result<()> {
         let url = self.find_router().await?;
-        send(self.create_request(Method::POST, url, "/api/v1/commands")?.json(command)).await?;
+        send_request(self.create_request(Method::POST, url, "/api/v1/commands")?.json(command))
+            .await?;
         Ok(())
     }
 
     /// Tells the router at `url` that its volume was not rolled back. It needs no leader.
     pub async fn confirm_router(&self, url: &str) -> anyhow::Result<()> {
-        send(self.create_request(Method::POST, url, "/api/v1/confirmation")?).await.map(drop)
+        send_request(self.create_request(Method::POST, url, "/api/v1/confirmation")?)
+            .await
+            .map(drop)
     }
 
     pub async fn set_member(
@@ -182,17 +191,18 @@ impl OperatorClient {
     }
 
     pub async fn list_members(&self) -> anyhow::Result<Vec<MemberEntry>> {
-        self.get(self.find_router().await?, "/api/v1/members").await
+        self.get_json(self.find_router().await?, "/api/v1/members").await
     }
 
     pub async fn list_routers(&self) -> anyhow::Result<Vec<RouterRecord>> {
-        self.get(self.find_router().await?, "/api/v1/routers").await
+        self.get_json(self.find_router().await?, "/api/v1/routers").await
     }
 
     /// Downloads and verifies a backup, and returns its length in bytes.
     pub async fn save_backup(&self, path: &Path) -> anyhow::Result<u64> {
         let url = self.find_router().await?;
-        let mut response = send(self.create_request(Method::GET, url, "/api/v1/backup")?).await?;
+        let mut response =
+            send_request(self.create_request(Method::GET, url, "/api/v1/backup")?).await?;
         write_atomically(path, async |file| {
             while let Some(bytes) = timeout(RESPONSE_TIMEOUT, response.chunk()).await?? {
                 file.write_all(&bytes)?;

@@ -1,4 +1,4 @@
-//! The leader's duties: Raft membership follows the catalog's router list, and leases expire.
+//! The leader's maintenance: Raft membership follows the catalog's router list, and leases expire.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,8 +15,9 @@ use super::{Metrics, NodeId, Replica, replica::POLL_INTERVAL};
 /// Five voters survive two failures; more would only add to each commit's cost.
 pub const MAX_VOTER_COUNT: usize = 5;
 
-const DUTY_INTERVAL: Duration = Duration::from_millis(200);
-const DUTY_TIMEOUT: Duration = Duration::from_secs(10);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+/// Ends the wait for a membership change that has lost its quorum.
+const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Time without an acknowledgement after which a router is no longer responsive.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -27,7 +28,8 @@ const MAX_LAG_ENTRY_COUNT: u64 = 64;
 
 /// Time for which a new leader expires no lease, since uploaders could not renew without a leader.
 const LEASE_GRACE_PERIOD: Duration = Duration::from_secs(15);
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Time for a draining leader's successor to win its election.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns the voters that the cluster should have, if a quorum of them is responsive.
 fn choose_voters(
@@ -45,17 +47,17 @@ fn choose_voters(
 }
 
 /// Returns the time since each other node's last acknowledgement, if it has sent one.
-fn list_silences(metrics: &Metrics) -> BTreeMap<NodeId, Option<Duration>> {
+fn list_acknowledgement_ages(metrics: &Metrics) -> BTreeMap<NodeId, Option<Duration>> {
     let heartbeats = metrics.heartbeat.iter().flatten().filter(|(id, _)| **id != metrics.id);
     heartbeats.map(|(id, time)| (*id, time.map(|time| time.elapsed()))).collect()
 }
 
 /// Returns the leader, and the nodes that answer it and have nearly all of its log.
 fn list_responsive(metrics: &Metrics) -> BTreeSet<NodeId> {
-    let silences = list_silences(metrics);
+    let ages = list_acknowledgement_ages(metrics);
     let is_responsive = |id: &NodeId, index: u64| {
         index + MAX_LAG_ENTRY_COUNT >= metrics.last_log_index.unwrap_or(0)
-            && silences.get(id).copied().flatten().is_some_and(|silence| silence < RESPONSE_TIMEOUT)
+            && ages.get(id).copied().flatten().is_some_and(|age| age < RESPONSE_TIMEOUT)
     };
     let followers = metrics.replication.iter().flatten();
     let followers = followers
@@ -64,11 +66,11 @@ fn list_responsive(metrics: &Metrics) -> BTreeSet<NodeId> {
 }
 
 impl Replica {
-    /// Performs the duties whenever this router leads. Never returns.
-    pub(crate) async fn run_leader_duties(&self) {
+    /// Maintains the membership and the leases whenever this router leads. Never returns.
+    pub(crate) async fn run_leader_maintenance(&self) {
         let mut leadership_start = None;
         loop {
-            sleep(DUTY_INTERVAL).await;
+            sleep(MAINTENANCE_INTERVAL).await;
             if self.get_live_leader() != Some(self.get_id()) {
                 leadership_start = None;
                 continue;
@@ -77,7 +79,7 @@ impl Replica {
                 tracing::info!(term = self.get_metrics().current_term, "leading the catalog");
                 Instant::now()
             });
-            let duties = async {
+            let maintenance = async {
                 self.update_membership(started.elapsed()).await?;
                 let expiry = self.store.catalog.get_next_lease_expiry();
                 if started.elapsed() >= LEASE_GRACE_PERIOD
@@ -87,7 +89,7 @@ impl Replica {
                 }
                 anyhow::Ok(())
             };
-            if let Ok(Err(error)) = timeout(DUTY_TIMEOUT, duties).await {
+            if let Ok(Err(error)) = timeout(MAINTENANCE_TIMEOUT, maintenance).await {
                 tracing::warn!(%error, "a membership change or lease expiry failed");
             }
         }
@@ -113,8 +115,8 @@ impl Replica {
             .collect();
         let removed: BTreeSet<_> =
             membership.non_write_voter_ids().filter(|id| !routers.contains(id)).collect();
-        let failed = (list_silences(&metrics).into_iter())
-            .filter(|(_, silence)| silence.unwrap_or(leadership_duration) >= REPLACEMENT_TIMEOUT)
+        let failed = (list_acknowledgement_ages(&metrics).into_iter())
+            .filter(|(_, age)| age.unwrap_or(leadership_duration) >= REPLACEMENT_TIMEOUT)
             .map(|(id, _)| id)
             .collect();
         let voters = choose_voters(&current, &routers, &list_responsive(&metrics), &failed);
@@ -132,7 +134,7 @@ impl Replica {
     }
 
     /// Stops campaigning and, if this router leads, transfers the leadership to another voter.
-    pub(crate) async fn resign(&self) {
+    pub(crate) async fn transfer_leadership(&self) {
         self.raft.runtime_config().elect(false);
         let metrics = self.get_metrics();
         let responsive = list_responsive(&metrics);
@@ -140,13 +142,13 @@ impl Replica {
             .filter(|id| *id != self.get_id() && responsive.contains(id))
             .max_by_key(|id| metrics.replication.as_ref().and_then(|matched| matched.get(id)));
         let Some(successor) = successor.filter(|_| self.raft.is_leader()) else { return };
-        let handover = async {
+        let transfer = async {
             self.raft.trigger().transfer_leader(successor).await.ok();
             while self.get_live_leader().is_none_or(|leader| leader == self.get_id()) {
                 sleep(POLL_INTERVAL).await;
             }
         };
-        timeout(HANDOVER_TIMEOUT, handover).await.ok();
+        timeout(TRANSFER_TIMEOUT, transfer).await.ok();
     }
 }
 
@@ -154,7 +156,7 @@ impl Replica {
 mod tests {
     use super::*;
 
-    fn choose(
+    fn choose_voter_ids(
         current: &[u16],
         routers: &[u16],
         responsive: &[u16],
@@ -168,19 +170,28 @@ mod tests {
     #[test]
     fn promotes_responsive_learners_up_to_the_limit() {
         let routers = [0, 1, 2, 3, 4, 5, 6];
-        assert_eq!(choose(&[6], &routers, &[0, 2, 3, 4, 5, 6], &[]), Some(vec![0, 2, 3, 4, 6]));
+        assert_eq!(
+            choose_voter_ids(&[6], &routers, &[0, 2, 3, 4, 5, 6], &[]),
+            Some(vec![0, 2, 3, 4, 6])
+        );
     }
 
     #[test]
     fn replaces_a_failed_voter_only_with_a_responsive_learner() {
         let (current, routers) = ([0, 1, 2, 3, 4], [0, 1, 2, 3, 4, 5]);
-        assert_eq!(choose(&current, &routers, &[0, 2, 3, 4, 5], &[1]), Some(vec![0, 2, 3, 4, 5]));
-        assert_eq!(choose(&current, &routers, &[0, 2, 3, 4], &[1, 5]), Some(current.to_vec()));
+        assert_eq!(
+            choose_voter_ids(&current, &routers, &[0, 2, 3, 4, 5], &[1]),
+            Some(vec![0, 2, 3, 4, 5])
+        );
+        assert_eq!(
+            choose_voter_ids(&current, &routers, &[0, 2, 3, 4], &[1, 5]),
+            Some(current.to_vec())
+        );
     }
 
     #[test]
     fn postpones_a_removal_that_would_end_the_quorum() {
-        assert_eq!(choose(&[0, 1, 2], &[0, 2], &[0, 1], &[]), None);
-        assert_eq!(choose(&[0, 1, 2], &[0, 1], &[0, 1], &[]), Some(vec![0, 1]));
+        assert_eq!(choose_voter_ids(&[0, 1, 2], &[0, 2], &[0, 1], &[]), None);
+        assert_eq!(choose_voter_ids(&[0, 1, 2], &[0, 1], &[0, 1], &[]), Some(vec![0, 1]));
     }
 }

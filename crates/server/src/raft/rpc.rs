@@ -1,8 +1,8 @@
 //! Authenticated requests between routers, over HTTP.
 //!
 //! The `Authorization` header holds an [`Envelope`] and its MAC under the cluster secret, so a
-//! router refuses a stranger before it reads the body. A response's MAC covers the request's, so
-//! an old response cannot be replayed. A replayed request is a duplicate, which Raft tolerates.
+//! router authenticates the sender before it reads the body. A response's MAC covers the request's,
+//! so an old response cannot be replayed. A replayed request is a duplicate, which Raft tolerates.
 
 use std::{
     collections::BTreeMap,

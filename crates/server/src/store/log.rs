@@ -37,6 +37,7 @@ const PURGED_KEY: &str = "purged";
 const MARKER_KEY: &str = "marker";
 const STAMPS_KEY: &str = "stamps";
 
+/// Bytes of redb's page cache. Replication reads only the end of the log.
 const PAGE_CACHE_LENGTH: usize = 16 << 20;
 
 /// Bytes after which the entries of one replication message end.
@@ -203,7 +204,7 @@ impl Shared {
         }
         drop(table);
         let Some(witness) = &mut *witness else { return Ok(transaction.commit()?) };
-        let stamps = witness.draw_stamps();
+        let stamps = witness.generate_stamps();
         write_state(&transaction, STAMPS_KEY, &stamps)?;
         transaction.commit()?;
         Ok(witness.record_commit(stamps)?)

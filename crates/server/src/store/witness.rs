@@ -75,7 +75,7 @@ impl Witness {
     }
 
     /// Returns the record for the log's next transaction.
-    pub(super) fn draw_stamps(&self) -> Stamps {
+    pub(super) fn generate_stamps(&self) -> Stamps {
         Stamps { previous: self.stamp, latest: rand::random() }
     }
 
@@ -112,9 +112,9 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let open = |stamps| Witness::open(directory.path(), stamps);
         let mut witness = Witness::create(directory.path()).unwrap();
-        let first = witness.draw_stamps();
+        let first = witness.generate_stamps();
         witness.record_commit(first).unwrap();
-        let second = witness.draw_stamps();
+        let second = witness.generate_stamps();
         assert!(matches!(open(Some(first)), Evidence::Current(_)));
         assert!(matches!(open(Some(second)), Evidence::Current(_)));
         witness.record_commit(second).unwrap();
