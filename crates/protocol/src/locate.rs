@@ -6,6 +6,7 @@ use blindcast_format::{
     BlockRange, LocatedChunk, MerkleRoot, PackRef, PackSerial, PeerId, SegmentIndex, SignedHeader,
     Ticket, TrackIndex,
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -22,6 +23,12 @@ pub const MAX_LOCATE_PEER_COUNT: usize = 64;
 
 /// Caches over which hot content is striped. Each lane carries every `LANE_COUNT`th unit.
 pub const LANE_COUNT: usize = 12;
+
+/// Bytes of padding in one downlink probe. They fit into TCP's initial window.
+pub const PROBE_LENGTH: usize = 12_000;
+
+/// A faster downlink passes the padding too quickly for timers, and a seek does not overflow it.
+pub const MAX_PROBED_BYTES_PER_S: u64 = 4_000_000;
 
 pub type ChunkPosition = (TrackIndex, SegmentIndex);
 
@@ -78,6 +85,14 @@ pub enum LocateMessage {
     Announce {
         root: MerkleRoot,
     },
+    /// From a viewer: asks for `ProbeMarker` and, directly after it, `ProbePadding`.
+    /// A busy router sends neither, and one that is too slow to measure a link sends empty padding.
+    ProbeDownlink {
+        /// The second probe of a pair, without which the first is wasted.
+        is_repeat: bool,
+    },
+    ProbeMarker,
+    ProbePadding(Bytes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The viewer's state machine. It returns ciphertext that is verified against a title's Merkle
 //! root, or an explicit error, and holds no decryption key.
 
+mod downlink_probe;
 mod locating;
 mod read;
 mod titles;
@@ -19,7 +20,7 @@ use blindcast_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{read::ActiveRead, titles::Title};
+use crate::{downlink_probe::DownlinkProbe, read::ActiveRead, titles::Title};
 
 /// Channels that one seek can open. Several to one holder shorten slow start
 /// (journal/cold-seek.md).
@@ -87,6 +88,7 @@ pub struct Reader {
     endpoint: Endpoint,
     titles: BTreeMap<MerkleRoot, Title>,
     reads: BTreeMap<ReadId, ActiveRead>,
+    downlink_probe: DownlinkProbe,
     last_request: u64,
     events: VecDeque<ReaderEvent>,
 }
@@ -100,6 +102,7 @@ impl Reader {
             endpoint,
             titles: BTreeMap::new(),
             reads: BTreeMap::new(),
+            downlink_probe: DownlinkProbe::default(),
             last_request: 0,
             events: VecDeque::new(),
         }
@@ -122,6 +125,7 @@ impl Reader {
         chunks: &[ChunkPosition],
         mode: ReadMode,
     ) -> ReadId {
+        self.downlink_probe.discard_pair();
         let read = ReadId(self.allocate_request().0);
         self.reads.insert(read, ActiveRead::new(now, root, chunks.to_vec(), mode));
         self.send_locate(now, read);
@@ -209,6 +213,8 @@ impl Reader {
             LocateMessage::LocateRefused { request, denial } => {
                 self.handle_denial(now, router, ReadId(request.0), denial)
             }
+            LocateMessage::ProbeMarker => self.downlink_probe.handle_marker(now),
+            LocateMessage::ProbePadding(_) => self.handle_probe_padding(now),
             LocateMessage::Premiere { root, duration } => self.handle_premiere(now, root, duration),
             _ => {}
         }
@@ -239,6 +245,7 @@ impl Node for Reader {
         self.handle_open_timeouts(now);
         self.handle_locate_timeouts(now);
         self.warm_premieres(now);
+        self.handle_probe_timeout(now);
         self.process_endpoint_events(now);
     }
 
@@ -253,6 +260,10 @@ impl Node for Reader {
     fn poll_timeout(&self) -> Option<Timestamp> {
         let read_timeouts = self.reads.values().filter_map(|read| read.locate_at);
         let title_timeouts = self.titles.values().filter_map(Title::get_timeout);
-        read_timeouts.chain(title_timeouts).chain(self.endpoint.poll_timeout()).min()
+        read_timeouts
+            .chain(title_timeouts)
+            .chain(self.downlink_probe.poll_timeout())
+            .chain(self.endpoint.poll_timeout())
+            .min()
     }
 }

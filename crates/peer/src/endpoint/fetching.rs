@@ -132,6 +132,11 @@ impl Endpoint {
         self.fetcher.set_bulk_rate(bytes_per_s);
     }
 
+    /// Limits the bytes in flight of a fetch with a deadline, until a fetch disproves the rate.
+    pub fn set_probed_downlink(&mut self, bytes_per_s: f64) {
+        self.fetcher.set_probed_downlink(bytes_per_s);
+    }
+
     pub fn cancel_fetch(&mut self, fetch: FetchId) {
         self.fetches.remove(&fetch);
         self.fetcher.cancel(fetch, &mut self.outbox);

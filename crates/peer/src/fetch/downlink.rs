@@ -21,6 +21,9 @@ const SOURCE_LIMITED_RATIO: f64 = 0.7;
 /// The rate is multiplied by this after each fetch, which forgets a faster network.
 const RATE_DECAY: f64 = 0.98;
 
+/// A fetch that exceeds the probed rate by this factor shows that the probe was wrong.
+const DISPROOF_RATIO: f64 = 1.25;
+
 /// What the data channels of one fetch have delivered since its first request.
 pub(super) struct Sample {
     pub(super) byte_count: u64,
@@ -37,6 +40,8 @@ pub(super) struct Downlink {
     bytes_per_s: f64,
     /// Whether a fetch was slower than slow start and its sources explain.
     is_bottleneck: bool,
+    /// The rate of a slow link, as measured before any fetch.
+    pub(super) probed_bytes_per_s: Option<f64>,
     pub(super) bulk_limit: RateLimit,
 }
 
@@ -45,6 +50,7 @@ impl Downlink {
         let duration = sample.elapsed.saturating_sub(sample.rtt).max(sample.elapsed / 2);
         let bytes_per_s = sample.byte_count as f64 / duration.as_secs_f64().max(1e-3);
         self.bytes_per_s = self.bytes_per_s.max(bytes_per_s);
+        self.probed_bytes_per_s.take_if(|probed| bytes_per_s > DISPROOF_RATIO * *probed);
         self.is_bottleneck |= sample.elapsed >= sample.rtt.mul_f64(MIN_SAMPLE_RTT_COUNT)
             && sample.byte_count >= MIN_SAMPLE_BYTES
             && self.bytes_per_s < SOURCE_LIMITED_RATIO * sample.source_bytes_per_s as f64;
@@ -54,9 +60,10 @@ impl Downlink {
         self.bytes_per_s *= RATE_DECAY;
     }
 
-    /// Returns `None` until the downlink has limited a fetch.
+    /// Returns `None` until the downlink has limited a probe or a fetch.
     pub(super) fn get_bytes_per_s(&self) -> Option<f64> {
-        self.is_bottleneck.then_some(self.bytes_per_s)
+        let probed = self.probed_bytes_per_s.map(|probed| probed.max(self.bytes_per_s));
+        probed.or(self.is_bottleneck.then_some(self.bytes_per_s))
     }
 
     pub(super) fn get_flight_limit(&self, rtt: Duration) -> f64 {
@@ -80,6 +87,17 @@ mod tests {
     #[test]
     fn slow_transfer_from_fast_sources_limits_the_flight() {
         assert_eq!(measure_limit(1_000_000, 540, 10_000_000).round(), 150_000.0);
+    }
+
+    #[test]
+    fn probed_rate_limits_the_flight_until_a_fetch_is_faster() {
+        let mut downlink = Downlink { probed_bytes_per_s: Some(1e6), ..Downlink::default() };
+        let limits = [440_000, 600_000].map(|byte_count| {
+            let elapsed = Duration::from_millis(440);
+            downlink.record_sample(Sample { byte_count, elapsed, rtt: RTT, source_bytes_per_s: 0 });
+            downlink.get_flight_limit(RTT).round()
+        });
+        assert_eq!(limits, [82_500.0, f64::INFINITY]);
     }
 
     #[test]

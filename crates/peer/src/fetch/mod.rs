@@ -145,6 +145,10 @@ impl Fetcher {
         self.downlink.bulk_limit.bytes_per_s = bytes_per_s;
     }
 
+    pub(crate) fn set_probed_downlink(&mut self, bytes_per_s: f64) {
+        self.downlink.probed_bytes_per_s = Some(bytes_per_s);
+    }
+
     pub fn cancel(&mut self, fetch: FetchId, outbox: &mut Outbox) {
         if let Some(job) = self.jobs.remove(&fetch) {
             self.timers.remove(&(job.tick_at, fetch));

@@ -3,6 +3,7 @@
 mod access;
 mod announce;
 mod budget;
+mod downlink_probe;
 mod heat;
 mod hot;
 mod lanes;
@@ -18,8 +19,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::lanes::HotTitle;
 use self::{
-    access::Access, announce::Announcements, heat::Heat, lanes::Lanes, relay::Relay,
-    signaling::ProbeTargets,
+    access::Access, announce::Announcements, downlink_probe::DownlinkProbes, heat::Heat,
+    lanes::Lanes, relay::Relay, signaling::ProbeTargets,
 };
 use crate::{CatalogToken, RouterConfig, context::Context, network::Sender};
 
@@ -56,6 +57,7 @@ pub const SEEK_LATENCY_BOUNDS_MS: [u32; 10] = [100, 200, 300, 400, 500, 600, 700
 pub(crate) struct Delivery {
     access: Access,
     announcements: Announcements,
+    downlink_probes: DownlinkProbes,
     heat: Heat,
     lanes: Lanes,
     probe_targets: ProbeTargets,
@@ -70,6 +72,7 @@ impl Delivery {
         Self {
             access: Access::default(),
             announcements: Announcements::default(),
+            downlink_probes: DownlinkProbes::new(uplink_bytes_per_s),
             heat: Heat::default(),
             lanes: Lanes::new(uplink_bytes_per_s),
             probe_targets: ProbeTargets::default(),
@@ -117,6 +120,9 @@ impl Delivery {
                     self.statistics.seek_latency_sum_ms += u64::from(latency_ms);
                 }
                 LocateMessage::Share { rtt_ms } => self.lanes.add_sharer(context, peer, rtt_ms),
+                LocateMessage::ProbeDownlink { is_repeat } => {
+                    self.send_downlink_probe(context, link, is_repeat)
+                }
                 LocateMessage::FindProbeTargets => {
                     self.probe_targets.send_targets(context, link, peer)
                 }

@@ -1,0 +1,183 @@
+//! Measures a slow downlink before the first seek, whose channels would otherwise overflow it.
+//!
+//! The gateway sends a marker and then padding that fits into its congestion window. The time between
+//! their arrivals is the padding's time on the slowest link. Only a pair of probes that agree counts:
+//! a late event loop distorts one of them, and a sender that paces doubles its rate between them
+//! (journal/downlink-limit.md).
+
+use std::time::Duration;
+
+use blindcast_protocol::{
+    Priority, Timestamp,
+    locate::{LocateMessage, MAX_PROBED_BYTES_PER_S, PROBE_LENGTH},
+};
+
+use crate::Reader;
+
+/// Subtracted from each probe's duration. A rate that is too high only limits a fetch less.
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+
+/// Lets a read that follows the opening of a title go first.
+const START_DELAY: Duration = Duration::from_millis(250);
+
+/// A router ignores a probe request while it is busy.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Bound the messages, and the padding, that one viewer costs its routers.
+const MAX_REQUEST_COUNT: u32 = 30;
+const MAX_PAIR_COUNT: u32 = 4;
+
+/// The most by which the rates of a pair may differ.
+const MAX_RATE_RATIO: f64 = 1.4;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Request { is_repeat: bool },
+    Measured { bytes_per_s: f64 },
+}
+
+/// The pair of probes in progress.
+#[derive(Debug, Default)]
+struct Pair {
+    marker_at: Option<Timestamp>,
+    first_bytes_per_s: Option<f64>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct DownlinkProbe {
+    request_at: Option<Timestamp>,
+    request_count: u32,
+    pair_count: u32,
+    pair: Option<Pair>,
+}
+
+impl DownlinkProbe {
+    /// Does nothing after the first request.
+    pub(crate) fn schedule_start(&mut self, now: Timestamp) {
+        if self.request_count == 0 {
+            self.request_at = Some(now + START_DELAY);
+        }
+    }
+
+    /// A read's bytes would distort the pair in progress.
+    pub(crate) fn discard_pair(&mut self) {
+        self.pair = None;
+    }
+
+    pub(crate) fn handle_marker(&mut self, now: Timestamp) {
+        if let Some(pair) = &mut self.pair {
+            pair.marker_at = Some(now);
+        }
+    }
+
+    fn handle_padding(&mut self, now: Timestamp) -> Option<Step> {
+        let pair = self.pair.as_mut()?;
+        let duration = (now - pair.marker_at.take()?).saturating_sub(TIMER_RESOLUTION);
+        let rate = PROBE_LENGTH as f64 / duration.as_secs_f64();
+        let Some(first_rate) = pair.first_bytes_per_s.replace(rate) else {
+            return Some(Step::Request { is_repeat: true });
+        };
+        (self.pair, self.pair_count) = (None, self.pair_count + 1);
+        let (min_rate, max_rate) = (rate.min(first_rate), rate.max(first_rate));
+        let is_fast = min_rate * MAX_RATE_RATIO > MAX_PROBED_BYTES_PER_S as f64;
+        let is_slow = !is_fast && max_rate <= min_rate * MAX_RATE_RATIO;
+        if is_fast || is_slow || self.pair_count == MAX_PAIR_COUNT {
+            self.request_at = None;
+        }
+        is_slow.then_some(Step::Measured { bytes_per_s: max_rate })
+    }
+
+    fn handle_timeout(&mut self, now: Timestamp, is_idle: bool) -> Option<Step> {
+        self.request_at.take_if(|request_at| *request_at <= now)?;
+        self.request_count += u32::from(is_idle);
+        let delay = if is_idle { RETRY_INTERVAL } else { START_DELAY };
+        self.request_at = (self.request_count < MAX_REQUEST_COUNT).then_some(now + delay);
+        self.pair = is_idle.then(Pair::default);
+        is_idle.then_some(Step::Request { is_repeat: false })
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
+        self.request_at
+    }
+}
+
+impl Reader {
+    pub(crate) fn handle_probe_timeout(&mut self, now: Timestamp) {
+        let step = self.downlink_probe.handle_timeout(now, self.reads.is_empty());
+        // TCP to a router needs no limit, so a viewer without data channels does not probe.
+        self.apply_probe_step(step.filter(|_| self.endpoint.is_direct()));
+    }
+
+    pub(crate) fn handle_probe_padding(&mut self, now: Timestamp) {
+        let step = self.downlink_probe.handle_padding(now);
+        self.apply_probe_step(step);
+    }
+
+    fn apply_probe_step(&mut self, step: Option<Step>) {
+        match step {
+            Some(Step::Request { is_repeat }) => {
+                self.endpoint
+                    .send_to_gateway(Priority::Control, LocateMessage::ProbeDownlink { is_repeat });
+            }
+            Some(Step::Measured { bytes_per_s }) => {
+                tracing::debug!(bytes_per_s, "measured a slow downlink");
+                self.endpoint.set_probed_downlink(bytes_per_s);
+            }
+            None => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn start_probe() -> DownlinkProbe {
+        let mut probe = DownlinkProbe::default();
+        probe.schedule_start(Timestamp(1_000_000_000));
+        probe
+    }
+
+    /// Runs one pair whose paddings take `durations_us`, and returns its result.
+    fn run_pair(probe: &mut DownlinkProbe, durations_us: [u64; 2]) -> Option<Step> {
+        let now = probe.poll_timeout().unwrap();
+        let mut step = probe.handle_timeout(now, true);
+        for duration_us in durations_us {
+            assert!(matches!(step, Some(Step::Request { .. })));
+            probe.handle_marker(now);
+            step = probe.handle_padding(now + Duration::from_micros(duration_us));
+        }
+        step
+    }
+
+    #[test]
+    fn pair_that_agrees_gives_the_rate_after_one_that_does_not() {
+        let mut probe = start_probe();
+        assert_eq!(run_pair(&mut probe, [0, 44_000]), None);
+        let expected = Step::Measured { bytes_per_s: PROBE_LENGTH as f64 / 0.02 };
+        assert_eq!(run_pair(&mut probe, [24_000, 21_000]), Some(expected));
+        assert_eq!(probe.poll_timeout(), None);
+    }
+
+    #[test]
+    fn fast_link_is_probed_once_and_gets_no_limit() {
+        let mut probe = start_probe();
+        assert_eq!((run_pair(&mut probe, [0, 0]), probe.poll_timeout()), (None, None));
+    }
+
+    #[test]
+    fn sender_that_paces_by_its_window_is_not_taken_for_a_slow_link() {
+        let mut probe = start_probe();
+        for _ in 0..MAX_PAIR_COUNT {
+            assert_eq!(run_pair(&mut probe, [16_000, 8_000]), None);
+        }
+        assert_eq!(probe.poll_timeout(), None);
+    }
+
+    #[test]
+    fn requests_to_a_router_that_ignores_them_are_bounded() {
+        let mut probe = start_probe();
+        let requests = std::iter::from_fn(|| probe.handle_timeout(probe.poll_timeout()?, true));
+        assert_eq!(requests.count(), MAX_REQUEST_COUNT as usize);
+    }
+}
