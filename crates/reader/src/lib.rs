@@ -2,6 +2,7 @@
 //! root, or an explicit error, and holds no decryption key.
 
 mod downlink_probe;
+mod error;
 mod locating;
 mod read;
 mod titles;
@@ -12,7 +13,7 @@ use std::{
 };
 
 use blindcast_format::{MerkleRoot, Ticket, VerifiedChunk, VerifiedHeader};
-use blindcast_peer::{Endpoint, EndpointEvent, FetchError};
+use blindcast_peer::{Endpoint, EndpointEvent};
 pub use blindcast_peer::{EndpointConfig, TransferTotals};
 pub use blindcast_protocol::locate::{ChunkPosition, Denial, ReadMode};
 use blindcast_protocol::{
@@ -20,6 +21,7 @@ use blindcast_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use crate::error::{ReadError, ReplyError};
 use crate::{downlink_probe::DownlinkProbe, read::ActiveRead, titles::Title};
 
 /// Channels that one seek can open. Several to one holder shorten slow start
@@ -69,18 +71,6 @@ pub struct ReadReport {
     pub locate_count: u32,
     /// Whether the chunks came from caches of hot content and not from their holders.
     pub is_cached: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ReadError {
-    #[error(transparent)]
-    Denied(#[from] Denial),
-    #[error("no router answered: {0}")]
-    RouterUnreachable(String),
-    #[error("router {} sent a reply that failed verification: {cause}", router.0)]
-    InvalidReply { router: RouterId, cause: String },
-    #[error(transparent)]
-    Fetch(#[from] FetchError),
 }
 
 #[derive(Debug)]

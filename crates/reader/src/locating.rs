@@ -144,7 +144,7 @@ impl Reader {
         match active.start_fetches(now, router, header, located, &title.lanes, &mut self.endpoint) {
             Ok(()) if active.mode == ReadMode::Prepare => self.cancel(read),
             Ok(()) => {}
-            Err(cause) => self.retry_read(now, read, ReadError::InvalidReply { router, cause }),
+            Err(cause) => self.retry_read(now, read, ReadError::from_reply(router, cause)),
         }
     }
 

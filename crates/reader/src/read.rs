@@ -13,7 +13,7 @@ use blindcast_protocol::{
     signal::{PreparedOffer, Source},
 };
 
-use crate::{ReadError, ReadId, ReadReport, Reader, ReaderEvent};
+use crate::{ReadError, ReadId, ReadReport, Reader, ReaderEvent, ReplyError};
 
 /// Bounds the deadline that a router names for a seek.
 const MAX_SEEK_DEADLINE: Duration = Duration::from_millis(1200);
@@ -97,7 +97,7 @@ impl ActiveRead {
         self.parts.drain(..).for_each(|part| endpoint.cancel_fetch(part.fetch));
     }
 
-    /// Starts the fetches, or adds sources to the running ones. An error names what was invalid.
+    /// Starts the fetches, or adds sources to the running ones.
     pub(crate) fn start_fetches(
         &mut self,
         now: Timestamp,
@@ -106,7 +106,7 @@ impl ActiveRead {
         located: Located,
         lanes: &[Option<Source>],
         endpoint: &mut Endpoint,
-    ) -> Result<(), String> {
+    ) -> Result<(), ReplyError> {
         let get_sources = |pack: &PackRef| {
             let Some(sources) = located.packs.iter().find(|sources| sources.serial == pack.serial)
             else {
@@ -156,25 +156,20 @@ impl ActiveRead {
         &self,
         header: &VerifiedHeader,
         located: &Located,
-    ) -> Result<Vec<Span>, String> {
+    ) -> Result<Vec<Span>, ReplyError> {
         let (expected, actual) = (self.positions.len(), located.chunks.len());
         if expected != actual || expected == 0 {
-            return Err(format!("chunk count mismatch: expected {expected}, actual {actual}"));
+            return Err(ReplyError::ChunkCountMismatch { expected, actual });
         }
         let mut spans = Vec::new();
         for (index, (&(track, segment), chunk)) in
             self.positions.iter().zip(&located.chunks).enumerate()
         {
-            let leaf = header
-                .verify_leaf(track, segment, chunk.leaf, &chunk.proof)
-                .map_err(|error| error.to_string())?;
+            let leaf = header.verify_leaf(track, segment, chunk.leaf, &chunk.proof)?;
             let (pack, offset) = (chunk.pack, chunk.offset);
             let end = offset.saturating_add(leaf.length);
             if end > pack.length || pack.length > MAX_PACK_LENGTH || leaf.length == 0 {
-                return Err(format!(
-                    "bytes {offset}..{end} are outside a pack of {} bytes",
-                    pack.length
-                ));
+                return Err(ReplyError::OutsidePack { offset, end, pack_length: pack.length });
             }
             if self.chunks[index].is_none() {
                 spans.push(Span {
@@ -220,11 +215,7 @@ impl ActiveRead {
             let start = (offset - span.blocks.start * BLOCK_LENGTH) as usize;
             // The blocks match the pack ID, so a mismatch means that the location was wrong.
             let chunk = leaf.verify_chunk(payload.slice(start..start + leaf.length as usize));
-            self.chunks[index] =
-                Some(chunk.map_err(|error| ReadError::InvalidReply {
-                    router,
-                    cause: error.to_string(),
-                })?);
+            self.chunks[index] = Some(chunk.map_err(|error| ReadError::from_reply(router, error))?);
             self.report.chunk_bytes += u64::from(leaf.length);
         }
         Ok(())

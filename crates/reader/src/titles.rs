@@ -9,7 +9,7 @@ use blindcast_protocol::{
     signal::Source,
 };
 
-use crate::{ReadError, Reader, ReaderEvent};
+use crate::{ReadError, Reader, ReaderEvent, ReplyError};
 
 /// Covers a failover and the election of a leader, which a router needs for a title that it lacks.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -131,14 +131,12 @@ impl Reader {
             return;
         };
         let Some(pending) = &mut title.pending else { return };
-        let invalid = |cause: String| ReadError::InvalidReply { router, cause };
         let result = match (reply, title.header.clone()) {
             (Err(denial), _) => Err(denial.into()),
             (Ok(_), Some(header)) => Ok(header),
-            (Ok(Some(signed)), None) => {
-                VerifiedHeader::verify(signed, root).map_err(|error| invalid(error.to_string()))
-            }
-            (Ok(None), None) => Err(invalid("the revision header is missing".to_owned())),
+            (Ok(Some(signed)), None) => VerifiedHeader::verify(signed, root)
+                .map_err(|error| ReadError::from_reply(router, error)),
+            (Ok(None), None) => Err(ReadError::from_reply(router, ReplyError::MissingHeader)),
         };
         match result {
             Ok(header) => {

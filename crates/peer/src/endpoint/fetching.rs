@@ -90,7 +90,7 @@ impl Endpoint {
         // Aligned units are the same for every reader, so caches never split them.
         let units = blocks.split_aligned(unit_length).collect();
         let spec = FetchSpec { pack, units, priority, is_interactive: deadline.is_some() };
-        let fetch = self.launch_fetch(now, spec, sources, deadline);
+        let fetch = self.register_fetch(now, spec, sources, deadline);
         self.process_changes(now);
         fetch
     }
@@ -148,11 +148,11 @@ impl Endpoint {
         let deadline = if is_racing { now } else { now + FILL_HEDGE_DELAY };
         let lanes = self.parent.map(Some).into_iter().collect();
         let sources = SourceSet { holders: Vec::new(), lanes, is_hot: true };
-        let fetch = self.launch_fetch(now, read.to_fetch_spec(), sources, Some(deadline));
+        let fetch = self.register_fetch(now, read.to_fetch_spec(), sources, Some(deadline));
         self.proxy.register_fill(fetch, read);
     }
 
-    fn launch_fetch(
+    fn register_fetch(
         &mut self,
         now: Timestamp,
         spec: FetchSpec,

@@ -345,10 +345,10 @@ impl Endpoint {
 
     fn close_channel(&mut self, now: Timestamp, link: LinkId) {
         self.outbox.push(Output::Close { link });
-        self.forget_link(now, link);
+        self.remove_link(now, link);
     }
 
-    fn forget_link(&mut self, now: Timestamp, link: LinkId) {
+    fn remove_link(&mut self, now: Timestamp, link: LinkId) {
         if let Some(failure) = self.channels.remove(link) {
             self.unreachable_peers.insert(now, failure.peer);
             if failure.is_answered {
@@ -362,7 +362,7 @@ impl Endpoint {
     /// Propagates the effects of an input or call between the parts, and reports them.
     fn process_changes(&mut self, now: Timestamp) {
         while let Some(link) = self.sessions.poll_closed_link() {
-            self.forget_link(now, link);
+            self.remove_link(now, link);
         }
         let address = self.get_address();
         if address != self.reported_address {
@@ -402,7 +402,7 @@ impl Node for Endpoint {
             Input::Closed { link, reason } => {
                 self.channels.handle_driver_failure(now, link);
                 self.sessions.handle_closed(now, link, &reason, &mut self.outbox);
-                self.forget_link(now, link);
+                self.remove_link(now, link);
             }
         }
         self.process_changes(now);

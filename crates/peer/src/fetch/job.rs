@@ -115,7 +115,7 @@ impl Job {
     pub(super) fn set_priority(&mut self, priority: Priority, outbox: &mut Outbox) {
         if priority < std::mem::replace(&mut self.priority, priority) {
             self.cancel_requests(outbox);
-            self.paths.iter_mut().for_each(PathState::forget_requests);
+            self.paths.iter_mut().for_each(PathState::clear_requests);
         }
     }
 

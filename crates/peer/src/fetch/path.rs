@@ -122,8 +122,8 @@ impl PathState {
         self.queue.push(unit_index);
     }
 
-    /// Also forgets the measured rate, which was that of the requests' priority.
-    pub(super) fn forget_requests(&mut self) {
+    /// Also resets the measured rate, which was that of the requests' priority.
+    pub(super) fn clear_requests(&mut self) {
         self.queue.clear();
         self.slowdown = 1.0;
     }
@@ -166,7 +166,7 @@ impl PathState {
     }
 
     /// Fixes the prediction for the time `now`. `next_unit_bytes` is the length of `queue[0]`.
-    pub(super) fn forecast(&self, now: Timestamp, next_unit_bytes: f64) -> Forecast {
+    pub(super) fn create_forecast(&self, now: Timestamp, next_unit_bytes: f64) -> Forecast {
         if self.queue.is_empty() {
             // The longer a handshake is overdue, the later it is expected to finish.
             let open_delay = self.path.expected_open_at.map_or(Duration::ZERO, |expected| {

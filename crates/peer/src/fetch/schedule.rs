@@ -142,7 +142,7 @@ pub(super) fn plan_requests(
         let mut candidate = Candidate {
             path_index,
             state,
-            forecast: state.forecast(now, next_unit_bytes),
+            forecast: state.create_forecast(now, next_unit_bytes),
             reserved_s: get_offset_s(state.path.reserved_until),
             exclusive_s: state
                 .path

@@ -9,7 +9,7 @@ use blindcast_protocol::{
     transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, TransferMessage},
 };
 
-use super::{Delivery, lanes::LaneRequest};
+use super::{Delivery, lane::LaneRequest};
 use crate::context::Context;
 
 impl Delivery {
@@ -26,10 +26,10 @@ impl Delivery {
         let Some(hot_index) = located.packs.iter().position(|pack| pack.is_hot) else { return };
         let (pack, blocks) = spans[hot_index];
         let mut lane_units: [Vec<BlockRange>; LANE_COUNT] = Default::default();
-        if locate.mode != ReadMode::Prepare {
-            for unit in blocks.split_aligned(UNIT_BLOCK_COUNT) {
-                lane_units[Affinity::get_residue(unit, LANE_COUNT as u32) as usize].push(unit);
-            }
+        let is_reading = locate.mode != ReadMode::Prepare;
+        let units: Vec<_> = blocks.split_aligned(UNIT_BLOCK_COUNT).filter(|_| is_reading).collect();
+        for &unit in &units {
+            lane_units[Affinity::get_residue(unit, LANE_COUNT as u32) as usize].push(unit);
         }
         let count_lane_bytes = |units: &Vec<BlockRange>| {
             units.iter().map(|unit| u64::from(unit.len() * BLOCK_LENGTH)).sum()
@@ -46,12 +46,9 @@ impl Delivery {
             is_seek: locate.mode == ReadMode::Seek,
             playback_bytes_per_s: estimate_bytes_per_s(revision),
         };
-        let Some(assignments) = self.lanes.assign(context, &request) else {
+        let Some(new_caches) = self.lanes.assign(context, &request) else {
             return located.packs.iter_mut().for_each(|pack| pack.is_hot = false);
         };
-        let new_caches = assignments.map(|assignment| {
-            assignment.filter(|assignment| assignment.is_new).map(|assignment| assignment.source)
-        });
         located.lanes = new_caches.to_vec();
         if !request.is_seek {
             return;
@@ -68,7 +65,6 @@ impl Delivery {
             caches = all;
         }
         if !caches.is_empty() {
-            let units: Vec<_> = blocks.split_aligned(UNIT_BLOCK_COUNT).collect();
             self.relay.prefetch(context, create_prefetch(pack, &units));
         }
         for (lane, cache) in caches {

@@ -7,30 +7,15 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::{BlockRange, MerkleRoot, PackSerial, PeerId, TitleId};
-use blindcast_protocol::{
-    LinkId, PeerAddress, Timestamp,
-    locate::{LANE_COUNT, LocateMessage},
-    signal::Source,
-};
+use blindcast_protocol::{PeerAddress, Timestamp, locate::LANE_COUNT, signal::Source};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::budget::MAX_IDLE_BACKLOG;
+use super::{
+    budget::MAX_IDLE_BACKLOG,
+    lane::{Cache, LaneRequest, find_cache, find_least_loaded_cache, link_caches},
+};
 use crate::context::Context;
-
-/// Connections per cache. Browsers slow down with more than a few dozen.
-const MAX_VIEWER_COUNT: usize = 48;
-
-/// The same when no further cache is available. A peer accepts a few more, for children and seeks.
-const MAX_OVERLOADED_VIEWER_COUNT: usize = 88;
-
-/// Share of a cache's uplink that its viewers may use on average. Near saturation the uplink's queue
-/// drops packets, and a seek waits for a retransmission timeout.
-const UPLINK_SHARE: f64 = 0.35;
-
-/// A cache with more queued seek work, or more work in all, takes no new viewer.
-const MAX_SEEK_BACKLOG: Duration = Duration::from_millis(60);
-const MAX_BACKLOG: Duration = Duration::from_millis(200);
 
 /// A viewer that has not located a chunk for this long no longer counts toward a cache's load.
 const VIEWER_TIMEOUT: Duration = Duration::from_secs(8);
@@ -40,9 +25,6 @@ const SEEK_RTT_COUNT: f64 = 5.0;
 
 /// Lanes that may lack a cache. Their neighbors serve them.
 const MAX_EMPTY_LANE_COUNT: usize = LANE_COUNT / 3;
-
-/// Caches that one cache fills. Only the first cache of a lane is filled by the router.
-const MAX_CHILD_COUNT: usize = 4;
 
 /// Least interval between two checks of all of a title's caches. A premiere brings a router a
 /// request every millisecond, and hundreds of caches.
@@ -58,19 +40,6 @@ pub struct HotTitle {
     pub cache_count: u64,
 }
 
-struct Cache {
-    source: Source,
-    viewers: Vec<(LinkId, Timestamp)>,
-    /// When the cache would finish the seeks that were sent to it, and all reads at its share of the
-    /// uplink.
-    seeks_until: Timestamp,
-    busy_until: Timestamp,
-    /// The first of the two viewers whose reports retire the cache.
-    reporter: Option<PeerId>,
-    /// An earlier cache of the lane, or `None` for the router.
-    parent: Option<PeerId>,
-}
-
 struct TitleLanes {
     title_id: TitleId,
     lanes: [Vec<Cache>; LANE_COUNT],
@@ -79,38 +48,9 @@ struct TitleLanes {
     scene: Option<(PackSerial, BlockRange)>,
 }
 
-/// A viewer's need for caches.
-pub(super) struct LaneRequest<'a> {
-    pub(super) title_id: TitleId,
-    pub(super) root: MerkleRoot,
-    pub(super) link: LinkId,
-    pub(super) viewer: PeerId,
-    pub(super) current_lanes: &'a [Option<PeerId>],
-    pub(super) excluded_peers: &'a [PeerId],
-    /// Holders of the hot pack. Their uplinks are needed to fill the caches.
-    pub(super) holders: &'a [Source],
-    /// Bytes that the viewer reads now from each lane. A short segment touches only some lanes.
-    pub(super) lane_bytes: [u64; LANE_COUNT],
-    pub(super) is_seek: bool,
-    pub(super) playback_bytes_per_s: u64,
-}
-
-impl LaneRequest<'_> {
-    fn allows(&self, cache: PeerId) -> bool {
-        cache != self.viewer && !self.excluded_peers.contains(&cache)
-    }
-}
-
-/// The cache of one lane, if it is one of this router's.
-#[derive(Clone, Copy)]
-pub(super) struct Assignment {
-    pub(super) source: Source,
-    pub(super) is_new: bool,
-}
-
 pub(super) struct Lanes {
     uplink_bytes_per_s: f64,
-    /// When this router would finish filling the caches that it has recruited for seeks.
+    /// When this router would finish filling the caches that it has allocated for seeks.
     fills_until: Timestamp,
     titles: BTreeMap<MerkleRoot, TitleLanes>,
     /// Peers that are not available as new caches: those in use, and retired ones until a time.
@@ -146,13 +86,13 @@ impl Lanes {
         self.sharers.remove(&id);
     }
 
-    /// Returns the viewer's cache in each lane, or `None` if too many lanes have no cache with room.
-    /// A lane that another router assigned stays as it is, and has no entry.
+    /// Returns each lane's cache if it is new to the viewer, or `None` if too many lanes have no room.
+    /// A lane that another router assigned stays as it is.
     pub(super) fn assign(
         &mut self,
         context: &mut Context,
         request: &LaneRequest,
-    ) -> Option<[Option<Assignment>; LANE_COUNT]> {
+    ) -> Option<[Option<Source>; LANE_COUNT]> {
         let now = context.now;
         let mut title = self.titles.remove(&request.root).unwrap_or_else(|| TitleLanes {
             title_id: request.title_id,
@@ -167,8 +107,8 @@ impl Lanes {
                 link_caches(context, caches);
             }
         }
-        let mut recruits: Option<Vec<Source>> = None;
-        let mut assignments = [None; LANE_COUNT];
+        let mut idle_peers: Option<Vec<Source>> = None;
+        let mut new_caches = [None; LANE_COUNT];
         let mut empty_lane_count = 0;
         // A new cache's fill competes with the fills in progress, so a busy cache may be the faster one.
         let slack = self.get_fill_backlog(now);
@@ -190,7 +130,7 @@ impl Lanes {
             let index = current_index
                 .or_else(|| find_cache(now, caches, request, Some(slack)))
                 .or_else(|| {
-                    caches.push(self.recruit_cache(context, request, &mut recruits)?);
+                    caches.push(self.allocate_cache(context, request, &mut idle_peers)?);
                     self.fills_until = self.fills_until.max(now)
                         + Duration::from_secs_f64(byte_count / self.uplink_bytes_per_s);
                     link_caches(context, caches);
@@ -204,19 +144,11 @@ impl Lanes {
                 continue;
             };
             let cache = &mut caches[index];
-            cache.viewers.retain(|(link, _)| *link != request.link);
-            cache.viewers.push((request.link, now));
-            let duration =
-                Duration::from_secs_f64(byte_count / cache.source.get_payload_bytes_per_s() as f64);
-            cache.busy_until = cache.busy_until.max(now) + duration.div_f64(UPLINK_SHARE);
-            if request.is_seek {
-                cache.seeks_until = cache.seeks_until.max(now) + duration;
-            }
-            assignments[lane] =
-                Some(Assignment { source: cache.source, is_new: current_index.is_none() });
+            cache.record_read(now, request, byte_count);
+            new_caches[lane] = current_index.is_none().then_some(cache.source);
         }
         self.titles.insert(request.root, title);
-        (empty_lane_count <= MAX_EMPTY_LANE_COUNT).then_some(assignments)
+        (empty_lane_count <= MAX_EMPTY_LANE_COUNT).then_some(new_caches)
     }
 
     /// Returns every cache of the title with its lane, unless the scene has started.
@@ -238,28 +170,18 @@ impl Lanes {
         )
     }
 
-    /// `recruits` keeps the ranking of idle peers between the lanes of one request.
-    fn recruit_cache(
+    /// `idle_peers` keeps the ranking of idle peers between the lanes of one request.
+    fn allocate_cache(
         &mut self,
         context: &Context,
         request: &LaneRequest,
-        recruits: &mut Option<Vec<Source>>,
+        idle_peers: &mut Option<Vec<Source>>,
     ) -> Option<Cache> {
-        let source = recruits.get_or_insert_with(|| self.list_recruits(context, request)).pop()?;
+        let source =
+            idle_peers.get_or_insert_with(|| self.rank_idle_peers(context, request)).pop()?;
         self.unavailable.insert(source.get_id(), None);
-        tracing::debug!(cache = ?source.get_id(), source.uplink_kbit_s, source.rtt_ms, "recruited a cache");
-        let now = context.now;
-        // The cache may remember a parent from an earlier title, so it needs a message in any case.
-        let parent = Some(source.get_id());
-        Some(Cache {
-            source,
-            viewers: Vec::new(),
-
-            seeks_until: now,
-            busy_until: now,
-            reporter: None,
-            parent,
-        })
+        tracing::debug!(cache = ?source.get_id(), source.uplink_kbit_s, source.rtt_ms, "allocated a cache");
+        Some(Cache::new(context.now, source))
     }
 
     /// Updates the caches' addresses and rates, and retires those that left this router.
@@ -277,7 +199,7 @@ impl Lanes {
     }
 
     /// Returns up to `LANE_COUNT` idle peers, the best one last.
-    fn list_recruits(&self, context: &Context, request: &LaneRequest) -> Vec<Source> {
+    fn rank_idle_peers(&self, context: &Context, request: &LaneRequest) -> Vec<Source> {
         let candidates =
             context.storage.list_cache_tabs().chain(self.sharers.values().copied()).filter(
                 |source| {
@@ -348,63 +270,4 @@ impl Lanes {
         };
         self.titles.values().map(summarize).collect()
     }
-}
-
-/// Gives each cache without a valid parent an earlier cache as its parent, which excludes cycles.
-fn link_caches(context: &mut Context, caches: &mut [Cache]) {
-    for index in 0..caches.len() {
-        let mut earlier = caches[..index].iter().map(|cache| cache.source);
-        if caches[index]
-            .parent
-            .map_or(index == 0, |parent| earlier.clone().any(|source| source.get_id() == parent))
-        {
-            continue;
-        }
-        let count_children = |id| caches.iter().filter(|cache| cache.parent == Some(id)).count();
-        let parent = earlier.find(|source| count_children(source.get_id()) < MAX_CHILD_COUNT);
-        caches[index].parent = parent.map(|source| source.get_id());
-        if let Some(link) = context.network.get_peer_link(caches[index].source.get_id()) {
-            context.network.send_control(link, LocateMessage::SetParent(parent));
-        }
-    }
-}
-
-/// Returns the cache with the fewest viewers for its uplink. Even a full one is faster than holders.
-fn find_least_loaded_cache(caches: &[Cache], request: &LaneRequest) -> Option<usize> {
-    let get_load = |cache: &Cache| {
-        (cache.viewers.len() + 1) as f64 / cache.source.get_payload_bytes_per_s() as f64
-    };
-    let candidates = caches.iter().enumerate().filter(|(_, cache)| {
-        cache.viewers.len() < MAX_OVERLOADED_VIEWER_COUNT && request.allows(cache.source.get_id())
-    });
-    let best = candidates.min_by(|left, right| get_load(left.1).total_cmp(&get_load(right.1)));
-    best.map(|(index, _)| index)
-}
-
-/// Returns the least busy cache that has room for the viewer, and whose backlogs exceed their
-/// limits by at most `slack`.
-fn find_cache(
-    now: Timestamp,
-    caches: &[Cache],
-    request: &LaneRequest,
-    slack: Option<Duration>,
-) -> Option<usize> {
-    let lane_bytes_per_s = request.playback_bytes_per_s as f64 / LANE_COUNT as f64;
-    let has_room = |cache: &Cache| {
-        let id = cache.source.get_id();
-        let capacity = (UPLINK_SHARE * cache.source.get_payload_bytes_per_s() as f64
-            / lane_bytes_per_s)
-            .min(MAX_VIEWER_COUNT as f64);
-        (cache.viewers.len() + 1) as f64 <= capacity
-            && slack.is_none_or(|slack| {
-                cache.seeks_until - now <= MAX_SEEK_BACKLOG + slack
-                    && cache.busy_until - now <= MAX_BACKLOG + slack
-            })
-            && request.allows(id)
-    };
-    let candidates = caches.iter().enumerate().filter(|(_, cache)| has_room(cache));
-    let get_load = |cache: &Cache| {
-        (cache.seeks_until.max(now), cache.busy_until.max(now), cache.viewers.len())
-    };
-    candidates.min_by_key(|(_, cache)| get_load(cache)).map(|(index, _)| index)
 }

@@ -1,11 +1,14 @@
 //! Serves viewers: signaling, locating chunks, relay and hot content.
 
 mod access;
+mod admission;
 mod announce;
 mod budget;
 mod downlink_probe;
 mod heat;
+mod holder_paths;
 mod hot;
+mod lane;
 mod lanes;
 mod locate;
 mod relay;
@@ -15,14 +18,15 @@ use std::time::Duration;
 
 use blindcast_catalog::{Outcome, Rejection};
 use blindcast_protocol::{LinkId, Message, Timestamp, locate::LocateMessage};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::lanes::HotTitle;
 use self::{
-    access::Access, announce::Announcements, downlink_probe::DownlinkProbes, heat::Heat,
+    access::Access, admission::SessionAllowances, announce::Announcements, heat::Heat,
     lanes::Lanes, relay::Relay, signaling::ProbeTargets,
 };
-use crate::{CatalogToken, RouterConfig, context::Context, network::Sender};
+use crate::{Allowance, CatalogToken, RouterConfig, context::Context, network::Sender};
 
 /// Period at which expired heat, lanes and announcements are removed.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -56,8 +60,9 @@ pub const SEEK_LATENCY_BOUNDS_MS: [u32; 10] = [100, 200, 300, 400, 500, 600, 700
 
 pub(crate) struct Delivery {
     access: Access,
+    allowances: FxHashMap<LinkId, SessionAllowances>,
     announcements: Announcements,
-    downlink_probes: DownlinkProbes,
+    probe_bytes: Allowance,
     heat: Heat,
     lanes: Lanes,
     probe_targets: ProbeTargets,
@@ -71,8 +76,9 @@ impl Delivery {
         let uplink_bytes_per_s = config.get_uplink_bytes_per_s();
         Self {
             access: Access::default(),
+            allowances: FxHashMap::default(),
             announcements: Announcements::default(),
-            downlink_probes: DownlinkProbes::new(uplink_bytes_per_s),
+            probe_bytes: Allowance::default(),
             heat: Heat::default(),
             lanes: Lanes::new(uplink_bytes_per_s),
             probe_targets: ProbeTargets::default(),
@@ -92,9 +98,7 @@ impl Delivery {
     ) {
         match (message, sender) {
             (Message::Signal(signal), _) => self.forward_signal(context, link, sender, signal),
-            (Message::Transfer(message), _) => {
-                self.relay.handle_message(context, &self.access, link, message)
-            }
+            (Message::Transfer(message), _) => self.handle_transfer(context, link, message),
             (Message::Locate(LocateMessage::Demand(demand)), Sender::Router(_)) => {
                 let holders = context.storage.get_sources(demand.serial);
                 self.heat.record_remote(context.now, demand, &holders);
@@ -139,6 +143,7 @@ impl Delivery {
         sender: Sender,
     ) {
         self.access.remove_session(link);
+        self.allowances.remove(&link);
         self.relay.handle_link_closed(context, link);
         if let Sender::Peer(peer) = sender {
             self.lanes.remove_sharer(peer);

@@ -14,7 +14,7 @@ use blindcast_protocol::{
 use rustc_hash::FxHashMap;
 
 use super::Network;
-use crate::Allowance;
+use crate::{Allowance, allowance::RelayAllowance};
 
 /// Requests to open, locate, report or probe. A playing viewer sends about one per second.
 pub(super) const LOCATES_PER_S: f64 = 500.0;
@@ -27,11 +27,9 @@ const SIGNAL_BURST: f64 = 200.0;
 /// Addressees share this many allowances, so that a network's state has a fixed size.
 const ADDRESSEE_BUCKET_COUNT: usize = 32;
 
-/// Relayed bytes with seek priority, as a share of the uplink, and relayed bytes in all.
+/// Relayed bytes with seek priority, as a share of the uplink.
 const SEEK_UPLINK_SHARE: f64 = 0.05;
 const SEEK_BURST_BYTES: f64 = 16e6;
-const RELAY_UPLINK_SHARE: f64 = 0.5;
-const RELAY_BURST_BYTES: f64 = 32e6;
 
 /// Reads while the relay's table of fetches is half full. One network cannot fill the other half
 /// before its fetches time out.
@@ -45,7 +43,7 @@ struct Quota {
     locates: Allowance,
     signals: [Allowance; ADDRESSEE_BUCKET_COUNT],
     seek_bytes: Allowance,
-    relay_bytes: Allowance,
+    relay_bytes: RelayAllowance,
     contended_reads: Allowance,
 }
 
@@ -65,13 +63,17 @@ impl Quotas {
         self.by_network.retain(|_, quota| {
             let Quota { locates, signals, seek_bytes, relay_bytes, contended_reads } = &**quota;
             let mut allowances =
-                signals.iter().chain([locates, seek_bytes, relay_bytes, contended_reads]);
+                signals.iter().chain([locates, seek_bytes, &relay_bytes.0, contended_reads]);
             !allowances.all(|allowance| allowance.is_full(now))
         });
     }
 }
 
 impl Network {
+    pub(crate) fn get_uplink_bytes_per_s(&self) -> u64 {
+        self.config.get_uplink_bytes_per_s()
+    }
+
     /// Returns true also if `link` has no quota, as another router's has none.
     fn spend_quota(&mut self, link: LinkId, try_spend: impl FnOnce(&mut Quota) -> bool) -> bool {
         let session = self.get_session(link).filter(|_| self.config.has_address_limits);
@@ -100,7 +102,7 @@ impl Network {
         byte_count: f64,
         is_contended: bool,
     ) -> bool {
-        let bytes_per_s = RELAY_UPLINK_SHARE * self.config.get_uplink_bytes_per_s() as f64;
+        let uplink_bytes_per_s = self.get_uplink_bytes_per_s();
         self.spend_quota(link, |quota| {
             (!is_contended
                 || quota.contended_reads.try_spend(
@@ -109,13 +111,13 @@ impl Network {
                     CONTENDED_READS_PER_S,
                     CONTENDED_READ_BURST,
                 ))
-                && quota.relay_bytes.try_spend(now, byte_count, bytes_per_s, RELAY_BURST_BYTES)
+                && quota.relay_bytes.try_spend(now, byte_count, uplink_bytes_per_s)
         })
     }
 
     /// Returns whether an admitted read may keep seek priority.
     pub(crate) fn admit_seek(&mut self, now: Timestamp, link: LinkId, byte_count: f64) -> bool {
-        let bytes_per_s = SEEK_UPLINK_SHARE * self.config.get_uplink_bytes_per_s() as f64;
+        let bytes_per_s = SEEK_UPLINK_SHARE * self.get_uplink_bytes_per_s() as f64;
         self.spend_quota(link, |quota| {
             quota.seek_bytes.try_spend(now, byte_count, bytes_per_s, SEEK_BURST_BYTES)
         })

@@ -1,0 +1,113 @@
+//! Decides whether a router serves a read, and at which priority.
+
+use blindcast_format::BLOCK_LENGTH;
+use blindcast_protocol::{
+    LinkId, Priority,
+    session::Role,
+    transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
+};
+
+use super::Delivery;
+use crate::{Allowance, allowance::RelayAllowance, context::Context};
+
+/// Concurrent fetches above which reads are refused as `Busy`.
+const MAX_FILL_COUNT: usize = 8192;
+
+/// Seek bytes per session: a burst of several segments, then a segment each half second. Reads
+/// beyond that have playback priority, so one client cannot delay the seeks of others.
+const SEEK_BURST_BYTES: f64 = 8e6;
+const SEEK_BYTES_PER_S: f64 = 2e6;
+
+#[derive(Default)]
+pub(super) struct SessionAllowances {
+    seek_bytes: Allowance,
+    relay_bytes: RelayAllowance,
+}
+
+impl Delivery {
+    pub(super) fn handle_transfer(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        mut message: TransferMessage,
+    ) {
+        if let TransferMessage::Read(read) = &mut message
+            && let Err(reason) = self.admit_read(context, link, read)
+        {
+            let refusal = TransferMessage::Refuse { request: read.request, reason };
+            return context.network.send_control(link, refusal);
+        }
+        self.relay.handle_message(context, link, message);
+    }
+
+    /// Reserves egress for `read`, or refuses it.
+    fn admit_read(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        read: &mut Read,
+    ) -> Result<(), RefusalReason> {
+        if read.origin == ReadOrigin::UpstreamIfIdle {
+            if !self.relay.budget.is_idle(context.now) {
+                return Err(RefusalReason::Busy);
+            }
+            read.origin = ReadOrigin::Upstream;
+        }
+        if !read.is_valid() || read.origin == ReadOrigin::Store {
+            return Err(RefusalReason::Denied);
+        }
+        match (context.network.get_session(link).map(|session| session.role), read.origin) {
+            (Some(role), _) => self.admit_session_read(context, link, role, read)?,
+            // A read passes through at most two routers, so it cannot loop.
+            (None, ReadOrigin::Relay(peer)) if context.network.get_peer_link(peer.id).is_some() => {
+            }
+            (None, _) => return Err(RefusalReason::Missing),
+        }
+        if read.priority != Priority::Bulk {
+            self.relay.budget.reserve_egress(context.now, read.get_block_count() * BLOCK_LENGTH);
+        }
+        Ok(())
+    }
+
+    /// Checks the right to read and the limits, and lowers the priority of an excessive read.
+    fn admit_session_read(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        role: Role,
+        read: &mut Read,
+    ) -> Result<(), RefusalReason> {
+        if role != Role::Tab && !self.access.has_valid_ticket(context, link) {
+            return Err(RefusalReason::Denied);
+        }
+        let Context { now, network, .. } = context;
+        let allowances = self.allowances.entry(link).or_default();
+        let byte_count = f64::from(read.get_block_count() * BLOCK_LENGTH);
+        let fill_count = self.relay.get_fill_count();
+        let is_contended = 2 * fill_count >= MAX_FILL_COUNT;
+        if fill_count >= MAX_FILL_COUNT
+            || !allowances.relay_bytes.try_spend(*now, byte_count, network.get_uplink_bytes_per_s())
+            || !network.admit_relay(*now, link, byte_count, is_contended)
+        {
+            return Err(RefusalReason::Busy);
+        }
+        if read.priority <= Priority::Seek
+            && !(allowances.seek_bytes.try_spend(
+                *now,
+                byte_count,
+                SEEK_BYTES_PER_S,
+                SEEK_BURST_BYTES,
+            ) && network.admit_seek(*now, link, byte_count))
+        {
+            read.priority = Priority::Playback;
+        }
+        // A block for another router serves all of that router's caches, so it must not share the
+        // uplink equally with each cache here.
+        read.priority = read.priority.max(Priority::Seek);
+        // A tab that reads one holder is repairing, which must not delay viewers.
+        if role == Role::Tab && read.origin != ReadOrigin::Upstream {
+            read.priority = Priority::Bulk;
+        }
+        Ok(())
+    }
+}

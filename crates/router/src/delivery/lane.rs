@@ -1,0 +1,149 @@
+//! The caches of one lane: their load, the tree that fills them, and the choice of one for a viewer.
+
+use std::time::Duration;
+
+use blindcast_format::{MerkleRoot, PeerId, TitleId};
+use blindcast_protocol::{
+    LinkId, Timestamp,
+    locate::{LANE_COUNT, LocateMessage},
+    signal::Source,
+};
+
+use crate::context::Context;
+
+/// Connections per cache. Browsers slow down with more than a few dozen.
+const MAX_VIEWER_COUNT: usize = 48;
+
+/// The same when no further cache is available. A peer accepts a few more, for children and seeks.
+const MAX_OVERLOADED_VIEWER_COUNT: usize = 88;
+
+/// Share of a cache's uplink that its viewers may use on average. Near saturation the uplink's queue
+/// drops packets, and a seek waits for a retransmission timeout.
+const UPLINK_SHARE: f64 = 0.35;
+
+/// A cache with more queued seek work, or more work in all, takes no new viewer.
+const MAX_SEEK_BACKLOG: Duration = Duration::from_millis(60);
+const MAX_BACKLOG: Duration = Duration::from_millis(200);
+
+/// Caches that one cache fills. Only the first cache of a lane is filled by the router.
+const MAX_CHILD_COUNT: usize = 4;
+
+/// A viewer's need for caches.
+pub(super) struct LaneRequest<'a> {
+    pub(super) title_id: TitleId,
+    pub(super) root: MerkleRoot,
+    pub(super) link: LinkId,
+    pub(super) viewer: PeerId,
+    pub(super) current_lanes: &'a [Option<PeerId>],
+    pub(super) excluded_peers: &'a [PeerId],
+    /// Holders of the hot pack. Their uplinks are needed to fill the caches.
+    pub(super) holders: &'a [Source],
+    /// Bytes that the viewer reads now from each lane. A short segment touches only some lanes.
+    pub(super) lane_bytes: [u64; LANE_COUNT],
+    pub(super) is_seek: bool,
+    pub(super) playback_bytes_per_s: u64,
+}
+
+impl LaneRequest<'_> {
+    pub(super) fn allows(&self, cache: PeerId) -> bool {
+        cache != self.viewer && !self.excluded_peers.contains(&cache)
+    }
+}
+
+pub(super) struct Cache {
+    pub(super) source: Source,
+    pub(super) viewers: Vec<(LinkId, Timestamp)>,
+    /// When the cache would finish the seeks that were sent to it, and all reads at its share of the
+    /// uplink.
+    seeks_until: Timestamp,
+    busy_until: Timestamp,
+    /// The first of the two viewers whose reports retire the cache.
+    pub(super) reporter: Option<PeerId>,
+    /// An earlier cache of the lane, or `None` for the router.
+    parent: Option<PeerId>,
+}
+
+impl Cache {
+    pub(super) fn new(now: Timestamp, source: Source) -> Self {
+        // The cache may remember a parent from an earlier title, so it needs a message in any case.
+        let parent = Some(source.get_id());
+        Self {
+            source,
+            viewers: Vec::new(),
+            seeks_until: now,
+            busy_until: now,
+            reporter: None,
+            parent,
+        }
+    }
+
+    pub(super) fn record_read(&mut self, now: Timestamp, request: &LaneRequest, byte_count: f64) {
+        self.viewers.retain(|(link, _)| *link != request.link);
+        self.viewers.push((request.link, now));
+        let duration =
+            Duration::from_secs_f64(byte_count / self.source.get_payload_bytes_per_s() as f64);
+        self.busy_until = self.busy_until.max(now) + duration.div_f64(UPLINK_SHARE);
+        if request.is_seek {
+            self.seeks_until = self.seeks_until.max(now) + duration;
+        }
+    }
+}
+
+/// Gives each cache without a valid parent an earlier cache as its parent, which excludes cycles.
+pub(super) fn link_caches(context: &mut Context, caches: &mut [Cache]) {
+    for index in 0..caches.len() {
+        let mut earlier = caches[..index].iter().map(|cache| cache.source);
+        if caches[index]
+            .parent
+            .map_or(index == 0, |parent| earlier.clone().any(|source| source.get_id() == parent))
+        {
+            continue;
+        }
+        let count_children = |id| caches.iter().filter(|cache| cache.parent == Some(id)).count();
+        let parent = earlier.find(|source| count_children(source.get_id()) < MAX_CHILD_COUNT);
+        caches[index].parent = parent.map(|source| source.get_id());
+        if let Some(link) = context.network.get_peer_link(caches[index].source.get_id()) {
+            context.network.send_control(link, LocateMessage::SetParent(parent));
+        }
+    }
+}
+
+/// Returns the cache with the fewest viewers for its uplink. Even a full one is faster than holders.
+pub(super) fn find_least_loaded_cache(caches: &[Cache], request: &LaneRequest) -> Option<usize> {
+    let get_load = |cache: &Cache| {
+        (cache.viewers.len() + 1) as f64 / cache.source.get_payload_bytes_per_s() as f64
+    };
+    let candidates = caches.iter().enumerate().filter(|(_, cache)| {
+        cache.viewers.len() < MAX_OVERLOADED_VIEWER_COUNT && request.allows(cache.source.get_id())
+    });
+    let best = candidates.min_by(|left, right| get_load(left.1).total_cmp(&get_load(right.1)));
+    best.map(|(index, _)| index)
+}
+
+/// Returns the least busy cache that has room for the viewer, and whose backlogs exceed their
+/// limits by at most `slack`.
+pub(super) fn find_cache(
+    now: Timestamp,
+    caches: &[Cache],
+    request: &LaneRequest,
+    slack: Option<Duration>,
+) -> Option<usize> {
+    let lane_bytes_per_s = request.playback_bytes_per_s as f64 / LANE_COUNT as f64;
+    let has_room = |cache: &Cache| {
+        let id = cache.source.get_id();
+        let capacity = (UPLINK_SHARE * cache.source.get_payload_bytes_per_s() as f64
+            / lane_bytes_per_s)
+            .min(MAX_VIEWER_COUNT as f64);
+        (cache.viewers.len() + 1) as f64 <= capacity
+            && slack.is_none_or(|slack| {
+                cache.seeks_until - now <= MAX_SEEK_BACKLOG + slack
+                    && cache.busy_until - now <= MAX_BACKLOG + slack
+            })
+            && request.allows(id)
+    };
+    let candidates = caches.iter().enumerate().filter(|(_, cache)| has_room(cache));
+    let get_load = |cache: &Cache| {
+        (cache.seeks_until.max(now), cache.busy_until.max(now), cache.viewers.len())
+    };
+    candidates.min_by_key(|(_, cache)| get_load(cache)).map(|(index, _)| index)
+}
