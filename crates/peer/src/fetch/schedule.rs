@@ -243,13 +243,17 @@ impl Planner<'_> {
             || candidate.queue_length < MIN_QUEUE_LENGTH
             || candidate.is_owner(unit)
             || (is_only_path && candidate.planned_bytes < super::MAX_SINGLE_PATH_BYTES);
-        candidate.can_request &= self.downlink.is_none_or(|downlink| {
-            self.flight_bytes < downlink.get_flight_limit(candidate.state.path.rtt)
-        });
+        let added_bytes =
+            candidate.state.estimate_flight(candidate.planned_bytes) - previous_flight_bytes;
+        // One unit is as long as a slow link's queue, so the limit is rounded to the nearest unit.
+        candidate.can_request &= self.flight_bytes == 0.0
+            || self.downlink.is_none_or(|downlink| {
+                self.flight_bytes + added_bytes / 2.0
+                    < downlink.get_flight_limit(candidate.state.path.rtt)
+            });
         if candidate.can_request {
             self.outstanding_bytes += unit.get_byte_count();
-            self.flight_bytes +=
-                candidate.state.estimate_flight(candidate.planned_bytes) - previous_flight_bytes;
+            self.flight_bytes += added_bytes;
             candidate.queue_length += 1;
             self.requests.push((candidate.path_index, unit_index));
         }
