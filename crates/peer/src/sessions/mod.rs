@@ -22,6 +22,7 @@ pub(crate) use self::session::Session;
 use self::{
     attempts::{Attempt, MAX_ATTEMPT_COUNT, get_hedge_time},
     candidates::{Candidate, Candidates},
+    session::PingPolicy,
 };
 
 const SESSION_COUNT: usize = 2;
@@ -37,6 +38,7 @@ pub(crate) struct Sessions {
     role: Role,
     rng: StdRng,
     candidates: Candidates,
+    ping_policy: PingPolicy,
     attempts: Vec<Attempt>,
     /// The gateway first.
     sessions: Vec<Session>,
@@ -63,6 +65,7 @@ impl Sessions {
             role,
             rng,
             candidates: Candidates::default(),
+            ping_policy: PingPolicy::default(),
             attempts: Vec::new(),
             sessions: Vec::new(),
             connect_at: None,
@@ -150,8 +153,8 @@ impl Sessions {
                 self.sessions.iter_mut().find(|session| session.link == link)?.handle_pong(now);
             }
             SessionMessage::PingInterval(interval) => {
-                let session = self.sessions.iter_mut().find(|session| session.link == link)?;
-                session.router_ping_interval = Some(interval);
+                self.sessions.iter().find(|session| session.link == link)?;
+                self.ping_policy.set_router_interval(interval);
             }
             SessionMessage::Hello(_) => {}
         }
@@ -326,7 +329,7 @@ impl Sessions {
             expired_attempts.map(|attempt| (attempt.link, "connection timed out")).collect();
         let mut needs_replacement = false;
         for (index, session) in self.sessions.iter_mut().enumerate() {
-            if !session.check_liveness(now, index, outbox) {
+            if !session.check_liveness(now, index, self.ping_policy, outbox) {
                 failures.push((session.link, "ping timed out"));
             }
             if session.degraded_check_at.is_some_and(|check_at| check_at <= now) {
@@ -353,7 +356,7 @@ impl Sessions {
 
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
         let session_timeouts = self.sessions.iter().enumerate().map(|(index, session)| {
-            let ping_timeout = session.get_ping_timeout(index);
+            let ping_timeout = session.get_ping_timeout(index, self.ping_policy);
             session.degraded_check_at.map_or(ping_timeout, |check_at| check_at.min(ping_timeout))
         });
         let attempt_timeouts = self.attempts.iter().map(Attempt::get_deadline);

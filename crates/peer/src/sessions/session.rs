@@ -17,6 +17,30 @@ const PING_INTERVAL_MARGIN: Duration = Duration::from_millis(150);
 const PING_OVERDUE_MARGIN: Duration = Duration::from_millis(100);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A router whose ping interval is longer than this is busy, and may reply later by the excess.
+const IDLE_ROUTER_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The latest interval at which a gateway promised to ping this tab. It applies to all sessions,
+/// because a standby that takes over may have failed before it can name its own.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct PingPolicy {
+    router_interval: Option<Duration>,
+}
+
+impl PingPolicy {
+    /// Ignores the long interval of a router that has stopped monitoring this tab, and may be cut off.
+    pub(super) fn set_router_interval(&mut self, interval: Duration) {
+        if interval < PING_INTERVALS[0] {
+            self.router_interval = Some(interval);
+        }
+    }
+
+    fn get_overdue_margin(self) -> Duration {
+        let interval = self.router_interval.unwrap_or_default();
+        PING_OVERDUE_MARGIN.max(interval.saturating_sub(IDLE_ROUTER_INTERVAL))
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Session {
     pub(crate) link: LinkId,
@@ -24,8 +48,6 @@ pub(crate) struct Session {
     pub(crate) rtt: Duration,
     pub(super) url: String,
     received_at: Timestamp,
-    /// The router's promise from `SessionMessage::PingInterval`.
-    pub(super) router_ping_interval: Option<Duration>,
     /// Send time of the unanswered ping.
     pinged_at: Option<Timestamp>,
     pub(super) is_overdue: bool,
@@ -47,7 +69,6 @@ impl Session {
             rtt,
             url,
             received_at: now,
-            router_ping_interval: None,
             pinged_at: None,
             is_overdue: false,
             degraded_check_at: None,
@@ -74,9 +95,10 @@ impl Session {
         &mut self,
         now: Timestamp,
         index: usize,
+        policy: PingPolicy,
         outbox: &mut Outbox,
     ) -> bool {
-        if self.get_ping_timeout(index) <= now {
+        if self.get_ping_timeout(index, policy) <= now {
             match self.pinged_at {
                 None => self.send_ping(now, outbox),
                 // Any message that arrived after the ping shows that the router is running.
@@ -95,20 +117,11 @@ impl Session {
         }
     }
 
-    /// A router's ping interval grows with its load, and so does the delay of its replies.
-    fn get_overdue_margin(&self) -> Duration {
-        PING_OVERDUE_MARGIN.max(
-            self.router_ping_interval
-                .unwrap_or_default()
-                .saturating_sub(Duration::from_millis(500)),
-        )
-    }
-
     /// Returns when the next ping is due, overdue or failed. `index` is 0 for the gateway.
-    pub(super) fn get_ping_timeout(&self, index: usize) -> Timestamp {
-        match (self.pinged_at, self.router_ping_interval.filter(|_| index == 0)) {
+    pub(super) fn get_ping_timeout(&self, index: usize, policy: PingPolicy) -> Timestamp {
+        match (self.pinged_at, policy.router_interval.filter(|_| index == 0)) {
             (Some(pinged_at), _) if self.is_overdue => pinged_at + PING_TIMEOUT + 2 * self.rtt,
-            (Some(pinged_at), _) => pinged_at + self.get_overdue_margin() + 2 * self.rtt,
+            (Some(pinged_at), _) => pinged_at + policy.get_overdue_margin() + 2 * self.rtt,
             (None, Some(interval)) => self.received_at + interval + PING_INTERVAL_MARGIN + self.rtt,
             (None, None) => self.received_at + PING_INTERVALS[index],
         }

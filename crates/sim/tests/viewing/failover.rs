@@ -6,7 +6,7 @@ use blindcast_protocol::{
     Message,
     locate::{Denial, LocateMessage},
 };
-use blindcast_sim::{AccessLink, Control};
+use blindcast_sim::{AccessLink, Control, run_sweep};
 
 use crate::fixture::Cluster;
 
@@ -51,4 +51,11 @@ fn viewer_leaves_routers_that_cannot_confirm_the_title() {
         cluster.start_seek(reader);
         cluster.finish_seek(reader).unwrap();
     }
+}
+
+/// In these seeds, tabs kept sessions with routers that could send but not receive.
+#[test]
+fn holders_leave_a_partitioned_gateway_and_standby_in_time() {
+    let report = run_sweep([1007, 5663, 31135, 31751]);
+    assert!(report.failures.is_empty(), "{report}");
 }
