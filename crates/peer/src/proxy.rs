@@ -62,8 +62,6 @@ pub struct Proxy {
     cache: SliceCache,
     flights: FxHashMap<FlightKey, Flight>,
     fill_keys: FxHashMap<FetchId, FlightKey>,
-    /// Payload bytes sent, by `Priority`.
-    sent_bytes: [u64; Priority::ALL.len()],
 }
 
 impl Proxy {
@@ -72,16 +70,11 @@ impl Proxy {
             cache: SliceCache::new(cache_capacity),
             flights: FxHashMap::default(),
             fill_keys: FxHashMap::default(),
-            sent_bytes: Default::default(),
         }
     }
 
     pub fn get_cached_bytes(&self) -> usize {
         self.cache.get_byte_count()
-    }
-
-    pub fn get_sent_bytes(&self, priority: Priority) -> u64 {
-        self.sent_bytes[priority as usize]
     }
 
     pub fn get_fill_count(&self) -> usize {
@@ -107,9 +100,7 @@ impl Proxy {
         let Read { request, pack, slices, priority, origin } = read;
         let mut waiter = Waiter { link, request, priority, missing: Vec::new() };
         for blocks in slices {
-            let gaps = self.cache.read(pack, blocks, |slice| {
-                send_slice(&waiter, slice, &mut self.sent_bytes, outbox)
-            });
+            let gaps = self.cache.read(pack, blocks, |slice| send_slice(&waiter, slice, outbox));
             waiter.missing.extend(gaps);
         }
         if waiter.missing.is_empty() {
@@ -151,7 +142,7 @@ impl Proxy {
         for waiter in &mut flight.waiters {
             let mut missing = std::mem::take(&mut waiter.missing);
             subtract_blocks(&mut missing, slice.get_blocks(), |blocks| {
-                send_slice(waiter, slice.narrow(blocks), &mut self.sent_bytes, outbox);
+                send_slice(waiter, slice.narrow(blocks), outbox);
             });
             waiter.missing = missing;
         }
@@ -229,9 +220,8 @@ impl Proxy {
     }
 }
 
-fn send_slice(waiter: &Waiter, slice: VerifiedSlice, sent_bytes: &mut [u64], outbox: &mut Outbox) {
+fn send_slice(waiter: &Waiter, slice: VerifiedSlice, outbox: &mut Outbox) {
     let Some(link) = waiter.link else { return };
-    sent_bytes[waiter.priority as usize] += slice.get_payload().len() as u64;
     let data = TransferMessage::Data { request: waiter.request, slice: slice.into_slice() };
     outbox.send(link, waiter.priority, data);
 }

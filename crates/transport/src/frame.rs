@@ -8,7 +8,7 @@ use std::{borrow::Cow, collections::VecDeque};
 
 use blindcast_protocol::{Message, Priority, RequestId, transfer::TransferMessage};
 
-use crate::traffic::{TrafficCounters, get_payload_length};
+use crate::traffic::TrafficCounters;
 
 /// Bytes. Bounds the delay that a message of a lower priority causes on its link.
 pub const MAX_FRAME_LENGTH: usize = 16 * 1024;
@@ -147,7 +147,7 @@ impl Fragmenter {
             let (bytes, payload_length) = match next {
                 QueuedMessage::Encoded(bytes) => (bytes, None),
                 QueuedMessage::Data { message, .. } => {
-                    (message.encode(), get_payload_length(&message))
+                    (message.encode(), message.get_payload_length())
                 }
             };
             counters.record_message(priority, bytes.len(), payload_length);

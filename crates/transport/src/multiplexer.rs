@@ -19,7 +19,7 @@ use crate::{
     frame::{Fragmenter, MAX_FRAME_LENGTH, Reassembler, parse_frame},
     pacer::Pacer,
     saturation::Saturation,
-    traffic::{Traffic, get_payload_length},
+    traffic::Traffic,
 };
 
 const PRIORITY_COUNT: usize = Priority::ALL.len();
@@ -183,7 +183,7 @@ impl Multiplexer {
         let Some(state) = self.links.get_mut(&link).filter(|state| !state.is_closing) else {
             return;
         };
-        let is_data = get_payload_length(&message).is_some();
+        let is_data = message.get_payload_length().is_some();
         state.fragmenters[priority as usize].push(message);
         state.recount_queues(&mut self.untrusted_queued_length);
         schedule_link(&mut self.schedules, link, state, self.has_untrusted_links);
@@ -341,7 +341,7 @@ impl Multiplexer {
                 tap(&bytes);
             }
             let message = Message::decode(&bytes)?;
-            counters.record_message(priority, bytes.len(), get_payload_length(&message));
+            counters.record_message(priority, bytes.len(), message.get_payload_length());
             deliver(message);
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! Byte and message counters.
 
-use blindcast_protocol::{Message, Priority, transfer::TransferMessage};
+use blindcast_protocol::Priority;
 use serde::{Deserialize, Serialize};
 
 /// Totals of one node since it started.
@@ -41,12 +41,5 @@ impl TrafficCounters {
             self.control_message_count += 1;
             self.control_bytes += encoded_length as u64;
         }
-    }
-}
-
-pub(crate) fn get_payload_length(message: &Message) -> Option<usize> {
-    match message {
-        Message::Transfer(TransferMessage::Data { slice, .. }) => Some(slice.payload.len()),
-        _ => None,
     }
 }

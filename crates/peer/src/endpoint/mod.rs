@@ -214,9 +214,6 @@ impl Endpoint {
 
     pub fn get_totals(&self) -> TransferTotals {
         TransferTotals {
-            served_bytes: Priority::ALL.map(|priority| {
-                self.totals.served_bytes[priority as usize] + self.proxy.get_sent_bytes(priority)
-            }),
             cached_bytes: self.proxy.get_cached_bytes() as u64,
             open_channel_count: self.channels.count_open(),
             ..self.totals
@@ -422,7 +419,12 @@ impl Node for Endpoint {
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.outbox.pop()
+        let output = self.outbox.pop()?;
+        if let Output::Send { priority, message, .. } = &output {
+            self.totals.served_bytes[*priority as usize] +=
+                message.get_payload_length().unwrap_or(0) as u64;
+        }
+        Some(output)
     }
 
     fn poll_event(&mut self) -> Option<EndpointEvent> {

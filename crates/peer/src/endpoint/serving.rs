@@ -37,7 +37,6 @@ impl Endpoint {
         self.pending_block_count -= u64::from(block_count);
         match slice {
             Some(slice) => {
-                self.totals.served_bytes[priority as usize] += slice.payload.len() as u64;
                 self.outbox.send(link, priority, TransferMessage::Data { request, slice });
             }
             None => self.refuse_read(link, request, RefusalReason::Missing),

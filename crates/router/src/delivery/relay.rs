@@ -120,13 +120,9 @@ impl Relay {
                 }) => self.dispatch(context, LOOPBACK, message),
                 Some(Output::Discard { link: LOOPBACK, .. }) => {}
                 Some(output) => {
-                    if let Output::Send {
-                        priority,
-                        message: Message::Transfer(TransferMessage::Data { slice, .. }),
-                        ..
-                    } = &output
+                    if let Output::Send { priority, message, .. } = &output
+                        && let Some(byte_count) = message.get_payload_length()
                     {
-                        let byte_count = slice.payload.len();
                         if *priority == Priority::Bulk {
                             self.repair_bytes += byte_count as u64;
                         } else {
