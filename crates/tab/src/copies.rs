@@ -1,6 +1,6 @@
 //! Copies and reconstructions, from the gateway's order to the store's acknowledgement.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use blindcast_format::{MAX_PACK_LENGTH, PackRef, PackSerial, PartialSum, Payload};
 use blindcast_peer::{FetchError, FetchId, FetchRequest};
@@ -11,10 +11,10 @@ use blindcast_protocol::{
 };
 
 use crate::{
-    Tab, TabEvent, WriteError,
+    BYTES_PER_KBIT, Tab, TabEvent, WriteError,
     reconstruction::{Decoded, RowFetches},
     salvage::Salvage,
-    slots::{are_sources_slow, estimate_copy_duration},
+    slots::{are_sources_slow, sum_uplinks_kbit_s},
 };
 
 pub(crate) struct PendingCopy {
@@ -26,7 +26,7 @@ enum Stage {
     Fetching {
         fetch: FetchId,
         started: Timestamp,
-        expected_duration: Duration,
+        source_bytes_per_s: u64,
         is_slow: bool,
         is_upload: bool,
     },
@@ -89,14 +89,14 @@ impl Tab {
             self.copies.insert(pack.serial, PendingCopy { pack, stage });
             self.report_status();
         } else {
-            let expected_duration = estimate_copy_duration(pack.length, &sources);
+            let source_bytes_per_s = sum_uplinks_kbit_s(&sources) * BYTES_PER_KBIT;
             let is_slow = !is_upload && are_sources_slow(&sources);
             let request = FetchRequest { pack, blocks: pack.get_all_blocks(), sources, priority };
             let stage = Stage::Fetching {
                 fetch: self.endpoint.start_fetch(now, request),
                 started: now,
                 is_slow,
-                expected_duration,
+                source_bytes_per_s,
                 is_upload,
             };
             self.copies.insert(pack.serial, PendingCopy { pack, stage });
@@ -194,12 +194,12 @@ impl Tab {
         let pack = copy.pack;
         match &mut copy.stage {
             Stage::Fetching { is_upload: true, .. } => self.start_write(pack, payload, false),
-            &mut Stage::Fetching { started, expected_duration, is_slow, .. } => {
+            &mut Stage::Fetching { started, source_bytes_per_s, is_slow, .. } => {
                 self.statistics.repair_received_bytes += received_bytes;
                 if !is_slow {
                     self.slots.record_copy(
                         pack.length,
-                        expected_duration,
+                        source_bytes_per_s,
                         now - started,
                         active_count,
                     );

@@ -102,6 +102,11 @@ impl Tab {
             measured.map(|kbit_s| u64::from(kbit_s) * BYTES_PER_KBIT * PACED_UPLINK_PERCENT / 100);
         self.set_egress_rate(paced.unwrap_or(UNLIMITED_BYTES_PER_S), SEEK_LEAD);
         self.endpoint.set_bulk_fetch_rate(self.limits.download_bytes_per_s);
+        // The downlink of an access link is rarely slower than its uplink. Copies do not quite reach a
+        // download limit, so only half of it counts.
+        let uplink_bytes_per_s = u64::from(measured.unwrap_or(0)) * BYTES_PER_KBIT;
+        self.slots.min_downlink_bytes_per_s = uplink_bytes_per_s
+            .min(self.limits.download_bytes_per_s.map_or(u64::MAX, |limit| limit / 2));
     }
 
     pub(crate) fn send_padding(&mut self, length: u32) {

@@ -2,7 +2,8 @@
 //!
 //! Too few leave the downlink idle, and a new tab then fills too slowly for repair to keep up. Too
 //! many only make each copy, and so each pack's exposure, longer. The count therefore rises while
-//! copies finish faster than a target rate, and falls while they are slower.
+//! copies finish faster than a target rate, and falls while they are slower. It also rises while slow
+//! sources leave a fast tab's downlink underused.
 
 use std::time::Duration;
 
@@ -26,16 +27,22 @@ const MIN_SHORT_SLOT_COUNT: f32 = 12.0;
 const TARGET_SOURCE_SHARE: f32 = 0.25;
 const MAX_TARGET_BYTES_PER_S: f32 = 3_000_000.0;
 
+/// Multiple of its expected duration from which a copy lowers the count even of an underused tab,
+/// because its sources are overloaded or the downlink is slower than assumed.
+const MAX_UNDERUSED_SLOWDOWN: f32 = 3.0;
+
 /// Part of a copy's duration that signaling, handshakes and slow start take.
 const SETUP_DURATION: Duration = Duration::from_millis(500);
 
 pub(crate) struct Slots {
     count: f32,
+    /// A rate that the tab is assumed to be able to receive.
+    pub(crate) min_downlink_bytes_per_s: u64,
 }
 
 impl Default for Slots {
     fn default() -> Self {
-        Self { count: INITIAL_SLOT_COUNT }
+        Self { count: INITIAL_SLOT_COUNT, min_downlink_bytes_per_s: 0 }
     }
 }
 
@@ -48,11 +55,19 @@ impl Slots {
     pub(crate) fn record_copy(
         &mut self,
         length: u32,
-        expected: Duration,
+        source_bytes_per_s: u64,
         actual: Duration,
         active_count: usize,
     ) {
-        let step = (1.0 - actual.div_duration_f32(expected)).max(-0.5);
+        let slowdown = actual.div_duration_f32(estimate_copy_duration(length, source_bytes_per_s));
+        // Fast tabs get the packs with the slowest sources. Without the higher minimum they would
+        // stay empty during a backlog; see `journal/mass-closure.md`.
+        let bytes_per_s = active_count as f32 * length as f32 / actual.as_secs_f32();
+        let is_underused = bytes_per_s < self.min_downlink_bytes_per_s as f32
+            && source_bytes_per_s < self.min_downlink_bytes_per_s
+            && slowdown < MAX_UNDERUSED_SLOWDOWN;
+        let min_step = if is_underused { 0.5 } else { -0.5 };
+        let step = (1.0 - slowdown).max(min_step);
         if step < 0.0 || 2 * active_count >= usize::from(self.get_count()) {
             self.count += 2.0 * step;
         }
@@ -68,8 +83,8 @@ pub(crate) fn are_sources_slow(sources: &[Source]) -> bool {
     sum_uplinks_kbit_s(sources) * BYTES_PER_KBIT < MAX_TARGET_BYTES_PER_S as u64
 }
 
-pub(crate) fn estimate_copy_duration(length: u32, sources: &[Source]) -> Duration {
-    let source_bytes_per_s = sum_uplinks_kbit_s(sources).max(1) as f32 * BYTES_PER_KBIT as f32;
+fn estimate_copy_duration(length: u32, source_bytes_per_s: u64) -> Duration {
+    let source_bytes_per_s = source_bytes_per_s.max(BYTES_PER_KBIT) as f32;
     let bytes_per_s = (TARGET_SOURCE_SHARE * source_bytes_per_s).min(MAX_TARGET_BYTES_PER_S);
     SETUP_DURATION + Duration::from_secs_f32(length as f32 / bytes_per_s)
 }
@@ -78,4 +93,30 @@ pub(crate) fn estimate_copy_duration(length: u32, sources: &[Source]) -> Duratio
 pub(crate) fn sum_uplinks_kbit_s(sources: &[Source]) -> u64 {
     let preferred = sources.iter().filter(|source| source.is_direct && !source.is_fallback);
     preferred.map(|source| u64::from(source.uplink_kbit_s)).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the count after many copies of 16 MB that each take `duration_s` instead of 13 s.
+    fn compute_final_count(min_downlink_bytes_per_s: u64, duration_s: u64) -> u8 {
+        let mut slots = Slots { min_downlink_bytes_per_s, ..Slots::default() };
+        let duration = Duration::from_secs(duration_s);
+        for _ in 0..50 {
+            slots.record_copy(16_000_000, 5_000_000, duration, slots.get_count().into());
+        }
+        slots.get_count()
+    }
+
+    #[test]
+    fn fast_tab_fills_its_downlink_with_copies_from_slow_sources() {
+        assert!((11..=12).contains(&compute_final_count(11_500_000, 16)));
+    }
+
+    #[test]
+    fn count_falls_if_the_sources_are_overloaded_or_as_fast_as_the_tab() {
+        assert_eq!(compute_final_count(11_500_000, 60), 3);
+        assert_eq!(compute_final_count(5_000_000, 16), 3);
+    }
 }
