@@ -93,7 +93,7 @@ impl Capacity {
         self.space_deficit = (2 * counts[1]).saturating_sub(free_pack_count);
         self.is_space_reserved = free_pack_count < 4 * counts[1];
         self.is_space_low = free_bytes < quota_bytes / 100 * LOW_SPACE_PERCENT
-            || free_pack_count < 2 * counts[1] + counts[2];
+            || free_pack_count < 3 * counts[0] + 2 * counts[1] + counts[2];
     }
 
     fn estimate_exhaustion(&mut self, now: Timestamp, headroom_bytes: i64) -> Option<u64> {

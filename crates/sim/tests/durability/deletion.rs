@@ -10,9 +10,9 @@ use blindcast_protocol::{
     Message,
     storage::{GatewayMessage, StorageMessage},
 };
-use blindcast_sim::{ActorId, Control};
+use blindcast_sim::{AccessLink, ActorId, Control};
 
-use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, seconds};
+use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, get_link, seconds};
 
 /// Returns a cluster in which three running tabs hold every pack, and a closed one does too.
 fn prepare_surplus(quota_bytes: u64) -> (Cluster, ActorId) {
@@ -23,6 +23,16 @@ fn prepare_surplus(quota_bytes: u64) -> (Cluster, ActorId) {
     cluster.add_tabs(1, quota_bytes);
     cluster.wait_for_three_replicas(seconds(20));
     (cluster, closed_tab)
+}
+
+/// Lowers each quota until no further pack fits.
+fn remove_free_space(cluster: &mut Cluster) {
+    for &tab in &cluster.tabs {
+        cluster.world.call_tab(tab, |tab, now| {
+            let quota_bytes = tab.get_statistics().stored_bytes + PACK_LENGTH / 100;
+            tab.set_limits(now, blindcast_tab::TabLimits { quota_bytes, ..Default::default() });
+        });
+    }
 }
 
 const SMALL_QUOTA_BYTES: u64 = 24 * PACK_LENGTH;
@@ -107,13 +117,7 @@ fn keeps_three_replicas_when_coordinators_change_during_deletion() {
 fn gives_up_third_replicas_for_second_ones_when_space_runs_out() {
     let mut cluster = Cluster::start(3, 12, 7 * PACK_LENGTH);
     cluster.save_title(1, 20);
-    // Fill the remaining space, so that the departures leave none.
-    for &tab in &cluster.tabs {
-        cluster.world.call_tab(tab, |tab, now| {
-            let quota_bytes = tab.get_statistics().stored_bytes + PACK_LENGTH / 100;
-            tab.set_limits(now, blindcast_tab::TabLimits { quota_bytes, ..Default::default() });
-        });
-    }
+    remove_free_space(&mut cluster);
     let holders = cluster.list_holders().into_values().next().unwrap();
     cluster.close_tabs(&holders[..2]);
     assert!(cluster.list_replica_counts().contains(&1));
@@ -123,6 +127,28 @@ fn gives_up_third_replicas_for_second_ones_when_space_runs_out() {
     });
     let uploader = cluster.start_upload(2, 1);
     assert!(cluster.finish_upload(uploader).unwrap_err().to_string().contains("no space"));
+}
+
+fn assert_full_cluster_reconstructs(relay_only_count: usize) {
+    let mut cluster = Cluster::start(3, 80, LARGE_QUOTA_BYTES);
+    let serial = cluster.save_title(1, 20).packs[0].serial;
+    remove_free_space(&mut cluster);
+    let link = AccessLink { is_relay_only: true, ..get_link() };
+    cluster.tabs.extend(cluster.world.start_tabs(relay_only_count, link, LARGE_QUOTA_BYTES));
+    cluster.world.run_for(seconds(10));
+    let holders = cluster.list_holders();
+    cluster.close_tabs(&holders[&serial]);
+    cluster.wait_until(seconds(30), |counts| counts.iter().all(|count| *count >= 2));
+}
+
+#[test]
+fn evicts_a_third_replica_for_a_reconstruction() {
+    assert_full_cluster_reconstructs(0);
+}
+
+#[test]
+fn evicts_for_a_reconstruction_although_relay_only_tabs_have_space() {
+    assert_full_cluster_reconstructs(3);
 }
 
 #[test]

@@ -67,8 +67,8 @@ impl Gateway {
         let queued = QueuedPlacement { coordinator, placement, holders, queued_at: scope.now };
         if matches!(queued.placement.method, PlacementMethod::Reconstruct) {
             match self.find_reconstructor(scope, &queued.placement) {
-                Some(peer) => self.start_order(scope, peer, queued),
-                None => queued.reject(scope, PlacementOutcome::Busy),
+                Ok(peer) => self.start_order(scope, peer, queued),
+                Err(outcome) => queued.reject(scope, outcome),
             }
         } else {
             self.queued_serials.insert(serial);
@@ -161,6 +161,7 @@ impl Gateway {
                         + if is_damaged { DAMAGED_HOLDER_COST } else { 0.0 }
                         - wait_bonus;
                     if best.is_none_or(|(lowest, ..)| cost < lowest)
+                        && (queued.placement.is_urgent || tab.reservation_end <= scope.now)
                         && !scope.directory.is_holder(peer, pack.serial)
                         && tab.orders.iter().all(|order| order.pack.serial != pack.serial)
                     {

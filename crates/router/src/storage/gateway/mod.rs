@@ -52,6 +52,8 @@ struct LocalTab {
     /// No order is given before this time, after the tab failed one.
     cooldown_end: Option<Timestamp>,
     failed_order_count: u8,
+    /// Until this time only urgent placements may use the space that an eviction has freed.
+    reservation_end: Timestamp,
     measurement: Measurement,
     reputation: Reputation,
     /// Stored packs that this router's catalog does not know yet.

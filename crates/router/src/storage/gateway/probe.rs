@@ -1,10 +1,12 @@
 //! Probes: another router's requests for a challenge, a receipt or a deletion nonce.
 
+use std::time::Duration;
+
 use blindcast_format::{PackRef, PackSerial, PeerId, Signed};
 use blindcast_protocol::{
     RequestId, RouterId,
     mesh::{ProbeKind, ProbeOutcome, RouterRequest},
-    storage::{DeletionNonce, GatewayMessage, Receipt},
+    storage::{DeletionNonce, GatewayMessage, REPLICA_COUNT, Receipt},
 };
 
 use super::{
@@ -12,6 +14,10 @@ use super::{
     audit::{CHALLENGE_TIMEOUT, Purpose},
 };
 use crate::storage::Scope;
+
+/// Time for which the space of an evicted third replica is kept for packs with under two replicas.
+/// It covers several retries of their coordinators.
+const RESERVATION_DURATION: Duration = Duration::from_secs(10);
 
 /// The router that sent a probe, and its ID for it.
 pub(super) type Requester = (RouterId, RequestId);
@@ -110,12 +116,16 @@ impl Gateway {
     }
 
     pub(in crate::storage) fn forward_deletion(
-        &self,
+        &mut self,
         scope: &mut Scope,
         peer: PeerId,
         serial: PackSerial,
         nonce: DeletionNonce,
     ) {
+        let is_eviction = scope.directory.get_pack(serial).get_replica_count() <= REPLICA_COUNT;
+        if let Some(tab) = self.tabs.get_mut(&peer).filter(|_| is_eviction) {
+            tab.reservation_end = scope.now + RESERVATION_DURATION;
+        }
         self.send_to_tab(scope, peer, GatewayMessage::Delete { serial, nonce });
     }
 

@@ -90,25 +90,31 @@ impl ActiveReconstruction {
 }
 
 impl Gateway {
-    /// Returns the fastest idle tab with space, or `None` if the reconstruction has to wait.
+    /// Returns the fastest idle tab with space, or the reason why the reconstruction has to wait.
     pub(super) fn find_reconstructor(
         &self,
         scope: &Scope,
         placement: &Placement,
-    ) -> Option<PeerId> {
+    ) -> Result<PeerId, PlacementOutcome> {
         if self.count_busy_readers() >= self.get_reader_limit() {
-            return None;
+            return Err(PlacementOutcome::Busy);
         }
         let (pack, min_uplink_kbit_s) = (placement.pack, self.profile.get_slow_threshold_kbit_s());
-        let candidates = self.tabs.iter().filter(|(peer, tab)| {
+        let tabs_with_space = self.tabs.iter().filter(|(peer, tab)| {
             tab.get_free_bytes() >= u64::from(pack.length)
-                && tab.can_reconstruct()
+                && tab.record.is_counted()
                 && (tab.record.is_direct || self.load.direct.quota_bytes == 0)
-                && (tab.record.uplink_kbit_s >= min_uplink_kbit_s || placement.allows_any_tab)
                 && !scope.directory.is_holder(**peer, pack.serial)
         });
+        // Only this outcome makes the coordinator evict a third replica.
+        tabs_with_space.clone().next().ok_or(PlacementOutcome::NoSpace)?;
+        let candidates = tabs_with_space.filter(|(_, tab)| {
+            tab.can_reconstruct()
+                && (tab.record.uplink_kbit_s >= min_uplink_kbit_s || placement.allows_any_tab)
+        });
         let get_rank = |tab: &LocalTab| (tab.record.is_direct, tab.estimate_idle_rate());
-        candidates.max_by_key(|(_, tab)| get_rank(tab)).map(|(peer, _)| *peer)
+        let best = candidates.max_by_key(|(_, tab)| get_rank(tab));
+        best.map(|(peer, _)| *peer).ok_or(PlacementOutcome::Busy)
     }
 
     /// Sends the first orders, and returns the timeout of the attempt. Returns `None` if the

@@ -96,6 +96,7 @@ impl Gateway {
             reconstruction: None,
             cooldown_end: None,
             failed_order_count: 0,
+            reservation_end: scope.now,
             measurement: Measurement::new(
                 scope,
                 uplink_kbit_s,
