@@ -341,15 +341,10 @@ impl Coordinator {
         while allows_repair && self.dispatch_next(scope, Queue::NoReplica) {}
         while allows_repair && self.dispatch_next(scope, Queue::LastReplica) {}
         while has_space && self.dispatch_next(scope, Queue::Upload) {}
-        while allows_repair && has_space {
-            let queue = self.select_pair_queue(scope);
-            if !self.dispatch_next(scope, queue) {
-                break;
-            }
-        }
+        while allows_repair && has_space && self.dispatch_next_pair(scope) {}
     }
 
-    fn select_pair_queue(&self, scope: &mut Scope) -> Queue {
+    fn dispatch_next_pair(&mut self, scope: &mut Scope) -> bool {
         let get_wait =
             |queue: Queue| self.queues[queue as usize].front().map(|(_, time)| scope.now - *time);
         let is_strong = match (get_wait(Queue::WeakPair), get_wait(Queue::StrongPair)) {
@@ -357,7 +352,7 @@ impl Coordinator {
             (Some(_), Some(_)) => scope.random.random_bool(STRONG_PAIR_SHARE),
             (weak, _) => weak.is_none(),
         };
-        if is_strong { Queue::StrongPair } else { Queue::WeakPair }
+        self.dispatch_next(scope, if is_strong { Queue::StrongPair } else { Queue::WeakPair })
     }
 
     /// Returns whether it removed the first entry of `queue`.
