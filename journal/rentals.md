@@ -37,3 +37,9 @@ arrives before its payment marks the order, so the late payment starts no rental
 
 Cookies ignore ports. On a local cluster, a storefront at `127.0.0.1` would send its session cookie, which yields keys, to the routers
 at `127.0.0.1`. `cluster` therefore addresses the storefront as `localhost`.
+
+## Refunds of stacked rentals
+
+A second payment stores an expiry of two periods. A review found that refunding the first payment left that expiry alone, so a viewer
+could pay for ten periods, refund nine and keep all ten. A revocation now subtracts its unused period from the later rentals. A ticket
+covers all active rentals instead of the latest one of each offer, so the link with the longer expiry is revoked as well.

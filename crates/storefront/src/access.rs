@@ -56,8 +56,11 @@ pub(crate) fn issue_access(
         .list_viewer_rentals(viewer, Some(title_id))?)
     .into_iter()
     .partition(|rental| rental.is_active(store.now_s));
-    let is_renewed = |ended: &Rental| rentals.iter().any(|rental| rental.scope == ended.scope);
+    let is_renewed =
+        |ended: &Rental| rentals.iter().any(|rental| rental.scope.includes(&ended.scope));
     let has_expired_rental = ended.iter().any(|rental| !rental.is_revoked && !is_renewed(rental));
+    // The expiry of an extension depends on the rentals before it, so the ticket covers those too.
+    let ticket_id = store.record_ticket(viewer, &rentals)?;
     rentals.sort_by(|a, b| a.scope.cmp(&b.scope).then(b.expires_at.cmp(&a.expires_at)));
     rentals.dedup_by(|next, previous| next.scope == previous.scope);
     // A later revision may lack a rented chapter or track.
@@ -69,7 +72,6 @@ pub(crate) fn issue_access(
     };
     let duration_s = metadata.timeline.get_duration_ms().div_ceil(1000);
     let expiry_s = expiry_s.saturating_add(grace.map_or(duration_s, |grace| grace.as_secs()));
-    let ticket_id = store.record_ticket(viewer, &rentals)?;
     let link =
         issuer.issue_link(&selections, ticket_id, Some(expiry_s)).map_err(ApiError::internal)?;
     Ok(Access { link: Some(link), rentals, has_expired_rental })

@@ -12,7 +12,7 @@ mod owner;
 mod server;
 mod store;
 
-use std::path::Path;
+use std::{io::Write, path::Path};
 
 use crate::owner::commands;
 
@@ -38,8 +38,8 @@ pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyho
         Command::Voucher(options) => commands::create_vouchers(options, config_path)?,
         Command::Rentals(options) => commands::manage_rentals(options, config_path)?,
     };
-    println!("{}", if is_json { report.json.to_string() } else { report.text });
-    Ok(())
+    let text = if is_json { report.json.to_string() } else { report.text };
+    Ok(writeln!(std::io::stdout(), "{text}")?)
 }
 
 fn get_unix_seconds() -> u64 {

@@ -7,9 +7,14 @@ use blindcast_keys::TrackSelection;
 use blindcast_title::{Metadata, SelectError};
 use serde::{Deserialize, Serialize};
 
+/// Characters. These two bound a catalog page, which reads whole listings.
 const MAX_NAME_LENGTH: usize = 500;
 const MAX_DESCRIPTION_LENGTH: usize = 20_000;
+
+/// Bytes. A poster is one database row and one request body.
 pub(crate) const MAX_POSTER_LENGTH: usize = 8 << 20;
+
+/// Long enough for a permanent sale, and short enough that an expiry remains a valid date.
 const MAX_RENTAL_PERIOD_S: u64 = 100 * 366 * 24 * 3600;
 
 /// What one offer unlocks. The text forms are `film`, `chapter:2` and `subtitle:fr`.
@@ -47,12 +52,16 @@ impl FromStr for Scope {
 }
 
 impl Scope {
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        self == other || matches!((self, other), (Self::Film, Self::Chapter(_)))
+    }
+
     pub(crate) fn select_grant(
         &self,
         metadata: &Metadata,
     ) -> Result<Vec<TrackSelection>, SelectError> {
-        let pictures_and_sound = metadata.tracks.iter().filter(|track| !track.is_subtitle());
-        let names: Vec<_> = pictures_and_sound.map(|track| track.name.clone()).collect();
+        let media_tracks = metadata.tracks.iter().filter(|track| !track.is_subtitle());
+        let names: Vec<_> = media_tracks.map(|track| track.name.clone()).collect();
         match self {
             Self::Film => metadata.select_grant(&names, &[]),
             Self::Chapter(number) => metadata.select_grant(&names, &[*number]),

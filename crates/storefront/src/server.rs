@@ -18,6 +18,7 @@ use crate::{
     store::Database,
 };
 
+/// Transactions run one at a time, so more threads would not answer more requests.
 const WORKER_THREAD_COUNT: usize = 2;
 
 /// Threads for database transactions, which run one at a time, and for reading pages.

@@ -20,6 +20,7 @@ use crate::{
     store::StoredTitle,
 };
 
+/// Fills the last row of a grid of 2, 3, 4 or 6 columns.
 const PAGE_TITLE_COUNT: usize = 48;
 
 #[derive(Serialize)]

@@ -25,6 +25,7 @@ use crate::{
 /// Seconds by which an event's timestamp may differ from the clock.
 const TIMESTAMP_TOLERANCE_S: u64 = 300;
 
+/// Bytes; the minimum of Standard Webhooks.
 const MIN_SECRET_LENGTH: usize = 24;
 
 pub(crate) struct WebhookSecret(Hmac<Sha256>);

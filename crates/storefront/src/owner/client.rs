@@ -11,6 +11,7 @@ use tokio::runtime::Runtime;
 
 use super::{Action, OwnerRequest, encode_request};
 
+/// Longer than the storefront's own timeout, so that its answer arrives first.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -25,10 +26,14 @@ pub(super) struct StorefrontClient {
 impl StorefrontClient {
     /// Connects to `url`, or else to the configured storefront.
     pub(super) fn connect(config: &ClientConfig, url: Option<Url>) -> anyhow::Result<Self> {
-        let url = url.or_else(|| config.storefront_url.as_ref()?.parse().ok());
-        let url = url
-            .context("no storefront: pass --storefront, or configure storefront_url")?
-            .join("/")?;
+        let url = match (url, &config.storefront_url) {
+            (Some(url), _) => url,
+            (None, Some(text)) => {
+                text.parse().with_context(|| format!("invalid storefront_url {text:?}"))?
+            }
+            (None, None) => bail!("no storefront: pass --storefront, or configure storefront_url"),
+        };
+        let url = url.join("/").with_context(|| format!("{url} is not an HTTP or HTTPS URL"))?;
         let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
         let is_loopback =
             host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());

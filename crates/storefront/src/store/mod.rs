@@ -84,10 +84,14 @@ impl Database {
         &self,
         operation: impl FnOnce(&Store) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let _slot = self.queue_slots.try_acquire().map_err(|_| ApiError::Busy)?;
+        // The task holds the slot, because it stays queued when its request is dropped.
+        let slot = self.queue_slots.clone().try_acquire_owned().map_err(|_| ApiError::Busy)?;
         let database = self.clone();
-        let run = move || database.transact_at(crate::get_unix_seconds(), operation);
-        tokio::task::spawn_blocking(run).await.map_err(ApiError::internal)?
+        let run_transaction = move || {
+            let _slot = slot;
+            database.transact_at(crate::get_unix_seconds(), operation)
+        };
+        tokio::task::spawn_blocking(run_transaction).await.map_err(ApiError::internal)?
     }
 
     fn transact_at<T>(

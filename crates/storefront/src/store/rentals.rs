@@ -81,12 +81,29 @@ impl Store<'_> {
         self.query_rows(sql, (title_id.to_string(), MAX_LISTED_RENTAL_COUNT), Rental::from_row)
     }
 
+    /// Returns the viewer's active rentals of `offer`, each of which extends the next one.
+    fn list_active_rentals(&self, viewer: ViewerId, offer: &OfferId) -> ApiResult<Vec<Rental>> {
+        let mut rentals = self.list_viewer_rentals(viewer, Some(offer.title_id))?;
+        rentals.retain(|rental| rental.scope == offer.scope && rental.is_active(self.now_s));
+        Ok(rentals)
+    }
+
     /// Returns when the viewer's access to `offer` ends, if the viewer has it.
     fn find_active_expiry(&self, viewer: ViewerId, offer: &OfferId) -> ApiResult<Option<u64>> {
-        let rentals = self.list_viewer_rentals(viewer, Some(offer.title_id))?.into_iter();
-        let active =
-            rentals.filter(|rental| rental.scope == offer.scope && rental.is_active(self.now_s));
-        Ok(active.map(|rental| rental.expires_at).max())
+        Ok(self.list_active_rentals(viewer, offer)?.iter().map(|rental| rental.expires_at).max())
+    }
+
+    /// Subtracts the unused period of `revoked` from the rentals that extend it.
+    fn shorten_extensions(&self, viewer: ViewerId, revoked: &Rental) -> ApiResult<()> {
+        let offer = OfferId { title_id: revoked.title_id, scope: revoked.scope.clone() };
+        let rentals = self.list_active_rentals(viewer, &offer)?;
+        let previous = rentals.iter().find(|rental| rental.id < revoked.id);
+        let start_s = previous.map_or(self.now_s + 1, |rental| rental.expires_at);
+        for extension in rentals.iter().filter(|rental| rental.id > revoked.id) {
+            let sql = "UPDATE rentals SET expires_at = expires_at - ? WHERE id = ?";
+            self.execute(sql, (revoked.expires_at.saturating_sub(start_s), extension.id))?;
+        }
+        Ok(())
     }
 
     /// Starts a rental. If the viewer has one of the same offer, the period is added to it.
@@ -144,7 +161,14 @@ impl Store<'_> {
         let refuse = |cause: &str| Err(ApiError::Forbidden(format!("This voucher code {cause}.")));
         match vouchers.pop() {
             None => refuse("is not valid"),
-            Some((own_offer, _, _)) if own_offer != *offer => refuse("is for a different offer"),
+            Some((own_offer, _, _)) if own_offer.title_id != offer.title_id => {
+                refuse("is for a different film")
+            }
+            Some((OfferId { scope, .. }, _, _)) if scope != offer.scope => refuse(&match scope {
+                Scope::Film => "is for the whole film".into(),
+                Scope::Chapter(number) => format!("is for chapter {number}"),
+                Scope::Subtitle(track) => format!("is for the track {track}"),
+            }),
             Some((_, _, true)) => Ok(()),
             Some((_, true, _)) => refuse("has already been used"),
             Some((_, false, _)) => {
@@ -188,10 +212,15 @@ impl Store<'_> {
     /// Ends a rental and queues the revocation of every ticket that covered it.
     pub(crate) fn revoke_rental(&self, title_id: TitleId, rental_id: u64) -> ApiResult<()> {
         let parameters = (rental_id.min(i64::MAX as u64), title_id.to_string());
-        let sql = "UPDATE rentals SET is_revoked = 1 WHERE id = ? AND title_id = ?";
-        if self.execute(sql, parameters.clone())? == 0 {
-            return Err(ApiError::NotFound("rental"));
+        let sql = "SELECT * FROM rentals WHERE id = ? AND title_id = ?";
+        let mut rows = self.query_rows(sql, parameters.clone(), |row| {
+            Ok((ViewerId(row.get("viewer")?), Rental::from_row(row)?))
+        })?;
+        let (viewer, rental) = rows.pop().ok_or(ApiError::NotFound("rental"))?;
+        if rental.is_active(self.now_s) {
+            self.shorten_extensions(viewer, &rental)?;
         }
+        self.execute("UPDATE rentals SET is_revoked = 1 WHERE id = ?", [rental.id])?;
         let sql = "INSERT OR IGNORE INTO pending_revocations
             SELECT ticket_id, ?2 FROM tickets WHERE rental_id = ?1";
         self.execute(sql, parameters).map(drop)

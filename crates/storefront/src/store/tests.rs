@@ -171,6 +171,32 @@ fn settles_an_order_once_whatever_the_order_of_events() {
 }
 
 #[test]
+fn refund_takes_its_period_back_from_later_extensions() {
+    let fixture = Fixture::new();
+    let payments = [(); 3].map(|()| {
+        let payment = fixture.transact(|store| store.create_order(VIEWER, &parse_offer("film")));
+        fixture.transact(|store| store.settle_order(&payment));
+        payment
+    });
+    let ticket_id = fixture.get_access(0).link.unwrap().ticket.get_unverified_claims().id;
+    for (index, period_count) in [(1, 2), (1, 2), (0, 1)] {
+        fixture.transact(|store| store.refund_order(&payments[index].order_id));
+        assert_eq!(fixture.get_access(0).rentals[0].expires_at, period_count * PERIOD_S + 1);
+    }
+    let pending = fixture.transact(|store| store.list_pending_revocations());
+    assert!(pending.contains(&(TITLE_ID, ticket_id)));
+}
+
+#[test]
+fn rental_of_the_film_renews_an_expired_chapter() {
+    let fixture = Fixture::new();
+    let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
+    fixture.claim_offer(0, VIEWER, "chapter:2", None).unwrap();
+    fixture.claim_offer(2 * PERIOD_S, VIEWER, "film", Some(&code)).unwrap();
+    assert!(!fixture.get_access(2 * PERIOD_S).has_expired_rental);
+}
+
+#[test]
 fn revokes_every_ticket_that_covered_a_rental() {
     let fixture = Fixture::new();
     let get_ticket_id = || fixture.get_access(0).link.unwrap().ticket.get_unverified_claims().id;
