@@ -7,9 +7,9 @@ import { formatBytes } from "../shared/format";
 import { formatCount, formatSignedBytes } from "./format";
 import type { Point } from "./overview";
 
-const CHART_HEIGHT = 190;
+const CHART_HEIGHT_PX = 190;
 /** Seconds that the time axis spans at least, so that the first points do not fill it. */
-const MIN_TIME_SPAN = 120;
+const MIN_TIME_SPAN_S = 120;
 
 interface SeriesDefinition {
   label: string;
@@ -131,13 +131,13 @@ function createOptions({ formatValue, series }: ChartDefinition): uPlot.Options 
   const axis = { stroke: getColor("text-muted"), grid, ticks: { show: false } };
   return {
     width: 300,
-    height: CHART_HEIGHT,
+    height: CHART_HEIGHT_PX,
     cursor: { y: false, drag: { x: false }, sync: { key: "dashboard" } },
     legend: {
       markers: { width: 0, fill: (_, index) => getColor(series[index - 1]?.color ?? "text") },
     },
     scales: {
-      x: { range: (_, min, max) => [Math.min(min, max - MIN_TIME_SPAN), max] },
+      x: { range: (_, min, max) => [Math.min(min, max - MIN_TIME_SPAN_S), max] },
       // At least four units high, so that the ticks of counts are integers.
       y: { range: (_, min, max) => [Math.min(0, min * 1.1), Math.max(4, max * 1.1)] },
     },
@@ -192,7 +192,7 @@ export function createCharts(container: HTMLElement): (points: Point[]) => void 
     );
     new ResizeObserver(() => {
       if (area.clientWidth > 0) {
-        plot.setSize({ width: area.clientWidth, height: CHART_HEIGHT });
+        plot.setSize({ width: area.clientWidth, height: CHART_HEIGHT_PX });
       }
     }).observe(area);
     return { plot, definition };

@@ -56,13 +56,16 @@ async function pollOverview(token: string): Promise<void> {
         throw new Error(body.error);
       }
     } catch (error) {
+      if (ownGeneration !== generation) {
+        return;
+      }
       errorNotice.textContent = `This router does not answer, so the figures are not current: ${formatError(error)}`;
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
 }
 
-function start(): void {
+function startPolling(): void {
   if (location.hash.length > 1) {
     sessionStorage.setItem(TOKEN_KEY, location.hash.slice(1));
     history.replaceState(null, "", location.pathname);
@@ -83,9 +86,9 @@ signInForm.addEventListener("submit", (event) => {
   const text = getElement("token", HTMLInputElement).value.trim();
   sessionStorage.setItem(TOKEN_KEY, text.slice(text.lastIndexOf("#") + 1));
   signInForm.reset();
-  start();
+  startPolling();
 });
 signOutButton.addEventListener("click", () => signOut(""));
-spanSelect.addEventListener("change", start);
-addEventListener("hashchange", start);
-start();
+spanSelect.addEventListener("change", startPolling);
+addEventListener("hashchange", startPolling);
+startPolling();

@@ -5,7 +5,7 @@ import { formatCount, formatDuration, formatSignedBytes } from "./format";
 import type { Gauges, HotTitle, Overview, RouterEntry } from "./overview";
 
 /** Seconds to exhaustion below which the page warns. */
-const EXHAUSTION_WARNING_TIME = 6 * 3600;
+const EXHAUSTION_WARNING_S = 6 * 3600;
 
 interface Alert {
   severity: "warning" | "danger";
@@ -37,7 +37,7 @@ function listAlerts(routers: RouterEntry[], gauges: Gauges | null): Alert[] {
       "The tabs offer too little space, so uploads are refused.",
     );
     addAlert(
-      capacity.headroom_bytes > 0 && (capacity.exhaustion_s ?? Infinity) < EXHAUSTION_WARNING_TIME,
+      capacity.headroom_bytes > 0 && (capacity.exhaustion_s ?? Infinity) < EXHAUSTION_WARNING_S,
       "warning",
       `At the recent rate, the headroom ends in ${formatDuration(capacity.exhaustion_s ?? 0)}.`,
     );

@@ -93,10 +93,10 @@ type ForwardedMessage = ArrayBuffer | "opened" | "full" | "writable" | "closed";
 /** Keeps `channel` on the main thread and returns the port for `wrapPort`. */
 export function forwardChannel(channel: RTCDataChannel): MessagePort {
   const { port1: port, port2: workerPort } = new MessageChannel();
-  let hasRoom = true;
+  let isWritable = true;
   let isWorkerWaiting = false;
   const resumeWorker = () => {
-    if (hasRoom && isWorkerWaiting) {
+    if (isWritable && isWorkerWaiting) {
       isWorkerWaiting = false;
       port.postMessage("writable");
     }
@@ -105,7 +105,7 @@ export function forwardChannel(channel: RTCDataChannel): MessagePort {
     handleOpened: () => port.postMessage("opened"),
     handleFrame: (frame) => port.postMessage(frame, [frame]),
     handleWritable() {
-      hasRoom = true;
+      isWritable = true;
       resumeWorker();
     },
     handleClosed() {
@@ -115,7 +115,7 @@ export function forwardChannel(channel: RTCDataChannel): MessagePort {
   });
   port.onmessage = ({ data }: MessageEvent<ForwardedMessage>) => {
     if (data instanceof ArrayBuffer) {
-      hasRoom = socket.send(new Uint8Array(data));
+      isWritable = socket.send(new Uint8Array(data));
     } else {
       isWorkerWaiting = true;
       resumeWorker();

@@ -6,7 +6,7 @@ export type OfferScope =
   { kind: "film" } | { kind: "chapter"; chapter: number } | { kind: "subtitle"; track: string };
 
 export interface Offer {
-  id: string | number;
+  id: string;
   label: string;
   scope: OfferScope;
   /** Display text, or null for a free offer. */
@@ -24,7 +24,15 @@ export interface Access {
   /** One link to everything that the viewer may watch. */
   link: string | null;
   /** Whether a rental of this title has expired. */
-  expired?: boolean;
+  expired: boolean;
+  /** The active rentals, each with its expiry in Unix seconds. */
+  entitlements: { offer: string; expires_at: number }[];
+}
+
+/** Returns whether `current` has a rental, or an extension of one, that `previous` lacks. */
+export function hasNewRental(previous: Access, current: Access): boolean {
+  const expiries = new Map(previous.entitlements.map((entry) => [entry.offer, entry.expires_at]));
+  return current.entitlements.some((entry) => entry.expires_at > (expiries.get(entry.offer) ?? 0));
 }
 
 const titleId = new URLSearchParams(location.search).get("title");
@@ -36,7 +44,7 @@ export async function fetchListing(): Promise<Listing | undefined> {
 
 export async function fetchAccess(): Promise<Access> {
   if (titleUrl === undefined) {
-    return { link: location.hash.slice(1) || null };
+    return { link: location.hash.slice(1) || null, expired: false, entitlements: [] };
   }
   return fetchJson<Access>(`${titleUrl}/access`);
 }

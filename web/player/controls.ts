@@ -33,7 +33,8 @@ export function attachControls(video: HTMLVideoElement, listener: ControlListene
     f: toggleFullscreen,
   };
   document.addEventListener("keydown", (event) => {
-    const { key, target } = event;
+    const { target } = event;
+    const key = event.key.length === 1 ? event.key.toLowerCase() : event.key;
     // These elements use the key themselves.
     const selector = `dialog, select, input:not(#position)${key === " " ? ", button" : ""}`;
     const hasModifier = event.ctrlKey || event.altKey || event.metaKey;

@@ -1,3 +1,5 @@
+// Starts the player, or shows why it cannot start.
+
 import { formatError } from "../shared/format";
 import { renderOverlay } from "./overlay";
 import { Player } from "./player";

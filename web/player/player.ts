@@ -5,7 +5,14 @@ import type { Remote } from "comlink";
 import type { TitleView, Viewer } from "../generated/viewer";
 import { getElement, setText } from "../shared/dom";
 import { formatBytes, formatError, formatTime } from "../shared/format";
-import { type Access, fetchAccess, fetchListing, type Listing, type OfferScope } from "./access";
+import {
+  type Access,
+  fetchAccess,
+  fetchListing,
+  hasNewRental,
+  type Listing,
+  type OfferScope,
+} from "./access";
 import { attachControls } from "./controls";
 import { Menus } from "./menus";
 import { type OverlayContent, renderOverlay } from "./overlay";
@@ -14,7 +21,7 @@ import { getConnectionMode, initializePreferences } from "./preferences";
 import { Scrubber } from "./scrubber";
 import { Session } from "./session";
 import { Subtitles } from "./subtitles";
-import { showOffers } from "./unlock";
+import { closeOffers, showOffers } from "./unlock";
 
 const RENDER_INTERVAL_MS = 200;
 
@@ -84,7 +91,7 @@ export class Player {
    * Fetches the current link and opens it. Calls run one at a time and never reject.
    *
    * The link of playback in progress outlives its rental by a grace period. It is replaced after
-   * that rental has expired only if `isLinkObsolete`.
+   * that rental has expired only if `isLinkObsolete`, or if the viewer has rented something else.
    */
   #refresh({ isLinkObsolete = false } = {}): Promise<void> {
     this.#latestRefresh = this.#latestRefresh.then(async () => {
@@ -108,7 +115,11 @@ export class Player {
     this.#listing ??= await fetchListing();
     this.#renderHeading();
     const fetched = await fetchAccess();
-    const isInGracePeriod = fetched.expired && this.#hasPlayed && !isLinkObsolete;
+    const hasRented = this.#access !== undefined && hasNewRental(this.#access, fetched);
+    if (hasRented) {
+      closeOffers();
+    }
+    const isInGracePeriod = fetched.expired && this.#hasPlayed && !isLinkObsolete && !hasRented;
     const access = isInGracePeriod && this.#access?.link ? this.#access : fetched;
     if (access.link === null) {
       this.#access = access;

@@ -14,9 +14,14 @@ export function getConnectionMode(): ConnectionMode {
 }
 
 export function initializePreferences(handleChange: () => void): void {
-  choices.value = localStorage.getItem(STORAGE_KEY) ?? "direct";
+  form.addEventListener("change", handleChange);
+  try {
+    choices.value = localStorage.getItem(STORAGE_KEY) ?? "direct";
+  } catch {
+    // The browser blocks site data. A link still plays, and the choice lasts for this page only.
+    return;
+  }
   form.addEventListener("change", () => {
     localStorage.setItem(STORAGE_KEY, choices.value);
-    handleChange();
   });
 }

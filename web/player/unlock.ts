@@ -7,7 +7,11 @@ import { claimOffer, type Offer } from "./access";
 const dialog = getElement("unlock", HTMLDialogElement);
 const errorNotice = getElement("unlock-error", HTMLElement);
 
-getElement("unlock-close", HTMLButtonElement).onclick = () => dialog.close();
+getElement("unlock-close", HTMLButtonElement).onclick = closeOffers;
+
+export function closeOffers(): void {
+  dialog.close();
+}
 
 /** `handleClaimed` fetches the new keys. The dialog closes when it has succeeded. */
 export function showOffers(heading: string, offers: Offer[], handleClaimed: () => Promise<void>) {

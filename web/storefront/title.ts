@@ -1,8 +1,8 @@
 // One title's page: its description, its offers and the viewer's rentals of it.
 
 import { type Access, claimOffer, type Listing, type Offer } from "../player/access";
-import { showOffers } from "../player/unlock";
-import { createElement, getElement } from "../shared/dom";
+import { closeOffers, showOffers } from "../player/unlock";
+import { createElement, getElement, setText } from "../shared/dom";
 import { formatTime } from "../shared/format";
 import { fetchJson } from "../shared/http";
 import { createPoster, formatExpiry, showError, type TitleHeading } from "./common";
@@ -15,10 +15,6 @@ interface TitleDetails extends Listing, TitleHeading {
   rental_period_s: number;
 }
 
-interface Entitlements extends Access {
-  entitlements: { offer: string; expires_at: number }[];
-}
-
 const GROUP_HEADINGS = { film: "Film", chapter: "Chapters", subtitle: "Subtitles" };
 
 export async function showTitle(titleId: string): Promise<void> {
@@ -26,12 +22,12 @@ export async function showTitle(titleId: string): Promise<void> {
   const title = await fetchJson<TitleDetails>(url);
   let shownState = "";
   const refreshOffers = async () => {
-    const access = await fetchJson<Entitlements>(`${url}/access`);
+    const access = await fetchJson<Access>(`${url}/access`);
     // Rebuilding unchanged rows would take the keyboard focus away.
     const state = JSON.stringify([access.entitlements, access.expired]);
     if (state !== shownState) {
       shownState = state;
-      getElement("unlock", HTMLDialogElement).close();
+      closeOffers();
       renderOffers(title, access, refreshOffers);
     }
   };
@@ -43,7 +39,6 @@ export async function showTitle(titleId: string): Promise<void> {
 }
 
 function renderSummary(title: TitleDetails): void {
-  const setText = (id: string, text: string) => (getElement(id, HTMLElement).textContent = text);
   const listLabels = (heading: string, labels: string[]) =>
     labels.length > 0 ? [`${heading}: ${labels.join(", ")}`] : [];
   document.title = `${title.name} · Blindcast`;
@@ -81,7 +76,7 @@ function formatPeriod(seconds: number): string {
 
 function renderOffers(
   title: TitleDetails,
-  access: Entitlements,
+  access: Access,
   refreshOffers: () => Promise<void>,
 ): void {
   const expiries = new Map(access.entitlements.map((entry) => [entry.offer, entry.expires_at]));
@@ -96,8 +91,7 @@ function renderOffers(
     const rows = title.offers
       .filter((offer) => offer.scope.kind === kind)
       .map((offer) => {
-        const expiry =
-          expiries.get(String(offer.id)) ?? (kind === "chapter" ? filmExpiry : undefined);
+        const expiry = expiries.get(offer.id) ?? (kind === "chapter" ? filmExpiry : undefined);
         return createOfferRow(offer, expiry, handleClaimed);
       });
     const list = createElement("ul", { className: "offer-list" }, ...rows);
@@ -110,7 +104,7 @@ function renderOffers(
     return rows.length > 0 ? [section] : [];
   });
   getElement("offer-groups", HTMLElement).replaceChildren(...groups);
-  getElement("expired", HTMLElement).hidden = access.expired !== true;
+  getElement("expired", HTMLElement).hidden = !access.expired;
   watchLink.hidden = !canWatch;
 }
 

@@ -78,7 +78,7 @@ test("the keyboard plays, pauses and seeks", async () => {
   await page.keyboard.press(" ");
   await page.getByRole("button", { name: "Play", exact: true }).waitFor();
   const pausedS = await getTime(page);
-  await page.keyboard.press("l");
+  await page.keyboard.press("L");
   await page.getByRole("slider", { name: "Position" }).press("ArrowLeft");
   assert.ok(Math.abs((await getTime(page)) - pausedS - 25) < 0.2);
   await page.getByRole("button", { name: /Three/ }).press("Enter");
@@ -171,6 +171,20 @@ test("relay-only mode creates no peer connection", async () => {
   await page.waitForFunction(() => window.connections.length > 0);
   await waitForPlayback(page);
   assert.ok((await getTime(page)) > 90, "playback continues from its position");
+});
+
+test("a link plays in a browser that blocks site data", async () => {
+  const page = await context.newPage();
+  await page.addInitScript(() =>
+    Object.defineProperty(window, "localStorage", {
+      get() {
+        throw new DOMException("Access is denied for this document.", "SecurityError");
+      },
+    }),
+  );
+  await page.goto(url);
+  await page.getByRole("button", { name: "Start watching" }).click();
+  await waitForPlayback(page);
 });
 
 test("the rendition adapts to a slow downlink", async () => {

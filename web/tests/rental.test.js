@@ -251,20 +251,31 @@ test("nothing that the page has sent contains a key or plaintext", async () => {
   }
 });
 
-test("playback outlasts its rental, and an expired rental is refused with a message", async () => {
+test("playback outlasts its rental, an expired one is refused, and a new one applies", async () => {
   await publishOffers("8s");
-  const latecomer = await openPage(await launchProfile(cluster, "expiring"), getPlayerUrl());
-  await latecomer.getByRole("button", { name: "See offers" }).click();
-  await getOffer(latecomer, /^2\. /).getByRole("button", { name: "Unlock" }).click();
-  await latecomer.getByRole("button", { name: "Start watching" }).click();
-  await waitForPlayback(latecomer);
+  const profile = await launchProfile(cluster, "expiring");
+  const player = await openPage(profile, getPlayerUrl());
+  await player.getByRole("button", { name: "See offers" }).click();
+  await getOffer(player, /^2\. /).getByRole("button", { name: "Unlock" }).click();
+  await player.getByRole("button", { name: "Start watching" }).click();
+  await waitForPlayback(player);
   const accessUrl = new URL(`api/titles/${titleId}/access`, cluster.urls.storefront).href;
   await waitUntil("the rental has expired", () =>
-    latecomer.evaluate(async (url) => (await (await fetch(url)).json()).expired, accessUrl),
+    player.evaluate(async (url) => (await (await fetch(url)).json()).expired, accessUrl),
   );
-  await latecomer.evaluate(() => dispatchEvent(new Event("focus")));
-  await latecomer.getByRole("heading", { name: "Chapter 3 is locked" }).waitFor();
-  await seekTo(latecomer, CHAPTER_DURATION_S + 1);
-  await latecomer.reload();
-  await latecomer.getByRole("heading", { name: "Your rental has expired" }).waitFor();
+  const focusPlayer = () => player.evaluate(() => dispatchEvent(new Event("focus")));
+  await focusPlayer();
+  await player.getByRole("heading", { name: "Chapter 3 is locked" }).waitFor();
+  await seekTo(player, CHAPTER_DURATION_S + 1);
+  const otherPage = await openPage(profile, getPlayerUrl());
+  await otherPage.getByRole("heading", { name: "Your rental has expired" }).waitFor();
+
+  await publishOffers("1h");
+  const { codes } = await cluster.runCommand("voucher", titleId);
+  await otherPage.getByRole("button", { name: "See offers" }).click();
+  await getOffer(otherPage, "Whole film").getByRole("textbox").fill(codes[0]);
+  await otherPage.keyboard.press("Enter");
+  await otherPage.getByRole("button", { name: "Start watching" }).waitFor();
+  await focusPlayer();
+  await player.locator("#chapters").getByText("Locked").first().waitFor({ state: "detached" });
 });

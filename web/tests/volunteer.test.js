@@ -43,7 +43,7 @@ after(() => cluster?.stop());
 test("states its cost, and neither connects nor stores before consent", async () => {
   const preview = await openPage(context, cluster.urls.volunteer);
   await preview.getByRole("button", { name: "Start volunteering" }).waitFor();
-  assert.match(await preview.locator("#consent").innerText(), /Disk.*7 GB an hour.*IP address/s);
+  assert.match(await preview.locator("#consent").innerText(), /Disk.*8 GB an hour.*IP address/s);
   assert.equal(preview.workers().length, 0);
   const listStorage = async () => [
     ...Object.keys(localStorage),

@@ -19,7 +19,7 @@ export type SessionState =
   | { kind: "failed"; message: string };
 
 export class Session {
-  readonly #stopper = new AbortController();
+  readonly #abortController = new AbortController();
   #state: SessionState = { kind: "starting" };
   #volunteer?: Remote<Volunteer>;
 
@@ -43,7 +43,7 @@ export class Session {
 
   stop(): void {
     this.#volunteer = undefined;
-    this.#stopper.abort();
+    this.#abortController.abort();
   }
 
   #fail(message: string): void {
@@ -52,7 +52,7 @@ export class Session {
   }
 
   async #run(): Promise<void> {
-    const { signal } = this.#stopper;
+    const { signal } = this.#abortController;
     const routerUrls = await fetchRouterUrls("config.json");
     this.#state = { kind: "standby" };
     await navigator.locks.request(LOCK_NAME, { signal }, async () => {

@@ -25,6 +25,9 @@ const STATE_DESCRIPTIONS = {
   failed: ["Stopped", "danger", "An error stopped this tab. Reload to try again."],
 } as const;
 
+/** The send rate is averaged over this time, because transfers come in bursts. */
+const RATE_INTERVAL_MS = 2000;
+
 let previousSample: { timeMs: number; sentBytes: number } | undefined;
 let displayedError = "";
 
@@ -78,7 +81,7 @@ function renderFigures({ tab_id: tabId, statistics }: VolunteerStatus): void {
 function renderSendRate({ sent_bytes: sentBytes }: TabStatistics): void {
   const timeMs = performance.now();
   const intervalMs = timeMs - (previousSample?.timeMs ?? -Infinity);
-  if (intervalMs >= 2000) {
+  if (intervalMs >= RATE_INTERVAL_MS) {
     const bitCount = Math.max(sentBytes - (previousSample?.sentBytes ?? 0), 0) * 8;
     setText("send-rate", `${(bitCount / intervalMs / 1000).toFixed(1)} Mbit/s`);
     previousSample = { timeMs, sentBytes };

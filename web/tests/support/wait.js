@@ -1,3 +1,5 @@
+// Polling with a timeout.
+
 import { setTimeout as sleep } from "node:timers/promises";
 
 /** Generous, because tests assert no speed and must pass on two loaded cores. */
