@@ -22,4 +22,25 @@ viewer learns only per read, and it is not HLS. We did not build it.
 
 `play` converts each H.264, AAC or Opus segment to MPEG-TS with one ffmpeg process. That is five lines of options instead of a
 transport stream muxer, and it is off the seek path that matters, the browser's. `--cmaf` skips the conversion for players that do not need it. VP9 and AV1 do not
-fit in MPEG-TS, so they are always served as CMAF, and ffmpeg 5.1 plays but cannot seek them.
+fit in MPEG-TS, so they are always served as CMAF, and ffmpeg 5.1 plays but cannot seek them over HLS.
+
+## Real players, and DASH
+
+We had tested only the `ffmpeg` command. We then scripted mpv 0.35 and VLC 3.0.24 with null outputs, and three seeks each in 60 s films at
+360p. mpv's cache was limited, so that every seek reached the server. The machine was saturated, so the times are rough.
+
+| Served as | mpv | VLC |
+| --- | --- | --- |
+| HLS, H.264 in MPEG-TS | Up to 2 s past the target, after 0.8 to 1.9 s; no subtitles | Seeks |
+| HLS, VP9 or AV1 in CMAF | The first seek ends playback | Seeks |
+| HLS, chapters 1 and 3 with `EXT-X-DISCONTINUITY` | A seek to 28 s shows position 46 s, and the duration changes while it plays | Wrong positions |
+| DASH with a WebVTT adaptation set | Exact, but shows each cue once more after every seek back | Crashes with a `BaseURL`, and does not play with a `SegmentTemplate` |
+| **DASH, with subtitles as separate files** | Exact in every codec, after 0.03 to 0.12 s | Seeks |
+
+ffmpeg's DASH demuxer reopens the MP4 demuxer at each seek, which its HLS demuxer does not. `play` now serves both, and its
+printed URL is still HLS. Two more changes came from these runs:
+
+- Segments are shifted so that the granted chapters form one timeline. That needs no discontinuity, and `download` no longer
+  freezes for the length of a locked chapter.
+- ffmpeg 5 delays video that has negative composition offsets, by 80 ms here, and its DASH demuxer then dropped the last 3 frames.
+  DASH segments are rewritten with an edit list instead.

@@ -3,7 +3,9 @@
 use std::process::Command;
 
 use blindcast_format::{SegmentIndex, TrackIndex};
-use blindcast_media::{MuxTrack, PackageOptions, join_subtitle_segments, mux_clip, package_film};
+use blindcast_media::{
+    MuxTrack, PackageOptions, join_subtitle_segments, mux_clip, package_film, shift_media_segment,
+};
 
 use crate::{Target, fixture::encode_value};
 
@@ -24,13 +26,14 @@ pub(crate) const MP4: Target =
 
 /// The document that a subtitle file becomes can be parsed again.
 fn check_subtitles(input: &[u8]) -> bool {
-    let Ok(document) = join_subtitle_segments(&[input.to_vec()], 0) else { return false };
-    join_subtitle_segments(&[document.into()], 0).unwrap();
+    let Ok(document) = join_subtitle_segments(&[input.to_vec()]) else { return false };
+    join_subtitle_segments(&[document.into()]).unwrap();
     true
 }
 
 fn check_segment(input: &[u8]) -> bool {
-    postcard::from_bytes::<(Vec<u8>, Vec<u8>)>(input).is_ok_and(|(initialization, segment)| {
+    postcard::from_bytes::<(Vec<u8>, Vec<u8>)>(input).is_ok_and(|(initialization, mut segment)| {
+        let _ = shift_media_segment(&initialization, &mut segment, 1);
         let track =
             MuxTrack { initialization: &initialization, first_segment: &segment, language: None };
         mux_clip(&[track], 0).is_ok()

@@ -99,8 +99,7 @@ fn check_link(input: &[u8]) -> bool {
         if let Ok(ticket) = link.ticket.verify(ISSUER.header.get_owner(), TITLE_ID, 0) {
             assert_eq!(ticket.get_claims().root, ISSUER.header.get_root());
         }
-        if let Ok(mut title) = OpenTitle::open(&link, ISSUER.header.clone()) {
-            title.merge_link(&link).unwrap();
+        if let Ok(title) = OpenTitle::open(&link, ISSUER.header.clone()) {
             check_title(&title);
             is_accepted = true;
         }
@@ -124,13 +123,10 @@ fn check_title(title: &OpenTitle) {
             assert!(target.times_ms.contains(&times_ms.start));
         }
     }
-    let playlists = Playlists {
-        title,
-        format: SegmentFormat::Cmaf,
-        includes_locked: false,
-        includes_subtitles: true,
-        window: None,
-    };
+    let manifest = title.create_dash_manifest();
+    assert!(manifest.matches("<Representation ").count() <= metadata.tracks.len());
+    let playlists =
+        Playlists { title, format: SegmentFormat::Cmaf, includes_subtitles: true, window: None };
     let media_playlists =
         metadata.iter_tracks().filter_map(|(track, _)| playlists.create_media_playlist(track));
     for playlist in media_playlists.chain([playlists.create_master_playlist()]) {

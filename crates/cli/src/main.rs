@@ -32,7 +32,7 @@ enum Command {
     Seek(viewer::SeekOptions),
     /// Write everything that a link grants to a file
     Download(viewer::DownloadOptions),
-    /// Serve a link as a loopback HLS URL for mpv, VLC or ffplay
+    /// Serve a link as loopback HLS and DASH URLs for mpv, VLC or ffplay
     Play(viewer::PlayOptions),
     #[command(flatten)]
     Publisher(blindcast_publisher::Command),

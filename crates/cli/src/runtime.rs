@@ -3,7 +3,6 @@
 use std::{fmt::Display, io::Write};
 
 use serde::Serialize;
-use tokio::signal::unix::{SignalKind, signal};
 
 /// Threads for the sessions of a large download.
 const MAX_WORKER_THREAD_COUNT: usize = 4;
@@ -30,12 +29,10 @@ pub(crate) fn run_interruptibly<T>(
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let mut terminate = signal(SignalKind::terminate())?;
+        let termination = blindcast_volunteer::listen_for_termination()?;
         tokio::select! {
             biased;
-            _ = interrupt.recv() => Err(Interrupted.into()),
-            _ = terminate.recv() => Err(Interrupted.into()),
+            () = termination => Err(Interrupted.into()),
             result = future => result,
         }
     });

@@ -6,7 +6,7 @@ use std::{
     collections::BTreeSet,
     fs,
     io::{BufRead, BufReader},
-    path::Path,
+    path::PathBuf,
     process::Stdio,
 };
 
@@ -20,14 +20,15 @@ use support::{
     run_program, wait_until,
 };
 
-/// Starts `blindcast play` and returns it with its URL.
-fn start_playback(cluster: &Cluster, arguments: &[&str]) -> (ChildGuard, String) {
+/// Starts `blindcast play` and returns it with its HLS and DASH URLs.
+fn start_playback(cluster: &Cluster, arguments: &[&str]) -> (ChildGuard, [PathBuf; 2]) {
     let mut command = cluster.create_command(&[&["play"], arguments].concat());
     let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     let line = BufReader::new(child.stdout.take().unwrap()).lines().next();
     let guard = ChildGuard(child);
     let reply: Value = serde_json::from_str(&line.unwrap().unwrap()).unwrap();
-    (guard, reply["url"].as_str().unwrap_or_else(|| panic!("{reply}")).to_owned())
+    let get_url = |key| reply[key].as_str().unwrap_or_else(|| panic!("{reply}")).into();
+    (guard, ["url", "dash_url"].map(get_url))
 }
 
 #[test]
@@ -60,11 +61,24 @@ fn downloads_seeks_and_plays_identical_frames() {
         assert_eq!(hash_frames("", &clip), film.get_frames(2 * segment, 2 * segment + 2));
     }
 
-    let (_player, url) = start_playback(&cluster, &[&upload.link]);
-    assert_eq!(hash_frames("", Path::new(&url)), film.frames);
-    assert_eq!(hash_frames("-ss 16", Path::new(&url)), film.get_frames(16, 24));
-    let (_player, url) = start_playback(&cluster, &[&upload.link, "--cmaf"]);
-    assert_eq!(hash_frames("", Path::new(&url)), film.frames);
+    let (_player, [url, dash_url]) = start_playback(&cluster, &[&upload.link]);
+    assert_eq!(hash_frames("", &dash_url), film.frames);
+    assert_eq!(hash_frames("", &url), film.frames);
+    assert_eq!(hash_frames("-ss 16", &url), film.get_frames(16, 24));
+    let (_player, [url, _]) = start_playback(&cluster, &[&upload.link, "--cmaf"]);
+    assert_eq!(hash_frames("", &url), film.frames);
+}
+
+#[test]
+fn seeks_in_vp9_through_the_dash_url() {
+    let cluster = Cluster::start(1, 3);
+    let path = cluster.get_path("film.webm");
+    let options =
+        "-f lavfi -i testsrc2=s=160x90:r=25:d=12 -c:v libvpx-vp9 -deadline realtime -g 50 {}";
+    run_program("ffmpeg", options, &[&path]);
+    let (_player, [_, dash_url]) =
+        start_playback(&cluster, &[&cluster.upload_file(&path, &[]).link]);
+    assert_eq!(hash_frames("-ss 9", &dash_url), hash_frames("", &path)[9 * 25..]);
 }
 
 #[test]
@@ -78,8 +92,8 @@ fn chapter_and_subtitle_links_open_exactly_their_part() {
         hash_frames("", &cluster.download_link(&chapter_link, "2.mp4")),
         film.get_frames(8, 16)
     );
-    let (_player, url) = start_playback(&cluster, &[&chapter_link]);
-    assert_eq!(hash_frames("", Path::new(&url)), film.get_frames(8, 16));
+    let (_player, [url, _]) = start_playback(&cluster, &[&chapter_link]);
+    assert_eq!(hash_frames("", &url), film.get_frames(8, 16));
     cluster.run_command(&["download", &chapter_link, "--track", "subtitle:en", "-o", "2.vtt"]);
     assert_eq!(
         fs::read_to_string(cluster.get_path("2.vtt")).unwrap(),
@@ -98,7 +112,19 @@ fn chapter_and_subtitle_links_open_exactly_their_part() {
 
     let outer_link = cluster.grant_link(&upload.title_id, &["--chapter=1", "--chapter=3"]);
     let outer_frames = [film.get_frames(0, 8), film.get_frames(16, 24)].concat();
-    assert_eq!(hash_frames("", &cluster.download_link(&outer_link, "outer.mkv")), outer_frames);
+    let outer_path = cluster.download_link(&outer_link, "outer.mp4");
+    let (_player, [url, dash_url]) = start_playback(&cluster, &[&outer_link]);
+    for input in [&outer_path, &url, &dash_url] {
+        assert_eq!(hash_frames("", input), outer_frames);
+        // A constant frame rate fills any gap between the chapters with repeated frames.
+        let table = run_program("ffmpeg", "-i {} -map 0:v -vf fps=25 -f framecrc -", &[input]);
+        let frame_count = table.lines().filter(|line| line.starts_with("0,")).count();
+        assert_eq!(frame_count, outer_frames.len(), "{input:?}");
+    }
+    for input in [&outer_path, &url.with_file_name("subtitles/2/en.vtt")] {
+        let cues = run_program("ffmpeg", "-copyts -i {} -map 0:s:0 -f webvtt -", &[input]);
+        assert!(cues.contains("00:09.000 --> 00:11.000\nen 3"), "{input:?}: {cues}");
+    }
 
     // The links hold these keys and no others, whatever routers and commands refuse.
     let config = ClientConfig::load(Some(&cluster.get_config_path())).unwrap();

@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use blindcast_format::{
     Delegation, MerkleRoot, PublicKey, Signed, SignedHeader, SigningKey, Ticket, TicketClaims,
-    TicketId, VerifiedHeader,
+    TicketId, TitleId, VerifiedHeader,
 };
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -24,6 +24,10 @@ const MAX_TEXT_LENGTH: usize = 2 << 20;
 pub enum DecodeError {
     #[error("{0} is truncated or altered: copy all of it, including the part after '#'")]
     Malformed(&'static str),
+    #[error(
+        "expected a link with keys after '#', as `upload` and `grant` print; a title ID or a storefront URL has none"
+    )]
+    NotALink,
     #[error("unsupported {0} version {1}: expected {VERSION}")]
     UnsupportedVersion(&'static str, u8),
     #[error("{0} has {1} characters: expected at most {MAX_TEXT_LENGTH}")]
@@ -39,7 +43,9 @@ fn decode_text<T: DeserializeOwned>(type_name: &'static str, text: &str) -> Resu
     if text.len() > MAX_TEXT_LENGTH {
         return Err(DecodeError::TooLong(type_name, text.len()));
     }
-    let bytes = BASE64URL_NOPAD.decode(text.trim().as_bytes()).map(Zeroizing::new);
+    // Mail programs and terminals break long lines.
+    let text: Zeroizing<String> = Zeroizing::new(text.split_whitespace().collect());
+    let bytes = BASE64URL_NOPAD.decode(text.as_bytes()).map(Zeroizing::new);
     match bytes.as_ref().ok().and_then(|bytes| bytes.split_first()) {
         Some((&VERSION, body)) => {
             postcard::from_bytes(body).map_err(|_| DecodeError::Malformed(type_name))
@@ -76,7 +82,12 @@ impl FromStr for Link {
     type Err = DecodeError;
 
     fn from_str(text: &str) -> Result<Self, DecodeError> {
-        decode_text("link", text.rsplit_once('#').map_or(text, |(_, fragment)| fragment))
+        let is_title_id_or_url = || text.trim().parse::<TitleId>().is_ok() || text.contains("://");
+        match text.rsplit_once('#') {
+            Some((_, fragment)) => decode_text("link", fragment),
+            None if is_title_id_or_url() => Err(DecodeError::NotALink),
+            None => decode_text("link", text),
+        }
     }
 }
 

@@ -1,3 +1,5 @@
+//! Errors of packaging and muxing. Their messages are shown to uploaders and viewers.
+
 use std::{io, path::PathBuf};
 
 #[derive(Debug, thiserror::Error)]
@@ -12,6 +14,11 @@ pub enum MediaError {
     NotMedia { path: PathBuf, cause: String },
     #[error("{path:?} is truncated or damaged: {cause}")]
     Truncated { path: PathBuf, cause: String },
+    #[error(
+        "the timestamps of {path:?} restart after {time_s:.1} s, as in concatenated recordings; \
+         upload the result of `ffmpeg -fflags +genpts -i FILE -map 0:v -map '0:a?' -c copy film.mkv`"
+    )]
+    TimestampRestart { path: PathBuf, time_s: f64 },
     #[error("{subject} is {actual}, above the limit of {limit}")]
     LimitExceeded { subject: String, actual: u64, limit: u64 },
     #[error("invalid subtitles in {origin}: {cause}")]

@@ -57,8 +57,8 @@ impl Export {
         let mut invocation = Invocation::new_ffmpeg()
             .add_options("-copyts -thread_queue_size 0 -f mp4 -i pipe:0 -f ffmetadata")
             .add_input(&metadata_path, "ffmetadata");
-        for (position, subtitle) in request.subtitles.iter().enumerate() {
-            let path = directory.path().join(position.to_string());
+        for (index, subtitle) in request.subtitles.iter().enumerate() {
+            let path = directory.path().join(index.to_string());
             std::fs::write(&path, &subtitle.document)?;
             invocation = invocation.add_options("-f webvtt").add_input(&path, "webvtt");
         }
@@ -68,11 +68,11 @@ impl Export {
             "-bsf:a",
             r"setts=duration=if(DURATION+not(N)\,DURATION\,PTS-PREV_INPTS)",
         );
-        for (position, subtitle) in request.subtitles.iter().enumerate() {
-            let option = format!("-metadata:s:s:{position}");
+        for (index, subtitle) in request.subtitles.iter().enumerate() {
+            let option = format!("-metadata:s:s:{index}");
             let language = convert_to_container_code(subtitle.language);
             invocation = invocation
-                .add_options(&format!("-map {} {option} language={language}", position + 2))
+                .add_options(&format!("-map {} {option} language={language}", index + 2))
                 .add_argument(&option, format!("title={}", subtitle.label.replace('\0', "")));
         }
         let process = invocation
@@ -88,10 +88,10 @@ impl Export {
         export.explain_failure(result).map(|()| export)
     }
 
-    /// Writes the next segment of the track at `position`. The caller interleaves tracks by time.
-    pub fn write_segment(&mut self, position: usize, segment: &[u8]) -> Result<(), MediaError> {
+    /// Writes the next segment of the track at `track_index`. The caller interleaves tracks by time.
+    pub fn write_segment(&mut self, track_index: usize, segment: &[u8]) -> Result<(), MediaError> {
         let stdin = self.process.get_stdin().expect("standard input is open until `finish`");
-        let result = self.muxer.write_segment(stdin, position, segment);
+        let result = self.muxer.write_segment(stdin, track_index, segment);
         self.explain_failure(result)
     }
 

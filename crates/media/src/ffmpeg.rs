@@ -11,7 +11,7 @@ use std::{
 use crate::MediaError;
 
 /// Demuxers for sources. Playlist formats are absent, because they would open other files.
-pub(crate) const FILM_FORMATS: &str = "mov,matroska,avi,mpegts,mpeg,mxf,flv,ogg,asf";
+pub(crate) const FILM_FORMATS: &str = "mov,matroska,avi,mpegts,mpeg,mxf,flv,ogg,asf,dv";
 
 /// Bytes of pipe buffer. With the default, context switches limit a remux.
 #[cfg(target_os = "linux")]

@@ -4,6 +4,7 @@
 //! boundaries and writes the CMAF boxes itself, so that every track is cut at the same times.
 
 mod audio;
+mod edit_list;
 mod error;
 mod export;
 mod ffmpeg;
@@ -20,12 +21,13 @@ mod spool;
 mod subtitles;
 mod video;
 
+pub use edit_list::EditListConverter;
 pub use error::MediaError;
 pub use export::{Container, Export, ExportChapter, ExportRequest, ExportSubtitle};
-pub use mux::{MuxTrack, Muxer, convert_to_mpegts, mux_clip};
+pub use mux::{MuxTrack, Muxer, convert_to_mpegts, mux_clip, shift_media_segment};
 pub use options::{PackageOptions, Rendition, SubtitleFile};
 pub use package::{PackagedFilm, package_film};
-pub use subtitles::{add_mpegts_timestamp_map, join_subtitle_segments};
+pub use subtitles::{add_mpegts_timestamp_map, join_subtitle_segments, shift_subtitle_segment};
 
 /// Changes whenever the same source and the same ffmpeg would give different segments.
 pub const PACKAGING_VERSION: u32 = 1;

@@ -7,8 +7,8 @@ use crate::{
     ffmpeg::Invocation,
     language::convert_to_container_code,
     mp4::{
-        TrackHeader, parse_fragment, parse_initialization, write_fragment_header,
-        write_initialization,
+        TrackHeader, find_base_decode_time, parse_fragment, parse_initialization,
+        write_fragment_header, write_initialization,
     },
 };
 
@@ -71,21 +71,21 @@ impl Muxer {
         Ok(output.write_all(&write_initialization(&tracks))?)
     }
 
-    /// Writes the next segment of the track at `position` in the list given to `new`.
+    /// Writes the next segment of the track at `track_index` in the list given to `new`.
     pub fn write_segment(
         &mut self,
         output: &mut impl Write,
-        position: usize,
+        track_index: usize,
         segment: &[u8],
     ) -> Result<(), MediaError> {
-        let track = &self.tracks[position];
+        let track = &self.tracks[track_index];
         let (mut samples, data) = parse_fragment(&track.input, segment)?;
         for sample in &mut samples {
             sample.shift_decode_time(-track.input.composition_shift);
             sample.decode_time = sample.decode_time.saturating_sub(track.start);
         }
         self.fragment_count += 1;
-        let track_id = position as u32 + 1;
+        let track_id = track_index as u32 + 1;
         output.write_all(&write_fragment_header(
             &track.output,
             track_id,
@@ -101,10 +101,22 @@ pub fn mux_clip(tracks: &[MuxTrack], start_ms: u64) -> Result<Vec<u8>, MediaErro
     let mut muxer = Muxer::new(tracks, start_ms)?;
     let mut output = Vec::new();
     muxer.write_header(&mut output)?;
-    for (position, track) in tracks.iter().enumerate() {
-        muxer.write_segment(&mut output, position, track.first_segment)?;
+    for (track_index, track) in tracks.iter().enumerate() {
+        muxer.write_segment(&mut output, track_index, track.first_segment)?;
     }
     Ok(output)
+}
+
+/// Makes a video or audio segment `skipped_ms` earlier, but no earlier than the track's start.
+pub fn shift_media_segment(
+    initialization: &[u8],
+    segment: &mut [u8],
+    skipped_ms: u64,
+) -> Result<(), MediaError> {
+    let ticks = parse_initialization(initialization)?.to_ticks(skipped_ms as i64 * 1000);
+    let field = find_base_decode_time(segment)?;
+    *field = u64::from_be_bytes(*field).saturating_sub(ticks as u64).to_be_bytes();
+    Ok(())
 }
 
 /// Converts an H.264 or AAC segment for players that cannot seek in CMAF over HLS.

@@ -1,4 +1,4 @@
-//! Runs a source's recipes and describes the result.
+//! Runs a source's jobs and describes the result.
 
 use std::{
     collections::BTreeSet,
@@ -17,7 +17,7 @@ use crate::{
     language::{convert_to_bcp47, get_language_name},
     plan::Plan,
     probe::Probe,
-    source::{Recipe, Source, TrackFormat},
+    source::{Source, TrackFormat, TrackJob},
     spool::{Spool, SpooledTrack},
     subtitles::{
         create_segment,
@@ -57,13 +57,13 @@ pub fn package_film(
     let renditions: BTreeSet<_> = options.renditions.iter().copied().collect();
     let renditions: Vec<_> = renditions.into_iter().rev().collect();
     let mut notes = Vec::new();
-    let (plan, recipes) = source.plan_tracks(&renditions, &mut notes)?;
+    let (plan, jobs) = source.plan_tracks(&renditions, &mut notes)?;
     add_embedded_tracks(&mut subtitles, path, &probe, source.origin, &mut notes)?;
-    let track_count = recipes.len() + subtitles.len();
+    let track_count = jobs.len() + subtitles.len();
     check_limit("the track count", track_count as u64, MAX_TRACK_COUNT as u64)?;
 
     let spool = Spool::create()?;
-    let (descriptions, tracks) = run_recipes(recipes, &plan, &spool, report_progress)?;
+    let (descriptions, tracks) = run_jobs(jobs, &plan, &spool, report_progress)?;
     let name = options.name.as_deref().or(probe.format.tags.get_text("title"));
     let file_stem = path.file_stem().unwrap_or_default().to_string_lossy();
     let metadata = Metadata {
@@ -79,46 +79,45 @@ pub fn package_film(
     Ok(film)
 }
 
-fn run_recipes(
-    recipes: Vec<Recipe>,
+fn run_jobs(
+    jobs: Vec<TrackJob>,
     plan: &Plan,
     spool: &Spool,
     report_progress: &(dyn Fn(f64) + Sync),
 ) -> Result<(Vec<Track>, Vec<TrackContent>), MediaError> {
-    let is_video = |recipe: &Recipe| matches!(recipe.format, TrackFormat::Video { .. });
-    let total =
-        plan.get_duration() * recipes.iter().filter(|recipe| is_video(recipe)).count() as i64;
+    let is_video = |job: &TrackJob| matches!(job.format, TrackFormat::Video { .. });
+    let total = plan.get_duration() * jobs.iter().filter(|job| is_video(job)).count() as i64;
     let completed = AtomicI64::new(0);
     let timeline = plan.to_timeline();
-    let run_recipe = |mut recipe: Recipe| {
-        let action = format!("packaging stream {} as {}", recipe.stream.index, recipe.name);
-        let counts_as_progress = is_video(&recipe);
+    let run_job = |mut job: TrackJob| {
+        let action = format!("packaging stream {} as {}", job.stream.index, job.name);
+        let counts_as_progress = is_video(&job);
         let add_progress = |duration| {
             if counts_as_progress {
                 let completed = completed.fetch_add(duration, Ordering::Relaxed) + duration;
                 report_progress((completed as f64 / total as f64).min(1.0));
             }
         };
-        let runs = (std::mem::take(&mut recipe.parts).into_par_iter().with_max_len(1))
+        let runs = (std::mem::take(&mut job.parts).into_par_iter().with_max_len(1))
             .map(|(invocation, time)| {
                 spool.capture_samples(invocation, &action, time, &add_progress)
             })
             .collect::<Result<_, _>>()?;
         let track = SpooledTrack::cut_segments(runs, plan.get_segment_starts())?;
-        Ok((describe_track(recipe, &track, &timeline)?, TrackContent::Samples(track)))
+        Ok((describe_track(job, &track, &timeline)?, TrackContent::Samples(track)))
     };
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(core_count.min(MAX_PROCESS_COUNT));
     let pool = pool.build().map_err(io::Error::other)?;
-    pool.install(|| recipes.into_par_iter().with_max_len(1).map(run_recipe).collect())
+    pool.install(|| jobs.into_par_iter().with_max_len(1).map(run_job).collect())
 }
 
 fn describe_track(
-    recipe: Recipe,
+    job: TrackJob,
     track: &SpooledTrack,
     timeline: &Timeline,
 ) -> Result<Track, MediaError> {
-    let Recipe { name, stream, format, .. } = recipe;
+    let TrackJob { name, stream, format, .. } = job;
     let mut peak_bit_s = 0;
     for (segment, times_ms) in timeline.iter().enumerate() {
         let length = track.get_segment_length(segment) as u64;

@@ -216,7 +216,7 @@ mod tests {
     }
 
     #[test]
-    fn names_the_obstacle_to_copying() {
+    fn names_the_reason_that_prevents_copying() {
         let create_error = |points: Vec<_>, starts_ms| {
             Plan::create(&points, &create_marks(starts_ms)).unwrap_err()
         };

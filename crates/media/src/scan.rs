@@ -16,6 +16,9 @@ const MAX_FRAME_COUNT: u64 = 24 * 3600 * 120;
 /// Demuxer messages that mean missing data. ffprobe exits with status 0 after them.
 const TRUNCATION_MESSAGES: [&str; 3] = ["partial file", "File ended prematurely", "Packet corrupt"];
 
+/// A larger backward step of the decode time is a restart of the clock, not jitter.
+const MAX_DECODE_TIME_DECREASE: i64 = SECOND;
+
 #[derive(Clone, Copy)]
 pub(crate) struct Packet {
     /// Presentation time on the source's clock.
@@ -36,6 +39,9 @@ pub(crate) struct StreamScan {
     pub(crate) lacks_timestamps: bool,
     /// In decode order. Only the scanned video stream has them.
     pub(crate) packets: Vec<Packet>,
+    last_decode_time: Option<i64>,
+    /// Duration of the stream before its clock first restarts.
+    restart_offset: Option<i64>,
 }
 
 impl StreamScan {
@@ -51,6 +57,12 @@ impl StreamScan {
         let time = parse_time(pts).or_else(|| parse_time(dts)).unwrap_or(self.end_time);
         if self.packet_count == 0 {
             (self.first_time, self.end_time) = (time, time);
+        }
+        if let Some(decode_time) = parse_time(dts)
+            && let Some(previous) = self.last_decode_time.replace(decode_time)
+            && previous.saturating_sub(decode_time) > MAX_DECODE_TIME_DECREASE
+        {
+            self.restart_offset.get_or_insert(self.end_time.saturating_sub(self.first_time));
         }
         self.packet_count += 1;
         self.first_time = self.first_time.min(time);
@@ -90,6 +102,10 @@ pub(crate) fn scan_packets(
         }
     }
     let diagnostics = process.wait()?;
+    // Segments are cut by time, so all frames after a restart would be lost.
+    if let Some(offset) = scans[video.index].restart_offset {
+        return Err(MediaError::TimestampRestart { path: path.into(), time_s: to_seconds(offset) });
+    }
     match find_truncation(&diagnostics, video, &scans[video.index]) {
         Some(cause) => Err(MediaError::Truncated { path: path.into(), cause }),
         None => Ok(scans),

@@ -20,7 +20,7 @@ const MAX_CHAPTER_COUNT: u64 = 1000;
 const MAX_AUDIO_LEAD: i64 = SECOND / 4;
 
 /// How one video or audio track is produced.
-pub(crate) struct Recipe<'a> {
+pub(crate) struct TrackJob<'a> {
     pub(crate) name: String,
     pub(crate) stream: &'a Stream,
     pub(crate) format: TrackFormat,
@@ -72,18 +72,27 @@ impl<'a> Source<'a> {
         Ok(Self { path, probe, video, audio, scans, origin, duration })
     }
 
-    /// Chooses the segments and returns the recipes for video, audio and renditions, in that order.
+    /// Chooses the segments and returns the jobs for video, audio and renditions, in that order.
     pub(crate) fn plan_tracks(
         &self,
         renditions: &[Rendition],
         notes: &mut Vec<String>,
-    ) -> Result<(Plan, Vec<Recipe<'a>>), MediaError> {
+    ) -> Result<(Plan, Vec<TrackJob<'a>>), MediaError> {
         let encoder =
             VideoEncoder::new(self.path, self.video, &self.scans[self.video.index], self.origin);
-        let (plan, video_recipe) = self.plan_video(&encoder, notes)?;
-        let mut recipes = vec![video_recipe];
-        for position in 0..self.audio.len() {
-            recipes.push(self.plan_audio(position, &plan, notes));
+        let (plan, video_job) = self.plan_video(&encoder, notes)?;
+        let mut jobs = vec![video_job];
+        for audio_index in 0..self.audio.len() {
+            jobs.push(self.plan_audio(audio_index, &plan, notes));
+        }
+        let is_unlabeled_mono =
+            |stream: &&Stream| stream.channels == 1 && stream.get_language().is_none();
+        if self.audio.len() > 1 && self.audio.iter().all(is_unlabeled_mono) {
+            notes.push(format!(
+                "audio: the {} mono streams are separate tracks, of which viewers hear one; if they \
+                 are channels of one mix, merge them first with ffmpeg's amerge filter",
+                self.audio.len()
+            ));
         }
         let upright_size = video::get_upright_size(self.video);
         for Rendition { short_side } in renditions {
@@ -96,26 +105,26 @@ impl<'a> Source<'a> {
             }
             notes.push(format!("{name}: encoded as H.264 at {width}x{height}"));
             let (format, parts) = (TrackFormat::Video { size }, encoder.list_spans(&plan, size));
-            recipes.push(Recipe { name, stream: self.video, format, parts });
+            jobs.push(TrackJob { name, stream: self.video, format, parts });
         }
         for stream in &self.probe.list_streams("video")[1..] {
             notes.push(format!("stream {}: left out, because a title has one video", stream.index));
         }
-        Ok((plan, recipes))
+        Ok((plan, jobs))
     }
 
     fn plan_video(
         &self,
         encoder: &VideoEncoder,
         notes: &mut Vec<String>,
-    ) -> Result<(Plan, Recipe<'a>), MediaError> {
+    ) -> Result<(Plan, TrackJob<'a>), MediaError> {
         let (stream, scan) = (self.video, &self.scans[self.video.index]);
         let marks = list_chapter_marks(&self.probe.chapters, self.origin, self.duration);
         if let dropped_count @ 1.. = self.probe.chapters.len() - marks.len() {
             notes.push(format!("chapters: {dropped_count} left out as too short or past the end"));
         }
-        let copy_plan = match video::find_copy_obstacle(stream, scan) {
-            Some(obstacle) => Err(obstacle),
+        let copy_plan = match video::find_encoding_reason(stream, scan) {
+            Some(reason) => Err(reason),
             None if scan.first_time > self.origin => {
                 let delay_s = to_seconds(scan.first_time - self.origin);
                 Err(format!("it starts {delay_s:.1} s after the audio"))
@@ -129,25 +138,26 @@ impl<'a> Source<'a> {
                 notes.push(format!("video: copied ({})", stream.codec_name));
                 (plan, [stream.width, stream.height], vec![self.create_copy(stream)])
             }
-            Err(obstacle) => {
+            Err(reason) => {
                 let plan = Plan::create(&encoder.list_cut_points(self.duration), &marks)
                     .map_err(|cause| MediaError::NotMedia { path: self.path.into(), cause })?;
                 let size = video::fit_size(video::get_upright_size(stream), video::MAX_SHORT_SIDE);
                 let [width, height] = size;
                 notes.push(format!(
-                    "video: re-encoded as H.264 at {width}x{height}, because {obstacle}"
+                    "video: re-encoded as H.264 at {width}x{height}, because {reason}"
                 ));
                 let parts = encoder.list_spans(&plan, size);
                 (plan, size, parts)
             }
         };
         let format = TrackFormat::Video { size };
-        Ok((plan, Recipe { name: "video".into(), stream, format, parts }))
+        Ok((plan, TrackJob { name: "video".into(), stream, format, parts }))
     }
 
-    fn plan_audio(&self, position: usize, plan: &Plan, notes: &mut Vec<String>) -> Recipe<'a> {
-        let stream = self.audio[position];
-        let name = if position == 0 { "audio".into() } else { format!("audio:{}", position + 1) };
+    fn plan_audio(&self, audio_index: usize, plan: &Plan, notes: &mut Vec<String>) -> TrackJob<'a> {
+        let stream = self.audio[audio_index];
+        let name =
+            if audio_index == 0 { "audio".into() } else { format!("audio:{}", audio_index + 1) };
         let (format, part) =
             match audio::check_copy(stream, &self.scans[stream.index], self.origin, plan) {
                 Ok(codec) => {
@@ -155,15 +165,15 @@ impl<'a> Source<'a> {
                     let format = TrackFormat::Audio { codec, channel_count: stream.channels };
                     (format, self.create_copy(stream))
                 }
-                Err(obstacle) => {
-                    notes.push(format!("{name}: re-encoded as AAC, because {obstacle}"));
+                Err(reason) => {
+                    notes.push(format!("{name}: re-encoded as AAC, because {reason}"));
                     let channel_count = audio::get_encoded_channel_count(stream);
                     let format = TrackFormat::Audio { codec: audio::ENCODED_CODEC, channel_count };
                     let duration = plan.get_duration();
                     (format, audio::create_encoding(self.path, stream, self.origin, duration))
                 }
             };
-        Recipe { name, stream, format, parts: vec![part] }
+        TrackJob { name, stream, format, parts: vec![part] }
     }
 
     fn create_copy(&self, stream: &Stream) -> (Invocation, i64) {

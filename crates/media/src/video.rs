@@ -26,7 +26,7 @@ const FRAME_RATES: Range<f64> = 10.0..61.0;
 const PEAK_BIT_S_PER_PIXEL: u64 = 5;
 const MIN_PEAK_BIT_S: u64 = 500_000;
 
-/// Segments per encoder process. Each process also decodes up to two keyframe intervals in vain.
+/// Segments per encoder process. Each process also decodes and discards up to two keyframe intervals.
 const SPAN_SEGMENT_COUNT: usize = 10;
 
 const TONE_MAPPING_FILTERS: &str = "zscale=t=linear:npl=100,format=gbrpf32le,zscale=p=bt709,\
@@ -41,7 +41,7 @@ fn is_high_dynamic_range(stream: &Stream) -> bool {
 }
 
 /// Returns the reason why browsers could not play a copy of the stream, if there is one.
-pub(crate) fn find_copy_obstacle(stream: &Stream, scan: &StreamScan) -> Option<String> {
+pub(crate) fn find_encoding_reason(stream: &Stream, scan: &StreamScan) -> Option<String> {
     let Stream { codec_name, pix_fmt, width, height, .. } = stream;
     Some(if !matches!(&**codec_name, "h264" | "vp9" | "av1") {
         format!("browsers do not all play {codec_name} in MP4")

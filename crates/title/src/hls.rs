@@ -61,13 +61,14 @@ impl Resource {
     }
 }
 
-/// Playlists of one title. All URLs in them are relative and in one directory.
+/// Playlists of a title's excerpt. All URLs in them are relative and in one directory.
+///
+/// They mark no discontinuity: the caller shifts segments to the excerpt's time, or sets a `window`
+/// that has no locked chapter.
 #[derive(Clone, Debug)]
 pub struct Playlists<'a> {
     pub title: &'a OpenTitle,
     pub format: SegmentFormat,
-    /// Lists tracks and segments that the grant does not open, for a player that unlocks in place.
-    pub includes_locked: bool,
     /// Lists subtitle tracks in the master playlist.
     pub includes_subtitles: bool,
     /// Restricts video and audio playlists to these segments.
@@ -76,10 +77,7 @@ pub struct Playlists<'a> {
 
 impl Playlists<'_> {
     pub fn create_master_playlist(&self) -> String {
-        let is_listed = |(index, _): &(TrackIndex, &Track)| {
-            self.includes_locked || self.title.get_grant().has_track(*index)
-        };
-        let tracks: Vec<_> = self.title.get_metadata().iter_tracks().filter(is_listed).collect();
+        let tracks: Vec<_> = self.title.iter_granted_tracks().collect();
         let filter_tracks = |has_kind: fn(&Track) -> bool| -> Vec<_> {
             tracks.iter().copied().filter(|(_, track)| has_kind(track)).collect()
         };
@@ -93,11 +91,11 @@ impl Playlists<'_> {
         if self.includes_subtitles {
             groups += &write_group(&mut text, "SUBTITLES", &filter_tracks(Track::is_subtitle));
         }
-        let audio_formats = || audio.iter().filter_map(|(_, track)| get_codec_and_rate(track));
+        let audio_formats = || audio.iter().filter_map(|(_, track)| track.get_codec_and_rate());
         let audio_codecs: BTreeSet<_> = audio_formats().map(|(codec, _)| codec).collect();
         let audio_bit_s = audio_formats().map(|(_, bit_s)| bit_s).max().unwrap_or(0);
         for (index, track) in variants {
-            let Some((codec, bit_s)) = get_codec_and_rate(track) else { continue };
+            let Some((codec, bit_s)) = track.get_codec_and_rate() else { continue };
             let codecs: Vec<_> = [codec].into_iter().chain(audio_codecs.iter().copied()).collect();
             let (bandwidth, codecs) = (bit_s + audio_bit_s, quote_text(&codecs.join(",")));
             let _ = write!(text, "#EXT-X-STREAM-INF:BANDWIDTH={bandwidth},CODECS={codecs}{groups}");
@@ -111,51 +109,30 @@ impl Playlists<'_> {
 
     /// Returns `None` for an unknown or raw track, and for a track without a listed segment.
     pub fn create_media_playlist(&self, index: TrackIndex) -> Option<String> {
-        let metadata = self.title.get_metadata();
-        let track = metadata.get_track(index).filter(|track| !track.is_raw())?;
-        let mut segments: Vec<_> = if self.includes_locked {
-            (0..self.title.get_header().get_segment_count(index)).map(SegmentIndex).collect()
-        } else {
-            self.title.iter_granted_segments(index).collect()
-        };
+        let track = self.title.get_metadata().get_track(index)?;
+        let mut segments = self.title.list_excerpt_segments(index);
         if let Some(window) = self.window.as_ref().filter(|_| !track.is_subtitle()) {
-            segments.retain(|segment| window.contains(&segment.0));
+            segments.retain(|segment| window.contains(&segment.index.0));
         }
-        let get_duration_ms = |segment| {
-            let times_ms = metadata.get_segment_times_ms(track, segment);
-            times_ms.end - times_ms.start
-        };
-        let target_s = segments.iter().copied().map(get_duration_ms).max()?.div_ceil(1000);
-        let mut next_segment = segments[0].0;
+        let target_s = segments.iter().map(|segment| segment.duration_ms).max()?.div_ceil(1000);
+        let first_segment = segments[0].index.0;
         let mut text = format!(
             "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-PLAYLIST-TYPE:VOD\n\
-             #EXT-X-TARGETDURATION:{target_s}\n#EXT-X-MEDIA-SEQUENCE:{next_segment}\n"
+             #EXT-X-TARGETDURATION:{target_s}\n#EXT-X-MEDIA-SEQUENCE:{first_segment}\n"
         );
         if self.format == SegmentFormat::Cmaf && !track.is_subtitle() {
             let _ = writeln!(text, "#EXT-X-MAP:URI=\"{}\"", Resource::Initialization(index));
         }
         for segment in segments {
-            if std::mem::replace(&mut next_segment, segment.0 + 1) != segment.0 {
-                text += "#EXT-X-DISCONTINUITY\n";
-            }
             let resource = if track.is_subtitle() {
-                Resource::SubtitleSegment(index, segment)
+                Resource::SubtitleSegment(index, segment.index)
             } else {
-                Resource::Segment(index, segment, self.format)
+                Resource::Segment(index, segment.index, self.format)
             };
-            let duration_s = to_seconds(get_duration_ms(segment));
+            let duration_s = to_seconds(segment.duration_ms);
             let _ = writeln!(text, "#EXTINF:{duration_s:.3},\n{resource}");
         }
         Some(text + "#EXT-X-ENDLIST\n")
-    }
-}
-
-fn get_codec_and_rate(track: &Track) -> Option<(&str, u64)> {
-    match &track.kind {
-        TrackKind::Video { codec, peak_bit_s, .. } | TrackKind::Audio { codec, peak_bit_s, .. } => {
-            Some((codec, u64::from(*peak_bit_s)))
-        }
-        TrackKind::Subtitle | TrackKind::Raw { .. } => None,
     }
 }
 

@@ -1,10 +1,13 @@
 //! A title as a viewer sees it. Sans-IO, and shared by the command line and the browser player.
 
+mod dash;
+mod excerpt;
 mod hls;
 mod metadata;
 mod open;
 mod select;
 
+pub use excerpt::{ExcerptChapter, ExcerptSegment};
 pub use hls::{Playlists, Resource, SegmentFormat};
 pub use metadata::{
     Chapter, METADATA_VERSION, Metadata, MetadataError, Timeline, Track, TrackKind,

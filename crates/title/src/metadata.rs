@@ -67,6 +67,15 @@ impl Track {
         matches!(self.kind, TrackKind::Raw { .. })
     }
 
+    /// Returns the codec string and the peak bits per second of a video or audio track.
+    pub(crate) fn get_codec_and_rate(&self) -> Option<(&str, u64)> {
+        match &self.kind {
+            TrackKind::Video { codec, peak_bit_s, .. }
+            | TrackKind::Audio { codec, peak_bit_s, .. } => Some((codec, u64::from(*peak_bit_s))),
+            TrackKind::Subtitle | TrackKind::Raw { .. } => None,
+        }
+    }
+
     /// Returns whether `selector` is this track's name, or `video` or `audio` for all of a kind.
     pub fn matches_selector(&self, selector: &str) -> bool {
         self.name == selector

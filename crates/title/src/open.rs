@@ -51,7 +51,10 @@ pub struct OpenTitle {
 
 impl OpenTitle {
     pub fn open(link: &Link, header: VerifiedHeader) -> Result<Self, OpenError> {
-        check_root(link, &header)?;
+        let (expected, actual) = (link.get_root(), header.get_root());
+        if expected != actual {
+            return Err(OpenError::RootMismatch { expected, actual });
+        }
         let plaintext = link.grant.decrypt_metadata(&header).map_err(OpenError::Decrypt)?;
         let metadata = Metadata::decode(&plaintext)?;
         let has_same_ranges = |(index, track): (TrackIndex, &Track)| {
@@ -66,13 +69,6 @@ impl OpenTitle {
             return Err(OpenError::LayoutMismatch);
         }
         Ok(Self { header, grant: link.grant.clone(), metadata })
-    }
-
-    /// Adds the keys of another link to the same revision. The caller passes its ticket to routers.
-    pub fn merge_link(&mut self, link: &Link) -> Result<(), OpenError> {
-        check_root(link, &self.header)?;
-        self.grant.merge(link.grant.clone());
-        Ok(())
     }
 
     pub fn get_header(&self) -> &VerifiedHeader {
@@ -150,9 +146,4 @@ impl OpenTitle {
         }
         Ok(plaintext)
     }
-}
-
-fn check_root(link: &Link, header: &VerifiedHeader) -> Result<(), OpenError> {
-    let (expected, actual) = (link.get_root(), header.get_root());
-    if expected == actual { Ok(()) } else { Err(OpenError::RootMismatch { expected, actual }) }
 }

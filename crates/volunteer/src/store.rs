@@ -136,8 +136,8 @@ async fn answer_read(
     });
 }
 
-/// Runs writes concurrently, and a binding or deletion after all earlier mutations and before all
-/// later ones.
+/// Runs writes concurrently. A binding or deletion ends before any later mutation starts, and a
+/// deletion also waits for all earlier writes.
 async fn apply_mutations(
     tab: &Handle<Tab>,
     store: &Arc<impl Store>,

@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use blindcast_format::TrackIndex;
 use blindcast_media::{
     Container, Export, ExportChapter, ExportRequest, ExportSubtitle, MuxTrack,
-    join_subtitle_segments,
+    join_subtitle_segments, shift_media_segment,
 };
 use blindcast_reader::ChunkPosition;
 use blindcast_title::{OpenTitle, Track};
@@ -144,18 +144,12 @@ impl Download<'_> {
             .await
     }
 
-    async fn read_subtitles(
-        &self,
-        track: IndexedTrack<'_>,
-        start_ms: u64,
-    ) -> anyhow::Result<String> {
-        let segments = self.collect_chunks(&self.list_positions(&[track])).await?;
-        Ok(join_subtitle_segments(&segments, start_ms)?)
-    }
-
     async fn write_subtitles(&self, tracks: &[IndexedTrack<'_>]) -> anyhow::Result<()> {
         match tracks {
-            [track] => self.write_bytes(self.read_subtitles(*track, 0).await?.as_bytes()),
+            [_] => {
+                let segments = self.collect_chunks(&self.list_positions(tracks)).await?;
+                self.write_bytes(join_subtitle_segments(&segments)?.as_bytes())
+            }
             [] => bail!("the link grants no subtitle track to write as .vtt"),
             _ => bail!(
                 "a .vtt file holds one track; choose one of {} with --track",
@@ -174,24 +168,20 @@ impl Download<'_> {
         let (subtitle_tracks, tracks): (Vec<_>, Vec<_>) =
             tracks.iter().partition(|(_, track)| track.is_subtitle());
         let positions = self.list_positions(&tracks);
-        let (Some((_, first)), Some((_, last))) = (positions.first(), positions.last()) else {
+        let excerpt = title.list_excerpt_chapters();
+        let Some(first_chapter) = excerpt.first().filter(|_| !positions.is_empty()) else {
             bail!("the link grants only subtitles; name an output that ends in .vtt");
         };
-        let start_ms = metadata.timeline.get_start_ms(*first);
-        let spans_chapters = metadata.find_chapter(start_ms)
-            != metadata.find_chapter(metadata.timeline.get_start_ms(*last));
-        let chapters: Vec<_> = (metadata.chapters.iter().enumerate())
-            .filter(|_| spans_chapters)
-            .filter(|(_, chapter)| (*first..=*last).contains(&chapter.first_segment))
-            .map(|(index, chapter)| {
-                let times_ms = metadata.get_chapter_times_ms(index);
-                let times_ms = times_ms.start - start_ms..times_ms.end - start_ms;
-                ExportChapter { title: &chapter.title, times_ms }
+        let start_ms = first_chapter.skipped_ms;
+        let chapters: Vec<_> = (excerpt.iter().filter(|_| excerpt.len() > 1))
+            .map(|chapter| ExportChapter {
+                title: &metadata.chapters[chapter.index].title,
+                times_ms: chapter.times_ms.clone(),
             })
             .collect();
         let mut subtitles = Vec::new();
         for (index, track) in subtitle_tracks {
-            let document = self.read_subtitles((index, track), start_ms).await?;
+            let document = self.session.read_excerpt_subtitles(index).await?;
             let (language, label) = (track.language.as_deref(), &*track.label);
             subtitles.push(ExportSubtitle { document, language, label });
         }
@@ -218,9 +208,15 @@ impl Download<'_> {
             subtitles: &subtitles,
             chapters: &chapters,
         })?;
-        let write_chunk = |(index, _), segment: Vec<u8>| {
-            let position = tracks.iter().position(|(track, _)| *track == index);
-            Ok(export.write_segment(position.expect("positions come from tracks"), &segment)?)
+        let write_chunk = |(track, segment): ChunkPosition, mut bytes: Vec<u8>| {
+            let index = tracks.iter().position(|(index, _)| *index == track);
+            let index = index.expect("positions come from tracks");
+            let chapter = (excerpt.iter())
+                .rfind(|chapter| metadata.chapters[chapter.index].first_segment <= segment);
+            // The export itself subtracts `start_ms`, with an edit list for the audio's lead.
+            let skipped_ms = chapter.map_or(0, |chapter| chapter.skipped_ms - start_ms);
+            shift_media_segment(&initializations[index], &mut bytes, skipped_ms)?;
+            Ok(export.write_segment(index, &bytes)?)
         };
         stream_chunks(self.session, self.config, &positions, write_chunk).await?;
         Ok(export.finish()?)

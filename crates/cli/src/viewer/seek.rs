@@ -19,20 +19,20 @@ use super::{
 #[derive(clap::Args)]
 pub(crate) struct SeekOptions {
     #[command(flatten)]
-    pub(crate) link: LinkOptions,
+    link: LinkOptions,
     /// Position in the film, as seconds or as [HH:]MM:SS
     #[arg(long = "time", value_name = "SECONDS", value_parser = parse_time_ms, allow_negative_numbers = true)]
-    pub(crate) time_ms: u64,
+    time_ms: u64,
     /// MP4 file to write
     #[arg(long, short, value_name = "FILE")]
-    pub(crate) output: PathBuf,
+    output: PathBuf,
 }
 
 #[derive(Serialize)]
 pub(crate) struct SeekReport {
-    pub(crate) segment_index: u32,
+    segment_index: u32,
     /// From the request for the segment until its video and audio are verified.
-    pub(crate) latency_ms: f64,
+    latency_ms: f64,
     /// Connecting to a router and verifying the revision header, before the seek.
     open_ms: f64,
     start_s: f64,

@@ -7,10 +7,11 @@ use std::{
 };
 
 use anyhow::Context;
-use blindcast_format::{SigningKey, VerifiedChunk};
+use blindcast_format::{SigningKey, TrackIndex, VerifiedChunk};
 use blindcast_keys::Link;
+use blindcast_media::{join_subtitle_segments, shift_subtitle_segment};
 use blindcast_native::{Driver, DriverConfig, Handle, get_time};
-use blindcast_protocol::session::Role;
+use blindcast_protocol::{locate::MAX_LOCATE_CHUNK_COUNT, session::Role};
 use blindcast_publisher::ClientConfig;
 use blindcast_reader::{
     ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode, ReadReport, Reader, ReaderEvent,
@@ -18,16 +19,16 @@ use blindcast_reader::{
 use blindcast_title::OpenTitle;
 use tokio::sync::oneshot;
 
-#[derive(Clone, Default, clap::Args)]
+#[derive(clap::Args)]
 pub(crate) struct LinkOptions {
     /// A link from `upload`, `grant` or the storefront, or `-` to read it from standard input
-    pub(crate) link: String,
+    link: String,
     /// Connect to this router instead of those in the client configuration
     #[arg(long = "router", value_name = "URL")]
-    pub(crate) router_urls: Vec<String>,
+    router_urls: Vec<String>,
     /// Read through routers only, so that no volunteer learns this machine's address
     #[arg(long = "relay-only")]
-    pub(crate) is_relay_only: bool,
+    is_relay_only: bool,
 }
 
 /// Everything that is required to start a session.
@@ -147,6 +148,19 @@ impl Session {
             chunks.into_iter().map(|chunk| title.decrypt_chunk(&chunk)).collect()
         };
         Ok((tokio::task::spawn_blocking(decrypt_chunks).await??, report))
+    }
+
+    /// Returns a subtitle track as one WebVTT document in the excerpt's time.
+    pub(super) async fn read_excerpt_subtitles(&self, track: TrackIndex) -> anyhow::Result<String> {
+        let mut shifted = Vec::new();
+        for segments in self.title.list_excerpt_segments(track).chunks(MAX_LOCATE_CHUNK_COUNT) {
+            let positions: Vec<_> = segments.iter().map(|segment| (track, segment.index)).collect();
+            let (chunks, _) = self.read_chunks(&positions, ReadMode::Download).await?;
+            for (segment, chunk) in segments.iter().zip(chunks) {
+                shifted.push(shift_subtitle_segment(&chunk, segment.skipped_ms)?);
+            }
+        }
+        Ok(join_subtitle_segments(&shifted)?)
     }
 
     /// Connects to the holders of `position` ahead of its read.

@@ -1,3 +1,5 @@
+//! A local cluster of real processes, and the commands of its demo owner.
+
 use std::{
     fs,
     path::{Path, PathBuf},

@@ -1,3 +1,5 @@
+//! A generated film, and ffmpeg as the reference decoder.
+
 use std::{
     fmt::Write,
     path::{Path, PathBuf},

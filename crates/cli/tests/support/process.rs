@@ -1,3 +1,5 @@
+//! Child processes and polling.
+
 use std::{
     process::{Child, Command, Stdio},
     time::{Duration, Instant},

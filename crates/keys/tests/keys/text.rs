@@ -14,13 +14,17 @@ fn link_and_delegated_title_survive_their_text_forms() {
     let film = Film::encrypt(&create_owner(), Epoch(0));
     let link = film.issue_link(&[0, 1], Some(&[0, 2]));
     let url = link.to_url("https://films.example/player/");
-    for text in [format!("{url}\n"), link.to_fragment()] {
+    for text in [format!("{}\r\n {}\n", &url[..78], &url[78..]), link.to_fragment()] {
         assert_eq!(text.parse(), Ok(link.clone()));
     }
     for length in 0..url.len() {
         assert!(url[..length].parse::<Link>().is_err());
     }
     assert_eq!("#Ag".parse::<Link>(), Err(DecodeError::UnsupportedVersion("link", 2)));
+    let title_id = film.issuer.header.get_title_id();
+    for text in [title_id.to_string(), format!("https://films.example/?title={title_id}")] {
+        assert_eq!(text.parse::<Link>(), Err(DecodeError::NotALink));
+    }
     let delegate = SigningKey::from_seed(&[5; 32]).get_public_key();
     let title = DelegatedTitle::create(&create_owner(), &film.issuer.header, delegate, None);
     assert_eq!(title.to_text().parse(), Ok(title));

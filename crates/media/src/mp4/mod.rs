@@ -3,7 +3,7 @@
 mod read;
 mod write;
 
-pub(crate) use read::{parse_fragment, parse_initialization, read_box};
+pub(crate) use read::{find_base_decode_time, parse_fragment, parse_initialization, read_box};
 pub(crate) use write::{write_fragment_header, write_initialization};
 
 use crate::{SECOND, rescale};

@@ -147,6 +147,16 @@ pub(crate) fn parse_fragment<'a>(
     Ok((samples, data))
 }
 
+/// Returns the bytes of a fragment's 64-bit base decode time.
+pub(crate) fn find_base_decode_time(bytes: &mut [u8]) -> Result<&mut [u8; 8], MediaError> {
+    let [1, _, _, _, field @ ..] = find_box(bytes, "moof/traf/tfdt")? else {
+        return Err(create_malformed_error("expected a tfdt box of version 1"));
+    };
+    let (offset, length) = (field.as_ptr().addr() - bytes.as_ptr().addr(), field.len());
+    (bytes[offset..offset + length].first_chunk_mut())
+        .ok_or_else(|| create_malformed_error("the tfdt box is truncated"))
+}
+
 impl TrackHeader {
     /// Returns the RFC 6381 codec string of an H.264, VP9 or AV1 track.
     pub(crate) fn get_video_codec(&self) -> Result<String, MediaError> {

@@ -134,16 +134,24 @@ pub(crate) fn create_segment(cues: &[Cue], times_ms: Range<u64>) -> Result<Vec<u
     Ok(bytes)
 }
 
-/// Joins the segments of one track into a WebVTT document whose time 0 is film time `start_ms`.
+fn parse_segment(segment: &[u8]) -> Result<Vec<Cue>, MediaError> {
+    parse_cues(&String::from_utf8_lossy(segment))
+        .map_err(|cause| MediaError::InvalidSubtitles { origin: "a stored segment".into(), cause })
+}
+
+/// Returns `segment` with its cues `skipped_ms` earlier.
+pub fn shift_subtitle_segment(segment: &[u8], skipped_ms: u64) -> Result<Vec<u8>, MediaError> {
+    Ok(write_document(&shift_cues(parse_segment(segment)?, -(skipped_ms as i64))).into_bytes())
+}
+
+/// Joins the segments of one track into a WebVTT document.
 ///
 /// The halves of a cue that was clipped at a chapter boundary are joined again.
-pub fn join_subtitle_segments(segments: &[Vec<u8>], start_ms: u64) -> Result<String, MediaError> {
+pub fn join_subtitle_segments(segments: &[Vec<u8>]) -> Result<String, MediaError> {
     let mut cues: Vec<Cue> = Vec::new();
     for segment in segments {
         let earlier_count = cues.len();
-        let segment_cues = parse_cues(&String::from_utf8_lossy(segment)).map_err(|cause| {
-            MediaError::InvalidSubtitles { origin: "a stored segment".into(), cause }
-        })?;
+        let segment_cues = parse_segment(segment)?;
         let first_start_ms = segment_cues.first().map(|cue| cue.start_ms);
         for cue in segment_cues {
             let candidate_count =
@@ -158,7 +166,7 @@ pub fn join_subtitle_segments(segments: &[Vec<u8>], start_ms: u64) -> Result<Str
             }
         }
     }
-    Ok(write_document(&shift_cues(cues, -(start_ms as i64))))
+    Ok(write_document(&cues))
 }
 
 /// Adds the header that aligns a segment's cues with the output of `convert_to_mpegts`.
@@ -179,8 +187,8 @@ mod tests {
         let cues = parse_cues(document).unwrap();
         let segments = [0..4000, 4000..8000].map(|times| create_segment(&cues, times).unwrap());
         assert_eq!(segments.each_ref().map(Vec::len), [MIN_SEGMENT_LENGTH; 2]);
-        assert_eq!(join_subtitle_segments(&segments, 0).unwrap(), document);
-        let second = join_subtitle_segments(&segments[1..], 4000).unwrap();
-        assert_eq!(second, "WEBVTT\n\n00:00:00.000 --> 00:00:01.000\nBoth\n");
+        assert_eq!(join_subtitle_segments(&segments).unwrap(), document);
+        let second = shift_subtitle_segment(&segments[1], 4000).unwrap();
+        assert_eq!(second, b"WEBVTT\n\n00:00:00.000 --> 00:00:01.000\nBoth\n");
     }
 }

@@ -1,3 +1,5 @@
+//! Sources and subtitle files that packaging must refuse.
+
 use std::path::Path;
 
 use blindcast_media::{PackageOptions, SubtitleFile, package_film};
@@ -27,6 +29,18 @@ fn refuses_truncated_files() {
             assert_refusal(&path, &PackageOptions::default(), "is truncated");
         }
     }
+}
+
+#[test]
+fn refuses_concatenated_recordings_and_accepts_their_remux() {
+    let workspace = Workspace::new();
+    let part = workspace.generate_source("part.vob", &format!("{VIDEO} {AUDIO} -bf 2"));
+    let joined = workspace.write_file("joined.vob", std::fs::read(part).unwrap().repeat(2));
+    assert_refusal(&joined, &PackageOptions::default(), "restart after 7.0 s");
+    let arguments = "-fflags +genpts -i joined.vob -map 0:v -map 0:a? -c copy";
+    let remux = workspace.generate_source("film.mkv", arguments);
+    let film = package_film(&remux, &PackageOptions::default(), &|_| {}).unwrap();
+    assert!(film.metadata.timeline.get_duration_ms().abs_diff(14_000) <= 100);
 }
 
 #[test]

@@ -1,3 +1,5 @@
+//! Copying, encoding and cutting of video and audio.
+
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_media::{PackageOptions, PackagedFilm, package_film};
 use blindcast_title::TrackKind;

@@ -1,3 +1,5 @@
+//! Subtitle formats, character encodings and embedded streams.
+
 use blindcast_format::SegmentIndex;
 use blindcast_media::{
     PackageOptions, PackagedFilm, SubtitleFile, join_subtitle_segments, package_film,
@@ -44,7 +46,7 @@ fn reads_files_in_every_format_and_encoding() {
     let film = package_film(&source, &options, &|_| {}).unwrap();
     for SubtitleFile { language, .. } in &options.subtitles {
         let segments = read_segments(&film, &format!("subtitle:{language}"));
-        assert_eq!(join_subtitle_segments(&segments, 0).unwrap(), WEBVTT, "{language}");
+        assert_eq!(join_subtitle_segments(&segments).unwrap(), WEBVTT, "{language}");
     }
 }
 
@@ -64,7 +66,7 @@ fn decodes_short_legacy_text_by_its_language() {
         let options = PackageOptions { subtitles, ..Default::default() };
         let film = package_film(&source, &options, &|_| {}).unwrap();
         let segments = read_segments(&film, &format!("subtitle:{language}"));
-        assert_eq!(join_subtitle_segments(&segments, 0).unwrap(), document);
+        assert_eq!(join_subtitle_segments(&segments).unwrap(), document);
     }
 }
 
@@ -88,7 +90,7 @@ fn extracts_embedded_streams_into_one_segment_per_chapter() {
             let segments = read_segments(&film, track);
             assert_eq!(segments[0].len(), segments[1].len());
             assert!(!String::from_utf8_lossy(&segments[1]).contains("Sète"));
-            assert_eq!(join_subtitle_segments(&segments, 0).unwrap(), WEBVTT, "{name}");
+            assert_eq!(join_subtitle_segments(&segments).unwrap(), WEBVTT, "{name}");
         }
     }
 }

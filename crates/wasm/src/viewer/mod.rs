@@ -133,7 +133,6 @@ impl Viewer {
         let playlists = Playlists {
             title: &title,
             format: SegmentFormat::Cmaf,
-            includes_locked: false,
             includes_subtitles: false,
             window: Some(get_segment_window(&title, request.chapters.clone())),
         };

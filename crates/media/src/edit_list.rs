@@ -1,0 +1,43 @@
+//! Rewrites a stored track so that an edit list replaces its negative composition offsets.
+//!
+//! ffmpeg 5 delays a track that has negative offsets, which puts its video behind the audio.
+
+use crate::{
+    MediaError,
+    mp4::{
+        TrackHeader, parse_fragment, parse_initialization, write_fragment_header,
+        write_initialization,
+    },
+};
+
+pub struct EditListConverter {
+    input: TrackHeader,
+    output: TrackHeader,
+}
+
+impl EditListConverter {
+    pub fn new(initialization: &[u8]) -> Result<Self, MediaError> {
+        let input = parse_initialization(initialization)?;
+        let media_time = input.media_time.saturating_add(input.composition_shift.into());
+        Ok(Self {
+            output: TrackHeader { media_time, composition_shift: 0, ..input.clone() },
+            input,
+        })
+    }
+
+    pub fn create_initialization(&self) -> Vec<u8> {
+        write_initialization(&[(&self.output, "und")])
+    }
+
+    pub fn convert_segment(
+        &self,
+        sequence_number: u32,
+        segment: &[u8],
+    ) -> Result<Vec<u8>, MediaError> {
+        let (mut samples, data) = parse_fragment(&self.input, segment)?;
+        samples
+            .iter_mut()
+            .for_each(|sample| sample.shift_decode_time(-self.input.composition_shift));
+        Ok([&write_fragment_header(&self.output, 1, sequence_number, &samples), data].concat())
+    }
+}
