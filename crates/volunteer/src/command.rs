@@ -100,7 +100,8 @@ async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
     let token = read_token(&arguments.token_file).with_context(|| {
         format!("cannot read the archive token from {}", arguments.token_file.display())
     })?;
-    let location = if arguments.store.contains("://") {
+    let is_bucket = arguments.store.contains("://");
+    let location = if is_bucket {
         Location::open_bucket(&arguments.store)?
     } else {
         Location::open_directory(Path::new(&arguments.store))?
@@ -110,6 +111,8 @@ async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
     let manifests = std::mem::take(&mut inventory.manifests);
     let quota_bytes = u64::from(arguments.quota_gib.unwrap_or(u32::MAX)) << 30;
     let mut config = arguments.network.create_tab_config(inventory, quota_bytes);
+    // A bucket checks its own objects, and charges for reads.
+    config.is_scrubbing = !is_bucket;
     config.archive = Some(ArchiveConfig { token, manifests });
     run_node(config, driver_config, store).await
 }
