@@ -8,6 +8,7 @@ mod edit_list;
 mod error;
 mod export;
 mod ffmpeg;
+mod idr;
 mod language;
 mod mp4;
 mod mux;
@@ -29,7 +30,8 @@ pub use options::{PackageOptions, Rendition, SubtitleFile};
 pub use package::{PackagedFilm, package_film};
 pub use subtitles::{add_mpegts_timestamp_map, join_subtitle_segments, shift_subtitle_segment};
 
-/// Changes whenever the same source and the same ffmpeg would give different segments.
+/// Changes when the same source and the same ffmpeg would give different playable segments. It is
+/// under every Merkle root, so after a change no upload can heal an earlier revision.
 pub const PACKAGING_VERSION: u32 = 1;
 
 /// Bytes. Three holders with slow uplinks deliver this much well within the seek deadline.

@@ -6,7 +6,8 @@ use crate::{
     MediaError, Rendition, SECOND, audio,
     error::check_limit,
     ffmpeg::{FILM_FORMATS, Invocation},
-    plan::{Plan, list_chapter_marks, list_keyframes},
+    idr::list_idr_times,
+    plan::{ChapterMark, Plan, list_chapter_marks, list_keyframes},
     probe::{Probe, Stream},
     scan::{StreamScan, scan_packets},
     to_seconds,
@@ -39,6 +40,8 @@ pub(crate) struct Source<'a> {
     video: &'a Stream,
     audio: Vec<&'a Stream>,
     scans: Vec<StreamScan>,
+    /// The only keyframes at which a copy may be cut. `None` if the video is not H.264.
+    idr_times: Option<Vec<i64>>,
     /// Source time of the film's start.
     pub(crate) origin: i64,
     duration: i64,
@@ -50,7 +53,15 @@ impl<'a> Source<'a> {
         let video = *(probe.list_streams("video").first())
             .ok_or_else(|| not_media("it has no video stream".into()))?;
         check_limit("the chapter count", probe.chapters.len() as u64, MAX_CHAPTER_COUNT)?;
-        let scans = scan_packets(path, probe, video)?;
+        let (scans, idr_times) = std::thread::scope(|scope| {
+            let idr_scan =
+                (video.codec_name == "h264").then(|| scope.spawn(|| list_idr_times(path, video)));
+            let scans = scan_packets(path, probe, video);
+            (scans, idr_scan.map(|thread| thread.join().expect("the IDR scan does not panic")))
+        });
+        let scans = scans?;
+        // A stream whose units ffmpeg cannot split may still decode, so it is re-encoded.
+        let idr_times = idr_times.map(Result::unwrap_or_default);
         let Stream { index, width, height, .. } = video;
         if *width < 2 || *height < 2 {
             return Err(not_media(format!("video stream {index} has size {width}x{height}")));
@@ -69,7 +80,7 @@ impl<'a> Source<'a> {
         let ends = audio.iter().chain([&video]).map(|stream| scans[stream.index].end_time);
         let duration = ends.max().unwrap_or(origin).saturating_sub(origin).max(1000);
         check_limit("the duration in seconds", (duration / SECOND) as u64, MAX_DURATION_S)?;
-        Ok(Self { path, probe, video, audio, scans, origin, duration })
+        Ok(Self { path, probe, video, audio, scans, idr_times, origin, duration })
     }
 
     /// Chooses the segments and returns the jobs for video, audio and renditions, in that order.
@@ -129,9 +140,7 @@ impl<'a> Source<'a> {
                 let delay_s = to_seconds(scan.first_time - self.origin);
                 Err(format!("it starts {delay_s:.1} s after the audio"))
             }
-            None => {
-                Plan::create(&list_keyframes(&scan.packets, self.origin, self.duration), &marks)
-            }
+            None => self.plan_copy(&marks),
         };
         let (plan, size, parts) = match copy_plan {
             Ok(plan) => {
@@ -152,6 +161,25 @@ impl<'a> Source<'a> {
         };
         let format = TrackFormat::Video { size };
         Ok((plan, TrackJob { name: "video".into(), stream, format, parts }))
+    }
+
+    /// Cuts the source's own video, or returns why that is impossible.
+    fn plan_copy(&self, marks: &[ChapterMark]) -> Result<Plan, String> {
+        let packets = &self.scans[self.video.index].packets;
+        let mut points = list_keyframes(packets, self.origin, self.duration);
+        let keyframe_count = points.len();
+        if let Some(times) = &self.idr_times {
+            points.retain(|point| {
+                point.time == self.duration
+                    || times.binary_search(&(point.time + self.origin)).is_ok()
+            });
+        }
+        let detail = if points.len() < keyframe_count {
+            " (only IDR frames count as keyframes)"
+        } else {
+            ""
+        };
+        Plan::create(&points, marks).map_err(|reason| reason + detail)
     }
 
     fn plan_audio(&self, audio_index: usize, plan: &Plan, notes: &mut Vec<String>) -> TrackJob<'a> {

@@ -61,6 +61,7 @@ fn encodes_other_video_and_says_why() {
     let hdr =
         "-pix_fmt yuv420p10le -color_trc smpte2084 -color_primaries bt2020 -colorspace bt2020nc";
     let still = "-f lavfi -i testsrc2=s=160x90:r=1:d=1 -f lavfi -i sine=d=13";
+    let open_groups = "-f lavfi -i testsrc2=s=160x90:r=25:d=12 -x264-params open-gop=1:keyint=49:bframes=3:b-adapt=0";
     let noise = "-f lavfi -i color=s=640x360:r=25:d=2,noise=alls=100:allf=t -preset ultrafast";
     for (name, arguments, reason, size, frame_count) in [
         ("a.mov", format!("{VIDEO} -c:v prores"), "prores", (160, 90), 175),
@@ -79,6 +80,8 @@ fn encodes_other_video_and_says_why() {
         ("e.mp4", format!("{VIDEO} -s 160x96 -flags +ildct"), "interlaced", (160, 96), 175),
         ("f.mp4", still.into(), "takes 13.0 s", (160, 90), 130),
         ("g.mp4", format!("{noise} -crf 10"), "bytes", (640, 360), 50),
+        ("h.mkv", open_groups.into(), "only IDR frames", (160, 90), 300),
+        ("a.dv", format!("{VIDEO} -t 0.4 -target pal-dv"), "dvvideo", (720, 576), 10),
         ("a.avi", format!("{VIDEO} -c:v mpeg4"), "mpeg4", (160, 90), 175),
     ] {
         let source = workspace.generate_source(name, &arguments);
