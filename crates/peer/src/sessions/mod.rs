@@ -328,6 +328,7 @@ impl Sessions {
         let mut failures: Vec<_> =
             expired_attempts.map(|attempt| (attempt.link, "connection timed out")).collect();
         let mut needs_replacement = false;
+        let was_gateway_pinged = self.sessions.first().is_some_and(Session::is_pinged);
         for (index, session) in self.sessions.iter_mut().enumerate() {
             if !session.check_liveness(now, index, self.ping_policy, outbox) {
                 failures.push((session.link, "ping timed out"));
@@ -337,7 +338,10 @@ impl Sessions {
                 needs_replacement |= index > 0;
             }
         }
-        if self.sessions.iter().any(|session| session.is_overdue) {
+        let is_gateway_late = self.ping_policy.is_monitored()
+            && self.sessions.first().is_some_and(Session::is_pinged)
+            && !was_gateway_pinged;
+        if is_gateway_late || self.sessions.iter().any(|session| session.is_overdue) {
             self.check_routers(now, outbox);
         }
         for (link, reason) in failures {

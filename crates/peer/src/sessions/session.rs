@@ -35,6 +35,11 @@ impl PingPolicy {
         }
     }
 
+    /// Returns whether a gateway that has to be pinged has already missed a ping of its own.
+    pub(super) fn is_monitored(self) -> bool {
+        self.router_interval.is_some()
+    }
+
     fn get_overdue_margin(self) -> Duration {
         let interval = self.router_interval.unwrap_or_default();
         PING_OVERDUE_MARGIN.max(interval.saturating_sub(IDLE_ROUTER_INTERVAL))
