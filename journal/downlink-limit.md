@@ -31,5 +31,39 @@ In `sim peak.toml` (12 seeds) the mean p99 fell from 611 to 581 ms and the p50 r
 - **Relaying during the handshake when the downlink is the bottleneck** gained 2-5 ms of simulated p99, because the routers have no
   credit left for it. Dropped.
 
-A viewer's first seek still has no limit for its first four round trips. Measuring the downlink from a router at connection time was
-not built: a router that is slower than the viewer's link would be mistaken for it.
+## The first seek
+
+With that design a first seek had no limit, and a premiere's viewers never got one, because they read only caches. In the population
+runs the 5 Mbit/s viewers set the p99. A trace of every request and slice showed two effects. Four or five channels each carry one
+unit, so all units arrive together after 230 ms; the planner takes every path for late and duplicates them through the router, on the
+same downlink. Five channels also overflow the queue, and one of them then waits for a retransmission.
+
+The runs below are `bench` with `population.toml`'s links and bitrates, 500 tabs, 2 routers, 300 premiere viewers and 20 cold seeks a
+second, on a shared machine. Times are p99s in ms.
+
+| Option | Seeds | Cold | Premiere | Routers' share |
+| --- | --- | --- | --- | --- |
+| Before | 11, 12 | 829 | 732 | 14.5% |
+| Units of one block for short seeks, so that progress shows earlier | 11, 12 | 877 | 766 | 14.0% |
+| No duplicate while all paths are late together, and earlier ones for the last unit | 11 | 718 | 782 | 12.5% |
+| The true rate, given to the viewer as an experiment | 11 | 565 | 619 | 9.6% |
+| The true rate and the second option | 11 | 589 | 635 | 10.7% |
+
+Smaller units only caused more duplicates. Without duplicates the lost packets remained. So the rate has to be known in advance, and I
+built the measurement that I had rejected: the gateway sends a marker and 12 KB, and the viewer times the gap. A router under 64 Mbit/s
+sends no padding, so it cannot be mistaken for the downlink. In these runs the viewers connected 20 s before the first seek:
+
+| Option | Cold, seeds 11-13 | Premiere | Routers' share |
+| --- | --- | --- | --- |
+| Probe ignored | 845, 861, 837 | 815, 627, 878 | 15.3% |
+| Probe | 758, 646, 611 | 636, 592, 639 | 8.2% |
+| **Probe, and the limit rounded to the nearest unit instead of up** | 602, 688, 563 | 585, 513, 585 | 7.7% |
+
+The first version followed 12 KB with 22 KB, to recognize a sender that paces. The link shaper's TCP window did not double in between, so
+the second probe took a round trip, and only the slowest viewers got a result. Two probes of 12 KB should recognize pacing as well,
+because a paced rate follows the window; that has a unit test, but no run against a kernel that paces. Timers add about 1 ms, which is
+subtracted. Some 50 Mbit/s viewers behind a 100 Mbit/s router probably still measure 25; their p50 and p99 did not change (218 and 340
+before, 221 and 336 after), and a faster fetch discards the probe.
+
+A viewer that reads as soon as its title is open is not probed until it is idle, so `blindcast seek` and the first segment of a resumed
+film gain nothing.

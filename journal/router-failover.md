@@ -43,3 +43,26 @@ closed its only running router for being degraded, and its five attempts to sile
 
 The remaining one (seed 1007, 2,167 ms) is a relay-only viewer, 0.6 s after 4 of 6 routers stopped receiving. Its holders had not
 yet found a running router.
+
+## Routers that pause while a viewer connects
+
+The promise check had new `seek` commands of 3.1, 4.1 and 5.2 s when 4 of 5 routers paused during the connection. There were two causes.
+
+| Cause | Change |
+| --- | --- |
+| After any router's challenge, every further attempt waited 1.5 s | The wait is four times as long as that challenge took, and applies once. A busy router still gets 1.5 s |
+| A title that was not opened never pinged the routers, so the first ping came after 5 s | It pings after 500 ms and two round trips |
+
+A simulated test pauses the routers at each 5 ms of the connection, for each choice of the running router: none of 140 seeks is late.
+
+## Tabs that did not check their gateway
+
+Sweep seeds 1007, 5663, 31135 and 31751 had seeks of 2.2 to 7.8 s, and errors, after routers stopped receiving. I had taken the first two for
+the ordinary detection time. They were bugs.
+
+| Change | Seeds that pass |
+| --- | --- |
+| A router that releases a tab announces a ping interval of 60 s, and the tab then waited that long for a ping and for a pong. It now ignores that value | 5663, 31135, 31751 |
+| A standby that took over had announced no interval, so it was pinged after 5 s. The interval now belongs to the tab and not to the session | all four |
+
+After both, 1,250 new seeds of that theme (`sweep --theme quorum-loss --first-seed 50000 --count 10000`) had no violation in 215,913 seeks.
