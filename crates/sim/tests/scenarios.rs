@@ -84,7 +84,8 @@ fn reconstruction_avoids_rows_whose_holders_are_on_probation() {
 #[test]
 fn randomized_faults_break_no_promise() {
     let list_seeds = |theme| (0..).filter(move |seed| Theme::from_seed(*seed) == theme).take(3);
-    let later_seeds = [Theme::DamagedReplicas].into_iter().flat_map(list_seeds);
+    let later_seeds =
+        [Theme::LaggingCatalog, Theme::DamagedReplicas].into_iter().flat_map(list_seeds);
     let report = run_sweep((0..3 * Theme::CYCLE.len() as u64).chain(later_seeds));
     assert!(report.failures.is_empty(), "{report}");
     assert!(report.coverage.values().all(|seed_count| *seed_count > 0), "{report}");

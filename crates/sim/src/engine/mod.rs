@@ -26,7 +26,10 @@ const SEND_COUNT_BITS: u32 = 38;
 
 /// Polls of another shard's clock, about a millisecond in all, before a waiting thread sleeps.
 /// Yielding instead would give the core away for a whole time slice, and stall every shard.
-const SPIN_COUNT: u32 = 40_000;
+const MAX_SPIN_COUNT: usize = 40_000;
+
+/// A small world's steps take microseconds, so a longer wait is for a thread that has no core.
+const SPIN_COUNT_PER_ACTOR: usize = 16;
 
 const SLEEP_DURATION: Duration = Duration::from_micros(20);
 
@@ -269,6 +272,7 @@ impl<S: 'static> Shard<S> {
         // Steps of half the lookahead let neighbors overlap, and cannot deadlock.
         let step_us =
             others().map(|other| self.lookaheads_us[other]).min().unwrap_or(0).div_ceil(2);
+        let spin_count = MAX_SPIN_COUNT.min(SPIN_COUNT_PER_ACTOR * placements.len());
         let mut horizons = vec![0; mailboxes.len()];
         let mut buffer = Vec::new();
         let mut clock = mailbox.clock.load(Ordering::Relaxed);
@@ -280,7 +284,7 @@ impl<S: 'static> Shard<S> {
                     horizons[other] =
                         mailboxes[other].clock.load(Ordering::Acquire) + self.lookaheads_us[other];
                     poll_count += 1;
-                    if poll_count < SPIN_COUNT {
+                    if poll_count < spin_count {
                         std::hint::spin_loop();
                     } else if has_panicked.load(Ordering::Relaxed) {
                         return;
