@@ -84,3 +84,11 @@ a miss. A real-time libtorrent run would have shown 0.43 to 0.51, but its p99 of
 comparison uses its half-speed runs. In an earlier run (p99 1,335 ms) the median seek was located at 50 ms, connected at 232 ms and
 had its first slice at 370 ms, by which time libtorrent's median seek on open connections has long ended. Its slowest seeks had
 their first slice just as early and then spent a second on the transfer from caching peers, without any relayed byte.
+
+## Histories that end early
+
+`merge` took a missing end marker for a failed machine, so histories that were copied while the commands waited at their last barrier
+showed every chunk as lost. Ignoring the marker would hide a machine that did fail. Trusting the final read alone would miss a pack
+that was absent at the end of the settling period, or that a timeout left unread. A history now counts as whole if it reaches the end of
+the final read. For a shorter one, a failure and an early copy look the same, so a loss that no failed read confirms is an error until
+the user names the failed machines.

@@ -46,3 +46,9 @@ instead of 60 s, and hid 22 packs that were still being reconstructed. It now ju
 
 I expected a scaled-down `navalia.toml` to stand in for the full one. It does for seeks. For durability it does not: at 1,000 tabs
 the Poisson noise of the population (3%) exceeds the cluster's free margin, and repair runs out of space by chance.
+
+## Spinning without free cores
+
+The test that compares 1, 2 and 6 threads took 111 to 155 s on two cores of a busy machine, because each waiting thread spun for a
+millisecond while the one that it waited for had no core. The spin is now proportional to the number of actors, and the test takes 12 to
+15 s (three alternating runs of each). From 2,500 actors, where a second thread becomes the default, the spin is as long as before.
