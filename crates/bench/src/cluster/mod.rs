@@ -80,7 +80,7 @@ struct PageUrls {
 }
 
 pub(crate) async fn run_cluster(arguments: ClusterArguments, is_json: bool) -> anyhow::Result<()> {
-    let termination = blindcast_volunteer::listen_for_termination()?;
+    let termination = blindcast_native::listen_for_termination()?;
     let web_directory = find_web_directory(arguments.web_dir.as_deref())?;
     let directory = ClusterDirectory::open(&arguments, web_directory.as_deref())?;
     let group = ProcessGroup::create(None)?;

@@ -60,7 +60,7 @@ pub(crate) async fn run_machine(
             "faults[{index}].kind: bench cannot inject lag_catalog or damage_stores, but sim can"
         );
     }
-    let termination = blindcast_volunteer::listen_for_termination()?;
+    let termination = blindcast_native::listen_for_termination()?;
     let mut coordinator = Coordinator::create(scenario, arguments).await?;
     let run = async {
         let start = match arguments.resume {
