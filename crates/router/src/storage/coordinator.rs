@@ -17,7 +17,6 @@ use blindcast_protocol::{
     signal::Source,
     storage::REPLICA_COUNT,
 };
-use rand::RngExt;
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -66,10 +65,6 @@ const RESEND_INTERVAL: Duration = Duration::from_secs(20);
 /// Wait of a third replica from which the backlog is deep, so that weak pairs go first. Packs then
 /// lose their second replica while they wait, and the last one must be quick to copy.
 const DEEP_BACKLOG_WAIT: Duration = Duration::from_secs(60);
-
-/// Share of strong pairs among the third replicas of a deep backlog. Slow tabs take those, and
-/// would otherwise become the second slow holder of a weak pair; see `journal/mass-closure.md`.
-const STRONG_PAIR_SHARE: f64 = 1.0 / 3.0;
 
 /// A last replica is examined again after this fraction of its expected wait for its holder, and
 /// waits at most this multiple of it.
@@ -341,18 +336,22 @@ impl Coordinator {
         while allows_repair && self.dispatch_next(scope, Queue::NoReplica) {}
         while allows_repair && self.dispatch_next(scope, Queue::LastReplica) {}
         while has_space && self.dispatch_next(scope, Queue::Upload) {}
-        while allows_repair && has_space && self.dispatch_next_pair(scope) {}
+        while allows_repair
+            && has_space
+            && self.dispatch_next(scope, self.select_pair_queue(scope.now))
+        {}
     }
 
-    fn dispatch_next_pair(&mut self, scope: &mut Scope) -> bool {
+    fn select_pair_queue(&self, now: Timestamp) -> Queue {
         let get_wait =
-            |queue: Queue| self.queues[queue as usize].front().map(|(_, time)| scope.now - *time);
-        let is_strong = match (get_wait(Queue::WeakPair), get_wait(Queue::StrongPair)) {
-            (Some(weak), Some(strong)) if strong < DEEP_BACKLOG_WAIT => weak < strong,
-            (Some(_), Some(_)) => scope.random.random_bool(STRONG_PAIR_SHARE),
-            (weak, _) => weak.is_none(),
-        };
-        self.dispatch_next(scope, if is_strong { Queue::StrongPair } else { Queue::WeakPair })
+            |queue: Queue| self.queues[queue as usize].front().map(|(_, time)| now - *time);
+        match (get_wait(Queue::WeakPair), get_wait(Queue::StrongPair)) {
+            (Some(weak), Some(strong)) if weak < strong && strong < DEEP_BACKLOG_WAIT => {
+                Queue::StrongPair
+            }
+            (Some(_), _) => Queue::WeakPair,
+            (None, _) => Queue::StrongPair,
+        }
     }
 
     /// Returns whether it removed the first entry of `queue`.
