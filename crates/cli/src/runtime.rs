@@ -29,7 +29,7 @@ pub(crate) fn run_interruptibly<T>(
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {
-        let termination = blindcast_volunteer::listen_for_termination()?;
+        let termination = blindcast_native::listen_for_termination()?;
         tokio::select! {
             biased;
             () = termination => Err(Interrupted.into()),

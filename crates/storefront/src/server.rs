@@ -9,9 +9,9 @@ use std::{
 
 use anyhow::{Context, ensure};
 use blindcast_format::SigningKey;
+use blindcast_native::{listen_for_termination, parse_router_url};
 use blindcast_publisher::ClientConfig;
 use reqwest::Url;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     http::{WebhookSecret, create_router},
@@ -39,7 +39,7 @@ pub struct ServerOptions {
     #[arg(long, value_name = "URL", env = "BLINDCAST_STOREFRONT")]
     public_url: Option<Url>,
     /// WebSocket URL of a router [default: those in the client configuration]
-    #[arg(long = "router", value_name = "URL", env = "BLINDCAST_ROUTERS", value_delimiter = ',')]
+    #[arg(long = "router", value_name = "URL", env = "BLINDCAST_ROUTERS", value_delimiter = ',', value_parser = parse_router_url)]
     router_urls: Vec<String>,
     /// Directory of the built storefront and player pages
     #[arg(long, value_name = "DIR")]
@@ -102,8 +102,7 @@ async fn serve_requests(
     address: SocketAddr,
     web_directory: Option<PathBuf>,
 ) -> anyhow::Result<()> {
-    let (mut terminate, mut interrupt) =
-        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let termination = listen_for_termination()?;
     let listener = (tokio::net::TcpListener::bind(address).await)
         .with_context(|| format!("cannot listen on {address}"))?;
     let public_key = storefront.signing_key.get_public_key();
@@ -113,10 +112,7 @@ async fn serve_requests(
     let server = axum::serve(listener, create_router(storefront, web_directory))
         .with_graceful_shutdown(async move { drop(stop_receiver.await) });
     let server = tokio::spawn(server.into_future());
-    tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-    }
+    termination.await;
     drop(stop_sender);
     let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, server).await;
     Ok(())

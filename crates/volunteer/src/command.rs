@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Context;
-use blindcast_native::DriverConfig;
+use blindcast_native::{DriverConfig, parse_router_url};
 use blindcast_tab::{ArchiveConfig, TabConfig, TabLimits};
 
 use crate::{Inventory, InventoryCheck, Location, PackStore, create_runtime, process::run_node};
@@ -151,9 +151,4 @@ fn read_token(path: &Path) -> anyhow::Result<[u8; 32]> {
 fn parse_positive_number(text: &str) -> Result<f64, &'static str> {
     let number = text.parse().ok().filter(|number: &f64| number.is_finite() && *number > 0.0);
     number.ok_or("expected a number above 0")
-}
-
-fn parse_router_url(text: &str) -> Result<String, &'static str> {
-    let is_websocket = text.starts_with("ws://") || text.starts_with("wss://");
-    is_websocket.then(|| text.to_owned()).ok_or("expected a URL that starts with ws:// or wss://")
 }

@@ -9,5 +9,5 @@ mod store;
 pub use command::{Command, TabArguments, run, run_tab};
 pub use location::Location;
 pub use pack_store::{Inventory, InventoryCheck, PackStore};
-pub use process::{create_runtime, listen_for_termination};
+pub use process::create_runtime;
 pub use store::{Store, StoreError, serve_store};

@@ -2,12 +2,9 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use blindcast_native::{DriverConfig, memory};
+use blindcast_native::{DriverConfig, listen_for_termination, memory};
 use blindcast_tab::{Tab, TabConfig};
-use tokio::{
-    runtime::{Builder, Runtime},
-    signal::unix::{SignalKind, signal},
-};
+use tokio::runtime::{Builder, Runtime};
 
 use crate::{PackStore, serve_store};
 
@@ -31,18 +28,6 @@ pub fn create_runtime() -> io::Result<Runtime> {
         .build()?;
     runtime.spawn(memory::release_free_memory_periodically(MEMORY_RELEASE_INTERVAL));
     Ok(runtime)
-}
-
-/// Returns a future that completes when the process receives SIGTERM or SIGINT.
-pub fn listen_for_termination() -> io::Result<impl Future<Output = ()>> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    Ok(async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    })
 }
 
 /// Serves `store` until SIGTERM or SIGINT.

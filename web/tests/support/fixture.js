@@ -2,7 +2,7 @@
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, openSync, readFileSync } from "node:fs";
+import { closeSync, existsSync, mkdtempSync, openSync, readFileSync } from "node:fs";
 import { rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -41,6 +41,7 @@ export class Fixture {
     const log = openSync(join(this.directory, "commands.log"), "a");
     const options = { cwd: REPOSITORY, stdio: ["ignore", log, log] };
     const child = spawn(BINARY, commandArguments.map(String), options);
+    closeSync(log);
     this.addCleanup(() => stopProcess(child));
     return child;
   }

@@ -10,7 +10,7 @@ use anyhow::Context;
 use blindcast_format::{SigningKey, TrackIndex, VerifiedChunk};
 use blindcast_keys::Link;
 use blindcast_media::{join_subtitle_segments, shift_subtitle_segment};
-use blindcast_native::{Driver, DriverConfig, Handle, get_time};
+use blindcast_native::{Driver, DriverConfig, Handle, get_time, parse_router_url};
 use blindcast_protocol::{locate::MAX_LOCATE_CHUNK_COUNT, session::Role};
 use blindcast_publisher::ClientConfig;
 use blindcast_reader::{
@@ -24,7 +24,7 @@ pub(crate) struct LinkOptions {
     /// A link from `upload`, `grant` or the storefront, or `-` to read it from standard input
     link: String,
     /// Connect to this router instead of those in the client configuration
-    #[arg(long = "router", value_name = "URL")]
+    #[arg(long = "router", value_name = "URL", value_delimiter = ',', value_parser = parse_router_url)]
     router_urls: Vec<String>,
     /// Read through routers only, so that no volunteer learns this machine's address
     #[arg(long = "relay-only")]
