@@ -53,3 +53,16 @@ Detection from content alone (chardetng) passed on sentences, but misread 2 of 1
 and Russian files. Assuming Windows-1252 would have silently misread those.
 
 SRT and WebVTT have our own parser, so that an invalid time is an error with a line number. ASS goes through ffmpeg.
+
+## Sources that failed in use
+
+We tried 44 generated files that imitate what owners have (DVD, DV, MXF, AVCHD, screen recordings, cut broadcasts), and played and seeked 29 of
+them in Chromium. Two were accepted but wrong, and the tests, which decode with the `ffmpeg` command, had shown neither.
+
+| Source | Fault | Change |
+| --- | --- | --- |
+| H.264 with open GOPs | We cut at recovery points that had no leading frames. Chromium stopped with a decode error after a seek to one | Copies are cut only at IDR frames, which a second ffmpeg process lists during the scan |
+| Two VOB files joined with `cat` | The timestamps restart, so the title silently held only the first file | Refused, with the command that remuxes it |
+
+The packaging version stays 1. It is under every Merkle root, so raising it would stop all saved titles from being healed by an upload, and
+the segments change only for films that were cut at a recovery point.

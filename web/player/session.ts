@@ -8,6 +8,9 @@ import { fetchRouterUrls } from "../shared/http";
 import type { ConnectionMode } from "./preferences";
 import type { ViewerWorker } from "./worker";
 
+/** Covers the download of the worker on a slow link, and the reader's own timeout. */
+const OPEN_TIMEOUT_MS = 45_000;
+
 export class Session {
   readonly mode: ConnectionMode;
   readonly viewer: Promise<Remote<Viewer>>;
@@ -32,7 +35,12 @@ export class Session {
 
   open(link: string): Promise<TitleView> {
     const title = this.viewer.then((viewer) => viewer.open(link));
-    return Promise.race([title, this.#termination.promise]);
+    const timeout = Promise.withResolvers<never>();
+    const message = `the title did not open within ${OPEN_TIMEOUT_MS / 1000} seconds`;
+    const timer = setTimeout(() => timeout.reject(new Error(message)), OPEN_TIMEOUT_MS);
+    return Promise.race([title, this.#termination.promise, timeout.promise]).finally(() =>
+      clearTimeout(timer),
+    );
   }
 
   close(): void {

@@ -1,8 +1,14 @@
 // Requests to the page's own origin.
 
+/** A stalled request becomes an error, because the player's later requests wait for it. */
+const REQUEST_TIMEOUT_MS = 30_000;
+
 /** Returns the JSON body. Throws the body's `error` field, or the status, for a failed request. */
 export async function fetchJson<T>(url: string, options?: RequestInit): Promise<T> {
-  const response = await fetch(url, options);
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const response = await fetch(url, { signal, ...options }).catch((cause: unknown) => {
+    throw new Error(`The server did not answer the request for ${url}.`, { cause });
+  });
   if (!response.ok) {
     const body = (await response.json().catch(() => ({}))) as { error?: string };
     throw new Error(body.error ?? `${url} answered with HTTP status ${response.status}`);

@@ -187,6 +187,19 @@ test("a link plays in a browser that blocks site data", async () => {
   await waitForPlayback(page);
 });
 
+test("a worker that never answers gets a message, and a retry plays", async () => {
+  const page = await context.newPage();
+  await page.clock.install();
+  const silentWorker = { body: "", contentType: "text/javascript" };
+  await page.route("**/worker.js", (route) => route.fulfill(silentWorker), { times: 1 });
+  await Promise.all([page.waitForEvent("worker"), page.goto(url)]);
+  await page.clock.fastForward("01:00");
+  await page.getByText(/did not open within/).waitFor();
+  await page.getByRole("button", { name: "Try again" }).click();
+  await page.getByRole("button", { name: "Start watching" }).click();
+  await waitForPlayback(page);
+});
+
 test("the rendition adapts to a slow downlink", async () => {
   const { gateway, host } = await createNat(cluster, 1);
   await servePages(cluster, host);
