@@ -47,6 +47,36 @@ entries before updating them, so that the cache misses overlap. The gain of that
 The third run found the ceiling, at 90,000 to 100,000 copies per second. The core was then at 0.7 to 0.8, and the routers' machines were
 about 70% busy, their network tunnels included. I did not find out whether the routers or the tabs' copy slots set it.
 
+## The start of a router
+
+After a restart of all 12 routers the last was ready after up to 10.4 s, against a target of 10 s. The logs showed three steps in sequence:
+an election (1.4 s), a scan of the 4 million pack rows (1 s of CPU), and the directory snapshots. The third grows with the first two, probably because
+tabs queue up meanwhile and then all register before the routers have exchanged snapshots.
+
+| Option | Outcome |
+| --- | --- |
+| Scan during the election | Not built. It hides at most 1.4 s, and the core's timers would start before its sockets |
+| Scan keys only, or on several threads | Keys only is the fallback. After a reboot it still reads the whole table from disk |
+| A replicated table of serial ranges | Not built. Version 0.1.0 would refuse a snapshot with an unknown table |
+| **One row with the ranges of live serials, tagged with the next serial and the pack count** | Chosen. An older version ignores it, and a tag that no longer matches causes one scan |
+
+A command that adds or removes packs rewrites that row, at about 8 bytes per range. The benchmark's catalog is one range, so that cost is
+not measured. Separately, a router now proves its catalog current from the voters' logs (`router-recovery.md`), before the election ends.
+
+Alternating runs on one machine, with 20 cores that other jobs kept at a load average of 13 to 78:
+
+| | Released | Now |
+| --- | --- | --- |
+| First start of a sole router, which shows the summary alone | 1.23, 1.03, 1.23 s | 0.32, 0.31, 0.31 s |
+| The last of 12 routers accepts sessions, as 40,000 tabs arrive | 5.5, 6.3, 11.2 s | 1.2, 1.6, 1.5 s |
+| The last is ready | 17.8, 28.4, over 27.9 s (stopped) | 7.1, 2.2, 2.1 s |
+
+Ready does not mean that every tab has registered: the tabs arrive over 10 s. That machine could not carry 12 routers and 40,000 tabs. In the three
+runs that waited about a minute, old and new, repair did not resume, so the gain on that figure is unknown.
+
+A run with 5 routers and 40,000 tabs found a crash. Each router needed more than its 20,000 file descriptors, and one exited when it could
+not create its marker file. A router now lowers its connection limit to fit its descriptors.
+
 ## The premiere
 
 I expected signature checks to dominate. They are about 4% of a router's samples while the viewers connect, so they stayed on the core.
