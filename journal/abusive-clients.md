@@ -48,6 +48,27 @@ there, at 4 ms each. The core now emits jobs, which the server runs on other thr
 in order while their revision loads, and a new revision is cached before the core hears of it. A reconstruction order and an archive
 node's backlog still read an uncached revision on the core.
 
+## Floods over data channels
+
+A tab accepted 96 channels and any number of reads on them, at the priority that the reader named. With 32 misbehaving viewers on three
+holders at 30 Mbit/s, the router's link was one of 97 in the round robin, and seeks took about 4 s. With cache-fill priority they failed.
+Reads that did not wait for data took each tab past 1 GiB. Idle channels and handshakes did no harm, because the relay takes over.
+
+Identities are free, so a share per peer would bound nothing. We protect the relay instead of the direct path.
+
+| Step | Continuous reads, slowest seek | Reads without waiting, slowest seek and peak RSS |
+| --- | --- | --- |
+| None | 4 s, or failed | Failed, over 1 GiB |
+| WebSockets get every second frame after 1 s of saturation; channels share the 384 MiB queue limit; 128 MiB may wait for the store | 0.6 to 0.7 s | About 1 s in one run and 5.1 s in the next, 670 MiB |
+| Also: reads are refused above 64 MiB of unsent data, and 32 MiB may wait for the store | 0.6 s | 0.5 s, 138 MiB |
+
+The second step passed its first runs and failed on a busier machine. It bounded memory by closing links, so the flooders reconnected, the
+tab read its store at full speed for data that it then dropped, and relayed reads waited in the store's queue. The last step makes the
+store's rate follow the uplink's. Its two changes were not measured apart. The check is in the multiplexer, because only it sees the queues.
+
+Pinned to two cores that other jobs also used (load average 100 on 20 cores), the final version passed once and had one seek of 2.3 s
+once; the second step had failed both times there.
+
 ## Not covered
 
-Many addresses together, a flood of the router's downlink, and abuse of a tab over data channels.
+Many addresses together against a router, a flood of a downlink, browser tabs under a flood, and a flood of the caches of a premiere.

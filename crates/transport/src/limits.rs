@@ -22,6 +22,9 @@ pub struct Limits {
     pub max_queued_payload_length: usize,
     /// Unsent messages of all untrusted links. Beyond it, the link that has the most fails.
     pub max_untrusted_queued_length: usize,
+    /// Unsent messages of all untrusted links, from which reads on data channels are refused as
+    /// busy. No link fails, and a tab reads its store no faster than it sends.
+    pub busy_queued_length: usize,
 }
 
 impl Default for Limits {
@@ -32,6 +35,7 @@ impl Default for Limits {
             max_reassembly_length: 384 * MIB,
             max_queued_payload_length: 64 * MIB,
             max_untrusted_queued_length: 384 * MIB,
+            busy_queued_length: 64 * MIB,
         }
     }
 }

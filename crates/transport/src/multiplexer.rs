@@ -11,7 +11,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use blindcast_protocol::{EgressRate, LinkId, Message, Priority, RequestId, Timestamp};
+use blindcast_protocol::{
+    EgressRate, LinkId, Message, Priority, RequestId, Timestamp,
+    transfer::{RefusalReason, TransferMessage},
+};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -211,9 +214,24 @@ impl Multiplexer {
     }
 
     /// Passes each message that `frame` completes to `deliver`. An invalid frame fails the link.
-    pub fn receive_frame(&mut self, link: LinkId, frame: &[u8], deliver: impl FnMut(Message)) {
-        if let Err(error) = self.read_frame(link, frame, deliver) {
+    ///
+    /// A node cannot see its queues, so this method enforces [`Limits::busy_queued_length`].
+    pub fn receive_frame(&mut self, link: LinkId, frame: &[u8], mut deliver: impl FnMut(Message)) {
+        let is_busy = self.untrusted_queued_length >= self.limits.busy_queued_length
+            && self.links.get(&link).is_some_and(|state| state.kind == LinkKind::DataChannel);
+        let mut refused_requests = Vec::new();
+        let admit_message = |message| match message {
+            Message::Transfer(TransferMessage::Read(read)) if is_busy => {
+                refused_requests.push(read.request);
+            }
+            message => deliver(message),
+        };
+        if let Err(error) = self.read_frame(link, frame, admit_message) {
             self.fail_link(link, error);
+        }
+        for request in refused_requests {
+            let refusal = TransferMessage::Refuse { request, reason: RefusalReason::Busy };
+            self.send(link, Priority::Control, refusal.into());
         }
         let limit = self.limits.max_reassembly_length;
         while self.reassembly_length > limit {

@@ -12,8 +12,8 @@ use super::{Endpoint, EndpointEvent};
 const MAX_FILL_COUNT: usize = 256;
 
 /// Blocks that wait for the store, above which reads on data channels are refused as `Busy`. Routers
-/// limit their own reads, and are the fallback of a refused reader.
-const MAX_PENDING_BLOCK_COUNT: u64 = (128 << 20) / BLOCK_LENGTH as u64;
+/// limit their own reads, which wait behind these blocks, and are the fallback of a refused reader.
+const MAX_PENDING_BLOCK_COUNT: u64 = (32 << 20) / BLOCK_LENGTH as u64;
 
 /// Identifies the reader of one [`EndpointEvent::ReadRequested`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

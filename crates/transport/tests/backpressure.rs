@@ -1,0 +1,51 @@
+//! Reads that arrive while a node has many unsent bytes.
+
+use blindcast_format::{PackId, PackRef, PackSerial};
+use blindcast_protocol::{
+    LinkId, Message, Priority, RequestId, Timestamp,
+    storage::TabMessage,
+    transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
+};
+use blindcast_transport::{Limits, LinkKind, Multiplexer, Transmit};
+
+const SESSION: LinkId = LinkId(1);
+const CHANNEL: LinkId = LinkId(2);
+
+fn create_multiplexer() -> Multiplexer {
+    let mut multiplexer = Multiplexer::new(Limits { busy_queued_length: 10, ..Limits::default() });
+    for (link, kind) in [(SESSION, LinkKind::WebSocket), (CHANNEL, LinkKind::DataChannel)] {
+        multiplexer.add_link(link, kind);
+        multiplexer.set_writable(link, true);
+    }
+    multiplexer
+}
+
+/// Returns the messages that `receiver` delivers.
+fn transfer_frames(sender: &mut Multiplexer, receiver: &mut Multiplexer) -> Vec<Message> {
+    let mut messages = Vec::new();
+    while let Some(Transmit::Frame { link, frame }) = sender.poll_transmit(Timestamp(0)) {
+        receiver.receive_frame(link, &frame, |message| messages.push(message));
+    }
+    messages
+}
+
+fn is_read_delivered(tab: &mut Multiplexer, link: LinkId) -> bool {
+    let pack = PackRef { serial: PackSerial(0), id: PackId([0; 32]), length: 1 };
+    let (slices, origin) = (vec![pack.get_all_blocks()], ReadOrigin::Store);
+    let read = Read { request: RequestId(7), pack, slices, priority: Priority::Seek, origin };
+    let mut reader = create_multiplexer();
+    reader.send(link, Priority::Control, TransferMessage::Read(Box::new(read)).into());
+    !transfer_frames(&mut reader, tab).is_empty()
+}
+
+#[test]
+fn refuses_reads_on_data_channels_until_their_queues_drain() {
+    let mut tab = create_multiplexer();
+    tab.send(CHANNEL, Priority::Seek, TabMessage::Padding(vec![0; 100].into()).into());
+    assert!(!is_read_delivered(&mut tab, CHANNEL));
+    assert!(is_read_delivered(&mut tab, SESSION));
+    let expected = TransferMessage::Refuse { request: RequestId(7), reason: RefusalReason::Busy };
+    let replies = transfer_frames(&mut tab, &mut create_multiplexer());
+    assert_eq!(replies[0].encode(), Message::from(expected).encode());
+    assert!(is_read_delivered(&mut tab, CHANNEL));
+}
