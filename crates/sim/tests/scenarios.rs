@@ -76,6 +76,18 @@ fn third_replica_gives_way_to_a_pack_that_is_longer_than_every_gap() {
 }
 
 #[test]
+fn pack_without_a_replica_gets_the_space_of_an_evicted_third_one() {
+    let report = run_sweep([30859, 31563, 32315]);
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
+fn tabs_leave_a_silent_standby_after_a_loss_of_quorum() {
+    let report = run_sweep([31135, 31751]);
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
 fn reconstruction_avoids_rows_whose_holders_are_on_probation() {
     let report = run_sweep(1509..1510);
     assert!(report.failures.is_empty(), "{report}");
