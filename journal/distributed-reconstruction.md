@@ -57,3 +57,19 @@ still waiting. The choice is 10 s, with one reading tab per 12 instead of 20 to 
 then lose nothing, with a mean of 1.03 repair bytes per departed byte.
 
 That excess is reconstruction: about 1 of 10,000 copies is canceled as a duplicate, and each reconstruction reads 63 packs or more.
+
+## Real processes
+
+`crates/cli/tests/repair.rs` deletes the three records of one of 30 packs, and requires three helpers and identical records. Its
+first runs found two faults that no simulated test had:
+
+- The upload came in the cluster's first second, before any gateway had reported quotas, and got the default pack length. The stripe was
+  then too narrow to share. Uploads now wait for the quotas.
+- The uploader's offer outlived its process, so repair waited 15 s for a copy from it. Parity now takes over when the offer expires.
+
+## A full cluster
+
+Of 375 seeds of `blindcast sweep --theme space-exhaustion --first-seed 30000`, four ended with a recoverable pack still absent. The space
+of each evicted third replica went to another third replica within a second, so the gateway now keeps it for urgent packs for 10 s.
+That left 2 failures in 1,500: only relay-only tabs had space, which do not reconstruct, and the gateway answered "busy", so nothing was
+evicted. With "no space" as that answer, none of 3,000 seeds fails.

@@ -66,7 +66,48 @@ What failed:
   capacity, so the rule applies only beside a holder above the mean.
 - Giving 30% of the slots to packs with two fast holders. It shortened the backlog by 4 to 9%, but left no fewer packs with one replica.
 
+## Is the backlog forced?
+
+The full run ends with a fifth of the packs at two replicas. Part of that is forced: a tab cannot hold more than its age times its
+downlink, which leaves 7 to 8% of the direct quota empty under churn (at 90% of the link rate), and 5 to 6% a minute after churn stops.
+With 97% required, about 7% of the packs must lack a replica at the end. Relay-only tabs cannot close the gap, since keeping them full
+takes 36 Gbit/s through the routers. Reserves and fragments are under 0.3% of the quota.
+
+But 14 to 17% was empty. Figures by link class showed where: tabs with 500 Mbit/s downlinks filled at 30 to 60 Mbit/s. Placement gives
+them the packs with the slowest holders, and they took those long copies for a full downlink and fell to 3 slots. The weak pairs then
+went to slow tabs, which made more weak pairs.
+
+The runs are at 1/40 scale with 3 routers, for 1,300 s with the closure at 400 s. Counts are means of the last 600 s, of 95,582 packs,
+for seeds 1 and 2.
+
+| Change, by itself | Packs with two replicas | With one | Empty quota, % (forced: 6.8, 7.9) |
+| --- | --- | --- | --- |
+| None | 27,709; 34,033 | 184; 296 | 14.1; 16.6 |
+| A: 30% of third replicas for strong pairs | 25,338; 30,272 | 195; 311 | 13.4; 15.3 |
+| The same with 50% | 21,078; 27,877 | 228; 373 | 12.0; 14.6 |
+| At least 12 slots per 100 Mbit/s of uplink | 22,327; 28,401 | 133; 226 | 12.3; 14.7 |
+| B: add slots while the tab receives less than its own uplink rate | 17,752; 25,456 | 93; 189 | 10.8; 13.7 |
+| A and B | 16,058; 21,586 | 95; 173 | 10.2; 12.3 |
+
+Both looked good, and both did harm elsewhere:
+
+- B collapsed a population of 15 Mbit/s uplinks (1/80 scale, with A: 25,846 failed copies against 2,056). It now applies only to a tab
+  that is faster than the copy's sources together.
+- With 100 Mbit/s uplinks on 50 Mbit/s downlinks its assumption is false, and repair p99 rose from 49 to 91 s. Stopping at copies 3 times
+  slower than expected gives 67 s. A factor of 2 gives 57 s, but loses a third to half of the gain.
+- A (in e8d8af2, removed in 49d6b76) is worse once the catalog no longer fits. When 20% close over 500 s, the chunks still waiting for
+  reconstruction in seeds 3 to 6 summed to 35,468 with neither change, 42,228 with both, 37,804 with A only while there is headroom, and
+  33,282 with B alone.
+
+B with its two limits is kept. Before and after, on seeds that guided none of its limits; other commits lie between the two builds:
+
+| Seed | Required quota | Two replicas | The same at the end | One replica | Reconstructions | Seek p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 98% | 35,078; 28,905 | 29,722; 19,911 | 311; 220 | 253; 221 | 664; 672 |
+| 4 | 94% | 27,254; 22,948 | 9,974; 6,546 | 159; 124 | 241; 230 | 645; 714 |
+| 5 | 101% | 32,645; 29,803 | 27,064; 23,545 | 240; 200 | 278; 248 | 664; 663 |
+
 ## Still open
 
-- After the closure the share of empty quota rises from 13.5% to 17%: the uplinks of packs with no fast holder limit repair, not space.
+- The backlog remains above the forced one. Serving strong pairs would shorten it, at the price of more last replicas.
 - Reconstruction does not prefer the stripes with the most losses.
