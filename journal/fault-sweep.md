@@ -58,3 +58,23 @@ not fit.
 | An upload refused for "no space" | 2079, 2095 | Routers that heard nobody computed their capacity from no tabs | Such a router answers "unavailable" |
 | A pack stayed at one replica in an overfull cluster | 523, 1867, 2331 | The space deficit counted packs of the mean length, and this one was longer than every gap | A pack that fits nowhere causes an eviction too |
 | A recoverable pack was lost | 1509 | Two absent packs of a stripe each waited for the other's stalling holders, with doubling timeouts | Rows on probation are used only if parity needs them |
+
+## Lagging catalogs and damaged replicas
+
+These two themes took every second seed of two others, from seed 48 on. To see whether they can fail, I wrote bugs into the router and
+ran 20 seeds of the matching theme. Skipping the read barrier failed 7, answering "not found" after a failed barrier 1, and deleting
+every damaged replica at once 14. The product never gave a false "not found". The rows after the first came from 3,000 fresh seeds of all themes.
+
+| Symptom | Seeds | Cause |
+| --- | --- | --- |
+| An upload failed although the cluster had a quorum | 86 of 247 | The owner's client asked a lagging gateway again and again. It now leaves it, and 1,000 further seeds pass |
+| A recoverable pack had no replica for 95 s in a full cluster | 30859, 31563, 32315 | Other packs' third replicas took each gap that an eviction made for it |
+| Seeks of 5 to 8 s after a loss of quorum | 31135, 31751 | A ping's timeout followed the router's ping interval, which is 60 s for a standby, so tabs kept a silent one |
+
+All three are fixed. `docs/simulation.md` lists what 4,000 more seeds then found.
+
+Two early failures were mine. 111 of 122 damage seeds broke P7, because the checker blamed repair for damage that the final read had
+only just found. It now ignores what is detected in the last 10 s of the settling period or later. Seed 1640 wiped two of three disks, since the
+first wiped router could not catch up while another lagged, so that theme wipes no router.
+
+The checker had a gap too: when it judged a deletion, a tab that had restarted in the last 10 s counted as two replicas.
