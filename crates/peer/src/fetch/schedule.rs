@@ -133,17 +133,24 @@ pub(super) fn plan_requests(
         requests: Vec::new(),
     };
     let get_offset_s = |time: Timestamp| (time.0 as f64 - now.0 as f64) / 1e6;
-    let missing_count = units.iter().filter(|unit| unit.missing_mask != 0).count();
+    let missing = units.iter().filter(|unit| unit.missing_mask != 0);
+    let missing_count = missing.clone().count();
+    // Bytes that a slow downlink makes late would be as late through a router.
+    let min_relay_s = downlink
+        .and_then(|downlink| downlink.probed_bytes_per_s)
+        .map(|bytes_per_s| missing.map(Unit::get_byte_count).sum::<f64>() / bytes_per_s);
     let is_ending = timing.has_endgame && missing_count * ENDGAME_DIVISOR <= units.len();
     let mut outstanding: Vec<Option<(Choice, u8)>> = vec![None; units.len()];
     for (path_index, state) in paths.iter().enumerate().filter(|(_, state)| state.is_usable(now)) {
         let next_unit_bytes =
             state.queue.first().map_or(0.0, |&index| units[index as usize].get_byte_count());
+        let min_reserved_s =
+            min_relay_s.filter(|_| state.path.is_through_router).unwrap_or(f64::MIN);
         let mut candidate = Candidate {
             path_index,
             state,
             forecast: state.create_forecast(now, next_unit_bytes),
-            reserved_s: get_offset_s(state.path.reserved_until),
+            reserved_s: get_offset_s(state.path.reserved_until).max(min_reserved_s),
             exclusive_s: state
                 .path
                 .affinity
