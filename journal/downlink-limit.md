@@ -59,6 +59,19 @@ sends no padding, so it cannot be mistaken for the downlink. In these runs the v
 | Probe | 758, 646, 611 | 636, 592, 639 | 8.2% |
 | **Probe, and the limit rounded to the nearest unit instead of up** | 602, 688, 563 | 585, 513, 585 | 7.7% |
 
+Rounding down must apply only to a probed rate. On the rate of a fetch it raised a simulated p99 from 660 to 694 (`navalia.toml` at 1/40 with
+25 Mbit/s uplinks, three seeds).
+
+A second scenario had 3 Mbit/s titles, 80 tabs, and 240 viewers at 500, 50, 22 and 12 Mbit/s. It showed a side effect: a limited fetch is late by
+plan, so it relayed half of its bytes, which a full downlink cannot use. Relays now wait until the downlink could have delivered the rest.
+
+| Version | p99, seeds 11-13 | Slowest | Routers' share |
+| --- | --- | --- | --- |
+| No probe | 1,598; 1,544 and 1,422; 1,397 | 2,101 | 6-14% |
+| Probe | 1,244 and 1,435; 1,619, 1,348 and 1,297; 1,181 and 1,254 | 2,067 | 3-18%, and 40% once on a saturated machine |
+| **Probe, and no relay before that time** | 1,282; 1,427; 1,097 | 1,780 | 3-6% |
+| The same, two round trips later | 1,326; 1,335; 1,196 | 1,823 | 2-5% |
+
 The first version followed 12 KB with 22 KB, to recognize a sender that paces. The link shaper's TCP window did not double in between, so
 the second probe took a round trip, and only the slowest viewers got a result. Two probes of 12 KB should recognize pacing as well,
 because a paced rate follows the window; that has a unit test, but no run against a kernel that paces. Timers add about 1 ms, which is

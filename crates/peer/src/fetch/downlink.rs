@@ -66,7 +66,15 @@ impl Downlink {
         probed.or(self.is_bottleneck.then_some(self.bytes_per_s))
     }
 
-    pub(super) fn get_flight_limit(&self, rtt: Duration) -> f64 {
+    /// A fetch's rate is a lower bound, so its limit is rounded up to a whole unit. A probed limit is
+    /// rounded to the nearest one, because a unit is as long as the queue of a slow link.
+    pub(super) fn has_room(&self, flight_bytes: f64, added_bytes: f64, rtt: Duration) -> bool {
+        let rounding_bytes =
+            if self.probed_bytes_per_s.is_some() { added_bytes / 2.0 } else { 0.0 };
+        flight_bytes == 0.0 || flight_bytes + rounding_bytes < self.get_flight_limit(rtt)
+    }
+
+    fn get_flight_limit(&self, rtt: Duration) -> f64 {
         let duration_s = (rtt + QUEUE_DURATION).as_secs_f64();
         self.get_bytes_per_s().map_or(f64::INFINITY, |bytes_per_s| bytes_per_s * duration_s)
     }

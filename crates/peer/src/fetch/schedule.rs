@@ -252,12 +252,9 @@ impl Planner<'_> {
             || (is_only_path && candidate.planned_bytes < super::MAX_SINGLE_PATH_BYTES);
         let added_bytes =
             candidate.state.estimate_flight(candidate.planned_bytes) - previous_flight_bytes;
-        // One unit is as long as a slow link's queue, so the limit is rounded to the nearest unit.
-        candidate.can_request &= self.flight_bytes == 0.0
-            || self.downlink.is_none_or(|downlink| {
-                self.flight_bytes + added_bytes / 2.0
-                    < downlink.get_flight_limit(candidate.state.path.rtt)
-            });
+        candidate.can_request &= self.downlink.is_none_or(|downlink| {
+            downlink.has_room(self.flight_bytes, added_bytes, candidate.state.path.rtt)
+        });
         if candidate.can_request {
             self.outstanding_bytes += unit.get_byte_count();
             self.flight_bytes += added_bytes;
