@@ -66,6 +66,8 @@ pub struct Uploader {
     /// Packs that the latest confirmation found without a replica.
     lost_packs: BTreeSet<PackSerial>,
     healed_pack_count: usize,
+    /// Whether any router has answered, even with a transient error.
+    has_response: bool,
     last_progress: Timestamp,
     /// The first report of a lack of tabs or space since the last progress.
     shortage_start: Option<Timestamp>,
@@ -90,6 +92,7 @@ impl Uploader {
             reuse_bounds: None,
             lost_packs: BTreeSet::new(),
             healed_pack_count: 0,
+            has_response: false,
             last_progress: now,
             shortage_start: None,
             events: VecDeque::new(),
@@ -192,6 +195,7 @@ impl Uploader {
         now: Timestamp,
         event: ClientEvent,
     ) -> Result<(), UploadError> {
+        self.has_response |= !matches!(event, ClientEvent::ReadRequested { .. });
         match event {
             ClientEvent::Response { id, result } => {
                 if let Some(purpose) = self.requests.remove(&id) {
@@ -219,7 +223,7 @@ impl Uploader {
         let limit = match self.stage {
             Stage::AwaitingSource(_) | Stage::Hashing { .. } | Stage::Finished => return None,
             Stage::Releasing(_) => SHORT_TIMEOUT,
-            _ if self.reuse_bounds.is_none() => SHORT_TIMEOUT,
+            _ if !self.has_response => SHORT_TIMEOUT,
             _ => Duration::MAX,
         };
         Some(self.config.stall_timeout.min(limit))

@@ -61,6 +61,17 @@ fn waits_for_a_quorum_and_outlives_its_expired_lease() {
 }
 
 #[test]
+fn waits_for_a_quorum_that_is_missing_from_the_start() {
+    let mut cluster = Cluster::start(8);
+    let routers = cluster.world.list_routers();
+    routers[..2].iter().for_each(|router| cluster.world.control(*router, KILL));
+    let uploader = cluster.start_upload(&Film::default());
+    cluster.world.run_for(Duration::from_secs(60));
+    routers[..2].iter().for_each(|router| cluster.world.control(*router, Control::Start));
+    cluster.finish_upload(uploader).result.unwrap();
+}
+
+#[test]
 fn sends_an_acknowledged_pack_again_if_it_is_lost_before_the_commit() {
     let (mut cluster, film) = (Cluster::start(12), Film::default());
     let uploader = cluster.start_upload(&film);
