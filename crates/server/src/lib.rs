@@ -7,6 +7,7 @@ mod bootstrap;
 mod commands;
 mod config;
 mod core_thread;
+mod file_limit;
 mod http;
 mod monitor;
 mod operator;

@@ -20,6 +20,7 @@ use crate::{
     RouterConfig, RouterStatus,
     config::read_file,
     core_thread::CoreThread,
+    file_limit::apply_file_limit,
     http::{self, ConnectionLimiter},
     monitor::Monitor,
     raft::{Replica, recovery::PHASE_TIMEOUT},
@@ -71,6 +72,7 @@ pub async fn start_router_with(
     mut driver_config: DriverConfig,
 ) -> anyhow::Result<RouterHandle> {
     config.validate()?;
+    apply_file_limit(&mut config.limits);
     if let Some(path) = &config.trusted_certificates_file {
         driver_config.trusted_certificates_pem = Some(read_file(path)?);
     }

@@ -15,15 +15,11 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::{catalog::CatalogCommand, members::MemberCommand, routers::RoutersCommand};
 use crate::{
-    Limits, OperatorClient, OperatorConfig, RouterConfig, config::load_toml, create_runtime,
-    http::ROUTER_RESERVE_COUNT, start_router,
+    OperatorClient, OperatorConfig, RouterConfig, config::load_toml, create_runtime, start_router,
 };
 
 const OPERATOR_FILE_NAME: &str = "operator.toml";
 const SYSTEM_OPERATOR_FILE: &str = "/etc/blindcast/operator.toml";
-
-/// File descriptors for connections from other routers, and for files and outgoing connections.
-const RESERVED_FILE_COUNT: usize = ROUTER_RESERVE_COUNT + 256;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -129,27 +125,9 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
     }
 }
 
-/// Keeps clients from taking every file descriptor: a router that cannot open a file exits.
-fn cap_connection_count(limits: &mut Limits, max_file_count: u64) {
-    let max_file_count = usize::try_from(max_file_count).unwrap_or(usize::MAX);
-    let max_connection_count = max_file_count - RESERVED_FILE_COUNT.min(max_file_count / 2);
-    if max_connection_count < limits.max_connection_count {
-        limits.max_connection_count = max_connection_count;
-        tracing::warn!(
-            max_file_count,
-            max_connection_count,
-            "the limit of open files lowers max_connection_count"
-        );
-    }
-}
-
 async fn run_router(config_path: &Path) -> anyhow::Result<Report> {
-    let mut config = RouterConfig::load(config_path)?;
+    let config = RouterConfig::load(config_path)?;
     let id = config.id.0;
-    match rlimit::increase_nofile_limit(u64::MAX) {
-        Ok(max_file_count) => cap_connection_count(&mut config.limits, max_file_count),
-        Err(error) => tracing::warn!(%error, "cannot raise the limit of open files"),
-    }
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut router = start_router(config).await?;
