@@ -68,7 +68,7 @@ pub async fn start_router(config: RouterConfig) -> anyhow::Result<RouterHandle> 
 
 /// Like [`start_router`], for benchmarks that shape or record the router's traffic.
 pub async fn start_router_with(
-    config: RouterConfig,
+    mut config: RouterConfig,
     mut driver_config: DriverConfig,
 ) -> anyhow::Result<RouterHandle> {
     config.validate()?;
