@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ffi::OsString,
+    net::{Ipv4Addr, UdpSocket},
     ops::Range,
     time::Duration,
 };
@@ -118,6 +119,11 @@ impl Processes {
         let port = *self.assigned_udp_ports.entry(name).or_insert(next_port);
         if port == next_port {
             ports.nth(count - 1).with_context(|| format!("no UDP port is left for {name}"))?;
+            // A peer that cannot bind its port would relay everything, and falsify the report.
+            for port in port..ports.start {
+                UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port))
+                    .with_context(|| format!("cannot bind UDP port {port} for {name}"))?;
+            }
         }
         Ok(Some(port))
     }

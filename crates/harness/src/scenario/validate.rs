@@ -11,7 +11,7 @@ const RATIO: Bounds = 0.0..=1.0;
 const TIME: Bounds = 0.0..=1e7;
 const POSITIVE_TIME: Bounds = 0.001..=1e7;
 const RATE_MBIT_S: Bounds = 0.001..=1e6;
-const NODE_COUNT: Bounds = 1.0..=1e7;
+const POPULATION_SIZE: Bounds = 1.0..=1e7;
 /// Tab arrivals or seeks in one plan, each of which is held in memory.
 const PLANNED_COUNT: Bounds = 0.0..=1e8;
 
@@ -77,7 +77,7 @@ impl Scenario {
             wrong_proof_ratio: RATIO,
         });
         check_fields!(Section("catalog.".into()), self.catalog, {
-            owner_count: NODE_COUNT, title_count: 0.0..=1e7, title_duration_s: 0.1..=1e5,
+            owner_count: POPULATION_SIZE, title_count: 0.0..=1e7, title_duration_s: 0.1..=1e5,
             segment_duration_s: 0.1..=60.0, video_mbit_s: 0.001..=1e3, video_size_cv: 0.0..=4.0,
             audio_kbit_s: 0.0..=1e4, subtitle_track_count: 0.0..=100.0,
         });
@@ -94,7 +94,7 @@ impl Scenario {
     fn validate_tabs(&self) -> Result<(), ScenarioError> {
         let (section, tabs) = (Section("tabs.".into()), &self.tabs);
         check_fields!(section, tabs, {
-            count: NODE_COUNT, quota_mib: 0.01..=1e9, silent_departure_ratio: RATIO,
+            count: POPULATION_SIZE, quota_mib: 0.01..=1e9, silent_departure_ratio: RATIO,
             return_ratio: RATIO, corrupt_ratio: RATIO, stall_ratio: RATIO, discard_ratio: RATIO,
         });
         let dishonest_ratio = tabs.corrupt_ratio + tabs.stall_ratio + tabs.discard_ratio;
@@ -136,7 +136,7 @@ impl Scenario {
             match load {
                 Load::Seek(load) => {
                     check_fields!(section, load, {
-                        start_s: period(), duration_s: TIME, viewer_count: NODE_COUNT,
+                        start_s: period(), duration_s: TIME, viewer_count: POPULATION_SIZE,
                         seeks_per_s: 0.0..=1e6, zipf_exponent: 0.0..=10.0, play_s: TIME,
                     });
                     let seek_count = load.seeks_per_s * load.duration_s.min(self.duration_s);
@@ -145,7 +145,7 @@ impl Scenario {
                 Load::Premiere(load) => {
                     check_fields!(section, load, {
                         start_s: period(), window_s: 0.0..=self.duration_s - load.start_s,
-                        viewer_count: NODE_COUNT, play_s: TIME, position_ratio: RATIO,
+                        viewer_count: POPULATION_SIZE, play_s: TIME, position_ratio: RATIO,
                         title_index: 0.0..=self.catalog.title_count as f64 - 1.0,
                         sharing_ratio: RATIO,
                     });
