@@ -4,9 +4,6 @@ use std::time::Duration;
 
 use blindcast_protocol::{LinkId, RouterId, Timestamp};
 
-/// Covers TCP, TLS, the WebSocket upgrade and authentication on a slow link.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
-
 /// Routers that are slow and not dead would be overloaded if every peer tried all of them.
 pub(super) const MAX_ATTEMPT_COUNT: usize = 5;
 
@@ -28,13 +25,14 @@ pub(super) struct Attempt {
     pub(super) link: LinkId,
     pub(super) url: String,
     pub(super) started_at: Timestamp,
+    pub(super) timeout: Duration,
     /// The router's ID and the time of the hello.
     pub(super) hello: Option<(RouterId, Timestamp)>,
 }
 
 impl Attempt {
     pub(super) fn get_deadline(&self) -> Timestamp {
-        self.started_at + CONNECT_TIMEOUT
+        self.started_at + self.timeout
     }
 
     fn get_expected_welcome_time(&self) -> Option<Timestamp> {

@@ -4,6 +4,7 @@
 //! router reports that router as dead. The standby then becomes the gateway without a round trip.
 
 mod attempts;
+mod backoff;
 mod candidates;
 mod session;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use rand::{rngs::StdRng, seq::IndexedRandom};
 pub(crate) use self::session::Session;
 use self::{
     attempts::{Attempt, MAX_ATTEMPT_COUNT, get_hedge_time},
+    backoff::Backoff,
     candidates::{Candidate, Candidates},
     session::PingPolicy,
 };
@@ -40,6 +42,7 @@ pub(crate) struct Sessions {
     candidates: Candidates,
     ping_policy: PingPolicy,
     attempts: Vec<Attempt>,
+    backoff: Backoff,
     /// The gateway first.
     sessions: Vec<Session>,
     /// When another attempt may become possible.
@@ -67,6 +70,7 @@ impl Sessions {
             candidates: Candidates::default(),
             ping_policy: PingPolicy::default(),
             attempts: Vec::new(),
+            backoff: Backoff::default(),
             sessions: Vec::new(),
             connect_at: None,
             closed_links: Vec::new(),
@@ -238,6 +242,7 @@ impl Sessions {
 
     /// Ends the session or attempt on `link`. Returns false if there is none.
     fn close(&mut self, now: Timestamp, link: LinkId, reason: &str, outbox: &mut Outbox) -> bool {
+        self.reset_backoff(now);
         let session_url = self
             .sessions
             .extract_if(.., |session| session.link == link)
@@ -301,22 +306,40 @@ impl Sessions {
                 return;
             }
             if !self.start_attempt(now, outbox) {
-                self.connect_at =
+                let retry_at =
                     self.list_unused_candidates().map(|candidate| candidate.retry_at).min();
+                self.connect_at =
+                    retry_at.map(|retry_at| retry_at.max(self.get_next_attempt_time()));
                 return;
             }
         }
     }
 
+    /// Does nothing unless a session is stable.
+    fn reset_backoff(&mut self, now: Timestamp) {
+        if self.sessions.iter().any(|session| session.is_stable(now)) {
+            self.backoff = Backoff::default();
+        }
+    }
+
+    fn get_next_attempt_time(&self) -> Timestamp {
+        self.backoff.get_next_attempt_time(self.attempts.len(), self.ping_policy.router_interval)
+    }
+
     /// Returns false if no router may be tried now.
     fn start_attempt(&mut self, now: Timestamp, outbox: &mut Outbox) -> bool {
+        self.reset_backoff(now);
+        if self.get_next_attempt_time() > now {
+            return false;
+        }
         let ready = self.list_unused_candidates().filter(|candidate| candidate.retry_at <= now);
         let urls: Vec<String> = ready.map(|candidate| candidate.url.clone()).collect();
         let Some(url) = urls.choose(&mut self.rng).cloned() else { return false };
         let link = outbox.allocate_link();
         tracing::debug!(peer = ?self.peer_id, ?now, url, "connecting to a router");
         outbox.push(Output::Connect { link, url: url.clone() });
-        self.attempts.push(Attempt { link, url, started_at: now, hello: None });
+        let timeout = self.backoff.record_attempt(now, &mut self.rng);
+        self.attempts.push(Attempt { link, url, started_at: now, timeout, hello: None });
         true
     }
 
@@ -325,6 +348,7 @@ impl Sessions {
             return;
         }
         let expired_attempts = self.attempts.iter().filter(|attempt| attempt.get_deadline() <= now);
+        expired_attempts.clone().for_each(|attempt| self.backoff.record_timeout(attempt.timeout));
         let mut failures: Vec<_> =
             expired_attempts.map(|attempt| (attempt.link, "connection timed out")).collect();
         let mut needs_replacement = false;

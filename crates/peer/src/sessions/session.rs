@@ -17,6 +17,9 @@ const PING_INTERVAL_MARGIN: Duration = Duration::from_millis(150);
 const PING_OVERDUE_MARGIN: Duration = Duration::from_millis(100);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// An overloaded router loses a new session sooner than this.
+const STABLE_DURATION: Duration = Duration::from_secs(5);
+
 /// A router whose ping interval is longer than this is busy, and may reply later by the excess.
 const IDLE_ROUTER_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -24,7 +27,7 @@ const IDLE_ROUTER_INTERVAL: Duration = Duration::from_millis(500);
 /// because a standby that takes over may have failed before it can name its own.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct PingPolicy {
-    router_interval: Option<Duration>,
+    pub(super) router_interval: Option<Duration>,
 }
 
 impl PingPolicy {
@@ -52,6 +55,7 @@ pub(crate) struct Session {
     pub(crate) router: RouterId,
     pub(crate) rtt: Duration,
     pub(super) url: String,
+    started_at: Timestamp,
     received_at: Timestamp,
     /// Send time of the unanswered ping.
     pinged_at: Option<Timestamp>,
@@ -73,11 +77,16 @@ impl Session {
             router,
             rtt,
             url,
+            started_at: now,
             received_at: now,
             pinged_at: None,
             is_overdue: false,
             degraded_check_at: None,
         }
+    }
+
+    pub(super) fn is_stable(&self, now: Timestamp) -> bool {
+        now - self.started_at >= STABLE_DURATION
     }
 
     pub(super) fn is_pinged(&self) -> bool {

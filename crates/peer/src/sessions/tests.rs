@@ -78,3 +78,15 @@ fn reports_a_refusal_rather_than_a_later_connection_error() {
     sessions.handle_closed(START, sessions.attempts[0].link, "connection refused", outbox);
     assert!(sessions.get_last_error().unwrap().ends_with("the catalog is stale"));
 }
+
+#[test]
+fn slows_down_but_keeps_trying_while_no_router_answers_in_time() {
+    let outbox = &mut Outbox::default();
+    let mut sessions = start_sessions(outbox);
+    let [_, attempt_count] = [20_000, 80_000].map(|elapsed_ms| {
+        run_until(&mut sessions, elapsed_ms, outbox);
+        let outputs = std::iter::from_fn(|| outbox.pop());
+        outputs.filter(|output| matches!(output, Output::Connect { .. })).count()
+    });
+    assert!((6..=12).contains(&attempt_count), "{attempt_count} attempts in a minute");
+}

@@ -59,3 +59,9 @@ fn holders_leave_a_partitioned_gateway_and_standby_in_time() {
     let report = run_sweep([1007, 5663, 31135, 31751]);
     assert!(report.failures.is_empty(), "{report}");
 }
+
+#[test]
+fn idle_viewer_fails_over_without_the_backoff_of_an_earlier_outage() {
+    let report = run_sweep([55991]);
+    assert!(report.failures.is_empty(), "{report}");
+}
