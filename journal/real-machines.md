@@ -69,3 +69,29 @@ During the premiere a sampled router used 0.15 cores, and sampled tab and client
 The 5 Mbit/s viewers did. The roofline is 472 ms for the premiere and 544 ms for cold seeks. Dividing the rates by 10 leaves a
 channel's initial window at 12 KB, so three or four channels can overflow such a viewer's 32 KiB queue before its downlink has been
 measured (downlink-limit.md). That explanation is inferred from the same effect at 20 Mbit/s; drops were not counted in this run.
+
+## A power cut after the change to restarts
+
+Restarted routers now refuse clients until their catalog is current, so the power cut was repeated at a small size (7845c69): five router
+machines, 200 tabs and 30 uploads from two devices each. All routers lost their unsynced writes within 2 s of an acknowledgement, while
+uploads went on. All 30 titles were saved, every revision was read back, and the checker found no violation.
+
+## The population on one machine
+
+40,000 tab processes fit into 84 GB, but took 90% of 32 cores while the catalog was uploaded, and two runs failed before the measured period.
+In the first the routers became unreachable. In the second a router ran out of file descriptors and exited, because `bench` bypassed its
+connection cap. Both predate the backoff in router-failover.md.
+
+`population-faults.toml` therefore has half the tabs and routers. Ten coordinators on one machine share the start of the tabs, and the routers
+have the highest scheduling priority. The leader is killed 1 s into the premiere, another router is partitioned at 3 s, and 625 tabs close
+at 5 s. That is a third of the routers, where the whole population would lose a sixth.
+
+| Run | Cold p99; premiere p99 | Over 2 s, of 2,740 | Stalled | After all routers were killed |
+| --- | --- | --- | --- | --- |
+| Overlapping UDP ports, my mistake, so 90% of the bytes were relayed. `bench` now refuses that | 1,694; 1,388 | 7 | 65% | nothing lost |
+| Tabs at a lower priority than another job | 3,263; 1,707 | 159 | 26% | nothing lost |
+| Mostly idle machine | 1,414; 1,694 | 3 | 0.1% | **no recovery** |
+| With the backoff (7845c69) | 1,435; 1,755 | 5 | 0 | nothing lost |
+
+In the last two runs the late seeks began just after the partition, while 28 to 30 of 32 cores were busy with peers that changed routers.
+These runs cannot tell how much of that latency is the machine's.

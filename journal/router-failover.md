@@ -66,3 +66,20 @@ the ordinary detection time. They were bugs.
 | A standby that took over had announced no interval, so it was pinged after 5 s. The interval now belongs to the tab and not to the session | all four |
 
 After both, 1,250 new seeds of that theme (`sweep --theme quorum-loss --first-seed 50000 --count 10000`) had no violation in 215,913 seeks.
+
+## All routers restart
+
+`population-faults.toml` kills six routers that have 29,000 peers, and restarts them after 2 s. In one of three runs they never recovered:
+no router reached 300 sessions, the machine spent 80 to 90% of its time in the kernel, and the final read failed for every chunk. Each peer
+kept five attempts open, gave up on each after 4 s and repeated it, so every answer came too late. One source address makes each
+connection dearer than in production, but the loop does not depend on that.
+
+A peer without a session that has lasted 5 s now gets eight attempts. Later ones are spaced by its router's ping interval, doubled for each
+attempt that is pending or has timed out, up to 10 s, and they wait 10 s for an answer. In the same scenario, 44,296 of 44,706 sessions were
+back 11 s after the kill.
+
+The first version reset the backoff only when a message arrived. An idle viewer then met its next failover with no attempts left (sweep seed
+55991, 3.1 s).
+
+Sessions are not rebalanced. Two routers that had restarted had 63 and 133 sessions, and the others about 11,000 each. Shedding needs the
+routers' session counts in their heartbeats, and was not built.
