@@ -95,3 +95,7 @@ at 5 s. That is a third of the routers, where the whole population would lose a 
 
 In the last two runs the late seeks began just after the partition, while 28 to 30 of 32 cores were busy with peers that changed routers.
 These runs cannot tell how much of that latency is the machine's.
+
+I meant these runs to have the population's connected viewers too, but the session counts show only about as many viewers as seeks: 2,740 here.
+The counts of 18,000 viewers and 29,000 peers in the messages of def0bcc and 7845c69 are therefore too high, and the start of 18,000
+viewers at once has not been repeated since 50a50c0.

@@ -69,8 +69,8 @@ After both, 1,250 new seeds of that theme (`sweep --theme quorum-loss --first-se
 
 ## All routers restart
 
-`population-faults.toml` kills six routers that have 29,000 peers, and restarts them after 2 s. In one of three runs they never recovered:
-no router reached 300 sessions, the machine spent 80 to 90% of its time in the kernel, and the final read failed for every chunk. Each peer
+`population-faults.toml` kills six routers that have about 22,000 peers, and restarts them after 2 s. In one of three runs they never recovered:
+no sampled router had 300 sessions, the machine spent 80 to 90% of its time in the kernel, and the final read failed for every chunk. Each peer
 kept five attempts open, gave up on each after 4 s and repeated it, so every answer came too late. One source address makes each
 connection dearer than in production, but the loop does not depend on that.
 
