@@ -127,3 +127,72 @@ No limit or timing of an existing fault test was loosened. One commit changed se
 | `50144bd`, `a4650ff` | As strict or stricter: new rollback cases, an extracted function and a more exact wait for a process to exit |
 | `102d0a3`, `f1262b8`, `14d697c`, `1ef3b70`, `60d6366` | Unchanged assertions: a new signature, a comment, port allocation and a shared function |
 | All others | They only add tests |
+
+## Fourth check, at `7845c69`
+
+A model that had written none of the code wrote a new script with the method above, and ran it on release builds of `5ba32a8`,
+`646593a` and finally `7845c69`. It also compares audio packets, reads through long-running `play` commands, and checks each read and
+listing against the order of uploads, revocations and deletions. Seven clusters of 5 routers and 14 or 24 tabs shared 20 of 32 cores
+with other work for 3 minutes.
+
+| At `7845c69` | Count |
+| --- | --- |
+| Uploads, by up to 3 processes per file; grants; revocations; deletions; listings | 2,046; 762; 925; 966; 942 |
+| Packs hashed on disk at an acknowledgement; with fewer than 3 intact replicas | 7,371; 0 |
+| Seeks; segments read through `play`; downloads | 7,430; 1,933; 7,509 |
+| Reads of revoked links and deleted titles; of those, served | 3,034; 0 |
+| Routers killed; paused; wiped; rolled back; replaced by the other version | 64; 69; 2; 6; 15 |
+| Tabs killed; paused; wiped; rolled back | 72; 12; 16; 12 |
+| Records flipped, truncated or removed | 70 |
+| Wrong bytes, lost titles, false denials, partial files, plaintext, orphans | 0 |
+| Timed seeks and `play` reads; late or failed; the slowest | 8,734; 0; 1.5 s |
+
+Another 949 reads were allowed to be late or to fail explicitly. They named one router, or overlapped a time in which no router had a current
+catalog or a pack had no replica, or up to 3 s after it. The slow seeks among them ended within 1 s of the routers being ready.
+
+Not checked: browsers, the storefront, archive nodes, partitions, power loss, slow links, a nearly full cluster, premieres, floods,
+takedowns, restoring a backup, wide stripes, uploads that race with a deletion, plaintext in network traffic, and the backoff of thousands of peers.
+
+### The checks can fail
+
+Nine falsified records, one per rule, were all reported. The programs of `815b2eb` fail four checks that the new ones pass:
+
+| Check | `815b2eb` | `7845c69` |
+| --- | --- | --- |
+| Routers restart without a leader, having missed commands or from an old or empty disk | 36 revoked or deleted links served | 0 |
+| 4 of 5 routers pause 0 to 8 ms after 144 `seek` commands start to connect | 18 seeks over 2 s | 0; at most 1.2 s |
+| `revoke` with another title's link | Reports success | Refused |
+| One replica of every pack is damaged, and nobody reads it | Not repaired after 100 s | Repaired in 50 s |
+
+### Findings
+
+The first two contradicted the manual at `5ba32a8`. All three were resolved by changing the manual, not the code.
+
+1. **`revoke` and `delete` return before every router has applied them.** In one run at a load average of about 1,000, 10 downloads that
+   started up to 10 ms after the command's exit were delivered, 6 of them with no router fault. The other runs had none.
+2. **The scrub takes 20 s longer after a tab starts**, because its first pass begins at a random pack and waits again when it wraps.
+   Tabs with 8 to 12 small packs found damage after 44 to 55 s. The final run used the new bound of 41 s plus the size.
+3. **Routers of `815b2eb` close an idle new viewer's session every 2 s**, because they cannot decode its downlink probe. No read failed.
+   Routers must be upgraded first.
+
+Two clusters of that loaded run lost routers whose UDP ports another program had taken. Their failed commands are not findings.
+
+### Compatibility
+
+A cluster made by `815b2eb` resumed with the new programs. Old and new clients read every title, revoked links and deleted titles stayed
+refused, and repeated uploads sent no chunk. In another, routers were upgraded, downgraded and upgraded again, one at a time under the
+full load of both versions' clients, first with old tabs and then with half of them upgraded. No read failed or was late.
+
+### Changes to tests since `815b2eb`
+
+No change hides a failure.
+
+| Change | Verdict |
+| --- | --- |
+| `waits_for_a_slow_router_that_has_answered` | Accepted. Its router answered after 0 ms, so it was not slow. It now answers after 375 ms, and the same 2 attempts are expected 1,499 ms later instead of 1,500. A new test covers the fast router |
+| Rebooted routers beside a dead voter | Accepted as a new specification, not as equally strict: reads before `routers confirm` had to succeed, and must now be refused. This narrows P2 and P4 to avoid a wrong answer. Its repair check now reads the routers' counters instead of the holders |
+| The sweep | Seeds 0 to 47, 523 and 1509 keep their themes. From seed 48, racing and long uploads each get 1 seed in 16 instead of 2. The new theme with lagging catalogs wipes no router |
+| The history checker | Stricter: a restarted tab counts once, and "not found" for a saved title violates P2. Its new exceptions apply only to the new damage fault |
+| `bench merge` | A loss that only a truncated history implies is an error, not a pass |
+| Browser tests and fuzzing | An expired rental is checked in a second page instead of after a reload; a key press is `L` instead of `l`; the link target no longer calls `merge_link` |
+| All others | Renames, moves, additions and adaptations to new interfaces |
