@@ -92,8 +92,9 @@ at 5 s. That is a third of the routers, where the whole population would lose a 
 | Tabs at a lower priority than another job | 3,263; 1,707 | 159 | 26% | nothing lost |
 | Mostly idle machine | 1,414; 1,694 | 3 | 0.1% | **no recovery** |
 | With the backoff (7845c69) | 1,435; 1,755 | 5 | 0 | nothing lost |
+| The same on another, idle machine, with link-time optimization | 814; 817 | 0 | 0 | nothing lost |
 
-In the last two runs the late seeks began just after the partition, while 28 to 30 of 32 cores were busy with peers that changed routers.
+In the third and fourth runs the late seeks began just after the partition, while 28 to 30 of 32 cores were busy with peers that changed routers.
 These runs cannot tell how much of that latency is the machine's.
 
 I meant these runs to have the population's connected viewers too, but the session counts show only about as many viewers as seeks: 2,740 here.
