@@ -146,7 +146,7 @@ impl RouterConfig {
     }
 }
 
-/// Returns the HTTP URL of `path` on the router whose WebSocket URL is `router_url`.
+/// Returns the HTTP URL of the absolute `path` on the router whose WebSocket URL is `router_url`.
 pub(crate) fn to_http_url(router_url: &str, path: &str) -> anyhow::Result<Url> {
     let create_error =
         || anyhow!("invalid router URL {router_url:?}: expected ws:// or wss://HOST");
@@ -157,8 +157,7 @@ pub(crate) fn to_http_url(router_url: &str, path: &str) -> anyhow::Result<Url> {
         _ => return Err(create_error()),
     };
     url.set_scheme(scheme).map_err(|()| create_error())?;
-    url.set_path(path);
-    Ok(url)
+    Ok(url.join(path)?)
 }
 
 pub(crate) fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {

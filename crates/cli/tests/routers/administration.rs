@@ -1,6 +1,6 @@
 //! The operator's commands for members, titles and routers.
 
-use std::fs;
+use std::{fs, thread};
 
 use blindcast_protocol::RouterId;
 use blindcast_server::RouterConfig;
@@ -34,9 +34,7 @@ fn operator_manages_members_and_titles() {
     cluster.assert_failure(&["routers", "remove", "0"], "only router");
 }
 
-#[test]
-fn routers_are_added_and_removed_while_running() {
-    let mut fixture = Fixture::start(3);
+fn start_fourth_router(fixture: &Fixture) -> Router {
     let config = RouterConfig {
         id: RouterId(3),
         data_directory: fixture.cluster.get_path("added"),
@@ -49,6 +47,13 @@ fn routers_are_added_and_removed_while_running() {
     fs::write(&config_path, toml::to_string(&config).unwrap()).unwrap();
     let mut added = Router { config_path, config, log, pid: fixture.routers[0].pid, child: None };
     added.start();
+    added
+}
+
+#[test]
+fn routers_are_added_and_removed_while_running() {
+    let mut fixture = Fixture::start(3);
+    let added = start_fourth_router(&fixture);
     let [leader, follower, _] = fixture.list_roles();
     fixture.routers.push(added);
     wait_until("the router has joined", || fixture.list_statuses().len() == 4);
@@ -68,4 +73,28 @@ fn routers_are_added_and_removed_while_running() {
     fixture.routers[leader].start();
     wait_until("the router has joined again", || fixture.list_statuses().len() == 4);
     fixture.assert_recovery(4);
+}
+
+#[test]
+fn waiting_covers_a_router_that_the_answering_router_has_missed() {
+    let mut fixture = Fixture::start(3);
+    let [leader, follower, lagging] = fixture.list_roles();
+    fixture.routers[lagging].stop(Signal::KILL);
+    let added = start_fourth_router(&fixture);
+    fixture.routers.push(added);
+    wait_until("the router has joined", || fixture.list_statuses().len() == 3);
+
+    let others = [leader, follower, 3];
+    others.iter().for_each(|&index| fixture.routers[index].send_signal(Signal::STOP));
+    fixture.routers[lagging].start();
+    wait_until("the lagging router answers", || fixture.list_statuses().len() == 1);
+    thread::scope(|scope| {
+        let waiting =
+            scope.spawn(|| fixture.cluster.run_command(&["routers", "wait", "--timeout=2m"]));
+        // This takes longer than the first request of `routers wait`, which has the same answer.
+        let listing = fixture.cluster.run_command(&["routers", "list"]);
+        others.iter().for_each(|&index| fixture.routers[index].send_signal(Signal::CONT));
+        assert_eq!(listing["routers"].as_array().unwrap().len(), 3);
+        assert_eq!(waiting.join().unwrap()["router_count"], 4);
+    });
 }

@@ -57,8 +57,7 @@ fn format_router(router: &RouterRecord, status: &anyhow::Result<RouterStatus>) -
     format!("{:>3}  {}  {state}", router.id.0, router.url)
 }
 
-async fn find_router(client: &OperatorClient, id: u16) -> anyhow::Result<RouterRecord> {
-    let routers = client.list_routers().await?;
+fn find_router(routers: Vec<RouterRecord>, id: u16) -> anyhow::Result<RouterRecord> {
     let ids: Vec<_> = routers.iter().map(|router| router.id.0).collect();
     let router = routers.into_iter().find(|router| router.id.0 == id);
     router.with_context(|| format!("router {id} is not in the cluster: expected one of {ids:?}"))
@@ -89,12 +88,12 @@ impl RoutersCommand {
                 Ok(Report { text: format!("Router {id} may join."), json: json!({ "id": id }) })
             }
             Self::Remove { id } => {
-                find_router(client, id).await?;
+                find_router(client.list_committed_routers().await?, id)?;
                 client.execute(&Command::RemoveRouter { id: RouterId(id) }).await?;
                 Ok(Report { text: format!("Removed router {id}."), json: json!({ "id": id }) })
             }
             Self::Confirm { id } => {
-                client.confirm_router(&find_router(client, id).await?.url).await?;
+                client.confirm_router(&find_router(client.list_routers().await?, id)?.url).await?;
                 Ok(Report { text: format!("Router {id} may vote."), json: json!({ "id": id }) })
             }
             Self::Wait { count, timeout } => {

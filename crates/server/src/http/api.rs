@@ -114,8 +114,21 @@ async fn get_overview(
     Json(server.monitor.get_overview(query.span))
 }
 
-async fn list_routers(Observer(server, _): Observer) -> Json<Vec<RouterRecord>> {
-    Json(server.replica.store.catalog.list_routers())
+#[derive(serde::Deserialize)]
+struct RoutersQuery {
+    /// The reply has every change that was committed before the request, which needs a leader.
+    #[serde(default)]
+    is_linearizable: bool,
+}
+
+async fn list_routers(
+    Observer(server, _): Observer,
+    Query(query): Query<RoutersQuery>,
+) -> ApiResult<Json<Vec<RouterRecord>>> {
+    if query.is_linearizable {
+        server.replica.wait_for_barrier().await.map_err(to_api_error)?;
+    }
+    Ok(Json(server.replica.store.catalog.list_routers()))
 }
 
 async fn list_members(Administrator(server): Administrator) -> ApiResult<Json<Vec<MemberEntry>>> {

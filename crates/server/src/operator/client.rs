@@ -47,6 +47,20 @@ async fn send_request(request: RequestBuilder) -> anyhow::Result<Response> {
     }
 }
 
+/// Repeats `check` until it succeeds, or returns its last error after `timeout`.
+async fn retry_check<T, F: Future<Output = anyhow::Result<T>>>(
+    timeout: Duration,
+    check: impl Fn() -> F,
+) -> anyhow::Result<T> {
+    let started = Instant::now();
+    loop {
+        match check().await {
+            Err(_) if started.elapsed() < timeout => sleep(POLL_INTERVAL).await,
+            result => return result.with_context(|| format!("timed out after {timeout:?}")),
+        }
+    }
+}
+
 impl OperatorClient {
     pub fn new(router_urls: Vec<String>, key: SigningKey) -> anyhow::Result<Self> {
         Self::with_certificates(router_urls, key, None)
@@ -122,24 +136,16 @@ impl OperatorClient {
         Ok(())
     }
 
-    /// Waits until every router in `router_urls` is ready and they agree on a full set of voters.
-    pub async fn wait_until_ready(&self, timeout: Duration) -> anyhow::Result<()> {
-        self.poll_readiness(Instant::now(), timeout).await
+    async fn check_all_routers(&self) -> anyhow::Result<()> {
+        let checks = self.router_urls.iter().map(async |url| {
+            self.check_readiness(url).await.with_context(|| format!("router {url} is not ready"))
+        });
+        join_all(checks).await.into_iter().collect()
     }
 
-    async fn poll_readiness(&self, started: Instant, timeout: Duration) -> anyhow::Result<()> {
-        loop {
-            let results =
-                join_all(self.router_urls.iter().map(|url| self.check_readiness(url))).await;
-            let Some(index) = results.iter().position(Result::is_err) else { return Ok(()) };
-            if let (true, Err(error)) = (started.elapsed() >= timeout, &results[index]) {
-                bail!(
-                    "router {} is not ready after {timeout:?}: {error:#}",
-                    self.router_urls[index]
-                );
-            }
-            sleep(POLL_INTERVAL).await;
-        }
+    /// Waits until every router in `router_urls` is ready and they agree on a full set of voters.
+    pub async fn wait_until_ready(&self, timeout: Duration) -> anyhow::Result<()> {
+        retry_check(timeout, || self.check_all_routers()).await
     }
 
     /// Like [`Self::wait_until_ready`] for the routers in the catalog, whose number it returns.
@@ -148,22 +154,16 @@ impl OperatorClient {
         min_count: usize,
         timeout: Duration,
     ) -> anyhow::Result<usize> {
-        let started = Instant::now();
-        let routers = loop {
-            let routers = self.list_routers().await.and_then(|routers| {
-                let count = routers.len();
-                ensure!(count >= min_count, "only {count} of {min_count} routers have joined");
-                Ok(routers)
-            });
-            match routers {
-                Err(_) if started.elapsed() < timeout => sleep(POLL_INTERVAL).await,
-                result => break result?,
-            }
-        };
-        let router_urls = routers.into_iter().map(|router| router.url).collect();
-        let cluster = Self { router_urls, key: self.key.clone(), client: self.client.clone() };
-        cluster.poll_readiness(started, timeout).await?;
-        Ok(cluster.router_urls.len())
+        retry_check(timeout, || async {
+            let routers = self.list_committed_routers().await?;
+            let count = routers.len();
+            ensure!(count >= min_count, "only {count} of {min_count} routers have joined");
+            let router_urls = routers.into_iter().map(|router| router.url).collect();
+            let cluster = Self { router_urls, key: self.key.clone(), client: self.client.clone() };
+            cluster.check_all_routers().await?;
+            Ok(count)
+        })
+        .await
     }
 
     /// Commits `command` to the catalog.
@@ -194,8 +194,14 @@ impl OperatorClient {
         self.get_json(self.find_router().await?, "/api/v1/members").await
     }
 
+    /// Returns the routers in one router's catalog, which may lag. It needs no leader.
     pub async fn list_routers(&self) -> anyhow::Result<Vec<RouterRecord>> {
         self.get_json(self.find_router().await?, "/api/v1/routers").await
+    }
+
+    /// Returns the routers after every change that was committed before the call.
+    pub async fn list_committed_routers(&self) -> anyhow::Result<Vec<RouterRecord>> {
+        self.get_json(self.find_router().await?, "/api/v1/routers?is_linearizable=true").await
     }
 
     /// Downloads and verifies a backup, and returns its length in bytes.
