@@ -1,8 +1,8 @@
 //! Decisions that depend on a title's saved revisions.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
-use blindcast_format::{Epoch, Fingerprint, PackSerial, PublicKey, Revision, TitleId};
+use blindcast_format::{Epoch, Fingerprint, PublicKey, Revision, TitleId};
 use blindcast_protocol::owner::UploadContext;
 
 use super::{UploadConfig, UploadError};
@@ -94,10 +94,6 @@ impl History {
 
 pub(super) fn get_epoch(revision: &Revision) -> Epoch {
     revision.get_header().get_description().epoch
-}
-
-pub(super) fn has_any_pack(revision: &Revision, serials: &BTreeSet<PackSerial>) -> bool {
-    revision.list_all_packs().any(|pack| serials.contains(&pack.serial))
 }
 
 fn get_source_fingerprint(revision: &Revision) -> Fingerprint {

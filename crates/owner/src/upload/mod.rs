@@ -9,6 +9,7 @@ mod api;
 mod attempt;
 mod hashing;
 mod history;
+mod losses;
 mod pipeline;
 mod plan;
 mod receipts;
@@ -17,12 +18,12 @@ mod stage;
 mod transitions;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
-use blindcast_format::{BlockRange, PackRef, PackSerial};
+use blindcast_format::{BlockRange, PackRef};
 use blindcast_protocol::{
     Input, Node, Output, PeerAddress, RequestId, Timestamp,
     owner::{Request, RequestError},
@@ -32,7 +33,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 pub use self::api::{
     SavedUpload, UploadConfig, UploadError, UploadEvent, UploadProgress, UploadStage,
 };
-use self::{history::ReuseBounds, requests::Purpose, stage::Stage};
+use self::{history::ReuseBounds, losses::Losses, requests::Purpose, stage::Stage};
 use crate::{
     ClientEvent, Job, JobResult, OwnerClient, OwnerClientConfig, Source, SpooledPack,
     job::{Task, TaskOutput},
@@ -63,8 +64,7 @@ pub struct Uploader {
     next_renewal: Option<Timestamp>,
     /// `None` until the first lookup of the title.
     reuse_bounds: Option<ReuseBounds>,
-    /// Packs that the latest confirmation found without a replica.
-    lost_packs: BTreeSet<PackSerial>,
+    losses: Losses,
     healed_pack_count: usize,
     /// Whether any router has answered, even with a transient error.
     has_response: bool,
@@ -90,7 +90,7 @@ impl Uploader {
             requests: BTreeMap::new(),
             next_renewal: None,
             reuse_bounds: None,
-            lost_packs: BTreeSet::new(),
+            losses: Losses::default(),
             healed_pack_count: 0,
             has_response: false,
             last_progress: now,

@@ -262,8 +262,6 @@ impl Pipeline {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use blindcast_format::{
         Epoch, Fingerprint, ParityCode, Payload, Reconstruction, SegmentIndex, StripeGeometry,
         TitleId, TrackIndex,
@@ -273,8 +271,10 @@ mod tests {
 
     use super::*;
     use crate::{
-        Job, MemorySpool, Source, SourceSegment, SourceTrack, job::TaskOutput,
-        source::EncryptedSource, upload::history::History,
+        Job, MemorySpool, Source, SourceSegment, SourceTrack,
+        job::TaskOutput,
+        source::EncryptedSource,
+        upload::{history::History, losses::Losses},
     };
 
     /// Plans one pack per segment, in two stripes that have local groups.
@@ -305,7 +305,7 @@ mod tests {
             free_quota_bytes: 0,
         };
         let mut plan =
-            Plan::new(source.into(), vec![None; 400], &History(context), &BTreeSet::new());
+            Plan::new(source.into(), vec![None; 400], &History(context), &Losses::default());
         plan.add_new_groups(1, geometry);
         plan
     }

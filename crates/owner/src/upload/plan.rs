@@ -11,7 +11,7 @@ use blindcast_format::{
     limit_pack_length, plan_packs,
 };
 
-use super::{UploadError, history::History};
+use super::{UploadError, history::History, losses::Losses};
 use crate::source::EncryptedSource;
 
 pub(super) struct DataPack {
@@ -58,12 +58,12 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    /// Plans the healing of those `lost_packs` that `source` can reproduce.
+    /// Plans the healing of those lost packs that `source` can reproduce.
     pub(super) fn new(
         source: Arc<EncryptedSource>,
         chunk_ids: Vec<Option<ChunkId>>,
         history: &History,
-        lost_packs: &BTreeSet<PackSerial>,
+        losses: &Losses,
     ) -> Self {
         let leaf_indices: BTreeMap<_, _> =
             chunk_ids.iter().enumerate().filter_map(|(index, id)| Some(((*id)?, index))).collect();
@@ -82,9 +82,9 @@ impl Plan {
                     Some((*leaf_indices.get(&segment.chunk_id)?, revision.get_location(index)?))
                 })
                 .collect();
-            plan.add_healing_groups(revision, &shared_chunks, lost_packs);
+            plan.add_healing_groups(revision, &shared_chunks, losses);
             for (leaf_index, (pack, offset)) in shared_chunks {
-                if !lost_packs.contains(&pack.serial) || plan.healed_packs.contains(&pack.serial) {
+                if plan.can_reuse(pack.serial, losses) {
                     plan.saved_locations[leaf_index] = Some((pack, offset));
                 }
             }
@@ -92,12 +92,17 @@ impl Plan {
         plan
     }
 
+    /// Returns whether the resulting revision may refer to the saved pack `serial`.
+    pub(super) fn can_reuse(&self, serial: PackSerial, losses: &Losses) -> bool {
+        !losses.is_abandoned(serial) || self.healed_packs.contains(&serial)
+    }
+
     /// `shared_chunks` are the leaves of the source that `revision` has, with their locations.
     fn add_healing_groups(
         &mut self,
         revision: &Revision,
         shared_chunks: &[(usize, (PackRef, u32))],
-        lost_packs: &BTreeSet<PackSerial>,
+        losses: &Losses,
     ) {
         let mut contents: BTreeMap<PackRef, BTreeMap<u32, usize>> = BTreeMap::new();
         for &(leaf_index, (pack, offset)) in shared_chunks {
@@ -113,7 +118,7 @@ impl Plan {
         let single_packs = revision.packs.chunks(1).map(|data| (data, &[][..]));
         for (data, parity) in stripes.chain(single_packs) {
             let is_lost = |pack: &&PackRef| {
-                lost_packs.contains(&pack.serial) && !self.healed_packs.contains(&pack.serial)
+                losses.is_lost(pack.serial) && !self.healed_packs.contains(&pack.serial)
             };
             let targets = if parity.is_empty() { data } else { parity };
             if targets.iter().any(|pack| is_lost(&pack))

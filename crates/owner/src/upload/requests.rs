@@ -84,6 +84,7 @@ impl Uploader {
                 let cluster = self.client.get_cluster_id().ok_or(UploadError::InvalidResponse)?;
                 let holders = verify_receipts(&Receipt { cluster, pack, nonce }, &receipts)?;
                 self.events.push_back(UploadEvent::PackAcknowledged { pack, holders });
+                self.losses.record_presence(pack.serial);
                 if let Stage::Sending { pipeline, .. } = stage {
                     pipeline.acknowledge_pack(pack.serial);
                 } else if let Stage::Confirming(confirmation) = stage {
@@ -96,8 +97,11 @@ impl Uploader {
                 Err(RequestError::NoReplica),
                 Stage::Confirming(confirmation),
             ) => {
-                confirmation.pending_count -= 1;
-                self.lost_packs.insert(pack.serial);
+                if self.losses.record_absence(now, pack.serial) {
+                    self.confirm_pack(now, pack, false);
+                } else {
+                    confirmation.pending_count -= 1;
+                }
             }
             (
                 Purpose::Commit,

@@ -11,7 +11,7 @@ use blindcast_protocol::{
 use super::{
     SavedUpload, UploadError, UploadEvent, Uploader,
     hashing::HashPass,
-    history::{History, get_epoch, has_any_pack},
+    history::{History, get_epoch},
     pipeline::Pipeline,
     plan::Plan,
     requests::Purpose,
@@ -31,7 +31,7 @@ impl Uploader {
         }
         self.reuse_bounds.get_or_insert(history.compute_reuse_bounds(&self.config));
         match self.find_saved(&history) {
-            Some(saved) if !has_any_pack(&saved, &self.lost_packs) => {
+            Some(saved) if self.losses.count_lost_packs(&saved) == 0 => {
                 self.start_confirmation(saved, 0, None);
             }
             _ => {
@@ -72,9 +72,9 @@ impl Uploader {
         source: Arc<EncryptedSource>,
         chunk_ids: Vec<Option<ChunkId>>,
     ) -> Result<(), UploadError> {
-        let mut plan = Plan::new(source, chunk_ids, &history, &self.lost_packs);
+        let mut plan = Plan::new(source, chunk_ids, &history, &self.losses);
         if let Some(saved) = self.find_saved(&history) {
-            if has_any_pack(&saved, &(&self.lost_packs - &plan.healed_packs)) {
+            if !saved.list_all_packs().all(|pack| plan.can_reuse(pack.serial, &self.losses)) {
                 // The source no longer reproduces a lost pack, and a root has only one layout.
                 tracing::warn!("the saved revision cannot be healed: saving a copy under new keys");
                 self.reuse_bounds.get_or_insert_default().min_epoch = history.get_unused_epoch();
@@ -121,10 +121,8 @@ impl Uploader {
         new_chunk_count: usize,
         expected_revision_count: Option<u32>,
     ) {
-        let unrequested: Vec<_> = revision.list_all_packs().copied().collect();
-        for pack in &unrequested {
-            self.lost_packs.remove(&pack.serial);
-        }
+        let unrequested = revision.list_all_packs().copied().collect();
+        self.losses.log_awaited_packs(&revision);
         let upload =
             SavedUpload { revision, new_chunk_count, healed_pack_count: self.healed_pack_count };
         self.stage = Stage::Confirming(Confirmation {
@@ -142,7 +140,7 @@ impl Uploader {
         confirmation: Confirmation,
     ) -> Result<(), UploadError> {
         let Confirmation { upload, expected_revision_count, .. } = confirmation;
-        if has_any_pack(&upload.revision, &self.lost_packs) {
+        if self.losses.count_lost_packs(&upload.revision) > 0 {
             return self.restart_attempt(now, "a pack lost all of its replicas");
         }
         if let Some(expected_revision_count) = expected_revision_count {

@@ -145,6 +145,24 @@ fn revision_does_not_deduplicate_against_a_pack_that_it_cannot_heal() {
 }
 
 #[test]
+fn revision_waits_for_the_holders_of_a_pack_that_it_cannot_heal() {
+    let mut cluster = Cluster::start(6);
+    cluster.upload_film(&Film::default());
+    let mut closed_tabs = cluster.tabs.clone();
+    cluster.replace_tabs(|_| true);
+    closed_tabs.retain(|tab| !cluster.tabs.contains(tab));
+    let corrected = Film::change_segments(&[0]);
+    let uploader = cluster.start_upload(&corrected);
+    cluster.world.run_for(Duration::from_secs(200));
+    closed_tabs.iter().for_each(|tab| cluster.world.control(*tab, Control::Start));
+    cluster.tabs.extend(closed_tabs);
+    let saved = cluster.finish_upload(uploader).result.unwrap();
+    assert_eq!(saved.new_chunk_count, 1);
+    cluster.assert_no_orphans();
+    cluster.assert_readable(&saved.revision, &corrected);
+}
+
+#[test]
 fn source_that_no_longer_reproduces_a_lost_title_is_saved_under_new_keys() {
     let mut cluster = Cluster::start(6);
     cluster.upload_film(&Film::default());
