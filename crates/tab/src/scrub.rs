@@ -33,6 +33,8 @@ pub(crate) struct Scrub {
     next_batch: Timestamp,
     remaining_read_count: u64,
     is_reading: bool,
+    /// The packs before the random start have not been read yet, so they follow with no delay.
+    is_first_pass: bool,
 }
 
 impl Scrub {
@@ -46,6 +48,7 @@ impl Scrub {
             next_batch: now + PASS_DELAY,
             remaining_read_count: 0,
             is_reading: false,
+            is_first_pass: true,
         }
     }
 
@@ -85,23 +88,30 @@ impl Scrub {
     }
 
     fn start_read(&mut self, now: Timestamp, inventory: &Inventory) -> Option<TabEvent> {
-        self.remaining_read_count = self.remaining_read_count.checked_sub(1)?;
+        let remaining_read_count = self.remaining_read_count.checked_sub(1)?;
         let next_read = inventory.iterate_intact_from(self.serial).find_map(|pack| {
             let start = if pack.serial == self.serial { self.next_block } else { 0 };
             let unread = BlockRange { start, ..pack.get_all_blocks() };
             Some((pack, unread.split(BLOCK_COUNT_PER_READ).next()?))
         });
         let Some((pack, blocks)) = next_read else {
-            (self.serial, self.next_block, self.next_batch) = (PackSerial(0), 0, now + PASS_DELAY);
+            (self.serial, self.next_block) = (PackSerial(0), 0);
+            if std::mem::take(&mut self.is_first_pass) {
+                return self.start_read(now, inventory);
+            }
+            self.next_batch = now + PASS_DELAY;
             return None;
         };
         (self.serial, self.next_block, self.is_reading) = (pack.serial, blocks.end, true);
+        self.remaining_read_count = remaining_read_count;
         Some(TabEvent::ReadSlice { token: StoreToken(ReadPurpose::Scrub), pack, blocks })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use blindcast_format::{PackId, PackRef};
 
     use super::*;
@@ -144,6 +154,17 @@ mod tests {
         assert!(actual.eq(expected.cycle().take(reads.len())));
         let batch_lengths = reads.chunk_by(|left, right| left.0 == right.0).map(<[_]>::len);
         assert_eq!(batch_lengths.max(), Some((MIB / BLOCK_LENGTH) as usize));
+    }
+
+    #[test]
+    fn first_pass_has_one_delay_from_any_starting_pack() {
+        let inventory = create_inventory(&[MIB; 5]);
+        for seed in 0..5 {
+            let reads = list_read_blocks(&inventory, seed, PASS_DELAY.as_secs() + 5);
+            let blocks: BTreeSet<_> =
+                reads.iter().map(|&(_, serial, block)| (serial, block)).collect();
+            assert_eq!(blocks.len() as u32, 5 * MIB / BLOCK_LENGTH, "seed {seed}");
+        }
     }
 
     #[test]
