@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::PeerAddress;
 
+/// Converts the `kbit_s` rates of wire messages to bytes per second.
+pub const BYTES_PER_KBIT: u64 = 125;
+
 /// Stands in for an uplink that has not been measured.
 const ASSUMED_UPLINK_KBIT_S: u32 = 30_000;
 
@@ -70,7 +73,7 @@ impl Source {
     pub fn get_payload_bytes_per_s(&self) -> u64 {
         let uplink_kbit_s =
             if self.uplink_kbit_s == 0 { ASSUMED_UPLINK_KBIT_S } else { self.uplink_kbit_s };
-        u64::from(uplink_kbit_s) * 1000 / 8 * 9 / 10
+        u64::from(uplink_kbit_s) * BYTES_PER_KBIT * 9 / 10
     }
 }
 

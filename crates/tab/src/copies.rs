@@ -6,12 +6,12 @@ use blindcast_format::{MAX_PACK_LENGTH, PackRef, PackSerial, PartialSum, Payload
 use blindcast_peer::{FetchError, FetchId, FetchRequest};
 use blindcast_protocol::{
     Timestamp,
-    signal::Source,
+    signal::{BYTES_PER_KBIT, Source},
     storage::{CopyFailure, CopyOrder, MAX_SLOT_COUNT, TabMessage},
 };
 
 use crate::{
-    BYTES_PER_KBIT, Tab, TabEvent, WriteError,
+    Tab, TabEvent, WriteError,
     reconstruction::{Decoded, RowFetches},
     salvage::Salvage,
     slots::{are_sources_slow, sum_uplinks_kbit_s},

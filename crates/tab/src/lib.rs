@@ -22,5 +22,3 @@ pub use config::{ArchiveConfig, TabConfig, TabLimits};
 pub use event::{StoreToken, TabEvent, WriteError};
 pub use statistics::{TabState, TabStatistics};
 pub use tab::Tab;
-
-const BYTES_PER_KBIT: u64 = 125;

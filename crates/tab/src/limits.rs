@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use blindcast_protocol::{
     EgressRate, Output, Priority, Timestamp,
+    signal::BYTES_PER_KBIT,
     storage::{MAX_PADDING_LENGTH, PADDING_MESSAGE_COUNT, TabMessage},
 };
 use bytes::Bytes;
 
-use crate::{BYTES_PER_KBIT, Tab, TabState};
+use crate::{Tab, TabState};
 
 /// The period of `TabLimits::daily_volume_bytes`.
 const VOLUME_PERIOD: Duration = Duration::from_secs(24 * 3600);

@@ -2,10 +2,11 @@
 
 use blindcast_protocol::{
     Priority, RouterId, Timestamp,
+    signal::BYTES_PER_KBIT,
     storage::{Capacity, Connectivity, MAX_INVENTORY_LENGTH, Registration, TabMessage, TabStatus},
 };
 
-use crate::{BYTES_PER_KBIT, Tab, TabEvent};
+use crate::{Tab, TabEvent};
 
 /// Manifest roots per inventory message.
 const MANIFESTS_PER_MESSAGE: usize = 8192;

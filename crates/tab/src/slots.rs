@@ -7,9 +7,7 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::signal::Source;
-
-use crate::BYTES_PER_KBIT;
+use blindcast_protocol::signal::{BYTES_PER_KBIT, Source};
 
 /// Bounds of the count. Each slot occupies a pack's length of memory.
 const MIN_SLOT_COUNT: f32 = 3.0;

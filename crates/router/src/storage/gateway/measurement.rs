@@ -10,11 +10,12 @@ use std::time::Duration;
 use blindcast_format::PeerId;
 use blindcast_protocol::{
     Timestamp,
+    signal::BYTES_PER_KBIT,
     storage::{Connectivity, GatewayMessage, MAX_PADDING_LENGTH, PADDING_MESSAGE_COUNT},
 };
 use rand::RngExt;
 
-use super::{BYTES_PER_KBIT, Gateway};
+use super::Gateway;
 use crate::storage::Scope;
 
 /// Bytes, which suffice for a slow uplink.

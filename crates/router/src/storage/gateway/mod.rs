@@ -35,8 +35,6 @@ use self::{
 use super::{Scope, directory::create_source, placement::UplinkProfile, pool::Pool};
 use crate::{RouterConfig, deadlines::DeadlineQueue, derive_archive_token};
 
-const BYTES_PER_KBIT: u64 = 125;
-
 /// Quota up to which a tab's claim is believed, so that one tab cannot fake the cluster's capacity.
 const MAX_QUOTA_BYTES: u64 = 1 << 40;
 

@@ -7,11 +7,11 @@ use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     Priority, RouterId, Timestamp,
     mesh::{DirectoryUpdate, Placement, PlacementMethod, PlacementOutcome, RouterRequest},
-    signal::Source,
+    signal::{BYTES_PER_KBIT, Source},
     storage::{CopyFailure, CopyOrder, GatewayMessage},
 };
 
-use super::{BYTES_PER_KBIT, Gateway, QueuedPlacement, audit::Purpose};
+use super::{Gateway, QueuedPlacement, audit::Purpose};
 use crate::storage::{Scope, pack_table::PackState, placement::UplinkProfile};
 
 /// A first attempt times out after this time plus its bytes at the minimum rate.
