@@ -18,8 +18,21 @@ const REGISTRATION_QUIET_PERIOD: Duration = Duration::from_secs(4);
 /// Limit of that wait, and of the wait of a router that reaches neither most routers nor most tabs.
 const MAX_WAIT: Duration = Duration::from_secs(60);
 
+/// Limit of the wait of a router whose stalls follow each other too closely for it to recover. It
+/// stays live for the other routers, so none of them would repair its packs.
+const MAX_STALL_WAIT: Duration = Duration::from_secs(20);
+
 /// Time after a change of the cluster view in which a closed session is probably a failover.
 const FAILOVER_PERIOD: Duration = Duration::from_secs(2);
+
+/// The reason for which a router orders no repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Suspension {
+    AwaitingInventories,
+    Disconnected,
+    AwaitingSnapshots,
+    RecoveringFromStall,
+}
 
 pub(super) struct Synchronization {
     started: Timestamp,
@@ -27,8 +40,13 @@ pub(super) struct Synchronization {
     /// When this router last reached most routers or most tabs.
     last_connected: Timestamp,
     last_minority: Timestamp,
+    /// When the catalog last had packs while no tab was registered.
+    last_empty_directory: Timestamp,
+    last_tick: Timestamp,
+    /// Start of the current series of stalls.
+    stalling_since: Option<Timestamp>,
     is_established: bool,
-    allows_repair: bool,
+    suspension: Option<Suspension>,
 }
 
 impl Synchronization {
@@ -38,8 +56,11 @@ impl Synchronization {
             last_view_change: now,
             last_connected: now,
             last_minority: now,
+            last_empty_directory: now,
+            last_tick: now,
+            stalling_since: None,
             is_established: false,
-            allows_repair: false,
+            suspension: Some(Suspension::AwaitingInventories),
         }
     }
 
@@ -48,12 +69,12 @@ impl Synchronization {
     }
 
     pub(super) fn allows_repair(&self) -> bool {
-        self.allows_repair
+        self.suspension.is_none()
     }
 
     /// Returns false while tabs may be missing from the gateways' loads because routers failed.
     pub(super) fn is_view_complete(&self, now: Timestamp) -> bool {
-        self.allows_repair && now - self.last_minority >= GRACE_PERIOD
+        self.allows_repair() && now - self.last_minority >= GRACE_PERIOD
     }
 
     pub(super) fn are_tabs_moving(&self, scope: &Scope) -> bool {
@@ -85,7 +106,11 @@ impl Synchronization {
     pub(super) fn handle_tick(&mut self, scope: &mut Scope) {
         let now = scope.now;
         self.update_readiness(scope);
-        let last_growth = scope.directory.last_inventory_growth.max(self.started);
+        // Tabs that backed off during an outage may need longer than the quiet period to return.
+        if scope.directory.get_tab_count() == 0 && scope.catalog.get_totals().pack_count > 0 {
+            self.last_empty_directory = now;
+        }
+        let last_growth = scope.directory.last_inventory_growth.max(self.last_empty_directory);
         self.is_established |= scope.list_loads().any(|load| load.is_established)
             || now - last_growth >= REGISTRATION_QUIET_PERIOD
             || now - self.started >= MAX_WAIT;
@@ -97,12 +122,13 @@ impl Synchronization {
         {
             self.last_connected = now;
         }
-        let is_connected = self.last_connected == now || now - self.last_connected >= MAX_WAIT;
-        self.allows_repair = self.is_established
-            && is_connected
-            && has_all_snapshots(scope)
-            && !scope.network.is_recovering(now);
-        if self.allows_repair {
+        self.record_stalls(scope);
+        let suspension = self.find_suspension(scope);
+        if std::mem::replace(&mut self.suspension, suspension) != suspension {
+            let router = scope.network.get_router_id().0;
+            tracing::debug!(router, ?suspension, "the suspension of repair changed");
+        }
+        if self.allows_repair() {
             let (network, replication) = (&*scope.network, &*scope.replication);
             scope.directory.remove_detached(|PeerAddress { gateway, standby, .. }, detached_at| {
                 // A gateway whose link is open again is about to send its snapshot.
@@ -116,6 +142,28 @@ impl Synchronization {
                     if has_live_router { GRACE_PERIOD } else { RECONNECTION_GRACE_PERIOD };
                 !is_snapshot_pending && now - detached_at >= grace_period
             });
+        }
+    }
+
+    /// A stall in which the tabs may have moved to other gateways starts a new series.
+    fn record_stalls(&mut self, scope: &Scope) {
+        let gap = scope.now - std::mem::replace(&mut self.last_tick, scope.now);
+        let since = self.stalling_since.filter(|_| gap < GRACE_PERIOD).unwrap_or(scope.now);
+        self.stalling_since = scope.network.is_recovering(scope.now).then_some(since);
+    }
+
+    fn find_suspension(&self, scope: &Scope) -> Option<Suspension> {
+        let now = scope.now;
+        if !self.is_established {
+            Some(Suspension::AwaitingInventories)
+        } else if self.last_connected != now && now - self.last_connected < MAX_WAIT {
+            Some(Suspension::Disconnected)
+        } else if !has_all_snapshots(scope) {
+            Some(Suspension::AwaitingSnapshots)
+        } else if self.stalling_since.is_some_and(|since| now - since < MAX_STALL_WAIT) {
+            Some(Suspension::RecoveringFromStall)
+        } else {
+            None
         }
     }
 }

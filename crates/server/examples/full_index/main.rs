@@ -39,6 +39,7 @@ use crate::{
 };
 
 const READY_TIMEOUT: Duration = Duration::from_secs(600);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const SAMPLE_COUNT: u32 = 200;
 /// Each peer has two sockets, and many systems limit a process to about 20,000.
 const PEERS_PER_PROCESS: usize = 2500;
@@ -91,13 +92,13 @@ impl Benchmark {
     async fn wait_until(
         &self,
         router: usize,
-        is_done: impl Fn(&RouterStatistics) -> bool,
+        mut is_done: impl FnMut(&RouterStatistics) -> bool,
     ) -> anyhow::Result<()> {
         let started = Instant::now();
-        let is_reached = |status: RouterStatus| {
-            status.is_ready && status.statistics.as_ref().is_some_and(&is_done)
+        let mut is_reached = |status: RouterStatus| {
+            status.is_ready && status.statistics.as_ref().is_some_and(&mut is_done)
         };
-        while !self.client.get_status(&self.urls[router]).await.is_ok_and(is_reached) {
+        while !self.client.get_status(&self.urls[router]).await.is_ok_and(&mut is_reached) {
             ensure!(started.elapsed() < READY_TIMEOUT, "timed out waiting for router {router}");
             sleep(Duration::from_millis(100)).await;
         }
@@ -187,6 +188,30 @@ impl Benchmark {
         Ok(())
     }
 
+    /// Waits until router 0 counts nearly all tabs and replicas and coordinates repair. Prints those
+    /// three conditions meanwhile.
+    async fn wait_for_registration(&self) -> anyhow::Result<()> {
+        let (started, mut next_report) = (Instant::now(), PROGRESS_INTERVAL);
+        self.wait_until(0, |RouterStatistics { tabs, health, repair, .. }| {
+            if started.elapsed() >= next_report {
+                next_report = started.elapsed() + PROGRESS_INTERVAL;
+                let progress = json!({
+                    "registering_s": started.elapsed().as_secs(),
+                    "tabs": tabs,
+                    "backlog": health.backlog_replica_count,
+                    "is_coordinating": repair.is_coordinating,
+                    "copied_pack_count": repair.copied_pack_count,
+                });
+                println!("{progress}");
+            }
+            // The churn of a machine that finished earlier keeps the counts from being exact.
+            tabs.counted_count * 100 >= self.arguments.tab_count as u64 * 98
+                && health.backlog_replica_count * 100 < self.pack_count
+                && repair.is_coordinating
+        })
+        .await
+    }
+
     /// Returns the tabs' processes, with the churn still running.
     async fn measure_churn(&mut self) -> anyhow::Result<Vec<Process>> {
         let (started, tab_count, pack_count) =
@@ -196,13 +221,7 @@ impl Benchmark {
         // Routers that have been running would repair the packs of the tabs that are yet to arrive.
         let own_routers: Vec<_> = self.routers.keys().copied().collect();
         self.start_routers(&own_routers, "restart_of_all_s").await?;
-        // The churn of a machine that passed this point earlier keeps the counts from being exact.
-        self.wait_until(0, |statistics| {
-            statistics.tabs.counted_count * 100 >= tab_count as u64 * 98
-                && statistics.health.backlog_replica_count * 100 < pack_count
-                && statistics.repair.is_coordinating
-        })
-        .await?;
+        self.wait_for_registration().await?;
         println!("{}", json!({ "registration_s": started.elapsed().as_secs_f64() }));
         for (index, factor) in self.arguments.churn_factors.clone().into_iter().enumerate() {
             for process in &mut tabs {

@@ -96,6 +96,41 @@ fn rebuilds_the_directory_after_a_restart_of_all_routers() {
 }
 
 #[test]
+fn copies_nothing_if_the_tabs_return_some_seconds_after_all_routers() {
+    let mut cluster = Cluster::start_with_title(3, 15);
+    let tabs = cluster.tabs.clone();
+    for router in cluster.routers.clone() {
+        cluster.world.control(router, Control::Stop { is_silent: false });
+    }
+    cluster.close_tabs(&tabs);
+    for router in cluster.routers.clone() {
+        cluster.world.control(router, Control::Start);
+    }
+    cluster.world.run_for(seconds(10));
+    for tab in tabs {
+        cluster.restore_tabs(&[tab], Control::Start);
+        cluster.world.run_for(seconds(1));
+    }
+    cluster.world.run_for(seconds(5));
+    assert_eq!(cluster.count_copies(), 0);
+    cluster.assert_directories_complete();
+}
+
+#[test]
+fn repairs_although_a_router_stalls_every_second() {
+    let mut cluster = Cluster::start_with_title(1, 15);
+    let (router, start) = (cluster.routers[0], cluster.world.get_time());
+    for time in (1..60).map(|index| start + seconds(index)) {
+        cluster.world.schedule_control(time, router, Control::Pause);
+        cluster.world.schedule_control(time + seconds(1) / 3, router, Control::Resume);
+    }
+    cluster.world.run_for(seconds(3));
+    let tab = cluster.find_fullest_tab();
+    cluster.close_tabs(&[tab]);
+    cluster.wait_for_three_replicas(seconds(25));
+}
+
+#[test]
 fn drains_a_router_without_copies() {
     let mut cluster = Cluster::start_with_title(3, 15);
     let copy_count = cluster.count_copies();
