@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use blindcast_protocol::{LinkId, RouterId, Timestamp};
 
+use super::backoff::Phase;
+
 /// Routers that are slow and not dead would be overloaded if every peer tried all of them.
 pub(super) const MAX_ATTEMPT_COUNT: usize = 5;
 
@@ -25,14 +27,14 @@ pub(super) struct Attempt {
     pub(super) link: LinkId,
     pub(super) url: String,
     pub(super) started_at: Timestamp,
-    pub(super) timeout: Duration,
+    pub(super) phase: Phase,
     /// The router's ID and the time of the hello.
     pub(super) hello: Option<(RouterId, Timestamp)>,
 }
 
 impl Attempt {
     pub(super) fn get_deadline(&self) -> Timestamp {
-        self.started_at + self.timeout
+        self.started_at + self.phase.get_connect_timeout()
     }
 
     fn get_expected_welcome_time(&self) -> Option<Timestamp> {

@@ -11,17 +11,36 @@ use rand::{RngExt, rngs::StdRng};
 /// Attempts that start without a delay. They suffice for a failover.
 const BURST_ATTEMPT_COUNT: u32 = 8;
 
-/// Bounds of the interval between later attempts.
+/// Bounds of the interval between throttled attempts.
 const MIN_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Covers TCP, TLS, the WebSocket upgrade and authentication on a slow link.
 const BURST_CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// Longer, so that the late answer of an overloaded router is not wasted.
+const THROTTLED_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The phase of the backoff in which an attempt started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    Burst,
+    Throttled,
+}
+
+impl Phase {
+    pub(super) fn get_connect_timeout(self) -> Duration {
+        match self {
+            Self::Burst => BURST_CONNECT_TIMEOUT,
+            Self::Throttled => THROTTLED_CONNECT_TIMEOUT,
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Backoff {
     attempt_count: u32,
-    /// Attempts after the burst that timed out.
+    /// Throttled attempts that timed out.
     timeout_count: u32,
     last_attempt_at: Timestamp,
     /// Scales the next interval, so that peers drift apart.
@@ -29,17 +48,16 @@ pub(super) struct Backoff {
 }
 
 impl Backoff {
-    /// Returns the attempt's timeout. It is longer after the burst, so that a late answer is not wasted.
-    pub(super) fn record_attempt(&mut self, now: Timestamp, rng: &mut StdRng) -> Duration {
+    pub(super) fn record_attempt(&mut self, now: Timestamp, rng: &mut StdRng) -> Phase {
         self.attempt_count = self.attempt_count.saturating_add(1);
         if self.attempt_count >= BURST_ATTEMPT_COUNT {
             (self.last_attempt_at, self.jitter) = (now, rng.random_range(0.5..1.0));
         }
-        if self.attempt_count > BURST_ATTEMPT_COUNT { MAX_INTERVAL } else { BURST_CONNECT_TIMEOUT }
+        if self.attempt_count > BURST_ATTEMPT_COUNT { Phase::Throttled } else { Phase::Burst }
     }
 
-    pub(super) fn record_timeout(&mut self, timeout: Duration) {
-        self.timeout_count += u32::from(timeout > BURST_CONNECT_TIMEOUT);
+    pub(super) fn record_timeout(&mut self, phase: Phase) {
+        self.timeout_count += u32::from(phase == Phase::Throttled);
     }
 
     /// The interval starts at `router_interval`, which grows with a router's sessions, and doubles

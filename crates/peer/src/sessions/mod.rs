@@ -338,8 +338,8 @@ impl Sessions {
         let link = outbox.allocate_link();
         tracing::debug!(peer = ?self.peer_id, ?now, url, "connecting to a router");
         outbox.push(Output::Connect { link, url: url.clone() });
-        let timeout = self.backoff.record_attempt(now, &mut self.rng);
-        self.attempts.push(Attempt { link, url, started_at: now, timeout, hello: None });
+        let phase = self.backoff.record_attempt(now, &mut self.rng);
+        self.attempts.push(Attempt { link, url, started_at: now, phase, hello: None });
         true
     }
 
@@ -348,7 +348,7 @@ impl Sessions {
             return;
         }
         let expired_attempts = self.attempts.iter().filter(|attempt| attempt.get_deadline() <= now);
-        expired_attempts.clone().for_each(|attempt| self.backoff.record_timeout(attempt.timeout));
+        expired_attempts.clone().for_each(|attempt| self.backoff.record_timeout(attempt.phase));
         let mut failures: Vec<_> =
             expired_attempts.map(|attempt| (attempt.link, "connection timed out")).collect();
         let mut needs_replacement = false;
