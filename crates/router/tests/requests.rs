@@ -181,6 +181,20 @@ fn viewer_requests_wait_in_order_for_the_job_that_loads_their_revision() {
     assert!(fixture.router.poll_event().is_none());
 }
 
+/// Only the result of a proposal waits until the other routers have applied the first deletion.
+#[test]
+fn repeated_deletion_is_proposed_again() {
+    let mut fixture = Fixture::start();
+    for _ in 0..2 {
+        fixture.send_request(&Request::DeleteTitle { title: TitleId([1; 16]) });
+        let Some(RouterEvent::Propose { token, command }) = fixture.router.poll_event() else {
+            panic!("no proposal")
+        };
+        let result = fixture.catalog.tables.apply(START, &command).result;
+        fixture.router.handle_catalog_result(START, token, result);
+    }
+}
+
 #[test]
 fn title_list_is_read_in_a_job() {
     let mut fixture = Fixture::start();

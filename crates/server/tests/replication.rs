@@ -4,7 +4,8 @@
 use std::{path::Path, time::Duration};
 
 use blindcast_bench::find_free_ports;
-use blindcast_format::PublicKey;
+use blindcast_catalog::{Command, RevocationTarget};
+use blindcast_format::{PublicKey, TitleId};
 use blindcast_protocol::RouterId;
 use blindcast_server::{
     OperatorClient, OperatorConfig, RouterConfig, RouterHandle, Secret, TlsConfig, bootstrap,
@@ -83,8 +84,18 @@ impl Cluster {
             .unwrap()
     }
 
-    fn find_leader(&self) -> usize {
-        self.routers.iter().position(|router| router.get_status().is_leader).expect("a leader")
+    async fn find_leader(&self) -> usize {
+        let mut leader = None;
+        wait_until("a router leads", || {
+            leader = self.routers.iter().position(|router| router.get_status().is_leader);
+            leader.is_some()
+        })
+        .await;
+        leader.unwrap()
+    }
+
+    fn get_applied_index(&self, index: usize) -> Option<u64> {
+        self.routers[index].get_status().catalog.applied_index
     }
 
     async fn assert_member_count(&self, expected: usize) {
@@ -121,7 +132,7 @@ async fn commits_while_the_leader_is_partitioned_in_any_direction() {
     for (round, (is_inbound, is_outbound)) in
         (1..).zip([(true, true), (true, false), (false, true)])
     {
-        let leader = cluster.find_leader();
+        let leader = cluster.find_leader().await;
         cluster.routers[leader].set_blocked(is_inbound, is_outbound);
         cluster
             .create_client((leader + 1) % 3)
@@ -136,7 +147,7 @@ async fn commits_while_the_leader_is_partitioned_in_any_direction() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn partitioned_leader_refuses_reads_that_would_be_stale() {
     let cluster = Cluster::start(3, false).await;
-    let leader = cluster.find_leader();
+    let leader = cluster.find_leader().await;
     cluster.routers[leader].set_blocked(true, true);
     cluster.create_client((leader + 1) % 3).set_member(PublicKey([1; 32]), "", 1).await.unwrap();
     let error = cluster.create_client(leader).list_members().await.unwrap_err().to_string();
@@ -161,4 +172,52 @@ async fn refuses_another_cluster_secret_and_another_operator() {
     let error = client.set_member(PublicKey([1; 32]), "", 1).await.unwrap_err().to_string();
     assert!(error.contains("not signed by this cluster's operator"), "{error}");
     cluster.assert_member_count(0).await;
+}
+
+/// Silence after which the leader no longer waits for a router.
+const DISCONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn access_change_returns_only_after_a_delayed_follower_has_applied_it() {
+    let cluster = Cluster::start(3, false).await;
+    let (key, title) = (PublicKey([1; 32]), TitleId([1; 16]));
+    let target = RevocationTarget::Delegate(key);
+    for command in [
+        Command::RemoveMember { key },
+        Command::SetTakedown { title, is_taken_down: true },
+        Command::Revoke { requester: key, title, target },
+        Command::DeleteTitle { requester: key, title },
+    ] {
+        let (leader, started) = (cluster.find_leader().await, Instant::now());
+        let (client, follower) = (cluster.create_client(leader), (leader + 1) % 3);
+        // The follower acknowledges this entry, so its silence begins after `started`.
+        cluster.create_client(follower).set_member(key, "", 1).await.unwrap();
+        let previous_index = cluster.get_applied_index(follower);
+        cluster.routers[follower].set_blocked(true, false);
+        let execution = async {
+            let result = client.execute(&command).await;
+            (result, cluster.get_applied_index(follower), started.elapsed())
+        };
+        let healing = async {
+            sleep(Duration::from_millis(300)).await;
+            cluster.routers[follower].set_blocked(false, false);
+        };
+        let ((result, index, elapsed), ()) = tokio::join!(execution, healing);
+        assert!(index > previous_index || elapsed >= DISCONNECTION_TIMEOUT, "{command:?}");
+        if let Err(error) = result {
+            assert!(error.to_string().contains("is not in the catalog"), "{error}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn access_change_succeeds_beside_a_partitioned_and_a_stopped_router() {
+    let mut cluster = Cluster::start(5, false).await;
+    let (leader, key) = (cluster.find_leader().await, PublicKey([1; 32]));
+    let client = cluster.create_client((leader + 1) % 5);
+    client.set_member(key, "", 1).await.unwrap();
+    cluster.routers[(leader + 2) % 5].set_blocked(true, true);
+    // Its successor never receives an acknowledgement from either router.
+    cluster.routers.remove(leader).drain().await;
+    client.execute(&Command::RemoveMember { key }).await.unwrap();
 }

@@ -73,7 +73,12 @@ pub(super) fn plan_action(
             Command::Release { owner: key, lease: LeaseId(lease) }
         }
         Request::DeleteTitle { title } => {
-            authorize_title(context, key, title)?;
+            match authorize_title(context, key, title) {
+                // The request may repeat a deletion that other routers have yet to apply. The
+                // catalog's own rejection arrives after they have.
+                Err(RequestError::TitleNotFound(_)) if authorize_reader(context, key).is_ok() => {}
+                result => drop(result?),
+            }
             Command::DeleteTitle { requester: key, title }
         }
         Request::RevokeTicket { title, ticket, ref delegation } => {

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering,
     time::Duration,
 };
 
@@ -59,6 +60,7 @@ fn compute_freshness(
 
 impl Replica {
     pub(crate) async fn assess_catalog(&self) -> anyhow::Result<CatalogFreshness> {
+        self.has_started_assessment.store(true, Ordering::SeqCst);
         if self.is_admitted()
             && self.find_leader().is_some()
             && let Ok(Ok(_)) = timeout(ASSESSMENT_TIMEOUT, self.wait_for_barrier()).await

@@ -60,6 +60,7 @@ impl Replica {
             }
             Request::Probe => Response::Probe(Box::new(self.create_probe().await?)),
             Request::Position => Response::Position(self.read_position().await?),
+            Request::WaitForEntry { index } => self.wait_for_entry(index).await,
             Request::Propose { .. } | Request::Register(_) | Request::ReadIndex => {
                 self.answer_as_leader(&request).await?
             }

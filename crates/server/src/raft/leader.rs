@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::MutexGuard,
     time::Duration,
 };
 
@@ -20,7 +21,7 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Time without an acknowledgement after which a router is no longer responsive.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Time without an acknowledgement after which a learner replaces a voter. Exceeds a reboot.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Entries by which a responsive router may trail the leader.
@@ -68,19 +69,18 @@ fn list_responsive(metrics: &Metrics) -> BTreeSet<NodeId> {
 impl Replica {
     /// Maintains the membership and the leases whenever this router leads. Never returns.
     pub(crate) async fn run_leader_maintenance(&self) {
-        let mut leadership_start = None;
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
             if self.get_live_leader() != Some(self.get_id()) {
-                leadership_start = None;
+                *self.lock_leadership_start() = None;
                 continue;
             }
-            let started = *leadership_start.get_or_insert_with(|| {
+            let started = *self.lock_leadership_start().get_or_insert_with(|| {
                 tracing::info!(term = self.get_metrics().current_term, "leading the catalog");
                 Instant::now()
             });
             let maintenance = async {
-                self.update_membership(started.elapsed()).await?;
+                self.update_membership().await?;
                 let expiry = self.store.catalog.get_next_lease_expiry();
                 if started.elapsed() >= LEASE_GRACE_PERIOD
                     && expiry.is_some_and(|time| time <= get_time())
@@ -95,8 +95,19 @@ impl Replica {
         }
     }
 
+    fn lock_leadership_start(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.leadership_start.lock().expect("no thread panics with the lock")
+    }
+
+    /// Returns the time for which each other node has sent this leader no acknowledgement.
+    pub(super) fn list_silence_durations(&self) -> BTreeMap<NodeId, Duration> {
+        let leadership_duration = self.lock_leadership_start().map(|start| start.elapsed());
+        let ages = list_acknowledgement_ages(&self.get_metrics()).into_iter();
+        ages.map(|(id, age)| (id, age.or(leadership_duration).unwrap_or_default())).collect()
+    }
+
     /// Makes at most one change toward the catalog's router list.
-    async fn update_membership(&self, leadership_duration: Duration) -> anyhow::Result<()> {
+    async fn update_membership(&self) -> anyhow::Result<()> {
         let metrics = self.get_metrics();
         let membership = metrics.membership_config.membership();
         // Until it has applied the last change, a new leader's router list may be outdated.
@@ -115,8 +126,8 @@ impl Replica {
             .collect();
         let removed: BTreeSet<_> =
             membership.non_write_voter_ids().filter(|id| !routers.contains(id)).collect();
-        let failed = (list_acknowledgement_ages(&metrics).into_iter())
-            .filter(|(_, age)| age.unwrap_or(leadership_duration) >= REPLACEMENT_TIMEOUT)
+        let failed = (self.list_silence_durations().into_iter())
+            .filter(|(_, duration)| *duration >= REPLACEMENT_TIMEOUT)
             .map(|(id, _)| id)
             .collect();
         let voters = choose_voters(&current, &routers, &list_responsive(&metrics), &failed);

@@ -7,6 +7,7 @@ mod handler;
 pub(crate) mod leader;
 mod network;
 mod probe;
+mod propagation;
 mod proposals;
 pub(crate) mod recovery;
 mod replica;

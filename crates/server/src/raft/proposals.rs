@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
     CatalogResult, NodeId, Replica,
+    propagation::changes_access,
     replica::POLL_INTERVAL,
     rpc::{Request, Response},
     state_machine::{Proposal, ProposalId},
@@ -32,6 +33,7 @@ impl Replica {
     }
 
     /// Commits `command` at most once. When this returns an outcome, the local catalog shows it.
+    /// If the command changes access, so does that of every router that is connected to the leader.
     pub(crate) async fn propose(&self, command: Command) -> CatalogResult {
         let request = Request::Propose { id: self.create_proposal_id(), command };
         self.execute(&request, PROPOSAL_TIMEOUT).await
@@ -127,8 +129,14 @@ impl Replica {
             }
             _ => return self.confirm_leadership().await,
         };
+        let needs_propagation = changes_access(&command);
         let response = self.raft.client_write(Proposal { id, time: get_time(), command }).await?;
-        Ok(Response::Committed { index: response.log_id.index, result: response.data })
+        let (index, mut result) = (response.log_id.index, response.data);
+        // A rejected command waits too, because it may repeat one whose result was lost.
+        if needs_propagation {
+            result = self.wait_for_propagation(index).await?.and(result);
+        }
+        Ok(Response::Committed { index, result })
     }
 
     /// Confirms with a quorum that this router leads, and returns the index that a read waits for.

@@ -38,6 +38,10 @@ pub(crate) struct Replica {
     pub(super) admission: watch::Sender<Admission>,
     /// A witness or the operator has established that the log was not rolled back.
     pub(super) is_log_current: AtomicBool,
+    /// False until the first [`Self::assess_catalog`], before which the router serves nothing.
+    pub(super) has_started_assessment: AtomicBool,
+    /// When the maintenance task first saw this router lead, unless it no longer does.
+    pub(super) leadership_start: Mutex<Option<tokio::time::Instant>>,
     /// The leader that the last probe found, for a router that Raft does not replicate to.
     pub(super) probed_leader: Mutex<Option<NodeId>>,
     pub(super) probe_error: Mutex<Option<String>>,
@@ -83,6 +87,8 @@ impl Replica {
             listener,
             raft,
             admission: watch::Sender::new(Admission::Closed { reason: "starting".to_owned() }),
+            has_started_assessment: AtomicBool::default(),
+            leadership_start: Mutex::default(),
             probed_leader: Mutex::default(),
             probe_error: Mutex::default(),
             transfer: Arc::default(),

@@ -70,6 +70,10 @@ pub(crate) enum Request {
     /// For the dashboard.
     Status,
     Position,
+    /// From the leader, once entry `index` is committed.
+    WaitForEntry {
+        index: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,7 +92,16 @@ pub(crate) enum Response {
     /// A `RouterStatus` in JSON, which tolerates fields of a later version.
     Status(String),
     Position(Position),
+    /// If `is_effective`, the router has applied the entry, or will before it serves.
+    WaitForEntry {
+        is_effective: bool,
+    },
 }
+
+/// The error that another router returned, as opposed to a failure to reach it.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(super) struct RemoteError(String);
 
 /// openraft's `AppendResult`, which has no encoding of its own.
 #[derive(Serialize, Deserialize)]
@@ -250,7 +263,7 @@ impl Rpc {
         self.wait_for_inbound().await;
         let (actual, body) = bytes.split_first_chunk::<32>().context("truncated response")?;
         ensure!(self.compute_response_mac(mac, body) == *actual, "invalid response MAC");
-        postcard::from_bytes::<Result<Response, String>>(body)?.map_err(|reason| anyhow!(reason))
+        Ok(postcard::from_bytes::<Result<Response, String>>(body)?.map_err(RemoteError)?)
     }
 
     /// Returns the envelope in a bearer token and its MAC, if the MAC is valid.
