@@ -23,7 +23,21 @@ pub struct PeerAddress {
     pub standby: Option<RouterId>,
 }
 
+/// One of a peer's two sessions. The discriminant is its rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionSlot {
+    Gateway,
+    Standby,
+}
+
 impl PeerAddress {
+    pub fn get_router(&self, slot: SessionSlot) -> Option<RouterId> {
+        match slot {
+            SessionSlot::Gateway => Some(self.gateway),
+            SessionSlot::Standby => self.standby,
+        }
+    }
+
     pub fn uses_router(&self, router: RouterId) -> bool {
         self.gateway == router || self.standby == Some(router)
     }
@@ -70,6 +84,12 @@ pub enum SessionMessage {
     },
     /// From a router: it pings this session after that much silence, so longer silence is a failure.
     PingInterval(Duration),
+    /// From a tab's gateway: use the router at `url` for `slot`. A replaced gateway becomes the
+    /// standby. The tab may decline. A tab of 0.1.0 cannot decode it, and fails over to its standby.
+    Redirect {
+        url: String,
+        slot: SessionSlot,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

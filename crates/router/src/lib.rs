@@ -4,6 +4,7 @@
 //! - `storage` keeps every saved pack on three tabs.
 //! - `delivery` serves viewers: signaling, locating chunks, relay and hot content.
 //! - `owner` serves uploads and other requests of owners.
+//! - `rebalancing` evens out the tabs' sessions over the routers.
 
 mod allowance;
 mod config;
@@ -15,6 +16,7 @@ mod freshness;
 mod job;
 mod network;
 mod owner;
+mod rebalancing;
 mod router;
 mod statistics;
 mod storage;

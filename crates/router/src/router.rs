@@ -16,6 +16,7 @@ use crate::{
     job::Completion,
     network::{Network, NetworkEvent, Sender},
     owner::Owner,
+    rebalancing::Rebalancer,
     storage::{Environment, Storage},
 };
 
@@ -28,6 +29,7 @@ pub struct Router {
     deferral: Deferral,
     delivery: Delivery,
     owner: Owner,
+    rebalancer: Rebalancer,
     next_tick: Timestamp,
 }
 
@@ -69,6 +71,7 @@ impl Router {
             deferral: Deferral::default(),
             delivery: Delivery::new(&config),
             owner: Owner::default(),
+            rebalancer: Rebalancer::new(&config, now),
             next_tick: now,
         }
     }
@@ -200,6 +203,8 @@ impl Router {
                     self.delivery.handle_link_closed(context, link, sender);
                     let context = &mut self.shared.create_context(now, Component::Owner);
                     self.owner.handle_link_closed(context, link);
+                } else if let NetworkEvent::RoutersChanged = event {
+                    self.rebalancer.postpone_round(now);
                 }
                 continue;
             }
@@ -234,6 +239,8 @@ impl Node for Router {
             self.process_pending(now);
             let (storage, mut environment) = self.shared.borrow_storage(now);
             storage.handle_tick(&mut environment);
+            let is_cache = |peer| self.delivery.is_cache(peer);
+            self.rebalancer.handle_tick(storage, &mut environment, is_cache);
         }
         if self.delivery.poll_timeout().is_some_and(|deadline| deadline <= now) {
             self.delivery.handle_timeout(&mut self.shared.create_context(now, Component::Delivery));

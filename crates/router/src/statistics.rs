@@ -30,6 +30,9 @@ pub struct NetworkStatistics {
     /// Periods in which the router could not keep up with its sessions, and started no repair.
     #[serde(default)]
     pub overload_count: u64,
+    /// Requests to tabs to move a session to another router.
+    #[serde(default)]
+    pub redirect_count: u64,
     /// Messages other than block data and padding, on all links.
     pub received_control_message_count: u64,
     pub sent_control_message_count: u64,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::{LinkId, RouterId, Timestamp};
+use blindcast_protocol::{LinkId, RouterId, Timestamp, session::SessionSlot};
 
 use super::backoff::Phase;
 
@@ -12,6 +12,10 @@ pub(super) const MAX_ATTEMPT_COUNT: usize = 5;
 /// Delay before the second attempt. The first one's head start balances the routers. A peer that has
 /// seen a failure starts the later ones after twice as long.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
+
+/// The head start covers the four round trips of a connection. A first choice whose round trip is
+/// longer than the second's by more than this therefore does not become the gateway.
+pub(super) const MAX_GATEWAY_RTT_EXCESS: Duration = HEDGE_DELAY.checked_div(4).unwrap();
 
 /// Least delay between the later attempts of a new peer.
 const NEW_PEER_HEDGE_DELAY: Duration = Duration::from_millis(300);
@@ -28,6 +32,8 @@ pub(super) struct Attempt {
     pub(super) url: String,
     pub(super) started_at: Timestamp,
     pub(super) phase: Phase,
+    /// Set if a redirect started the attempt.
+    pub(super) slot: Option<SessionSlot>,
     /// The router's ID and the time of the hello.
     pub(super) hello: Option<(RouterId, Timestamp)>,
 }

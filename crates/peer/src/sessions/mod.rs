@@ -6,6 +6,7 @@
 mod attempts;
 mod backoff;
 mod candidates;
+mod redirection;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -15,7 +16,7 @@ use std::time::Duration;
 use blindcast_format::{ClusterId, PeerId, SigningKey};
 use blindcast_protocol::{
     LinkId, Outbox, Output, PeerAddress, RouterId, Timestamp,
-    session::{ClusterView, Hello, Role, SessionMessage},
+    session::{ClusterView, Hello, Role, SessionMessage, SessionSlot},
 };
 use rand::{rngs::StdRng, seq::IndexedRandom};
 
@@ -24,6 +25,7 @@ use self::{
     attempts::{Attempt, MAX_ATTEMPT_COUNT, get_hedge_time},
     backoff::Backoff,
     candidates::{Candidate, Candidates},
+    redirection::RetiredSession,
     session::PingPolicy,
 };
 
@@ -45,6 +47,7 @@ pub(crate) struct Sessions {
     backoff: Backoff,
     /// The gateway first.
     sessions: Vec<Session>,
+    retired: Option<RetiredSession>,
     /// When another attempt may become possible.
     connect_at: Option<Timestamp>,
     closed_links: Vec<LinkId>,
@@ -72,6 +75,7 @@ impl Sessions {
             attempts: Vec::new(),
             backoff: Backoff::default(),
             sessions: Vec::new(),
+            retired: None,
             connect_at: None,
             closed_links: Vec::new(),
             stun_addresses: Vec::new(),
@@ -115,6 +119,9 @@ impl Sessions {
 
     /// Records traffic on `link`. Returns its router if it belongs to a session.
     pub(crate) fn record_traffic(&mut self, now: Timestamp, link: LinkId) -> Option<RouterId> {
+        if let Some(retired) = self.retired.as_ref().filter(|retired| retired.link == link) {
+            return Some(retired.router);
+        }
         let session = self.sessions.iter_mut().find(|session| session.link == link)?;
         session.record_traffic(now);
         Some(session.router)
@@ -143,12 +150,13 @@ impl Sessions {
             }
             SessionMessage::Welcome(view) => self.handle_welcome(now, link, view, outbox),
             SessionMessage::Refuse { reason } => {
-                let is_own_link = self.close(now, link, &reason, outbox);
-                if is_own_link {
+                // A refused redirect leaves both sessions as they were.
+                let is_failure = self.close(now, link, &reason, outbox) && !self.are_all_healthy();
+                if is_failure {
                     self.last_refusal.clone_from(&self.last_error);
                 }
                 self.connect(now, outbox);
-                return is_own_link.then_some(reason);
+                return is_failure.then_some(reason);
             }
             SessionMessage::Ping { sequence } => {
                 outbox.send_control(link, SessionMessage::Pong { sequence })
@@ -159,6 +167,9 @@ impl Sessions {
             SessionMessage::PingInterval(interval) => {
                 self.sessions.iter().find(|session| session.link == link)?;
                 self.ping_policy.set_router_interval(interval);
+            }
+            SessionMessage::Redirect { url, slot } => {
+                self.handle_redirect(now, link, url, slot, outbox)
             }
             SessionMessage::Hello(_) => {}
         }
@@ -175,37 +186,23 @@ impl Sessions {
         if let Some(index) = self.attempts.iter().position(|attempt| attempt.link == link)
             && let Some((router, hello_at)) = self.attempts[index].hello
         {
-            let Attempt { url, .. } = self.attempts.remove(index);
-            // A router that sends but does not receive is never silent, yet answers no ping.
-            let is_full = self.sessions.len() == SESSION_COUNT;
-            while let Some(overdue) = self
-                .sessions
-                .iter()
-                .find(|session| session.is_overdue || (is_full && session.is_pinged()))
-            {
-                self.close(now, overdue.link, "ping timed out", outbox);
-            }
-            let is_known = self.sessions.iter().any(|session| session.router == router);
-            // Even a degraded router replaces it, because that one has just shown that it receives.
-            if let Some(standby) = self.sessions.get(1)
-                && standby.degraded_check_at.is_some()
-                && !is_known
-            {
-                self.close(now, standby.link, "router is degraded", outbox);
-            }
-            if self.sessions.len() == SESSION_COUNT || is_known {
-                // Two URLs may name one router.
+            let Attempt { url, slot, .. } = self.attempts.remove(index);
+            // The router's own URL identifies it in later views.
+            let advertised = view.routers.iter().find(|info| info.id == router);
+            let advertised_url = advertised.map_or(&url, |info| &info.url).clone();
+            let session = Session::new(now, link, router, advertised_url, now - hello_at);
+            let is_accepted = match slot.filter(|_| self.are_all_healthy()) {
+                Some(slot) => !view.is_degraded && self.complete_redirect(now, session, slot),
+                None => self.add_session(now, session, outbox),
+            };
+            if !is_accepted {
                 self.candidates.record_failure(now, &url, &mut self.rng);
                 outbox.push(Output::Close { link });
                 return self.connect(now, outbox);
             }
-            // The router's own URL identifies it in later views.
-            let advertised = view.routers.iter().find(|info| info.id == router);
             self.candidates.record_success(&url);
             self.last_refusal = None;
-            let url = advertised.map_or(url, |info| info.url.clone());
             tracing::debug!(peer = ?self.peer_id, ?now, url, "session started");
-            self.sessions.push(Session::new(now, link, router, url, now - hello_at));
         }
         let Some(session) = self.sessions.iter_mut().find(|session| session.link == link) else {
             return;
@@ -226,6 +223,36 @@ impl Sessions {
         self.sessions.sort_by_key(|session| session.degraded_check_at.is_some());
         self.update_stun_servers(&view, outbox);
         self.connect(now, outbox);
+    }
+
+    /// Adds `session` in place of any that has failed. Returns false if it is not needed.
+    fn add_session(&mut self, now: Timestamp, session: Session, outbox: &mut Outbox) -> bool {
+        // A router that sends but does not receive is never silent, yet answers no ping.
+        let is_full = self.sessions.len() == SESSION_COUNT;
+        while let Some(overdue) = self
+            .sessions
+            .iter()
+            .find(|session| session.is_overdue || (is_full && session.is_pinged()))
+        {
+            self.close(now, overdue.link, "ping timed out", outbox);
+        }
+        // Two URLs may name one router.
+        if self.has_router(session.router) {
+            return false;
+        }
+        // Even a degraded router replaces it, because that one has just shown that it receives.
+        if let Some(standby) = self.sessions.get(1)
+            && standby.degraded_check_at.is_some()
+        {
+            self.close(now, standby.link, "router is degraded", outbox);
+        }
+        let is_needed = self.sessions.len() < SESSION_COUNT;
+        self.sessions.extend(is_needed.then_some(session));
+        is_needed
+    }
+
+    fn has_router(&self, router: RouterId) -> bool {
+        self.sessions.iter().any(|session| session.router == router)
     }
 
     fn update_stun_servers(&mut self, view: &ClusterView, outbox: &mut Outbox) {
@@ -280,10 +307,7 @@ impl Sessions {
 
     fn list_unused_candidates(&self) -> impl Iterator<Item = &Candidate> {
         // With no healthy session, no report of a dead router is trustworthy.
-        let is_view_trusted = self
-            .sessions
-            .iter()
-            .any(|session| session.degraded_check_at.is_none() && !session.is_overdue);
+        let is_view_trusted = self.sessions.iter().any(Session::is_healthy);
         self.candidates.iter().filter(move |candidate| {
             (candidate.is_live || !is_view_trusted)
                 && !self.sessions.iter().any(|session| session.url == candidate.url)
@@ -335,18 +359,29 @@ impl Sessions {
         let ready = self.list_unused_candidates().filter(|candidate| candidate.retry_at <= now);
         let urls: Vec<String> = ready.map(|candidate| candidate.url.clone()).collect();
         let Some(url) = urls.choose(&mut self.rng).cloned() else { return false };
+        self.open_link(now, url, None, outbox);
+        true
+    }
+
+    fn open_link(
+        &mut self,
+        now: Timestamp,
+        url: String,
+        slot: Option<SessionSlot>,
+        outbox: &mut Outbox,
+    ) {
         let link = outbox.allocate_link();
         tracing::debug!(peer = ?self.peer_id, ?now, url, "connecting to a router");
         outbox.push(Output::Connect { link, url: url.clone() });
         let phase = self.backoff.record_attempt(now, &mut self.rng);
-        self.attempts.push(Attempt { link, url, started_at: now, phase, hello: None });
-        true
+        self.attempts.push(Attempt { link, url, started_at: now, phase, slot, hello: None });
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Timestamp, outbox: &mut Outbox) {
         if self.poll_timeout().is_none_or(|timeout| timeout > now) {
             return;
         }
+        self.close_retired_session(now, outbox);
         let expired_attempts = self.attempts.iter().filter(|attempt| attempt.get_deadline() <= now);
         expired_attempts.clone().for_each(|attempt| self.backoff.record_timeout(attempt.phase));
         let mut failures: Vec<_> =
@@ -388,6 +423,7 @@ impl Sessions {
             session.degraded_check_at.map_or(ping_timeout, |check_at| check_at.min(ping_timeout))
         });
         let attempt_timeouts = self.attempts.iter().map(Attempt::get_deadline);
-        session_timeouts.chain(attempt_timeouts).chain(self.connect_at).min()
+        let close_at = self.retired.as_ref().map(|retired| retired.close_at);
+        session_timeouts.chain(attempt_timeouts).chain(self.connect_at).chain(close_at).min()
     }
 }

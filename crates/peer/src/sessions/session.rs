@@ -89,6 +89,10 @@ impl Session {
         now - self.started_at >= STABLE_DURATION
     }
 
+    pub(super) fn is_healthy(&self) -> bool {
+        self.degraded_check_at.is_none() && !self.is_overdue
+    }
+
     pub(super) fn is_pinged(&self) -> bool {
         self.pinged_at.is_some()
     }

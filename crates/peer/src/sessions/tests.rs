@@ -1,4 +1,4 @@
-//! When a peer starts connection attempts, and which error it reports.
+//! When a peer starts connection attempts, which error it reports, and how it follows redirects.
 
 use rand::SeedableRng;
 
@@ -12,6 +12,22 @@ fn start_sessions(outbox: &mut Outbox) -> Sessions {
     let mut sessions = Sessions::new(urls, identity, Role::Client, rng);
     sessions.connect(START, outbox);
     sessions
+}
+
+/// Router 0 is the gateway, and router 1 the standby.
+fn establish_sessions(outbox: &mut Outbox) -> Sessions {
+    let mut sessions = start_sessions(outbox);
+    sessions.attempts.clear();
+    for index in 0..2 {
+        let (link, url) = (outbox.allocate_link(), format!("ws://router{index}"));
+        sessions.sessions.push(Session::new(START, link, RouterId(index), url, Duration::ZERO));
+    }
+    sessions
+}
+
+fn create_challenge(router: u16) -> SessionMessage {
+    let (cluster, router) = (ClusterId(Default::default()), RouterId(router));
+    SessionMessage::Challenge { cluster, router, nonce: Default::default() }
 }
 
 fn run_until(sessions: &mut Sessions, elapsed_ms: u64, outbox: &mut Outbox) {
@@ -34,13 +50,9 @@ fn tries_five_silent_routers_within_a_second_and_then_waits() {
 #[test]
 fn keeps_a_degraded_standby_while_no_other_router_answers() {
     let outbox = &mut Outbox::default();
-    let mut sessions = start_sessions(outbox);
-    sessions.attempts.clear();
-    for index in 0..2 {
-        let (link, url) = (outbox.allocate_link(), format!("ws://router{index}"));
-        let mut session = Session::new(START, link, RouterId(index), url, Duration::ZERO);
+    let mut sessions = establish_sessions(outbox);
+    for session in &mut sessions.sessions {
         session.degraded_check_at = Some(START + DEGRADED_TIMEOUT);
-        sessions.sessions.push(session);
     }
     run_until(&mut sessions, 2500, outbox);
     assert_eq!((sessions.list().len(), sessions.attempts.len()), (2, 1));
@@ -51,10 +63,8 @@ fn count_attempts_after_challenge(challenge_ms: u64) -> usize {
     let outbox = &mut Outbox::default();
     let mut sessions = start_sessions(outbox);
     run_until(&mut sessions, challenge_ms, outbox);
-    let (cluster, router) = (ClusterId(Default::default()), RouterId(0));
-    let challenge = SessionMessage::Challenge { cluster, router, nonce: Default::default() };
     let now = START + Duration::from_millis(challenge_ms);
-    sessions.handle_message(now, sessions.attempts[0].link, challenge, outbox);
+    sessions.handle_message(now, sessions.attempts[0].link, create_challenge(0), outbox);
     run_until(&mut sessions, challenge_ms + 1499, outbox);
     sessions.attempts.len()
 }
@@ -89,4 +99,76 @@ fn slows_down_but_keeps_trying_while_no_router_answers_in_time() {
         outputs.filter(|output| matches!(output, Output::Connect { .. })).count()
     });
     assert!((6..=12).contains(&attempt_count), "{attempt_count} attempts in a minute");
+}
+
+impl Sessions {
+    fn list_router_ids(&self) -> Vec<u16> {
+        self.sessions.iter().map(|session| session.router.0).collect()
+    }
+
+    fn receive_redirect(&mut self, router: u16, slot: SessionSlot, outbox: &mut Outbox) {
+        let redirect = SessionMessage::Redirect { url: format!("ws://router{router}"), slot };
+        self.handle_message(START, self.sessions[0].link, redirect, outbox);
+    }
+
+    /// Redirects to router 2, whose `reply` to the hello takes `rtt_ms`.
+    fn follow_redirect(
+        &mut self,
+        slot: SessionSlot,
+        reply: SessionMessage,
+        rtt_ms: u64,
+        outbox: &mut Outbox,
+    ) {
+        self.receive_redirect(2, slot, outbox);
+        let link = self.attempts[0].link;
+        self.handle_message(START, link, create_challenge(2), outbox);
+        let now = START + Duration::from_millis(rtt_ms);
+        assert_eq!(self.handle_message(now, link, reply, outbox), None);
+    }
+}
+
+fn create_welcome(is_degraded: bool) -> SessionMessage {
+    SessionMessage::Welcome(ClusterView { routers: Vec::new(), is_degraded })
+}
+
+#[test]
+fn redirect_keeps_the_gateway_session_and_closes_the_replaced_standby_later() {
+    for (slot, rtt_ms, expected) in
+        [(SessionSlot::Gateway, 20, [2, 0]), (SessionSlot::Standby, 80, [0, 2])]
+    {
+        let outbox = &mut Outbox::default();
+        let mut sessions = establish_sessions(outbox);
+        let replaced_link = sessions.sessions[1].link;
+        // Unlike in a failover, an unanswered ping ends no session.
+        sessions.check_routers(START, outbox);
+        sessions.follow_redirect(slot, create_welcome(false), rtt_ms, outbox);
+        assert_eq!(sessions.list_router_ids(), expected);
+        assert_eq!(sessions.poll_closed_link(), None);
+        assert_eq!(sessions.record_traffic(START, replaced_link), Some(RouterId(1)));
+        run_until(&mut sessions, 5100, outbox);
+        assert!(sessions.closed_links.contains(&replaced_link));
+    }
+}
+
+#[test]
+fn declines_a_gateway_that_is_far_degraded_or_refusing() {
+    let refusal = SessionMessage::Refuse { reason: "too many sessions".to_owned() };
+    for (reply, rtt_ms) in [(create_welcome(false), 30), (create_welcome(true), 0), (refusal, 0)] {
+        let outbox = &mut Outbox::default();
+        let mut sessions = establish_sessions(outbox);
+        sessions.follow_redirect(SessionSlot::Gateway, reply, rtt_ms, outbox);
+        assert_eq!((sessions.list_router_ids(), sessions.attempts.len()), (vec![0, 1], 0));
+    }
+}
+
+#[test]
+fn redirect_to_a_near_standby_swaps_the_sessions() {
+    for (rtt_ms, expected) in [(20, [1, 0]), (30, [0, 1])] {
+        let outbox = &mut Outbox::default();
+        let mut sessions = establish_sessions(outbox);
+        sessions.sessions[1].rtt = Duration::from_millis(rtt_ms);
+        sessions.receive_redirect(1, SessionSlot::Gateway, outbox);
+        assert_eq!(sessions.list_router_ids(), expected);
+        assert!(sessions.attempts.is_empty());
+    }
 }

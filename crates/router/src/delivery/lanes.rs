@@ -231,9 +231,13 @@ impl Lanes {
         ranked.into_iter().rev().map(|(_, source)| source).collect()
     }
 
+    pub(super) fn is_cache(&self, peer: PeerId) -> bool {
+        self.unavailable.get(&peer) == Some(&None)
+    }
+
     /// Retires the cache `suspect` once two different viewers have reported it.
     pub(super) fn record_report(&mut self, now: Timestamp, suspect: PeerId, reporter: PeerId) {
-        if self.unavailable.get(&suspect) != Some(&None) {
+        if !self.is_cache(suspect) {
             return;
         }
         for caches in self.titles.values_mut().flat_map(|title| &mut title.lanes) {

@@ -17,6 +17,7 @@ mod signaling;
 use std::time::Duration;
 
 use blindcast_catalog::{Outcome, Rejection};
+use blindcast_format::PeerId;
 use blindcast_protocol::{LinkId, Message, Timestamp, locate::LocateMessage};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -171,6 +172,11 @@ impl Delivery {
 
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
         Some(self.relay.poll_timeout().map_or(self.sweep_at, |timeout| timeout.min(self.sweep_at)))
+    }
+
+    /// Returns whether `peer` caches a hot title for this router's viewers.
+    pub(crate) fn is_cache(&self, peer: PeerId) -> bool {
+        self.lanes.is_cache(peer)
     }
 
     pub(crate) fn get_statistics(&self) -> DeliveryStatistics {

@@ -3,6 +3,7 @@
 mod membership;
 mod mesh;
 mod quotas;
+mod redirects;
 mod sessions;
 
 use std::{

@@ -10,7 +10,9 @@ use blindcast_protocol::{
     transfer::TransferMessage,
 };
 
-use super::{Link, Network, NetworkEvent, Sender, quotas::LOCATES_PER_S};
+use super::{
+    Link, Network, NetworkEvent, Sender, quotas::LOCATES_PER_S, redirects::RedirectBackoff,
+};
 use crate::{Allowance, CatalogFreshness};
 
 /// Idle time after which a monitored session is pinged, for each started thousand of sessions and
@@ -53,6 +55,7 @@ pub(crate) struct Session {
     /// Time of the entry in `Network::checks` that is valid.
     next_check: Timestamp,
     requests: Allowance,
+    pub(super) redirects: RedirectBackoff,
 }
 
 impl Network {
@@ -61,6 +64,8 @@ impl Network {
         let Some(Link::Session(session)) = self.links.get_mut(&link) else { return };
         session.is_monitored = is_monitored;
         if is_monitored {
+            // The tab has just registered, which may have been a move.
+            session.redirects = RedirectBackoff::new(now);
             self.send_ping(now, link);
             self.schedule_check(link, now + MONITORED_PING_INTERVAL_STEP);
         }
@@ -105,6 +110,7 @@ impl Network {
             is_pong_pending: false,
             next_check: now,
             requests: Allowance::default(),
+            redirects: RedirectBackoff::new(now),
         };
         self.links.insert(link, Link::Session(session));
         self.peer_links.insert(peer, link);

@@ -25,7 +25,7 @@ use std::time::Duration;
 use blindcast_catalog::{CatalogView, Change};
 use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
-    LinkId, RouterId, Timestamp,
+    LinkId, PeerAddress, RouterId, Timestamp,
     mesh::{Batch, DirectoryUpdate, GatewayLoad, RouterRequest},
     signal::Source,
     storage::TabMessage,
@@ -149,6 +149,20 @@ impl Storage {
     /// Returns `peer` if it is still one of [`Self::list_cache_tabs`].
     pub(crate) fn get_cache_tab(&self, peer: PeerId) -> Option<Source> {
         self.gateway.get_cache_tab(peer)
+    }
+
+    /// Returns the address of every tab of the directory.
+    pub(crate) fn list_tab_addresses(&self) -> impl Iterator<Item = PeerAddress> {
+        self.shared.directory.list_tabs().map(|tab| tab.record.address)
+    }
+
+    /// Returns the links and addresses of this gateway's tabs that may move to another.
+    pub(crate) fn list_idle_tabs(&self) -> impl Iterator<Item = (LinkId, PeerAddress)> {
+        self.gateway.list_idle_tabs()
+    }
+
+    pub(crate) fn prepare_move(&mut self, environment: &mut Environment, peer: PeerId) {
+        self.gateway.prepare_move(&mut self.shared.create_scope(environment), peer);
     }
 
     /// Visits every tab of the directory.

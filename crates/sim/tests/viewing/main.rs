@@ -3,4 +3,5 @@
 mod failover;
 mod fixture;
 mod premiere;
+mod rebalancing;
 mod tampering;

@@ -5,6 +5,7 @@ mod audit;
 mod damage;
 mod matching;
 mod measurement;
+mod moves;
 mod orders;
 mod probe;
 mod reconstruction;
@@ -52,6 +53,8 @@ struct LocalTab {
     failed_order_count: u8,
     /// Until this time only urgent placements may use the space that an eviction has freed.
     reservation_end: Timestamp,
+    /// Until this time the end of the session is the result of a redirect, not a departure.
+    move_deadline: Timestamp,
     measurement: Measurement,
     reputation: Reputation,
     /// Stored packs that this router's catalog does not know yet.

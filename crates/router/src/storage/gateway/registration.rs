@@ -97,6 +97,7 @@ impl Gateway {
             cooldown_end: None,
             failed_order_count: 0,
             reservation_end: scope.now,
+            move_deadline: scope.now,
             measurement: Measurement::new(
                 scope,
                 uplink_kbit_s,
@@ -129,7 +130,8 @@ impl Gateway {
         peer: PeerId,
         is_moving: bool,
     ) {
-        if self.tabs.get(&peer).is_some_and(|tab| tab.link == link) {
+        if let Some(tab) = self.tabs.get(&peer).filter(|tab| tab.link == link) {
+            let is_moving = is_moving || scope.now < tab.move_deadline;
             self.release_tab(scope, peer);
             scope.statistics.departure_count += u64::from(!is_moving);
             scope.publish_update(if is_moving {

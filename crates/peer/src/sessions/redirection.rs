@@ -1,0 +1,75 @@
+//! Moves a session to the router that the gateway names. A session ends only after its replacement
+//! has started, so a failed attempt changes nothing.
+
+use std::time::Duration;
+
+use blindcast_protocol::{LinkId, Outbox, Output, RouterId, Timestamp, session::SessionSlot};
+
+use super::{SESSION_COUNT, Session, Sessions, attempts::MAX_GATEWAY_RTT_EXCESS};
+
+/// Time for which a replaced session stays open, for the offers and relayed reads in flight.
+const RETIREMENT_DURATION: Duration = Duration::from_secs(5);
+
+/// A replaced standby session. It still receives requests, but is not in the peer's address.
+#[derive(Debug)]
+pub(super) struct RetiredSession {
+    pub(super) link: LinkId,
+    pub(super) router: RouterId,
+    pub(super) close_at: Timestamp,
+}
+
+impl Sessions {
+    pub(super) fn are_all_healthy(&self) -> bool {
+        self.sessions.len() == SESSION_COUNT && self.sessions.iter().all(Session::is_healthy)
+    }
+
+    pub(super) fn handle_redirect(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        url: String,
+        slot: SessionSlot,
+        outbox: &mut Outbox,
+    ) {
+        let is_idle = self.attempts.is_empty() && self.retired.is_none();
+        if !(is_idle && self.are_all_healthy() && self.sessions[0].link == link) {
+            return;
+        }
+        if self.list_unused_candidates().any(|candidate| candidate.url == url) {
+            self.reset_backoff(now);
+            self.open_link(now, url, Some(slot), outbox);
+        } else if self.sessions[1].url == url && self.is_near_enough(&self.sessions[1], slot) {
+            self.sessions.swap(slot as usize, 1);
+        }
+    }
+
+    /// Puts `session` in `slot` and retires the standby. Returns false if `session` is declined.
+    ///
+    /// The previous gateway keeps a session in either case, so the previous address stays usable.
+    pub(super) fn complete_redirect(
+        &mut self,
+        now: Timestamp,
+        session: Session,
+        slot: SessionSlot,
+    ) -> bool {
+        if self.has_router(session.router) || !self.is_near_enough(&session, slot) {
+            return false;
+        }
+        let Session { link, router, .. } = std::mem::replace(&mut self.sessions[1], session);
+        self.retired = Some(RetiredSession { link, router, close_at: now + RETIREMENT_DURATION });
+        self.sessions.swap(slot as usize, 1);
+        true
+    }
+
+    /// A new peer prefers a near gateway, and chooses its standby regardless of distance.
+    fn is_near_enough(&self, session: &Session, slot: SessionSlot) -> bool {
+        slot == SessionSlot::Standby || session.rtt <= self.sessions[0].rtt + MAX_GATEWAY_RTT_EXCESS
+    }
+
+    pub(super) fn close_retired_session(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        if let Some(retired) = self.retired.take_if(|retired| retired.close_at <= now) {
+            outbox.push(Output::Close { link: retired.link });
+            self.closed_links.push(retired.link);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Redirects of tabs to other routers, and how often one tab receives them.
+
+use std::time::Duration;
+
+use blindcast_protocol::{
+    LinkId, RouterId, Timestamp,
+    session::{SessionMessage, SessionSlot},
+};
+
+use super::{Link, Network};
+
+/// A tab's previous address stays usable for one move, and viewers keep it while they play a pack.
+const MIN_REDIRECT_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The interval grows with each redirect, because a tab that is far from its target always declines.
+const REDIRECT_INTERVAL_FACTOR: u32 = 4;
+const MAX_REDIRECT_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// When a tab may next be redirected by its gateway.
+pub(super) struct RedirectBackoff {
+    next_redirect: Timestamp,
+    interval: Duration,
+}
+
+impl RedirectBackoff {
+    pub(super) fn new(now: Timestamp) -> Self {
+        Self { next_redirect: now + MIN_REDIRECT_INTERVAL, interval: MIN_REDIRECT_INTERVAL }
+    }
+
+    fn record_redirect(&mut self, now: Timestamp) {
+        self.next_redirect = now + self.interval;
+        self.interval = (self.interval * REDIRECT_INTERVAL_FACTOR).min(MAX_REDIRECT_INTERVAL);
+    }
+}
+
+impl Network {
+    pub(crate) fn allows_redirect(&self, now: Timestamp, link: LinkId) -> bool {
+        self.get_session(link).is_some_and(|session| session.redirects.next_redirect <= now)
+    }
+
+    pub(crate) fn send_redirect(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        target: RouterId,
+        slot: SessionSlot,
+    ) {
+        if let Some(info) = self.view.routers.iter().find(|info| info.id == target)
+            && let Some(Link::Session(session)) = self.links.get_mut(&link)
+        {
+            session.redirects.record_redirect(now);
+            self.statistics.redirect_count += 1;
+            self.send_control(link, SessionMessage::Redirect { url: info.url.clone(), slot });
+        }
+    }
+}
