@@ -143,6 +143,7 @@ fn redirect_keeps_the_gateway_session_and_closes_the_replaced_standby_later() {
         sessions.check_routers(START, outbox);
         sessions.follow_redirect(slot, create_welcome(false), rtt_ms, outbox);
         assert_eq!(sessions.list_router_ids(), expected);
+        run_until(&mut sessions, 1000, outbox);
         assert_eq!(sessions.poll_closed_link(), None);
         assert_eq!(sessions.record_traffic(START, replaced_link), Some(RouterId(1)));
         run_until(&mut sessions, 5100, outbox);

@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::{Message, session::SessionMessage};
+use blindcast_protocol::{
+    Message,
+    session::{SessionMessage, SessionSlot},
+};
+use blindcast_reader::Reader;
 use blindcast_router::RouterStatistics;
-use blindcast_sim::{AccessLink, Control};
+use blindcast_sim::{AccessLink, ActorId, Control, NodeHandle};
 
 use crate::fixture::Cluster;
 
@@ -31,6 +35,31 @@ impl Cluster {
             }
             self.world.run_for(Duration::from_secs(10));
         }
+    }
+
+    fn get_gateway(&mut self, tab: ActorId) -> usize {
+        self.world.call_tab(tab, |tab, _| tab.get_statistics().gateway).flatten().unwrap().into()
+    }
+
+    #[track_caller]
+    fn seek_and_stop(&mut self, reader: NodeHandle<Reader>) {
+        self.start_seek(reader);
+        let latency = self.finish_seek(reader).unwrap();
+        assert!(latency < Duration::from_secs(2), "{latency:?}");
+        self.world.control(reader.host, Control::Stop { is_silent: false });
+    }
+
+    fn redirect_at_next_ping(&mut self, tab: ActorId, target: usize) {
+        let (url, slot) = (self.world.get_router_urls().remove(target), SessionSlot::Gateway);
+        let mut redirect = Some(SessionMessage::Redirect { url, slot });
+        self.world.intercept_received(tab, move |_, message| {
+            if matches!(message, Message::Session(SessionMessage::Ping { .. }))
+                && let Some(redirect) = redirect.take()
+            {
+                *message = redirect.into();
+            }
+            true
+        });
     }
 
     fn list_counts(&mut self, get_count: fn(&RouterStatistics) -> u64) -> Vec<u64> {
@@ -84,9 +113,7 @@ fn tabs_return_to_restarted_routers_during_seeks_and_then_stay() {
         let seek_count = 60;
         for index in 0..seek_count {
             let reader = cluster.start_reader(AccessLink::new(100.0, 20.0), index % 2 == 0);
-            cluster.start_seek(reader);
-            assert!(cluster.finish_seek(reader).unwrap() < Duration::from_secs(2));
-            cluster.world.control(reader.host, Control::Stop { is_silent: false });
+            cluster.seek_and_stop(reader);
             cluster.world.run_for(REBALANCING_DURATION / seek_count);
         }
         cluster.assert_balanced_without_repair(copy_counts);
@@ -127,4 +154,25 @@ fn no_tab_moves_in_a_balanced_a_small_or_an_unstable_cluster() {
     assert_eq!(cluster.count_redirects(), 0);
     (0..5).for_each(|_| cluster.restart_routers(1));
     assert_eq!(cluster.count_redirects(), 0);
+}
+
+#[test]
+fn seek_completes_while_all_holders_move() {
+    for is_relay_only in [false, true] {
+        let mut cluster = Cluster::start_with_routers(ROUTER_COUNT);
+        for delay_ms in (0..400).step_by(10) {
+            let reader = cluster.start_reader(AccessLink::new(100.0, 20.0), is_relay_only);
+            cluster.world.run_for(Duration::from_secs(10));
+            let mut moves = Vec::new();
+            for holder in cluster.holders.clone() {
+                let target = (cluster.get_gateway(holder) + 1) % ROUTER_COUNT;
+                cluster.redirect_at_next_ping(holder, target);
+                moves.push((holder, target));
+            }
+            cluster.world.run_for(Duration::from_millis(delay_ms));
+            cluster.seek_and_stop(reader);
+            cluster.world.run_for(Duration::from_secs(1));
+            assert!(moves.iter().all(|(holder, target)| cluster.get_gateway(*holder) == *target));
+        }
+    }
 }
