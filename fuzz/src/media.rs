@@ -4,7 +4,8 @@ use std::process::Command;
 
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_media::{
-    MuxTrack, PackageOptions, join_subtitle_segments, mux_clip, package_film, shift_media_segment,
+    MuxTrack, PackageOptions, join_subtitle_segments, mux_clip, package_film, parse_initialization,
+    shift_media_segment,
 };
 
 use crate::{Target, fixture::encode_value};
@@ -33,9 +34,9 @@ fn check_subtitles(input: &[u8]) -> bool {
 
 fn check_segment(input: &[u8]) -> bool {
     postcard::from_bytes::<(Vec<u8>, Vec<u8>)>(input).is_ok_and(|(initialization, mut segment)| {
-        let _ = shift_media_segment(&initialization, &mut segment, 1);
-        let track =
-            MuxTrack { initialization: &initialization, first_segment: &segment, language: None };
+        let Ok(header) = parse_initialization(&initialization) else { return false };
+        let _ = shift_media_segment(&header, &mut segment, 1);
+        let track = MuxTrack { header: &header, first_segment: &segment, language: None };
         mux_clip(&[track], 0).is_ok()
     })
 }

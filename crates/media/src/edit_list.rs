@@ -4,25 +4,18 @@
 
 use crate::{
     MediaError,
-    mp4::{
-        TrackHeader, parse_fragment, parse_initialization, write_fragment_header,
-        write_initialization,
-    },
+    mp4::{TrackHeader, parse_fragment, write_fragment_header, write_initialization},
 };
 
-pub struct EditListConverter {
-    input: TrackHeader,
+pub struct EditListConverter<'a> {
+    input: &'a TrackHeader,
     output: TrackHeader,
 }
 
-impl EditListConverter {
-    pub fn new(initialization: &[u8]) -> Result<Self, MediaError> {
-        let input = parse_initialization(initialization)?;
+impl<'a> EditListConverter<'a> {
+    pub fn new(input: &'a TrackHeader) -> Self {
         let media_time = input.media_time.saturating_add(input.composition_shift.into());
-        Ok(Self {
-            output: TrackHeader { media_time, composition_shift: 0, ..input.clone() },
-            input,
-        })
+        Self { output: TrackHeader { media_time, composition_shift: 0, ..input.clone() }, input }
     }
 
     pub fn create_initialization(&self) -> Vec<u8> {
@@ -34,7 +27,7 @@ impl EditListConverter {
         sequence_number: u32,
         segment: &[u8],
     ) -> Result<Vec<u8>, MediaError> {
-        let (mut samples, data) = parse_fragment(&self.input, segment)?;
+        let (mut samples, data) = parse_fragment(self.input, segment)?;
         samples
             .iter_mut()
             .for_each(|sample| sample.shift_decode_time(-self.input.composition_shift));

@@ -25,6 +25,7 @@ mod video;
 pub use edit_list::EditListConverter;
 pub use error::MediaError;
 pub use export::{Container, Export, ExportChapter, ExportRequest, ExportSubtitle};
+pub use mp4::{TrackHeader, parse_initialization};
 pub use mux::{MuxTrack, Muxer, convert_to_mpegts, mux_clip, shift_media_segment};
 pub use options::{PackageOptions, Rendition, SubtitleFile};
 pub use package::{PackagedFilm, package_film};

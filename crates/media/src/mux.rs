@@ -7,8 +7,8 @@ use crate::{
     ffmpeg::Invocation,
     language::convert_to_container_code,
     mp4::{
-        TrackHeader, find_base_decode_time, parse_fragment, parse_initialization,
-        write_fragment_header, write_initialization,
+        TrackHeader, find_base_decode_time, parse_fragment, write_fragment_header,
+        write_initialization,
     },
 };
 
@@ -20,7 +20,7 @@ const TIMELINE_PRECISION: i64 = 1000;
 
 #[derive(Clone, Copy)]
 pub struct MuxTrack<'a> {
-    pub initialization: &'a [u8],
+    pub header: &'a TrackHeader,
     /// The first segment that will be written.
     pub first_segment: &'a [u8],
     pub language: Option<&'a str>,
@@ -45,7 +45,7 @@ impl Muxer {
         let mut start = start_ms as i64 * 1000;
         let mut states = Vec::new();
         for track in tracks {
-            let input = parse_initialization(track.initialization)?;
+            let input = track.header.clone();
             let (mut samples, _) = parse_fragment(&input, track.first_segment)?;
             let first_time = input.to_microseconds(samples[0].get_presentation_time());
             // An edit list that starts even one tick late would hide the first frame.
@@ -109,20 +109,20 @@ pub fn mux_clip(tracks: &[MuxTrack], start_ms: u64) -> Result<Vec<u8>, MediaErro
 
 /// Makes a video or audio segment `skipped_ms` earlier, but no earlier than the track's start.
 pub fn shift_media_segment(
-    initialization: &[u8],
+    header: &TrackHeader,
     segment: &mut [u8],
     skipped_ms: u64,
 ) -> Result<(), MediaError> {
-    let ticks = parse_initialization(initialization)?.to_ticks(skipped_ms as i64 * 1000);
+    let ticks = header.to_ticks(skipped_ms as i64 * 1000);
     let field = find_base_decode_time(segment)?;
     *field = u64::from_be_bytes(*field).saturating_sub(ticks as u64).to_be_bytes();
     Ok(())
 }
 
 /// Converts an H.264 or AAC segment for players that cannot seek in CMAF over HLS.
-pub fn convert_to_mpegts(initialization: &[u8], segment: &[u8]) -> Result<Vec<u8>, MediaError> {
+pub fn convert_to_mpegts(header: &TrackHeader, segment: &[u8]) -> Result<Vec<u8>, MediaError> {
     let mut input = tempfile::tempfile()?;
-    let track = MuxTrack { initialization, first_segment: segment, language: None };
+    let track = MuxTrack { header, first_segment: segment, language: None };
     input.write_all(&mux_clip(&[track], 0)?)?;
     input.rewind()?;
     Invocation::new_ffmpeg()

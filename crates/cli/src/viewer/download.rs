@@ -189,12 +189,12 @@ impl Download<'_> {
             |(index, _): &IndexedTrack| positions.iter().find(|(track, _)| track == index);
         let first_positions: Vec<_> = tracks.iter().filter_map(find_first).copied().collect();
         let first_segments = self.collect_chunks(&first_positions).await?;
-        let initializations = (tracks.iter())
-            .map(|(index, _)| title.decrypt_initialization(*index))
+        let headers = (tracks.iter())
+            .map(|(index, _)| self.session.parse_track_header(*index))
             .collect::<Result<Vec<_>, _>>()?;
-        let mux_tracks: Vec<_> = (tracks.iter().zip(&initializations).zip(&first_segments))
-            .map(|(((_, track), initialization), first_segment)| MuxTrack {
-                initialization,
+        let mux_tracks: Vec<_> = (tracks.iter().zip(&headers).zip(&first_segments))
+            .map(|(((_, track), header), first_segment)| MuxTrack {
+                header,
                 first_segment,
                 language: track.language.as_deref(),
             })
@@ -215,7 +215,7 @@ impl Download<'_> {
                 .rfind(|chapter| metadata.chapters[chapter.index].first_segment <= segment);
             // The export itself subtracts `start_ms`, with an edit list for the audio's lead.
             let skipped_ms = chapter.map_or(0, |chapter| chapter.skipped_ms - start_ms);
-            shift_media_segment(&initializations[index], &mut bytes, skipped_ms)?;
+            shift_media_segment(&headers[index], &mut bytes, skipped_ms)?;
             Ok(export.write_segment(index, &bytes)?)
         };
         stream_chunks(self.session, self.config, &positions, write_chunk).await?;

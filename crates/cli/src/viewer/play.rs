@@ -18,8 +18,8 @@ use axum::{
 };
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_media::{
-    EditListConverter, add_mpegts_timestamp_map, convert_to_mpegts, shift_media_segment,
-    shift_subtitle_segment,
+    EditListConverter, TrackHeader, add_mpegts_timestamp_map, convert_to_mpegts,
+    shift_media_segment, shift_subtitle_segment,
 };
 use blindcast_reader::ReadMode;
 use blindcast_title::{ExcerptSegment, OpenTitle, Playlists, Resource, SegmentFormat, TrackKind};
@@ -61,8 +61,17 @@ impl std::fmt::Display for PlayReport {
     }
 }
 
+/// What every request for a granted track needs.
+struct ServedTrack {
+    /// In ascending order of their indices.
+    segments: Vec<ExcerptSegment>,
+    /// `None` for subtitles.
+    header: Option<Arc<TrackHeader>>,
+}
+
 struct Server {
     session: Session,
+    tracks: HashMap<TrackIndex, ServedTrack>,
     format: SegmentFormat,
     last_segments: Mutex<HashMap<TrackIndex, SegmentIndex>>,
 }
@@ -86,7 +95,8 @@ pub(crate) async fn run_play(
         .with_context(|| format!("cannot listen on port {port}"))?;
     // The secret directory keeps other local users, and web pages, away from the plaintext.
     let directory = format!("{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?);
-    let server = Server { session, format, last_segments: Mutex::default() };
+    let tracks = prepare_tracks(&session)?;
+    let server = Server { session, tracks, format, last_segments: Mutex::default() };
     let router = Router::new()
         .route(&format!("/{directory}/{{name}}"), get(handle_hls_request))
         .route(&format!("/{directory}/dash/{{name}}"), get(handle_dash_request))
@@ -107,6 +117,15 @@ pub(crate) async fn run_play(
         report.dash_url
     );
     Ok(axum::serve(listener, router).await?)
+}
+
+fn prepare_tracks(session: &Session) -> anyhow::Result<HashMap<TrackIndex, ServedTrack>> {
+    let tracks = session.title.iter_granted_tracks().map(|(index, track)| {
+        let header = (!track.is_subtitle()).then(|| session.parse_track_header(index));
+        let segments = session.title.list_excerpt_segments(index);
+        Ok((index, ServedTrack { segments, header: header.transpose()?.map(Arc::new) }))
+    });
+    tracks.collect()
 }
 
 /// Players label a subtitle file with its name, so each URL ends in the track's language.
@@ -198,27 +217,27 @@ impl Server {
             }
             Resource::Initialization(track) => title.decrypt_initialization(track).ok(),
             Resource::Segment(track, index, _) | Resource::SubtitleSegment(track, index) => {
-                let segments = title.list_excerpt_segments(track);
-                let start = segments.iter().position(|segment| segment.index == index);
-                let remaining = &segments[start.unwrap_or(segments.len())..];
-                self.read_first_segment(track, remaining, self.format).await?
+                let position = self.tracks.get(&track).and_then(|served| {
+                    served.segments.binary_search_by_key(&index, |segment| segment.index).ok()
+                });
+                let Some(position) = position else { return Ok(None) };
+                self.read_segment(track, position, self.format).await?
             }
         })
     }
 
     async fn read_dash_resource(&self, resource: Resource) -> Body {
-        let title = &*self.session.title;
         let (Resource::Initialization(track) | Resource::Segment(track, ..)) = resource else {
             return Ok(None);
         };
-        let Ok(initialization) = title.decrypt_initialization(track) else { return Ok(None) };
-        let converter = EditListConverter::new(&initialization)?;
+        let Some(ServedTrack { header: Some(header), .. }) = self.tracks.get(&track) else {
+            return Ok(None);
+        };
+        let converter = EditListConverter::new(header);
         let Resource::Segment(_, SegmentIndex(number), _) = resource else {
             return Ok(Some(converter.create_initialization()));
         };
-        let segments = title.list_excerpt_segments(track);
-        let remaining = segments.get(number as usize..).unwrap_or_default();
-        let segment = self.read_first_segment(track, remaining, SegmentFormat::Cmaf).await?;
+        let segment = self.read_segment(track, number as usize, SegmentFormat::Cmaf).await?;
         Ok(segment.map(|bytes| converter.convert_segment(number + 1, &bytes)).transpose()?)
     }
 
@@ -226,29 +245,30 @@ impl Server {
         self.session.title.get_metadata().get_track(track).is_some_and(|track| track.is_subtitle())
     }
 
-    /// Returns the first of `segments` in the excerpt's time, and prepares the read of a later one.
-    async fn read_first_segment(
+    /// Returns the excerpt's segment at `position` in the excerpt's time, and prepares the read of
+    /// a later one. `track` must be granted.
+    async fn read_segment(
         &self,
         track: TrackIndex,
-        segments: &[ExcerptSegment],
+        position: usize,
         format: SegmentFormat,
     ) -> Body {
-        let Some(&ExcerptSegment { index, skipped_ms, .. }) = segments.first() else {
+        let ServedTrack { segments, header } = &self.tracks[&track];
+        let Some(&ExcerptSegment { index, skipped_ms, .. }) = segments.get(position) else {
             return Ok(None);
         };
         let mut bytes = self.read_chunk(track, index).await?;
-        if let Some(upcoming) = segments.get(PREPARE_DISTANCE) {
+        if let Some(upcoming) = segments.get(position + PREPARE_DISTANCE) {
             self.session.prepare_read((track, upcoming.index));
         }
         let is_mpegts = format == SegmentFormat::MpegTs;
-        if self.is_subtitle(track) {
+        let Some(header) = header.clone() else {
             let bytes = shift_subtitle_segment(&bytes, skipped_ms)?;
             return Ok(Some(if is_mpegts { add_mpegts_timestamp_map(&bytes) } else { bytes }));
-        }
-        let initialization = self.session.title.decrypt_initialization(track)?;
-        shift_media_segment(&initialization, &mut bytes, skipped_ms)?;
+        };
+        shift_media_segment(&header, &mut bytes, skipped_ms)?;
         if is_mpegts {
-            let convert_segment = move || convert_to_mpegts(&initialization, &bytes);
+            let convert_segment = move || convert_to_mpegts(&header, &bytes);
             bytes = tokio::task::spawn_blocking(convert_segment).await??;
         }
         Ok(Some(bytes))

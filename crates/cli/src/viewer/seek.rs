@@ -75,15 +75,11 @@ pub(crate) async fn run_seek(
     let target = title.plan_seek(options.time_ms)?;
     let (segments, report) = session.read_chunks(&target.chunks, ReadMode::Seek).await?;
 
-    let initializations = (target.chunks.iter())
-        .map(|(track, _)| title.decrypt_initialization(*track))
+    let headers = (target.chunks.iter())
+        .map(|(track, _)| session.parse_track_header(*track))
         .collect::<Result<Vec<_>, _>>()?;
-    let tracks: Vec<_> = (initializations.iter().zip(&segments))
-        .map(|(initialization, first_segment)| MuxTrack {
-            initialization,
-            first_segment,
-            language: None,
-        })
+    let tracks: Vec<_> = (headers.iter().zip(&segments))
+        .map(|(header, first_segment)| MuxTrack { header, first_segment, language: None })
         .collect();
     let clip = mux_clip(&tracks, target.times_ms.start)?;
     output

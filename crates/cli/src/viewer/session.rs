@@ -9,7 +9,9 @@ use std::{
 use anyhow::Context;
 use blindcast_format::{SigningKey, TrackIndex, VerifiedChunk};
 use blindcast_keys::Link;
-use blindcast_media::{join_subtitle_segments, shift_subtitle_segment};
+use blindcast_media::{
+    TrackHeader, join_subtitle_segments, parse_initialization, shift_subtitle_segment,
+};
 use blindcast_native::{Driver, DriverConfig, Handle, get_time, parse_router_url};
 use blindcast_protocol::{locate::MAX_LOCATE_CHUNK_COUNT, session::Role};
 use blindcast_publisher::ClientConfig;
@@ -148,6 +150,12 @@ impl Session {
             chunks.into_iter().map(|chunk| title.decrypt_chunk(&chunk)).collect()
         };
         Ok((tokio::task::spawn_blocking(decrypt_chunks).await??, report))
+    }
+
+    /// Decrypts and parses the initialization segment of a video or audio track.
+    pub(super) fn parse_track_header(&self, track: TrackIndex) -> anyhow::Result<TrackHeader> {
+        parse_initialization(&self.title.decrypt_initialization(track)?)
+            .with_context(|| format!("invalid initialization segment of track {}", track.0))
     }
 
     /// Returns a subtitle track as one WebVTT document in the excerpt's time.

@@ -3,7 +3,8 @@
 mod read;
 mod write;
 
-pub(crate) use read::{find_base_decode_time, parse_fragment, parse_initialization, read_box};
+pub use read::parse_initialization;
+pub(crate) use read::{find_base_decode_time, parse_fragment, read_box};
 pub(crate) use write::{write_fragment_header, write_initialization};
 
 use crate::{SECOND, rescale};
@@ -11,8 +12,9 @@ use crate::{SECOND, rescale};
 /// Bit of a sample's flags that marks it as not a random access point.
 const NON_SYNC_FLAG: u32 = 0x0001_0000;
 
+/// The content of a video or audio track's initialization segment.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct TrackHeader {
+pub struct TrackHeader {
     pub(crate) is_video: bool,
     /// Ticks per second.
     pub(crate) timescale: u32,

@@ -69,7 +69,7 @@ fn get_optional_field(body: &mut &[u8], flags: u32, bit: u32) -> Result<Option<u
     Ok((flags & bit != 0).then(|| body.try_get_u32()).transpose()?)
 }
 
-pub(crate) fn parse_initialization(bytes: &[u8]) -> Result<TrackHeader, MediaError> {
+pub fn parse_initialization(bytes: &[u8]) -> Result<TrackHeader, MediaError> {
     let track = find_box(bytes, "moov/trak")?;
     let tkhd = find_box(track, "tkhd")?;
     let mut size = &tkhd[tkhd.len().saturating_sub(8)..];

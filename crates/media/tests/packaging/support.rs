@@ -8,7 +8,7 @@ use std::{
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_media::{
     Container, Export, ExportRequest, MAX_SEGMENT_LENGTH, MuxTrack, PackageOptions, PackagedFilm,
-    mux_clip, package_film,
+    TrackHeader, mux_clip, package_film, parse_initialization,
 };
 use tempfile::TempDir;
 
@@ -102,8 +102,8 @@ impl Workspace {
         for (index, _) in film.metadata.iter_tracks().filter(|(_, track)| track.is_video()) {
             for (segment, times_ms) in (0..).zip(film.metadata.timeline.iter()) {
                 let content = read_content(&film, index, segment);
-                assert!(content[1].len() as u64 <= MAX_SEGMENT_LENGTH);
-                assert_eq!(content[1].len(), film.get_segment_length(index, SegmentIndex(segment)));
+                assert!(content.1.len() as u64 <= MAX_SEGMENT_LENGTH);
+                assert_eq!(content.1.len(), film.get_segment_length(index, SegmentIndex(segment)));
                 let clip = mux_clip(&[to_mux_track(&content)], times_ms.start).unwrap();
                 let clip_path = self.write_file("clip.mp4", clip);
                 let frames =
@@ -115,12 +115,13 @@ impl Workspace {
     }
 }
 
-fn read_content(film: &PackagedFilm, track: TrackIndex, segment: u32) -> [Vec<u8>; 2] {
-    [film.get_initialization(track), film.read_segment(track, SegmentIndex(segment)).unwrap()]
+fn read_content(film: &PackagedFilm, track: TrackIndex, segment: u32) -> (TrackHeader, Vec<u8>) {
+    let header = parse_initialization(&film.get_initialization(track)).unwrap();
+    (header, film.read_segment(track, SegmentIndex(segment)).unwrap())
 }
 
-fn to_mux_track([initialization, first_segment]: &[Vec<u8>; 2]) -> MuxTrack<'_> {
-    MuxTrack { initialization, first_segment, language: None }
+fn to_mux_track((header, first_segment): &(TrackHeader, Vec<u8>)) -> MuxTrack<'_> {
+    MuxTrack { header, first_segment, language: None }
 }
 
 pub(crate) fn create_chapter_file(starts_ms: &[u32], end_ms: u32) -> String {
