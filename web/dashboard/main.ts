@@ -1,6 +1,6 @@
 // Sign-in and polling. The token arrives in the URL fragment, which no request contains.
 
-import { getElement } from "../shared/dom";
+import { getElement, removeScriptError } from "../shared/dom";
 import { formatError } from "../shared/format";
 import { createCharts } from "./charts";
 import type { Overview } from "./overview";
@@ -91,4 +91,5 @@ signInForm.addEventListener("submit", (event) => {
 signOutButton.addEventListener("click", () => signOut(""));
 spanSelect.addEventListener("change", startPolling);
 addEventListener("hashchange", startPolling);
+removeScriptError();
 startPolling();

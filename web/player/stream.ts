@@ -33,6 +33,13 @@ export interface StreamOptions {
   handleDenial: () => void;
 }
 
+/** Throws if this browser cannot play a `Stream`. */
+export function checkMediaSupport(): void {
+  if (!Hls.isSupported()) {
+    throw new Error("This browser has no Media Source Extensions, which the player needs.");
+  }
+}
+
 /** Returns the track index in the URL of a media playlist. */
 function parseTrackIndex(url: string): number {
   return parseInt(url.slice(BASE_URL.length));
@@ -49,9 +56,6 @@ export class Stream {
 
   constructor(options: StreamOptions) {
     const { video, viewer, chapters, offsetS, startS } = options;
-    if (!Hls.isSupported()) {
-      throw new Error("This browser has no Media Source Extensions, which the player needs.");
-    }
     this.chapters = chapters;
     this.#options = options;
     this.#tracks = options.tracks;

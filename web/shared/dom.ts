@@ -27,3 +27,8 @@ export function setText(id: string, text: string): void {
     element.textContent = text;
   }
 }
+
+/** Removes the notice that appears by itself if the page's script does not run. */
+export function removeScriptError(): void {
+  getElement("script-error", HTMLElement).remove();
+}

@@ -13,7 +13,9 @@ export async function fetchJson<T>(url: string, options?: RequestInit): Promise<
     const body = (await response.json().catch(() => ({}))) as { error?: string };
     throw new Error(body.error ?? `${url} answered with HTTP status ${response.status}`);
   }
-  return (await response.json()) as T;
+  return (await response.json().catch((cause: unknown) => {
+    throw new Error(`The response for ${url} is incomplete or is not JSON.`, { cause });
+  })) as T;
 }
 
 /** Returns the `router_urls` of the configuration file at `url`. */

@@ -200,6 +200,29 @@ test("a worker that never answers gets a message, and a retry plays", async () =
   await waitForPlayback(page);
 });
 
+test("each file that fails to load is named in a message", async () => {
+  const expectMessage = async (fileName, handleRoute) => {
+    const page = await context.newPage();
+    await page.route(`**/${fileName}`, handleRoute);
+    await page.goto(url);
+    await page.getByText(fileName).waitFor();
+  };
+  await Promise.all([
+    ...["main.js", "worker.js", "viewer_bg.wasm", "config.json"].map((fileName) =>
+      expectMessage(fileName, (route) => route.abort()),
+    ),
+    expectMessage("config.json", (route) => route.fulfill({ body: '{"router_urls":' })),
+  ]);
+});
+
+test("a browser without Media Source Extensions gets a message", async () => {
+  const page = await context.newPage();
+  await page.addInitScript(() => (window.MediaSource = window.ManagedMediaSource = undefined));
+  await page.goto(url);
+  await page.locator("#overlay").getByText("no Media Source Extensions").waitFor();
+  assert.equal(await page.getByText("main.js").count(), 0);
+});
+
 test("the rendition adapts to a slow downlink", async () => {
   const { gateway, host } = await createNat(cluster, 1);
   await servePages(cluster, host);

@@ -1,6 +1,6 @@
 // The volunteer page. Nothing connects or is stored before the volunteer consents.
 
-import { getElement } from "../shared/dom";
+import { getElement, removeScriptError } from "../shared/dom";
 import { formatError } from "../shared/format";
 import { eraseStore, Session } from "./session";
 import { loadSettings, saveSettings } from "./settings";
@@ -118,4 +118,5 @@ async function startPage(): Promise<void> {
   setInterval(() => void refreshView(), REFRESH_INTERVAL_MS);
 }
 
+removeScriptError();
 startPage().catch((error: unknown) => showError(formatError(error)));
