@@ -100,6 +100,12 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
                 return self.commit(owner, lease, expected_revision_count, revision);
             }
             Command::DeleteTitle { requester, title } => self.delete_title(requester, title)?,
+            Command::DeleteTitleVersion { requester, title, updated } => {
+                if self.authorize_title(requester, title)?.updated != updated {
+                    return Err(Rejection::TitleUpdated { title }.into());
+                }
+                self.delete_title(requester, title)?;
+            }
             Command::Revoke { requester, title, target } => {
                 self.revoke(requester, title, target)?;
             }

@@ -123,6 +123,12 @@ pub enum Command {
     ExpireLeases,
     /// Declares the packs that a restored catalog does not know as removed.
     CollectUnknownPacks,
+    /// `DeleteTitle`, provided that `Title::updated` equals `updated`.
+    DeleteTitleVersion {
+        requester: PublicKey,
+        title: TitleId,
+        updated: Timestamp,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,6 +171,8 @@ pub enum Rejection {
     /// Reported by the replication layer, never by `apply`. The command may still take effect.
     #[error("the catalog is unavailable: {reason}")]
     Unavailable { reason: String },
+    #[error("title {title} gained a revision during its deletion, and is kept")]
+    TitleUpdated { title: TitleId },
 }
 
 /// An effect of a command that routers act on.

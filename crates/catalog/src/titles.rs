@@ -149,7 +149,11 @@ impl<T: WriteTables> Transaction<'_, T> {
     }
 
     /// Returns the title if `requester` is its owner or the operator.
-    fn authorize_title(&self, requester: PublicKey, title: TitleId) -> ApplyResult<Title> {
+    pub(crate) fn authorize_title(
+        &self,
+        requester: PublicKey,
+        title: TitleId,
+    ) -> ApplyResult<Title> {
         let row = self.tables.get::<Titles>(&title)?.ok_or(Rejection::TitleNotFound { title })?;
         let operator = self.tables.get::<Clusters>(&())?.map(|cluster| cluster.operator);
         if requester != row.owner && Some(requester) != operator {

@@ -87,6 +87,7 @@ pub enum Request {
     GetStatus {
         title: Option<TitleId>,
     },
+    /// Sent by clients that predate `DeleteTitleVersion`.
     DeleteTitle {
         title: TitleId,
     },
@@ -103,6 +104,12 @@ pub enum Request {
     RevokeDelegate {
         title: TitleId,
         delegate: PublicKey,
+    },
+    /// Deletes the title if [`TitleSummary::updated`] still equals `updated`. A router that was
+    /// paused may execute a copy of the request after the title has been uploaded again.
+    DeleteTitleVersion {
+        title: TitleId,
+        updated: Timestamp,
     },
 }
 

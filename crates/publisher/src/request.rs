@@ -69,12 +69,16 @@ pub(crate) fn open_title(
     Ok(issuer)
 }
 
-/// Returns the issuer of links to the latest revision of `title`. Blocks.
-pub fn fetch_title(config: &ClientConfig, title: TitleId) -> anyhow::Result<LinkIssuer> {
+pub(crate) fn fetch_summary(config: &ClientConfig, title: TitleId) -> anyhow::Result<TitleSummary> {
     let Response::Title(summary) = execute_request(config, Request::GetTitle { title })? else {
         return Err(create_mismatch_error());
     };
-    let issuer = open_title(config, &summary)?;
+    Ok(*summary)
+}
+
+/// Returns the issuer of links to the latest revision of `title`. Blocks.
+pub fn fetch_title(config: &ClientConfig, title: TitleId) -> anyhow::Result<LinkIssuer> {
+    let issuer = open_title(config, &fetch_summary(config, title)?)?;
     ensure!(issuer.header.get_title_id() == title, create_mismatch_error());
     Ok(issuer)
 }

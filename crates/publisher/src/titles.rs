@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::{
     ClientConfig, Report,
-    request::{create_mismatch_error, execute_request, fetch_title, open_title},
+    request::{create_mismatch_error, execute_request, fetch_summary, open_title},
 };
 
 pub(crate) fn list_titles(config: &ClientConfig) -> anyhow::Result<Report> {
@@ -62,8 +62,10 @@ pub(crate) fn list_titles(config: &ClientConfig) -> anyhow::Result<Report> {
 pub(crate) fn delete_title(config: &ClientConfig, title: TitleId) -> anyhow::Result<Report> {
     // A deletion that is repeated after a failover finds no title. The lookup tells that case
     // from a mistyped ID.
-    fetch_title(config, title)?;
-    if let Err(error) = execute_request(config, Request::DeleteTitle { title })
+    let summary = fetch_summary(config, title)?;
+    open_title(config, &summary)?;
+    let request = Request::DeleteTitleVersion { title, updated: summary.updated };
+    if let Err(error) = execute_request(config, request)
         && error.downcast_ref() != Some(&RequestError::TitleNotFound(title))
     {
         return Err(error);

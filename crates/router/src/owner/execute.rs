@@ -73,13 +73,12 @@ pub(super) fn plan_action(
             Command::Release { owner: key, lease: LeaseId(lease) }
         }
         Request::DeleteTitle { title } => {
-            match authorize_title(context, key, title) {
-                // The request may repeat a deletion that other routers have yet to apply. The
-                // catalog's own rejection arrives after they have.
-                Err(RequestError::TitleNotFound(_)) if authorize_reader(context, key).is_ok() => {}
-                result => drop(result?),
-            }
+            authorize_deletion(context, key, title)?;
             Command::DeleteTitle { requester: key, title }
+        }
+        Request::DeleteTitleVersion { title, updated } => {
+            authorize_deletion(context, key, title)?;
+            Command::DeleteTitleVersion { requester: key, title, updated }
         }
         Request::RevokeTicket { title, ticket, ref delegation } => {
             let requester = match delegation {
@@ -125,6 +124,19 @@ pub(super) fn authorize_title(
         return Err(convert_rejection(Rejection::NotAuthorized { requester: key, title }));
     }
     Ok(record)
+}
+
+/// Accepts a missing title, because the request may repeat a deletion that other routers have yet
+/// to apply. The catalog's own rejection arrives after they have.
+fn authorize_deletion(
+    context: &Context,
+    key: PublicKey,
+    title: TitleId,
+) -> Result<(), RequestError> {
+    match authorize_title(context, key, title) {
+        Err(RequestError::TitleNotFound(_)) if authorize_reader(context, key).is_ok() => Ok(()),
+        result => result.map(drop),
+    }
 }
 
 /// Returns the signer of `signed` if it is a delegation of `title` to `key` that is in force.

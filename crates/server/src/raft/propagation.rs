@@ -27,6 +27,7 @@ pub(super) fn changes_access(command: &Command) -> bool {
         command,
         Command::Revoke { .. }
             | Command::DeleteTitle { .. }
+            | Command::DeleteTitleVersion { .. }
             | Command::SetTakedown { .. }
             | Command::RemoveMember { .. }
     )

@@ -15,7 +15,7 @@ use blindcast_harness::{
 use blindcast_owner::{ClientEvent, OwnerClient, OwnerClientConfig};
 use blindcast_protocol::{
     Node, Timestamp,
-    owner::{Request, RequestError},
+    owner::{Request, RequestError, Response},
 };
 
 use crate::{
@@ -181,12 +181,13 @@ impl Application for VerifierApplication {
     }
 }
 
-/// Sends one request as the owner of `content`, which is saved.
+/// Sends one request as the owner of `content`, which is saved. A lookup that has a successor is
+/// followed by the title's deletion, as in `blindcast delete`.
 pub(crate) struct RequestApplication {
     pub(crate) content: TitleContent,
     pub(crate) request: Request,
     pub(crate) router_urls: Arc<[String]>,
-    /// The host to start after the response.
+    /// The host to start after the last response.
     pub(crate) successor: Option<ActorId>,
     pub(crate) is_answered: bool,
 }
@@ -201,14 +202,20 @@ impl Application for RequestApplication {
 
     fn handle_event(
         &mut self,
-        _: &mut OwnerClient,
+        client: &mut OwnerClient,
         environment: &mut Environment<'_, '_>,
         event: ClientEvent,
     ) {
-        if let ClientEvent::Response { result, .. } = event {
+        if let ClientEvent::Response { result: Ok(Response::Title(summary)), .. } = &event
+            && self.successor.is_some()
+        {
+            let title = self.content.get_title_id();
+            self.request = Request::DeleteTitleVersion { title, updated: summary.updated };
+            client.send_request(environment.context.now, self.request.clone());
+        } else if let ClientEvent::Response { result, .. } = event {
             // A deletion that is repeated after a lost response finds no title.
             if matches!(result, Err(RequestError::TitleNotFound(_)))
-                && !matches!(self.request, Request::DeleteTitle { .. })
+                && !matches!(self.request, Request::DeleteTitleVersion { .. })
             {
                 let title = self.content.title;
                 environment.context.record(EventKind::SavedTitleNotFound { title });

@@ -89,7 +89,7 @@ impl Run<'_> {
             let mut host = self.add_device(Some(index), content, *seed, access_link, successors);
             self.devices.push(host);
             if self.options.reuploads_titles {
-                let request = Request::DeleteTitle { title: content.get_title_id() };
+                let request = Request::GetTitle { title: content.get_title_id() };
                 let deleter = self.add_requester(content, request, Some(host));
                 let seed = derive_seed(self.scenario.seed, "deleted upload", &[index as u64]);
                 host = self.add_device(

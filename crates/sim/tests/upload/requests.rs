@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use blindcast_catalog::CatalogView;
 use blindcast_format::{SigningKey, TitleId};
 use blindcast_keys::{DelegatedTitle, Link, LinkIssuer, RootSecret};
 use blindcast_owner::{ClientEvent, OwnerClient};
@@ -38,6 +39,7 @@ fn only_the_owner_and_the_operator_see_or_delete_a_title() {
     let [member, non_member] =
         [2, 3].map(|seed| RootSecret::from_bytes([seed; 32]).derive_signing_key());
     cluster.world.enroll_owner(member.get_public_key());
+    let updated = cluster.world.get_catalog().get_title(TITLE).unwrap().updated;
     for key in [&member, &non_member] {
         for request in [
             Request::PrepareUpload { title: TITLE },
@@ -47,6 +49,7 @@ fn only_the_owner_and_the_operator_see_or_delete_a_title() {
             Request::Announce { title: TITLE },
             Request::RevokeDelegate { title: TITLE, delegate: member.get_public_key() },
             Request::DeleteTitle { title: TITLE },
+            Request::DeleteTitleVersion { title: TITLE, updated },
         ] {
             let result = cluster.send_request(key, request);
             assert!(matches!(result, Err(RequestError::Refused(_))), "{result:?}");
@@ -61,6 +64,25 @@ fn only_the_owner_and_the_operator_see_or_delete_a_title() {
     let result = cluster.send_request(&owner, Request::GetTitle { title: TITLE });
     assert_eq!(result.unwrap_err(), RequestError::TitleNotFound(TITLE));
     assert_eq!(cluster.assert_no_orphans(), [].into());
+}
+
+#[test]
+fn delayed_copy_of_a_deletion_keeps_a_title_that_was_uploaded_again() {
+    let (mut cluster, film) = (Cluster::start(6), Film::default());
+    cluster.upload_film(&film);
+    let owner = cluster.owner.derive_signing_key();
+    let result = cluster.send_request(&owner, Request::GetTitle { title: TITLE });
+    let Ok(Response::Title(summary)) = result else { panic!("{result:?}") };
+    let deletion = Request::DeleteTitleVersion { title: TITLE, updated: summary.updated };
+    cluster.send_request(&owner, deletion.clone()).unwrap();
+    let result = cluster.send_request(&owner, deletion.clone());
+    assert_eq!(result.unwrap_err(), RequestError::TitleNotFound(TITLE));
+
+    let saved = cluster.upload_film(&film);
+    let error = cluster.send_request(&owner, deletion).unwrap_err();
+    assert!(error.to_string().contains("gained a revision"), "{error}");
+    assert_eq!(cluster.assert_no_orphans(), [3].into());
+    cluster.assert_readable(&saved.revision, &film);
 }
 
 #[test]
