@@ -50,7 +50,7 @@ pub(crate) struct Server {
 
 /// A running router. Dropping it stops its tasks without a drain.
 pub struct RouterHandle {
-    server: Arc<Server>,
+    pub(crate) server: Arc<Server>,
     tasks: JoinSet<anyhow::Result<()>>,
 }
 
