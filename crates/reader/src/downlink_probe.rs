@@ -17,7 +17,8 @@ use crate::Reader;
 /// Subtracted from each probe's duration. A rate that is too high only limits a fetch less.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
-/// Lets a read that follows the opening of a title go first.
+/// Idle time before a probe. It lets a read that follows the opening of a title go first, and the
+/// duplicates of a finished read arrive.
 const START_DELAY: Duration = Duration::from_millis(250);
 
 /// A router ignores a probe request while it is busy.
@@ -59,9 +60,10 @@ impl DownlinkProbe {
         }
     }
 
-    /// A read's bytes would distort the pair in progress.
-    pub(crate) fn discard_pair(&mut self) {
+    /// Discards the pair in progress, which a read's bytes would distort, and postpones the next.
+    pub(crate) fn record_active_read(&mut self, now: Timestamp) {
         self.pair = None;
+        self.request_at = self.request_at.map(|request_at| request_at.max(now + START_DELAY));
     }
 
     pub(crate) fn handle_marker(&mut self, now: Timestamp) {
@@ -87,23 +89,22 @@ impl DownlinkProbe {
         is_slow.then_some(Step::Measured { bytes_per_s: max_rate })
     }
 
-    fn handle_timeout(&mut self, now: Timestamp, is_idle: bool) -> Option<Step> {
+    fn handle_timeout(&mut self, now: Timestamp) -> Option<Step> {
         self.request_at.take_if(|request_at| *request_at <= now)?;
-        self.request_count += u32::from(is_idle);
-        let delay = if is_idle { RETRY_INTERVAL } else { START_DELAY };
-        self.request_at = (self.request_count < MAX_REQUEST_COUNT).then_some(now + delay);
-        self.pair = is_idle.then(Pair::default);
-        is_idle.then_some(Step::Request { is_repeat: false })
-    }
-
-    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
-        self.request_at
+        self.request_count += 1;
+        self.request_at = (self.request_count < MAX_REQUEST_COUNT).then_some(now + RETRY_INTERVAL);
+        self.pair = Some(Pair::default());
+        Some(Step::Request { is_repeat: false })
     }
 }
 
 impl Reader {
+    pub(crate) fn poll_probe_timeout(&self) -> Option<Timestamp> {
+        self.downlink_probe.request_at.filter(|_| self.reads.is_empty())
+    }
+
     pub(crate) fn handle_probe_timeout(&mut self, now: Timestamp) {
-        let step = self.downlink_probe.handle_timeout(now, self.reads.is_empty());
+        let step = self.poll_probe_timeout().and_then(|_| self.downlink_probe.handle_timeout(now));
         // TCP to a router needs no limit, so a viewer without data channels does not probe.
         self.apply_probe_step(step.filter(|_| self.endpoint.is_direct()));
     }
@@ -140,8 +141,8 @@ mod tests {
 
     /// Runs one pair whose paddings take `durations_us`, and returns its result.
     fn run_pair(probe: &mut DownlinkProbe, durations_us: [u64; 2]) -> Option<Step> {
-        let now = probe.poll_timeout().unwrap();
-        let mut step = probe.handle_timeout(now, true);
+        let now = probe.request_at.unwrap();
+        let mut step = probe.handle_timeout(now);
         for duration_us in durations_us {
             assert!(matches!(step, Some(Step::Request { .. })));
             probe.handle_marker(now);
@@ -156,13 +157,13 @@ mod tests {
         assert_eq!(run_pair(&mut probe, [0, 44_000]), None);
         let expected = Step::Measured { bytes_per_s: PROBE_LENGTH as f64 / 0.02 };
         assert_eq!(run_pair(&mut probe, [24_000, 21_000]), Some(expected));
-        assert_eq!(probe.poll_timeout(), None);
+        assert_eq!(probe.request_at, None);
     }
 
     #[test]
     fn fast_link_is_probed_once_and_gets_no_limit() {
         let mut probe = start_probe();
-        assert_eq!((run_pair(&mut probe, [0, 0]), probe.poll_timeout()), (None, None));
+        assert_eq!((run_pair(&mut probe, [0, 0]), probe.request_at), (None, None));
     }
 
     #[test]
@@ -171,13 +172,25 @@ mod tests {
         for _ in 0..MAX_PAIR_COUNT {
             assert_eq!(run_pair(&mut probe, [16_000, 8_000]), None);
         }
-        assert_eq!(probe.poll_timeout(), None);
+        assert_eq!(probe.request_at, None);
+    }
+
+    #[test]
+    fn read_discards_the_pair_and_postpones_the_next() {
+        let mut probe = start_probe();
+        let now = probe.request_at.unwrap();
+        probe.handle_timeout(now);
+        probe.handle_marker(now);
+        let read_at = now + 2 * RETRY_INTERVAL;
+        probe.record_active_read(read_at);
+        assert_eq!(probe.handle_padding(read_at), None);
+        assert_eq!(probe.request_at, Some(read_at + START_DELAY));
     }
 
     #[test]
     fn requests_to_a_router_that_ignores_them_are_bounded() {
         let mut probe = start_probe();
-        let requests = std::iter::from_fn(|| probe.handle_timeout(probe.poll_timeout()?, true));
+        let requests = std::iter::from_fn(|| probe.handle_timeout(probe.request_at?));
         assert_eq!(requests.count(), MAX_REQUEST_COUNT as usize);
     }
 }

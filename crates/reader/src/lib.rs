@@ -115,7 +115,6 @@ impl Reader {
         chunks: &[ChunkPosition],
         mode: ReadMode,
     ) -> ReadId {
-        self.downlink_probe.discard_pair();
         let read = ReadId(self.allocate_request().0);
         self.reads.insert(read, ActiveRead::new(now, root, chunks.to_vec(), mode));
         self.send_locate(now, read);
@@ -155,6 +154,9 @@ impl Reader {
     }
 
     fn process_endpoint_events(&mut self, now: Timestamp) {
+        if !self.reads.is_empty() {
+            self.downlink_probe.record_active_read(now);
+        }
         while let Some(event) = self.endpoint.poll_event() {
             match event {
                 EndpointEvent::SessionsChanged { .. } => {
@@ -252,7 +254,7 @@ impl Node for Reader {
         let title_timeouts = self.titles.values().filter_map(Title::get_timeout);
         read_timeouts
             .chain(title_timeouts)
-            .chain(self.downlink_probe.poll_timeout())
+            .chain(self.poll_probe_timeout())
             .chain(self.endpoint.poll_timeout())
             .min()
     }

@@ -6,7 +6,7 @@ use crate::{FrameError, LinkKind};
 
 const MIB: usize = 1024 * 1024;
 
-/// Limits in bytes. A link that exceeds one fails.
+/// Limits in bytes. A link that exceeds a maximum fails.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// Manifests and directory snapshots are the longest messages on a WebSocket.
