@@ -102,6 +102,14 @@ reservation ahead of all others, and it could not carry every tab alone.
 The cost: after a reboot of two routers beside a dead third, viewers wait for `routers confirm`. The test that required them to be served
 now requires a refusal. `crates/cli/tests/routers/stale_catalog.rs` has it and three more.
 
+## Admission before Raft's first metrics
+
+On an overloaded machine `copied_directories_of_all_routers_need_confirmation` failed once: the router logged `disk=Unverified` and led the
+catalog 200 ms later. `Raft::new` of openraft returns before its task has published any metrics, and a probe reads the voters and the last
+log ID from them. With no voters, no voter was missing and no majority was unverified, so the bound was an empty log. The same race
+could have let a rolled-back router vote while the others were down. `Replica::start` now waits for one request to Raft's task, which
+is answered after the first metrics. A runtime with one thread reproduces the empty probe every time.
+
 ## Restore
 
 A restored catalog may be behind the tabs. Two rules keep that harmless:

@@ -79,6 +79,9 @@ impl Replica {
             StateMachine { catalog: store.catalog.clone(), listener: listener.clone() },
         )
         .await?;
+        // Until Raft answers a request, its metrics show no voters and no log. A probe with that
+        // state would admit any disk.
+        raft.with_raft_state(|_| ()).await?;
         Ok(Arc::new(Self {
             config,
             is_log_current: store.is_proven_current.into(),
@@ -135,5 +138,29 @@ impl Replica {
 
     pub(crate) async fn shutdown(&self) {
         self.raft.shutdown().await.ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindcast_protocol::RouterId;
+
+    use super::*;
+    use crate::{Secret, bootstrap};
+
+    /// The runtime has one thread, so Raft's task runs only while `start` waits for it.
+    #[tokio::test]
+    async fn first_probe_has_the_stored_voters_and_log() {
+        let (directory, secret) = (tempfile::tempdir().unwrap(), Secret::generate());
+        let operator = secret.to_signing_key().get_public_key();
+        let address = ([127, 0, 0, 1], 1).into();
+        let config = RouterConfig::new(RouterId(7), directory.path().into(), address, secret);
+        bootstrap(&config, operator).unwrap();
+        let store = Store::open(&config).unwrap();
+        let replica = Replica::start(config, store).await.unwrap();
+        let probe = replica.create_probe().await.unwrap();
+        assert_eq!(probe.membership.voter_ids().collect::<Vec<_>>(), [7]);
+        assert!(probe.last_log_id.is_some());
+        replica.shutdown().await;
     }
 }
