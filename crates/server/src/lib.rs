@@ -20,7 +20,7 @@ mod store;
 pub use bootstrap::{bootstrap, bootstrap_with_revisions, open_catalog, restore};
 pub use commands::{Command, run};
 pub use config::{Limits, RouterConfig, TlsConfig};
-pub use operator::{MemberEntry, OperatorClient, OperatorConfig};
+pub use operator::{MemberEntry, OperatorClient, OperatorConfig, retry_until_success};
 pub use process::{RouterHandle, create_runtime, start_router, start_router_with};
 pub use raft::leader::MAX_VOTER_COUNT;
 pub use secret::Secret;

@@ -11,7 +11,8 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use blindcast_server::OperatorClient;
+use blindcast_format::PublicKey;
+use blindcast_server::{OperatorClient, retry_until_success};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
@@ -142,11 +143,8 @@ impl Cluster {
             .transpose()?;
         self.storefront = Some(launcher.start_storefront(web_directory)?);
 
-        // A later run must not undo the operator's changes to the member.
         let owner = client_config.get_owner()?.derive_signing_key().get_public_key();
-        if operator.list_members().await?.iter().all(|member| member.key != owner) {
-            operator.set_member(owner, "demo", u64::MAX).await?;
-        }
+        self.wait_for("the catalog", enroll_owner(&operator, owner)).await?;
         self.wait_for("the tabs", wait_for_tabs(&operator, directory)).await?;
         self.wait_for("the storefront", wait_for_listener(state.storefront_port)).await?;
         for tab in &mut self.tabs {
@@ -210,6 +208,18 @@ impl Cluster {
         }
         Ok(())
     }
+}
+
+/// Retries, because the start of the other nodes on a busy machine can cost the routers their leader.
+async fn enroll_owner(operator: &OperatorClient, owner: PublicKey) -> anyhow::Result<()> {
+    retry_until_success(START_TIMEOUT, || async {
+        // A later run must not undo the operator's changes to the member.
+        if operator.list_members().await?.iter().all(|member| member.key != owner) {
+            operator.set_member(owner, "demo", u64::MAX).await?;
+        }
+        Ok(())
+    })
+    .await
 }
 
 /// Waits until every router counts every tab and the archive node.

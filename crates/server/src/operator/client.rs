@@ -47,14 +47,14 @@ async fn send_request(request: RequestBuilder) -> anyhow::Result<Response> {
     }
 }
 
-/// Repeats `check` until it succeeds, or returns its last error after `timeout`.
-async fn retry_check<T, F: Future<Output = anyhow::Result<T>>>(
+/// Repeats `operation` until it succeeds, or returns its last error after `timeout`.
+pub async fn retry_until_success<T, F: Future<Output = anyhow::Result<T>>>(
     timeout: Duration,
-    check: impl Fn() -> F,
+    operation: impl Fn() -> F,
 ) -> anyhow::Result<T> {
     let started = Instant::now();
     loop {
-        match check().await {
+        match operation().await {
             Err(_) if started.elapsed() < timeout => sleep(POLL_INTERVAL).await,
             result => return result.with_context(|| format!("timed out after {timeout:?}")),
         }
@@ -145,7 +145,7 @@ impl OperatorClient {
 
     /// Waits until every router in `router_urls` is ready and they agree on a full set of voters.
     pub async fn wait_until_ready(&self, timeout: Duration) -> anyhow::Result<()> {
-        retry_check(timeout, || self.check_all_routers()).await
+        retry_until_success(timeout, || self.check_all_routers()).await
     }
 
     /// Like [`Self::wait_until_ready`] for the routers in the catalog, whose number it returns.
@@ -154,7 +154,7 @@ impl OperatorClient {
         min_count: usize,
         timeout: Duration,
     ) -> anyhow::Result<usize> {
-        retry_check(timeout, || async {
+        retry_until_success(timeout, || async {
             let routers = self.list_committed_routers().await?;
             let count = routers.len();
             ensure!(count >= min_count, "only {count} of {min_count} routers have joined");

@@ -9,7 +9,7 @@ use blindcast_catalog::Member;
 use blindcast_format::PublicKey;
 use serde::{Deserialize, Serialize};
 
-pub use self::client::OperatorClient;
+pub use self::client::{OperatorClient, retry_until_success};
 pub(crate) use self::token::{Scope, verify_token};
 use crate::Secret;
 
