@@ -81,5 +81,4 @@ back 11 s after the kill.
 The first version reset the backoff only when a message arrived. An idle viewer then met its next failover with no attempts left (sweep seed
 55991, 3.1 s).
 
-Sessions are not rebalanced. Two routers that had restarted had 63 and 133 sessions, and the others about 11,000 each. Shedding needs the
-routers' session counts in their heartbeats, and was not built.
+Routers that had restarted were left with almost no sessions; [session-rebalancing.md](session-rebalancing.md) has the remedy.
