@@ -30,5 +30,6 @@ export function setText(id: string, text: string): void {
 
 /** Removes the notice that appears by itself if the page's script does not run. */
 export function removeScriptError(): void {
-  getElement("script-error", HTMLElement).remove();
+  // A cached index.html of an earlier release has no notice.
+  document.getElementById("script-error")?.remove();
 }
