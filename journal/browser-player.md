@@ -50,6 +50,31 @@ hls.js skips a segment or gives up after a few failed loads. The loader therefor
 error to it. It retries every second, and the page shows the cause whenever playback is waiting, so
 playback resumes by itself when a holder returns.
 
+## "Loading" without an end
+
+Two scripted loads stayed on "Loading", before the worker and the JSON requests had timeouts. No log
+of them exists, and their cause is still unknown. We audited each wait up to the first frame, and
+loaded the page on contended cores:
+
+| Condition during the load | Loads | Played |
+| --- | --- | --- |
+| No fault | 377 | 377 |
+| A new browser profile and a storefront rental | 490 | 490 |
+| Any subset of 3 routers paused for up to 4 s | 290 | 290 |
+| Any subset of 3 routers killed and restarted | 275 | 274; one showed "No replica sent data for 5s. Retrying." |
+| An interface address added and removed | 526 | 526 |
+| Garbage collection every 30 ms in the page and the worker | 130 | 130 |
+
+The last two rows tested wrong guesses: that `ERR_NETWORK_CHANGED` aborts a loopback request, and that
+Comlink's finalizer releases a port that is in use. The audit found no lost wakeup, but two states
+without an end, which tests now cover:
+
+- `main.js` fails to load. The HTML says "Loading", and all timeouts were in that script. The content
+  security policy forbids an inline handler and a second script can fail too, so the HTML has a notice
+  that a CSS animation hides for 10 s. Without the style sheet it shows at once.
+- The browser has no Media Source Extensions. The error came after the session had opened, so it was
+  only a warning below the picture. The page now checks at its start, before a viewer can pay.
+
 ## Relay-only mode and the first visit
 
 A reader probes its reachability as soon as it connects, which would reveal a new viewer's address

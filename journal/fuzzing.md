@@ -38,4 +38,6 @@ a converted document parses again. `{\an8}10:15:00 - 10:45:00` is text in an SRT
 mistyped timing line, so the upload succeeded and every download of that track failed. Escaping the digit in the writer would have
 changed segment bytes and left saved titles broken. The parser now looks for mistyped timing lines only outside a WebVTT cue's text.
 
+A second run, `fuzz/run 240` from the generated seeds, found nothing in 74.5 million executions of the 15 targets.
+
 Not covered: DTLS, ICE and WebSocket framing, which are libraries', and sequences of valid messages into a router or tab.

@@ -44,3 +44,19 @@ printed URL is still HLS. Two more changes came from these runs:
   freezes for the length of a locked chapter.
 - ffmpeg 5 delays video that has negative composition offsets, by 80 ms here, and its DASH demuxer then dropped the last 3 frames.
   DASH segments are rewritten with an edit list instead.
+
+## Work per segment
+
+`play` listed all segments of a track and decrypted its initialization segment for each request, and both `play` and `download`
+parsed that segment for each chunk. They now do so once per track. We expected a gain on long films, and the difference is within the noise.
+The table has the median and range of five alternating runs: 160x90 video, 4 tabs on loopback, a load average of 130 to 510, and 1,000
+random segment requests to `play --cmaf` per run. All outputs were identical.
+
+| Film | Measure | Before | After |
+| --- | --- | --- | --- |
+| 1 minute, 30 segments | `play`, CPU ms per request | 0.87 (0.69-1.44) | 1.03 (0.80-1.27) |
+| | `download`, s | 0.16 (0.14-0.24) | 0.16 (0.15-0.19) |
+| 4 hours, 7,200 segments | `play`, CPU ms per request | 1.13 (0.88-1.25) | 1.17 (0.91-1.58) |
+| | `download`, s | 2.61 (1.95-2.66) | 2.70 (2.16-2.92) |
+
+An earlier series had the opposite sign for `play`: 1.08 and 1.00 ms on the short film, 1.31 and 1.05 ms on the long one.
