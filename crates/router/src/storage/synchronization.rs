@@ -40,8 +40,8 @@ pub(super) struct Synchronization {
     /// When this router last reached most routers or most tabs.
     last_connected: Timestamp,
     last_minority: Timestamp,
-    /// When the catalog last had packs while no tab was registered.
-    last_empty_directory: Timestamp,
+    /// When inventories may last have been on their way. The quiet period starts no earlier.
+    last_incomplete: Timestamp,
     last_tick: Timestamp,
     /// Start of the current series of stalls.
     stalling_since: Option<Timestamp>,
@@ -56,7 +56,7 @@ impl Synchronization {
             last_view_change: now,
             last_connected: now,
             last_minority: now,
-            last_empty_directory: now,
+            last_incomplete: now,
             last_tick: now,
             stalling_since: None,
             is_established: false,
@@ -106,11 +106,10 @@ impl Synchronization {
     pub(super) fn handle_tick(&mut self, scope: &mut Scope) {
         let now = scope.now;
         self.update_readiness(scope);
-        // Tabs that backed off during an outage may need longer than the quiet period to return.
-        if scope.directory.get_tab_count() == 0 && scope.catalog.get_totals().pack_count > 0 {
-            self.last_empty_directory = now;
+        if !self.is_established && may_miss_inventories(scope) {
+            self.last_incomplete = now;
         }
-        let last_growth = scope.directory.last_inventory_growth.max(self.last_empty_directory);
+        let last_growth = scope.directory.last_inventory_growth.max(self.last_incomplete);
         self.is_established |= scope.list_loads().any(|load| load.is_established)
             || now - last_growth >= REGISTRATION_QUIET_PERIOD
             || now - self.started >= MAX_WAIT;
@@ -166,6 +165,14 @@ impl Synchronization {
             None
         }
     }
+}
+
+/// Returns whether inventories may be unread, or at tabs that backed off during an outage.
+fn may_miss_inventories(scope: &Scope) -> bool {
+    scope.catalog.get_totals().pack_count > 0
+        && (scope.network.is_recovering(scope.now)
+            || scope.network.is_overloaded(scope.now)
+            || scope.directory.get_tab_count() == 0)
 }
 
 fn has_all_snapshots(scope: &Scope) -> bool {

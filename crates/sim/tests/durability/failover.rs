@@ -1,7 +1,7 @@
 //! Router failures, none of which may cause a repair storm or stop repair.
 
 use blindcast_harness::scenario::Direction;
-use blindcast_sim::Control;
+use blindcast_sim::{ActorId, Control};
 
 use crate::fixture::{Cluster, seconds};
 
@@ -77,9 +77,7 @@ fn rebuilds_the_directory_after_a_restart_of_all_routers() {
     let mut cluster = Cluster::start_with_title(3, 15);
     let tab = cluster.find_fullest_tab();
     let departed_count = cluster.world.list_stored_packs(tab).len() as u64;
-    for router in cluster.routers.clone() {
-        cluster.world.control(router, Control::Stop { is_silent: false });
-    }
+    control_routers(&mut cluster, Control::Stop { is_silent: false });
     cluster.close_tabs(&[tab]);
     let copy_count = cluster.count_copies();
     cluster.world.run_for(seconds(30));
@@ -95,25 +93,47 @@ fn rebuilds_the_directory_after_a_restart_of_all_routers() {
     cluster.assert_directories_complete();
 }
 
-#[test]
-fn copies_nothing_if_the_tabs_return_some_seconds_after_all_routers() {
+fn control_routers(cluster: &mut Cluster, control: Control) {
+    cluster.routers.iter().for_each(|router| cluster.world.control(*router, control));
+}
+
+/// Also returns the closed tabs.
+fn restart_routers_without_tabs() -> (Cluster, Vec<ActorId>) {
     let mut cluster = Cluster::start_with_title(3, 15);
     let tabs = cluster.tabs.clone();
-    for router in cluster.routers.clone() {
-        cluster.world.control(router, Control::Stop { is_silent: false });
-    }
+    control_routers(&mut cluster, Control::Stop { is_silent: false });
     cluster.close_tabs(&tabs);
-    for router in cluster.routers.clone() {
-        cluster.world.control(router, Control::Start);
-    }
-    cluster.world.run_for(seconds(10));
-    for tab in tabs {
+    control_routers(&mut cluster, Control::Start);
+    (cluster, tabs)
+}
+
+#[track_caller]
+fn assert_tabs_return_without_copies(mut cluster: Cluster, tabs: &[ActorId]) {
+    for &tab in tabs {
         cluster.restore_tabs(&[tab], Control::Start);
         cluster.world.run_for(seconds(1));
     }
     cluster.world.run_for(seconds(5));
     assert_eq!(cluster.count_copies(), 0);
     cluster.assert_directories_complete();
+}
+
+#[test]
+fn copies_nothing_if_the_tabs_return_some_seconds_after_all_routers() {
+    let (mut cluster, tabs) = restart_routers_without_tabs();
+    cluster.world.run_for(seconds(10));
+    assert_tabs_return_without_copies(cluster, &tabs);
+}
+
+#[test]
+fn stall_of_a_restarted_router_does_not_end_the_wait_for_inventories() {
+    let (mut cluster, tabs) = restart_routers_without_tabs();
+    cluster.restore_tabs(&tabs[..5], Control::Start);
+    cluster.world.run_for(seconds(2));
+    control_routers(&mut cluster, Control::Pause);
+    cluster.world.run_for(seconds(5));
+    control_routers(&mut cluster, Control::Resume);
+    assert_tabs_return_without_copies(cluster, &tabs[5..]);
 }
 
 #[test]
