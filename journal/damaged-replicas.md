@@ -37,6 +37,9 @@ is exempt, because it has its own checksums and would charge for 60 TB a month.
 | Four release-build tabs, 150 MiB title, 60 idle seconds | 0.09 to 0.10 s of CPU each, pings included; RSS 11.0 to 11.3 MiB |
 | `navalia.toml` at 1/40 scale, 300 s, one run each on a busy machine | 3% more simulator events; 25.6 s before, 27.5 s after (under a profiler, with other commits) |
 
+The first pass starts at a random pack. It used to wait its 20 s again when it wrapped around, which the fourth promise check measured.
+It now continues at once, with the same rate and batches.
+
 Writing it exposed a race. A tab reports damage once, and a report during a new replica's first challenge was overwritten when that
 challenge passed, so the replica counted forever. The gateway now remembers the withdrawal in the order.
 

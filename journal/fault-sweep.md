@@ -71,10 +71,37 @@ every damaged replica at once 14. The product never gave a false "not found". Th
 | A recoverable pack had no replica for 95 s in a full cluster | 30859, 31563, 32315 | Other packs' third replicas took each gap that an eviction made for it |
 | Seeks of 5 to 8 s after a loss of quorum | 31135, 31751 | A ping's timeout followed the router's ping interval, which is 60 s for a standby, so tabs kept a silent one |
 
-All three are fixed. `docs/simulation.md` lists what 4,000 more seeds then found.
+All three are fixed.
 
 Two early failures were mine. 111 of 122 damage seeds broke P7, because the checker blamed repair for damage that the final read had
 only just found. It now ignores what is detected in the last 10 s of the settling period or later. Seed 1640 wiped two of three disks, since the
 first wiped router could not catch up while another lagged, so that theme wipes no router.
 
 The checker had a gap too: when it judged a deletion, a tab that had restarted in the last 10 s counted as two replicas.
+
+## Seeds from 100000 on
+
+| Symptom | Seed | Cause | Fix |
+| --- | --- | --- | --- |
+| 3 chunks in two saved packs | 101654 | An upload gave up on a shared pack after 5 s without a replica, and its tabs returned after 21 s | The upload [waits for it](upload-protocol.md#packs-that-are-only-absent) |
+| A saved title was lost | 200537 | A paused router held a deletion in its socket. The client repeated it elsewhere and uploaded the title again, and the router then resumed and executed its copy | A deletion [names the version](upload-protocol.md#a-deletion-is-not-idempotent) |
+| 8 chunks were lost | 100060 | Dishonest tabs discarded all replicas of three packs of one stripe | None |
+
+### Seed 100060
+
+Each tab of that theme discards with probability 0.1. This seed drew 8 of 31, among them 7 of the 20 fast tabs, a draw with probability
+0.0024. They hold 43 of the 117 replicas, are honest during the uploads, and delete everything in the same instant. Packs 4, 8 and 36 have no
+other holder, and their stripe has 11 data and 2 parity packs. The loss is complete before any challenge can fail, so no faster reaction
+prevents it.
+
+Placement could only make it rarer. The share of 200,000 random draws in which a stripe of 13 packs loses three or more:
+
+| Holders are chosen | 7 of the 20 fast tabs discard | 8 of all 30 direct tabs discard |
+| --- | --- | --- |
+| Independently for each pack | 0.65% (about today's placement) | 0.06% |
+| So that the stripe is spread evenly | 0.12% | 0.008% |
+
+I built neither change. An even spread needs the stripes during the upload, but routers learn them at its commit. It also gains nothing at
+Navalia's scale, where a stripe's 708 replicas on 40,000 tabs share a tab about 6 times. Filling the slow tabs gives up the uplink
+steering that seeks rely on. Losing 37% of all replicas at once is far beyond the 10% that parity is sized for, and is what an archive node is for.
+The checker still reports such a seed as a failure.

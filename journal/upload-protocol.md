@@ -33,6 +33,27 @@ Two cases were not in the starting design:
   the pack also holds chunks of an earlier revision. The root may then be the same, and a root has one layout. The client
   saves the source under a new epoch instead, and warns.
 
+## Packs that are only absent
+
+A router reports a pack as lost after 5 s without a replica. If the upload could not rebuild that pack, it put the shared chunks into
+a new one at once. But most such packs return, so this broke P6 (sweep seed 101654).
+
+| Option | Verdict |
+| --- | --- |
+| A longer timeout in the router | It would also delay healing, which is harmless and should be prompt |
+| Fail the upload | A corrected film could not replace one whose pack is gone for good |
+| A new epoch | No chunk ID would repeat, but only because the whole film is stored twice |
+| **Heal what can be healed, and confirm the other packs again for 5 minutes** | Chosen. The healed packs may also let parity restore the others |
+
+A pack that returns after those 5 minutes still leaves two sets of the shared chunks. Removing one would mean rewriting a saved pack.
+
+## A deletion is not idempotent
+
+We took every owner request for idempotent. A deletion is not once the title can be uploaded again, and a client that changes its gateway
+leaves a copy of the request with the old one (sweep seed 200537). An expiry would depend on the client's clock, and the Merkle root is the
+same after a second upload of one file. The request now carries the time of the title's last commit, which `delete` already looked up, and
+the catalog compares it when it applies the command. The operator's `catalog delete` sends its command once, so it stays unconditional.
+
 ## Reading the source once
 
 A ciphertext's length follows from the plaintext's, so packs and stripes are planned before any encryption. For a new title
