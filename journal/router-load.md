@@ -71,11 +71,34 @@ Alternating runs on one machine, with 20 cores that other jobs kept at a load av
 | The last of 12 routers accepts sessions, as 40,000 tabs arrive | 5.5, 6.3, 11.2 s | 1.2, 1.6, 1.5 s |
 | The last is ready | 17.8, 28.4, over 27.9 s (stopped) | 7.1, 2.2, 2.1 s |
 
-Ready does not mean that every tab has registered: the tabs arrive over 10 s. That machine could not carry 12 routers and 40,000 tabs. In the three
-runs that waited about a minute, old and new, repair did not resume, so the gain on that figure is unknown.
+Ready does not mean that every tab has registered: the tabs arrive over 10 s. In the three runs that waited about a minute, old and new,
+repair did not resume, so the gain on that figure is unknown. The next section has the cause.
 
 A run with 5 routers and 40,000 tabs found a crash. Each router needed more than its 20,000 file descriptors, and one exited when it could
 not create its marker file. A router now lowers its connection limit to fit its descriptors.
+
+## Repair that did not resume
+
+I first blamed the machine's CPU, and 8,000 tabs on two busy cores did look the same. But at full size, tabs went silent in
+multiples of about 2,500, which is one process of the benchmark. A profile of such a process had 80% of its samples in `bind`. Every tab
+bound a UDP socket that it never used, the machine has 28,232 ephemeral ports, and the driver repeated a failed `bind` at each flush.
+
+12 routers, 4 million packs and 40,000 tabs on 20 cores that other jobs also used:
+
+| The benchmark's tabs | 98% of the tabs count, and repair runs |
+| --- | --- |
+| Bind UDP sockets (two runs) | Not after 320 s, nor after 150 s |
+| Bind none (one run) | 29 s after the restart, on all routers within 0.2 s |
+
+The search also found three faults of the router. Each now has a simulated test with 15 tabs and 22 packs:
+
+| Fault | Before | After |
+| --- | --- | --- |
+| The 4 s without a new inventory could pass before any tab had returned, although peers back off for up to 10 s | 42 needless copies | 0 |
+| They could also pass during a stall | 28 needless copies | 0 |
+| Each stall of 300 ms suspended repair for 1 s, with no limit. Such a router stays live, so no other takes its packs | No repair | Repair after 20 s |
+
+The limit is that long because a cluster whose routers all stall also has tabs that only seem silent, and repair would add to its load.
 
 ## The premiere
 

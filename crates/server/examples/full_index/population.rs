@@ -4,7 +4,8 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use blindcast_format::PackSerial;
 use blindcast_native::{Driver, DriverConfig, Handle, get_time};
-use blindcast_protocol::{Node, storage::REPLICA_COUNT};
+use blindcast_peer::Endpoint;
+use blindcast_protocol::{Node, Output, storage::REPLICA_COUNT};
 use rand::{SeedableRng, rngs::StdRng, seq::index::sample};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -61,6 +62,13 @@ fn list_inventories(
         }
     }
     inventories
+}
+
+/// Withholds the STUN servers, for which the driver would bind a UDP socket. A machine has about
+/// 28,000 ephemeral ports, and may host more peers than that.
+pub(crate) fn poll_output_without_udp(endpoint: &mut Endpoint) -> Option<Output> {
+    std::iter::from_fn(|| endpoint.poll_output())
+        .find(|output| !matches!(output, Output::SetStunServers { .. }))
 }
 
 fn start_node<N: Node<Event: Send> + Send + 'static>(node: N) -> anyhow::Result<Handle<N>> {

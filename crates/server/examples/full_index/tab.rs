@@ -19,7 +19,10 @@ use blindcast_protocol::{
 };
 use tokio::sync::watch;
 
-use crate::catalog::{Contents, PACK_LENGTH};
+use crate::{
+    catalog::{Contents, PACK_LENGTH},
+    population::poll_output_without_udp,
+};
 
 const MEAN_COPY_DURATION: Duration = Duration::from_secs(4);
 const SLOT_COUNT: u8 = 8;
@@ -209,7 +212,7 @@ impl Node for LoadTab {
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.endpoint.poll_output()
+        poll_output_without_udp(&mut self.endpoint)
     }
 
     fn poll_event(&mut self) -> Option<Infallible> {

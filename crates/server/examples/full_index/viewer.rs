@@ -11,7 +11,10 @@ use blindcast_protocol::{
     signal::{OfferId, PreparedOffer, SessionDescription},
 };
 
-use crate::catalog::{DATA_PACK_COUNT, TRACK_COUNT};
+use crate::{
+    catalog::{DATA_PACK_COUNT, TRACK_COUNT},
+    population::poll_output_without_udp,
+};
 
 const PLAYBACK_INTERVAL: Duration = Duration::from_secs(2);
 const DESCRIPTION_LENGTH: usize = 100;
@@ -138,7 +141,7 @@ impl Node for LoadViewer {
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.endpoint.poll_output()
+        poll_output_without_udp(&mut self.endpoint)
     }
 
     fn poll_event(&mut self) -> Option<Self::Event> {
