@@ -13,7 +13,8 @@ use crate::sessions::Sessions;
 /// Allows for a lost DTLS or SCTP handshake packet, which is retransmitted after a second.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// An unanswered offer is sent once more after this time, by when routers know of a dead router.
+/// An unanswered offer is sent through both routers after this time, and again whenever its age has
+/// doubled: a busy router needs longer to notice that the next router on the route has failed.
 const RESEND_DELAY: Duration = Duration::from_millis(500);
 
 /// Longer than any requester's idle timeout, so that the requester closes first.
@@ -198,11 +199,18 @@ impl Channels {
             self.channels.iter().find(|(_, channel)| is_available(channel)).map(|(&link, _)| link);
         let link = prepared.unwrap_or_else(|| self.create_offer(now, outbox));
         self.bind_offer(now, OfferId(link.0), peer);
-        self.send_description(link, sessions, outbox);
+        self.send_description(link, None, sessions, outbox);
         vec![ChannelStatus { link, connecting_since: Some(now) }]
     }
 
-    fn send_description(&self, link: LinkId, sessions: &Sessions, outbox: &mut Outbox) {
+    /// Sends an offer on `session_link` if there is one, and an answer on the offer's session.
+    fn send_description(
+        &self,
+        link: LinkId,
+        session_link: Option<LinkId>,
+        sessions: &Sessions,
+        outbox: &mut Outbox,
+    ) {
         let Some(Channel { kind, description: Some(description), .. }) = self.channels.get(&link)
         else {
             return;
@@ -210,24 +218,12 @@ impl Channels {
         match *kind {
             Kind::Prepared { .. } => {}
             Kind::Outgoing { peer, .. } => {
-                send_signal(
-                    sessions,
-                    None,
-                    peer,
-                    OfferId(link.0),
-                    SignalBody::Offer(description.clone()),
-                    outbox,
-                );
+                let body = SignalBody::Offer(description.clone());
+                send_signal(sessions, session_link, peer, OfferId(link.0), body, outbox);
             }
             Kind::Incoming { peer, offer, reply_link } => {
-                send_signal(
-                    sessions,
-                    Some(reply_link),
-                    peer,
-                    offer,
-                    SignalBody::Answer(description.clone()),
-                    outbox,
-                );
+                let body = SignalBody::Answer(description.clone());
+                send_signal(sessions, Some(reply_link), peer, offer, body, outbox);
             }
         }
     }
@@ -241,7 +237,7 @@ impl Channels {
     ) {
         if let Some(channel) = self.channels.get_mut(&link) {
             channel.description = Some(description);
-            self.send_description(link, sessions, outbox);
+            self.send_description(link, None, sessions, outbox);
         }
     }
 
@@ -315,7 +311,7 @@ impl Channels {
             };
             if (peer.id, *known_offer) == (from.id, offer.id) {
                 *reply_link = session_link;
-                self.send_description(link, sessions, outbox);
+                self.send_description(link, None, sessions, outbox);
                 return true;
             }
             incoming_count += 1;
@@ -399,7 +395,10 @@ impl Channels {
                     self.outgoing_idle_timeout
                 }
                 Kind::Outgoing { resend_at, .. } => {
-                    resent.extend(resend_at.take_if(|resend_at| *resend_at <= now).map(|_| link));
+                    if let Some(resend_at) = resend_at.as_mut().filter(|at| **at <= now) {
+                        *resend_at = now + (now - channel.active_at).max(RESEND_DELAY);
+                        resent.push(link);
+                    }
                     timeouts.extend(*resend_at);
                     OPEN_TIMEOUT
                 }
@@ -412,7 +411,11 @@ impl Channels {
             }
         }
         self.check_at = timeouts.into_iter().min();
-        resent.into_iter().for_each(|link| self.send_description(link, sessions, outbox));
+        for link in resent {
+            for session in sessions.list() {
+                self.send_description(link, Some(session.link), sessions, outbox);
+            }
+        }
         idle.sort_unstable();
         expired.extend(idle.iter().rev().skip(MAX_IDLE_OUTGOING_COUNT).map(|&(_, link)| link));
         expired

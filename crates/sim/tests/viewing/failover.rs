@@ -1,10 +1,11 @@
-//! P4 for a viewer whose routers fail before its title is open.
+//! P4 for a viewer whose routers fail before its channels are open.
 
 use std::time::Duration;
 
 use blindcast_protocol::{
     Message,
     locate::{Denial, LocateMessage},
+    transfer::TransferMessage,
 };
 use blindcast_sim::{AccessLink, Control, run_sweep};
 
@@ -51,6 +52,24 @@ fn viewer_leaves_routers_that_cannot_confirm_the_title() {
         cluster.start_seek(reader);
         cluster.finish_seek(reader).unwrap();
     }
+}
+
+#[test]
+fn offers_are_repeated_until_the_routers_forward_them() {
+    let mut cluster = Cluster::start();
+    let reader = cluster.start_reader(AccessLink::new(100.0, 20.0), false);
+    // The channels of the reachability probe close meanwhile.
+    cluster.world.run_for(Duration::from_secs(120));
+    let recovery_time = cluster.world.get_time() + Duration::from_millis(900);
+    for router in cluster.world.list_routers() {
+        cluster.world.intercept_sent(router, move |now, message| match message {
+            Message::Signal(_) => now >= recovery_time,
+            message => !matches!(message, Message::Transfer(TransferMessage::Data { .. })),
+        });
+    }
+    cluster.start_seek(reader);
+    let latency = cluster.finish_seek(reader).unwrap();
+    assert!((900..2000).contains(&latency.as_millis()), "{latency:?}");
 }
 
 /// In these seeds, tabs kept sessions with routers that could send but not receive.
