@@ -16,7 +16,7 @@ pub use endpoint::{
     Endpoint, EndpointConfig, EndpointEvent, FetchError, FetchRequest, ReadToken, TransferTotals,
 };
 pub use fetch::{
-    Affinity, FetchEvent, FetchId, FetchReport, FetchSpec, Fetcher, Path, SourceFault,
+    Affinity, FetchEvent, FetchId, FetchReport, FetchSpec, Fetcher, Path, ProbedRate, SourceFault,
     UNIT_BLOCK_COUNT,
 };
 pub use paths::SourceSet;

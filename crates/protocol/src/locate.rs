@@ -86,12 +86,15 @@ pub enum LocateMessage {
         root: MerkleRoot,
     },
     /// From a viewer: asks for `ProbeMarker` and, directly after it, `ProbePadding`.
-    /// A busy router sends neither, and one that is too slow to measure a link sends empty padding.
+    /// A busy router sends neither.
     ProbeDownlink {
         /// The second probe of a pair, without which the first is wasted.
         is_repeat: bool,
     },
-    ProbeMarker,
+    ProbeMarker {
+        /// The router's uplink may be the slowest link, so the probe gives only a lower bound.
+        is_router_slow: bool,
+    },
     ProbePadding(Bytes),
 }
 

@@ -1,4 +1,5 @@
-//! Measures a slow downlink before the first seek, whose channels would otherwise overflow it.
+//! Measures the downlink before the first seek. Its channels would otherwise overflow a slow link,
+//! and packet loss would make a fast one look slow.
 //!
 //! The gateway sends a marker and then padding that fits into its congestion window. The time between
 //! their arrivals is the padding's time on the slowest link. Only a pair of probes that agree counts:
@@ -7,6 +8,7 @@
 
 use std::time::Duration;
 
+use blindcast_peer::ProbedRate;
 use blindcast_protocol::{
     Priority, Timestamp,
     locate::{LocateMessage, MAX_PROBED_BYTES_PER_S, PROBE_LENGTH},
@@ -14,7 +16,7 @@ use blindcast_protocol::{
 
 use crate::Reader;
 
-/// Subtracted from each probe's duration. A rate that is too high only limits a fetch less.
+/// The error of a probe's duration. An exact rate is rounded up by it, which limits a fetch less.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
 /// Idle time before a probe. It lets a read that follows the opening of a title go first, and the
@@ -34,14 +36,29 @@ const MAX_RATE_RATIO: f64 = 1.4;
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     Request { is_repeat: bool },
-    Measured { bytes_per_s: f64 },
+    Measured(ProbedRate),
 }
 
 /// The pair of probes in progress.
 #[derive(Debug, Default)]
 struct Pair {
     marker_at: Option<Timestamp>,
-    first_bytes_per_s: Option<f64>,
+    is_router_slow: bool,
+    first_duration: Option<Duration>,
+}
+
+/// Returns `None` if the two probes disagree.
+fn evaluate_pair(mut durations: [Duration; 2], is_router_slow: bool) -> Option<ProbedRate> {
+    durations.sort();
+    let get_rate = |duration: Duration| PROBE_LENGTH as f64 / duration.as_secs_f64();
+    let [max_rate, min_rate] =
+        durations.map(|duration| get_rate(duration.saturating_sub(TIMER_RESOLUTION)));
+    if is_router_slow || min_rate * MAX_RATE_RATIO > MAX_PROBED_BYTES_PER_S as f64 {
+        return Some(ProbedRate::LowerBound {
+            bytes_per_s: get_rate(durations[1] + TIMER_RESOLUTION),
+        });
+    }
+    (max_rate <= min_rate * MAX_RATE_RATIO).then_some(ProbedRate::Exact { bytes_per_s: max_rate })
 }
 
 #[derive(Debug, Default)]
@@ -66,27 +83,25 @@ impl DownlinkProbe {
         self.request_at = self.request_at.map(|request_at| request_at.max(now + START_DELAY));
     }
 
-    pub(crate) fn handle_marker(&mut self, now: Timestamp) {
+    pub(crate) fn handle_marker(&mut self, now: Timestamp, is_router_slow: bool) {
         if let Some(pair) = &mut self.pair {
             pair.marker_at = Some(now);
+            pair.is_router_slow |= is_router_slow;
         }
     }
 
     fn handle_padding(&mut self, now: Timestamp) -> Option<Step> {
         let pair = self.pair.as_mut()?;
-        let duration = (now - pair.marker_at.take()?).saturating_sub(TIMER_RESOLUTION);
-        let rate = PROBE_LENGTH as f64 / duration.as_secs_f64();
-        let Some(first_rate) = pair.first_bytes_per_s.replace(rate) else {
+        let duration = now - pair.marker_at.take()?;
+        let Some(first_duration) = pair.first_duration.replace(duration) else {
             return Some(Step::Request { is_repeat: true });
         };
+        let rate = evaluate_pair([first_duration, duration], pair.is_router_slow);
         (self.pair, self.pair_count) = (None, self.pair_count + 1);
-        let (min_rate, max_rate) = (rate.min(first_rate), rate.max(first_rate));
-        let is_fast = min_rate * MAX_RATE_RATIO > MAX_PROBED_BYTES_PER_S as f64;
-        let is_slow = !is_fast && max_rate <= min_rate * MAX_RATE_RATIO;
-        if is_fast || is_slow || self.pair_count == MAX_PAIR_COUNT {
+        if rate.is_some() || self.pair_count == MAX_PAIR_COUNT {
             self.request_at = None;
         }
-        is_slow.then_some(Step::Measured { bytes_per_s: max_rate })
+        rate.map(Step::Measured)
     }
 
     fn handle_timeout(&mut self, now: Timestamp) -> Option<Step> {
@@ -120,9 +135,9 @@ impl Reader {
                 self.endpoint
                     .send_to_gateway(Priority::Control, LocateMessage::ProbeDownlink { is_repeat });
             }
-            Some(Step::Measured { bytes_per_s }) => {
-                tracing::debug!(bytes_per_s, "measured a slow downlink");
-                self.endpoint.set_probed_downlink(bytes_per_s);
+            Some(Step::Measured(rate)) => {
+                tracing::debug!(?rate, "probed the downlink");
+                self.endpoint.set_probed_downlink(rate);
             }
             None => {}
         }
@@ -145,7 +160,7 @@ mod tests {
         let mut step = probe.handle_timeout(now);
         for duration_us in durations_us {
             assert!(matches!(step, Some(Step::Request { .. })));
-            probe.handle_marker(now);
+            probe.handle_marker(now, false);
             step = probe.handle_padding(now + Duration::from_micros(duration_us));
         }
         step
@@ -155,15 +170,24 @@ mod tests {
     fn pair_that_agrees_gives_the_rate_after_one_that_does_not() {
         let mut probe = start_probe();
         assert_eq!(run_pair(&mut probe, [0, 44_000]), None);
-        let expected = Step::Measured { bytes_per_s: PROBE_LENGTH as f64 / 0.02 };
+        let expected =
+            Step::Measured(ProbedRate::Exact { bytes_per_s: PROBE_LENGTH as f64 / 0.02 });
         assert_eq!(run_pair(&mut probe, [24_000, 21_000]), Some(expected));
         assert_eq!(probe.request_at, None);
     }
 
     #[test]
-    fn fast_link_is_probed_once_and_gets_no_limit() {
+    fn fast_link_is_probed_once_and_gets_a_lower_bound() {
         let mut probe = start_probe();
-        assert_eq!((run_pair(&mut probe, [0, 0]), probe.request_at), (None, None));
+        let expected = ProbedRate::LowerBound { bytes_per_s: PROBE_LENGTH as f64 / 0.002 };
+        assert_eq!(run_pair(&mut probe, [0, 1_000]), Some(Step::Measured(expected)));
+        assert_eq!(probe.request_at, None);
+    }
+
+    #[test]
+    fn slow_router_is_not_taken_for_a_slow_link() {
+        let expected = ProbedRate::LowerBound { bytes_per_s: PROBE_LENGTH as f64 / 0.02 };
+        assert_eq!(evaluate_pair([Duration::from_millis(19); 2], true), Some(expected));
     }
 
     #[test]
@@ -180,7 +204,7 @@ mod tests {
         let mut probe = start_probe();
         let now = probe.request_at.unwrap();
         probe.handle_timeout(now);
-        probe.handle_marker(now);
+        probe.handle_marker(now, false);
         let read_at = now + 2 * RETRY_INTERVAL;
         probe.record_active_read(read_at);
         assert_eq!(probe.handle_padding(read_at), None);

@@ -205,7 +205,9 @@ impl Reader {
             LocateMessage::LocateRefused { request, denial } => {
                 self.handle_denial(now, router, ReadId(request.0), denial)
             }
-            LocateMessage::ProbeMarker => self.downlink_probe.handle_marker(now),
+            LocateMessage::ProbeMarker { is_router_slow } => {
+                self.downlink_probe.handle_marker(now, is_router_slow)
+            }
             LocateMessage::ProbePadding(_) => self.handle_probe_padding(now),
             LocateMessage::Premiere { root, duration } => self.handle_premiere(now, root, duration),
             _ => {}

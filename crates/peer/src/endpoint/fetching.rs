@@ -11,7 +11,7 @@ use blindcast_protocol::{
 
 use super::{Endpoint, EndpointEvent};
 use crate::{
-    FetchEvent, FetchId, FetchSpec, Path, SourceSet, UNIT_BLOCK_COUNT, UpstreamRead,
+    FetchEvent, FetchId, FetchSpec, Path, ProbedRate, SourceSet, UNIT_BLOCK_COUNT, UpstreamRead,
     paths::PathBuilder,
 };
 
@@ -132,9 +132,9 @@ impl Endpoint {
         self.fetcher.set_bulk_rate(bytes_per_s);
     }
 
-    /// Limits the bytes in flight of a fetch with a deadline, until a fetch disproves the rate.
-    pub fn set_probed_downlink(&mut self, bytes_per_s: f64) {
-        self.fetcher.set_probed_downlink(bytes_per_s);
+    /// `rate` sets how many bytes a fetch with a deadline may have in flight.
+    pub fn set_probed_downlink(&mut self, rate: ProbedRate) {
+        self.fetcher.set_probed_downlink(rate);
     }
 
     pub fn cancel_fetch(&mut self, fetch: FetchId) {

@@ -11,7 +11,7 @@ use blindcast_protocol::{
 use super::{
     FetchEvent, FetchId, FetchReport, FetchSpec, PATH_INDEX_BIT_COUNT, SourceFault,
     create_request_id,
-    downlink::{Downlink, Sample},
+    downlink::{Downlink, FlightLimit, Progress, Sample},
     path::{Path, PathState},
     schedule::{Timing, Unit, add_starvation_requests, plan_requests},
 };
@@ -361,6 +361,22 @@ impl Job {
         self.is_pathless = !has_path;
     }
 
+    fn create_flight_limit(&self, now: Timestamp, downlink: &Downlink) -> Option<FlightLimit> {
+        let has_channel = self.paths.iter().any(|state| !state.path.is_through_router);
+        if !(self.is_interactive && has_channel && self.paths.len() > 1) {
+            return None;
+        }
+        let sum_bytes = |is_received: bool| {
+            let units = self.units.iter().filter(|unit| (unit.missing_mask == 0) == is_received);
+            units.map(Unit::get_byte_count).sum()
+        };
+        downlink.create_limit(Progress {
+            elapsed: now - self.first_direct_request_at.unwrap_or(now),
+            received_bytes: sum_bytes(true),
+            missing_bytes: sum_bytes(false),
+        })
+    }
+
     fn send_requests(
         &mut self,
         now: Timestamp,
@@ -369,10 +385,8 @@ impl Job {
         downlink: &mut Downlink,
         outbox: &mut Outbox,
     ) {
-        let has_channel = self.paths.iter().any(|state| !state.path.is_through_router);
-        let shared_downlink =
-            (self.is_interactive && has_channel && self.paths.len() > 1).then_some(&*downlink);
-        let mut requests = plan_requests(now, &self.units, &self.paths, timing, shared_downlink);
+        let limit = self.create_flight_limit(now, downlink);
+        let mut requests = plan_requests(now, &self.units, &self.paths, timing, limit);
         if is_starved && self.is_interactive {
             add_starvation_requests(now, &self.units, &self.paths, timing, &mut requests);
         }

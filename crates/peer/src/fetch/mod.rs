@@ -18,8 +18,11 @@ use blindcast_protocol::{
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-pub use self::path::{Affinity, Path};
 use self::{downlink::Downlink, job::Job};
+pub use self::{
+    downlink::ProbedRate,
+    path::{Affinity, Path},
+};
 pub use blindcast_protocol::transfer::SourceFault;
 
 /// Blocks per unit of a seek and of an [`Affinity`]. Small units show a path's progress early.
@@ -145,8 +148,8 @@ impl Fetcher {
         self.downlink.bulk_limit.bytes_per_s = bytes_per_s;
     }
 
-    pub(crate) fn set_probed_downlink(&mut self, bytes_per_s: f64) {
-        self.downlink.probed_bytes_per_s = Some(bytes_per_s);
+    pub(crate) fn set_probed_downlink(&mut self, rate: ProbedRate) {
+        self.downlink.record_probe(rate);
     }
 
     pub fn cancel(&mut self, fetch: FetchId, outbox: &mut Outbox) {

@@ -11,7 +11,7 @@ use blindcast_format::{BLOCK_LENGTH, BlockRange};
 use blindcast_protocol::{Timestamp, transfer::ReadOrigin};
 
 use super::{
-    downlink::Downlink,
+    downlink::FlightLimit,
     path::{Forecast, PathState},
 };
 
@@ -51,7 +51,7 @@ impl Unit {
         u128::MAX >> (128 - blocks.len()) << (blocks.start - self.blocks.start)
     }
 
-    fn get_byte_count(&self) -> f64 {
+    pub(super) fn get_byte_count(&self) -> f64 {
         f64::from(self.blocks.len() * BLOCK_LENGTH)
     }
 }
@@ -108,7 +108,7 @@ struct Planner<'a> {
     /// Usable paths, ordered by `reserved_s`.
     candidates: Vec<Candidate<'a>>,
     timing: &'a Timing,
-    downlink: Option<&'a Downlink>,
+    limit: Option<FlightLimit>,
     /// Requested from paths that are not silent.
     outstanding_bytes: f64,
     /// The part of that which the senders' windows allow in flight at once.
@@ -122,23 +122,20 @@ pub(super) fn plan_requests(
     units: &[Unit],
     paths: &[PathState],
     timing: &Timing,
-    downlink: Option<&Downlink>,
+    limit: Option<FlightLimit>,
 ) -> Vec<(usize, u32)> {
     let mut planner = Planner {
         candidates: Vec::with_capacity(paths.len()),
         timing,
-        downlink,
+        limit,
         outstanding_bytes: 0.0,
         flight_bytes: 0.0,
         requests: Vec::new(),
     };
     let get_offset_s = |time: Timestamp| (time.0 as f64 - now.0 as f64) / 1e6;
-    let missing = units.iter().filter(|unit| unit.missing_mask != 0);
-    let missing_count = missing.clone().count();
+    let missing_count = units.iter().filter(|unit| unit.missing_mask != 0).count();
     // Bytes that a slow downlink makes late would be as late through a router.
-    let min_relay_s = downlink
-        .and_then(|downlink| downlink.probed_bytes_per_s)
-        .map(|bytes_per_s| missing.map(Unit::get_byte_count).sum::<f64>() / bytes_per_s);
+    let min_relay_s = limit.and_then(|limit| limit.predict_completion());
     let is_ending = timing.has_endgame && missing_count * ENDGAME_DIVISOR <= units.len();
     let mut outstanding: Vec<Option<(Choice, u8)>> = vec![None; units.len()];
     for (path_index, state) in paths.iter().enumerate().filter(|(_, state)| state.is_usable(now)) {
@@ -252,8 +249,8 @@ impl Planner<'_> {
             || (is_only_path && candidate.planned_bytes < super::MAX_SINGLE_PATH_BYTES);
         let added_bytes =
             candidate.state.estimate_flight(candidate.planned_bytes) - previous_flight_bytes;
-        candidate.can_request &= self.downlink.is_none_or(|downlink| {
-            downlink.has_room(self.flight_bytes, added_bytes, candidate.state.path.rtt)
+        candidate.can_request &= self.limit.is_none_or(|limit| {
+            limit.has_room(self.flight_bytes, added_bytes, candidate.state.path.rtt)
         });
         if candidate.can_request {
             self.outstanding_bytes += unit.get_byte_count();
@@ -286,7 +283,7 @@ impl Planner<'_> {
         outstanding: Option<Choice>,
     ) -> Option<Choice> {
         // A duplicate queues at the downlink behind everything that is already requested.
-        let downlink_rate = outstanding.and(self.downlink).and_then(Downlink::get_bytes_per_s);
+        let downlink_rate = outstanding.and(self.limit).map(|limit| limit.bytes_per_s);
         let min_arrival_s = downlink_rate.map_or(0.0, |rate| self.outstanding_bytes / rate);
         let create_choice = |index: usize, candidate: &Candidate| Choice {
             arrival_s: candidate

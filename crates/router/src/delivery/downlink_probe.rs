@@ -1,39 +1,90 @@
 //! Sends the marker and the padding with which a viewer measures its downlink.
+//!
+//! A marker overtakes the uplink's queue, so a viewer would take the time that its padding waits
+//! there for a slow downlink. Probes therefore wait here, and leave one by one.
+
+use std::{collections::VecDeque, time::Duration};
 
 use blindcast_protocol::{
-    LinkId, Priority,
+    LinkId, Priority, Timestamp,
     locate::{LocateMessage, MAX_PROBED_BYTES_PER_S, PROBE_LENGTH},
 };
 
-use super::Delivery;
 use crate::context::Context;
 
-/// Share of the uplink for padding, and the seconds of that share which may be sent at once.
+/// Share of the uplink for padding.
 const UPLINK_SHARE: f64 = 0.4;
-const BURST_S: f64 = 0.05;
-const REPEAT_BURST_S: f64 = 0.25;
 
-impl Delivery {
-    pub(super) fn send_downlink_probe(
-        &mut self,
-        context: &mut Context,
-        link: LinkId,
-        is_repeat: bool,
-    ) {
-        let uplink_bytes_per_s = context.network.get_uplink_bytes_per_s();
-        // The viewer would take a slow router's uplink for its own downlink.
-        let is_fast = uplink_bytes_per_s >= 2 * MAX_PROBED_BYTES_PER_S;
-        let length = if is_fast { PROBE_LENGTH } else { 0 };
-        let bytes_per_s = UPLINK_SHARE * uplink_bytes_per_s as f64;
-        let burst = bytes_per_s * if is_repeat { REPEAT_BURST_S } else { BURST_S };
-        if self.relay.budget.is_idle(context.now)
-            && self.access.has_valid_ticket(context, link)
-            && self.probe_bytes.try_spend(context.now, length as f64, bytes_per_s, burst)
-        {
+/// The probes of this long an interval may leave together, because timers fire late.
+const TIMER_TOLERANCE: Duration = Duration::from_millis(2);
+
+/// A request is ignored if it would wait longer. A repeat may wait twice as long.
+const MAX_QUEUE_DURATION: Duration = Duration::from_millis(400);
+
+pub(super) struct ProbeQueue {
+    links: VecDeque<LinkId>,
+    interval: Duration,
+    send_at: Timestamp,
+    is_router_slow: bool,
+}
+
+impl ProbeQueue {
+    pub(super) fn new(uplink_bytes_per_s: u64) -> Self {
+        let bytes_per_s = UPLINK_SHARE * uplink_bytes_per_s.max(1) as f64;
+        Self {
+            links: VecDeque::new(),
+            interval: Duration::from_secs_f64(PROBE_LENGTH as f64 / bytes_per_s),
+            send_at: Timestamp::default(),
+            is_router_slow: uplink_bytes_per_s < 2 * MAX_PROBED_BYTES_PER_S,
+        }
+    }
+
+    pub(super) fn push_request(&mut self, link: LinkId, is_repeat: bool) {
+        let max_duration = if is_repeat { 2 * MAX_QUEUE_DURATION } else { MAX_QUEUE_DURATION };
+        if self.interval * (self.links.len() as u32) < max_duration {
+            self.links.push_back(link);
+        }
+    }
+
+    /// Sends the probes that are due. A router that is not idle drops all requests.
+    pub(super) fn send_probes(&mut self, context: &mut Context, is_idle: bool) {
+        if !is_idle {
+            self.links.clear();
+        }
+        while let Some(link) = self.pop_due_link(context.now) {
             // Messages of different priorities never share a frame.
-            context.network.send_control(link, LocateMessage::ProbeMarker);
-            let padding = LocateMessage::ProbePadding(vec![0; length].into());
+            let marker = LocateMessage::ProbeMarker { is_router_slow: self.is_router_slow };
+            context.network.send_control(link, marker);
+            let padding = LocateMessage::ProbePadding(vec![0; PROBE_LENGTH].into());
             context.network.send(link, Priority::Fill, padding);
         }
+    }
+
+    fn pop_due_link(&mut self, now: Timestamp) -> Option<LinkId> {
+        let link = self.links.pop_front_if(|_| self.send_at <= now + TIMER_TOLERANCE)?;
+        self.send_at = self.send_at.max(now) + self.interval;
+        Some(link)
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
+        (!self.links.is_empty()).then_some(self.send_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn burst_of_requests_is_bounded_and_leaves_one_by_one() {
+        let mut queue = ProbeQueue::new(10_000_000);
+        (0..1000).for_each(|link| queue.push_request(LinkId(link), false));
+        queue.push_request(LinkId(1000), true);
+        let mut links = Vec::new();
+        while let Some(now) = queue.poll_timeout() {
+            links.push(queue.pop_due_link(now).unwrap().0);
+            assert_eq!(queue.pop_due_link(now), None);
+        }
+        assert_eq!(links, (0..134).chain([1000]).collect::<Vec<_>>());
     }
 }

@@ -24,10 +24,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::lanes::HotTitle;
 use self::{
-    access::Access, admission::SessionAllowances, announce::Announcements, heat::Heat,
-    lanes::Lanes, relay::Relay, signaling::ProbeTargets,
+    access::Access, admission::SessionAllowances, announce::Announcements,
+    downlink_probe::ProbeQueue, heat::Heat, lanes::Lanes, relay::Relay, signaling::ProbeTargets,
 };
-use crate::{Allowance, CatalogToken, RouterConfig, context::Context, network::Sender};
+use crate::{CatalogToken, RouterConfig, context::Context, network::Sender};
 
 /// Period at which expired heat, lanes and announcements are removed.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -63,7 +63,7 @@ pub(crate) struct Delivery {
     access: Access,
     allowances: FxHashMap<LinkId, SessionAllowances>,
     announcements: Announcements,
-    probe_bytes: Allowance,
+    probes: ProbeQueue,
     heat: Heat,
     lanes: Lanes,
     probe_targets: ProbeTargets,
@@ -79,7 +79,7 @@ impl Delivery {
             access: Access::default(),
             allowances: FxHashMap::default(),
             announcements: Announcements::default(),
-            probe_bytes: Allowance::default(),
+            probes: ProbeQueue::new(uplink_bytes_per_s),
             heat: Heat::default(),
             lanes: Lanes::new(uplink_bytes_per_s),
             probe_targets: ProbeTargets::default(),
@@ -125,8 +125,11 @@ impl Delivery {
                     self.statistics.seek_latency_sum_ms += u64::from(latency_ms);
                 }
                 LocateMessage::Share { rtt_ms } => self.lanes.add_sharer(context, peer, rtt_ms),
-                LocateMessage::ProbeDownlink { is_repeat } => {
-                    self.send_downlink_probe(context, link, is_repeat)
+                LocateMessage::ProbeDownlink { is_repeat }
+                    if self.access.has_valid_ticket(context, link) =>
+                {
+                    self.probes.push_request(link, is_repeat);
+                    self.probes.send_probes(context, self.relay.budget.is_idle(context.now));
                 }
                 LocateMessage::FindProbeTargets => {
                     self.probe_targets.send_targets(context, link, peer)
@@ -162,6 +165,7 @@ impl Delivery {
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
         self.relay.handle_timeout(context);
+        self.probes.send_probes(context, self.relay.budget.is_idle(context.now));
         if self.sweep_at <= context.now {
             self.sweep_at = context.now + SWEEP_INTERVAL;
             self.heat.remove_expired(context.now);
@@ -171,7 +175,10 @@ impl Delivery {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
-        Some(self.relay.poll_timeout().map_or(self.sweep_at, |timeout| timeout.min(self.sweep_at)))
+        [Some(self.sweep_at), self.relay.poll_timeout(), self.probes.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns whether `peer` caches a hot title for this router's viewers.

@@ -2,6 +2,7 @@
 
 mod failover;
 mod fixture;
+mod packet_loss;
 mod premiere;
 mod rebalancing;
 mod tampering;
