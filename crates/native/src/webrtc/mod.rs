@@ -28,6 +28,8 @@ pub(crate) struct Channels {
     gatherer: Gatherer,
     /// Bound at first use, so a router has none.
     socket: Option<DatagramSocket>,
+    /// A bind without a free port is slow, so after a failure only a new link causes another.
+    has_bind_failed: bool,
     /// `None` selects by the first of `host_ips`.
     bind_ip: Option<IpAddr>,
     bind_port: u16,
@@ -43,6 +45,7 @@ impl Channels {
             table: ChannelTable::default(),
             gatherer: Gatherer::default(),
             socket: None,
+            has_bind_failed: false,
             bind_ip: config.udp_ip,
             bind_port: config.udp_port,
             is_udp_blocked: config.is_udp_blocked,
@@ -158,7 +161,8 @@ impl Channels {
 
     /// Completes pending descriptions and sends the datagrams that are due.
     pub(crate) fn flush(&mut self, task: &mut Context<'_>, context: &mut LinkContext) {
-        if self.socket.is_none() && (self.gatherer.has_servers() || !self.table.is_empty()) {
+        let is_preparing = self.gatherer.has_servers() && !self.has_bind_failed;
+        if self.socket.is_none() && (is_preparing || !self.table.is_empty()) {
             self.bind_socket(context);
         }
         let outbound = &mut self.table.resources.outbound;
@@ -187,6 +191,7 @@ impl Channels {
                 self.table.resources.get_identity();
             }
             Err(error) => {
+                self.has_bind_failed = true;
                 for link in std::mem::take(&mut self.undescribed_links) {
                     tracing::warn!(%address, %error, "cannot bind the UDP socket");
                     self.table.remove(context, link);
