@@ -86,6 +86,9 @@ The checker had a gap too: when it judged a deletion, a tab that had restarted i
 | 3 chunks in two saved packs | 101654 | An upload gave up on a shared pack after 5 s without a replica, and its tabs returned after 21 s | The upload [waits for it](upload-protocol.md#packs-that-are-only-absent) |
 | A saved title was lost | 200537 | A paused router held a deletion in its socket. The client repeated it elsewhere and uploaded the title again, and the router then resumed and executed its copy | A deletion [names the version](upload-protocol.md#a-deletion-is-not-idempotent) |
 | 8 chunks were lost | 100060 | Dishonest tabs discarded all replicas of three packs of one stripe | None |
+| 14 and 17 chunks were lost | 205540, 209525 | The same, with dishonest tabs that held 50 and 46 of the 117 replicas | None |
+
+Seeds 200000 to 217999 ran in four batches, each with the fixes made until then, and 4 of the 18,000 failed. The fourth, 216450, has a late seek.
 
 ### Seed 100060
 
