@@ -4,7 +4,7 @@
 
 A peer chooses its routers at random, and keeps them until they fail. With 20,000 tabs, two restarted routers had 63 and 133 sessions and the
 others about 11,000 each. A rolling restart of four real routers left them as the gateways of 159, 81, 0 and 0 tabs. When two of four simulated
-routers restarted together, the first to regain its majority became the gateway of 228 of 240 tabs.
+routers restarted together, one of the others became the gateway of 228 of 240 tabs.
 
 ## Options
 
@@ -23,7 +23,7 @@ meanwhile, because a coordinator would place an interrupted copy again.
 ## Wrong guesses
 
 - I expected every case to finish in 300 s. A replaced gateway becomes the standby, so the router with 228 tabs went from 13 to 135 standbys before
-  it lost those too, and was not quite done by then. The detour is cheap, at 352 redirects for 335 missing sessions, and it keeps old addresses usable.
+  it lost those too, and was not quite done by then. The detour is cheap, at 352 redirects for 336 missing sessions, and it keeps old addresses usable.
 - I expected much from keeping the replaced standby open for 5 s. Without that, the simulated percentiles below were identical. With all three
   holders moving during each seek, one of 80 seeks took 276 ms instead of 213.
 
@@ -48,6 +48,18 @@ A second simulation had half of `navalia.toml`: 20,000 tabs with churn and a ten
 | The same for the premiere | 636, 1,306 | 460, 573 |
 | Repaired over departed bytes | 1.0002 | 1.0002 |
 | Repair p99 (s) | 4.9 | 5.6 |
+
+`bench scenarios/rebalancing.toml` ran on 6 cores of a busy machine. The restarted routers went from 0 to 93 and 96 tabs with 387 redirects,
+and nothing moved in the last 100 s. The p99 was 440 before, 441 during and 434 after the moves. Six alternating runs of the first 140 s, with
+seeds 1 to 3, followed. None of the seven had a failed seek or a byte of repair.
+
+| Real processes, during the moves | Off | On |
+| --- | --- | --- |
+| p50 | 297, 275, 283 | 302, 275, 282 |
+| p99 | 437, 434, 414 | 439, 440, 435 |
+| Maximum | 452, 461, 457 | 512, 461, 466 |
+
+An earlier pair shared its cores with a load average of several hundred and is not comparable: 249 seeks failed with rebalancing off, and 109 with it on.
 
 ## Tabs of 0.1.0
 
