@@ -163,6 +163,7 @@ impl Sessions {
             }
             SessionMessage::Pong { .. } => {
                 self.sessions.iter_mut().find(|session| session.link == link)?.handle_pong(now);
+                self.promote_standby();
             }
             SessionMessage::PingInterval(interval) => {
                 self.sessions.iter().find(|session| session.link == link)?;
@@ -220,9 +221,26 @@ impl Sessions {
                 self.close(now, other_link, "another router reports it as dead", outbox);
             }
         }
-        self.sessions.sort_by_key(|session| session.degraded_check_at.is_some());
+        // The gateway may be degraded only because the standby has failed.
+        if let Some(standby) = self.sessions.get_mut(1)
+            && view.routers.iter().any(|info| info.id == standby.router && !info.is_live)
+        {
+            standby.send_ping(now, outbox);
+        }
+        self.promote_standby();
         self.update_stun_servers(&view, outbox);
         self.connect(now, outbox);
+    }
+
+    /// Replaces a degraded gateway with a healthy standby that has answered its last ping.
+    fn promote_standby(&mut self) {
+        if let [gateway, standby] = &self.sessions[..]
+            && gateway.degraded_check_at.is_some()
+            && standby.is_healthy()
+            && !standby.is_pinged()
+        {
+            self.sessions.swap(0, 1);
+        }
     }
 
     /// Adds `session` in place of any that has failed. Returns false if it is not needed.
@@ -406,6 +424,7 @@ impl Sessions {
         for (link, reason) in failures {
             self.close(now, link, reason, outbox);
         }
+        self.promote_standby();
         if needs_replacement && self.attempts.len() < MAX_ATTEMPT_COUNT {
             self.start_attempt(now, outbox);
         }

@@ -1,5 +1,6 @@
 //! When a peer starts connection attempts, which error it reports, and how it follows redirects.
 
+use blindcast_protocol::session::RouterInfo;
 use rand::SeedableRng;
 
 use super::*;
@@ -171,5 +172,21 @@ fn redirect_to_a_near_standby_swaps_the_sessions() {
         sessions.receive_redirect(1, SessionSlot::Gateway, outbox);
         assert_eq!(sessions.list_router_ids(), expected);
         assert!(sessions.attempts.is_empty());
+    }
+}
+
+#[test]
+fn standby_that_a_degraded_gateway_reports_as_dead_is_promoted_only_after_a_pong() {
+    for (is_live, expected) in [(true, [1, 0]), (false, [0, 1])] {
+        let outbox = &mut Outbox::default();
+        let mut sessions = establish_sessions(outbox);
+        let [gateway_link, standby_link] = [0, 1].map(|index| sessions.sessions[index].link);
+        let url = "ws://router1".to_owned();
+        let routers = vec![RouterInfo { id: RouterId(1), url, stun_address: None, is_live }];
+        let view = SessionMessage::Welcome(ClusterView { routers, is_degraded: true });
+        sessions.handle_message(START, gateway_link, view, outbox);
+        assert_eq!(sessions.list_router_ids(), expected);
+        sessions.handle_message(START, standby_link, SessionMessage::Pong { sequence: 0 }, outbox);
+        assert_eq!(sessions.list_router_ids(), [1, 0]);
     }
 }
