@@ -84,3 +84,9 @@ fn idle_viewer_fails_over_without_the_backoff_of_an_earlier_outage() {
     let report = run_sweep([55991]);
     assert!(report.failures.is_empty(), "{report}");
 }
+
+#[test]
+fn slow_holder_serves_a_seek_while_its_uplink_is_measured() {
+    let report = run_sweep([101795, 216450]);
+    assert!(report.failures.is_empty(), "{report}");
+}

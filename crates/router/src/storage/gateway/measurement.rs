@@ -21,6 +21,10 @@ use crate::storage::Scope;
 /// Bytes, which suffice for a slow uplink.
 const FIRST_BURST_LENGTH: u32 = 256 << 10;
 
+/// Bytes for a tab with packs that may be slow. Its seeks wait behind the padding.
+const SHORT_FIRST_BURST_LENGTH: u32 = 64 << 10;
+const MAX_SLOW_KBIT_S: u32 = 8_000;
+
 /// Duration from which a burst is long enough, and the number of such bursts.
 const MIN_BURST_DURATION: Duration = Duration::from_millis(120);
 const LONG_BURST_COUNT: u32 = 2;
@@ -146,11 +150,10 @@ impl Gateway {
             if tab.record.is_responsive {
                 self.measured_tabs.push(peer);
                 total_kbit_s += ASSUMED_KBIT_S;
-                self.request_burst(
-                    scope,
-                    peer,
-                    Burst { length: FIRST_BURST_LENGTH, ..Burst::default() },
-                );
+                let is_short = tab.status.capacity.free_bytes < tab.status.quota_bytes
+                    && tab.measurement.uplink_kbit_s.is_none_or(|kbit_s| kbit_s <= MAX_SLOW_KBIT_S);
+                let length = if is_short { SHORT_FIRST_BURST_LENGTH } else { FIRST_BURST_LENGTH };
+                self.request_burst(scope, peer, Burst { length, ..Burst::default() });
             } else {
                 tab.measurement.next_burst = scope.now;
             }
