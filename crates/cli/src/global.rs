@@ -1,8 +1,9 @@
 //! The options and the error output that every command has, in both programs.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::path::PathBuf;
 
 use anyhow::Context;
+use blindcast_native::exit_process;
 use tracing_subscriber::{Layer, filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
 #[derive(clap::Args)]
@@ -45,12 +46,12 @@ impl GlobalOptions {
     }
 }
 
-/// Prints a command's error and returns the exit status.
-pub(crate) fn report_result(result: anyhow::Result<()>, is_json: bool) -> ExitCode {
-    let Err(error) = result else { return ExitCode::SUCCESS };
+/// Prints a command's error, if any, and ends the process.
+pub(crate) fn exit_with_result(result: anyhow::Result<()>, is_json: bool) -> ! {
+    let Err(error) = result else { exit_process(0) };
     eprintln!("error: {error:#}");
     if is_json {
         println!("{}", serde_json::json!({ "error": format!("{error:#}") }));
     }
-    ExitCode::FAILURE
+    exit_process(1)
 }

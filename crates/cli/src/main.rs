@@ -8,7 +8,7 @@ mod runtime;
 mod tab_program;
 mod viewer;
 
-use std::{io::Write, process::ExitCode};
+use std::io::Write;
 
 use clap::{CommandFactory, Parser};
 
@@ -85,10 +85,10 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
 }
 
-fn main() -> ExitCode {
+fn main() {
     let arguments = Arguments::parse();
     let is_json = arguments.global.json;
-    global::report_result(run_command(arguments), is_json)
+    global::exit_with_result(run_command(arguments), is_json)
 }
 
 #[cfg(test)]

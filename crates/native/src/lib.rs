@@ -22,7 +22,7 @@ pub use clock::get_time;
 pub use config::DriverConfig;
 pub use driver::{Driver, spawn};
 pub use handle::{Handle, has_several_cores};
-pub use process::{listen_for_termination, parse_router_url};
+pub use process::{exit_process, listen_for_termination, parse_router_url};
 pub use shaping::{Direction, LinkShape, Shaper};
 pub use webrtc::serve_stun;
 pub use websocket::bind_listener;

@@ -3,11 +3,9 @@
 #[path = "../global.rs"]
 mod global;
 
-use std::process::ExitCode;
-
 use clap::Parser;
 
-use crate::global::{GlobalOptions, report_result};
+use crate::global::{GlobalOptions, exit_with_result};
 
 /// Volunteer disk space and bandwidth without a browser
 #[derive(Parser)]
@@ -22,8 +20,8 @@ struct Arguments {
     global: GlobalOptions,
 }
 
-fn main() -> ExitCode {
+fn main() {
     let Arguments { tab, global, .. } = Arguments::parse();
     let result = global.initialize_logging(false).and_then(|()| blindcast_volunteer::run_tab(tab));
-    report_result(result, global.json)
+    exit_with_result(result, global.json)
 }
