@@ -4,7 +4,7 @@ use blindcast_format::{PackSerial, PublicKey};
 use blindcast_protocol::Timestamp;
 
 use crate::{
-    Change, Cluster, Command, Member, Outcome, Rejection, RouterRecord,
+    Change, Cluster, Command, Member, Outcome, Rejection, RouterRecord, check_title_version,
     schema::{
         Clusters, CounterRow, Counters, Members, PackRow, Packs, RemovedRouters, Routers,
         Takedowns, Titles, UnknownSerials,
@@ -101,9 +101,7 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
             }
             Command::DeleteTitle { requester, title } => self.delete_title(requester, title)?,
             Command::DeleteTitleVersion { requester, title, updated } => {
-                if self.authorize_title(requester, title)?.updated != updated {
-                    return Err(Rejection::TitleUpdated { title }.into());
-                }
+                check_title_version(title, Some(self.authorize_title(requester, title)?), updated)?;
                 self.delete_title(requester, title)?;
             }
             Command::Revoke { requester, title, target } => {

@@ -123,7 +123,7 @@ pub enum Command {
     ExpireLeases,
     /// Declares the packs that a restored catalog does not know as removed.
     CollectUnknownPacks,
-    /// `DeleteTitle`, provided that `Title::updated` equals `updated`.
+    /// `DeleteTitle`, provided that `Title::updated` equals `updated`. It is not in any Raft log.
     DeleteTitleVersion {
         requester: PublicKey,
         title: TitleId,

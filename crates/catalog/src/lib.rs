@@ -31,5 +31,5 @@ pub use memory::MemoryCatalog;
 pub use records::{Cluster, LivePack, Member, PackStatus, RouterRecord, Title, Totals};
 pub use restore::prepare_restored_catalog;
 pub use serials::{LiveSerials, SerialSet, scan_live_serials};
-pub use titles::preload_revision;
+pub use titles::{check_title_version, preload_revision};
 pub use view::{AccessError, CatalogView, TableSource, iterate_packs};

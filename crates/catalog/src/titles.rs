@@ -67,6 +67,19 @@ fn list_revisions(tables: &impl ReadTables, title: TitleId) -> StorageResult<Vec
     Ok(revisions)
 }
 
+/// The condition of `Command::DeleteTitleVersion`, for the title's current `row`.
+pub fn check_title_version(
+    title: TitleId,
+    row: Option<Title>,
+    updated: Timestamp,
+) -> Result<(), Rejection> {
+    match row {
+        None => Err(Rejection::TitleNotFound { title }),
+        Some(row) if row.updated != updated => Err(Rejection::TitleUpdated { title }),
+        Some(_) => Ok(()),
+    }
+}
+
 impl<T: WriteTables> Transaction<'_, T> {
     pub(crate) fn list_saved_packs(&self, title: TitleId) -> StorageResult<BTreeSet<PackRef>> {
         let revisions = list_revisions(self.tables, title)?;

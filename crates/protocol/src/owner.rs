@@ -242,7 +242,8 @@ impl Part {
 
 /// Decoding a revision verifies its manifest.
 pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
-    postcard::from_bytes(bytes).map_err(|error| format!("malformed message: {error}"))
+    postcard::from_bytes(bytes)
+        .map_err(|error| format!("malformed message, or one of a later version: {error}"))
 }
 
 /// Joins the parts that arrive on one link.

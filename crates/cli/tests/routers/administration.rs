@@ -2,8 +2,9 @@
 
 use std::{fs, thread};
 
-use blindcast_protocol::RouterId;
-use blindcast_server::RouterConfig;
+use blindcast_catalog::Command;
+use blindcast_protocol::{RouterId, Timestamp};
+use blindcast_server::{OperatorClient, RouterConfig, create_runtime};
 use rustix::process::Signal;
 
 use crate::{
@@ -32,6 +33,21 @@ fn operator_manages_members_and_titles() {
     cluster.run_command(&["catalog", "delete", &upload.title_id]);
     assert_eq!(cluster.run_command(&["member", "list"])["members"], serde_json::json!([]));
     cluster.assert_failure(&["routers", "remove", "0"], "only router");
+}
+
+#[test]
+fn deletion_of_an_earlier_version_keeps_the_title() {
+    let fixture = Fixture::start(3);
+    let text = fs::read_to_string(fixture.cluster.get_path("cluster/operator.toml")).unwrap();
+    let client = OperatorClient::from_config(&toml::from_str(&text).unwrap()).unwrap();
+    let command = Command::DeleteTitleVersion {
+        requester: client.get_public_key(),
+        title: fixture.files[0].0.title_id.parse().unwrap(),
+        updated: Timestamp(1),
+    };
+    let error = create_runtime().unwrap().block_on(client.execute(&command)).unwrap_err();
+    assert!(error.to_string().contains("is kept"), "{error}");
+    fixture.assert_recovery(3);
 }
 
 fn start_fourth_router(fixture: &Fixture) -> Router {

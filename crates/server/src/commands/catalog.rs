@@ -144,10 +144,7 @@ impl CatalogCommand {
                 Ok(Report { text, json: json!({ "title_id": title_id, "is_taken_down": !lift }) })
             }
             Self::Delete { title_id } => {
-                let client = load_client(operator_path)?;
-                let command =
-                    Command::DeleteTitle { requester: client.get_public_key(), title: title_id };
-                client.execute(&command).await?;
+                load_client(operator_path)?.delete_title(title_id).await?;
                 Ok(Report {
                     text: format!("Deleted title {title_id}."),
                     json: json!({ "title_id": title_id }),

@@ -8,13 +8,15 @@ use std::{
 use axum::{
     Json, Router,
     body::Body,
-    extract::{FromRequestParts, Query},
+    extract::{FromRequestParts, Path, Query},
     http::{StatusCode, request::Parts},
     response::{IntoResponse, Response},
     routing::{get, post},
 };
 use blindcast_catalog::{CatalogView, Command, Outcome, Rejection, RouterRecord};
+use blindcast_format::TitleId;
 use blindcast_native::get_time;
+use blindcast_protocol::Timestamp;
 use bytes::Bytes;
 use tokio::sync::mpsc;
 
@@ -44,6 +46,7 @@ pub(super) fn create_routes() -> Router<Arc<Server>> {
         .route("/api/v1/overview", get(get_overview))
         .route("/api/v1/routers", get(list_routers))
         .route("/api/v1/members", get(list_members))
+        .route("/api/v1/titles/{id}/updated", get(get_title_version))
         .route("/api/v1/commands", post(execute_command))
         .route("/api/v1/confirmation", post(confirm_log))
         .route("/api/v1/backup", get(get_backup))
@@ -135,6 +138,15 @@ async fn list_members(Administrator(server): Administrator) -> ApiResult<Json<Ve
     server.replica.wait_for_barrier().await.map_err(to_api_error)?;
     let members = server.replica.store.catalog.list_members().into_iter();
     Ok(Json(members.map(|(key, member)| MemberEntry { key, member }).collect()))
+}
+
+async fn get_title_version(
+    Administrator(server): Administrator,
+    Path(title): Path<TitleId>,
+) -> ApiResult<Json<Timestamp>> {
+    server.replica.wait_for_barrier().await.map_err(to_api_error)?;
+    let row = server.replica.store.catalog.get_title(title);
+    Ok(Json(row.ok_or(Rejection::TitleNotFound { title }).map_err(to_api_error)?.updated))
 }
 
 async fn execute_command(

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use blindcast_catalog::{Command, RouterRecord};
-use blindcast_format::{PublicKey, SigningKey};
+use blindcast_format::{PublicKey, SigningKey, TitleId};
 use blindcast_native::get_time;
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
@@ -40,6 +40,7 @@ async fn send_request(request: RequestBuilder) -> anyhow::Result<Response> {
     let response = timeout(RESPONSE_TIMEOUT, request.send()).await.context("no response")??;
     match response.status() {
         StatusCode::OK => Ok(response),
+        StatusCode::NOT_FOUND => bail!("HTTP status 404: not a router, or an earlier version"),
         status => {
             let body: serde_json::Value = response.json().await.unwrap_or_default();
             bail!("{}", body["error"].as_str().unwrap_or(&format!("HTTP status {status}")))
@@ -188,6 +189,18 @@ impl OperatorClient {
         quota_bytes: u64,
     ) -> anyhow::Result<()> {
         self.execute(&Command::SetMember { key, name: name.to_owned(), quota_bytes }).await
+    }
+
+    /// A request that arrives late does not delete a later upload of `title`.
+    pub async fn delete_title(&self, title: TitleId) -> anyhow::Result<()> {
+        let path = format!("/api/v1/titles/{title}/updated");
+        let updated = self.get_json(self.find_router().await?, &path).await?;
+        self.execute(&Command::DeleteTitleVersion {
+            requester: self.get_public_key(),
+            title,
+            updated,
+        })
+        .await
     }
 
     pub async fn list_members(&self) -> anyhow::Result<Vec<MemberEntry>> {
