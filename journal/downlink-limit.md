@@ -80,3 +80,45 @@ before, 221 and 336 after), and a faster fetch discards the probe.
 
 A viewer that reads as soon as its title is open is not probed until it is idle, so `blindcast seek` and the first segment of a resumed
 film gain nothing.
+
+## A wrong rate confirmed itself
+
+In a `peak.toml` run on a busy machine, fast viewers took 4 s and had one or two units in flight throughout. A rate that is too low
+limits the fetch, and a limited fetch on new or lossy channels never measures a higher rate. I had tested the limit only on links that were slow,
+never on fast links that look slow. There were two sources of wrong rates:
+
+- **Loss and long round trips.** Any fetch that took 4.5 round trips from fast holders established the limit.
+- **The router's queue.** The marker overtakes the padding of other viewers. When hundreds connected together, 52 of 659 viewers with at least
+  50 Mbit/s measured less than 10, and their pairs agreed because the queue was steady. Routers now space the probes, which left 3 of 665.
+
+`sim`, `peak.toml` shortened to 45 s, 6 seeds; mean p99 and the slowest cold seek in ms. "Heavy loss" is 2% on the first link class, 1% on the
+second and 120 ms on the third. "Long RTT" is 80, 100 and 120 ms. "0.5%" is the loss on the second and third.
+
+| Option | Probe forced to 4 Mbit/s | Heavy loss | 0.5% | Long RTT | Unchanged links |
+| --- | --- | --- | --- | --- | --- |
+| Before | 715; 4,059 | 2,516; 5,238 | 761; 1,485 | 1,690; 2,710 | 596; 823 |
+| A: the rate is at least the fetch's length per second | 624; 1,176 | 1,908; 2,817 | | | |
+| B: a fetch may request the bytes that are 3 round trips overdue | 715; 3,601 | | | | |
+| A, and B after 8 round trips | | 1,804; 2,209 | 777; 1,183 | 1,574; 2,046 | 596; 823 |
+| **The same, and a fast probe is a lower bound** | | 1,448; 1,841 | 741; 1,189 | 1,215; 1,513 | 592; 823 |
+| No limit | | 1,366; 1,782 | 655; 971 | 1,196; 1,519 | 619; 786 |
+
+On real processes, no limit is worse without loss (p99 777 against 570) and on slow links (1,606 against 1,219). B after 3 round trips cost the
+12 Mbit/s viewers 200 ms of p99. After 8 it still cost them 300 in another series, because a probed rate is rounded up and so bytes fell
+overdue on a full link; B now uses only lower bounds. The probe's point estimate in place of its lower bound gained 17-86 ms under loss and lost
+55 without it.
+
+The chosen version against 0dfad38: `bench` on an idle machine, the same scenario with 400 tabs and 120 premiere viewers, old and new side by side, four new
+seeds (eight for the last row):
+
+| Links | Cold, before | After | Premiere, before | After |
+| --- | --- | --- | --- | --- |
+| Heavy loss | 2,965; 5,469 | 1,564; 2,213 | 3,798; 6,627 | 1,103; 1,715 |
+| 0.5% | 776; 2,584 | 764; 1,076 | 610; 781 | 596; 1,276 |
+| Long RTT | 1,546; 1,946 | 1,275; 1,772 | 1,054; 1,215 | 1,130; 1,485 |
+| Unchanged | 593; 934 | 643; 778 | 528; 696 | 509; 658 |
+| Those of `population.toml`, 500 tabs | 615; 979 | 616; 805 | 510; 644 | 502; 662 |
+| 500, 50, 22 and 12 Mbit/s, 80 tabs | 1,245; 1,643 | 1,264; 1,988 | | |
+
+An earlier series with unchanged links had the opposite sign (594 before, 570 after). The model still overstates what a lossy channel has in
+flight, which is the remaining gap to no limit.

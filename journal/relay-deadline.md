@@ -28,3 +28,13 @@ that its viewers request, and names a deadline that rises as the credit falls an
 Credit in proportion to demand was still wrong in a premiere, where 7% of 2 Gbit/s is more than three 40 Mbit/s routers have. On
 real processes the p99 of `swarm.toml` was 1,050-1,160 ms. Capping the accrual at a quarter of the uplink, and doubling the weight
 of the queue, gave 759 ms. The simulator had shown no such tail.
+
+## Long round trips
+
+At 80-120 ms an ordinary seek takes 900 ms, which is beyond the deadline's range, so the routers carry 36% of the bytes (`sim`, `peak.toml` shortened
+to 45 s). Neither of two extensions was kept:
+
+| Option | Result |
+| --- | --- |
+| The credit may fall to -1, which adds 200 ms to the range | 28%; stalls fall from 1.5% to 0.04% and the premiere's p99 from 1,295 to 1,244 ms. Under heavy loss the p99 rises by 20 ms. Many relay-only viewers would raise the deadline of idle routers |
+| The same, only while the router has a backlog | 37% against 38%, and the same p99 |

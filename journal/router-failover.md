@@ -82,3 +82,27 @@ The first version reset the backoff only when a message arrived. An idle viewer 
 55991, 3.1 s).
 
 Routers that had restarted were left with almost no sessions; [session-rebalancing.md](session-rebalancing.md) has the remedy.
+
+## Half of the routers pause
+
+With `peak.toml` shortened to 45 s and two routers, a pause of one gave the premiere a simulated p99 of 5,362 ms (8 seeds), although killing it gave
+662. The survivor has no majority, so it reports itself as degraded, and its tabs made their paused standby the gateway. Without tabs it had no
+caches, and sent the premiere to the three holders. A peer now pings a standby that its gateway reports as dead, and promotes it only after the
+answer. That costs a real partition one round trip. The p99 is 653 ms; with two of three routers paused it fell from 989 to 939.
+
+## Offers that a paused router swallowed
+
+An unanswered offer was repeated once, after 500 ms and on one route. After recent failures, routers take longer than that to notice the next.
+Simulated with five pauses in 45 s, 30 seeks a second and round trips of 80-120 ms; the slowest seeks of 16 seeds in ms:
+
+| Option | Cold | Premiere |
+| --- | --- | --- |
+| Before | 4,714 | 3,187 |
+| Repeat once, through both routers | 4,602 | 2,969 |
+| The same, and ping both routers | 4,693 | 2,931 |
+| Ping both routers, and repeat when the viewer's address changes | 3,121 | 2,977 |
+| **Repeat through both routers whenever the offer's age has doubled** | 2,787 | 2,934 |
+| All of these | 2,945 | 2,869 |
+
+At 20-45 ms no option changed the p99 by more than 12 ms. With the long round trips, 11 of the 16 seeds still have a seek over 2 s: the routers
+carry half of all bytes, so the relay that replaces a channel is slow too.

@@ -30,3 +30,10 @@ then paced itself to that. This explanation comes from the code and the timing; 
 Two changes were made together: a tab suspends playback and repair during a burst, and the warm-up grows with the tabs per
 gateway. The next run held 35,000 copies in progress and a repair p99 of 24.5 s. A scaled-down run must keep the load per router,
 not only the load per tab.
+
+## Seeks behind the padding
+
+Sweep seeds 101795 and 216450 had seeks of 2.0 and 3.2 s from a holder that had just returned. In the second, its 2 Mbit/s uplink needed 2.4 s for two bursts
+of 256 KiB, which share a priority with seeks. A first burst of 64 KiB for all tabs fixed both, but lowered the median estimate at round trips of
+80-120 ms from 29 to 26 Mbit/s, because slow start then looks like a long burst. It is therefore used only for a tab that has packs and is not known
+to be fast.

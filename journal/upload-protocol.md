@@ -52,7 +52,11 @@ A pack that returns after those 5 minutes still leaves two sets of the shared ch
 We took every owner request for idempotent. A deletion is not once the title can be uploaded again, and a client that changes its gateway
 leaves a copy of the request with the old one (sweep seed 200537). An expiry would depend on the client's clock, and the Merkle root is the
 same after a second upload of one file. The request now carries the time of the title's last commit, which `delete` already looked up, and
-the catalog compares it when it applies the command. The operator's `catalog delete` sends its command once, so it stays unconditional.
+the catalog compared it when it applied the command.
+
+The promise check found two faults in that. The new log entry stopped every follower of the previous release, so one owner with a new client could
+freeze their catalogs during a rolling upgrade. The leader now compares the time after a linearizable read, and logs the old command. And we had left
+the operator's `catalog delete` unconditional because it is sent once, but an operator repeats it, and a delayed first request then deleted a new upload.
 
 ## Reading the source once
 
