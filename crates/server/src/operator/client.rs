@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use blindcast_catalog::{Command, RouterRecord};
+use blindcast_catalog::{Command, Rejection, RouterRecord};
 use blindcast_format::{PublicKey, SigningKey, TitleId};
 use blindcast_native::get_time;
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
@@ -195,12 +195,15 @@ impl OperatorClient {
     pub async fn delete_title(&self, title: TitleId) -> anyhow::Result<()> {
         let path = format!("/api/v1/titles/{title}/updated");
         let updated = self.get_json(self.find_router().await?, &path).await?;
-        self.execute(&Command::DeleteTitleVersion {
-            requester: self.get_public_key(),
-            title,
-            updated,
-        })
-        .await
+        let command =
+            Command::DeleteTitleVersion { requester: self.get_public_key(), title, updated };
+        match self.execute(&command).await {
+            // A router repeats the command if the leader fails after committing it.
+            Err(error) if error.to_string() == Rejection::TitleNotFound { title }.to_string() => {
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     pub async fn list_members(&self) -> anyhow::Result<Vec<MemberEntry>> {
