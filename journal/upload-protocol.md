@@ -58,6 +58,14 @@ The promise check found two faults in that. The new log entry stopped every foll
 freeze their catalogs during a rolling upgrade. The leader now compares the time after a linearizable read, and logs the old command. And we had left
 the operator's `catalog delete` unconditional because it is sent once, but an operator repeats it, and a delayed first request then deleted a new upload.
 
+## A fourth replica
+
+Under CPU contention the real-process test of concurrent uploads found a pack with four replicas in 9 of 176 runs. A coordinator repeats a placement
+when another device offers the pack. If the repeat crossed the outcome, the gateway took it for a new placement, which nobody tracked. The gateway now
+ignores a placement that names uploaders when one of its tabs has the pack. That left 4 of 200: an offer that arrived between the directory update and
+the outcome caused a repeat without uploaders. The coordinator no longer sends that one, and 0 of 200 fail. A separate message for repeats would also
+cover repair, but routers of the previous release could not decode it.
+
 ## Reading the source once
 
 A ciphertext's length follows from the plaintext's, so packs and stripes are planned before any encryption. For a new title

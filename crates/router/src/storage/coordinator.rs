@@ -191,8 +191,9 @@ impl Coordinator {
         uploaders.retain(|(source, _)| source.get_id() != uploader.get_id());
         uploaders.insert(0, (uploader, scope.now + OFFER_LIFETIME));
         uploaders.truncate(MAX_UPLOADER_COUNT);
+        let has_holder = scope.directory.get_pack(serial).counted_count > 0;
         match self.tasks.get(&serial).map(|task| task.stage) {
-            Some(Stage::Dispatched(gateway)) if is_new => {
+            Some(Stage::Dispatched(gateway)) if is_new && !has_holder => {
                 self.send_placement(scope, serial, gateway)
             }
             Some(Stage::Delayed(_)) if is_new => {

@@ -103,7 +103,11 @@ impl Cluster {
     }
 
     fn start_with_quota(tab_count: usize, quota_bytes: u64) -> Self {
-        let mut world = World::new(WorldConfig::new(1, 3));
+        Self::start_in_world(WorldConfig::new(1, 3), tab_count, quota_bytes)
+    }
+
+    fn start_in_world(config: WorldConfig, tab_count: usize, quota_bytes: u64) -> Self {
+        let mut world = World::new(config);
         let owner = RootSecret::from_bytes([1; 32]);
         world.enroll_owner(owner.derive_signing_key().get_public_key());
         let tabs = world.start_tabs(tab_count, AccessLink::new(50.0, 30.0), quota_bytes);

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use blindcast_catalog::CatalogView;
 use blindcast_format::Epoch;
 use blindcast_owner::{SavedUpload, UploadConfig};
-use blindcast_sim::Control;
+use blindcast_sim::{AccessLink, Control, WorldConfig};
 
 use crate::{Cluster, Film, SEGMENT_COUNT, TITLE};
 
@@ -100,6 +100,27 @@ fn four_devices_leave_one_replica_set_although_one_stops() {
     assert_eq!(uploads.iter().map(|saved| saved.new_chunk_count).sum::<usize>(), 24);
     assert_eq!(cluster.assert_no_orphans(), [3].into());
     cluster.assert_readable(&uploads[0].revision, &film);
+}
+
+#[test]
+fn device_that_joins_as_a_first_replica_is_stored_causes_no_fourth() {
+    for delay_ms in (50..600).step_by(50) {
+        let router_link = AccessLink::for_router(1000.0, 80.0);
+        let config = WorldConfig { router_link, ..WorldConfig::new(delay_ms, 3) };
+        let mut cluster = Cluster::start_in_world(config, 6, 64 << 20);
+        let slow_tabs = cluster.world.start_tabs(6, AccessLink::new(50.0, 200.0), 64 << 20);
+        cluster.tabs.extend(slow_tabs);
+        cluster.world.run_for(Duration::from_secs(15));
+        let uploaders = [(); 4].map(|()| {
+            cluster.world.run_for(Duration::from_millis(delay_ms));
+            cluster.start_upload(&Film::default())
+        });
+        for uploader in uploaders {
+            cluster.finish_upload(uploader).result.unwrap();
+        }
+        cluster.world.run_for(Duration::from_secs(5));
+        assert_eq!(cluster.assert_no_orphans(), [3].into(), "delay_ms {delay_ms}");
+    }
 }
 
 #[test]

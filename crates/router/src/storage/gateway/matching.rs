@@ -55,7 +55,9 @@ impl Gateway {
         placement: Placement,
     ) {
         let serial = placement.pack.serial;
-        if self.update_order(scope, coordinator, &placement) {
+        if self.update_order(scope, coordinator, &placement)
+            || self.is_finished_upload(scope, &placement)
+        {
             return;
         }
         self.dequeue_placement(scope, serial, Some(coordinator));
@@ -75,6 +77,14 @@ impl Gateway {
             self.queues[usize::from(!queued.placement.is_urgent)].push_back(queued);
             self.needs_matching = true;
         }
+    }
+
+    /// Only the placement of a first replica names uploaders. If a local tab has that replica, the
+    /// placement is a repeat that crossed its outcome, and the coordinator awaits no other outcome.
+    fn is_finished_upload(&self, scope: &Scope, placement: &Placement) -> bool {
+        let mut holders = scope.directory.list_counted(placement.pack.serial);
+        matches!(&placement.method, PlacementMethod::Copy { uploaders } if !uploaders.is_empty())
+            && holders.any(|holder| self.tabs.contains_key(&holder.address.id))
     }
 
     pub(in crate::storage) fn cancel_placement(&mut self, scope: &mut Scope, serial: PackSerial) {
