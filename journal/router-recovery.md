@@ -110,6 +110,14 @@ log ID from them. With no voters, no voter was missing and no majority was unver
 could have let a rolled-back router vote while the others were down. `Replica::start` now waits for one request to Raft's task, which
 is answered after the first metrics. A runtime with one thread reproduces the empty probe every time.
 
+## What `routers wait` proves
+
+Two tests failed now and then because the command reported readiness too early.
+
+- It took the list of routers from any router's catalog, once. A router that had just restarted omitted one that had joined since. The list is now a linearizable read in every poll.
+- During a joint configuration the status lists the union of both sets of voters, so three routers looked complete while a quorum still needed the first.
+  Partitioning that one left no leader, in 3 of 500 runs. The command now also waits for the final configuration, and for every router's admission.
+
 ## Restore
 
 A restored catalog may be behind the tabs. Two rules keep that harmless:

@@ -27,6 +27,9 @@ pub struct RouterStatus {
     pub has_leader: bool,
     pub leader: Option<RouterId>,
     pub voters: Vec<RouterId>,
+    /// `voters` is the union of an old and a new set, and a quorum needs a majority of each.
+    #[serde(default)]
+    pub is_changing_voters: bool,
     pub learners: Vec<RouterId>,
     pub connection_count: usize,
     pub refused_connection_count: u64,
@@ -84,6 +87,7 @@ impl Server {
             has_leader: leader.is_some(),
             leader,
             voters: membership.voter_ids().map(RouterId).collect(),
+            is_changing_voters: membership.get_joint_config().len() > 1,
             learners: membership.non_write_voter_ids().map(RouterId).collect(),
             connection_count,
             refused_connection_count,

@@ -128,6 +128,8 @@ impl OperatorClient {
         let status = self.get_status(url).await?;
         ensure!(status.is_ready, "{}", status.reason.unwrap_or_default());
         ensure!(status.has_leader, "it has no leader");
+        ensure!(status.recovery.is_none(), "{}", status.recovery.unwrap_or_default());
+        ensure!(!status.is_changing_voters, "the set of voters is changing");
         let router_count = status.voters.len() + status.learners.len();
         let expected = router_count.max(self.router_urls.len()).min(MAX_VOTER_COUNT);
         let actual = status.voters.len();
