@@ -122,3 +122,13 @@ seeds (eight for the last row):
 
 An earlier series with unchanged links had the opposite sign (594 before, 570 after). The model still overstates what a lossy channel has in
 flight, which is the remaining gap to no limit.
+
+The full `peak.toml`, alternating with 815b2eb, which has no probe; p99 of seeds 2, 3 and 4:
+
+| Version | Cold | Premiere |
+| --- | --- | --- |
+| 815b2eb | 573, 545, 603 | 732, 442, 518 |
+| 36c6d56 | 578, 549, 628 | 749, 489, 535 |
+
+So the fixes did not remove the premiere's loss of about 20 ms that came with the probe. About 1% of the viewers still measure 20-30 Mbit/s on a
+link of 50 or more, which would be enough to set the p99. That explanation is untested.
