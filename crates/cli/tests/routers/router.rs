@@ -88,8 +88,10 @@ impl Router {
 
     /// Restores the files with their inodes and creation times, as a volume snapshot does.
     pub(crate) fn roll_back_volume(&self, disk: &Disk) {
-        self.wipe();
-        fs::create_dir(&self.config.data_directory).unwrap();
+        // The directory stays, or a router of another test could remove its witness as an orphan.
+        for entry in fs::read_dir(&self.config.data_directory).unwrap() {
+            fs::remove_file(entry.unwrap().path()).unwrap();
+        }
         disk.iter().for_each(|(path, _)| fs::rename(self.get_snapshot_path(path), path).unwrap());
         self.write_disk(disk);
     }
