@@ -196,3 +196,77 @@ No change hides a failure.
 | `bench merge` | A loss that only a truncated history implies is an error, not a pass |
 | Browser tests and fuzzing | An expired rental is checked in a second page instead of after a reload; a key press is `L` instead of `l`; the link target no longer calls `merge_link` |
 | All others | Renames, moves, additions and adaptations to new interfaces |
+
+## Fifth check, at `871f093`
+
+A model that had written none of the code extended the fourth check's script, and ran it on release builds of `bc1ac5f`, `36c6d56` and
+finally `871f093`. The last had 26 clusters of 3 to 5 routers and 14 to 210 tabs, up to seven at once on 14 of 32 shared cores, at a load
+average of 36 to 151.
+
+| At `871f093` | Count |
+| --- | --- |
+| Uploads; grants; revocations; deletions; an operator's takedowns and deletions; listings | 5,551; 1,982; 2,445; 2,671; 86; 2,456 |
+| Packs hashed on disk at an acknowledgement; with fewer than 3 intact replicas | 20,937; 0 |
+| Seeks; segments read through `play`; downloads | 26,290; 6,758; 23,797 |
+| Reads that started after a revocation, deletion or takedown had returned; of those, served | 10,332; 0 |
+| Routers killed; terminated; paused; wiped; given an old disk | 280; 49; 258; 9; 57 |
+| Tabs killed; paused; wiped; rolled back; records damaged | 269; 126; 27; 24; 151 |
+| Wrong bytes, lost titles, false denials, partial files, plaintext, orphans | 0 |
+| Redirects; idle replicas copied during rebalancing, with router faults but no tab fault | 675; 0 |
+| Timed seeks and `play` reads; late; failed | 30,996; 2; 0 |
+
+- **The two late seeks** took 2.0 and 2.7 s. They were simultaneous, from `815b2eb` clients, while tabs of that version were rebalanced.
+  Commands in two other clusters on those cores took 1.2 to 3 s at that moment, so the machine is the likely cause. A second run had
+  none, and is included above. No seek of a new client took over 1.5 s.
+- Another 3,000 reads named one router or overlapped an outage, and were allowed to be late or to fail explicitly.
+- One `catalog delete` found no title. It repeated a command that the script had interrupted.
+- A 27th cluster is not counted, and was repeated. Two routers died while they were stopped, so by a signal from outside, and five reads
+  failed when the script then killed the other three.
+
+Not checked: browsers, the storefront, archive nodes, partitions, power loss, slow links, a nearly full cluster, premieres, floods, backups,
+wide stripes, `member remove`, the fourth replica of concurrent uploads, and packs that are absent for over 5 minutes.
+
+### The new checks can fail
+
+| Check | `7845c69` | `871f093` |
+| --- | --- | --- |
+| Reads right after a revocation, deletion or takedown, while followers' flushes take 0.2 or 8 s | 19 served | 0 |
+| A paused router or a proxy delays a deletion until the title has been uploaded again | 17 of 20 titles lost | 0 of 21 |
+| Two devices upload a revision while all holders are away for 20 or 200 s | Chunks stored twice in 3 of 3 trials | 0 of 3 |
+| A record that is damaged just after its tab starts still counts at the scrub's bound | 28 of 72 | 0 of 70 |
+| `routers wait` asks a router that missed a join or a removal | 12 of 12 wrong | 0 of 12 |
+| A copy of the only router's directory starts on two contended cores | 5 of 640 led | 0 of 640 |
+
+Killing two tabs failed the rule against repair during rebalancing, and `routers confirm` on a rolled-back router failed the rule against
+its vote. Ten falsified records were all reported.
+
+The control with `routers confirm` passed at first, which showed a gap in the script, also in the fourth check. Its rollback recreated
+the marker file, so routers detected a copy, and never needed the witness. It now keeps the marker's inode, and three of the clusters ran that way.
+
+### Findings
+
+All four are fixed, and the same checks pass at `871f093`.
+
+1. **One `delete` of a new client stopped the followers of `815b2eb`**, which could not decode its log entry. They stayed ready, and
+   served a link 10 s after its revocation.
+2. **A delayed `catalog delete` removed a title that was uploaded again**, in 3 of 3 trials.
+3. **A `seek` aborted after printing its result.** AWS-LC's destructors freed the random generator under a DTLS handshake. With a delay
+   of 30 ms after the destructors, 4 of 25,459 commands aborted at `bc1ac5f`, and 0 of 27,092 at `871f093`.
+4. **`catalog delete` reported "not in the catalog" for its own deletion** at `36c6d56`, if the leader died after the commit.
+
+### Compatibility
+
+A cluster made by `815b2eb` resumed whole. In another, routers were upgraded, downgraded and upgraded again under old tabs and clients,
+with no failed or late read. A new client's `delete` fails while its router or the leader is old, with "malformed message".
+
+### Changes to tests from `0dfad38` to `ffd4553`
+
+None was loosened.
+
+| Change | Verdict |
+| --- | --- |
+| `find_leader` in the replication tests | It waits for a leader instead of asserting one. That is a precondition, and the assertions after it are unchanged |
+| `roll_back_volume` | As strict. It replaces the same files but keeps the directory, so the witness survives, as the test without a reboot requires |
+| The downlink probe | A fast link now gets a lower bound instead of no result, and the test expects its exact value |
+| The sweep's deletions | They look the title up and are conditional, as in `blindcast delete`. The sweep no longer sends the unconditional request of 0.1.0 |
+| All others | Extracted functions, additions and adaptations to new interfaces |
