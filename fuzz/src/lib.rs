@@ -4,9 +4,9 @@
 //! hashes its input, as a malicious owner could, and then uses the result.
 
 #[allow(dead_code, unreachable_pub, reason = "`sctp` needs only a part of it")]
-#[path = "../../crates/native/src/clock.rs"]
+#[path = "../../crates/io/native/src/clock.rs"]
 mod clock;
-#[path = "../../crates/native/src/sctp/mod.rs"]
+#[path = "../../crates/io/native/src/sctp/mod.rs"]
 mod sctp;
 
 mod association;

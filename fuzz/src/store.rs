@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::LazyLock};
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange, ClusterId, PackRef, Slice, encode_pack};
-use blindcast_store::{
+use blindcast_holder_core::store::{
     RecordError, SlicePlan, create_record_prefix, decode_cluster, decode_identity, decode_manifest,
     encode_cluster, encode_identity, encode_manifest, format_record_name, get_record_length,
     parse_manifest_name, parse_record_name, verify_record,

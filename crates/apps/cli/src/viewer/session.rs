@@ -1,0 +1,179 @@
+//! An asynchronous interface to one title on a running [`Reader`].
+
+use std::{
+    collections::HashMap,
+    path::Path,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use anyhow::Context;
+use blindcast_client::ClientConfig;
+use blindcast_client_core::reader::{
+    ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode, ReadReport, Reader, ReaderEvent,
+};
+use blindcast_format::{SigningKey, TrackIndex, VerifiedChunk};
+use blindcast_keys::Link;
+use blindcast_media::{
+    TrackHeader, join_subtitle_segments, parse_initialization, shift_subtitle_segment,
+};
+use blindcast_native::{Driver, DriverConfig, Handle, get_time, parse_router_url};
+use blindcast_protocol::{locate::MAX_LOCATE_CHUNK_COUNT, session::Role};
+use blindcast_title::OpenTitle;
+use tokio::sync::oneshot;
+
+#[derive(clap::Args)]
+pub(crate) struct LinkOptions {
+    /// A link from `upload`, `grant` or the storefront, or `-` to read it from standard input
+    link: String,
+    /// Connect to this router instead of those in the client configuration
+    #[arg(long = "router", value_name = "URL", value_delimiter = ',', value_parser = parse_router_url)]
+    router_urls: Vec<String>,
+    /// Read through routers only, so that no volunteer learns this machine's address
+    #[arg(long = "relay-only")]
+    is_relay_only: bool,
+}
+
+/// Everything that is required to start a session.
+#[derive(Clone)]
+pub(super) struct SessionConfig {
+    link: Link,
+    router_urls: Vec<String>,
+    is_relay_only: bool,
+    driver: DriverConfig,
+}
+
+impl SessionConfig {
+    pub(super) fn resolve(
+        options: LinkOptions,
+        config_path: Option<&Path>,
+    ) -> anyhow::Result<Self> {
+        let LinkOptions { mut link, mut router_urls, mut is_relay_only } = options;
+        if link == "-" {
+            link = std::io::read_to_string(std::io::stdin()).context("cannot read the link")?;
+        }
+        let link = link.parse()?;
+        let mut driver = DriverConfig::default();
+        if router_urls.is_empty() {
+            let config = ClientConfig::load(config_path).context("no --router was given")?;
+            driver = config.create_driver_config()?;
+            router_urls = config.router_urls;
+            is_relay_only |= config.relay_only;
+        }
+        Ok(Self { link, router_urls, is_relay_only, driver })
+    }
+}
+
+type ReadResult = Result<(Vec<VerifiedChunk>, ReadReport), ReadError>;
+
+#[derive(Clone, Default)]
+struct PendingReads(Arc<Mutex<HashMap<ReadId, oneshot::Sender<ReadResult>>>>);
+
+impl PendingReads {
+    fn lock(&self) -> MutexGuard<'_, HashMap<ReadId, oneshot::Sender<ReadResult>>> {
+        self.0.lock().expect("no code panics while it holds the lock")
+    }
+
+    fn complete_read(&self, read: ReadId, result: ReadResult) {
+        if let Some(sender) = self.lock().remove(&read) {
+            let _ = sender.send(result);
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Session {
+    pub(super) title: Arc<OpenTitle>,
+    handle: Handle<Reader>,
+    pending_reads: PendingReads,
+}
+
+/// Cancels a read whose future is dropped, such as when a player abandons a request.
+struct ReadGuard<'a>(&'a Session, ReadId);
+
+impl Drop for ReadGuard<'_> {
+    fn drop(&mut self) {
+        let Self(session, read) = *self;
+        let was_pending = session.pending_reads.lock().remove(&read).is_some();
+        if was_pending {
+            session.handle.call(|reader, _| reader.cancel(read));
+        }
+    }
+}
+
+impl Session {
+    pub(super) async fn open(config: SessionConfig) -> anyhow::Result<Self> {
+        let SessionConfig { link, router_urls, is_relay_only, driver } = config;
+        let mut identity_seed = [0; 32];
+        getrandom::fill(&mut identity_seed)?;
+        let identity = SigningKey::from_seed(&identity_seed);
+        let endpoint = EndpointConfig::new(router_urls, identity, Role::Client, getrandom::u64()?);
+        let mut reader = Reader::new(EndpointConfig { is_relay_only, ..endpoint }, get_time());
+        reader.open_title(get_time(), link.ticket.clone());
+
+        let (driver, handle) = Driver::new(reader, driver)?;
+        let (open_sender, open_receiver) = oneshot::channel();
+        let mut open_sender = Some(open_sender);
+        let mut complete_open = move |result| open_sender.take().map(|sender| sender.send(result));
+        let pending_reads = PendingReads::default();
+        let reads = pending_reads.clone();
+        tokio::spawn(driver.run(move |_, _, event| match event {
+            ReaderEvent::TitleOpened { header } => drop(complete_open(Ok(header))),
+            ReaderEvent::OpenFailed { error, .. } => drop(complete_open(Err(error))),
+            ReaderEvent::ReadCompleted { read, chunks, report } => {
+                reads.complete_read(read, Ok((chunks, report)));
+            }
+            ReaderEvent::ReadFailed { read, error } => reads.complete_read(read, Err(error)),
+        }));
+        let header = open_receiver.await?.context("cannot open the title")?;
+        Ok(Self { title: Arc::new(OpenTitle::open(&link, header)?), handle, pending_reads })
+    }
+
+    /// Returns the plaintext of `positions`, in order.
+    pub(super) async fn read_chunks(
+        &self,
+        positions: &[ChunkPosition],
+        mode: ReadMode,
+    ) -> anyhow::Result<(Vec<Vec<u8>>, ReadReport)> {
+        let (sender, receiver) = oneshot::channel();
+        let read = self.handle.call(|reader, now| {
+            let read = reader.read(now, self.title.get_header().get_root(), positions, mode);
+            self.pending_reads.lock().insert(read, sender);
+            read
+        });
+        let _guard = ReadGuard(self, read);
+        let (chunks, report) = receiver.await?.with_context(|| {
+            let first_segment = positions.first().map_or(0, |(_, segment)| segment.0);
+            format!("cannot read {} chunks from segment {first_segment}", positions.len())
+        })?;
+        let title = self.title.clone();
+        let decrypt_chunks = move || -> Result<Vec<_>, _> {
+            chunks.into_iter().map(|chunk| title.decrypt_chunk(&chunk)).collect()
+        };
+        Ok((tokio::task::spawn_blocking(decrypt_chunks).await??, report))
+    }
+
+    /// Decrypts and parses the initialization segment of a video or audio track.
+    pub(super) fn parse_track_header(&self, track: TrackIndex) -> anyhow::Result<TrackHeader> {
+        parse_initialization(&self.title.decrypt_initialization(track)?)
+            .with_context(|| format!("invalid initialization segment of track {}", track.0))
+    }
+
+    /// Returns a subtitle track as one WebVTT document in the excerpt's time.
+    pub(super) async fn read_excerpt_subtitles(&self, track: TrackIndex) -> anyhow::Result<String> {
+        let mut shifted = Vec::new();
+        for segments in self.title.list_excerpt_segments(track).chunks(MAX_LOCATE_CHUNK_COUNT) {
+            let positions: Vec<_> = segments.iter().map(|segment| (track, segment.index)).collect();
+            let (chunks, _) = self.read_chunks(&positions, ReadMode::Download).await?;
+            for (segment, chunk) in segments.iter().zip(chunks) {
+                shifted.push(shift_subtitle_segment(&chunk, segment.skipped_ms)?);
+            }
+        }
+        Ok(join_subtitle_segments(&shifted)?)
+    }
+
+    /// Connects to the holders of `position` ahead of its read.
+    pub(super) fn prepare_read(&self, position: ChunkPosition) {
+        let root = self.title.get_header().get_root();
+        self.handle.call(|reader, now| reader.prepare(now, root, &[position]));
+    }
+}

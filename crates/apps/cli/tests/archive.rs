@@ -1,0 +1,176 @@
+//! With an archive node, on a directory or in an S3 bucket, the catalog survives losing every tab.
+
+mod support;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+};
+
+use blindcast_format::{MerkleRoot, Revision};
+use blindcast_holder_core::store::{decode_manifest, format_manifest_name};
+use rustix::process::Signal;
+use serde_json::Value;
+use support::{ChildGuard, Cluster, Node, create_command, wait_until};
+
+const FILE_LENGTH: usize = 24 << 20;
+const ACCESS_KEY: &str = "test-access-key";
+const SECRET_KEY: &str = "test-secret-key";
+
+fn get_archive(cluster: &Cluster) -> Node {
+    let description = fs::read(cluster.get_path("cluster/cluster.json")).unwrap();
+    let mut description: Value = serde_json::from_slice(&description).unwrap();
+    serde_json::from_value(description["archive"].take()).unwrap()
+}
+
+fn wait_for_tab_counts(cluster: &Cluster, field: &str, expected: u64) {
+    wait_until(&format!("every router reports {field} {expected}"), || {
+        let routers = cluster.run_command(&["routers", "list"])["routers"].take();
+        let mut routers = routers.as_array().unwrap().iter();
+        routers.all(|router| router["status"]["statistics"]["tabs"][field] == expected)
+    });
+}
+
+/// Loses every tab with its store, reads from a restarted archive, repairs from it, and deletes the
+/// title. Returns the title's root.
+fn check_recovery(location: &str, environment: &[(&str, &str)]) -> MerkleRoot {
+    let arguments = ["--routers=3", "--tabs=5", "--tab-quota-mib=64", "--archive", location];
+    let cluster = Cluster::start_with(&arguments, environment);
+    let mut content = vec![0; FILE_LENGTH];
+    blake3::Hasher::new().finalize_xof().fill(&mut content);
+    fs::write(cluster.get_path("master.bin"), &content).unwrap();
+    let upload = cluster.upload_file(&cluster.get_path("master.bin"), &["--raw"]);
+    let assert_readable = |name: &str| {
+        assert!(
+            fs::read(cluster.download_link(&upload.link, name)).unwrap() == content,
+            "{name} differs"
+        );
+    };
+    let pack_count = cluster.run_command(&["status"])["pack_count"].as_u64().unwrap();
+    assert!(pack_count > 1, "pack_count is {pack_count}");
+    wait_for_tab_counts(&cluster, "archived_pack_count", pack_count);
+
+    let archive = get_archive(&cluster);
+    for node in cluster.tabs.iter().chain([&archive]) {
+        node.send_signal(Signal::KILL);
+    }
+    wait_for_tab_counts(&cluster, "counted_count", 0);
+    wait_for_tab_counts(&cluster, "archive_count", 0);
+    cluster.tabs.iter().for_each(|tab| fs::remove_dir_all(&tab.data_dir).unwrap());
+    let start_archive = || {
+        ChildGuard(
+            archive.create_restart_command().envs(environment.iter().copied()).spawn().unwrap(),
+        )
+    };
+    let archive_process = start_archive();
+    wait_for_tab_counts(&cluster, "archived_pack_count", pack_count);
+    assert_readable("from-archive.bin");
+
+    let start_tab = |node: &Node| {
+        let mut command = Command::new(
+            Path::new(env!("CARGO_BIN_EXE_blindcast")).with_file_name("blindcast-tab"),
+        );
+        ChildGuard(command.args(&node.command[2..]).stderr(Stdio::null()).spawn().unwrap())
+    };
+    let _tabs: Vec<_> = cluster.tabs.iter().map(start_tab).collect();
+    wait_until("repair has restored three replicas", || {
+        cluster.run_command(&["status"])["under_replicated_pack_count"] == 0
+    });
+    drop(archive_process);
+    wait_for_tab_counts(&cluster, "archive_count", 0);
+    assert_readable("from-new-tabs.bin");
+
+    let _archive_process = start_archive();
+    wait_for_tab_counts(&cluster, "archived_pack_count", pack_count);
+    cluster.run_command(&["delete", &upload.title_id]);
+    wait_for_tab_counts(&cluster, "archived_pack_count", 0);
+    upload.merkle_root.parse().unwrap()
+}
+
+#[test]
+fn catalog_survives_on_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = check_recovery(directory.path().to_str().unwrap(), &[]);
+    let manifest = fs::read(directory.path().join(format_manifest_name(&root))).unwrap();
+    let (_version, revision): (u8, Revision) =
+        postcard::from_bytes(decode_manifest(&manifest).unwrap()).unwrap();
+    assert_eq!(revision.get_header().get_root(), root);
+}
+
+#[test]
+fn catalog_survives_in_s3_bucket() {
+    let Some(executable) = find_or_install_seaweedfs() else {
+        let reason = "the S3 test needs `weed` (SeaweedFS) or `micromamba` on PATH";
+        assert!(std::env::var_os("CI").is_none(), "{reason}");
+        eprintln!("SKIPPED: {reason}");
+        return;
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let (_server, endpoint) = start_seaweedfs(&executable, directory.path());
+    let environment = [
+        ("AWS_ENDPOINT", endpoint.as_str()),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_ACCESS_KEY_ID", ACCESS_KEY),
+        ("AWS_SECRET_ACCESS_KEY", SECRET_KEY),
+    ];
+    check_recovery("s3://films/archive", &environment);
+
+    fs::write(directory.path().join("token"), "00".repeat(32)).unwrap();
+    let mut command = create_command();
+    command.current_dir(&directory).envs(environment).env("AWS_SECRET_ACCESS_KEY", "incorrect");
+    command.args(["archive", "--store=s3://films/archive", "--token-file=token", "--router"]);
+    let output = command.arg(endpoint.replace("http", "ws")).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        message.contains("cannot open store s3://films/archive") && message.contains("403"),
+        "{message}"
+    );
+}
+
+fn find_or_install_seaweedfs() -> Option<PathBuf> {
+    let prefix = Path::new(env!("CARGO_TARGET_TMPDIR")).join("seaweedfs");
+    let installed = prefix.join("bin/weed");
+    let is_runnable = |path: &Path| Command::new(path).arg("version").output().is_ok();
+    if let Some(path) =
+        ["weed".into(), installed.clone()].into_iter().find(|path: &PathBuf| is_runnable(path))
+    {
+        return Some(path);
+    }
+    let arguments =
+        ["create", "--yes", "--quiet", "--channel=conda-forge", "seaweedfs", "--prefix"];
+    let status = Command::new("micromamba").args(arguments).arg(prefix).status().ok()?;
+    assert!(status.success(), "micromamba could not install seaweedfs: {status}");
+    Some(installed)
+}
+
+/// Returns the server, which listens only on loopback and has a bucket `films`, and its endpoint.
+fn start_seaweedfs(executable: &Path, directory: &Path) -> (ChildGuard, String) {
+    let identities = serde_json::json!({ "identities": [{
+        "name": "test",
+        "credentials": [{ "accessKey": ACCESS_KEY, "secretKey": SECRET_KEY }],
+        "actions": ["Admin", "Read", "List", "Write"],
+    }] });
+    fs::write(directory.join("s3.json"), identities.to_string()).unwrap();
+    let ports = blindcast_process::ports::find_free_ports(8).unwrap();
+    let mut command = Command::new(executable);
+    command.current_dir(directory).stdout(Stdio::null()).stderr(Stdio::null());
+    command.args(["-logtostderr", "server", "-dir=.", "-ip=127.0.0.1", "-master.telemetry=false"]);
+    command.args(["-master.volumeSizeLimitMB=64", "-volume.max=32", "-volume.minFreeSpace=0"]);
+    command.args(["-volume.preStopSeconds=0", "-filer.localSocket=filer.socket"]);
+    command.args(["-s3", "-s3.config=s3.json", "-s3.localSocket=s3.socket", "-s3.port.iceberg=0"]);
+    for (service, ports) in ["master", "volume", "filer", "s3"].iter().zip(ports.chunks(2)) {
+        command.arg(format!("-{service}.port={}", ports[0]));
+        command.arg(format!("-{service}.port.grpc={}", ports[1]));
+    }
+    let server = ChildGuard(command.spawn().unwrap());
+    let [filer, endpoint] = [ports[4], ports[6]].map(|port| format!("http://127.0.0.1:{port}"));
+    let client = reqwest::blocking::Client::new();
+    wait_until("SeaweedFS stores a file in the bucket and serves S3", || {
+        let upload =
+            client.put(format!("{filer}/buckets/films/probe")).body(vec![0; 1 << 16]).send();
+        upload.is_ok_and(|response| response.status().is_success())
+            && client.get(&endpoint).send().is_ok()
+    });
+    (server, endpoint)
+}

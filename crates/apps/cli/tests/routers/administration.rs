@@ -1,0 +1,117 @@
+//! The operator's commands for members, titles and routers.
+
+use std::{fs, thread};
+
+use blindcast_catalog::Command;
+use blindcast_protocol::{RouterId, Timestamp};
+use blindcast_router::{OperatorClient, RouterConfig, create_runtime};
+use rustix::process::Signal;
+
+use crate::{
+    fixture::{FILE_LENGTH, Fixture},
+    router::Router,
+    support::wait_until,
+};
+
+#[test]
+fn operator_manages_members_and_titles() {
+    let fixture = Fixture::start(1);
+    let (cluster, upload) = (&fixture.cluster, fixture.files[0].0.clone());
+    let member = cluster.run_command(&["member", "list"])["members"][0].clone();
+    let key = member["key"].as_str().unwrap();
+    assert!(member["used_bytes"].as_u64().unwrap() > FILE_LENGTH as u64);
+    fs::write(cluster.get_path("other.bin"), "other").unwrap();
+    assert_eq!(cluster.run_command(&["member", "add", key, "--quota=1kB"])["name"], member["name"]);
+    cluster.assert_failure(&["upload", "other.bin", "--raw"], "quota");
+    cluster.run_command(&["member", "remove", key]);
+    cluster.assert_failure(&["upload", "other.bin", "--raw"], "enroll");
+
+    cluster.run_command(&["catalog", "takedown", &upload.title_id]);
+    cluster.assert_failure(&["download", &upload.link, "--output=denied"], "down");
+    cluster.run_command(&["catalog", "takedown", &upload.title_id, "--lift"]);
+    fixture.assert_files_are_readable();
+    cluster.run_command(&["catalog", "delete", &upload.title_id]);
+    assert_eq!(cluster.run_command(&["member", "list"])["members"], serde_json::json!([]));
+    cluster.assert_failure(&["routers", "remove", "0"], "only router");
+}
+
+#[test]
+fn deletion_of_an_earlier_version_keeps_the_title() {
+    let fixture = Fixture::start(3);
+    let text = fs::read_to_string(fixture.cluster.get_path("cluster/operator.toml")).unwrap();
+    let client = OperatorClient::from_config(&toml::from_str(&text).unwrap()).unwrap();
+    let command = Command::DeleteTitleVersion {
+        requester: client.get_public_key(),
+        title: fixture.files[0].0.title_id.parse().unwrap(),
+        updated: Timestamp(1),
+    };
+    let error = create_runtime().unwrap().block_on(client.execute(&command)).unwrap_err();
+    assert!(error.to_string().contains("is kept"), "{error}");
+    fixture.assert_recovery(3);
+}
+
+fn start_fourth_router(fixture: &Fixture) -> Router {
+    let config = RouterConfig {
+        id: RouterId(3),
+        data_directory: fixture.cluster.get_path("added"),
+        listen_address: ([127, 0, 0, 1], blindcast_process::ports::find_free_ports(1).unwrap()[0])
+            .into(),
+        public_url: None,
+        ..fixture.routers[0].config.clone()
+    };
+    let (config_path, log) =
+        (fixture.cluster.get_path("added.toml"), fixture.cluster.get_path("added.log"));
+    fs::write(&config_path, toml::to_string(&config).unwrap()).unwrap();
+    let mut added = Router { config_path, config, log, pid: fixture.routers[0].pid, child: None };
+    added.start();
+    added
+}
+
+#[test]
+fn routers_are_added_and_removed_while_running() {
+    let mut fixture = Fixture::start(3);
+    let added = start_fourth_router(&fixture);
+    let [leader, follower, _] = fixture.list_roles();
+    fixture.routers.push(added);
+    wait_until("the router has joined", || fixture.list_statuses().len() == 4);
+    fixture.assert_recovery(4);
+
+    fixture.cluster.run_command(&["routers", "remove", &leader.to_string()]);
+    fixture.routers[leader].wait_for_exit();
+    fixture.assert_recovery(3);
+    // The quorum now needs the added router.
+    fixture.routers[follower].stop(Signal::KILL);
+    fixture.save_file();
+    fixture.routers[follower].start();
+
+    let argument = fixture.get_config_argument(leader);
+    fixture.cluster.assert_failure(&["router", &argument], "was removed");
+    fixture.cluster.run_command(&["routers", "add", &leader.to_string()]);
+    fixture.routers[leader].start();
+    wait_until("the router has joined again", || fixture.list_statuses().len() == 4);
+    fixture.assert_recovery(4);
+}
+
+#[test]
+fn waiting_covers_a_router_that_the_answering_router_has_missed() {
+    let mut fixture = Fixture::start(3);
+    let [leader, follower, lagging] = fixture.list_roles();
+    fixture.routers[lagging].stop(Signal::KILL);
+    let added = start_fourth_router(&fixture);
+    fixture.routers.push(added);
+    wait_until("the router has joined", || fixture.list_statuses().len() == 3);
+
+    let others = [leader, follower, 3];
+    others.iter().for_each(|&index| fixture.routers[index].send_signal(Signal::STOP));
+    fixture.routers[lagging].start();
+    wait_until("the lagging router answers", || fixture.list_statuses().len() == 1);
+    thread::scope(|scope| {
+        let waiting =
+            scope.spawn(|| fixture.cluster.run_command(&["routers", "wait", "--timeout=2m"]));
+        // This takes longer than the first request of `routers wait`, which has the same answer.
+        let listing = fixture.cluster.run_command(&["routers", "list"]);
+        others.iter().for_each(|&index| fixture.routers[index].send_signal(Signal::CONT));
+        assert_eq!(listing["routers"].as_array().unwrap().len(), 3);
+        assert_eq!(waiting.join().unwrap()["router_count"], 4);
+    });
+}

@@ -1,0 +1,230 @@
+//! Rentals through the storefront's HTTP API, played with the links that it issues.
+
+mod support;
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use data_encoding::BASE64;
+use hmac::{Hmac, KeyInit, Mac};
+use reqwest::{
+    Url,
+    blocking::{Client, RequestBuilder, Response},
+    header,
+    redirect::Policy,
+};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use support::{ChildGuard, Cluster, create_subtitles, hash_frames, wait_until};
+
+const WEBHOOK_KEY: [u8; 32] = [9; 32];
+
+fn get_unix_seconds() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs()
+}
+
+/// A browser with its own cookie. It follows no redirect.
+struct Viewer {
+    client: Client,
+    base_url: Url,
+    title_id: String,
+    cookie: String,
+}
+
+impl Viewer {
+    fn new(cluster: &Cluster, title_id: &str) -> Self {
+        let builder =
+            Client::builder().no_proxy().redirect(Policy::none()).pool_max_idle_per_host(0);
+        let client = builder.build().unwrap();
+        let base_url: Url = cluster.storefront.url.as_ref().unwrap().parse().unwrap();
+        let response = client.get(base_url.join("api/rentals").unwrap()).send().unwrap();
+        let cookie = response.headers()[header::SET_COOKIE].to_str().unwrap();
+        assert!(cookie.contains("HttpOnly") && cookie.contains("SameSite=Lax"), "{cookie}");
+        let cookie = cookie.split(';').next().unwrap().to_owned();
+        Self { client, base_url, title_id: title_id.into(), cookie }
+    }
+
+    fn create_post(&self, path: &str) -> RequestBuilder {
+        self.client.post(self.base_url.join(path).unwrap()).header(header::COOKIE, &self.cookie)
+    }
+
+    fn fetch_path(&self, path: &str) -> Response {
+        let request = self.client.get(self.base_url.join(path).unwrap());
+        request.header(header::COOKIE, &self.cookie).send().unwrap()
+    }
+
+    fn claim_offer(&self, scope: &str, voucher: Option<&str>) -> u16 {
+        let request = self.create_post(&format!("api/offers/{}:{scope}/claim", self.title_id));
+        request.json(&json!({ "voucher": voucher })).send().unwrap().status().as_u16()
+    }
+
+    fn fetch_access(&self) -> Value {
+        self.fetch_path(&format!("api/titles/{}/access", self.title_id)).json().unwrap()
+    }
+
+    fn fetch_link(&self) -> Option<String> {
+        self.fetch_access()["link"].as_str().map(Into::into)
+    }
+
+    fn count_titles(&self, query: &str) -> usize {
+        let page: Value = self.fetch_path(&format!("api/titles?query={query}")).json().unwrap();
+        page["titles"].as_array().unwrap().len()
+    }
+
+    /// Acts as the payment provider.
+    fn send_event(&self, key: &[u8], timestamp: u64, event: &Value) -> u16 {
+        let mac = Hmac::<sha2::Sha256>::new_from_slice(key).unwrap();
+        let signature = mac.chain_update(format!("event-1.{timestamp}.{event}")).finalize();
+        let request = (self.create_post("api/webhooks/payment").body(event.to_string()))
+            .header("webhook-id", "event-1")
+            .header("webhook-timestamp", timestamp)
+            .header("webhook-signature", format!("v1,{}", BASE64.encode(&signature.into_bytes())));
+        request.send().unwrap().status().as_u16()
+    }
+}
+
+/// Kills the storefront and starts it on the same database with more `arguments`.
+fn restart_storefront(cluster: &Cluster, viewer: &Viewer, arguments: &[&str]) -> ChildGuard {
+    let is_running = || viewer.client.get(viewer.base_url.join("healthz").unwrap()).send().is_ok();
+    cluster.storefront.send_signal(Signal::KILL);
+    wait_until("the storefront has stopped", || !is_running());
+    let child =
+        ChildGuard(cluster.storefront.create_restart_command().args(arguments).spawn().unwrap());
+    wait_until("the storefront has started", is_running);
+    child
+}
+
+fn is_seek_refused(cluster: &Cluster, link: &str, expected: &str) -> bool {
+    let output = cluster.create_command(&["seek", link, "--time", "9", "-o", "clip.mp4"]).output();
+    String::from_utf8_lossy(&output.unwrap().stderr).contains(expected)
+}
+
+#[test]
+fn rents_by_free_offer_voucher_and_payment_across_a_crash() {
+    let cluster = Cluster::start(1, 3);
+    let (film, upload) = cluster.upload_film();
+    let title_id = &*upload.title_id;
+    let offers = [
+        "--offer=film=3.50",
+        "--offer=chapter:2=free",
+        "--offer=chapters=1",
+        "--offer=subtitles=free",
+    ];
+    let listing =
+        cluster.run_command(&[&["publish", title_id, "--name=Été"], &offers[..]].concat());
+    assert_eq!(listing["offers"].as_array().unwrap().len(), 1 + 3 + 2);
+    let [free, gifted, paying] = [(); 3].map(|()| Viewer::new(&cluster, title_id));
+    assert_eq!((free.count_titles("éT"), free.count_titles("winter")), (1, 0));
+    let policy = &free.fetch_path("").headers()[header::CONTENT_SECURITY_POLICY].clone();
+    assert!(policy.to_str().unwrap().starts_with("default-src 'none'"));
+
+    assert_eq!(free.fetch_link(), None);
+    let scopes = ["film", "chapter:1", "chapter:9", "chapter:2", "subtitle:fr"];
+    assert_eq!(scopes.map(|scope| free.claim_offer(scope, None)), [402, 402, 404, 200, 200]);
+    let vouchers = cluster.run_command(&["voucher", title_id]);
+    let code = vouchers["codes"][0].as_str();
+    assert_eq!([&gifted, &paying].map(|viewer| viewer.claim_offer("film", code)), [200, 403]);
+
+    let secret = format!("--webhook-secret=whsec_{}", BASE64.encode(&WEBHOOK_KEY));
+    let checkout_option = format!("--checkout-url={}pay", free.base_url);
+    let _storefront = restart_storefront(&cluster, &free, &[&secret, &checkout_option]);
+    let link = free.fetch_link().unwrap();
+    assert_eq!(hash_frames("", &cluster.download_link(&link, "2.mp4")), film.get_frames(8, 16));
+    let subtitles = std::fs::read_to_string(cluster.download_link(&link, "only.vtt")).unwrap();
+    assert_eq!(subtitles, create_subtitles("fr", &[1, 2, 3]));
+    assert_eq!(
+        hash_frames("", &cluster.download_link(&gifted.fetch_link().unwrap(), "all.mp4")),
+        film.frames
+    );
+
+    let redirect = paying.fetch_path(&format!("api/offers/{title_id}:film/checkout"));
+    let checkout_url: Url = redirect.headers()[header::LOCATION].to_str().unwrap().parse().unwrap();
+    let (_, order) = checkout_url.query_pairs().find(|(name, _)| name == "order").unwrap();
+    let create_payment = |amount| json!({ "type": "payment.succeeded", "order": order, "amount": amount, "currency": "EUR" });
+    let (payment, now_s) = (create_payment("3.50"), get_unix_seconds());
+    assert_eq!(paying.send_event(&[8; 32], now_s, &payment), 403);
+    assert_eq!(paying.send_event(&WEBHOOK_KEY, now_s - 3600, &payment), 403);
+    assert_eq!(paying.send_event(&WEBHOOK_KEY, now_s, &create_payment("0.01")), 400);
+    assert_eq!(paying.fetch_link(), None);
+    assert_eq!([(); 2].map(|()| paying.send_event(&WEBHOOK_KEY, now_s, &payment)), [204; 2]);
+    assert_eq!(cluster.run_command(&["rentals", title_id])["rentals"].as_array().unwrap().len(), 4);
+    let paid_link = paying.fetch_link().unwrap();
+    cluster.run_command(&["seek", &paid_link, "--time", "20", "-o", "clip.mp4"]);
+
+    let refund = json!({ "type": "payment.refunded", "order": order });
+    assert_eq!(paying.send_event(&WEBHOOK_KEY, now_s, &refund), 204);
+    assert_eq!(paying.fetch_link(), None);
+    wait_until("the refunded link is refused", || is_seek_refused(&cluster, &paid_link, "revoked"));
+}
+
+#[test]
+fn ends_access_by_expiry_revocation_and_takedown() {
+    let cluster = Cluster::start(1, 3);
+    let (_, upload) = cluster.upload_film();
+    let title_id = &*upload.title_id;
+    let publish = |period| {
+        cluster.run_command(&["publish", title_id, "--offer=film=free", "--rental-period", period])
+    };
+    let [expiring, revoked, lasting] = [(); 3].map(|()| Viewer::new(&cluster, title_id));
+    let rent_film = |viewer: &Viewer| {
+        assert_eq!(viewer.claim_offer("film", None), 200);
+        viewer.fetch_link().unwrap()
+    };
+
+    publish("2s");
+    let link_with_grace = rent_film(&expiring);
+    wait_until("the rental expires", || expiring.fetch_access()["expired"] == true);
+    assert_eq!(expiring.fetch_link(), None);
+    cluster.run_command(&["seek", &link_with_grace, "--time", "9", "-o", "clip.mp4"]);
+    let _storefront = restart_storefront(&cluster, &expiring, &["--grace=0s"]);
+    let link = rent_film(&expiring);
+    wait_until("the routers refuse the expired link", || {
+        is_seek_refused(&cluster, &link, "expired")
+    });
+
+    let delegate = publish("1h")["delegate"].as_str().unwrap().to_owned();
+    let [lasting_link, revoked_link] = [&lasting, &revoked].map(rent_film);
+    let newest_id = cluster.run_command(&["rentals", title_id])["rentals"][0]["id"].to_string();
+    cluster.run_command(&["rentals", title_id, "--revoke", &newest_id]);
+    assert!(revoked.fetch_link().is_none() && is_seek_refused(&cluster, &revoked_link, "revoked"));
+
+    cluster.run_command(&["catalog", "takedown", title_id]);
+    wait_until("the title is hidden", || lasting.count_titles("") == 0);
+    assert_eq!(revoked.claim_offer("film", None), 410);
+    assert!(is_seek_refused(&cluster, &lasting_link, "taken the title down"));
+    cluster.assert_failure(&["publish", title_id, "--offer=film=free"], "taken the title down");
+    cluster.run_command(&["catalog", "takedown", title_id, "--lift"]);
+    wait_until("the title is listed again", || lasting.count_titles("") == 1);
+
+    cluster.run_command(&["unpublish", title_id]);
+    assert_eq!((lasting.count_titles(""), revoked.claim_offer("film", None)), (0, 404));
+    cluster.run_command(&["seek", &lasting.fetch_link().unwrap(), "--time", "9", "-o", "clip.mp4"]);
+    cluster.run_command(&["revoke", title_id, "--delegate", &delegate]);
+    assert!(is_seek_refused(&cluster, &lasting_link, "revoked"));
+}
+
+#[test]
+fn refuses_other_owners_and_invalid_listings() {
+    let cluster = Cluster::start(1, 3);
+    let (_, upload) = cluster.upload_film();
+    let title_id = &*upload.title_id;
+    std::fs::write(cluster.get_path("poster.svg"), "<svg/>").unwrap();
+    for (option, expected) in [
+        ("--offer=chapter:4=1", "no chapter 4"),
+        ("--offer=subtitle:de=1", "no track"),
+        ("--offer=film=3,50", "invalid amount"),
+        ("--poster=poster.svg", "not a JPEG, PNG or WebP"),
+        ("--currency=euro", "invalid currency"),
+    ] {
+        cluster.assert_failure(&["publish", title_id, "--offer=chapters=1", option], expected);
+    }
+    assert_eq!(Viewer::new(&cluster, title_id).count_titles(""), 0);
+    cluster.run_command(&["publish", title_id, "--offer=film=1"]);
+
+    let mut config =
+        blindcast_client::ClientConfig::load(Some(&cluster.get_config_path())).unwrap();
+    config.root_secret = Some(blindcast_client::generate_root_secret());
+    config.save(&cluster.get_path("other.toml")).unwrap();
+    for command in ["voucher", "rentals", "unpublish"] {
+        cluster.assert_failure(&[command, title_id, "--config=other.toml"], "another owner");
+    }
+}

@@ -1,0 +1,154 @@
+//! The `tab` and `archive` commands.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Context;
+use blindcast_holder_core::{ArchiveConfig, TabConfig, TabLimits};
+use blindcast_native::{DriverConfig, parse_router_url};
+
+use crate::{Inventory, InventoryCheck, Location, PackStore, create_runtime, process::run_node};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Volunteer disk space and bandwidth without a browser
+    Tab(TabArguments),
+    /// Keep one copy of every saved pack and manifest in a directory or S3 bucket
+    Archive(ArchiveArguments),
+}
+
+#[derive(clap::Args)]
+pub struct TabArguments {
+    /// Directory of the store, which is created if it is missing
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Most pack bytes to store
+    #[arg(long, value_name = "MIB", default_value_t = 5120)]
+    quota_mib: u32,
+    /// Most gigabytes to send and receive in 24 hours
+    #[arg(long, value_name = "GB", value_parser = parse_positive_number)]
+    daily_volume_gb: Option<f64>,
+    /// Exchange bytes only through routers, which hides this IP address from other peers
+    #[arg(long)]
+    relay_only: bool,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(clap::Args)]
+pub struct ArchiveArguments {
+    /// A directory, or s3://BUCKET/PREFIX with the endpoint and credentials in AWS_* variables
+    #[arg(long, value_name = "LOCATION")]
+    store: String,
+    /// File with the cluster's archive token in hexadecimal
+    #[arg(long, value_name = "FILE")]
+    token_file: PathBuf,
+    /// Most pack bytes to store [default: no limit]
+    #[arg(long, value_name = "GIB")]
+    quota_gib: Option<u32>,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(clap::Args)]
+struct NetworkArguments {
+    /// WebSocket URL of a router; repeat it for several
+    #[arg(long = "router", value_name = "URL", required = true, value_delimiter = ',', value_parser = parse_router_url)]
+    router_urls: Vec<String>,
+    /// Upload rate limit
+    #[arg(long, value_name = "MBIT_S", value_parser = parse_positive_number)]
+    upload_mbit_s: Option<f64>,
+    /// Download rate limit
+    #[arg(long, value_name = "MBIT_S", value_parser = parse_positive_number)]
+    download_mbit_s: Option<f64>,
+    /// UDP port for data channels [default: any free port]
+    #[arg(long, value_name = "PORT")]
+    udp_port: Option<u16>,
+    /// PEM file with further trusted certificates for wss:// routers
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+}
+
+pub fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Tab(arguments) => run_tab(arguments),
+        Command::Archive(arguments) => create_runtime()?.block_on(serve_archive(arguments)),
+    }
+}
+
+/// A program that calls only this function contains neither the S3 client nor any key derivation.
+fn run_tab(arguments: TabArguments) -> anyhow::Result<()> {
+    create_runtime()?.block_on(serve_tab(arguments))
+}
+
+async fn serve_tab(arguments: TabArguments) -> anyhow::Result<()> {
+    let driver_config = arguments.network.create_driver_config()?;
+    let location = Location::open_directory(&arguments.data_dir)?;
+    let (store, inventory) =
+        PackStore::open(location, InventoryCheck::Content, rand::random()).await?;
+    let quota_bytes = u64::from(arguments.quota_mib) << 20;
+    let mut config = arguments.network.create_tab_config(inventory, quota_bytes);
+    config.limits.daily_volume_bytes = arguments.daily_volume_gb.map(|gb| (gb * 1e9) as u64);
+    config.is_relay_only = arguments.relay_only;
+    run_node(config, driver_config, store).await
+}
+
+async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
+    let driver_config = arguments.network.create_driver_config()?;
+    let token = read_token(&arguments.token_file).with_context(|| {
+        format!("cannot read the archive token from {}", arguments.token_file.display())
+    })?;
+    let is_bucket = arguments.store.contains("://");
+    let location = if is_bucket {
+        Location::open_bucket(&arguments.store)?
+    } else {
+        Location::open_directory(Path::new(&arguments.store))?
+    };
+    let (store, mut inventory) =
+        PackStore::open(location, InventoryCheck::Length, rand::random()).await?;
+    let manifests = std::mem::take(&mut inventory.manifests);
+    let quota_bytes = u64::from(arguments.quota_gib.unwrap_or(u32::MAX)) << 30;
+    let mut config = arguments.network.create_tab_config(inventory, quota_bytes);
+    // A bucket checks its own objects, and charges for reads.
+    config.is_scrubbing = !is_bucket;
+    config.archive = Some(ArchiveConfig { token, manifests });
+    run_node(config, driver_config, store).await
+}
+
+impl NetworkArguments {
+    fn create_driver_config(&self) -> anyhow::Result<DriverConfig> {
+        let read_certificates = |path: &PathBuf| {
+            fs::read(path).with_context(|| format!("cannot read --ca-file {}", path.display()))
+        };
+        Ok(DriverConfig {
+            udp_port: self.udp_port.unwrap_or(0),
+            trusted_certificates_pem: self.ca_file.as_ref().map(read_certificates).transpose()?,
+            ..DriverConfig::default()
+        })
+    }
+
+    fn create_tab_config(&self, inventory: Inventory, quota_bytes: u64) -> TabConfig {
+        let to_bytes_per_s = |mbit_s: f64| (mbit_s * 1e6 / 8.0).ceil() as u64;
+        let limits = TabLimits {
+            quota_bytes,
+            upload_bytes_per_s: self.upload_mbit_s.map(to_bytes_per_s),
+            download_bytes_per_s: self.download_mbit_s.map(to_bytes_per_s),
+            ..TabLimits::default()
+        };
+        inventory.into_tab_config(self.router_urls.clone(), limits)
+    }
+}
+
+fn read_token(path: &Path) -> anyhow::Result<[u8; 32]> {
+    let mut token = [0; 32];
+    hex::decode_to_slice(fs::read_to_string(path)?.trim(), &mut token)
+        .context("expected 64 hexadecimal digits")?;
+    Ok(token)
+}
+
+fn parse_positive_number(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|number: &f64| number.is_finite() && *number > 0.0);
+    number.ok_or("expected a number above 0")
+}

@@ -1,0 +1,88 @@
+//! Where a store keeps its files: a local directory or an S3 bucket.
+
+use std::{
+    fs::{self, File, TryLockError},
+    os::unix::fs::DirBuilderExt,
+    path::Path,
+    sync::Arc,
+};
+
+use anyhow::{Context, bail};
+use blindcast_holder_core::store::{
+    CLUSTER_NAME, IDENTITY_NAME, parse_manifest_name, parse_record_name,
+};
+use object_store::{
+    ObjectStore,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    local::LocalFileSystem,
+    prefix::PrefixStore,
+};
+
+const LOCK_NAME: &str = "lock";
+
+/// A flat set of files whose writes are atomic and durable.
+pub struct Location {
+    pub(crate) objects: Arc<dyn ObjectStore>,
+    pub(crate) name: String,
+    /// The kernel releases the lock when the process exits for any reason.
+    _lock: Option<File>,
+}
+
+impl Location {
+    /// Creates `directory` if it is missing, locks it, and deletes interrupted writes.
+    pub fn open_directory(directory: &Path) -> anyhow::Result<Self> {
+        let name = directory.display().to_string();
+        let lock =
+            lock_directory(directory).with_context(|| format!("cannot open store {name}"))?;
+        let objects = LocalFileSystem::new_with_prefix(directory)?.with_fsync(true);
+        Ok(Self { objects: Arc::new(objects), name, _lock: Some(lock) })
+    }
+
+    /// Opens `s3://BUCKET[/PREFIX]` with the credentials and endpoint in the `AWS_*` variables.
+    pub fn open_bucket(url: &str) -> anyhow::Result<Self> {
+        let path = url.strip_prefix("s3://").unwrap_or_default();
+        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+        if bucket.is_empty() {
+            bail!("invalid bucket URL {url:?}: expected s3://BUCKET or s3://BUCKET/PREFIX");
+        }
+        let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+        // Without a key the client would wait for a cloud's instance metadata service.
+        if builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() {
+            bail!("bucket {url} needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+        }
+        let objects = builder.build().with_context(|| format!("cannot configure bucket {url}"))?;
+        let objects = Arc::new(PrefixStore::new(objects, prefix));
+        Ok(Self { objects, name: url.to_owned(), _lock: None })
+    }
+}
+
+fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+    // The directory holds the store's private key.
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    if let Some(parent) = directory.canonicalize()?.parent() {
+        File::open(parent)?.sync_all()?;
+    }
+    let lock = File::create(directory.join(LOCK_NAME))?;
+    match lock.try_lock() {
+        Ok(()) => {}
+        Err(TryLockError::WouldBlock) => bail!("another process holds its lock"),
+        Err(TryLockError::Error(error)) => return Err(error.into()),
+    }
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(is_staging_name) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(lock)
+}
+
+/// `LocalFileSystem` writes `NAME#NUMBER` and then renames it to `NAME`.
+fn is_staging_name(name: &str) -> bool {
+    name.split_once('#').is_some_and(|(target, number)| {
+        number.parse::<u32>().is_ok()
+            && (parse_record_name(target).is_some()
+                || parse_manifest_name(target).is_some()
+                || [IDENTITY_NAME, CLUSTER_NAME].contains(&target))
+    })
+}

@@ -1,0 +1,181 @@
+//! What a tab needs from storage, and the loop that connects the two.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use blindcast_format::{BlockRange, ClusterId, MerkleRoot, PackRef, Slice};
+use blindcast_holder_core::store::RecordError;
+use blindcast_holder_core::{StoreToken, Tab, TabEvent, WriteError};
+use blindcast_native::Handle;
+use bytes::Bytes;
+use tokio::{
+    sync::mpsc::{self, UnboundedReceiver},
+    task::JoinSet,
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the record does not exist")]
+    Missing,
+    #[error("the record is damaged: {0}")]
+    Damaged(String),
+    #[error("no space is left in the store")]
+    Full,
+    #[error(transparent)]
+    Invalid(#[from] RecordError),
+    /// The record may be intact.
+    #[error(transparent)]
+    Unavailable(anyhow::Error),
+}
+
+impl From<StoreError> for WriteError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Full => Self::Full,
+            StoreError::Invalid(error) => Self::Invalid(error.to_string()),
+            other => Self::Io(other.to_string()),
+        }
+    }
+}
+
+/// Durable storage. A write that succeeds survives a power failure.
+pub trait Store: Send + Sync + 'static {
+    /// Records which cluster's serials the store holds.
+    fn bind_cluster(
+        &self,
+        cluster: ClusterId,
+    ) -> impl Future<Output = Result<(), StoreError>> + Send;
+
+    /// Recomputes the pack ID and the chunk IDs, then writes the pack, replacing any record of it.
+    fn write_pack(
+        &self,
+        pack: PackRef,
+        bytes: Bytes,
+    ) -> impl Future<Output = Result<(), StoreError>> + Send;
+
+    /// Returns verified blocks with their proof. The intact blocks of a damaged record are readable.
+    fn read_slice(
+        &self,
+        pack: PackRef,
+        blocks: BlockRange,
+    ) -> impl Future<Output = Result<Slice, StoreError>> + Send;
+
+    /// Succeeds if the pack is not stored.
+    fn delete_pack(&self, pack: PackRef) -> impl Future<Output = Result<(), StoreError>> + Send;
+
+    fn write_manifest(
+        &self,
+        root: MerkleRoot,
+        bytes: Bytes,
+    ) -> impl Future<Output = Result<(), StoreError>> + Send;
+}
+
+/// A request that changes the store.
+enum Mutation {
+    BindCluster(ClusterId),
+    WritePack(PackRef, Bytes),
+    DeletePack(PackRef),
+    WriteManifest(MerkleRoot, Bytes),
+}
+
+/// Answers the tab's `events` from `store` until its driver stops. Reads never wait for writes.
+pub async fn serve_store(
+    tab: Handle<Tab>,
+    mut events: UnboundedReceiver<TabEvent>,
+    store: Arc<impl Store>,
+) -> anyhow::Result<()> {
+    let (sender, mutations) = mpsc::unbounded_channel();
+    let dispatch = async {
+        let mut last_refusal = None;
+        while let Some(event) = events.recv().await {
+            let mutation = match event {
+                TabEvent::ReadSlice { token, pack, blocks } => {
+                    tokio::spawn(answer_read(tab.clone(), store.clone(), token, pack, blocks));
+                    continue;
+                }
+                TabEvent::Refused { reason } => {
+                    if last_refusal.replace(reason.clone()).as_ref() != Some(&reason) {
+                        tracing::error!(reason, "the session was refused; retrying");
+                    }
+                    continue;
+                }
+                TabEvent::BindCluster { cluster } => Mutation::BindCluster(cluster),
+                TabEvent::WritePack { pack, payload, .. } => {
+                    Mutation::WritePack(pack, payload.as_bytes().cloned().unwrap_or_default())
+                }
+                TabEvent::DeletePack { pack } => Mutation::DeletePack(pack),
+                TabEvent::WriteManifest { root, bytes } => Mutation::WriteManifest(root, bytes),
+            };
+            let _ = sender.send(mutation);
+        }
+    };
+    tokio::select! {
+        () = dispatch => Ok(()),
+        result = apply_mutations(&tab, &store, mutations) => result,
+    }
+}
+
+async fn answer_read(
+    tab: Handle<Tab>,
+    store: Arc<impl Store>,
+    token: StoreToken,
+    pack: PackRef,
+    blocks: BlockRange,
+) {
+    let result = store.read_slice(pack, blocks).await;
+    if let Err(error) = &result {
+        tracing::warn!(serial = pack.serial.0, %error, "cannot read a pack");
+    }
+    tab.call(|tab, now| {
+        match result {
+            Err(StoreError::Missing) => tab.forget_pack(now, pack.serial),
+            Err(StoreError::Damaged(_)) => tab.mark_damaged(now, pack.serial),
+            _ => {}
+        }
+        tab.complete_read(now, token, result.ok());
+    });
+}
+
+/// Runs writes concurrently. A binding or deletion ends before any later mutation starts, and a
+/// deletion also waits for all earlier writes.
+async fn apply_mutations(
+    tab: &Handle<Tab>,
+    store: &Arc<impl Store>,
+    mut mutations: UnboundedReceiver<Mutation>,
+) -> anyhow::Result<()> {
+    let mut writes = JoinSet::new();
+    while let Some(mutation) = mutations.recv().await {
+        while writes.try_join_next().is_some() {}
+        let (tab, store) = (tab.clone(), store.clone());
+        match mutation {
+            Mutation::BindCluster(cluster) => {
+                store.bind_cluster(cluster).await.context("cannot write the cluster file")?;
+            }
+            Mutation::WritePack(pack, bytes) => {
+                writes.spawn(async move {
+                    let result = store.write_pack(pack, bytes).await.inspect_err(|error| {
+                        tracing::warn!(serial = pack.serial.0, %error, "cannot store a pack");
+                    });
+                    let result = result.map_err(WriteError::from);
+                    tab.call(|tab, now| tab.complete_write(now, pack.serial, result));
+                });
+            }
+            Mutation::DeletePack(pack) => {
+                while writes.join_next().await.is_some() {}
+                // A record that remains is in the next start's inventory and is deleted then.
+                if let Err(error) = store.delete_pack(pack).await {
+                    tracing::warn!(serial = pack.serial.0, %error, "cannot delete a pack");
+                }
+            }
+            Mutation::WriteManifest(root, bytes) => {
+                writes.spawn(async move {
+                    let result = store.write_manifest(root, bytes).await.inspect_err(|error| {
+                        tracing::warn!(%root, %error, "cannot store a manifest");
+                    });
+                    tab.call(|tab, now| tab.complete_manifest_write(now, root, result.is_ok()));
+                });
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,117 @@
+//! The command line, and one machine's share of the routers, tabs and viewers.
+
+use std::{ops::Range, path::PathBuf};
+
+use anyhow::ensure;
+use blindcast_process::ports::find_free_ports;
+use blindcast_protocol::RouterId;
+use blindcast_router::{RouterConfig, Secret};
+
+use crate::catalog::DATA_PACK_COUNT;
+
+#[derive(clap::Parser)]
+pub(crate) struct Arguments {
+    /// Directory for the routers' temporary data: 8 GB each at the default size
+    #[arg(long)]
+    pub(crate) directory: PathBuf,
+    #[arg(long, default_value = "target/release/blindcast")]
+    pub(crate) binary: PathBuf,
+    #[arg(long, default_value_t = 16_150)]
+    pub(crate) title_count: u32,
+    /// Segments per track, a multiple of 240; with 240 a catalog has as many packs in 1.5 GB
+    #[arg(long, default_value_t = 3600)]
+    pub(crate) segment_count: u32,
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(2..))]
+    pub(crate) router_count: u16,
+    /// Tabs that hold the packs, depart and obey repair orders without moving bytes
+    #[arg(long, default_value_t = 0)]
+    pub(crate) tab_count: usize,
+    /// Viewers of a premiere that follows the first churn factor's period
+    #[arg(long, default_value_t = 0)]
+    pub(crate) viewer_count: usize,
+    /// Multiples of the departure rate of tabs that live 40 minutes, measured in this order
+    #[arg(long, value_delimiter = ',', default_value = "1")]
+    pub(crate) churn_factors: Vec<f64>,
+    /// Measured period of each churn factor
+    #[arg(long, default_value_t = 30)]
+    pub(crate) duration_s: u64,
+    /// Hosts of a private network that each run this command. The others run tabs and viewers
+    #[arg(long, value_delimiter = ',', requires_all = ["machine_index", "router_machines", "secret"])]
+    machines: Vec<String>,
+    #[arg(long, default_value_t = 0)]
+    machine_index: usize,
+    /// How many of the first machines run routers
+    #[arg(long, default_value_t = 1)]
+    router_machines: usize,
+    /// Router N listens on this port plus N, on several machines
+    #[arg(long, default_value_t = 7000)]
+    first_port: u16,
+    /// 64 hexadecimal digits, the same on every machine
+    #[arg(long)]
+    secret: Option<Secret>,
+}
+
+impl Arguments {
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        let is_valid = self.segment_count > 0 && self.segment_count.is_multiple_of(DATA_PACK_COUNT);
+        ensure!(is_valid, "--segment-count must be a multiple of {DATA_PACK_COUNT}");
+        ensure!(
+            self.churn_factors.iter().all(|factor| *factor > 0.0),
+            "--churn-factors must be over 0"
+        );
+        let machine_count = self.machines.len();
+        ensure!(
+            machine_count == 0
+                || ((1..machine_count).contains(&self.router_machines)
+                    && self.machine_index < machine_count),
+            "--router-machines and --machine-index must be below the {machine_count} machines"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn get_secret(&self) -> Secret {
+        self.secret.clone().unwrap_or_else(Secret::generate)
+    }
+
+    pub(crate) fn is_own_router(&self, router: usize) -> bool {
+        router % self.router_machines == self.machine_index
+    }
+
+    /// Returns this machine's part of `count` tabs or viewers.
+    pub(crate) fn get_own_peers(&self, count: usize) -> Range<usize> {
+        let machine_count = self.machines.len().saturating_sub(self.router_machines);
+        match self.machine_index.checked_sub(self.router_machines) {
+            _ if machine_count == 0 => 0..count,
+            Some(index) => count * index / machine_count..count * (index + 1) / machine_count,
+            None => 0..0,
+        }
+    }
+
+    pub(crate) fn create_router_configs(
+        &self,
+        directory: &std::path::Path,
+        secret: &Secret,
+    ) -> anyhow::Result<Vec<RouterConfig>> {
+        let (mut configs, mut urls) = (Vec::new(), Vec::new());
+        for id in 0..self.router_count {
+            let host = self.machines.get(usize::from(id) % self.router_machines);
+            let address = match host {
+                Some(_) => ([0, 0, 0, 0], self.first_port + id).into(),
+                None => ([127, 0, 0, 1], find_free_ports(1)?[0]).into(),
+            };
+            let mut config = RouterConfig::new(
+                RouterId(id),
+                directory.join(id.to_string()),
+                address,
+                secret.clone(),
+            );
+            config.public_url = host.map(|host| format!("ws://{host}:{}", address.port()));
+            urls.push(config.to_record()?.url);
+            config.router_urls.clone_from(&urls);
+            config.uplink_mbit_s = Some(1000.0);
+            config.limits.has_address_limits = false;
+            configs.push(config);
+        }
+        Ok(configs)
+    }
+}

@@ -1,0 +1,161 @@
+//! `blindcast catalog`.
+
+use std::{
+    io::{BufWriter, Write},
+    path::{Path, PathBuf},
+};
+
+use blindcast_catalog::Command;
+use blindcast_format::{ClusterId, PublicKey, TitleId};
+use bytesize::ByteSize;
+use serde_json::json;
+
+use super::{Report, RouterOptions, load_client};
+use crate::{
+    OperatorConfig, RouterConfig, Secret, bootstrap,
+    bootstrap::{confirm_directory, open_existing_store},
+    restore,
+    store::backup::{write_atomically, write_backup},
+};
+
+#[derive(clap::Subcommand)]
+pub enum CatalogCommand {
+    /// Create a cluster on one stopped router, and the operator's credentials if they are missing
+    Bootstrap(RouterOptions),
+    /// Save a consistent copy of the running cluster's catalog
+    Backup {
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        /// Copy the data directory of the stopped router with this configuration instead
+        #[arg(long, value_name = "FILE")]
+        config_file: Option<PathBuf>,
+    },
+    /// Recreate the cluster from a backup, on one stopped router with an empty data directory
+    Restore {
+        backup: PathBuf,
+        /// Make the key in --operator-file, which is created if it is missing, the operator's
+        #[arg(long)]
+        replace_operator: bool,
+        #[command(flatten)]
+        router: RouterOptions,
+    },
+    /// Declare that a stopped router's copied data directory is current, not an older backup
+    ConfirmDirectory(RouterOptions),
+    /// Let tabs delete the packs that were uploaded after the restored backup was taken
+    CollectUnknown,
+    /// Stop delivery and uploads of a title, and keep its packs
+    Takedown {
+        title_id: TitleId,
+        /// End the takedown
+        #[arg(long)]
+        lift: bool,
+    },
+    /// Delete any member's title
+    Delete { title_id: TitleId },
+    /// Print the token with which an archive node registers
+    ArchiveToken(RouterOptions),
+}
+
+async fn load_or_create_operator(path: &Path, config: &RouterConfig) -> anyhow::Result<PublicKey> {
+    if !path.exists() {
+        create_operator_file(path, config).await?;
+    }
+    Ok(load_client(path)?.get_public_key())
+}
+
+/// Creates the operator's file, readable only by its owner.
+async fn create_operator_file(path: &Path, config: &RouterConfig) -> anyhow::Result<()> {
+    let mut router_urls = config.router_urls.clone();
+    let own_url = config.to_record()?.url;
+    if !router_urls.contains(&own_url) {
+        router_urls.insert(0, own_url);
+    }
+    let certificates_file = config.trusted_certificates_file.as_ref();
+    let text = toml::to_string(&OperatorConfig {
+        router_urls,
+        operator_secret: Secret::generate(),
+        trusted_certificates_file: certificates_file.map(std::path::absolute).transpose()?,
+    })?;
+    write_atomically(path, async |file| Ok(file.write_all(text.as_bytes())?)).await.map(drop)
+}
+
+fn report_cluster(action: &str, cluster: ClusterId) -> Report {
+    let text = format!("{action} cluster {cluster}. Start this router; the others join it.");
+    Report { text, json: json!({ "cluster_id": cluster }) }
+}
+
+impl CatalogCommand {
+    pub(super) async fn execute(self, operator_path: &Path) -> anyhow::Result<Report> {
+        match self {
+            Self::Bootstrap(router) => {
+                let config = RouterConfig::load(&router.config_file)?;
+                let operator = load_or_create_operator(operator_path, &config).await?;
+                let cluster = bootstrap(&config, operator)?;
+                let mut report = report_cluster("Created", cluster);
+                report.text += &format!("\nKeep a copy of {}.", operator_path.display());
+                Ok(report)
+            }
+            Self::Backup { output, config_file } => {
+                let length = match config_file {
+                    None => load_client(operator_path)?.save_backup(&output).await?,
+                    Some(path) => {
+                        let store = open_existing_store(&RouterConfig::load(&path)?)?;
+                        let version = store.catalog.get_version();
+                        write_atomically(&output, async |file| {
+                            write_backup(&version, BufWriter::new(file))
+                        })
+                        .await?
+                    }
+                };
+                let text =
+                    format!("Saved {} to {}.", ByteSize(length).display().si(), output.display());
+                Ok(Report { text, json: json!({ "length": length }) })
+            }
+            Self::Restore { backup, replace_operator, router } => {
+                let config = RouterConfig::load(&router.config_file)?;
+                let operator = if replace_operator {
+                    Some(load_or_create_operator(operator_path, &config).await?)
+                } else {
+                    None
+                };
+                let cluster = restore(&config, &backup, operator)?;
+                Ok(report_cluster("Restored", cluster))
+            }
+            Self::ConfirmDirectory(router) => {
+                let config = RouterConfig::load(&router.config_file)?;
+                confirm_directory(&config)?;
+                let text = format!("Router {} may vote with this data directory.", config.id.0);
+                Ok(Report { text, json: json!({ "id": config.id }) })
+            }
+            Self::CollectUnknown => {
+                load_client(operator_path)?.execute(&Command::CollectUnknownPacks).await?;
+                Ok(Report {
+                    text: "Tabs may delete the unknown packs.".to_owned(),
+                    json: json!({}),
+                })
+            }
+            Self::Takedown { title_id, lift } => {
+                let command = Command::SetTakedown { title: title_id, is_taken_down: !lift };
+                load_client(operator_path)?.execute(&command).await?;
+                let text = format!(
+                    "Title {title_id} is {}.",
+                    if lift { "available" } else { "taken down" }
+                );
+                Ok(Report { text, json: json!({ "title_id": title_id, "is_taken_down": !lift }) })
+            }
+            Self::Delete { title_id } => {
+                load_client(operator_path)?.delete_title(title_id).await?;
+                Ok(Report {
+                    text: format!("Deleted title {title_id}."),
+                    json: json!({ "title_id": title_id }),
+                })
+            }
+            Self::ArchiveToken(router) => {
+                let secret = RouterConfig::load(&router.config_file)?.cluster_secret;
+                let token =
+                    hex::encode(blindcast_router_core::derive_archive_token(secret.as_bytes()));
+                Ok(Report { json: json!({ "token": token }), text: token })
+            }
+        }
+    }
+}

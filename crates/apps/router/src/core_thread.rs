@@ -1,0 +1,125 @@
+//! The thread that runs the router's state machine, and the answers to its events.
+//!
+//! The thread has its own runtime, so a long step delays neither Raft nor any socket. On one core
+//! the state machine is an ordinary task instead, which saves a context switch per message.
+
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use blindcast_native::{Driver, DriverConfig, Handle, get_time, has_several_cores};
+use blindcast_router_core::{CatalogFreshness, Router, RouterEvent};
+use tokio::{
+    sync::{Semaphore, mpsc, oneshot},
+    task::{JoinSet, spawn_blocking},
+};
+
+use crate::{raft::Replica, store::run_blocking};
+
+/// Concurrent jobs of the core. One may decode a million-leaf manifest for a third of a second.
+const MAX_JOB_COUNT: usize = 4;
+
+/// Dropping it stops the thread.
+pub(crate) struct CoreThread {
+    replica: Arc<Replica>,
+    core: Handle<Router>,
+    events: mpsc::UnboundedReceiver<RouterEvent>,
+    _stop_guard: oneshot::Sender<()>,
+}
+
+impl CoreThread {
+    pub(crate) async fn start(
+        replica: Arc<Replica>,
+        config: DriverConfig,
+        freshness: CatalogFreshness,
+    ) -> anyhow::Result<Self> {
+        let core_replica = replica.clone();
+        let (driver, core) = run_blocking(move || create_core(&core_replica, config)).await?;
+        core.call(|router, now| router.set_catalog_freshness(now, freshness));
+        let (sender, events) = mpsc::unbounded_channel();
+        let (stop_guard, stopped) = oneshot::channel();
+        let run_driver = async move {
+            tokio::select! {
+                () = driver.run(move |_, _, event| drop(sender.send(event))) => {}
+                _ = stopped => {}
+            }
+        };
+        if has_several_cores() {
+            spawn_thread(run_driver)?;
+        } else {
+            tokio::spawn(run_driver);
+        }
+        Ok(Self { replica, core, events, _stop_guard: stop_guard })
+    }
+
+    pub(crate) fn get_handle(&self) -> &Handle<Router> {
+        &self.core
+    }
+
+    /// Returns only after a failure.
+    pub(crate) async fn answer_events(mut self) -> anyhow::Result<()> {
+        let (mut tasks, job_permits) = (JoinSet::new(), Arc::new(Semaphore::new(MAX_JOB_COUNT)));
+        loop {
+            tokio::select! {
+                event = self.events.recv() => {
+                    let Some(event) = event else { bail!("the router core stopped") };
+                    let (replica, core) = (self.replica.clone(), self.core.clone());
+                    tasks.spawn(answer_event(replica, core, job_permits.clone(), event));
+                }
+                Some(result) = tasks.join_next() => result?.context("the router core failed")?,
+            }
+        }
+    }
+}
+
+fn spawn_thread(task: impl Future<Output = ()> + Send + 'static) -> std::io::Result<()> {
+    let run_task = move || match tokio::runtime::Builder::new_current_thread().enable_all().build()
+    {
+        Ok(runtime) => runtime.block_on(task),
+        Err(error) => tracing::error!(%error, "cannot create the router core's runtime"),
+    };
+    std::thread::Builder::new().name("router-core".to_owned()).spawn(run_task).map(drop)
+}
+
+/// Loads the catalog into a new core. The listener lock delays later changes until then.
+fn create_core(
+    replica: &Replica,
+    driver: DriverConfig,
+) -> anyhow::Result<(Driver<Router>, Handle<Router>)> {
+    let Replica { config, store, listener, .. } = replica;
+    let secret = *config.cluster_secret.as_bytes();
+    let mut core_config =
+        blindcast_router_core::RouterConfig::new(config.id, secret, rand::random());
+    core_config.uplink_bytes_per_s = config.uplink_mbit_s.map(|rate| (rate * 1e6 / 8.0) as u64);
+    core_config.has_address_limits = config.limits.has_address_limits;
+    let mut listener = listener.lock().expect("no listener panicked");
+    let router = Router::new(core_config, store.catalog.clone(), get_time());
+    let (driver, core) = Driver::new(router, driver)?;
+    let listener_core = core.clone();
+    *listener = Some(Box::new(move |changes| {
+        listener_core.call(|router, now| router.handle_catalog_changes(now, &changes));
+    }));
+    Ok((driver, core))
+}
+
+/// Calls the core on a blocking thread, because waiting for its lock must not occupy a worker.
+async fn answer_event(
+    replica: Arc<Replica>,
+    core: Handle<Router>,
+    job_permits: Arc<Semaphore>,
+    event: RouterEvent,
+) -> anyhow::Result<()> {
+    let (token, result) = match event {
+        RouterEvent::Propose { token, command } => (token, replica.propose(command).await),
+        RouterEvent::ReadBarrier { token } => (token, replica.wait_for_barrier().await),
+        RouterEvent::RunJob(job) => {
+            let _permit = job_permits.acquire().await?;
+            let run_job = move || {
+                let result = job.run(&*replica.store.catalog);
+                core.call(|router, now| router.handle_job_result(now, result));
+            };
+            return Ok(spawn_blocking(run_job).await?);
+        }
+    };
+    let answer = move || core.call(|router, now| router.handle_catalog_result(now, token, result));
+    Ok(spawn_blocking(answer).await?)
+}

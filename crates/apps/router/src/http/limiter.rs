@@ -1,0 +1,162 @@
+//! Limits on TCP connections and HTTP requests.
+
+use std::{
+    net::IpAddr,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use blindcast_protocol::{
+    Timestamp,
+    session::{get_client_network, is_local_network},
+};
+use blindcast_router_core::Allowance;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::Limits;
+
+pub(crate) struct ConnectionLimiter {
+    limits: Limits,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    open_count: usize,
+    refused_count: u64,
+    networks: FxHashMap<IpAddr, NetworkUsage>,
+    sweep_at: Timestamp,
+    /// Addresses from which a router has authenticated.
+    router_addresses: FxHashSet<IpAddr>,
+}
+
+#[derive(Default)]
+struct NetworkUsage {
+    open_count: usize,
+    requests: Allowance,
+}
+
+/// New connections and HTTP requests of one network, together. A session costs two.
+const REQUESTS_PER_S: f64 = 200.0;
+const REQUEST_BURST: f64 = 1000.0;
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Connections beyond the limits that routers may open, so that clients cannot block replication.
+pub(crate) const ROUTER_RESERVE_COUNT: usize = 1024;
+
+/// Counts one connection until it is dropped.
+pub(super) struct ConnectionPermit {
+    limiter: Arc<ConnectionLimiter>,
+    network: IpAddr,
+}
+
+impl ConnectionLimiter {
+    pub(crate) fn new(limits: &Limits) -> Self {
+        Self { limits: limits.clone(), state: Mutex::default() }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no thread panics with the limiter lock")
+    }
+
+    /// Returns the numbers of open and of refused connections.
+    pub(crate) fn get_counts(&self) -> (usize, u64) {
+        let state = self.lock();
+        (state.open_count, state.refused_count)
+    }
+
+    pub(super) fn add_router_address(&self, address: IpAddr) {
+        self.lock().router_addresses.insert(address);
+    }
+
+    fn is_exempt(&self, state: &State, address: IpAddr) -> bool {
+        !self.limits.has_address_limits
+            || is_local_network(address)
+            || state.router_addresses.contains(&address)
+    }
+
+    pub(super) fn admit_request(&self, now: Timestamp, address: IpAddr) -> bool {
+        let mut state = self.lock();
+        if now >= state.sweep_at {
+            state.sweep_at = now + SWEEP_INTERVAL;
+            state.networks.retain(|_, usage| usage.open_count > 0 || !usage.requests.is_full(now));
+        }
+        self.is_exempt(&state, address) || {
+            let usage = state.networks.entry(get_client_network(address)).or_default();
+            usage.requests.try_spend(now, 1.0, REQUESTS_PER_S, REQUEST_BURST)
+        }
+    }
+
+    pub(super) fn acquire_permit(
+        self: &Arc<Self>,
+        now: Timestamp,
+        address: IpAddr,
+    ) -> Option<ConnectionPermit> {
+        let (network, is_within_rate) =
+            (get_client_network(address), self.admit_request(now, address));
+        let mut state = self.lock();
+        let reserve_count =
+            if state.router_addresses.contains(&address) { ROUTER_RESERVE_COUNT } else { 0 };
+        let network_count = state.networks.get(&network).map_or(0, |usage| usage.open_count);
+        let is_allowed = is_within_rate
+            && state.open_count < self.limits.max_connection_count.saturating_add(reserve_count)
+            && (network_count < self.limits.max_connection_count_per_address
+                || self.is_exempt(&state, address));
+        if !is_allowed {
+            state.refused_count += 1;
+            return None;
+        }
+        state.open_count += 1;
+        state.networks.entry(network).or_default().open_count += 1;
+        Some(ConnectionPermit { limiter: self.clone(), network })
+    }
+}
+
+impl Drop for ConnectionPermit {
+    fn drop(&mut self) {
+        let mut state = self.limiter.lock();
+        state.open_count -= 1;
+        state.networks.entry(self.network).and_modify(|usage| usage.open_count -= 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_each_network_and_the_total_except_for_routers() {
+        let limits = Limits {
+            max_connection_count: 3,
+            max_connection_count_per_address: 2,
+            ..Limits::default()
+        };
+        let limiter = Arc::new(ConnectionLimiter::new(&limits));
+        let acquire_permit =
+            |address: &str| limiter.acquire_permit(Timestamp(0), address.parse().unwrap());
+        let first = acquire_permit("2001:db8::1").unwrap();
+        let _second = acquire_permit("2001:db8::2").unwrap();
+        assert!(acquire_permit("2001:db8::3").is_none());
+        let _third = acquire_permit("192.0.2.1").unwrap();
+        assert!(acquire_permit("192.0.2.2").is_none());
+        limiter.add_router_address("192.0.2.2".parse().unwrap());
+        assert!(acquire_permit("192.0.2.2").is_some());
+        drop(first);
+        assert!(acquire_permit("2001:db8::3").is_some());
+        assert_eq!(limiter.get_counts(), (2, 2));
+    }
+
+    #[test]
+    fn limits_the_rate_of_a_network_that_keeps_no_connection_open() {
+        let limiter = Arc::new(ConnectionLimiter::new(&Limits::default()));
+        let count_accepted = |time_s, address: &str| {
+            let (now, address) = (Timestamp::from_unix_seconds(time_s), address.parse().unwrap());
+            (0..5000).filter(|_| limiter.acquire_permit(now, address).is_some()).count()
+        };
+        assert_eq!(count_accepted(100, "192.0.2.1"), REQUEST_BURST as usize);
+        assert_eq!(count_accepted(101, "192.0.2.1"), REQUESTS_PER_S as usize);
+        assert_eq!(count_accepted(101, "192.0.2.2"), REQUEST_BURST as usize);
+        assert_eq!(count_accepted(101, "127.0.0.1"), 5000);
+    }
+}

@@ -1,0 +1,227 @@
+//! The life cycle of a router: recovery, joining, serving and draining.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use anyhow::{Context, anyhow, bail};
+use blindcast_catalog::{CatalogView, Rejection};
+use blindcast_native::{DriverConfig, Handle, bind_listener, serve_stun};
+use blindcast_router_core::{CatalogFreshness, Router};
+use tokio::{
+    net::UdpSocket,
+    runtime::Runtime,
+    task::{JoinSet, spawn_blocking},
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    RouterConfig, RouterStatus,
+    config::read_file,
+    core_thread::CoreThread,
+    file_limit::apply_file_limit,
+    http::{self, ConnectionLimiter},
+    monitor::Monitor,
+    raft::{Replica, recovery::PHASE_TIMEOUT},
+    store::{DiskState, Store, run_blocking},
+};
+
+/// Workers do socket I/O, TLS and replication. The router core has a thread of its own.
+const MAX_WORKER_THREAD_COUNT: usize = 4;
+/// Time between the assessments of a catalog that is not current. Each asks every router.
+const ASSESSMENT_INTERVAL: Duration = Duration::from_millis(250);
+const REGISTRATION_INTERVAL: Duration = Duration::from_millis(250);
+/// A removed voter keeps voting for this long, because its removal needs the old quorum too.
+const REMOVAL_DELAY: Duration = Duration::from_secs(5);
+/// Time for peers to move to other routers.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The state that a router's tasks and HTTP handlers share.
+pub(crate) struct Server {
+    pub(crate) replica: Arc<Replica>,
+    /// Set once the catalog can be served.
+    pub(crate) core: OnceLock<Handle<Router>>,
+    pub(crate) connections: Arc<ConnectionLimiter>,
+    pub(crate) monitor: Monitor,
+    pub(crate) started: Instant,
+}
+
+/// A running router. Dropping it stops its tasks without a drain.
+pub struct RouterHandle {
+    pub(crate) server: Arc<Server>,
+    tasks: JoinSet<anyhow::Result<()>>,
+}
+
+/// Returns the runtime of a router process.
+pub fn create_runtime() -> std::io::Result<Runtime> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let thread_count = core_count.clamp(2, MAX_WORKER_THREAD_COUNT);
+    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
+}
+
+/// Opens the data directory and the sockets, and returns while the router joins its cluster.
+pub async fn start_router(config: RouterConfig) -> anyhow::Result<RouterHandle> {
+    start_router_with(config, DriverConfig::default()).await
+}
+
+/// Like [`start_router`], for benchmarks that shape or record the router's traffic.
+pub async fn start_router_with(
+    mut config: RouterConfig,
+    mut driver_config: DriverConfig,
+) -> anyhow::Result<RouterHandle> {
+    config.validate()?;
+    apply_file_limit(&mut config.limits);
+    if let Some(path) = &config.trusted_certificates_file {
+        driver_config.trusted_certificates_pem = Some(read_file(path)?);
+    }
+    let started = Instant::now();
+    let store_config = config.clone();
+    let store = run_blocking(move || Store::open(&store_config)).await?;
+    let address = config.listen_address;
+    let listener = bind_listener(address).with_context(|| format!("cannot bind TCP {address}"))?;
+    let stun_socket =
+        UdpSocket::bind(address).await.with_context(|| format!("cannot bind UDP {address}"))?;
+    tracing::info!(id = config.id.0, %address, disk = ?store.initial_state, "starting the router");
+    let connections = Arc::new(ConnectionLimiter::new(&config.limits));
+    let replica = Replica::start(config, store).await?;
+    let (core, monitor) = (OnceLock::new(), Monitor::default());
+    let server = Arc::new(Server { replica, core, connections, monitor, started });
+    let mut tasks = JoinSet::new();
+    tasks.spawn(http::serve(server.clone(), listener)?);
+    tasks.spawn(server.clone().run(stun_socket));
+    tasks.spawn(server.clone().serve_peers(driver_config));
+    Ok(RouterHandle { server, tasks })
+}
+
+impl RouterHandle {
+    pub fn get_status(&self) -> RouterStatus {
+        self.server.get_status()
+    }
+
+    /// Blocks the traffic of peers and of other routers without closing a socket, as a network
+    /// partition does. The operator's API keeps working.
+    pub fn set_blocked(&self, is_inbound_blocked: bool, is_outbound_blocked: bool) {
+        let rpc = &self.server.replica.rpc;
+        rpc.is_inbound_blocked.send_replace(is_inbound_blocked);
+        rpc.is_outbound_blocked.send_replace(is_outbound_blocked);
+        if let Some(core) = self.server.core.get() {
+            core.set_blocked(is_inbound_blocked, is_outbound_blocked);
+        }
+    }
+
+    /// Returns when the router fails, or with `Ok` when the operator has removed it.
+    pub async fn wait(&mut self) -> anyhow::Result<()> {
+        self.tasks.join_next().await.context("the router has stopped")??
+    }
+
+    /// Hands the leadership and the sessions to other routers, then stops.
+    pub async fn drain(mut self) {
+        let Server { replica, core, .. } = &*self.server;
+        tracing::info!("draining");
+        let drain_sessions = async {
+            let Some(core) = core.get() else { return };
+            core.call(|router, now| router.start_drain(now));
+            loop {
+                let network = core.call(|router, _| router.get_statistics().network);
+                if network.session_count == 0 || network.live_routers.len() == 1 {
+                    break;
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let _ = tokio::join!(replica.transfer_leadership(), timeout(DRAIN_TIMEOUT, drain_sessions));
+        self.tasks.shutdown().await;
+        replica.shutdown().await;
+    }
+}
+
+impl Server {
+    async fn run(self: Arc<Self>, stun_socket: UdpSocket) -> anyhow::Result<()> {
+        let replica = &self.replica;
+        tokio::select! {
+            Err(error) = replica.run_recovery() => Err(error),
+            result = self.maintain_registration() => result,
+            error = replica.wait_for_failure() => Err(error),
+            () = replica.run_leader_maintenance() => Err(anyhow!("the leader's maintenance task stopped")),
+            () = self.run_monitor() => Err(anyhow!("the monitor stopped")),
+            _ = serve_stun(stun_socket) => Err(anyhow!("the STUN server stopped")),
+        }
+    }
+
+    fn is_registered(&self) -> anyhow::Result<bool> {
+        let record = self.replica.config.to_record()?;
+        Ok(self.replica.store.catalog.list_routers().contains(&record))
+    }
+
+    /// Keeps this router's addresses in the catalog. Returns when the router has been removed.
+    async fn maintain_registration(&self) -> anyhow::Result<()> {
+        let replica = &self.replica;
+        loop {
+            // A router that was removed while it was down learns it only by asking.
+            let is_current = replica.get_live_leader().is_some() && self.is_registered()?;
+            if !is_current && replica.discover_leader().await? {
+                let result = replica.register(replica.config.to_record()?).await;
+                if let Err(rejection @ Rejection::RouterRemoved { id }) = result {
+                    if self.core.get().is_none() {
+                        bail!("{rejection}; to readmit it, run `blindcast routers add {}`", id.0);
+                    }
+                    tracing::info!("the operator has removed this router");
+                    sleep(REMOVAL_DELAY).await;
+                    return Ok(());
+                }
+            }
+            sleep(REGISTRATION_INTERVAL).await;
+        }
+    }
+
+    /// Waits until the catalog is current, or is an original one and cannot be made current.
+    async fn wait_for_catalog(&self) -> anyhow::Result<CatalogFreshness> {
+        let replica = &self.replica;
+        let started = Instant::now();
+        loop {
+            // Repair must not wait for a vote that may need the operator.
+            let is_stale_allowed = replica.store.initial_state == DiskState::Original
+                && started.elapsed() >= PHASE_TIMEOUT
+                && replica.find_leader().is_none();
+            if replica.is_admitted() || is_stale_allowed {
+                let freshness = replica.assess_catalog().await?;
+                let is_usable = freshness == CatalogFreshness::Current || is_stale_allowed;
+                if is_usable && self.is_registered()? {
+                    return Ok(freshness);
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Tells the core of each change of `freshness`, and returns once the catalog is current.
+    async fn track_freshness(
+        &self,
+        core: Handle<Router>,
+        mut freshness: CatalogFreshness,
+    ) -> anyhow::Result<()> {
+        while freshness != CatalogFreshness::Current {
+            sleep(ASSESSMENT_INTERVAL).await;
+            let previous = std::mem::replace(&mut freshness, self.replica.assess_catalog().await?);
+            if freshness != previous {
+                tracing::info!(?freshness, "the catalog's freshness changed");
+                let core = core.clone();
+                let notify_core =
+                    move || core.call(|router, now| router.set_catalog_freshness(now, freshness));
+                spawn_blocking(notify_core).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn serve_peers(self: Arc<Self>, driver_config: DriverConfig) -> anyhow::Result<()> {
+        let freshness = self.wait_for_catalog().await?;
+        let thread = CoreThread::start(self.replica.clone(), driver_config, freshness).await?;
+        let core = self.core.get_or_init(|| thread.get_handle().clone()).clone();
+        let elapsed_ms = self.started.elapsed().as_millis() as u64;
+        tracing::info!(elapsed_ms, ?freshness, "serving");
+        tokio::try_join!(self.track_freshness(core, freshness), thread.answer_events()).map(drop)
+    }
+}

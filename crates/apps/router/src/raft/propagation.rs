@@ -1,0 +1,141 @@
+//! Delays the result of a command that changes access until every connected router has applied it.
+//!
+//! Routers check tickets against their own replicas, so a commit alone stops no delivery. The leader
+//! does the waiting, because the proposer may be cut off from a router that the leader reaches. See
+//! `journal/revocation-propagation.md`.
+
+use std::{sync::atomic::Ordering, time::Duration};
+
+use anyhow::ensure;
+use blindcast_catalog::{Command, Rejection};
+use futures_util::future::try_join_all;
+use tokio::time::sleep;
+
+use super::{
+    NodeId, Replica,
+    leader::RESPONSE_TIMEOUT,
+    replica::POLL_INTERVAL,
+    rpc::{RemoteError, Request, Response},
+};
+
+/// Time for a connected router to apply an entry. The proposer waits longer.
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns whether `command` changes what routers permit without consulting the leader.
+pub(super) fn changes_access(command: &Command) -> bool {
+    matches!(
+        command,
+        Command::Revoke { .. }
+            | Command::DeleteTitle { .. }
+            | Command::DeleteTitleVersion { .. }
+            | Command::SetTakedown { .. }
+            | Command::RemoveMember { .. }
+    )
+}
+
+impl Replica {
+    /// Waits until each other router has applied entry `index` or is disconnected. The rejection
+    /// names the routers that did neither in time. The outer error is the loss of the leadership.
+    pub(super) async fn wait_for_propagation(
+        &self,
+        index: u64,
+    ) -> anyhow::Result<Result<(), Rejection>> {
+        let membership = self.get_metrics().membership_config;
+        let mut routers: Vec<_> = membership.nodes().map(|(id, _)| *id).collect();
+        routers.retain(|id| *id != self.get_id());
+        let waits = routers.into_iter().map(async |id| {
+            tokio::select! {
+                () = self.request_application(id, index) => Ok(None),
+                result = self.wait_for_disconnection(id) => result.map(|()| None),
+                () = sleep(PROPAGATION_TIMEOUT) => Ok(Some(id)),
+            }
+        });
+        let late_routers: Vec<_> = try_join_all(waits).await?.into_iter().flatten().collect();
+        if late_routers.is_empty() {
+            return Ok(Ok(()));
+        }
+        let reason = format!(
+            "the command is committed, but routers {late_routers:?} have not applied it within \
+             {PROPAGATION_TIMEOUT:?}"
+        );
+        Ok(Err(Rejection::Unavailable { reason }))
+    }
+
+    /// Returns once router `id` serves nothing from a catalog that lacks entry `index`.
+    async fn request_application(&self, id: NodeId, index: u64) {
+        loop {
+            match self.rpc.call(id, &Request::WaitForEntry { index }, RESPONSE_TIMEOUT).await {
+                Ok(Response::WaitForEntry { is_effective: true }) => return,
+                // Version 0.1.0 cannot decode the request.
+                Err(error) if error.is::<RemoteError>() => {
+                    return tracing::warn!(router = id, index, "unconfirmed entry: {error:#}");
+                }
+                _ => sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    async fn wait_for_disconnection(&self, id: NodeId) -> anyhow::Result<()> {
+        loop {
+            let silence = self.list_silence_durations().remove(&id);
+            // To a leader without a quorum, the routers that follow its successor are silent too.
+            let own_id = self.get_id();
+            ensure!(self.get_live_leader() == Some(own_id), "router {own_id} has lost its quorum");
+            if silence.is_none_or(|duration| duration >= RESPONSE_TIMEOUT) {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Answers the leader, which has committed entry `index`.
+    pub(super) async fn wait_for_entry(&self, index: u64) -> Response {
+        // A later assessment requires the entry before this router serves.
+        let is_effective = !self.has_started_assessment.load(Ordering::SeqCst) || {
+            let wait = self.raft.wait(Some(RESPONSE_TIMEOUT));
+            wait.applied_index_at_least(Some(index), "propagation").await.is_ok()
+        };
+        Response::WaitForEntry { is_effective }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindcast_catalog::Outcome;
+    use blindcast_format::PublicKey;
+    use blindcast_process::ports::find_free_ports;
+    use blindcast_protocol::RouterId;
+
+    use super::*;
+    use crate::{OperatorClient, RouterConfig, Secret, bootstrap, create_runtime, start_router};
+
+    #[test]
+    fn command_fails_while_a_connected_router_does_not_apply_it() {
+        let (directory, secret) = (tempfile::TempDir::new().unwrap(), Secret::generate());
+        let configs = [0, 1].map(|id: u16| {
+            let address = ([127, 0, 0, 1], find_free_ports(1).unwrap()[0]).into();
+            let data_directory = directory.path().join(id.to_string());
+            RouterConfig::new(RouterId(id), data_directory, address, secret.clone())
+        });
+        let router_urls = configs.each_ref().map(|config| config.to_record().unwrap().url);
+        let client = OperatorClient::new(router_urls.to_vec(), secret.to_signing_key()).unwrap();
+        bootstrap(&configs[0], client.get_public_key()).unwrap();
+        let runtime = create_runtime().unwrap();
+        let routers = configs.map(|config| {
+            let config = RouterConfig { router_urls: router_urls.to_vec(), ..config };
+            runtime.block_on(start_router(config)).unwrap()
+        });
+        runtime.block_on(client.wait_until_ready(Duration::from_secs(60))).unwrap();
+        let key = PublicKey([1; 32]);
+        runtime.block_on(client.set_member(key, "", 1)).unwrap();
+        let remove_member =
+            || runtime.block_on(routers[0].server.replica.propose(Command::RemoveMember { key }));
+
+        // The state machine waits for this lock, while Raft keeps acknowledging entries.
+        let listener = routers[1].server.replica.listener.lock().unwrap();
+        let result = remove_member();
+        drop(listener);
+        assert!(matches!(result, Err(Rejection::Unavailable { .. })), "{result:?}");
+        assert_eq!(remove_member(), Ok(Outcome::Done));
+    }
+}

@@ -1,0 +1,105 @@
+//! One router's state, as the operator's commands, the dashboard and the metrics report it.
+
+use std::sync::Arc;
+
+use blindcast_catalog::{CatalogView, Totals};
+use blindcast_native::Traffic;
+use blindcast_protocol::RouterId;
+use blindcast_router_core::RouterStatistics;
+use serde::{Deserialize, Serialize};
+
+use crate::process::Server;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RouterStatus {
+    pub id: RouterId,
+    pub version: String,
+    pub uptime_s: u64,
+    /// The router accepts all sessions and has a synchronized directory.
+    pub is_ready: bool,
+    /// Why the router is not ready.
+    pub reason: Option<String>,
+    /// What the router waits for before it votes. It may repair meanwhile.
+    #[serde(default)]
+    pub recovery: Option<String>,
+    pub is_leader: bool,
+    /// False while uploads cannot proceed through this router.
+    pub has_leader: bool,
+    pub leader: Option<RouterId>,
+    pub voters: Vec<RouterId>,
+    /// `voters` is the union of an old and a new set, and a quorum needs a majority of each.
+    #[serde(default)]
+    pub is_changing_voters: bool,
+    pub learners: Vec<RouterId>,
+    pub connection_count: usize,
+    pub refused_connection_count: u64,
+    pub catalog: CatalogStatistics,
+    /// `None` until the router has a catalog to serve, as is `traffic`.
+    pub statistics: Option<RouterStatistics>,
+    pub traffic: Option<Traffic>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CatalogStatistics {
+    pub term: u64,
+    pub applied_index: Option<u64>,
+    pub totals: Totals,
+    pub revision_cache_hit_count: u64,
+    pub revision_cache_miss_count: u64,
+}
+
+impl Server {
+    /// Runs `query`, which may wait for the router core, without occupying an async worker.
+    pub(crate) async fn run_query<T: Send + 'static>(self: &Arc<Self>, query: fn(&Self) -> T) -> T {
+        let server = self.clone();
+        match tokio::task::spawn_blocking(move || query(&server)).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and is about to drop this task.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Returns why the router is not ready, if it is not.
+    pub(crate) fn describe_unreadiness(&self) -> Option<String> {
+        let Some(core) = self.core.get() else {
+            return self.replica.describe_recovery().or(Some("joining the cluster".to_owned()));
+        };
+        core.call(|router, _| router.describe_unreadiness()).map(str::to_owned)
+    }
+
+    pub(crate) fn get_status(&self) -> RouterStatus {
+        let (replica, core) = (&self.replica, self.core.get());
+        let metrics = replica.get_metrics();
+        let membership = metrics.committed_membership_config.membership();
+        let leader = replica.get_live_leader().map(RouterId);
+        let reason = self.describe_unreadiness();
+        let (hit_count, miss_count) = replica.store.catalog.get_cache_counts();
+        let (connection_count, refused_connection_count) = self.connections.get_counts();
+        RouterStatus {
+            id: replica.config.id,
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            uptime_s: self.started.elapsed().as_secs(),
+            is_ready: reason.is_none(),
+            reason,
+            recovery: replica.describe_recovery(),
+            is_leader: leader == Some(replica.config.id),
+            has_leader: leader.is_some(),
+            leader,
+            voters: membership.voter_ids().map(RouterId).collect(),
+            is_changing_voters: membership.get_joint_config().len() > 1,
+            learners: membership.non_write_voter_ids().map(RouterId).collect(),
+            connection_count,
+            refused_connection_count,
+            catalog: CatalogStatistics {
+                term: metrics.current_term,
+                applied_index: metrics.last_applied.map(|log_id| log_id.index),
+                totals: replica.store.catalog.get_totals(),
+                revision_cache_hit_count: hit_count,
+                revision_cache_miss_count: miss_count,
+            },
+            statistics: core.map(|core| core.call(|router, _| router.get_statistics())),
+            traffic: core.map(|core| core.get_traffic()),
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! An owner's HTTP client.
+
+use std::{net::IpAddr, time::Duration};
+
+use anyhow::{Context, bail, ensure};
+use blindcast_client::ClientConfig;
+use blindcast_format::{PublicKey, SigningKey, TitleId};
+use reqwest::{Certificate, Client, RequestBuilder, Url, redirect::Policy};
+use serde_json::Value;
+use tokio::runtime::Runtime;
+
+use super::{Action, OwnerRequest, encode_request};
+
+/// Longer than the storefront's own timeout, so that its answer arrives first.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct StorefrontClient {
+    pub(super) url: Url,
+    pub(super) public_key: PublicKey,
+    signing_key: SigningKey,
+    http: Client,
+    runtime: Runtime,
+}
+
+impl StorefrontClient {
+    /// Connects to `url`, or else to the configured storefront.
+    pub(super) fn connect(config: &ClientConfig, url: Option<Url>) -> anyhow::Result<Self> {
+        let url = match (url, &config.storefront_url) {
+            (Some(url), _) => url,
+            (None, Some(text)) => {
+                text.parse().with_context(|| format!("invalid storefront_url {text:?}"))?
+            }
+            (None, None) => bail!("no storefront: pass --storefront, or configure storefront_url"),
+        };
+        let url = url.join("/").with_context(|| format!("{url} is not an HTTP or HTTPS URL"))?;
+        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        let is_loopback =
+            host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        ensure!(
+            url.scheme() == "https" || is_loopback,
+            "{url} is not HTTPS, and would expose title keys"
+        );
+        let pem = config.create_driver_config()?.trusted_certificates_pem.unwrap_or_default();
+        let mut builder = Client::builder()
+            .timeout(REQUEST_TIMEOUT)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .redirect(Policy::none());
+        if url.scheme() == "https" {
+            builder = builder.tls_certs_merge(Certificate::from_pem_bundle(&pem)?);
+        } else {
+            builder = builder.no_proxy().tls_certs_only([]);
+        }
+        let http = builder.build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let mut settings = runtime.block_on(fetch_json(http.get(url.join("config.json")?)))?;
+        let public_key = settings.get_mut("public_key").map(Value::take).unwrap_or_default();
+        let public_key = serde_json::from_value(public_key)
+            .with_context(|| format!("{url} is not a storefront"))?;
+        let signing_key = config.get_owner()?.derive_signing_key();
+        Ok(Self { url, public_key, signing_key, http, runtime })
+    }
+
+    pub(super) fn send_action(&self, title_id: TitleId, action: Action) -> anyhow::Result<Value> {
+        let request = self.signing_key.sign(OwnerRequest {
+            storefront: self.public_key,
+            created_at: crate::get_unix_seconds(),
+            nonce: rand::random(),
+            title_id,
+            action,
+        });
+        let request = self.http.post(self.url.join("api/owner")?).body(encode_request(&request));
+        self.runtime.block_on(fetch_json(request))
+    }
+}
+
+async fn fetch_json(request: RequestBuilder) -> anyhow::Result<Value> {
+    let response = request.send().await.context("cannot reach the storefront")?;
+    let status = response.status();
+    let body: Value = response.json().await.unwrap_or_default();
+    match body["error"].as_str() {
+        Some(cause) => bail!("the storefront refused the request: {cause}"),
+        None if !status.is_success() || !body.is_object() => {
+            bail!("the storefront's reply has status {status} and is not the expected JSON")
+        }
+        None => Ok(body),
+    }
+}

@@ -1,0 +1,119 @@
+//! The `storefront` command: options, shared state and the process's lifetime.
+
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use blindcast_client::ClientConfig;
+use blindcast_format::SigningKey;
+use blindcast_native::{listen_for_termination, parse_router_url};
+use reqwest::Url;
+
+use crate::{
+    http::{WebhookSecret, create_router},
+    store::Database,
+};
+
+/// Transactions run one at a time, so more threads would not answer more requests.
+const WORKER_THREAD_COUNT: usize = 2;
+
+/// Threads for database transactions, which run one at a time, and for reading pages.
+const MAX_BLOCKING_THREAD_COUNT: usize = 16;
+
+/// Time that requests in progress get after SIGTERM.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct ServerOptions {
+    /// Directory of the database, which holds title keys
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Address for plain HTTP; put a TLS reverse proxy in front of it
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8090")]
+    listen: SocketAddr,
+    /// URL at which viewers reach the storefront; https marks the session cookie as secure
+    #[arg(long, value_name = "URL", env = "BLINDCAST_STOREFRONT")]
+    public_url: Option<Url>,
+    /// WebSocket URL of a router [default: those in the client configuration]
+    #[arg(long = "router", value_name = "URL", env = "BLINDCAST_ROUTERS", value_delimiter = ',', value_parser = parse_router_url)]
+    router_urls: Vec<String>,
+    /// Directory of the built storefront and player pages
+    #[arg(long, value_name = "DIR")]
+    web_dir: Option<PathBuf>,
+    /// How long playback may continue after its rental expires [default: the film's duration]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    grace: Option<Duration>,
+    /// Payment page to which viewers are sent; requires --webhook-secret
+    #[arg(long, value_name = "URL", env = "BLINDCAST_CHECKOUT_URL", requires = "webhook_secret")]
+    checkout_url: Option<Url>,
+    /// Secret of the payment webhook, as whsec_ and base64; prefer the environment variable
+    #[arg(long, value_name = "SECRET", env = "BLINDCAST_WEBHOOK_SECRET", hide_env_values = true)]
+    webhook_secret: Option<String>,
+}
+
+pub(crate) struct Storefront {
+    pub(crate) database: Database,
+    /// The key to which owners delegate.
+    pub(crate) signing_key: SigningKey,
+    pub(crate) client_config: ClientConfig,
+    pub(crate) is_https: bool,
+    pub(crate) grace: Option<Duration>,
+    pub(crate) checkout_url: Option<Url>,
+    pub(crate) webhook_secret: Option<WebhookSecret>,
+}
+
+pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> anyhow::Result<()> {
+    let client_config = if options.router_urls.is_empty() {
+        ClientConfig { root_secret: None, ..ClientConfig::load(config_path)? }
+    } else {
+        ClientConfig { router_urls: options.router_urls, ..ClientConfig::default() }
+    };
+    if let Some(directory) = &options.web_dir {
+        ensure!(
+            directory.join("index.html").is_file(),
+            "--web-dir {directory:?} has no index.html"
+        );
+    }
+    let webhook_secret = options.webhook_secret.as_deref().map(str::parse).transpose()?;
+    let (database, signing_key) = Database::open(&options.data_dir)?;
+    let storefront = Arc::new(Storefront {
+        database,
+        signing_key,
+        client_config,
+        is_https: options.public_url.is_some_and(|url| url.scheme() == "https"),
+        grace: options.grace,
+        checkout_url: options.checkout_url,
+        webhook_secret,
+    });
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(WORKER_THREAD_COUNT)
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .enable_all()
+        .build()?;
+    runtime.block_on(serve_requests(storefront, options.listen, options.web_dir))
+}
+
+async fn serve_requests(
+    storefront: Arc<Storefront>,
+    address: SocketAddr,
+    web_directory: Option<PathBuf>,
+) -> anyhow::Result<()> {
+    let termination = listen_for_termination()?;
+    let listener = (tokio::net::TcpListener::bind(address).await)
+        .with_context(|| format!("cannot listen on {address}"))?;
+    let public_key = storefront.signing_key.get_public_key();
+    tracing::info!(address = %listener.local_addr()?, %public_key, "the storefront is listening");
+    tokio::spawn(storefront.clone().run_maintenance());
+    let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
+    let server = axum::serve(listener, create_router(storefront, web_directory))
+        .with_graceful_shutdown(async move { drop(stop_receiver.await) });
+    let server = tokio::spawn(server.into_future());
+    termination.await;
+    drop(stop_sender);
+    let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, server).await;
+    Ok(())
+}

@@ -1,0 +1,4 @@
+//! The sans-IO state machines of viewers and owners.
+
+pub mod owner;
+pub mod reader;

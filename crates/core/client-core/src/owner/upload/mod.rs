@@ -1,0 +1,280 @@
+//! The uploader.
+//!
+//! One attempt looks the title up, plans against its saved revisions, sends the missing packs,
+//! collects fresh receipts for every pack of the revision, and commits. A lost race, lease or pack
+//! starts another attempt. Packs are deterministic and keep their serials, so a later attempt, a
+//! later process or a concurrent device transfers only what no tab holds.
+
+mod api;
+mod attempt;
+mod hashing;
+mod history;
+mod losses;
+mod pipeline;
+mod plan;
+mod receipts;
+mod requests;
+mod stage;
+mod transitions;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use blindcast_format::{BlockRange, PackRef};
+use blindcast_protocol::{
+    Input, Node, Output, PeerAddress, RequestId, Timestamp,
+    owner::{Request, RequestError},
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+pub use self::api::{
+    SavedUpload, UploadConfig, UploadError, UploadEvent, UploadProgress, UploadStage,
+};
+use self::{history::ReuseBounds, losses::Losses, requests::Purpose, stage::Stage};
+use crate::owner::{
+    ClientEvent, Job, JobResult, OwnerClient, OwnerClientConfig, Source, SpooledPack,
+    job::{Task, TaskOutput},
+};
+
+/// How long a lack of tabs or space may last. It covers the tabs' return to a restarted router.
+const CAPACITY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Limits the stall timeout until a router first answers, and for the release of a lease.
+const SHORT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Lets a lease survive several delayed renewals.
+const RENEWALS_PER_LEASE_DURATION: u32 = 4;
+
+/// Saves one source. See [`UploadEvent`] for the driver's duties.
+pub struct Uploader {
+    config: UploadConfig,
+    client: OwnerClient,
+    rng: StdRng,
+    source: Option<Source>,
+    stage: Stage,
+    /// Counts from 0. Results of the jobs of earlier attempts are discarded.
+    attempt: u32,
+    running_job_count: usize,
+    requests: BTreeMap<RequestId, Purpose>,
+    lease: u128,
+    /// `None` while no lease has been requested.
+    next_renewal: Option<Timestamp>,
+    /// `None` until the first lookup of the title.
+    reuse_bounds: Option<ReuseBounds>,
+    losses: Losses,
+    healed_pack_count: usize,
+    /// Whether any router has answered, even with a transient error.
+    has_response: bool,
+    last_progress: Timestamp,
+    /// The first report of a lack of tabs or space since the last progress.
+    shortage_start: Option<Timestamp>,
+    events: VecDeque<UploadEvent>,
+}
+
+impl Uploader {
+    pub fn new(config: UploadConfig, now: Timestamp) -> Self {
+        let mut rng = StdRng::from_seed(config.client.seed);
+        let client_config = OwnerClientConfig { seed: rng.random(), ..config.client.clone() };
+        let mut uploader = Self {
+            client: OwnerClient::new(&client_config, config.owner.derive_signing_key(), now),
+            config,
+            lease: rng.random(),
+            rng,
+            source: None,
+            stage: Stage::Preparing,
+            attempt: 0,
+            running_job_count: 0,
+            requests: BTreeMap::new(),
+            next_renewal: None,
+            reuse_bounds: None,
+            losses: Losses::default(),
+            healed_pack_count: 0,
+            has_response: false,
+            last_progress: now,
+            shortage_start: None,
+            events: VecDeque::new(),
+        };
+        uploader.start_attempt(now);
+        uploader
+    }
+
+    /// Provides the source, in advance or after [`UploadEvent::SourceRequired`].
+    pub fn set_source(&mut self, now: Timestamp, source: Source) {
+        self.record_progress(now);
+        let validation = source.validate().map_err(UploadError::InvalidSource);
+        self.source = Some(source);
+        self.advance_upload(now, validation);
+    }
+
+    pub fn complete_job(&mut self, now: Timestamp, result: JobResult) {
+        let step = match result.output {
+            Ok(TaskOutput::Slice { token, slice }) => {
+                self.client.complete_read(token, Some(slice));
+                Ok(())
+            }
+            _ if result.attempt != self.attempt => Ok(()),
+            Ok(output) => {
+                self.running_job_count -= 1;
+                self.record_progress(now);
+                self.stage.add_task_output(output)
+            }
+            Err(error) => Err(error.into()),
+        };
+        self.advance_upload(now, step);
+    }
+
+    /// Names endpoints on other threads that serve packs instead of this node, because one thread
+    /// limits the rate of its data channels. They answer reads through [`Self::record_read`].
+    pub fn set_senders(&mut self, senders: Vec<PeerAddress>) {
+        self.client.set_senders(senders);
+    }
+
+    /// Accounts for a read of `blocks`, and returns the pack if it is on offer.
+    pub fn record_read(
+        &mut self,
+        now: Timestamp,
+        pack: PackRef,
+        blocks: BlockRange,
+    ) -> Option<Arc<SpooledPack>> {
+        let content = self.find_offered_pack(now, pack, blocks);
+        self.advance_upload(now, Ok(()));
+        content
+    }
+
+    pub fn get_progress(&self) -> UploadProgress {
+        self.stage.get_progress()
+    }
+
+    fn find_offered_pack(
+        &mut self,
+        now: Timestamp,
+        pack: PackRef,
+        blocks: BlockRange,
+    ) -> Option<Arc<SpooledPack>> {
+        let Stage::Sending { pipeline, .. } = &mut self.stage else { return None };
+        let (content, is_progress) = pipeline.record_read(pack, blocks)?;
+        if is_progress {
+            self.record_progress(now);
+        }
+        Some(content)
+    }
+
+    fn record_progress(&mut self, now: Timestamp) {
+        self.last_progress = now;
+        self.shortage_start = None;
+    }
+
+    fn send_request(&mut self, now: Timestamp, purpose: Purpose, request: Request) {
+        if let Request::Reserve { .. } = request {
+            self.next_renewal =
+                Some(now + self.config.lease_duration / RENEWALS_PER_LEASE_DURATION);
+        }
+        self.requests.insert(self.client.send_request(now, request), purpose);
+    }
+
+    fn push_job(&mut self, task: Task) {
+        self.events.push_back(UploadEvent::Job(Job { attempt: self.attempt, task }));
+    }
+
+    /// Handles the result of the latest step, then takes every step that has become possible.
+    fn advance_upload(&mut self, now: Timestamp, mut step: Result<(), UploadError>) {
+        loop {
+            if let Err(error) = step.and_then(|()| self.advance_stage(now)) {
+                self.handle_error(now, error);
+            }
+            let Some(event) = self.client.poll_event() else { return };
+            step = self.handle_client_event(now, event);
+        }
+    }
+
+    fn handle_client_event(
+        &mut self,
+        now: Timestamp,
+        event: ClientEvent,
+    ) -> Result<(), UploadError> {
+        self.has_response |= !matches!(event, ClientEvent::ReadRequested { .. });
+        match event {
+            ClientEvent::Response { id, result } => {
+                if let Some(purpose) = self.requests.remove(&id) {
+                    return self.handle_response(now, purpose, result);
+                }
+            }
+            ClientEvent::Retrying { error: RequestError::Unavailable(_) } => {}
+            ClientEvent::Retrying { error } => {
+                if now - *self.shortage_start.get_or_insert(now) >= CAPACITY_TIMEOUT {
+                    return Err(error.into());
+                }
+            }
+            ClientEvent::ReadRequested { token, pack, blocks } => {
+                match self.find_offered_pack(now, pack, blocks) {
+                    Some(pack) => self.push_job(Task::ReadSlice { token, pack, blocks }),
+                    None => self.client.complete_read(token, None),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` while the uploader waits for its driver alone.
+    fn get_stall_timeout(&self) -> Option<Duration> {
+        let limit = match self.stage {
+            Stage::AwaitingSource(_) | Stage::Hashing { .. } | Stage::Finished => return None,
+            Stage::Releasing(_) => SHORT_TIMEOUT,
+            _ if !self.has_response => SHORT_TIMEOUT,
+            _ => Duration::MAX,
+        };
+        Some(self.config.stall_timeout.min(limit))
+    }
+
+    fn check_deadlines(&mut self, now: Timestamp) -> Result<(), UploadError> {
+        if let Some(timeout) = self.get_stall_timeout()
+            && self.last_progress + timeout <= now
+        {
+            let default_cause = match self.stage {
+                Stage::Sending { .. } | Stage::Confirming(_) => "a pack has not reached 3 tabs",
+                _ => "the router has not answered",
+            };
+            let cause = self.client.describe_delay().unwrap_or_else(|| default_cause.into());
+            return Err(UploadError::Stalled { timeout, cause });
+        }
+        if self.next_renewal.is_some_and(|renewal| renewal <= now) {
+            self.reserve_packs(now, Purpose::Renewal, Vec::new(), 0);
+        }
+        Ok(())
+    }
+}
+
+impl Node for Uploader {
+    type Event = UploadEvent;
+
+    fn handle_input(&mut self, now: Timestamp, input: Input) {
+        self.client.handle_input(now, input);
+        self.advance_upload(now, Ok(()));
+    }
+
+    fn handle_timeout(&mut self, now: Timestamp) {
+        self.client.handle_timeout(now);
+        let step = self.check_deadlines(now);
+        self.advance_upload(now, step);
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.client.poll_output()
+    }
+
+    fn poll_event(&mut self) -> Option<UploadEvent> {
+        self.events.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Option<Timestamp> {
+        let timeouts = [
+            self.client.poll_timeout(),
+            self.next_renewal,
+            self.get_stall_timeout().map(|timeout| self.last_progress + timeout),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+}

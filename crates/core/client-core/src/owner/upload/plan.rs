@@ -1,0 +1,217 @@
+//! The packs that one attempt builds, and the revision that results from them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use blindcast_format::{
+    ChunkId, ChunkLocation, Manifest, PackRef, PackSerial, ParityCode, Revision, Segment,
+    SigningKey, Stripe, StripeGeometry, get_pack_header_length, get_parity_pack_length,
+    limit_pack_length, plan_packs,
+};
+
+use super::{UploadError, history::History, losses::Losses};
+use crate::owner::source::EncryptedSource;
+
+pub(super) struct DataPack {
+    pub(super) leaf_indices: Vec<usize>,
+    pub(super) length: u32,
+}
+
+/// Data packs with the parity over them, which may be none.
+pub(super) struct PackGroup {
+    pub(super) data: Vec<DataPack>,
+    pub(super) parity_count: usize,
+}
+
+impl PackGroup {
+    pub(super) fn get_parity_length(&self) -> u32 {
+        get_parity_pack_length(self.data.iter().map(|pack| pack.length))
+    }
+
+    pub(super) fn get_code(&self) -> ParityCode {
+        ParityCode { data_count: self.data.len(), parity_count: self.parity_count }
+    }
+
+    pub(super) fn get_pack_count(&self) -> usize {
+        self.data.len() + self.parity_count
+    }
+
+    pub(super) fn get_total_length(&self) -> u64 {
+        let data_length: u64 = self.data.iter().map(|pack| u64::from(pack.length)).sum();
+        data_length + self.parity_count as u64 * u64::from(self.get_parity_length())
+    }
+}
+
+pub(super) struct Plan {
+    pub(super) source: Arc<EncryptedSource>,
+    /// By leaf index. Known in advance only if the epoch has saved revisions.
+    pub(super) chunk_ids: Vec<Option<ChunkId>>,
+    /// Rebuild saved packs that have no replica.
+    pub(super) healing_groups: Vec<PackGroup>,
+    /// The lost packs that `healing_groups` restore.
+    pub(super) healed_packs: BTreeSet<PackSerial>,
+    pub(super) new_groups: Vec<PackGroup>,
+    /// By leaf index: the saved pack and offset of a deduplicated chunk.
+    saved_locations: Vec<Option<(PackRef, u32)>>,
+}
+
+impl Plan {
+    /// Plans the healing of those lost packs that `source` can reproduce.
+    pub(super) fn new(
+        source: Arc<EncryptedSource>,
+        chunk_ids: Vec<Option<ChunkId>>,
+        history: &History,
+        losses: &Losses,
+    ) -> Self {
+        let leaf_indices: BTreeMap<_, _> =
+            chunk_ids.iter().enumerate().filter_map(|(index, id)| Some(((*id)?, index))).collect();
+        let mut plan = Self {
+            saved_locations: vec![None; chunk_ids.len()],
+            source,
+            chunk_ids,
+            healing_groups: Vec::new(),
+            healed_packs: BTreeSet::new(),
+            new_groups: Vec::new(),
+        };
+        for revision in history.list_revisions(plan.source.description.epoch) {
+            let segments = revision.manifest.get_segments().iter().enumerate();
+            let shared_chunks: Vec<_> = segments
+                .filter_map(|(index, segment)| {
+                    Some((*leaf_indices.get(&segment.chunk_id)?, revision.get_location(index)?))
+                })
+                .collect();
+            plan.add_healing_groups(revision, &shared_chunks, losses);
+            for (leaf_index, (pack, offset)) in shared_chunks {
+                if plan.can_reuse(pack.serial, losses) {
+                    plan.saved_locations[leaf_index] = Some((pack, offset));
+                }
+            }
+        }
+        plan
+    }
+
+    /// Returns whether the resulting revision may refer to the saved pack `serial`.
+    pub(super) fn can_reuse(&self, serial: PackSerial, losses: &Losses) -> bool {
+        !losses.is_abandoned(serial) || self.healed_packs.contains(&serial)
+    }
+
+    /// `shared_chunks` are the leaves of the source that `revision` has, with their locations.
+    fn add_healing_groups(
+        &mut self,
+        revision: &Revision,
+        shared_chunks: &[(usize, (PackRef, u32))],
+        losses: &Losses,
+    ) {
+        let mut contents: BTreeMap<PackRef, BTreeMap<u32, usize>> = BTreeMap::new();
+        for &(leaf_index, (pack, offset)) in shared_chunks {
+            contents.entry(pack).or_default().insert(offset, leaf_index);
+        }
+        let reproduce_pack = |pack: &PackRef| {
+            let leaf_indices = contents.get(pack)?.values().copied().collect();
+            Some(create_data_pack(&self.source, leaf_indices))
+                .filter(|data| data.length == pack.length)
+        };
+        // Lost parity is recomputed with its whole stripe. Only the lost packs are transferred.
+        let stripes = revision.stripes.iter().map(|stripe| (&stripe.data[..], &stripe.parity[..]));
+        let single_packs = revision.packs.chunks(1).map(|data| (data, &[][..]));
+        for (data, parity) in stripes.chain(single_packs) {
+            let is_lost = |pack: &&PackRef| {
+                losses.is_lost(pack.serial) && !self.healed_packs.contains(&pack.serial)
+            };
+            let targets = if parity.is_empty() { data } else { parity };
+            if targets.iter().any(|pack| is_lost(&pack))
+                && let Some(packs) = data.iter().map(reproduce_pack).collect()
+            {
+                let serials: Vec<_> =
+                    data.iter().chain(parity).filter(is_lost).map(|pack| pack.serial).collect();
+                self.healed_packs.extend(serials);
+                self.healing_groups.push(PackGroup { data: packs, parity_count: parity.len() });
+            }
+        }
+    }
+
+    /// Plans packs and parity for the chunks that the title does not have.
+    pub(super) fn add_new_groups(&mut self, target_pack_length: u32, geometry: StripeGeometry) {
+        let leaf_indices: Vec<_> = self.list_new_leaves().collect();
+        let shapes: Vec<_> =
+            leaf_indices.iter().map(|index| self.source.chunks[*index].shape).collect();
+        let total_bytes = shapes.iter().map(|shape| u64::from(shape.length)).sum();
+        let pack_length = limit_pack_length(target_pack_length, total_bytes);
+        let mut packs = plan_packs(&shapes, pack_length).into_iter().map(|pack| DataPack {
+            leaf_indices: pack.chunks.iter().map(|chunk| leaf_indices[chunk.index]).collect(),
+            length: pack.length,
+        });
+        for stripe in geometry.plan_stripes(packs.len()) {
+            let data = packs.by_ref().take(stripe.data.len()).collect();
+            self.new_groups.push(PackGroup { data, parity_count: stripe.parity_count });
+        }
+        self.new_groups.extend(packs.map(|pack| PackGroup { data: vec![pack], parity_count: 0 }));
+    }
+
+    pub(super) fn list_new_leaves(&self) -> impl Iterator<Item = usize> + '_ {
+        (0..self.saved_locations.len()).filter(|index| self.saved_locations[*index].is_none())
+    }
+
+    /// Returns the bytes of the packs that the title gains.
+    pub(super) fn get_new_length(&self) -> u64 {
+        self.new_groups.iter().map(PackGroup::get_total_length).sum()
+    }
+
+    /// Returns the groups in the order in which they are built.
+    pub(super) fn list_groups(&self) -> impl Iterator<Item = &PackGroup> {
+        self.healing_groups.iter().chain(&self.new_groups)
+    }
+
+    /// `packs` are those of [`Self::list_groups`]: for each group, its data and then its parity.
+    pub(super) fn create_revision(
+        &self,
+        owner: &SigningKey,
+        packs: &[PackRef],
+    ) -> Result<Revision, UploadError> {
+        let healing_count = self.healing_groups.iter().map(PackGroup::get_pack_count).sum();
+        let mut remaining_packs = packs.iter().copied().skip(healing_count);
+        let (mut locations, mut stripes) = (self.saved_locations.clone(), Vec::new());
+        for group in &self.new_groups {
+            let data: Vec<_> = remaining_packs.by_ref().take(group.data.len()).collect();
+            for (pack, DataPack { leaf_indices, .. }) in data.iter().zip(&group.data) {
+                let mut offset = get_pack_header_length(leaf_indices.len());
+                for &leaf_index in leaf_indices {
+                    locations[leaf_index] = Some((*pack, offset));
+                    offset += self.source.get_length(leaf_index);
+                }
+            }
+            if group.parity_count > 0 {
+                let parity = remaining_packs.by_ref().take(group.parity_count).collect();
+                stripes.push(Stripe { data, parity });
+            }
+        }
+        let (mut packs, mut pack_indices) = (Vec::new(), BTreeMap::new());
+        let locations = (locations.into_iter().flatten())
+            .map(|(pack, offset)| {
+                let pack_index = *pack_indices.entry(pack).or_insert_with(|| {
+                    packs.push(pack);
+                    packs.len() as u32 - 1
+                });
+                ChunkLocation { pack_index, offset }
+            })
+            .collect();
+        let segments = (self.source.chunks.iter().zip(&self.chunk_ids))
+            .map(|(chunk, chunk_id)| Segment {
+                start_ms: chunk.shape.start_ms,
+                duration_ms: chunk.duration_ms,
+                length: chunk.shape.length,
+                chunk_id: chunk_id.expect("every chunk was hashed or built"),
+            })
+            .collect();
+        let manifest = Manifest::sign(owner, self.source.description.clone(), segments)?;
+        Ok(Revision { manifest, packs, locations, stripes })
+    }
+}
+
+fn create_data_pack(source: &EncryptedSource, leaf_indices: Vec<usize>) -> DataPack {
+    let lengths = leaf_indices.iter().map(|index| source.get_length(*index));
+    let length = lengths.fold(get_pack_header_length(leaf_indices.len()), u32::saturating_add);
+    DataPack { leaf_indices, length }
+}

@@ -1,0 +1,214 @@
+//! The transitions between the stages of an attempt, and the work that each stage starts.
+
+use std::{mem, sync::Arc};
+
+use blindcast_format::{ChunkId, PackRef, Revision};
+use blindcast_protocol::{
+    Timestamp,
+    owner::{Request, RequestError, UploadContext},
+};
+
+use super::{
+    SavedUpload, UploadError, UploadEvent, Uploader,
+    hashing::HashPass,
+    history::{History, get_epoch},
+    pipeline::Pipeline,
+    plan::Plan,
+    requests::Purpose,
+    stage::{Confirmation, Stage},
+};
+use crate::owner::source::EncryptedSource;
+
+/// Concurrent requests of the final confirmation.
+const MAX_CONFIRMING_COUNT: usize = 128;
+
+impl Uploader {
+    pub(super) fn handle_context(&mut self, context: UploadContext) -> Result<(), UploadError> {
+        let owner = self.config.owner.derive_signing_key().get_public_key();
+        let history = History::verify(context, owner, self.config.title_id)?;
+        if self.config.is_revision && history.0.revisions.is_empty() {
+            return Err(RequestError::TitleNotFound(self.config.title_id).into());
+        }
+        self.reuse_bounds.get_or_insert(history.compute_reuse_bounds(&self.config));
+        match self.find_saved(&history) {
+            Some(saved) if self.losses.count_lost_packs(&saved) == 0 => {
+                self.start_confirmation(saved, 0, None);
+            }
+            _ => {
+                self.stage = Stage::AwaitingSource(history);
+                self.events.extend(self.source.is_none().then_some(UploadEvent::SourceRequired));
+            }
+        }
+        Ok(())
+    }
+
+    fn find_saved(&self, history: &History) -> Option<Arc<Revision>> {
+        history.find_saved(&self.config, self.reuse_bounds.unwrap_or_default()).cloned()
+    }
+
+    fn start_encryption(&mut self, history: History) -> Result<(), UploadError> {
+        let source = self.source.as_ref().expect("the source was provided");
+        let (owner, title_id) = (&self.config.owner, self.config.title_id);
+        let epoch = self.find_saved(&history).map_or_else(
+            || {
+                let cut = owner.compute_fingerprint(title_id, &source.cut);
+                history.choose_epoch(cut, self.reuse_bounds.unwrap_or_default().min_epoch)
+            },
+            |saved| get_epoch(&saved),
+        );
+        let fingerprint = history.choose_fingerprint(&self.config, epoch);
+        let source = Arc::new(EncryptedSource::new(source, owner, title_id, epoch, fingerprint));
+        if history.list_revisions(epoch).next().is_none() {
+            let chunk_ids = vec![None; source.chunks.len()];
+            return self.start_sending(history, source, chunk_ids);
+        }
+        self.stage = Stage::Hashing { history, pass: HashPass::new(source) };
+        Ok(())
+    }
+
+    fn start_sending(
+        &mut self,
+        history: History,
+        source: Arc<EncryptedSource>,
+        chunk_ids: Vec<Option<ChunkId>>,
+    ) -> Result<(), UploadError> {
+        let mut plan = Plan::new(source, chunk_ids, &history, &self.losses);
+        if let Some(saved) = self.find_saved(&history) {
+            if !saved.list_all_packs().all(|pack| plan.can_reuse(pack.serial, &self.losses)) {
+                // The source no longer reproduces a lost pack, and a root has only one layout.
+                tracing::warn!("the saved revision cannot be healed: saving a copy under new keys");
+                self.reuse_bounds.get_or_insert_default().min_epoch = history.get_unused_epoch();
+                return self.start_encryption(history);
+            }
+        } else {
+            let geometry = self.config.geometry.unwrap_or(history.0.geometry);
+            let length = self.config.target_pack_length.unwrap_or(history.0.target_pack_length);
+            plan.add_new_groups(length, geometry);
+        }
+        let required_bytes = plan.get_new_length();
+        let free_bytes = history.0.free_quota_bytes;
+        if required_bytes > free_bytes {
+            return Err(UploadError::QuotaExceeded { required_bytes, free_bytes });
+        }
+        self.stage = Stage::Sending { history, pipeline: Box::new(Pipeline::new(plan)) };
+        Ok(())
+    }
+
+    fn finish_sending(
+        &mut self,
+        history: &History,
+        plan: &Plan,
+        packs: &[PackRef],
+    ) -> Result<(), UploadError> {
+        self.healed_pack_count += plan.healed_packs.len();
+        if let Some(saved) = self.find_saved(history) {
+            self.start_confirmation(saved, 0, None);
+        } else {
+            let revision = plan.create_revision(&self.config.owner.derive_signing_key(), packs)?;
+            let revision_count = history.0.revisions.len() as u32;
+            self.start_confirmation(
+                revision.into(),
+                plan.list_new_leaves().count(),
+                Some(revision_count),
+            );
+        }
+        Ok(())
+    }
+
+    fn start_confirmation(
+        &mut self,
+        revision: Arc<Revision>,
+        new_chunk_count: usize,
+        expected_revision_count: Option<u32>,
+    ) {
+        let unrequested = revision.list_all_packs().copied().collect();
+        self.losses.log_awaited_packs(&revision);
+        let upload =
+            SavedUpload { revision, new_chunk_count, healed_pack_count: self.healed_pack_count };
+        self.stage = Stage::Confirming(Confirmation {
+            upload,
+            expected_revision_count,
+            unrequested,
+            pending_count: 0,
+            confirmed_bytes: 0,
+        });
+    }
+
+    fn finish_confirmation(
+        &mut self,
+        now: Timestamp,
+        confirmation: Confirmation,
+    ) -> Result<(), UploadError> {
+        let Confirmation { upload, expected_revision_count, .. } = confirmation;
+        if self.losses.count_lost_packs(&upload.revision) > 0 {
+            return self.restart_attempt(now, "a pack lost all of its replicas");
+        }
+        if let Some(expected_revision_count) = expected_revision_count {
+            let (lease, revision) = (self.lease, upload.revision.clone());
+            let request = Request::Commit { lease, expected_revision_count, revision };
+            self.send_request(now, Purpose::Commit, request);
+            self.stage = Stage::Committing(upload);
+        } else {
+            self.release_lease(now, Some(Ok(upload)));
+        }
+        Ok(())
+    }
+
+    /// Starts the jobs and requests that the windows permit, and passes through completed stages.
+    pub(super) fn advance_stage(&mut self, now: Timestamp) -> Result<(), UploadError> {
+        loop {
+            self.start_work(now);
+            match mem::replace(&mut self.stage, Stage::Preparing) {
+                Stage::AwaitingSource(history) if self.source.is_some() => {
+                    self.start_encryption(history)?;
+                }
+                Stage::Hashing { history, pass } if pass.is_complete() => {
+                    self.start_sending(history, pass.source, pass.chunk_ids)?;
+                }
+                Stage::Sending { history, pipeline } if let Some(packs) = pipeline.get_result() => {
+                    self.finish_sending(&history, &pipeline.plan, &packs)?;
+                }
+                Stage::Confirming(confirmation) if confirmation.pending_count == 0 => {
+                    self.finish_confirmation(now, confirmation)?;
+                }
+                stage => {
+                    self.stage = stage;
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    fn start_work(&mut self, now: Timestamp) {
+        while self.running_job_count < self.config.job_count.max(1) {
+            let task = match &mut self.stage {
+                Stage::Hashing { pass, .. } => pass.poll_task(),
+                Stage::Sending { pipeline, .. } => pipeline.poll_task(&self.config.spool),
+                _ => None,
+            };
+            let Some(task) = task else { break };
+            self.running_job_count += 1;
+            self.push_job(task);
+        }
+        if let Stage::Sending { pipeline, .. } = &mut self.stage
+            && let Some(packs) = pipeline.poll_reservation()
+        {
+            let planned_bytes =
+                if pipeline.has_reserved_pack() { 0 } else { pipeline.plan.get_new_length() };
+            self.reserve_packs(now, Purpose::Reservation, packs, planned_bytes);
+        }
+        while let Stage::Sending { pipeline, .. } = &mut self.stage
+            && self.client.get_address().is_some()
+            && let Some(pack) = pipeline.poll_offer(now)
+        {
+            self.place_pack(now, pack);
+        }
+        while let Stage::Confirming(confirmation) = &mut self.stage
+            && confirmation.pending_count < MAX_CONFIRMING_COUNT
+            && let Some(pack) = confirmation.unrequested.pop()
+        {
+            confirmation.pending_count += 1;
+            self.confirm_pack(now, pack, false);
+        }
+    }
+}

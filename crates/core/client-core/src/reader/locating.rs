@@ -1,0 +1,167 @@
+//! Asks routers where the chunks of a read are, with a hedge to the standby and retries.
+
+use std::time::Duration;
+
+use blindcast_protocol::{
+    Priority, RequestId, RouterId, Timestamp,
+    locate::{Denial, Locate, LocateMessage, Located, MAX_LOCATE_PEER_COUNT, ReadMode},
+};
+
+use crate::reader::{ReadError, ReadId, Reader};
+
+/// Added to the expected round trip before a seek also asks the other router.
+const SEEK_HEDGE_MARGIN: Duration = Duration::from_millis(20);
+
+/// Interval between further requests, and the hedge margin of other reads.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Reader {
+    /// Sends the read's next request, alternating between the routers.
+    pub(crate) fn send_locate(&mut self, now: Timestamp, read: ReadId) {
+        let Some(active) = self.reads.get_mut(&read) else { return };
+        let Some(title) = self.titles.get_mut(&active.root) else {
+            return self.fail_read(read, Denial::NotOpen.into());
+        };
+        active.locate_at = Some(now + RETRY_INTERVAL);
+        let mut routers = self.endpoint.list_routers();
+        // A router whose reply failed verification is asked again only if there is no other.
+        if routers.iter().any(|router| Some(*router) != active.distrusted_router) {
+            routers.retain(|router| Some(*router) != active.distrusted_router);
+        }
+        if routers.is_empty() || title.header.is_none() {
+            return;
+        }
+        let router = routers[active.report.locate_count as usize % routers.len()];
+        if active.report.locate_count == 0 {
+            let rtt = self.endpoint.get_gateway_rtt().unwrap_or_default();
+            let margin =
+                if active.mode == ReadMode::Seek { SEEK_HEDGE_MARGIN } else { RETRY_INTERVAL };
+            active.locate_at = Some(now + rtt.mul_f64(1.25) + margin);
+        }
+        if active.offers.is_empty() && active.parts.is_empty() {
+            active.offers = self.endpoint.lend_offers(now);
+        }
+        active.report.locate_count += 1;
+        active.asked_router = Some((router, now));
+
+        let failed_peers: Vec<_> = self.endpoint.list_failed_peers(now).collect();
+        let connected_peers: Vec<_> = self.endpoint.list_connected_peers().collect();
+        for lane in &mut title.lanes {
+            lane.take_if(|source| {
+                failed_peers.contains(&source.get_id())
+                    || !connected_peers.contains(&source.get_id())
+            });
+        }
+        let lanes = title
+            .lanes
+            .iter()
+            .filter(|_| self.endpoint.is_direct())
+            .map(|lane| lane.map(|source| source.get_id()));
+        let locate = Locate {
+            request: RequestId(read.0),
+            root: active.root,
+            chunks: active.positions.clone(),
+            mode: active.mode,
+            offers: active.offers.clone(),
+            excluded_peers: connected_peers
+                .into_iter()
+                .rev()
+                .chain(failed_peers)
+                .take(MAX_LOCATE_PEER_COUNT)
+                .collect(),
+            lanes: lanes.collect(),
+        };
+        self.endpoint.send_to_router(
+            router,
+            Priority::Control,
+            LocateMessage::Locate(Box::new(locate)),
+        );
+    }
+
+    /// Repeats the requests that were never sent, or whose router is gone.
+    pub(crate) fn resend_lost_locates(&mut self, now: Timestamp) {
+        let routers = self.endpoint.list_routers();
+        let waiting = self.reads.iter().filter(|(_, active)| active.locate_at.is_some());
+        let lost = waiting.filter(|(_, active)| {
+            active.asked_router.is_none_or(|(router, _)| !routers.contains(&router))
+        });
+        for read in lost.map(|(&read, _)| read).collect::<Vec<_>>() {
+            self.send_locate(now, read);
+        }
+    }
+
+    pub(crate) fn handle_locate_timeouts(&mut self, now: Timestamp) {
+        while let Some((&read, active)) =
+            self.reads.iter_mut().find(|(_, active)| active.locate_at.is_some_and(|at| at <= now))
+        {
+            // A running fetch has its own timeout.
+            if active.fails_at <= now && active.parts.is_empty() {
+                let error =
+                    active.last_error.take().unwrap_or_else(|| self.create_unreachable_error());
+                self.fail_read(read, error);
+                continue;
+            }
+            if active.asked_router.is_some() {
+                self.endpoint.check_routers(now);
+            }
+            self.send_locate(now, read);
+        }
+    }
+
+    pub(crate) fn handle_denial(
+        &mut self,
+        now: Timestamp,
+        router: RouterId,
+        read: ReadId,
+        denial: Denial,
+    ) {
+        let Some(active) = self.reads.get_mut(&read) else { return };
+        if !matches!(denial, Denial::NotOpen | Denial::Unavailable) {
+            return self.fail_read(read, denial.into());
+        }
+        active.last_error = Some(denial.into());
+        let root = active.root;
+        self.reopen_title(now, root, router);
+    }
+
+    pub(crate) fn handle_located(&mut self, now: Timestamp, router: RouterId, located: Located) {
+        let read = ReadId(located.request.0);
+        let Some(active) = self.reads.get_mut(&read).filter(|active| active.locate_at.is_some())
+        else {
+            return;
+        };
+        let Some(title) = self.titles.get_mut(&active.root) else { return };
+        let Some(header) = &title.header else { return };
+        let sent_at = active.asked_router.take().map_or(now, |(_, sent_at)| sent_at);
+        for &(offer, peer) in &located.forwarded_offers {
+            self.endpoint.bind_offer(sent_at, offer, peer);
+        }
+        active.offers.drain(..).for_each(|offer| self.endpoint.release_offer(offer.id));
+        for (lane, replacement) in title.lanes.iter_mut().zip(&located.lanes) {
+            *lane = replacement.or(*lane);
+        }
+        active.locate_at = None;
+        match active.start_fetches(now, router, header, located, &title.lanes, &mut self.endpoint) {
+            Ok(()) if active.mode == ReadMode::Prepare => self.cancel(read),
+            Ok(()) => {}
+            Err(cause) => self.retry_read(now, read, ReadError::from_reply(router, cause)),
+        }
+    }
+
+    /// Locates the read again, or fails it with `error` if its time is over.
+    pub(crate) fn retry_read(&mut self, now: Timestamp, read: ReadId, error: ReadError) {
+        let Some(active) = self.reads.get_mut(&read) else { return };
+        if active.fails_at <= now {
+            return self.fail_read(read, error);
+        }
+        active.cancel_fetches(&mut self.endpoint);
+        if let ReadError::InvalidReply { router, .. } = error {
+            active.distrusted_router = Some(router);
+        }
+        active.asked_router = None;
+        active.locate_at = Some(now + RETRY_INTERVAL);
+        if active.last_error.replace(error).is_none() {
+            self.send_locate(now, read);
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! The viewer's state machine. It returns ciphertext that is verified against a title's Merkle
+//! root, or an explicit error, and holds no decryption key.
+
+mod downlink_probe;
+mod error;
+mod locating;
+mod read;
+mod titles;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use blindcast_format::{MerkleRoot, Ticket, VerifiedChunk, VerifiedHeader};
+pub use blindcast_protocol::locate::{ChunkPosition, Denial, ReadMode};
+use blindcast_protocol::{
+    Input, Message, Node, Output, Priority, RequestId, RouterId, Timestamp, locate::LocateMessage,
+};
+use blindcast_transfer::{Endpoint, EndpointEvent};
+pub use blindcast_transfer::{EndpointConfig, TransferTotals};
+use serde::{Deserialize, Serialize};
+
+pub use crate::reader::error::{ReadError, ReplyError};
+use crate::reader::{downlink_probe::DownlinkProbe, read::ActiveRead, titles::Title};
+
+/// Channels that one seek can open. Several to one holder shorten slow start
+/// (journal/cold-seek.md).
+const PREPARED_OFFER_COUNT: usize = 12;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ReadId(pub u64);
+
+#[derive(Debug)]
+pub enum ReaderEvent {
+    /// Answers each [`Reader::open_title`], unless `OpenFailed` does.
+    TitleOpened {
+        header: VerifiedHeader,
+    },
+    OpenFailed {
+        root: MerkleRoot,
+        error: ReadError,
+    },
+    /// `chunks` are in the order of the request.
+    ReadCompleted {
+        read: ReadId,
+        chunks: Vec<VerifiedChunk>,
+        report: ReadReport,
+    },
+    ReadFailed {
+        read: ReadId,
+        error: ReadError,
+    },
+}
+
+/// The phases of a completed read. Durations count from its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadReport {
+    /// Until a router had named the sources.
+    pub located: Duration,
+    /// Until the first data channel was open, or `None` if none was.
+    pub connected: Option<Duration>,
+    pub first_slice: Duration,
+    pub completed: Duration,
+    pub chunk_bytes: u64,
+    /// Received over data channels and from routers, duplicates included.
+    pub direct_bytes: u64,
+    pub relayed_bytes: u64,
+    pub path_count: u32,
+    /// Locate requests, hedges included.
+    pub locate_count: u32,
+    /// Whether the chunks came from caches of hot content and not from their holders.
+    pub is_cached: bool,
+}
+
+#[derive(Debug)]
+pub struct Reader {
+    endpoint: Endpoint,
+    titles: BTreeMap<MerkleRoot, Title>,
+    reads: BTreeMap<ReadId, ActiveRead>,
+    downlink_probe: DownlinkProbe,
+    last_request: u64,
+    events: VecDeque<ReaderEvent>,
+}
+
+impl Reader {
+    /// `config.is_caching` opts in to serving other viewers.
+    pub fn new(config: EndpointConfig, now: Timestamp) -> Self {
+        let mut endpoint = Endpoint::new(config, now);
+        endpoint.set_prepared_offer_count(now, PREPARED_OFFER_COUNT);
+        Self {
+            endpoint,
+            titles: BTreeMap::new(),
+            reads: BTreeMap::new(),
+            downlink_probe: DownlinkProbe::default(),
+            last_request: 0,
+            events: VecDeque::new(),
+        }
+    }
+
+    pub fn get_endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    /// Opens the ticket's revision. For an open revision it replaces the ticket, and reads go on.
+    pub fn open_title(&mut self, now: Timestamp, ticket: Ticket) {
+        self.start_open(now, ticket);
+    }
+
+    /// Reads up to 32 `chunks` of a revision for which `open_title` has been called.
+    pub fn read(
+        &mut self,
+        now: Timestamp,
+        root: MerkleRoot,
+        chunks: &[ChunkPosition],
+        mode: ReadMode,
+    ) -> ReadId {
+        let read = ReadId(self.allocate_request().0);
+        self.reads.insert(read, ActiveRead::new(now, root, chunks.to_vec(), mode));
+        self.send_locate(now, read);
+        self.process_endpoint_events(now);
+        read
+    }
+
+    /// Opens channels to the sources of `chunks`, so that a later read needs no handshake.
+    pub fn prepare(&mut self, now: Timestamp, root: MerkleRoot, chunks: &[ChunkPosition]) {
+        self.read(now, root, chunks, ReadMode::Prepare);
+    }
+
+    /// Ends `read` without an event. Its sources discard the data that they have not sent.
+    pub fn cancel(&mut self, read: ReadId) {
+        if let Some(mut active) = self.reads.remove(&read) {
+            active.cancel_fetches(&mut self.endpoint);
+            active.offers.iter().for_each(|offer| self.endpoint.release_offer(offer.id));
+        }
+    }
+
+    fn allocate_request(&mut self) -> RequestId {
+        self.last_request += 1;
+        RequestId(self.last_request)
+    }
+
+    fn fail_read(&mut self, read: ReadId, error: ReadError) {
+        if self.reads.get(&read).is_some_and(|active| active.mode != ReadMode::Prepare) {
+            self.events.push_back(ReaderEvent::ReadFailed { read, error });
+        }
+        self.cancel(read);
+    }
+
+    fn create_unreachable_error(&self) -> ReadError {
+        ReadError::RouterUnreachable(
+            self.endpoint.get_last_error().unwrap_or("the request timed out").to_owned(),
+        )
+    }
+
+    fn process_endpoint_events(&mut self, now: Timestamp) {
+        if !self.reads.is_empty() {
+            self.downlink_probe.record_active_read(now);
+        }
+        while let Some(event) = self.endpoint.poll_event() {
+            match event {
+                EndpointEvent::SessionsChanged { .. } => {
+                    self.open_titles_on_new_routers(now);
+                    self.resend_lost_locates(now);
+                    self.offer_sharing();
+                }
+                EndpointEvent::ReachabilityChanged { .. } => self.offer_sharing(),
+                EndpointEvent::Message { router, message: Message::Locate(message) } => {
+                    self.handle_reply(now, router, message)
+                }
+                EndpointEvent::FetchCompleted { fetch, payload, report } => {
+                    self.handle_fetch_completed(now, fetch, &payload, report)
+                }
+                EndpointEvent::FetchStarved { fetch } => {
+                    self.find_read(fetch).into_iter().for_each(|read| self.send_locate(now, read));
+                }
+                EndpointEvent::FetchFailed { fetch, error } => {
+                    self.find_read(fetch)
+                        .into_iter()
+                        .for_each(|read| self.retry_read(now, read, error.clone().into()));
+                }
+                EndpointEvent::SourceFailed { peer, pack, fault } => {
+                    self.endpoint.send_to_gateway(
+                        Priority::Control,
+                        LocateMessage::Report { peer, pack, fault },
+                    );
+                }
+                EndpointEvent::ReadRequested { token, .. } => {
+                    self.endpoint.complete_read(token, None)
+                }
+                EndpointEvent::SessionRefused { .. } | EndpointEvent::Message { .. } => {}
+            }
+        }
+    }
+
+    fn handle_reply(&mut self, now: Timestamp, router: RouterId, message: LocateMessage) {
+        match message {
+            LocateMessage::Opened { request, header } => {
+                self.handle_opened(now, router, request, Ok(header.map(|header| *header)))
+            }
+            LocateMessage::OpenRefused { request, denial } => {
+                self.handle_opened(now, router, request, Err(denial))
+            }
+            LocateMessage::Located(located) => self.handle_located(now, router, *located),
+            LocateMessage::LocateRefused { request, denial } => {
+                self.handle_denial(now, router, ReadId(request.0), denial)
+            }
+            LocateMessage::ProbeMarker { is_router_slow } => {
+                self.downlink_probe.handle_marker(now, is_router_slow)
+            }
+            LocateMessage::ProbePadding(_) => self.handle_probe_padding(now),
+            LocateMessage::Premiere { root, duration } => self.handle_premiere(now, root, duration),
+            _ => {}
+        }
+    }
+
+    fn offer_sharing(&mut self) {
+        if self.endpoint.is_caching()
+            && self.endpoint.get_reachability() == Some(true)
+            && let Some(rtt) = self.endpoint.get_gateway_rtt()
+        {
+            let rtt_ms = rtt.as_millis().try_into().unwrap_or(u16::MAX);
+            self.endpoint.send_to_gateway(Priority::Control, LocateMessage::Share { rtt_ms });
+        }
+    }
+}
+
+impl Node for Reader {
+    type Event = ReaderEvent;
+
+    fn handle_input(&mut self, now: Timestamp, input: Input) {
+        self.endpoint.handle_input(now, input);
+        self.process_endpoint_events(now);
+    }
+
+    fn handle_timeout(&mut self, now: Timestamp) {
+        self.endpoint.handle_timeout(now);
+        self.process_endpoint_events(now);
+        self.handle_open_timeouts(now);
+        self.handle_locate_timeouts(now);
+        self.warm_premieres(now);
+        self.handle_probe_timeout(now);
+        self.process_endpoint_events(now);
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.endpoint.poll_output()
+    }
+
+    fn poll_event(&mut self) -> Option<ReaderEvent> {
+        self.events.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Option<Timestamp> {
+        let read_timeouts = self.reads.values().filter_map(|read| read.locate_at);
+        let title_timeouts = self.titles.values().filter_map(Title::get_timeout);
+        read_timeouts
+            .chain(title_timeouts)
+            .chain(self.poll_probe_timeout())
+            .chain(self.endpoint.poll_timeout())
+            .min()
+    }
+}

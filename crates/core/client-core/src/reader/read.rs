@@ -1,0 +1,259 @@
+//! One read: verifies the router's reply, fetches block ranges and verifies the chunks in them.
+
+use std::time::Duration;
+
+use blindcast_format::{
+    BLOCK_LENGTH, BlockRange, MAX_PACK_LENGTH, MerkleRoot, PackRef, Payload, VerifiedChunk,
+    VerifiedHeader, VerifiedLeaf,
+};
+use blindcast_protocol::{
+    Priority, RouterId, Timestamp,
+    locate::{ChunkPosition, LocateMessage, Located, ReadMode},
+    signal::{PreparedOffer, Source},
+};
+use blindcast_transfer::{Endpoint, FetchId, FetchReport, SourceSet};
+
+use crate::reader::{ReadError, ReadId, ReadReport, Reader, ReaderEvent, ReplyError};
+
+/// Bounds the deadline that a router names for a seek.
+const MAX_SEEK_DEADLINE: Duration = Duration::from_millis(1200);
+
+/// Shorter than the two seconds that the previous segment plays.
+const PLAYBACK_DEADLINE: Duration = Duration::from_millis(1500);
+
+/// A failed attempt is repeated until this time after the start.
+const INTERACTIVE_RETRY_DURATION: Duration = Duration::from_secs(6);
+const DOWNLOAD_RETRY_DURATION: Duration = Duration::from_secs(20);
+
+/// Chunks that are at most this many blocks apart in a pack are fetched as one range.
+const MAX_GAP_BLOCK_COUNT: u32 = 2;
+
+/// One block range of one pack, and the chunks in it.
+#[derive(Debug)]
+struct Span {
+    pack: PackRef,
+    blocks: BlockRange,
+    /// Index in the read, leaf and byte offset in the pack.
+    chunks: Vec<(usize, VerifiedLeaf, u32)>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Part {
+    fetch: FetchId,
+    span: Span,
+    /// The router that named the location.
+    router: RouterId,
+}
+
+#[derive(Debug)]
+pub(crate) struct ActiveRead {
+    pub(crate) root: MerkleRoot,
+    pub(crate) positions: Vec<ChunkPosition>,
+    pub(crate) mode: ReadMode,
+    started_at: Timestamp,
+    pub(crate) fails_at: Timestamp,
+    /// When to send the next locate request. `None` while no reply is needed.
+    pub(crate) locate_at: Option<Timestamp>,
+    /// The router and send time of the latest unanswered request.
+    pub(crate) asked_router: Option<(RouterId, Timestamp)>,
+    pub(crate) distrusted_router: Option<RouterId>,
+    pub(crate) offers: Vec<PreparedOffer>,
+    pub(crate) parts: Vec<Part>,
+    chunks: Vec<Option<VerifiedChunk>>,
+    pub(crate) last_error: Option<ReadError>,
+    pub(crate) report: ReadReport,
+}
+
+impl ActiveRead {
+    pub(crate) fn new(
+        now: Timestamp,
+        root: MerkleRoot,
+        positions: Vec<ChunkPosition>,
+        mode: ReadMode,
+    ) -> Self {
+        let retry_duration = if mode == ReadMode::Download {
+            DOWNLOAD_RETRY_DURATION
+        } else {
+            INTERACTIVE_RETRY_DURATION
+        };
+        Self {
+            root,
+            chunks: vec![None; positions.len()],
+            positions,
+            mode,
+            started_at: now,
+            fails_at: now + retry_duration,
+            locate_at: None,
+            asked_router: None,
+            distrusted_router: None,
+            offers: Vec::new(),
+            parts: Vec::new(),
+            last_error: None,
+            report: ReadReport::default(),
+        }
+    }
+
+    pub(crate) fn cancel_fetches(&mut self, endpoint: &mut Endpoint) {
+        self.parts.drain(..).for_each(|part| endpoint.cancel_fetch(part.fetch));
+    }
+
+    /// Starts the fetches, or adds sources to the running ones.
+    pub(crate) fn start_fetches(
+        &mut self,
+        now: Timestamp,
+        router: RouterId,
+        header: &VerifiedHeader,
+        located: Located,
+        lanes: &[Option<Source>],
+        endpoint: &mut Endpoint,
+    ) -> Result<(), ReplyError> {
+        let get_sources = |pack: &PackRef| {
+            let Some(sources) = located.packs.iter().find(|sources| sources.serial == pack.serial)
+            else {
+                return SourceSet::default();
+            };
+            let lanes = if sources.is_hot { lanes.to_vec() } else { Vec::new() };
+            SourceSet { holders: sources.holders.clone(), lanes, is_hot: sources.is_hot }
+        };
+        if !self.parts.is_empty() {
+            self.parts.iter().for_each(|part| {
+                endpoint.add_sources(now, part.fetch, get_sources(&part.span.pack).holders)
+            });
+            return Ok(());
+        }
+        self.report.located = now - self.started_at;
+        for span in self.list_missing_spans(header, &located)? {
+            let sources = get_sources(&span.pack);
+            self.report.is_cached |= sources.is_hot;
+            let (priority, deadline) = match self.mode {
+                ReadMode::Seek => (
+                    Priority::Seek,
+                    Some(self.started_at + located.seek_deadline.min(MAX_SEEK_DEADLINE)),
+                ),
+                ReadMode::Playback => {
+                    (Priority::Playback, Some(self.started_at + PLAYBACK_DEADLINE))
+                }
+                ReadMode::Download => (Priority::Playback, None),
+                ReadMode::Prepare => {
+                    endpoint.connect_sources(now, &sources);
+                    continue;
+                }
+            };
+            let fetch = endpoint.start_fetch_with_deadline(
+                now,
+                span.pack,
+                span.blocks,
+                priority,
+                sources,
+                deadline,
+            );
+            self.parts.push(Part { fetch, span, router });
+        }
+        Ok(())
+    }
+
+    fn list_missing_spans(
+        &self,
+        header: &VerifiedHeader,
+        located: &Located,
+    ) -> Result<Vec<Span>, ReplyError> {
+        let (expected, actual) = (self.positions.len(), located.chunks.len());
+        if expected != actual || expected == 0 {
+            return Err(ReplyError::ChunkCountMismatch { expected, actual });
+        }
+        let mut spans = Vec::new();
+        for (index, (&(track, segment), chunk)) in
+            self.positions.iter().zip(&located.chunks).enumerate()
+        {
+            let leaf = header.verify_leaf(track, segment, chunk.leaf, &chunk.proof)?;
+            let (pack, offset) = (chunk.pack, chunk.offset);
+            let end = offset.saturating_add(leaf.length);
+            if end > pack.length || pack.length > MAX_PACK_LENGTH || leaf.length == 0 {
+                return Err(ReplyError::OutsidePack { offset, end, pack_length: pack.length });
+            }
+            if self.chunks[index].is_none() {
+                spans.push(Span {
+                    pack,
+                    blocks: BlockRange::cover(offset..end),
+                    chunks: vec![(index, leaf, offset)],
+                });
+            }
+        }
+        spans.sort_by_key(|span| (span.pack, span.blocks));
+        spans.dedup_by(|next, span| {
+            let is_adjacent = next.pack == span.pack
+                && next.blocks.start <= span.blocks.end + MAX_GAP_BLOCK_COUNT;
+            if is_adjacent {
+                span.blocks.end = span.blocks.end.max(next.blocks.end);
+                span.chunks.append(&mut next.chunks);
+            }
+            is_adjacent
+        });
+        Ok(spans)
+    }
+
+    /// Verifies the chunks of the part `fetch`, whose blocks are `payload`.
+    fn complete_part(
+        &mut self,
+        fetch: FetchId,
+        payload: &Payload,
+        report: FetchReport,
+    ) -> Result<(), ReadError> {
+        let Some(Part { span, router, .. }) =
+            self.parts.extract_if(.., |part| part.fetch == fetch).next()
+        else {
+            return Ok(());
+        };
+        let located = self.report.located;
+        self.report.connected =
+            self.report.connected.or(report.first_channel_delay.map(|delay| located + delay));
+        self.report.first_slice = self.report.first_slice.max(located + report.first_slice_delay);
+        self.report.direct_bytes += report.direct_bytes;
+        self.report.relayed_bytes += report.relayed_bytes;
+        self.report.path_count += report.path_count;
+        for (index, leaf, offset) in span.chunks {
+            let start = (offset - span.blocks.start * BLOCK_LENGTH) as usize;
+            // The blocks match the pack ID, so a mismatch means that the location was wrong.
+            let chunk = leaf.verify_chunk(payload.slice(start..start + leaf.length as usize));
+            self.chunks[index] = Some(chunk.map_err(|error| ReadError::from_reply(router, error))?);
+            self.report.chunk_bytes += u64::from(leaf.length);
+        }
+        Ok(())
+    }
+}
+
+impl Reader {
+    pub(crate) fn find_read(&self, fetch: FetchId) -> Option<ReadId> {
+        self.reads
+            .iter()
+            .find(|(_, active)| active.parts.iter().any(|part| part.fetch == fetch))
+            .map(|(&read, _)| read)
+    }
+
+    pub(crate) fn handle_fetch_completed(
+        &mut self,
+        now: Timestamp,
+        fetch: FetchId,
+        payload: &Payload,
+        report: FetchReport,
+    ) {
+        let Some(read) = self.find_read(fetch) else { return };
+        let active = self.reads.get_mut(&read).expect("find_read returns an active read");
+        if let Err(error) = active.complete_part(fetch, payload, report) {
+            return self.retry_read(now, read, error);
+        }
+        if active.parts.is_empty() {
+            let chunks = active.chunks.drain(..).flatten().collect();
+            let report = ReadReport { completed: now - active.started_at, ..active.report };
+            if active.mode == ReadMode::Seek {
+                let latency_ms = report.completed.as_millis().try_into().unwrap_or(u16::MAX);
+                self.endpoint.send_to_gateway(
+                    Priority::Control,
+                    LocateMessage::SeekCompleted { latency_ms },
+                );
+            }
+            self.cancel(read);
+            self.events.push_back(ReaderEvent::ReadCompleted { read, chunks, report });
+        }
+    }
+}

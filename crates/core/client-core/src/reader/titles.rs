@@ -1,0 +1,215 @@
+//! Keeps each title open on both routers, so that either can answer a seek at once.
+
+use std::time::Duration;
+
+use blindcast_format::{MerkleRoot, SegmentIndex, SignedHeader, Ticket, VerifiedHeader};
+use blindcast_protocol::{
+    Priority, RequestId, RouterId, Timestamp,
+    locate::{Denial, LANE_COUNT, LocateMessage},
+    signal::Source,
+};
+
+use crate::reader::{ReadError, Reader, ReaderEvent, ReplyError};
+
+/// Covers a failover and the election of a leader, which a router needs for a title that it lacks.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Added to two round trips before unanswered routers are pinged. It is long, because the viewers of a
+/// premiere open a title together, and would all replace routers that are only busy.
+const OPEN_REPLY_MARGIN: Duration = Duration::from_millis(500);
+
+/// Shorter than the time after which a router releases an idle viewer's lanes.
+const WARM_INTERVAL: Duration = Duration::from_secs(6);
+
+#[derive(Debug)]
+pub(crate) struct Title {
+    ticket: Ticket,
+    /// Identifies the current ticket in replies.
+    request: RequestId,
+    pub(crate) header: Option<VerifiedHeader>,
+    /// Routers to which the current ticket was sent in their current session.
+    routers: Vec<RouterId>,
+    pending: Option<PendingOpen>,
+    premiere: Option<Premiere>,
+    pub(crate) lanes: Vec<Option<Source>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Premiere {
+    warm_at: Timestamp,
+    ends_at: Timestamp,
+}
+
+#[derive(Debug)]
+struct PendingOpen {
+    /// When to ping the routers. `None` while no reply is expected.
+    check_at: Option<Timestamp>,
+    retry_at: Timestamp,
+    fails_at: Timestamp,
+    error: Option<ReadError>,
+}
+
+impl Title {
+    pub(crate) fn get_timeout(&self) -> Option<Timestamp> {
+        self.get_retry_time()
+            .into_iter()
+            .chain(self.pending.as_ref().and_then(|pending| pending.check_at))
+            .chain(self.premiere.map(|premiere| premiere.warm_at))
+            .min()
+    }
+
+    fn get_retry_time(&self) -> Option<Timestamp> {
+        self.pending.as_ref().map(|pending| pending.retry_at)
+    }
+}
+
+impl Reader {
+    pub(crate) fn start_open(&mut self, now: Timestamp, ticket: Ticket) {
+        let root = ticket.get_root();
+        let (header, lanes) = self
+            .titles
+            .remove(&root)
+            .map_or((None, vec![None; LANE_COUNT]), |title| (title.header, title.lanes));
+        let pending = PendingOpen {
+            check_at: None,
+            retry_at: now + OPEN_RETRY_INTERVAL,
+            fails_at: now + OPEN_TIMEOUT,
+            error: None,
+        };
+        let request = self.allocate_request();
+        self.titles.insert(
+            root,
+            Title {
+                ticket,
+                request,
+                header,
+                routers: Vec::new(),
+                pending: Some(pending),
+                premiere: None,
+                lanes,
+            },
+        );
+        self.open_titles_on_new_routers(now);
+    }
+
+    pub(crate) fn open_titles_on_new_routers(&mut self, now: Timestamp) {
+        let check_at =
+            now + 2 * self.endpoint.get_gateway_rtt().unwrap_or_default() + OPEN_REPLY_MARGIN;
+        let routers = self.endpoint.list_routers();
+        for title in self.titles.values_mut() {
+            for &router in routers.iter().filter(|router| !title.routers.contains(router)) {
+                let (ticket, needs_header) =
+                    (Box::new(title.ticket.clone()), title.header.is_none());
+                let open = LocateMessage::Open { request: title.request, ticket, needs_header };
+                self.endpoint.send_to_router(router, Priority::Control, open);
+                if let Some(pending) = &mut title.pending {
+                    pending.check_at.get_or_insert(check_at);
+                }
+            }
+            title.routers.clone_from(&routers);
+        }
+    }
+
+    pub(crate) fn reopen_title(&mut self, now: Timestamp, root: MerkleRoot, router: RouterId) {
+        if let Some(title) = self.titles.get_mut(&root) {
+            title.routers.retain(|known| *known != router);
+        }
+        self.open_titles_on_new_routers(now);
+    }
+
+    pub(crate) fn handle_opened(
+        &mut self,
+        now: Timestamp,
+        router: RouterId,
+        request: RequestId,
+        reply: Result<Option<SignedHeader>, Denial>,
+    ) {
+        let Some((&root, title)) =
+            self.titles.iter_mut().find(|(_, title)| title.request == request)
+        else {
+            return;
+        };
+        let Some(pending) = &mut title.pending else { return };
+        let result = match (reply, title.header.clone()) {
+            (Err(denial), _) => Err(denial.into()),
+            (Ok(_), Some(header)) => Ok(header),
+            (Ok(Some(signed)), None) => VerifiedHeader::verify(signed, root)
+                .map_err(|error| ReadError::from_reply(router, error)),
+            (Ok(None), None) => Err(ReadError::from_reply(router, ReplyError::MissingHeader)),
+        };
+        match result {
+            Ok(header) => {
+                (title.header, title.pending) = (Some(header.clone()), None);
+                self.events.push_back(ReaderEvent::TitleOpened { header });
+                self.resend_lost_locates(now);
+                self.downlink_probe.schedule_start(now);
+            }
+            // The other router, or a later attempt, may succeed.
+            Err(
+                error @ (ReadError::InvalidReply { .. } | ReadError::Denied(Denial::Unavailable)),
+            ) => pending.error = Some(error),
+            Err(error) => self.fail_open(root, error),
+        }
+    }
+
+    fn fail_open(&mut self, root: MerkleRoot, error: ReadError) {
+        self.titles.remove(&root);
+        let reads: Vec<_> =
+            self.reads.iter().filter(|(_, read)| read.root == root).map(|(&id, _)| id).collect();
+        reads.into_iter().for_each(|read| self.fail_read(read, error.clone()));
+        self.events.push_back(ReaderEvent::OpenFailed { root, error });
+    }
+
+    pub(crate) fn handle_open_timeouts(&mut self, now: Timestamp) {
+        for pending in self.titles.values_mut().filter_map(|title| title.pending.as_mut()) {
+            if pending.check_at.take_if(|check_at| *check_at <= now).is_some() {
+                self.endpoint.check_routers(now);
+            }
+        }
+        while let Some((&root, title)) = self
+            .titles
+            .iter_mut()
+            .find(|(_, title)| title.get_retry_time().is_some_and(|at| at <= now))
+        {
+            let pending = title.pending.as_mut().expect("only a pending title has a timeout");
+            if pending.fails_at <= now {
+                let error = pending.error.take().unwrap_or_else(|| self.create_unreachable_error());
+                self.fail_open(root, error);
+            } else {
+                pending.retry_at = now + OPEN_RETRY_INTERVAL;
+                title.routers.clear();
+                if let Some(error @ ReadError::Denied(Denial::Unavailable)) = &pending.error {
+                    self.endpoint.replace_gateway(now, &error.to_string());
+                }
+                self.open_titles_on_new_routers(now);
+            }
+        }
+    }
+
+    pub(crate) fn handle_premiere(&mut self, now: Timestamp, root: MerkleRoot, duration: Duration) {
+        if let Some(title) = self.titles.get_mut(&root) {
+            let warm_at = title.premiere.map_or(now, |premiere| premiere.warm_at);
+            title.premiere = Some(Premiere { warm_at, ends_at: now + duration });
+        }
+    }
+
+    /// Renews the lanes of announced titles. A router assigns them to any request for the title.
+    pub(crate) fn warm_premieres(&mut self, now: Timestamp) {
+        let mut requests = Vec::new();
+        for (&root, title) in &mut self.titles {
+            title.premiere.take_if(|premiere| premiere.ends_at <= now);
+            if let Some(premiere) =
+                title.premiere.as_mut().filter(|premiere| premiere.warm_at <= now)
+            {
+                premiere.warm_at = now + WARM_INTERVAL;
+                let range = title.ticket.get_unverified_claims().ranges.first();
+                requests
+                    .extend(range.map(|range| (root, (range.track, SegmentIndex(range.start)))));
+            }
+        }
+        for (root, position) in requests {
+            self.prepare(now, root, &[position]);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! State machine of a volunteer tab or archive node. It holds no decryption key.
+//!
+//! A tab registers its store with a gateway, copies or reconstructs the packs that the gateway
+//! orders, serves block reads and scrubs its store. The driver owns the store and answers each
+//! [`TabEvent`].
+
+mod config;
+mod copies;
+mod event;
+mod inventory;
+mod limits;
+mod receipts;
+mod reconstruction;
+mod registration;
+mod salvage;
+mod scrub;
+mod slots;
+mod statistics;
+pub mod store;
+mod tab;
+
+pub use config::{ArchiveConfig, TabConfig, TabLimits};
+pub use event::{StoreToken, TabEvent, WriteError};
+pub use statistics::{TabState, TabStatistics};
+pub use tab::Tab;

@@ -1,0 +1,77 @@
+//! The identity and cluster files: preamble, value, then the BLAKE3 hash of both.
+
+use blindcast_format::{ClusterId, SigningKey};
+
+use crate::store::preamble::{FormatError, PREAMBLE_LENGTH, Tag, encode_preamble, strip_preamble};
+
+/// Holds the seed of the store's signing key, so that identity and packs are deleted together.
+pub const IDENTITY_NAME: &str = "identity";
+
+/// Names the cluster that assigned the stored pack serials. It is flushed before the first pack.
+pub const CLUSTER_NAME: &str = "cluster";
+
+const IDENTITY_TAG: Tag = *b"BCIDEN";
+const CLUSTER_TAG: Tag = *b"BCCLUS";
+
+pub fn encode_identity(seed: &[u8; 32]) -> Vec<u8> {
+    encode_value(&IDENTITY_TAG, seed)
+}
+
+pub fn decode_identity(bytes: &[u8]) -> Result<SigningKey, FormatError> {
+    decode_value(&IDENTITY_TAG, bytes).map(SigningKey::from_seed)
+}
+
+pub fn encode_cluster(cluster: &ClusterId) -> Vec<u8> {
+    encode_value(&CLUSTER_TAG, &cluster.0)
+}
+
+pub fn decode_cluster(bytes: &[u8]) -> Result<ClusterId, FormatError> {
+    decode_value(&CLUSTER_TAG, bytes).map(|value| ClusterId(*value))
+}
+
+fn encode_value(tag: &Tag, value: &[u8]) -> Vec<u8> {
+    let mut bytes = encode_preamble(tag);
+    bytes.extend_from_slice(value);
+    let checksum = blake3::hash(&bytes);
+    bytes.extend_from_slice(checksum.as_bytes());
+    bytes
+}
+
+fn decode_value<'a, const LENGTH: usize>(
+    tag: &Tag,
+    bytes: &'a [u8],
+) -> Result<&'a [u8; LENGTH], FormatError> {
+    let body = strip_preamble(tag, bytes, (PREAMBLE_LENGTH + LENGTH + blake3::OUT_LEN) as u64)?;
+    body.first_chunk()
+        .filter(|value| encode_value(tag, &value[..]) == bytes)
+        .ok_or(FormatError::ChecksumMismatch)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decodes_encoded_values() {
+        let key = decode_identity(&encode_identity(&[7; 32])).unwrap();
+        assert_eq!(key.get_public_key(), SigningKey::from_seed(&[7; 32]).get_public_key());
+        assert_eq!(decode_cluster(&encode_cluster(&ClusterId([3; 16]))), Ok(ClusterId([3; 16])));
+    }
+
+    #[test]
+    fn rejects_every_truncation_and_flipped_byte() {
+        let valid = encode_identity(&[7; 32]);
+        for index in 0..valid.len() {
+            let mut flipped = valid.clone();
+            flipped[index] ^= 0x10;
+            assert!(decode_identity(&flipped).is_err(), "flipped byte {index}");
+            assert!(decode_identity(&valid[..index]).is_err(), "truncated to {index} bytes");
+        }
+    }
+
+    #[test]
+    fn reports_other_version_regardless_of_length() {
+        let error = decode_cluster(b"BCCLUS\x02\x00").unwrap_err();
+        assert_eq!(error, FormatError::UnsupportedVersion { actual: 2 });
+    }
+}

@@ -1,0 +1,344 @@
+//! The tab's public interface, and the dispatch of its endpoint's events.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use blindcast_format::{ClusterId, MerkleRoot, PackRef, PackSerial, PeerId, SigningKey, Slice};
+use blindcast_protocol::{
+    Input, Message, Node, Output, Priority, RouterId, Timestamp,
+    session::Role,
+    storage::{DeletionNonce, GatewayMessage, StorageMessage, TabMessage},
+};
+use blindcast_transfer::{Endpoint, EndpointConfig, EndpointEvent};
+use bytes::BytesMut;
+
+use crate::{
+    ArchiveConfig, StoreToken, TabConfig, TabEvent, TabLimits, TabStatistics, WriteError,
+    copies::PendingCopy, event::ReadPurpose, inventory::Inventory, limits::VolumePeriod,
+    receipts::Verifications, reconstruction::RowFetches, scrub::Scrub, slots::Slots,
+};
+
+/// Age up to which a deletion nonce is honored.
+const DELETION_NONCE_LIFETIME: Duration = Duration::from_secs(5);
+
+/// Bytes. The manifest of a two-hour film has about half a megabyte.
+const MAX_MANIFEST_LENGTH: usize = 256 << 20;
+
+/// See [`Node`] for the polling order.
+pub struct Tab {
+    pub(crate) endpoint: Endpoint,
+    pub(crate) identity: SigningKey,
+    pub(crate) cluster: Option<ClusterId>,
+    pub(crate) inventory: Inventory,
+    pub(crate) copies: BTreeMap<PackSerial, PendingCopy>,
+    pub(crate) verifications: Verifications,
+    scrub: Option<Scrub>,
+    pub(crate) slots: Slots,
+    pub(crate) limits: TabLimits,
+    pub(crate) is_paused: bool,
+    pub(crate) volume: VolumePeriod,
+    pub(crate) archive: Option<ArchiveConfig>,
+    /// The router that has this tab's latest registration.
+    pub(crate) gateway: Option<RouterId>,
+    pub(crate) registration_counter: u64,
+    /// Parts of the manifest that the gateway is sending.
+    pub(crate) manifest_buffer: BytesMut,
+    pub(crate) statistics: TabStatistics,
+    pub(crate) events: VecDeque<TabEvent>,
+}
+
+impl Tab {
+    pub fn new(config: TabConfig, now: Timestamp) -> Self {
+        let endpoint_config = EndpointConfig {
+            is_relay_only: config.is_relay_only,
+            is_caching: config.archive.is_none(),
+            ..EndpointConfig::new(
+                config.router_urls,
+                config.identity.clone(),
+                Role::Tab,
+                config.seed,
+            )
+        };
+        let mut inventory = Inventory::default();
+        config.inventory.into_iter().for_each(|pack| inventory.insert(pack));
+        for pack in config.damaged_packs {
+            inventory.insert(pack);
+            inventory.mark_damaged(pack.serial);
+        }
+        let mut tab = Self {
+            endpoint: Endpoint::new(endpoint_config, now),
+            identity: config.identity,
+            cluster: config.cluster,
+            scrub: config.is_scrubbing.then(|| Scrub::new(now, &inventory, config.seed)),
+            inventory,
+            copies: BTreeMap::new(),
+            verifications: Verifications::default(),
+            slots: Slots::default(),
+            limits: config.limits,
+            is_paused: false,
+            volume: VolumePeriod::new(now),
+            archive: config.archive,
+            gateway: None,
+            registration_counter: 0,
+            manifest_buffer: BytesMut::new(),
+            statistics: TabStatistics { uplink_kbit_s: config.uplink_kbit_s, ..Default::default() },
+            events: VecDeque::new(),
+        };
+        tab.set_limits(now, config.limits);
+        tab
+    }
+
+    pub fn get_peer_id(&self) -> PeerId {
+        self.endpoint.get_peer_id()
+    }
+
+    pub fn get_statistics(&self) -> TabStatistics {
+        let totals = self.endpoint.get_totals();
+        TabStatistics {
+            state: self.get_state(),
+            gateway: self.gateway.map(|router| router.0),
+            is_relay_only: !self.endpoint.is_direct(),
+            pack_count: self.inventory.get_pack_count() as u64,
+            stored_bytes: self.inventory.get_stored_bytes(),
+            quota_bytes: self.limits.quota_bytes,
+            active_copy_count: self.copies.len() as u32,
+            sent_bytes: totals.served_bytes.iter().sum(),
+            received_bytes: totals.received_bytes,
+            ..self.statistics
+        }
+    }
+
+    /// Answers [`TabEvent::ReadSlice`]. `None` tells the reader that the pack is missing.
+    pub fn complete_read(&mut self, now: Timestamp, token: StoreToken, slice: Option<Slice>) {
+        match token.0 {
+            ReadPurpose::Peer(token) => {
+                self.endpoint.complete_read(token, slice.filter(|_| self.is_serving()));
+            }
+            ReadPurpose::Verification { end } => {
+                self.continue_verification(now, end, slice.is_some());
+            }
+            ReadPurpose::Scrub => {
+                if let Some(scrub) = &mut self.scrub {
+                    self.events.extend(scrub.complete_read(now, &self.inventory, slice.is_some()));
+                }
+            }
+        }
+        self.check_volume(now);
+        self.process_events(now);
+    }
+
+    /// Answers [`TabEvent::WritePack`].
+    pub fn complete_write(
+        &mut self,
+        now: Timestamp,
+        serial: PackSerial,
+        result: Result<(), WriteError>,
+    ) {
+        self.finish_write(serial, result);
+        self.check_volume(now);
+        self.process_events(now);
+    }
+
+    /// Answers [`TabEvent::WriteManifest`].
+    pub fn complete_manifest_write(&mut self, now: Timestamp, root: MerkleRoot, is_ok: bool) {
+        if let Some(archive) = self.archive.as_mut().filter(|_| is_ok) {
+            archive.manifests.push(root);
+        }
+        self.send_to_gateway(TabMessage::ManifestStored { root, is_ok });
+        self.process_events(now);
+    }
+
+    /// Reports that some blocks of the pack are unreadable. The store keeps the record and serves its
+    /// other blocks, until the gateway has it deleted or replaced.
+    pub fn mark_damaged(&mut self, now: Timestamp, serial: PackSerial) {
+        if self.inventory.mark_damaged(serial) {
+            self.send_to_gateway(TabMessage::Damaged { serial });
+        }
+        self.process_events(now);
+    }
+
+    /// Reports that the store no longer has the pack's record.
+    pub fn forget_pack(&mut self, now: Timestamp, serial: PackSerial) {
+        self.drop_pack(serial);
+        self.process_events(now);
+    }
+
+    pub fn set_limits(&mut self, now: Timestamp, limits: TabLimits) {
+        self.limits = limits;
+        self.apply_rates();
+        self.check_volume(now);
+        self.report_status();
+        self.process_events(now);
+    }
+
+    /// A paused tab keeps its packs but serves nothing, so the routers replace its replicas.
+    pub fn set_paused(&mut self, now: Timestamp, is_paused: bool) {
+        self.is_paused = is_paused;
+        self.apply_serving_state(now);
+        self.process_events(now);
+    }
+
+    /// Sends to the gateway. Without one the message is dropped: a registration replaces it.
+    pub(crate) fn send_to_gateway(&mut self, message: TabMessage) {
+        if let Some(gateway) = self.gateway {
+            self.endpoint.send_to_router(gateway, Priority::Control, message);
+        }
+    }
+
+    fn drop_pack(&mut self, serial: PackSerial) -> Option<PackRef> {
+        let pack = self.inventory.remove(serial)?;
+        self.send_to_gateway(TabMessage::Dropped { serial, capacity: self.get_capacity() });
+        Some(pack)
+    }
+
+    fn delete_pack(&mut self, serial: PackSerial) {
+        let pack = self.drop_pack(serial);
+        self.events.extend(pack.map(|pack| TabEvent::DeletePack { pack }));
+    }
+
+    fn process_events(&mut self, now: Timestamp) {
+        while let Some(event) = self.endpoint.poll_event() {
+            match event {
+                EndpointEvent::ReadRequested { token, pack, blocks }
+                    if self.inventory.contains(&pack) =>
+                {
+                    self.events.push_back(TabEvent::ReadSlice {
+                        token: StoreToken(ReadPurpose::Peer(token)),
+                        pack,
+                        blocks,
+                    });
+                }
+                EndpointEvent::ReadRequested { token, pack, blocks } => {
+                    let slice = self.find_partial_sum(&pack).map(|sum| sum.create_slice(blocks));
+                    self.endpoint.complete_read(token, slice)
+                }
+                EndpointEvent::SessionsChanged { address } => {
+                    self.update_gateway(now, address.map(|address| address.gateway));
+                }
+                EndpointEvent::SessionRefused { reason } => {
+                    self.events.push_back(TabEvent::Refused { reason })
+                }
+                EndpointEvent::ReachabilityChanged { .. } => self.report_status(),
+                EndpointEvent::Message {
+                    router,
+                    message: Message::Storage(StorageMessage::FromGateway(message)),
+                } if Some(router) == self.gateway => {
+                    self.handle_gateway_message(now, message);
+                }
+                EndpointEvent::Message { .. } | EndpointEvent::FetchStarved { .. } => {}
+                EndpointEvent::FetchCompleted { fetch, payload, report } => {
+                    self.handle_fetched(
+                        now,
+                        fetch,
+                        payload,
+                        report.direct_bytes + report.relayed_bytes,
+                    );
+                }
+                EndpointEvent::FetchFailed { fetch, error } => {
+                    self.handle_fetch_failure(now, fetch, error)
+                }
+                EndpointEvent::SourceFailed { peer, pack, .. } => {
+                    self.send_to_gateway(TabMessage::Report { peer, serial: pack.serial });
+                }
+            }
+        }
+    }
+
+    fn handle_gateway_message(&mut self, now: Timestamp, message: GatewayMessage) {
+        match message {
+            GatewayMessage::StaleRegistration { counter } => {
+                self.registration_counter = self.registration_counter.max(counter);
+                self.send_registration(now);
+            }
+            GatewayMessage::MeasureUplink { length } => self.send_padding(length),
+            GatewayMessage::UplinkMeasured { kbit_s } => {
+                self.statistics.uplink_kbit_s = Some(kbit_s);
+                self.apply_rates();
+            }
+            GatewayMessage::Copy(order) => self.start_copy(now, *order),
+            GatewayMessage::Reconstruct(order) => {
+                self.start_reconstruction(now, order.pack, RowFetches::for_stripe(*order))
+            }
+            GatewayMessage::SumRows(order) => {
+                self.start_reconstruction(now, order.pack, RowFetches::for_sum(*order))
+            }
+            GatewayMessage::UpdateSources { serial, sources } => {
+                self.update_sources(now, serial, sources)
+            }
+            GatewayMessage::CancelCopy { serial } => {
+                if self.cancel_copy(serial) {
+                    self.report_status();
+                }
+            }
+            GatewayMessage::SignReceipt { request, pack, nonce } => {
+                self.request_receipt(now, request, pack, nonce);
+            }
+            GatewayMessage::IssueDeletionNonce { request } => {
+                self.send_to_gateway(TabMessage::DeletionNonce {
+                    request,
+                    nonce: DeletionNonce(now.0),
+                });
+            }
+            GatewayMessage::Delete { serial, nonce } => {
+                let issued_at = Timestamp(nonce.0);
+                if issued_at <= now && now - issued_at <= DELETION_NONCE_LIFETIME {
+                    self.delete_pack(serial);
+                }
+            }
+            GatewayMessage::Discard { serial } => self.delete_pack(serial),
+            GatewayMessage::ManifestPart { root, bytes, is_last } => {
+                if self.archive.is_none()
+                    || self.manifest_buffer.len() + bytes.len() > MAX_MANIFEST_LENGTH
+                {
+                    return;
+                }
+                self.manifest_buffer.extend_from_slice(&bytes);
+                if is_last {
+                    let bytes = std::mem::take(&mut self.manifest_buffer).freeze();
+                    self.events.push_back(TabEvent::WriteManifest { root, bytes });
+                }
+            }
+        }
+    }
+}
+
+impl Node for Tab {
+    type Event = TabEvent;
+
+    fn handle_input(&mut self, now: Timestamp, input: Input) {
+        self.endpoint.handle_input(now, input);
+        self.check_volume(now);
+        self.process_events(now);
+    }
+
+    fn handle_timeout(&mut self, now: Timestamp) {
+        self.endpoint.handle_timeout(now);
+        self.check_volume(now);
+        if self.is_serving()
+            && let Some(scrub) = &mut self.scrub
+        {
+            self.events.extend(scrub.handle_timeout(now, &self.inventory));
+        }
+        self.process_events(now);
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.endpoint.poll_output()
+    }
+
+    fn poll_event(&mut self) -> Option<TabEvent> {
+        self.events.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Option<Timestamp> {
+        let scrub = self.scrub.as_ref().filter(|_| self.is_serving());
+        let timeouts = [
+            self.endpoint.poll_timeout(),
+            self.volume.poll_timeout(),
+            scrub.and_then(Scrub::poll_timeout),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+}

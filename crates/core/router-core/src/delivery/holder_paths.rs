@@ -1,0 +1,98 @@
+//! The paths over which a router reads a pack from its holders.
+//!
+//! A holder is read through its own routers, which merge equal reads. All routers stripe a hot
+//! range over those paths in the same way, so each block leaves a holder once for the cluster,
+//! unless the routers' uplinks are the bottleneck.
+
+use std::time::Duration;
+
+use blindcast_format::PackRef;
+use blindcast_protocol::{LinkId, RouterId, Timestamp, signal::Source, transfer::ReadOrigin};
+use blindcast_transfer::{Affinity, Path};
+
+use crate::context::Context;
+
+/// Carries this router's own reads of its tabs to its proxy, where they merge with other routers'.
+pub(super) const LOOPBACK: LinkId = LinkId(0);
+
+/// Units over which a hot range is divided among its holders.
+const HOLDER_STRIPE_PERIOD: u32 = 32;
+
+/// A path through another router is planned with at most the uplink over this, because that router
+/// fills its own caches at the same time. It matters only where routers are about as slow as tabs,
+/// which then read mostly their own holders (journal/hot-content.md).
+const REMOTE_PATH_DIVISOR: u64 = 20;
+
+/// A hot block is read from a second holder only if it would arrive later than this, because the
+/// copy costs another router its egress.
+const HOLDER_HEDGE_DELAY: Duration = Duration::from_millis(400);
+
+/// `is_starved` adds the sources of last resort.
+pub(super) fn build_paths(
+    context: &Context,
+    pack: &PackRef,
+    origin: ReadOrigin,
+    is_starved: bool,
+) -> Vec<Path> {
+    let create_path = |link, origin, source: &Source| Path {
+        link,
+        origin,
+        peer: (origin == ReadOrigin::Store).then_some(source.get_id()),
+        is_through_router: origin != ReadOrigin::Store,
+        rtt: source.get_rtt(),
+        bytes_per_s: source.get_payload_bytes_per_s(),
+        expected_open_at: None,
+        reserved_until: Timestamp::default(),
+        affinity: None,
+        shared_uplink: None,
+    };
+    if let ReadOrigin::Relay(address) = origin {
+        // There is no choice of path, so its speed is irrelevant.
+        let source =
+            Source { address, uplink_kbit_s: 0, rtt_ms: 0, is_direct: false, is_fallback: false };
+        let Some(link) = context.network.find_route(&address) else { return Vec::new() };
+        let is_local = context.network.get_peer_link(address.id) == Some(link);
+        return vec![create_path(link, if is_local { ReadOrigin::Store } else { origin }, &source)];
+    }
+    let uplink_bytes_per_s = context.network.get_uplink_bytes_per_s();
+    let mut holders = context.storage.get_sources(pack.serial);
+    if !is_starved && holders.iter().any(|holder| !holder.is_fallback) {
+        holders.retain(|holder| !holder.is_fallback);
+    }
+    holders.sort_by_key(Source::get_id);
+    // Both routers of a holder carry a part of its share, which spreads their egress.
+    let mut paths = Vec::new();
+    for holder in &holders {
+        let routers = [Some(holder.address.gateway), holder.address.standby].into_iter().flatten();
+        let links: Vec<LinkId> = routers.filter_map(|router| find_link(context, router)).collect();
+        for &link in &links {
+            let mut path = create_path(link, ReadOrigin::Relay(holder.address), holder);
+            path.bytes_per_s /= links.len() as u64;
+            if link != LOOPBACK {
+                path.bytes_per_s = path.bytes_per_s.min(uplink_bytes_per_s / REMOTE_PATH_DIVISOR);
+            }
+            paths.push(path);
+        }
+    }
+    let total_rate: u64 = paths.iter().map(|path| path.bytes_per_s).sum();
+    let get_residue = |rate: u64| {
+        ((rate * u64::from(HOLDER_STRIPE_PERIOD) + total_rate / 2) / total_rate.max(1)) as u32
+    };
+    let mut preceding_rate = 0;
+    for path in &mut paths {
+        let start = get_residue(preceding_rate);
+        preceding_rate += path.bytes_per_s;
+        let (residues, exclusive_until) =
+            (start..get_residue(preceding_rate), context.now + HOLDER_HEDGE_DELAY);
+        path.affinity = Some(Affinity { period: HOLDER_STRIPE_PERIOD, residues, exclusive_until });
+    }
+    paths
+}
+
+fn find_link(context: &Context, router: RouterId) -> Option<LinkId> {
+    if router == context.network.get_router_id() {
+        Some(LOOPBACK)
+    } else {
+        context.network.get_router_link(router)
+    }
+}

@@ -1,0 +1,106 @@
+//! Sends the viewer of a hot pack to its lanes, and starts the fills that a seek will wait for.
+
+use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef, PeerId, Revision};
+use blindcast_protocol::{
+    LinkId, Priority, RequestId,
+    locate::{LANE_COUNT, Locate, Located, ReadMode},
+    signal::Source,
+    transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, TransferMessage},
+};
+use blindcast_transfer::{Affinity, UNIT_BLOCK_COUNT};
+
+use super::{Delivery, lane::LaneRequest};
+use crate::context::Context;
+
+impl Delivery {
+    /// Fills `located.lanes` if a pack is hot. Without enough caches, the holders serve the pack.
+    pub(super) fn assign_lanes(
+        &mut self,
+        context: &mut Context,
+        (link, viewer): (LinkId, PeerId),
+        locate: &Locate,
+        revision: &Revision,
+        spans: &[(PackRef, BlockRange)],
+        located: &mut Located,
+    ) {
+        let Some(hot_index) = located.packs.iter().position(|pack| pack.is_hot) else { return };
+        let (pack, blocks) = spans[hot_index];
+        let mut lane_units: [Vec<BlockRange>; LANE_COUNT] = Default::default();
+        let is_reading = locate.mode != ReadMode::Prepare;
+        let units: Vec<_> = blocks.split_aligned(UNIT_BLOCK_COUNT).filter(|_| is_reading).collect();
+        for &unit in &units {
+            lane_units[Affinity::get_residue(unit, LANE_COUNT as u32) as usize].push(unit);
+        }
+        let count_lane_bytes = |units: &Vec<BlockRange>| {
+            units.iter().map(|unit| u64::from(unit.len() * BLOCK_LENGTH)).sum()
+        };
+        let request = LaneRequest {
+            title_id: revision.get_header().get_title_id(),
+            root: locate.root,
+            link,
+            viewer,
+            current_lanes: &locate.lanes,
+            excluded_peers: &locate.excluded_peers,
+            holders: &located.packs[hot_index].holders,
+            lane_bytes: lane_units.each_ref().map(count_lane_bytes),
+            is_seek: locate.mode == ReadMode::Seek,
+            playback_bytes_per_s: estimate_bytes_per_s(revision),
+        };
+        let Some(new_caches) = self.lanes.assign(context, &request) else {
+            return located.packs.iter_mut().for_each(|pack| pack.is_hot = false);
+        };
+        located.lanes = new_caches.to_vec();
+        if !request.is_seek {
+            return;
+        }
+        // The caches of an announced title have their viewers already, so they all need its scene.
+        let is_premiere =
+            self.announcements.contains(locate.root) && self.heat.is_hot(context.now, pack.serial);
+        let mut caches: Vec<_> = new_caches
+            .iter()
+            .enumerate()
+            .filter_map(|(lane, cache)| Some((lane, (*cache)?)))
+            .collect();
+        if is_premiere && let Some(all) = self.lanes.start_scene(locate.root, pack.serial, blocks) {
+            caches = all;
+        }
+        if !caches.is_empty() {
+            self.relay.prefetch(context, create_prefetch(pack, &units));
+        }
+        for (lane, cache) in caches {
+            send_prefetch(context, &cache, pack, &lane_units[lane]);
+        }
+    }
+}
+
+/// Returns the mean rate of all tracks together, which bounds what one viewer plays.
+fn estimate_bytes_per_s(revision: &Revision) -> u64 {
+    let header = revision.get_header();
+    let (track, _) = header.get_position(0);
+    let (_, last_segment) = header.get_position(header.get_leaf_range(track).end - 1);
+    let end_ms = revision
+        .manifest
+        .prove(track, last_segment)
+        .map_or(0, |(leaf, _)| u64::from(leaf.start_ms) + u64::from(leaf.duration_ms));
+    let byte_count: u64 = revision.packs.iter().map(|pack| u64::from(pack.length)).sum();
+    (byte_count * 1000).checked_div(end_ms).unwrap_or(0)
+}
+
+/// Has a cache fill its lane before the viewer's handshake ends.
+fn send_prefetch(context: &mut Context, cache: &Source, pack: PackRef, units: &[BlockRange]) {
+    let Some(link) = context.network.get_peer_link(cache.get_id()) else { return };
+    let read = Box::new(create_prefetch(pack, units));
+    context.network.send_control(link, TransferMessage::Prefetch(read));
+}
+
+fn create_prefetch(pack: PackRef, units: &[BlockRange]) -> Read {
+    let slices =
+        units.iter().copied().take((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize).collect();
+    Read {
+        request: RequestId(0),
+        pack,
+        slices,
+        priority: Priority::Seek,
+        origin: ReadOrigin::Upstream,
+    }
+}

@@ -1,0 +1,163 @@
+//! Relays blocks for peers that have no data channel, and caches hot blocks in memory.
+
+use std::time::Duration;
+
+use blindcast_protocol::{
+    LinkId, Message, Outbox, Output, Priority, Timestamp,
+    transfer::{Read, RefusalReason, TransferMessage},
+};
+use blindcast_transfer::{FetchEvent, FetchId, Fetcher, Proxy};
+
+use super::{
+    budget::EgressBudget,
+    holder_paths::{LOOPBACK, build_paths},
+};
+use crate::context::Context;
+
+/// The cache holds this many seconds of egress.
+const CACHE_DURATION_S: u64 = 2;
+
+/// A fill that makes no progress for this long fails. Its reader usually cancels it earlier.
+const FILL_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(super) struct Relay {
+    proxy: Proxy,
+    fetcher: Fetcher,
+    outbox: Outbox,
+    pub(super) budget: EgressBudget,
+    pub(super) viewer_bytes: u64,
+    pub(super) repair_bytes: u64,
+}
+
+impl Relay {
+    pub(super) fn new(uplink_bytes_per_s: u64) -> Self {
+        Self {
+            proxy: Proxy::new((CACHE_DURATION_S * uplink_bytes_per_s) as usize),
+            fetcher: Fetcher::default(),
+            outbox: Outbox::default(),
+            budget: EgressBudget::new(uplink_bytes_per_s),
+            viewer_bytes: 0,
+            repair_bytes: 0,
+        }
+    }
+
+    pub(super) fn get_cached_bytes(&self) -> u64 {
+        self.proxy.get_cached_bytes() as u64
+    }
+
+    pub(super) fn get_fill_count(&self) -> usize {
+        self.proxy.get_fill_count()
+    }
+
+    /// A `Read` must have been admitted.
+    pub(super) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        message: TransferMessage,
+    ) {
+        self.dispatch(context, link, message);
+        self.flush(context);
+    }
+
+    /// Starts to fill the cache, for readers whose requests are a round trip away.
+    pub(super) fn prefetch(&mut self, context: &mut Context, read: Read) {
+        self.serve_read(context, None, read);
+        self.flush(context);
+    }
+
+    pub(super) fn handle_link_closed(&mut self, context: &mut Context, link: LinkId) {
+        let fills = self.proxy.cancel_reads(link, None, &mut self.outbox);
+        self.cancel_fills(fills);
+        self.fetcher.handle_link_closed(context.now, link, &mut self.outbox);
+        self.flush(context);
+    }
+
+    pub(super) fn handle_timeout(&mut self, context: &mut Context) {
+        self.fetcher.handle_timeout(context.now, &mut self.outbox);
+        self.flush(context);
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
+        self.fetcher.poll_timeout()
+    }
+
+    fn dispatch(&mut self, context: &Context, link: LinkId, message: TransferMessage) {
+        match message {
+            TransferMessage::Read(read) => self.serve_read(context, Some(link), *read),
+            TransferMessage::Cancel { request } => {
+                let fills = self.proxy.cancel_reads(link, Some(request), &mut self.outbox);
+                self.cancel_fills(fills);
+            }
+            reply => self.fetcher.handle_reply(context.now, link, reply, &mut self.outbox),
+        }
+    }
+
+    fn serve_read(&mut self, context: &Context, link: Option<LinkId>, read: Read) {
+        if let Some(upstream) = self.proxy.handle_read(link, read, &mut self.outbox) {
+            let paths = build_paths(context, &upstream.pack, upstream.origin, false);
+            let spec = upstream.to_fetch_spec();
+            let fetch = self.fetcher.start(context.now, spec, paths, &mut self.outbox);
+            self.proxy.register_fill(fetch, upstream);
+        }
+    }
+
+    fn cancel_fills(&mut self, fills: Vec<FetchId>) {
+        fills.into_iter().for_each(|fill| self.fetcher.cancel(fill, &mut self.outbox));
+    }
+
+    /// Processes fetch events and loopback messages, and passes the other outputs to the network.
+    fn flush(&mut self, context: &mut Context) {
+        loop {
+            if let Some(event) = self.fetcher.poll_event() {
+                self.handle_fetch_event(context, event);
+                continue;
+            }
+            match self.outbox.pop() {
+                None => return,
+                Some(Output::Send {
+                    link: LOOPBACK, message: Message::Transfer(message), ..
+                }) => self.dispatch(context, LOOPBACK, message),
+                Some(Output::Discard { link: LOOPBACK, .. }) => {}
+                Some(output) => {
+                    if let Output::Send { priority, message, .. } = &output
+                        && let Some(byte_count) = message.get_payload_length()
+                    {
+                        if *priority == Priority::Bulk {
+                            self.repair_bytes += byte_count as u64;
+                        } else {
+                            self.viewer_bytes += byte_count as u64;
+                            self.budget.record_egress(byte_count);
+                        }
+                    }
+                    context.network.push_output(output);
+                }
+            }
+        }
+    }
+
+    fn handle_fetch_event(&mut self, context: &mut Context, event: FetchEvent) {
+        match event {
+            FetchEvent::Slice { fetch, slice } => {
+                let fills = self.proxy.handle_slice(fetch, &slice, &mut self.outbox);
+                self.cancel_fills(fills);
+            }
+            FetchEvent::Completed { .. } => {}
+            FetchEvent::Starved { fetch, idle_duration } => {
+                let Some((pack, origin)) = self.proxy.get_fill(fetch) else { return };
+                self.fetcher.add_paths(
+                    context.now,
+                    fetch,
+                    build_paths(context, &pack, origin, true),
+                    &mut self.outbox,
+                );
+                if !self.fetcher.has_path(fetch) || idle_duration >= FILL_TIMEOUT {
+                    let fills =
+                        self.proxy.fail_fill(fetch, RefusalReason::Missing, &mut self.outbox);
+                    self.cancel_fills(fills);
+                }
+            }
+            FetchEvent::SourceFailed { peer, pack, .. } => context.report_source(peer, pack.serial),
+        }
+    }
+}

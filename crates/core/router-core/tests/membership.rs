@@ -1,0 +1,162 @@
+//! Routers with thousands of sessions, whose own traffic can make their heartbeats late.
+
+mod support;
+
+use std::{collections::VecDeque, net::Ipv4Addr, sync::Arc, time::Duration};
+
+use blindcast_format::PublicKey;
+use blindcast_protocol::{
+    Input, LinkId, Message, Node, Output, Timestamp,
+    mesh::{Batch, MeshMessage},
+};
+use blindcast_router_core::Router;
+use support::{START, create_catalog, create_config, open_session};
+
+const ROUTER_COUNT: usize = 3;
+const STEP: Duration = Duration::from_millis(10);
+
+/// Each router sends this many messages per step, in the order in which it queued them.
+const MESSAGES_PER_STEP: usize = 80;
+
+/// Sessions have the link IDs from this one on.
+const FIRST_SESSION: u64 = 1 << 60;
+
+/// Returns the acceptor's ID for a link of `dialer`.
+fn to_accepted_link(dialer: usize, link: LinkId) -> LinkId {
+    LinkId(LinkId::FIRST_ACCEPTED.0 + link.0 * ROUTER_COUNT as u64 + dialer as u64)
+}
+
+struct Cluster {
+    now: Timestamp,
+    routers: Vec<Router>,
+    queues: Vec<VecDeque<Output>>,
+    /// Both directions of every mesh link: a router and its link, then the other end.
+    links: Vec<[(usize, LinkId); 2]>,
+    /// The number of batches that each direction has delivered.
+    batch_counts: Vec<u64>,
+    paused_router: Option<usize>,
+    /// Models a backlog of directory updates ahead of every heartbeat.
+    replaces_heartbeats_with_batches: bool,
+}
+
+impl Cluster {
+    fn start(session_count: u64) -> Self {
+        let catalog = Arc::new(create_catalog(ROUTER_COUNT as u16, PublicKey([0; 32])));
+        let create_router = |id| Router::new(create_config(id), catalog.clone(), START);
+        let mut cluster = Self {
+            now: START,
+            routers: (0..ROUTER_COUNT as u16).map(create_router).collect(),
+            queues: (0..ROUTER_COUNT).map(|_| VecDeque::new()).collect(),
+            links: Vec::new(),
+            batch_counts: Vec::new(),
+            paused_router: None,
+            replaces_heartbeats_with_batches: false,
+        };
+        cluster.run_for(Duration::from_secs(2));
+        for router in &mut cluster.routers {
+            for link in (FIRST_SESSION..FIRST_SESSION + session_count).map(LinkId) {
+                open_session(router, cluster.now, link, Ipv4Addr::LOCALHOST.into());
+            }
+        }
+        cluster.assert_all_are_live();
+        cluster
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.now += STEP;
+            for index in (0..ROUTER_COUNT)
+                .filter(|index| Some(*index) != self.paused_router)
+                .collect::<Vec<_>>()
+            {
+                self.routers[index].handle_timeout(self.now);
+                for _ in 0..MESSAGES_PER_STEP {
+                    self.queues[index]
+                        .pop_front()
+                        .into_iter()
+                        .for_each(|output| self.transmit(index, output));
+                }
+            }
+            for (router, queue) in self.routers.iter_mut().zip(&mut self.queues) {
+                queue.extend(std::iter::from_fn(|| router.poll_output()));
+            }
+        }
+    }
+
+    fn transmit(&mut self, sender: usize, output: Output) {
+        let find_direction = |link| self.links.iter().position(|[from, _]| *from == (sender, link));
+        match output {
+            Output::Connect { link, url } => {
+                let ends = [(sender, link), (url.parse().unwrap(), to_accepted_link(sender, link))];
+                self.links.extend([ends, [ends[1], ends[0]]]);
+                self.batch_counts.extend([0, 0]);
+                let input =
+                    Input::Accepted { link: ends[1].1, remote_ip: Ipv4Addr::LOCALHOST.into() };
+                self.routers[ends[1].0].handle_input(self.now, input);
+            }
+            Output::Send { link, mut message, .. } => {
+                let Some(direction) = find_direction(link) else { return };
+                if self.replaces_heartbeats_with_batches
+                    && matches!(message, Message::Mesh(MeshMessage::Heartbeat(_)))
+                {
+                    let (updates, load, requests) = Default::default();
+                    let batch =
+                        Batch { sequence: 0, updates, is_snapshot_complete: true, load, requests };
+                    message = MeshMessage::Batch(Box::new(batch)).into();
+                }
+                if let Message::Mesh(MeshMessage::Batch(batch)) = &mut message {
+                    batch.sequence = self.batch_counts[direction];
+                    self.batch_counts[direction] += 1;
+                }
+                let (receiver, link) = self.links[direction][1];
+                self.routers[receiver].handle_input(self.now, Input::Received { link, message });
+            }
+            Output::Close { link } => {
+                let Some(direction) = find_direction(link) else { return };
+                let (receiver, link) = self.links[direction][1];
+                self.routers[receiver]
+                    .handle_input(self.now, Input::Closed { link, reason: String::new() });
+            }
+            _ => {}
+        }
+    }
+
+    fn count_view_changes(&self, router: usize) -> u64 {
+        self.routers[router].get_statistics().network.view_change_count
+    }
+
+    #[track_caller]
+    fn assert_all_are_live(&self) {
+        for router in &self.routers {
+            let network = router.get_statistics().network;
+            assert_eq!((network.live_routers.len(), network.is_degraded), (ROUTER_COUNT, false));
+        }
+    }
+}
+
+/// Telling 6,000 sessions of a view takes a router 750 ms, longer than an idle router's timeout.
+#[test]
+fn one_paused_router_causes_no_further_view_changes() {
+    let mut cluster = Cluster::start(6000);
+    let before = [0, 1].map(|router| cluster.count_view_changes(router));
+    cluster.paused_router = Some(2);
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(cluster.routers[0].get_statistics().network.live_routers, [0, 1]);
+    cluster.paused_router = None;
+    cluster.run_for(Duration::from_secs(20));
+    cluster.assert_all_are_live();
+    let change_counts = [0, 1].map(|router| cluster.count_view_changes(router) - before[router]);
+    assert_eq!(change_counts, [2, 2], "expected one death and one return");
+    assert!(cluster.queues.iter().all(|queue| queue.len() < MESSAGES_PER_STEP));
+}
+
+#[test]
+fn directory_updates_keep_a_router_live_while_its_heartbeats_wait() {
+    let mut cluster = Cluster::start(0);
+    let before = cluster.count_view_changes(0);
+    cluster.replaces_heartbeats_with_batches = true;
+    cluster.run_for(Duration::from_secs(5));
+    cluster.assert_all_are_live();
+    assert_eq!(cluster.count_view_changes(0), before);
+}

@@ -1,0 +1,257 @@
+//! Costly requests: revisions are read in jobs, and one address cannot exceed its quota.
+
+mod support;
+
+use std::{
+    net::IpAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use blindcast_catalog::{
+    MemoryCatalog, Outcome, TableSource, preload_revision,
+    schema::{MemoryTables, RevisionNumber},
+    table::StorageResult,
+};
+use blindcast_format::{
+    ChunkId, ChunkLocation, ClusterId, Manifest, PackId, PackRef, PackSerial, Revision,
+    RevisionDescription, Segment, SegmentIndex, SegmentRange, SigningKey, Ticket, TicketClaims,
+    TicketId, TitleId, TrackHeader, TrackIndex,
+};
+use blindcast_protocol::{
+    Input, LinkId, Message, Node, PeerAddress, RequestId, RouterId,
+    locate::{Locate, LocateMessage, ReadMode},
+    owner::{Authorization, OwnerMessage, Part, Request, RequestResult, Response, decode_value},
+    session::SessionMessage,
+    signal::{OfferId, SessionDescription, SignalBody, SignalMessage},
+};
+use blindcast_router_core::{Router, RouterEvent};
+use support::{
+    START, create_catalog, create_config, derive_session_key, open_session, take_messages,
+};
+
+/// Its encoding is longer than one part of a request.
+const LEAF_COUNT: u32 = 5000;
+const SESSION: LinkId = LinkId::FIRST_ACCEPTED;
+
+/// Records whether its one revision has been read.
+struct ColdCatalog {
+    tables: MemoryCatalog,
+    is_loaded: AtomicBool,
+}
+
+impl TableSource for ColdCatalog {
+    type Tables = MemoryTables;
+
+    fn read<R>(&self, query: impl FnOnce(&MemoryTables) -> StorageResult<R>) -> Option<R> {
+        self.tables.read(query)
+    }
+
+    fn load_revision(
+        &self,
+        tables: &MemoryTables,
+        number: RevisionNumber,
+    ) -> StorageResult<Option<Arc<Revision>>> {
+        self.is_loaded.store(true, Ordering::Relaxed);
+        self.tables.load_revision(tables, number)
+    }
+
+    fn is_revision_cached(&self, _: RevisionNumber) -> bool {
+        self.is_loaded.load(Ordering::Relaxed)
+    }
+}
+
+fn create_revision(owner: &SigningKey) -> Arc<Revision> {
+    let description = RevisionDescription {
+        title_id: TitleId([1; 16]),
+        epoch: Default::default(),
+        source_fingerprint: Default::default(),
+        cut_fingerprint: Default::default(),
+        tracks: vec![TrackHeader {
+            range_lengths: vec![LEAF_COUNT],
+            initialization: Default::default(),
+        }],
+        metadata: Default::default(),
+    };
+    let segment = Segment { start_ms: 0, duration_ms: 1, length: 1, chunk_id: ChunkId([1; 32]) };
+    Arc::new(Revision {
+        manifest: Manifest::sign(owner, description, vec![segment; LEAF_COUNT as usize]).unwrap(),
+        packs: vec![PackRef { serial: PackSerial(0), id: PackId([1; 32]), length: 1 }],
+        locations: vec![ChunkLocation::default(); LEAF_COUNT as usize],
+        stripes: Vec::new(),
+    })
+}
+
+struct Fixture {
+    router: Router,
+    catalog: Arc<ColdCatalog>,
+    owner: SigningKey,
+    revision: Arc<Revision>,
+}
+
+impl Fixture {
+    fn start() -> Self {
+        let owner = SigningKey::from_seed(&[2; 32]);
+        let (tables, revision) =
+            (create_catalog(1, owner.get_public_key()), create_revision(&owner));
+        let member = blindcast_catalog::Command::SetMember {
+            key: owner.get_public_key(),
+            name: String::new(),
+            quota_bytes: 1,
+        };
+        tables.apply(START, &member).result.unwrap();
+        tables.write(|tables| preload_revision(tables, START, &revision)).result.unwrap();
+        let catalog = Arc::new(ColdCatalog { tables, is_loaded: false.into() });
+        let mut router = Router::new(create_config(0), catalog.clone(), START);
+        open_session(&mut router, START, SESSION, [192, 0, 2, 1].into());
+        Self { router, catalog, owner, revision }
+    }
+
+    fn send(&mut self, link: LinkId, message: impl Into<Message>) {
+        self.router.handle_input(START, Input::Received { link, message: message.into() });
+    }
+
+    fn send_request(&mut self, request: &Request) {
+        let peer = derive_session_key(SESSION).get_public_key().to_peer_id();
+        let authorization =
+            Box::new(self.owner.sign(Authorization { cluster: ClusterId([0; 16]), peer }));
+        for part in Part::split(request) {
+            self.send(
+                SESSION,
+                OwnerMessage::Request {
+                    id: RequestId(1),
+                    authorization: authorization.clone(),
+                    part,
+                },
+            );
+        }
+    }
+
+    /// Requires that the router has started a job, and has neither read the revision nor replied.
+    fn run_job(&mut self) {
+        assert!(
+            !self.catalog.is_loaded.load(Ordering::Relaxed)
+                && take_messages(&mut self.router).is_empty()
+        );
+        let Some(RouterEvent::RunJob(job)) = self.router.poll_event() else { panic!("no job") };
+        self.router.handle_job_result(START, job.run(&*self.catalog));
+    }
+
+    /// Opens 50 sessions from `address`, which each send `message` 100 times. Returns the output.
+    fn flood_from(
+        &mut self,
+        address: [u8; 4],
+        message: impl Into<Message>,
+    ) -> Vec<(LinkId, Message)> {
+        let (message, first_link) = (message.into(), SESSION.0 + 100 * u64::from(address[3]));
+        let links = (first_link..first_link + 50).map(LinkId);
+        links
+            .clone()
+            .for_each(|link| open_session(&mut self.router, START, link, IpAddr::from(address)));
+        links.flat_map(|link| [link; 100]).for_each(|link| self.send(link, message.clone()));
+        take_messages(&mut self.router)
+    }
+}
+
+#[test]
+fn viewer_requests_wait_in_order_for_the_job_that_loads_their_revision() {
+    let mut fixture = Fixture::start();
+    let (root, track) = (fixture.revision.get_root(), TrackIndex(0));
+    let ranges = vec![SegmentRange { track, start: 0, end: 1 }];
+    let claims = TicketClaims { id: TicketId(1), root, ranges, expiry_s: None };
+    let ticket = Box::new(Ticket::issue(&fixture.owner, None, claims));
+    fixture
+        .send(SESSION, LocateMessage::Open { request: RequestId(1), ticket, needs_header: false });
+    let (offers, excluded_peers, lanes) = Default::default();
+    let (request, chunks) = (RequestId(2), vec![(track, SegmentIndex(0))]);
+    let locate =
+        Locate { request, root, chunks, mode: ReadMode::Download, offers, excluded_peers, lanes };
+    fixture.send(SESSION, LocateMessage::Locate(Box::new(locate)));
+    fixture.run_job();
+    assert!(matches!(
+        take_messages(&mut fixture.router)[..],
+        [
+            (_, Message::Locate(LocateMessage::Opened { .. })),
+            (_, Message::Locate(LocateMessage::Located(_)))
+        ]
+    ));
+    assert!(fixture.router.poll_event().is_none());
+}
+
+/// Only the result of a proposal waits until the other routers have applied the first deletion.
+#[test]
+fn repeated_deletion_is_proposed_again() {
+    let mut fixture = Fixture::start();
+    for _ in 0..2 {
+        fixture.send_request(&Request::DeleteTitle { title: TitleId([1; 16]) });
+        let Some(RouterEvent::Propose { token, command }) = fixture.router.poll_event() else {
+            panic!("no proposal")
+        };
+        let result = fixture.catalog.tables.apply(START, &command).result;
+        fixture.router.handle_catalog_result(START, token, result);
+    }
+}
+
+#[test]
+fn title_list_is_read_in_a_job() {
+    let mut fixture = Fixture::start();
+    fixture.send_request(&Request::ListTitles);
+    let Some(RouterEvent::ReadBarrier { token }) = fixture.router.poll_event() else {
+        panic!("no barrier")
+    };
+    fixture.router.handle_catalog_result(START, token, Ok(Outcome::Done));
+    fixture.run_job();
+    let Some((_, Message::Owner(OwnerMessage::Response { part, .. }))) =
+        take_messages(&mut fixture.router).pop()
+    else {
+        panic!("no response");
+    };
+    let response = decode_value::<RequestResult>(&part.bytes).unwrap();
+    assert!(matches!(response, Ok(Response::Titles(titles)) if titles.len() == 1));
+}
+
+#[test]
+fn long_commit_is_verified_in_a_job() {
+    let mut fixture = Fixture::start();
+    let revision = fixture.revision.clone();
+    fixture.send_request(&Request::Commit { lease: 1, expected_revision_count: 0, revision });
+    fixture.run_job();
+    assert!(matches!(fixture.router.poll_event(), Some(RouterEvent::Propose { .. })));
+}
+
+#[test]
+fn sessions_of_one_address_share_a_quota_of_signals_to_a_peer() {
+    let mut fixture = Fixture::start();
+    let id = derive_session_key(SESSION).get_public_key().to_peer_id();
+    let to = PeerAddress { id, gateway: RouterId(0), standby: None };
+    let body = SignalBody::Offer(SessionDescription(Default::default()));
+    let signal = SignalMessage { from: to, to, offer: OfferId(1), body };
+    for address in [[192, 0, 2, 2], [192, 0, 2, 3]] {
+        let messages = fixture.flood_from(address, signal.clone());
+        let forwarded_count = messages.iter().filter(|(link, _)| *link == SESSION).count();
+        assert_eq!((forwarded_count, messages.len()), (200, 5000), "the others are rejected");
+    }
+}
+
+#[test]
+fn address_that_floods_locate_requests_is_refused_until_its_quota_refills() {
+    let mut fixture = Fixture::start();
+    let is_refusal = |(_, message): &&(_, Message)| {
+        matches!(message, Message::Session(SessionMessage::Refuse { .. }))
+    };
+    let messages = fixture.flood_from([192, 0, 2, 2], LocateMessage::FindProbeTargets);
+    assert_eq!(messages.iter().filter(is_refusal).count(), 30);
+    let (link, later) = (LinkId(SESSION.0 + 1), START + Duration::from_secs(1));
+    open_session(&mut fixture.router, later, link, [192, 0, 2, 2].into());
+    fixture.router.handle_input(
+        later,
+        Input::Received { link, message: LocateMessage::FindProbeTargets.into() },
+    );
+    assert!(matches!(
+        take_messages(&mut fixture.router)[..],
+        [(_, Message::Locate(LocateMessage::ProbeTargets(_)))]
+    ));
+}

@@ -1,0 +1,62 @@
+//! Routers without a driver.
+
+#![allow(dead_code, reason = "each test binary uses a part of this module")]
+
+use std::net::IpAddr;
+
+use blindcast_catalog::{Cluster, Command, MemoryCatalog, RouterRecord};
+use blindcast_format::{ClusterId, PublicKey, SigningKey};
+use blindcast_protocol::{
+    Input, LinkId, Message, Node, Output, RouterId, Timestamp,
+    session::{Hello, Role, SessionMessage},
+};
+use blindcast_router_core::{Router, RouterConfig};
+
+pub(crate) const START: Timestamp = Timestamp(1_000_000_000_000_000);
+
+pub(crate) fn create_config(id: u16) -> RouterConfig {
+    RouterConfig::new(RouterId(id), [1; 32], 1)
+}
+
+/// A router's URL is its ID.
+pub(crate) fn create_catalog(router_count: u16, operator: PublicKey) -> MemoryCatalog {
+    let catalog = MemoryCatalog::default();
+    let create_record =
+        |id: u16| RouterRecord { id: RouterId(id), url: id.to_string(), stun_address: None };
+    let routers = (0..router_count).map(create_record).map(Command::SetRouter);
+    for command in
+        routers.chain([Command::SetCluster(Cluster { id: ClusterId([0; 16]), operator })])
+    {
+        catalog.apply(START, &command).result.unwrap();
+    }
+    catalog
+}
+
+pub(crate) fn take_messages(router: &mut Router) -> Vec<(LinkId, Message)> {
+    let outputs = std::iter::from_fn(|| router.poll_output());
+    let messages = outputs.filter_map(|output| match output {
+        Output::Send { link, message, .. } => Some((link, message)),
+        _ => None,
+    });
+    messages.collect()
+}
+
+pub(crate) fn derive_session_key(link: LinkId) -> SigningKey {
+    SigningKey::from_seed(blake3::hash(&link.0.to_le_bytes()).as_bytes())
+}
+
+/// Opens a client's session, and discards the router's pending outputs.
+pub(crate) fn open_session(router: &mut Router, now: Timestamp, link: LinkId, remote_ip: IpAddr) {
+    router.handle_input(now, Input::Accepted { link, remote_ip });
+    let Some((_, Message::Session(SessionMessage::Challenge { router: id, nonce, .. }))) =
+        take_messages(router).pop()
+    else {
+        panic!("the router sent no challenge");
+    };
+    let hello = derive_session_key(link).sign(Hello { router: id, nonce, role: Role::Client });
+    router.handle_input(
+        now,
+        Input::Received { link, message: SessionMessage::Hello(Box::new(hello)).into() },
+    );
+    take_messages(router);
+}

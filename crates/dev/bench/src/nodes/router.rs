@@ -1,0 +1,144 @@
+//! A router with a shaped uplink. Unix signals start and end its partitions.
+
+use std::time::Duration;
+
+use blindcast_native::{DriverConfig, LinkShape, get_time};
+use blindcast_protocol::{RouterId, Timestamp};
+use blindcast_router::{Limits, RouterConfig, RouterHandle, Secret, start_router_with};
+use blindcast_router_core::RouterStatistics;
+use blindcast_testkit::{EventKind, history::RouterTraffic, scenario::Direction};
+use rustix::process::Signal;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::{ProcessContext, ProcessName, to_bit_s};
+use crate::{
+    history::EntryKind,
+    run_directory::{RunConfig, RunDirectory},
+    usage::read_process_usage,
+};
+
+const BLOCK_INBOUND_SIGNAL: Signal = Signal::USR1;
+const BLOCK_OUTBOUND_SIGNAL: Signal = Signal::USR2;
+pub(crate) const HEAL_SIGNAL: Signal = Signal::ALARM;
+
+/// A sample visits every tab in the directory.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) fn list_partition_signals(direction: Direction) -> &'static [Signal] {
+    match direction {
+        Direction::Both => &[BLOCK_INBOUND_SIGNAL, BLOCK_OUTBOUND_SIGNAL],
+        Direction::Inbound => &[BLOCK_INBOUND_SIGNAL],
+        Direction::Outbound => &[BLOCK_OUTBOUND_SIGNAL],
+    }
+}
+
+/// Every machine derives the same secrets. They protect nothing: a run holds only generated titles.
+fn derive_secret(context: &str, seed: u64) -> Secret {
+    let hex_digits = hex::encode(blake3::derive_key(context, &seed.to_le_bytes()));
+    hex_digits.parse().expect("a hash has the length of a secret")
+}
+
+pub(crate) fn derive_operator_secret(seed: u64) -> Secret {
+    derive_secret("blindcast bench operator secret", seed)
+}
+
+pub(super) fn derive_cluster_secret(seed: u64) -> Secret {
+    derive_secret("blindcast bench cluster secret", seed)
+}
+
+pub(crate) fn create_router_config(
+    config: &RunConfig,
+    directory: &RunDirectory,
+    router: usize,
+) -> RouterConfig {
+    let router_urls = config.list_router_urls();
+    RouterConfig {
+        public_url: Some(router_urls[router].clone()),
+        router_urls,
+        // All peers of one machine have one address.
+        limits: Limits { has_address_limits: false, ..Limits::default() },
+        uplink_mbit_s: Some(config.scenario.routers.uplink_mbit_s),
+        ..RouterConfig::new(
+            RouterId(router as u16),
+            directory.get_data_directory(ProcessName::Router(router)),
+            (config.listen_ip, config.router_addresses[router].port).into(),
+            derive_cluster_secret(config.scenario.seed),
+        )
+    }
+}
+
+pub(super) async fn run_router(context: &ProcessContext, router: usize) -> anyhow::Result<()> {
+    let listen = |number: Signal| signal(SignalKind::from_raw(number.as_raw()));
+    let mut block_inbound = listen(BLOCK_INBOUND_SIGNAL)?;
+    let mut block_outbound = listen(BLOCK_OUTBOUND_SIGNAL)?;
+    let mut heal = listen(HEAL_SIGNAL)?;
+    let uplink_bit_s = to_bit_s(context.config.scenario.routers.uplink_mbit_s);
+    let driver_config = DriverConfig {
+        shape: Some(LinkShape::limit_uplink(uplink_bit_s)),
+        tap: context.create_tap(),
+        ..DriverConfig::default()
+    };
+    let config = create_router_config(&context.config, &context.directory, router);
+    let mut handle = start_router_with(config, driver_config).await?;
+    let mut recorder = StatusRecorder {
+        router,
+        is_leader: false,
+        sampled_at: get_time(),
+        statistics: RouterStatistics::default(),
+        cpu_s: 0.0,
+    };
+    let mut ticks = tokio::time::interval(SAMPLE_INTERVAL);
+    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let (mut is_inbound_blocked, mut is_outbound_blocked) = (false, false);
+    loop {
+        tokio::select! {
+            result = handle.wait() => return result,
+            _ = ticks.tick() => {
+                recorder.record_status(context, &handle)?;
+                continue;
+            }
+            _ = block_inbound.recv() => is_inbound_blocked = true,
+            _ = block_outbound.recv() => is_outbound_blocked = true,
+            _ = heal.recv() => (is_inbound_blocked, is_outbound_blocked) = (false, false),
+        }
+        handle.set_blocked(is_inbound_blocked, is_outbound_blocked);
+    }
+}
+
+struct StatusRecorder {
+    router: usize,
+    is_leader: bool,
+    /// The time of the previous sample, whose counters follow.
+    sampled_at: Timestamp,
+    statistics: RouterStatistics,
+    cpu_s: f64,
+}
+
+impl StatusRecorder {
+    fn record_status(
+        &mut self,
+        context: &ProcessContext,
+        handle: &RouterHandle,
+    ) -> anyhow::Result<()> {
+        let (router, status, now) = (self.router, handle.get_status(), get_time());
+        if std::mem::replace(&mut self.is_leader, status.is_leader) != status.is_leader {
+            context
+                .history
+                .append(EntryKind::LeadershipChanged { router, is_leader: status.is_leader });
+        }
+        context
+            .history
+            .append(EntryKind::RouterStatus { router, status: serde_json::to_value(&status)? });
+        let statistics = status.statistics.unwrap_or_default();
+        let usage = read_process_usage(std::process::id()).unwrap_or_default();
+        let interval = now - std::mem::replace(&mut self.sampled_at, now);
+        let traffic = RouterTraffic {
+            cpu_s: Some(usage.cpu_s - std::mem::replace(&mut self.cpu_s, usage.cpu_s)),
+            rss_bytes: Some(usage.rss_bytes),
+            ..RouterTraffic::between(&self.statistics, &statistics, interval)
+        };
+        self.statistics = statistics;
+        context.history.record(EventKind::RouterTraffic { router, traffic });
+        Ok(())
+    }
+}

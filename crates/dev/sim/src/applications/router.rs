@@ -1,0 +1,172 @@
+//! A router with its catalog replica.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use blindcast_catalog::{Change, MemoryCatalog, Rejection};
+use blindcast_protocol::Timestamp;
+use blindcast_router_core::{CatalogToken, Router, RouterConfig, RouterEvent, RouterStatistics};
+use blindcast_testkit::{EventKind, history::RouterTraffic};
+
+use crate::{
+    consensus::{ConsensusSignal, PROPOSAL_TIMEOUT, Proposal, ProposalId},
+    engine::ActorId,
+    host::{Application, Environment},
+    signal::{Control, Signal},
+};
+
+pub(crate) struct RouterApplication {
+    config: RouterConfig,
+    consensus: ActorId,
+    consensus_latency: Duration,
+    catalog: Arc<MemoryCatalog>,
+    /// Log entries in `catalog`, or `None` if the disk is empty.
+    applied_count: Option<usize>,
+    /// Oldest first, each with its deadline.
+    proposals: VecDeque<(Timestamp, ProposalId, CatalogToken)>,
+    proposal_count: u64,
+    last_sample: (Timestamp, RouterStatistics),
+}
+
+impl RouterApplication {
+    pub(crate) fn new(
+        config: RouterConfig,
+        catalog: MemoryCatalog,
+        consensus: ActorId,
+        consensus_latency: Duration,
+    ) -> Self {
+        Self {
+            config,
+            consensus,
+            consensus_latency,
+            catalog: Arc::new(catalog),
+            applied_count: Some(0),
+            proposals: VecDeque::new(),
+            proposal_count: 0,
+            last_sample: Default::default(),
+        }
+    }
+
+    fn get_index(&self) -> usize {
+        self.config.id.0.into()
+    }
+
+    fn send(&self, environment: &mut Environment<'_, '_>, signal: ConsensusSignal) {
+        environment.transmit(
+            self.consensus,
+            environment.context.now + self.consensus_latency,
+            signal.into(),
+        );
+    }
+}
+
+impl Application for RouterApplication {
+    type Node = Router;
+
+    fn start_node(&mut self, environment: &mut Environment<'_, '_>) -> Router {
+        let now = environment.context.now;
+        self.proposals.clear();
+        self.last_sample = (now, RouterStatistics::default());
+        self.send(
+            environment,
+            ConsensusSignal::Join { router: self.get_index(), applied_count: self.applied_count },
+        );
+        self.config.seed = self.config.seed.wrapping_add(1);
+        Router::new(self.config.clone(), self.catalog.clone(), now)
+    }
+
+    fn handle_event(
+        &mut self,
+        router: &mut Router,
+        environment: &mut Environment<'_, '_>,
+        event: RouterEvent,
+    ) {
+        let (token, command) = match event {
+            RouterEvent::Propose { token, command } => (token, Some(command)),
+            RouterEvent::ReadBarrier { token } => (token, None),
+            RouterEvent::RunJob(job) => {
+                return router.handle_job_result(environment.context.now, job.run(&*self.catalog));
+            }
+        };
+        self.proposal_count += 1;
+        let (id, deadline) =
+            (ProposalId(self.proposal_count), environment.context.now + PROPOSAL_TIMEOUT);
+        self.proposals.push_back((deadline, id, token));
+        environment.context.schedule(deadline, Signal::ApplicationTimer);
+        self.send(
+            environment,
+            ConsensusSignal::Propose(Proposal { router: self.get_index(), id, command, deadline }),
+        );
+    }
+
+    fn handle_timer(&mut self, router: &mut Router, environment: &mut Environment<'_, '_>) {
+        let now = environment.context.now;
+        while let Some((_, _, token)) =
+            self.proposals.pop_front_if(|(deadline, ..)| *deadline <= now)
+        {
+            router.handle_catalog_result(
+                now,
+                token,
+                Err(Rejection::Unavailable { reason: "no leader answered".into() }),
+            );
+        }
+    }
+
+    fn handle_consensus(
+        &mut self,
+        router: &mut Router,
+        environment: &mut Environment<'_, '_>,
+        signal: ConsensusSignal,
+    ) {
+        let now = environment.context.now;
+        match signal {
+            ConsensusSignal::Append { first_index, entries } => {
+                // After a gap, the answer to this replica's join brings the missing entries.
+                let Some(applied_count) =
+                    self.applied_count.as_mut().filter(|count| **count >= first_index)
+                else {
+                    return;
+                };
+                for entry in entries.iter().skip(*applied_count - first_index) {
+                    *applied_count += 1;
+                    router.handle_catalog_changes(
+                        now,
+                        &self.catalog.apply(entry.time, &entry.command).changes,
+                    );
+                }
+            }
+            ConsensusSignal::Snapshot { applied_count, catalog } => {
+                self.applied_count = Some(applied_count);
+                self.catalog.copy_from(&catalog);
+                router.handle_catalog_changes(now, &[Change::Reset]);
+            }
+            ConsensusSignal::Result { id, result } => {
+                let index = self.proposals.iter().position(|(_, pending, _)| *pending == id);
+                if let Some((_, _, token)) = index.and_then(|index| self.proposals.remove(index)) {
+                    router.handle_catalog_result(now, token, result);
+                }
+            }
+            _ => unreachable!("only the consensus actor receives other signals"),
+        }
+    }
+
+    fn handle_control(
+        &mut self,
+        router: &mut Router,
+        environment: &mut Environment<'_, '_>,
+        control: Control,
+    ) {
+        if matches!(control, Control::Sample | Control::Stop { .. } | Control::Wipe) {
+            let (now, statistics) = (environment.context.now, router.get_statistics());
+            let (time, earlier) = &self.last_sample;
+            let traffic = RouterTraffic::between(earlier, &statistics, now - *time);
+            environment
+                .context
+                .record(EventKind::RouterTraffic { router: self.get_index(), traffic });
+            self.last_sample = (now, statistics);
+        }
+    }
+
+    fn erase_disk(&mut self) {
+        (self.catalog, self.applied_count) = (Arc::default(), None);
+    }
+}

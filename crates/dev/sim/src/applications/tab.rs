@@ -1,0 +1,339 @@
+//! A tab or an archive node with its store, whose changes are the history's ground truth.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, Weak},
+    time::Duration,
+};
+
+use blindcast_format::{
+    BlockRange, ClusterId, MerkleRoot, PackId, PackRef, PackSerial, PackTree, Payload, Slice,
+    verify_pack,
+};
+use blindcast_holder_core::{ArchiveConfig, Tab, TabConfig, TabEvent, TabStatistics, WriteError};
+use blindcast_protocol::Timestamp;
+use blindcast_testkit::{
+    EventKind,
+    history::{TabTraffic, count_chunks},
+    misbehavior::apply_behavior,
+    plan::Behavior,
+    workload::derive_identity,
+};
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    host::{Application, Environment},
+    network::AccessLink,
+    signal::{Context, Control, Signal},
+};
+
+/// Time to flush a pack, besides writing it.
+const FLUSH_DURATION: Duration = Duration::from_millis(3);
+
+/// Rate at which a store verifies and writes a pack.
+const WRITE_BYTES_PER_S: f64 = 400e6;
+
+#[derive(Clone, Debug)]
+pub struct TabSpecification {
+    /// Names the tab in the history. `None` makes it an archive node.
+    pub index: Option<usize>,
+    pub seed: [u8; 32],
+    pub access_link: AccessLink,
+    pub quota_bytes: u64,
+    pub behavior: Behavior,
+    /// Modeled packs that the store holds at first, each with its chunk count.
+    pub packs: Vec<(PackRef, u32)>,
+}
+
+struct Content {
+    bytes: Bytes,
+    tree: PackTree,
+}
+
+/// The bytes of verified packs, so that all replicas of a pack share one buffer.
+#[derive(Default)]
+pub(crate) struct ContentPool(Mutex<FxHashMap<PackId, Weak<Content>>>);
+
+impl ContentPool {
+    /// Verifies `payload`. Returns its shared content, or `None` if it is modeled.
+    fn verify(
+        &self,
+        pack: &PackRef,
+        payload: &Payload,
+    ) -> Result<Option<Arc<Content>>, WriteError> {
+        let lock = || self.0.lock().expect("no thread panics in this lock");
+        let known = payload.as_bytes().and_then(|_| lock().get(&pack.id)?.upgrade());
+        if let Some(content) = known.filter(|content| payload.as_bytes() == Some(&content.bytes)) {
+            return Ok(Some(content));
+        }
+        verify_pack(pack, payload).map_err(|error| WriteError::Invalid(error.to_string()))?;
+        Ok(payload.as_bytes().map(|bytes| {
+            let content = Arc::new(Content { bytes: bytes.clone(), tree: PackTree::build(bytes) });
+            lock().insert(pack.id, Arc::downgrade(&content));
+            content
+        }))
+    }
+}
+
+struct StoredPack {
+    pack: PackRef,
+    content: Option<Arc<Content>>,
+    /// Indices of the blocks that fail verification.
+    damaged_blocks: Vec<u32>,
+}
+
+impl StoredPack {
+    fn new(pack: PackRef, content: Option<Arc<Content>>) -> Self {
+        Self { pack, content, damaged_blocks: Vec::new() }
+    }
+}
+
+struct Write {
+    flushed_at: Timestamp,
+    pack: PackRef,
+    payload: Payload,
+    is_reconstructed: bool,
+}
+
+pub(crate) struct TabApplication {
+    specification: TabSpecification,
+    router_urls: Arc<[String]>,
+    archive_token: [u8; 32],
+    pool: Arc<ContentPool>,
+    cluster: Option<ClusterId>,
+    packs: FxHashMap<PackSerial, StoredPack>,
+    manifests: Vec<MerkleRoot>,
+    /// Oldest first. A crash loses them.
+    writes: VecDeque<Write>,
+    last_sample: TabStatistics,
+}
+
+impl TabApplication {
+    pub(crate) fn new(
+        specification: TabSpecification,
+        router_urls: Arc<[String]>,
+        archive_token: [u8; 32],
+        pool: Arc<ContentPool>,
+    ) -> Self {
+        Self {
+            specification,
+            router_urls,
+            archive_token,
+            pool,
+            cluster: None,
+            packs: FxHashMap::default(),
+            manifests: Vec::new(),
+            writes: VecDeque::new(),
+            last_sample: TabStatistics::default(),
+        }
+    }
+
+    /// Returns the intact packs.
+    pub(crate) fn list_packs(&self) -> Vec<PackRef> {
+        self.select_packs(|stored| stored.damaged_blocks.is_empty())
+    }
+
+    pub(crate) fn list_damaged_packs(&self) -> Vec<PackRef> {
+        self.select_packs(|stored| !stored.damaged_blocks.is_empty())
+    }
+
+    fn select_packs(&self, is_selected: impl Fn(&&StoredPack) -> bool) -> Vec<PackRef> {
+        let selected = self.packs.values().filter(is_selected);
+        let mut packs: Vec<_> = selected.map(|stored| stored.pack).collect();
+        packs.sort_unstable();
+        packs
+    }
+
+    pub(crate) fn damage_blocks(&mut self, serial: PackSerial, blocks: &[u32]) {
+        self.packs.get_mut(&serial).expect("the store has the pack").damaged_blocks.extend(blocks);
+    }
+
+    fn is_damaged(&self, serial: PackSerial, BlockRange { start, end }: BlockRange) -> bool {
+        let stored = self.packs.get(&serial).into_iter();
+        stored.flat_map(|stored| &stored.damaged_blocks).any(|block| (start..end).contains(block))
+    }
+
+    /// A tab that starts to discard packs also discards those that it holds.
+    pub(crate) fn set_behavior(
+        &mut self,
+        environment: &mut Environment<'_, '_>,
+        behavior: Behavior,
+    ) {
+        self.specification.behavior = behavior;
+        if behavior == Behavior::Discard {
+            self.list_packs()
+                .into_iter()
+                .for_each(|pack| self.delete_pack(environment, pack.serial));
+        }
+    }
+
+    fn record(&self, context: &mut Context<'_>, describe: impl FnOnce(usize) -> EventKind) {
+        if let Some(tab) = self.specification.index {
+            context.record(describe(tab));
+        }
+    }
+
+    fn read_slice(&self, pack: &PackRef, blocks: BlockRange) -> Option<Slice> {
+        let stored = self.packs.get(&pack.serial).filter(|stored| stored.pack == *pack)?;
+        let Some(content) = &stored.content else { return Some(Slice::model(pack, blocks)) };
+        let range = blocks.to_byte_range(pack.length);
+        let bytes = content.bytes.slice(range.start as usize..range.end as usize);
+        Some(content.tree.create_slice(blocks, Payload::Bytes(bytes)))
+    }
+
+    fn store_pack(
+        &mut self,
+        environment: &mut Environment<'_, '_>,
+        stored: StoredPack,
+        chunk_count: u32,
+    ) {
+        let PackRef { serial: pack, length, .. } = stored.pack;
+        self.packs.insert(pack, stored);
+        environment.context.record(match self.specification.index {
+            Some(tab) => EventKind::PackStored { tab, pack, length, chunk_count },
+            None => EventKind::PackArchived { pack },
+        });
+        if self.specification.behavior == Behavior::Discard {
+            self.delete_pack(environment, pack);
+        }
+    }
+
+    fn delete_pack(&mut self, environment: &mut Environment<'_, '_>, pack: PackSerial) {
+        if self.packs.remove(&pack).is_some() {
+            self.record(environment.context, |tab| EventKind::PackDeleted { tab, pack });
+        }
+    }
+}
+
+impl Application for TabApplication {
+    type Node = Tab;
+
+    fn start_node(&mut self, environment: &mut Environment<'_, '_>) -> Tab {
+        let (identity, seed) = derive_identity(&self.specification.seed);
+        let id = identity.get_public_key().to_peer_id();
+        for PackRef { serial: pack, .. } in self.list_damaged_packs() {
+            self.record(environment.context, |tab| EventKind::DamageDetected { tab, pack });
+        }
+        self.record(environment.context, |tab| EventKind::TabStarted { tab, id });
+        for (pack, chunk_count) in std::mem::take(&mut self.specification.packs) {
+            self.store_pack(environment, StoredPack::new(pack, None), chunk_count);
+        }
+        self.writes.clear();
+        self.last_sample = TabStatistics::default();
+        let archive =
+            ArchiveConfig { token: self.archive_token, manifests: self.manifests.clone() };
+        let seed = seed ^ environment.context.now.0;
+        let config = TabConfig {
+            cluster: self.cluster,
+            inventory: self.list_packs(),
+            damaged_packs: self.list_damaged_packs(),
+            archive: self.specification.index.is_none().then_some(archive),
+            ..TabConfig::new(
+                self.router_urls.to_vec(),
+                identity,
+                seed,
+                self.specification.quota_bytes,
+            )
+        };
+        Tab::new(config, environment.context.now)
+    }
+
+    fn handle_event(
+        &mut self,
+        tab: &mut Tab,
+        environment: &mut Environment<'_, '_>,
+        event: TabEvent,
+    ) {
+        let now = environment.context.now;
+        match event {
+            TabEvent::BindCluster { cluster } => self.cluster = Some(cluster),
+            TabEvent::ReadSlice { token, pack, blocks } if self.is_damaged(pack.serial, blocks) => {
+                self.record(environment.context, |tab| EventKind::DamageDetected {
+                    tab,
+                    pack: pack.serial,
+                });
+                tab.mark_damaged(now, pack.serial);
+                tab.complete_read(now, token, None);
+            }
+            TabEvent::ReadSlice { token, pack, blocks } => {
+                let answer = match self.read_slice(&pack, blocks) {
+                    Some(slice) => apply_behavior(self.specification.behavior, slice).map(Some),
+                    None => Some(None),
+                };
+                answer.into_iter().for_each(|slice| tab.complete_read(now, token, slice));
+            }
+            TabEvent::WritePack { pack, payload, is_reconstructed } => {
+                let start = self.writes.back().map_or(now, |write| write.flushed_at.max(now));
+                let flushed_at = start
+                    + FLUSH_DURATION
+                    + Duration::from_secs_f64(f64::from(pack.length) / WRITE_BYTES_PER_S);
+                self.writes.push_back(Write { flushed_at, pack, payload, is_reconstructed });
+                environment.context.schedule(flushed_at, Signal::ApplicationTimer);
+            }
+            TabEvent::DeletePack { pack } => self.delete_pack(environment, pack.serial),
+            TabEvent::WriteManifest { root, .. } => {
+                self.manifests.push(root);
+                tab.complete_manifest_write(now, root, true);
+            }
+            TabEvent::Refused { .. } => {}
+        }
+    }
+
+    fn handle_timer(&mut self, tab: &mut Tab, environment: &mut Environment<'_, '_>) {
+        let now = environment.context.now;
+        while let Some(Write { pack, payload, is_reconstructed, .. }) =
+            self.writes.pop_front_if(|write| write.flushed_at <= now)
+        {
+            let result = self.pool.verify(&pack, &payload).map(|content| {
+                self.store_pack(
+                    environment,
+                    StoredPack::new(pack, content),
+                    count_chunks(&payload),
+                );
+                if is_reconstructed {
+                    environment.context.record(EventKind::PackReconstructed { pack: pack.serial });
+                }
+            });
+            tab.complete_write(now, pack.serial, result);
+        }
+    }
+
+    fn handle_control(
+        &mut self,
+        tab: &mut Tab,
+        environment: &mut Environment<'_, '_>,
+        control: Control,
+    ) {
+        if matches!(control, Control::Sample | Control::Stop { .. } | Control::Wipe) {
+            let statistics = tab.get_statistics();
+            let traffic = TabTraffic::between(&self.last_sample, &statistics);
+            self.record(environment.context, |tab| EventKind::TabTraffic { tab, traffic });
+            self.last_sample = statistics;
+        }
+        match control {
+            Control::Stop { .. } | Control::Wipe => {
+                self.record(environment.context, |tab| EventKind::TabStopped { tab })
+            }
+            Control::Pause => self.record(environment.context, |tab| EventKind::TabPaused { tab }),
+            Control::Resume => {
+                self.record(environment.context, |tab| EventKind::TabResumed { tab })
+            }
+            _ => {}
+        }
+    }
+
+    fn erase_disk(&mut self) {
+        (self.cluster, self.packs, self.manifests) = Default::default();
+    }
+
+    fn damage_disk(&mut self, context: &mut Context<'_>) {
+        let (_, seed) = derive_identity(&self.specification.seed);
+        let mut rng = SmallRng::seed_from_u64(seed ^ context.now.0);
+        for pack in self.select_packs(|_| true) {
+            self.damage_blocks(pack.serial, &[rng.random_range(0..pack.get_all_blocks().end)]);
+            self.record(context, |tab| EventKind::PackDamaged { tab, pack: pack.serial });
+        }
+    }
+}

@@ -1,0 +1,359 @@
+//! A model of Raft around the real catalog state machine.
+//!
+//! One actor holds the committed log. It commits only while a healthy leader has a quorum, elects
+//! a new leader after a delay, and sends entries to each replica with a random lag. It also
+//! injects router faults, because only it knows the leader.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
+
+use blindcast_catalog::{CatalogView, Command, MemoryCatalog, Outcome, Rejection};
+use blindcast_protocol::Timestamp;
+use blindcast_testkit::plan::{RouterFaultKind, RouterFaultPlan};
+use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    engine::{Actor, ActorId},
+    signal::{Context, Control, Signal},
+};
+
+const MAX_VOTER_COUNT: usize = 5;
+
+/// Milliseconds from the loss of a leader, or the return of a quorum, to a new leader.
+const ELECTION_DELAY_MS: Range<u64> = 1000..2500;
+
+/// Milliseconds by which a replica that did not propose an entry applies it later.
+const REPLICA_LAG_MS: Range<u64> = 0..100;
+
+/// Time to flush an entry on a quorum, besides the round trip.
+const FLUSH_DURATION: Duration = Duration::from_millis(3);
+
+/// Time for a restarted replica to receive the entries or the snapshot that it lacks.
+const CATCH_UP_DELAY: Duration = Duration::from_millis(500);
+
+/// A proposer reports the catalog as unavailable after this time.
+pub(crate) const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Identifies a proposal among all incarnations of a router.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ProposalId(pub(crate) u64);
+
+pub(crate) struct Proposal {
+    pub(crate) router: usize,
+    pub(crate) id: ProposalId,
+    /// `None` is a read barrier.
+    pub(crate) command: Option<Command>,
+    pub(crate) deadline: Timestamp,
+}
+
+#[derive(Clone)]
+pub(crate) struct Entry {
+    pub(crate) time: Timestamp,
+    pub(crate) command: Arc<Command>,
+}
+
+pub(crate) enum ConsensusSignal {
+    Propose(Proposal),
+    /// A router started with `applied_count` entries, or with an empty disk.
+    Join {
+        router: usize,
+        applied_count: Option<usize>,
+    },
+    StartFault {
+        fault: usize,
+        plan: RouterFaultPlan,
+    },
+    EndFault {
+        fault: usize,
+    },
+    /// Applies `control` to one router.
+    Control {
+        router: usize,
+        control: Control,
+    },
+    /// Runs elections, commits and lease expiry that are due.
+    Wake,
+    /// To a router: the log from `first_index` on.
+    Append {
+        first_index: usize,
+        entries: Vec<Entry>,
+    },
+    /// To a router: the state after `applied_count` entries.
+    Snapshot {
+        applied_count: usize,
+        catalog: Box<MemoryCatalog>,
+    },
+    /// To a router, after the entries that precede the result.
+    Result {
+        id: ProposalId,
+        result: Result<Outcome, Rejection>,
+    },
+}
+
+impl From<ConsensusSignal> for Signal {
+    fn from(signal: ConsensusSignal) -> Self {
+        Self::Consensus(Box::new(signal))
+    }
+}
+
+struct Replica {
+    host: ActorId,
+    is_running: bool,
+    is_paused: bool,
+    is_partitioned: bool,
+    /// A replica with an erased disk votes again only after it has installed a snapshot.
+    votes_from: Option<Timestamp>,
+    /// Signals to one replica arrive in order.
+    last_arrival: Timestamp,
+    /// While the replica lags, the entries and results that it has not received.
+    held_signals: Option<Vec<ConsensusSignal>>,
+}
+
+impl Replica {
+    fn is_healthy(&self) -> bool {
+        self.is_running && !self.is_paused && !self.is_partitioned && self.held_signals.is_none()
+    }
+}
+
+pub(crate) struct Consensus {
+    pub(crate) catalog: MemoryCatalog,
+    pub(crate) leader: Option<usize>,
+    log: Vec<Entry>,
+    replicas: Vec<Replica>,
+    latency: Duration,
+    election_at: Option<Timestamp>,
+    /// Each with its earliest commit time.
+    proposals: VecDeque<(Timestamp, Proposal)>,
+    /// Routers that wait for a leader in order to catch up.
+    joins: Vec<(usize, Option<usize>)>,
+    faults: FxHashMap<usize, (RouterFaultKind, Vec<usize>)>,
+    wake_at: Option<Timestamp>,
+    rng: SmallRng,
+}
+
+impl Consensus {
+    pub(crate) fn new(
+        catalog: MemoryCatalog,
+        hosts: &[ActorId],
+        latency: Duration,
+        seed: u64,
+    ) -> Self {
+        let create_replica = |&host| Replica {
+            host,
+            is_running: true,
+            is_paused: false,
+            is_partitioned: false,
+            votes_from: Some(Timestamp::default()),
+            last_arrival: Timestamp::default(),
+            held_signals: None,
+        };
+        Self {
+            catalog,
+            leader: Some(0),
+            log: Vec::new(),
+            replicas: hosts.iter().map(create_replica).collect(),
+            latency,
+            election_at: None,
+            proposals: VecDeque::new(),
+            joins: Vec::new(),
+            faults: FxHashMap::default(),
+            wake_at: None,
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    /// Commits `command` regardless of the quorum, and replicates it.
+    pub(crate) fn commit(
+        &mut self,
+        context: &mut Context<'_>,
+        command: Command,
+        proposer: Option<usize>,
+    ) -> Result<Outcome, Rejection> {
+        let entry = Entry { time: context.now, command: Arc::new(command) };
+        let result = self.catalog.apply(entry.time, &entry.command).result;
+        for router in 0..self.replicas.len() {
+            let lag_ms =
+                if proposer == Some(router) { 0 } else { self.rng.random_range(REPLICA_LAG_MS) };
+            let signal = ConsensusSignal::Append {
+                first_index: self.log.len(),
+                entries: vec![entry.clone()],
+            };
+            self.send(context, router, Duration::from_millis(lag_ms), signal);
+        }
+        self.log.push(entry);
+        result
+    }
+
+    fn send(
+        &mut self,
+        context: &mut Context<'_>,
+        router: usize,
+        delay: Duration,
+        signal: ConsensusSignal,
+    ) {
+        let replica = &mut self.replicas[router];
+        if let Some(signals) = &mut replica.held_signals {
+            return signals.push(signal);
+        }
+        replica.last_arrival = replica.last_arrival.max(context.now + self.latency + delay);
+        context.send(replica.host, replica.last_arrival, signal.into());
+    }
+
+    fn start_fault(&mut self, context: &mut Context<'_>, router: usize, kind: RouterFaultKind) {
+        let control = match kind {
+            RouterFaultKind::Kill => Control::Stop { is_silent: false },
+            RouterFaultKind::Wipe => Control::Wipe,
+            RouterFaultKind::Pause => Control::Pause,
+            RouterFaultKind::Partition(direction) => Control::Partition(direction),
+            RouterFaultKind::LagCatalog => {
+                self.replicas[router].held_signals = Some(Vec::new());
+                return;
+            }
+        };
+        self.control_router(context, router, control);
+    }
+
+    fn end_fault(&mut self, context: &mut Context<'_>, router: usize, kind: RouterFaultKind) {
+        let control = match kind {
+            RouterFaultKind::Kill | RouterFaultKind::Wipe => Control::Start,
+            RouterFaultKind::Pause => Control::Resume,
+            RouterFaultKind::Partition(_) => Control::Heal,
+            RouterFaultKind::LagCatalog => {
+                for signal in self.replicas[router].held_signals.take().unwrap_or_default() {
+                    self.send(context, router, Duration::ZERO, signal);
+                }
+                return;
+            }
+        };
+        self.control_router(context, router, control);
+    }
+
+    fn control_router(&mut self, context: &mut Context<'_>, router: usize, control: Control) {
+        let replica = &mut self.replicas[router];
+        match control {
+            Control::Start => replica.is_running = true,
+            Control::Stop { .. } | Control::Wipe => {
+                (replica.is_running, replica.is_paused, replica.is_partitioned) =
+                    (false, false, false);
+                replica.votes_from = replica.votes_from.filter(|_| control != Control::Wipe);
+            }
+            Control::Pause | Control::Resume => replica.is_paused = control == Control::Pause,
+            Control::Partition(_) | Control::Heal => {
+                replica.is_partitioned = control != Control::Heal
+            }
+            Control::DamageDisk | Control::Sample => {}
+        }
+        context.send(replica.host, context.now + self.latency, Signal::Control(control));
+    }
+
+    fn list_voters(&self, now: Timestamp) -> impl Iterator<Item = usize> + Clone + use<'_> {
+        (0..self.replicas.len().min(MAX_VOTER_COUNT)).filter(move |router| {
+            let replica = &self.replicas[*router];
+            replica.is_healthy() && replica.votes_from.is_some_and(|time| time <= now)
+        })
+    }
+
+    fn update_leader(&mut self, context: &mut Context<'_>) {
+        let voters: Vec<usize> = self.list_voters(context.now).collect();
+        let has_quorum = 2 * voters.len() > self.replicas.len().min(MAX_VOTER_COUNT);
+        if self.leader.take_if(|leader| !has_quorum || !voters.contains(leader)).is_some() {
+            // The next leader may or may not have each entry in flight. No proposer gets a result.
+            for (_, proposal) in std::mem::take(&mut self.proposals) {
+                if let Some(command) = proposal.command.filter(|_| has_quorum && self.rng.random())
+                {
+                    self.commit(context, command, None).ok();
+                }
+            }
+        }
+        if self.leader.is_some() || !has_quorum {
+            self.election_at = None;
+        } else if self.election_at.is_none() {
+            let delay = Duration::from_millis(self.rng.random_range(ELECTION_DELAY_MS));
+            self.election_at = Some(context.now + delay);
+        } else if self.election_at.take_if(|time| *time <= context.now).is_some() {
+            self.leader = voters.into_iter().choose(&mut self.rng);
+        }
+    }
+
+    /// Does what only a leader can do. Returns when to continue.
+    fn run_leader(&mut self, context: &mut Context<'_>) -> Option<Timestamp> {
+        let now = context.now;
+        for (router, applied_count) in std::mem::take(&mut self.joins) {
+            if let Some(first_index) = applied_count {
+                let entries = self.log[first_index..].to_vec();
+                let delay = if entries.is_empty() { Duration::ZERO } else { CATCH_UP_DELAY };
+                self.send(context, router, delay, ConsensusSignal::Append { first_index, entries });
+            } else {
+                let signal = ConsensusSignal::Snapshot {
+                    applied_count: self.log.len(),
+                    catalog: Box::new(self.catalog.clone()),
+                };
+                self.send(context, router, CATCH_UP_DELAY, signal);
+                self.replicas[router].votes_from = Some(now + 2 * CATCH_UP_DELAY);
+            }
+        }
+        while let Some((_, proposal)) = self.proposals.pop_front_if(|(time, _)| *time <= now) {
+            let Proposal { router, id, command, deadline } = proposal;
+            if deadline > now {
+                let result = command.map_or(Ok(Outcome::Done), |command| {
+                    self.commit(context, command, Some(router))
+                });
+                self.send(context, router, Duration::ZERO, ConsensusSignal::Result { id, result });
+            }
+        }
+        if self.catalog.get_next_lease_expiry().is_some_and(|time| time <= now) {
+            self.commit(context, Command::ExpireLeases, None).ok();
+        }
+        let next_commit = self.proposals.front().map(|(time, _)| *time);
+        next_commit.into_iter().chain(self.catalog.get_next_lease_expiry()).min()
+    }
+}
+
+impl Actor<Signal> for Consensus {
+    fn handle_signal(&mut self, context: &mut Context<'_>, signal: Signal) {
+        let Signal::Consensus(signal) = signal else { return };
+        let now = context.now;
+        match *signal {
+            ConsensusSignal::Propose(proposal) => {
+                self.proposals.push_back((now + 2 * self.latency + FLUSH_DURATION, proposal));
+            }
+            ConsensusSignal::Join { router, applied_count } => {
+                self.joins.push((router, applied_count))
+            }
+            ConsensusSignal::StartFault { fault, plan } => {
+                let routers =
+                    plan.select_routers(self.leader, |router| self.replicas[router].is_healthy());
+                routers.iter().for_each(|router| self.start_fault(context, *router, plan.kind));
+                self.faults.insert(fault, (plan.kind, routers));
+            }
+            ConsensusSignal::EndFault { fault } => {
+                let (kind, routers) =
+                    self.faults.remove(&fault).expect("a fault starts before it ends");
+                routers.into_iter().for_each(|router| self.end_fault(context, router, kind));
+            }
+            ConsensusSignal::Control { router, control } => {
+                self.control_router(context, router, control)
+            }
+            ConsensusSignal::Wake => self.wake_at = self.wake_at.filter(|time| *time > now),
+            ConsensusSignal::Append { .. }
+            | ConsensusSignal::Snapshot { .. }
+            | ConsensusSignal::Result { .. } => {
+                unreachable!("only routers receive these signals")
+            }
+        }
+        self.update_leader(context);
+        let next_work =
+            if self.leader.is_some() { self.run_leader(context) } else { self.election_at };
+        let promotions = self
+            .replicas
+            .iter()
+            .filter_map(|replica| replica.votes_from)
+            .filter(|time| *time > now);
+        if let Some(time) = promotions.chain(next_work).min()
+            && self.wake_at.is_none_or(|armed| time < armed)
+        {
+            self.wake_at = Some(time);
+            context.schedule(time, ConsensusSignal::Wake.into());
+        }
+    }
+}

@@ -1,0 +1,320 @@
+//! A conservative parallel discrete-event engine.
+//!
+//! Actors are partitioned into shards, one per thread. A shard runs until the earliest time at
+//! which another shard could still affect it: that shard's clock plus the minimum latency between
+//! them. Simultaneous signals are ordered by sender and send count, so results do not depend on
+//! the number of shards.
+
+mod queue;
+
+use std::{
+    any::Any,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use blindcast_protocol::Timestamp;
+use blindcast_testkit::{Event, EventKind};
+
+use self::queue::{Envelope, Queue};
+
+/// Bits of a signal's order that hold the sender's send count.
+const SEND_COUNT_BITS: u32 = 38;
+
+/// Polls of another shard's clock, about a millisecond in all, before a waiting thread sleeps.
+/// Yielding instead would give the core away for a whole time slice, and stall every shard.
+const MAX_SPIN_COUNT: usize = 40_000;
+
+/// A small world's steps take microseconds, so a longer wait is for a thread that has no core.
+const SPIN_COUNT_PER_ACTOR: usize = 16;
+
+const SLEEP_DURATION: Duration = Duration::from_micros(20);
+
+/// Identifies a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ActorId(pub(crate) u32);
+
+pub(crate) trait Actor<S>: Any + Send {
+    fn handle_signal(&mut self, context: &mut Context<'_, S>, signal: S);
+}
+
+/// An actor's access to the rest of the simulation.
+pub(crate) struct Context<'a, S> {
+    pub(crate) now: Timestamp,
+    pub(crate) actor: ActorId,
+    send_count: &'a mut u64,
+    placements: &'a [Placement],
+    io: &'a mut ShardIo<S>,
+}
+
+impl<S> Context<'_, S> {
+    /// Delivers `signal` at `time`. For another actor, `time` must respect the minimum latency.
+    pub(crate) fn send(&mut self, to: ActorId, time: Timestamp, signal: S) {
+        *self.send_count += 1;
+        let order = u64::from(self.actor.0 + 1) << SEND_COUNT_BITS | *self.send_count;
+        let envelope = Envelope { time: time.max(self.now), order, to, signal };
+        match self.placements[to.0 as usize].shard as usize {
+            shard if shard == self.io.shard => self.io.queue.push(envelope),
+            shard => self.io.outboxes[shard].push(envelope),
+        }
+    }
+
+    pub(crate) fn schedule(&mut self, time: Timestamp, signal: S) {
+        self.send(self.actor, time, signal);
+    }
+
+    pub(crate) fn record(&mut self, kind: EventKind) {
+        self.io.history.push((self.actor, Event { time: self.now, kind }));
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Placement {
+    shard: u32,
+    index: u32,
+}
+
+struct ShardIo<S> {
+    shard: usize,
+    queue: Queue<S>,
+    outboxes: Vec<Vec<Envelope<S>>>,
+    history: Vec<(ActorId, Event)>,
+}
+
+struct Shard<S> {
+    /// Each actor with its send count.
+    actors: Vec<(Box<dyn Actor<S>>, u64)>,
+    io: ShardIo<S>,
+    /// The minimum latency from each shard to this one, in microseconds.
+    lookaheads_us: Vec<u64>,
+    load: ShardLoad,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct ShardLoad {
+    pub(crate) signal_count: u64,
+    /// Real time spent on signals, as opposed to waiting for other shards.
+    pub(crate) busy_time: Duration,
+}
+
+/// What a shard shares with other threads, aligned so that shards share no cache line.
+#[repr(align(128))]
+struct Mailbox<S> {
+    /// The shard has handled every signal before this time, and has posted their effects.
+    clock: AtomicU64,
+    inbox: Aligned<Mutex<Vec<Envelope<S>>>>,
+}
+
+#[repr(align(128))]
+struct Aligned<T>(T);
+
+/// Stops the other threads if its own thread panics, since they would wait for it forever.
+struct PanicGuard<'a>(&'a AtomicBool);
+
+impl Drop for PanicGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_or(std::thread::panicking(), Ordering::Relaxed);
+    }
+}
+
+pub(crate) struct Engine<S> {
+    now: Timestamp,
+    shards: Vec<Shard<S>>,
+    placements: Vec<Placement>,
+    external_send_count: u64,
+}
+
+/// Recorded events in no particular order.
+#[derive(Default)]
+pub(crate) struct HistoryBatch(Vec<(ActorId, Event)>);
+
+impl From<Event> for HistoryBatch {
+    fn from(event: Event) -> Self {
+        Self(vec![(ActorId(0), event)])
+    }
+}
+
+impl HistoryBatch {
+    pub(crate) fn into_sorted(mut self) -> impl Iterator<Item = Event> {
+        self.0.sort_by_key(|(actor, event)| (event.time, *actor));
+        self.0.into_iter().map(|(_, event)| event)
+    }
+}
+
+impl<S: Send + 'static> Engine<S> {
+    /// `get_lookahead(from, to)` is the minimum latency between two shards, and is not zero.
+    pub(crate) fn new(
+        now: Timestamp,
+        shard_count: usize,
+        get_lookahead: impl Fn(usize, usize) -> Duration,
+    ) -> Self {
+        let create_shard = |shard| Shard {
+            actors: Vec::new(),
+            io: ShardIo {
+                shard,
+                queue: Queue::new(),
+                outboxes: (0..shard_count).map(|_| Vec::new()).collect(),
+                history: Vec::new(),
+            },
+            lookaheads_us: (0..shard_count)
+                .map(|from| get_lookahead(from, shard).as_micros() as u64)
+                .collect(),
+            load: ShardLoad::default(),
+        };
+        let shards = (0..shard_count).map(create_shard).collect();
+        Self { now, shards, placements: Vec::new(), external_send_count: 0 }
+    }
+
+    pub(crate) fn get_time(&self) -> Timestamp {
+        self.now
+    }
+
+    pub(crate) fn get_next_actor(&self) -> ActorId {
+        ActorId(self.placements.len() as u32)
+    }
+
+    pub(crate) fn list_loads(&self) -> Vec<ShardLoad> {
+        self.shards.iter().map(|shard| shard.load).collect()
+    }
+
+    pub(crate) fn add_actor(&mut self, shard: usize, actor: impl Actor<S>) -> ActorId {
+        let (id, actors) = (self.get_next_actor(), &mut self.shards[shard].actors);
+        self.placements.push(Placement { shard: shard as u32, index: actors.len() as u32 });
+        actors.push((Box::new(actor), 0));
+        id
+    }
+
+    pub(crate) fn send(&mut self, to: ActorId, time: Timestamp, signal: S) {
+        self.external_send_count += 1;
+        let envelope =
+            Envelope { time: time.max(self.now), order: self.external_send_count, to, signal };
+        self.shards[self.placements[to.0 as usize].shard as usize].io.queue.push(envelope);
+    }
+
+    /// Runs `action` on an actor, whose type must be `A`, at the current time.
+    pub(crate) fn call<A: Actor<S>, R>(
+        &mut self,
+        id: ActorId,
+        action: impl FnOnce(&mut A, &mut Context<'_, S>) -> R,
+    ) -> R {
+        let shard = self.placements[id.0 as usize].shard as usize;
+        let (actor, mut context) = self.shards[shard].borrow_actor(self.now, id, &self.placements);
+        let actor: &mut dyn Any = actor;
+        let result = action(actor.downcast_mut().expect("the actor has type A"), &mut context);
+        for to in 0..self.shards.len() {
+            for envelope in std::mem::take(&mut self.shards[shard].io.outboxes[to]) {
+                self.shards[to].io.queue.push(envelope);
+            }
+        }
+        result
+    }
+
+    /// Handles every signal before `end`.
+    pub(crate) fn run_until(&mut self, end: Timestamp) {
+        let (start, placements) = (self.now, &self.placements[..]);
+        self.now = start.max(end);
+        if let [shard] = &mut self.shards[..] {
+            return shard.run_window(end, placements);
+        }
+        let create_mailbox =
+            |_| Mailbox { clock: AtomicU64::new(start.0), inbox: Aligned(Mutex::default()) };
+        let mailboxes: Vec<_> = self.shards.iter().map(create_mailbox).collect();
+        let has_panicked = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            for shard in &mut self.shards {
+                scope.spawn(|| shard.run_in_parallel(end, placements, &mailboxes, &has_panicked));
+            }
+        });
+        for (shard, mailbox) in self.shards.iter_mut().zip(&mailboxes) {
+            shard.drain_inbox(mailbox, self.now, &mut Vec::new());
+        }
+    }
+
+    pub(crate) fn take_history(&mut self) -> HistoryBatch {
+        HistoryBatch(self.shards.iter_mut().flat_map(|shard| shard.io.history.drain(..)).collect())
+    }
+}
+
+impl<S: 'static> Shard<S> {
+    fn borrow_actor<'a>(
+        &'a mut self,
+        now: Timestamp,
+        id: ActorId,
+        placements: &'a [Placement],
+    ) -> (&'a mut dyn Actor<S>, Context<'a, S>) {
+        let (actor, send_count) = &mut self.actors[placements[id.0 as usize].index as usize];
+        (&mut **actor, Context { now, actor: id, send_count, placements, io: &mut self.io })
+    }
+
+    fn run_window(&mut self, end: Timestamp, placements: &[Placement]) {
+        let started_at = Instant::now();
+        while let Some((now, to, signal)) = self.io.queue.pop_before(end) {
+            let (actor, mut context) = self.borrow_actor(now, to, placements);
+            actor.handle_signal(&mut context, signal);
+            self.load.signal_count += 1;
+        }
+        self.load.busy_time += started_at.elapsed();
+    }
+
+    fn run_in_parallel(
+        &mut self,
+        end: Timestamp,
+        placements: &[Placement],
+        mailboxes: &[Mailbox<S>],
+        has_panicked: &AtomicBool,
+    ) {
+        let _guard = PanicGuard(has_panicked);
+        let (own, mailbox) = (self.io.shard, &mailboxes[self.io.shard]);
+        let others = || (0..mailboxes.len()).filter(move |other| *other != own);
+        // Steps of half the lookahead let neighbors overlap, and cannot deadlock.
+        let step_us =
+            others().map(|other| self.lookaheads_us[other]).min().unwrap_or(0).div_ceil(2);
+        let spin_count = MAX_SPIN_COUNT.min(SPIN_COUNT_PER_ACTOR * placements.len());
+        let mut horizons = vec![0; mailboxes.len()];
+        let mut buffer = Vec::new();
+        let mut clock = mailbox.clock.load(Ordering::Relaxed);
+        while clock < end.0 {
+            let target = end.0.min(clock + step_us);
+            for other in others() {
+                let mut poll_count = 0;
+                while horizons[other] < target {
+                    horizons[other] =
+                        mailboxes[other].clock.load(Ordering::Acquire) + self.lookaheads_us[other];
+                    poll_count += 1;
+                    if poll_count < spin_count {
+                        std::hint::spin_loop();
+                    } else if has_panicked.load(Ordering::Relaxed) {
+                        return;
+                    } else {
+                        std::thread::sleep(SLEEP_DURATION);
+                    }
+                }
+            }
+            self.drain_inbox(mailbox, Timestamp(clock), &mut buffer);
+            self.run_window(Timestamp(target), placements);
+            for (outbox, mailbox) in self.io.outboxes.iter_mut().zip(mailboxes) {
+                if !outbox.is_empty() {
+                    mailbox.inbox.0.lock().expect("no thread panics in this lock").append(outbox);
+                }
+            }
+            clock = target;
+            mailbox.clock.store(clock, Ordering::Release);
+        }
+    }
+
+    fn drain_inbox(
+        &mut self,
+        mailbox: &Mailbox<S>,
+        clock: Timestamp,
+        buffer: &mut Vec<Envelope<S>>,
+    ) {
+        std::mem::swap(buffer, &mut mailbox.inbox.0.lock().expect("no thread panics in this lock"));
+        for envelope in buffer.drain(..) {
+            assert!(envelope.time >= clock, "a signal to {:?} violates the lookahead", envelope.to);
+            self.io.queue.push(envelope);
+        }
+    }
+}

@@ -1,0 +1,305 @@
+//! A machine that runs one node, and that can be stopped, paused or cut off.
+
+use blindcast_protocol::{Input, Message, Node, Output, Timestamp};
+use blindcast_testkit::scenario::Direction;
+
+use crate::{
+    consensus::ConsensusSignal,
+    engine::{Actor, ActorId},
+    network::{AccessLink, Interface, refuse_packet},
+    signal::{Context, Control, Signal, Timer},
+};
+
+/// Timeouts at one instant after which a node is taken to be in a livelock.
+const MAX_REPEATED_TIMEOUT_COUNT: u32 = 1000;
+
+/// Sees each message that a host sends or receives, may alter it, and returns false to drop it.
+pub(crate) type Interceptor = Box<dyn FnMut(Timestamp, &mut Message) -> bool + Send>;
+
+/// What a process has besides its node: its disk, and the handling of the node's events.
+pub(crate) trait Application: Send + 'static {
+    type Node: Node + Send;
+
+    fn start_node(&mut self, environment: &mut Environment<'_, '_>) -> Self::Node;
+
+    fn handle_event(
+        &mut self,
+        node: &mut Self::Node,
+        environment: &mut Environment<'_, '_>,
+        event: <Self::Node as Node>::Event,
+    );
+
+    /// Called before a running host obeys `control`.
+    fn handle_control(
+        &mut self,
+        _node: &mut Self::Node,
+        _environment: &mut Environment<'_, '_>,
+        _control: Control,
+    ) {
+    }
+
+    fn handle_timer(&mut self, _node: &mut Self::Node, _environment: &mut Environment<'_, '_>) {}
+
+    fn handle_consensus(
+        &mut self,
+        _node: &mut Self::Node,
+        _environment: &mut Environment<'_, '_>,
+        _signal: ConsensusSignal,
+    ) {
+    }
+
+    fn erase_disk(&mut self) {}
+
+    fn damage_disk(&mut self, _context: &mut Context<'_>) {}
+
+    /// Returns true once the process has done its work and should exit.
+    fn is_finished(&self, _node: &Self::Node) -> bool {
+        false
+    }
+}
+
+/// An application's access to its host.
+pub(crate) struct Environment<'a, 'b> {
+    pub(crate) context: &'a mut Context<'b>,
+    interface: &'a mut Interface,
+}
+
+impl Environment<'_, '_> {
+    /// Sends `signal` over the host's network, so that a partition holds it back.
+    pub(crate) fn transmit(&mut self, to: ActorId, time: Timestamp, signal: Signal) {
+        self.interface.transmit(self.context, to, time, signal);
+    }
+}
+
+struct Process<N> {
+    node: N,
+    interface: Interface,
+    timer: Timer,
+    /// The time of the last timeout, and how many there were at that time.
+    last_timeout: (Timestamp, u32),
+    is_paused: bool,
+    is_inbound_blocked: bool,
+    /// Signals that wait for the end of a pause or a partition.
+    held_signals: Vec<Signal>,
+}
+
+pub(crate) struct Host<A: Application> {
+    pub(crate) application: A,
+    send_interceptor: Option<Interceptor>,
+    receive_interceptor: Option<Interceptor>,
+    access_link: AccessLink,
+    seed: u64,
+    incarnation: u32,
+    process: Option<Box<Process<A::Node>>>,
+}
+
+impl<A: Application> Host<A> {
+    pub(crate) fn new(application: A, access_link: AccessLink, seed: u64) -> Self {
+        Self {
+            application,
+            send_interceptor: None,
+            receive_interceptor: None,
+            access_link,
+            seed,
+            incarnation: 0,
+            process: None,
+        }
+    }
+
+    /// Runs `action` and then drives the node. Returns `None` if the host is stopped.
+    pub(crate) fn call<R>(
+        &mut self,
+        context: &mut Context<'_>,
+        action: impl FnOnce(&mut A, &mut A::Node, &mut Environment<'_, '_>) -> R,
+    ) -> Option<R> {
+        let result = self.call_application(context, action);
+        self.drive_node(context);
+        result
+    }
+
+    fn call_application<R>(
+        &mut self,
+        context: &mut Context<'_>,
+        action: impl FnOnce(&mut A, &mut A::Node, &mut Environment<'_, '_>) -> R,
+    ) -> Option<R> {
+        let Process { node, interface, .. } = &mut **self.process.as_mut()?;
+        let mut environment = Environment { context, interface };
+        Some(action(&mut self.application, node, &mut environment))
+    }
+
+    /// Drains the node's outputs and events, and arms its timers.
+    fn drive_node(&mut self, context: &mut Context<'_>) {
+        let Some(process) = self.process.as_mut().filter(|process| !process.is_paused) else {
+            return;
+        };
+        let Process { node, interface, timer, .. } = &mut **process;
+        loop {
+            while let Some(mut output) = node.poll_output() {
+                if let (Some(intercept), Output::Send { message, .. }) =
+                    (&mut self.send_interceptor, &mut output)
+                    && !intercept(context.now, message)
+                {
+                    continue;
+                }
+                if let Some(input) = interface.handle_output(context, output) {
+                    node.handle_input(context.now, input);
+                }
+            }
+            let Some(event) = node.poll_event() else { break };
+            let mut environment = Environment { context, interface };
+            self.application.handle_event(node, &mut environment, event);
+        }
+        interface.flush(context);
+        if let Some(time) = node.poll_timeout() {
+            timer.arm(context, time, || Signal::NodeTimer);
+        }
+        if self.application.is_finished(node) {
+            self.handle_control(context, Control::Stop { is_silent: false });
+        }
+    }
+
+    fn handle_control(&mut self, context: &mut Context<'_>, control: Control) {
+        self.call_application(context, |application, node, environment| {
+            application.handle_control(node, environment, control)
+        });
+        match (control, &mut self.process) {
+            (Control::Start, None) => self.start(context),
+            (Control::Stop { .. } | Control::Wipe, process) => {
+                if let Some(process) = process.take() {
+                    process.interface.stop(context, control == Control::Stop { is_silent: true });
+                }
+                if control == Control::Wipe {
+                    self.application.erase_disk();
+                }
+            }
+            (Control::DamageDisk, _) => self.application.damage_disk(context),
+            (Control::Pause, Some(process)) => process.is_paused = true,
+            (Control::Resume, Some(process)) if process.is_paused => {
+                process.is_paused = false;
+                process.interface.resume(context.now);
+                self.release_held_signals(context);
+            }
+            (Control::Partition(direction), Some(process)) => {
+                process.is_inbound_blocked |= direction != Direction::Outbound;
+                if direction != Direction::Inbound {
+                    process.interface.set_blocked(context, true);
+                }
+            }
+            (Control::Heal, Some(process)) => {
+                process.is_inbound_blocked = false;
+                process.interface.set_blocked(context, false);
+                self.release_held_signals(context);
+            }
+            _ => {}
+        }
+    }
+
+    fn start(&mut self, context: &mut Context<'_>) {
+        self.incarnation += 1;
+        let mut interface = Interface::new(self.access_link, self.incarnation, self.seed);
+        let mut environment = Environment { context, interface: &mut interface };
+        let node = self.application.start_node(&mut environment);
+        self.process = Some(Box::new(Process {
+            node,
+            interface,
+            timer: Timer::default(),
+            last_timeout: Default::default(),
+            is_paused: false,
+            is_inbound_blocked: false,
+            held_signals: Vec::new(),
+        }));
+    }
+
+    fn release_held_signals(&mut self, context: &mut Context<'_>) {
+        let held_signals =
+            self.process.as_mut().map(|process| std::mem::take(&mut process.held_signals));
+        held_signals.into_iter().flatten().for_each(|signal| self.handle_signal(context, signal));
+    }
+}
+
+impl<A: Application> Actor<Signal> for Host<A> {
+    fn handle_signal(&mut self, context: &mut Context<'_>, signal: Signal) {
+        match signal {
+            Signal::Control(control) => {
+                self.handle_control(context, control);
+                self.drive_node(context);
+            }
+            Signal::InterceptSent(interceptor) => self.send_interceptor = Some(interceptor),
+            Signal::InterceptReceived(interceptor) => self.receive_interceptor = Some(interceptor),
+            _ => self.pass_to_process(context, signal),
+        }
+    }
+}
+
+impl<A: Application> Host<A> {
+    fn pass_to_process(&mut self, context: &mut Context<'_>, signal: Signal) {
+        let Some(process) = &mut self.process else {
+            if let Signal::Packet(packet) = signal {
+                refuse_packet(context, &self.access_link, packet);
+            }
+            return;
+        };
+        let is_inbound = matches!(signal, Signal::Packet(_) | Signal::Consensus(_));
+        if process.is_paused || (is_inbound && process.is_inbound_blocked) {
+            return process.held_signals.push(signal);
+        }
+        let now = context.now;
+        let input = match signal {
+            Signal::Packet(packet) => process.interface.handle_packet(context, packet),
+            Signal::Deferred { incarnation, link, action } => {
+                process.interface.handle_deferred(context, incarnation, link, action)
+            }
+            Signal::UplinkTimer => {
+                process.interface.handle_uplink_timer(context);
+                None
+            }
+            Signal::NodeTimer => {
+                if process.timer.fire(now) {
+                    process.handle_timeout(now);
+                    self.drive_node(context);
+                }
+                return;
+            }
+            Signal::ApplicationTimer => {
+                self.call(context, |application, node, environment| {
+                    application.handle_timer(node, environment)
+                });
+                return;
+            }
+            Signal::Consensus(signal) => {
+                self.call(context, |application, node, environment| {
+                    application.handle_consensus(node, environment, *signal)
+                });
+                return;
+            }
+            Signal::Control(_) | Signal::InterceptSent(_) | Signal::InterceptReceived(_) => {
+                unreachable!("these signals are for the host")
+            }
+        };
+        let Some(mut input) = input else { return process.interface.flush(context) };
+        let is_delivered = match (&mut self.receive_interceptor, &mut input) {
+            (Some(intercept), Input::Received { message, .. }) => intercept(now, message),
+            _ => true,
+        };
+        if is_delivered {
+            process.node.handle_input(now, input);
+        }
+        self.drive_node(context);
+    }
+}
+
+impl<N: Node> Process<N> {
+    fn handle_timeout(&mut self, now: Timestamp) {
+        if self.node.poll_timeout().is_none_or(|time| time > now) {
+            return;
+        }
+        let (last_time, count) = self.last_timeout;
+        self.last_timeout = (now, if last_time == now { count + 1 } else { 0 });
+        let name = std::any::type_name::<N>();
+        assert!(
+            count < MAX_REPEATED_TIMEOUT_COUNT,
+            "poll_timeout of {name} stays at or before {now:?}"
+        );
+        self.node.handle_timeout(now);
+    }
+}

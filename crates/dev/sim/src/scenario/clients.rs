@@ -1,0 +1,128 @@
+//! Adds the hosts of a scenario's uploaders, viewers and readers.
+
+use std::time::Duration;
+
+use blindcast_client_core::owner::OwnerClientConfig;
+use blindcast_protocol::{Timestamp, owner::Request};
+use blindcast_testkit::{
+    TitleContent,
+    plan::{DevicePlan, RouterFaultKind},
+    random::derive_seed,
+};
+
+use super::Run;
+use crate::{
+    AccessLink, ActorId, Control,
+    applications::{
+        DeviceApplication, RequestApplication, SharedTitle, Successors, VerifierApplication,
+        ViewerApplication,
+    },
+};
+
+/// A load's viewers connect in the first half of this time before the load starts.
+pub(super) const VIEWER_LEAD: Duration = Duration::from_secs(20);
+
+impl Run<'_> {
+    pub(super) fn add_device(
+        &mut self,
+        index: Option<usize>,
+        content: &TitleContent,
+        seed: [u8; 32],
+        access_link: AccessLink,
+        successors: Successors,
+    ) -> ActorId {
+        let client = OwnerClientConfig {
+            router_urls: self.world.get_router_urls(),
+            seed,
+            is_relay_only: false,
+        };
+        let (content, storage) = (content.clone(), self.scenario.storage.clone());
+        self.world.add_host(
+            DeviceApplication { index, content, storage, client, successors, result: None },
+            access_link,
+        )
+    }
+
+    pub(super) fn add_requester(
+        &mut self,
+        content: &TitleContent,
+        request: Request,
+        successor: Option<ActorId>,
+    ) -> ActorId {
+        let (content, router_urls) = (content.clone(), self.world.router_urls.clone());
+        let application =
+            RequestApplication { content, request, router_urls, successor, is_answered: false };
+        self.world.add_host(application, self.get_harness_link())
+    }
+
+    pub(super) fn add_verifier(
+        &mut self,
+        title: SharedTitle,
+        seed: [u8; 32],
+        is_final: bool,
+    ) -> ActorId {
+        let router_urls = self.world.router_urls.clone();
+        let application = VerifierApplication { title, is_final, router_urls, seed };
+        self.world.add_host(application, self.get_harness_link())
+    }
+
+    /// Adds a viewer and an owner that ask for the title of `device` as soon as it is saved.
+    fn add_early_readers(&mut self, device: usize, content: &TitleContent) -> Successors {
+        let seed = derive_seed(self.scenario.seed, "early reader", &[device as u64]);
+        let title = SharedTitle::default();
+        let viewer = self.add_verifier(title.clone(), seed, false);
+        let request = Request::GetTitle { title: content.get_title_id() };
+        let owner = self.add_requester(content, request, None);
+        Successors::Readers { hosts: vec![viewer, owner], title }
+    }
+
+    /// Adds the hosts of each planned device. Returns those that begin the uploads.
+    pub(super) fn add_planned_devices(&mut self) -> Vec<ActorId> {
+        let has_lag =
+            self.plan.router_faults.iter().any(|fault| fault.kind == RouterFaultKind::LagCatalog);
+        let mut first_hosts = Vec::new();
+        for (index, DevicePlan { content, seed, link, .. }) in self.plan.devices.iter().enumerate()
+        {
+            let access_link = (&self.scenario.links[*link]).into();
+            let successors =
+                if has_lag { self.add_early_readers(index, content) } else { Successors::None };
+            let mut host = self.add_device(Some(index), content, *seed, access_link, successors);
+            self.devices.push(host);
+            if self.options.reuploads_titles {
+                let request = Request::GetTitle { title: content.get_title_id() };
+                let deleter = self.add_requester(content, request, Some(host));
+                let seed = derive_seed(self.scenario.seed, "deleted upload", &[index as u64]);
+                host = self.add_device(
+                    Some(index),
+                    content,
+                    seed,
+                    access_link,
+                    Successors::Deleter(deleter),
+                );
+            }
+            first_hosts.push(host);
+        }
+        first_hosts
+    }
+
+    pub(super) fn schedule_viewers(&mut self, measurement_start: Timestamp) {
+        for viewers in self.plan.viewers.chunk_by(|left, right| left.load == right.load) {
+            let first_seek =
+                viewers.iter().map(|viewer| viewer.seeks[0].0).min().unwrap_or_default();
+            for (index, plan) in viewers.iter().enumerate() {
+                let (title, router_urls) =
+                    (self.titles[plan.title].clone(), self.world.router_urls.clone());
+                let application =
+                    ViewerApplication { plan: plan.clone(), title, router_urls, measurement_start };
+                let host =
+                    self.world.add_host(application, (&self.scenario.links[plan.link]).into());
+                let offset = (VIEWER_LEAD / 2).mul_f64(index as f64 / viewers.len() as f64);
+                self.world.schedule_control(
+                    self.world.get_time() + first_seek + offset,
+                    host,
+                    Control::Start,
+                );
+            }
+        }
+    }
+}

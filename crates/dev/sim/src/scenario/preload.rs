@@ -1,0 +1,202 @@
+//! A saved catalog whose packs are described by their lengths instead of their bytes.
+
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use blindcast_catalog::{MemoryCatalog, preload_revision};
+use blindcast_format::{
+    ChunkId, ChunkLocation, ChunkShape, Epoch, Fingerprint, Manifest, PackId, PackPlan, PackRef,
+    PackSerial, Payload, Revision, RevisionDescription, Segment, Stripe, StripeGeometry,
+    TrackHeader, TrackIndex, get_parity_pack_length, limit_pack_length, plan_packs,
+};
+use blindcast_keys::CIPHERTEXT_OVERHEAD;
+use blindcast_protocol::storage::REPLICA_COUNT;
+use blindcast_router_core::{PlannedTab, plan_placement, recommend_pack_length};
+use blindcast_testkit::{
+    Plan, Scenario, TitleContent,
+    content::TrackContent,
+    history::SavedPack,
+    random::derive_seed,
+    workload::{SavedTitle, describe_saved_packs, get_geometry},
+};
+use rayon::prelude::*;
+
+use crate::signal::START_TIME;
+
+#[derive(Default)]
+pub(super) struct Preload {
+    pub(super) titles: Vec<Arc<SavedTitle>>,
+    /// Every pack, in order of serial.
+    pub(super) packs: Vec<SavedPack>,
+    /// By initial tab, and then for the archive: packs with their chunk counts.
+    pub(super) inventories: Vec<Vec<(PackRef, u32)>>,
+}
+
+/// Saves the plan's catalog in `catalog`, and places its packs with the routers' own policy.
+pub(super) fn preload_catalog(
+    scenario: &Scenario,
+    plan: &Plan,
+    catalog: &MemoryCatalog,
+) -> anyhow::Result<Preload> {
+    let tabs: Vec<_> = (plan.tabs[..plan.initial_tab_count].iter())
+        .map(|tab| PlannedTab {
+            capacity_bytes: scenario.tabs.get_quota_bytes(),
+            uplink_kbit_s: (scenario.links[tab.link].uplink_mbit_s * 1e3) as u32,
+            is_direct: !scenario.links[tab.link].relay_only,
+        })
+        .collect();
+    let pack_length = scenario
+        .storage
+        .get_pack_length()
+        .unwrap_or_else(|| recommend_pack_length([scenario.tabs.get_quota_bytes()]));
+    let geometry = get_geometry(&scenario.storage).unwrap_or_default();
+    let count_packs = |content: &TitleContent| {
+        let data_count = plan_title(&content.generate_tracks(), pack_length).len();
+        data_count
+            + geometry
+                .plan_stripes(data_count)
+                .iter()
+                .map(|stripe| stripe.parity_count)
+                .sum::<usize>()
+    };
+    let pack_counts: Vec<usize> = plan.catalog.par_iter().map(count_packs).collect();
+    let first_serials: Vec<u64> = pack_counts
+        .iter()
+        .scan(0, |next, count| Some(std::mem::replace(next, *next + *count as u64)))
+        .collect();
+    let titles: Vec<_> = (plan.catalog.par_iter().zip(first_serials))
+        .map(|(content, first_serial)| {
+            let revision = model_revision(content, pack_length, geometry, first_serial)?;
+            Ok(Arc::new(SavedTitle::new(content.clone(), Arc::new(revision))))
+        })
+        .collect::<anyhow::Result<_>>()?;
+    let packs: Vec<_> = titles
+        .par_iter()
+        .flat_map_iter(|title| describe_saved_packs(&title.revision, false))
+        .collect();
+    let (saved, inventories) = rayon::join(
+        || {
+            titles.iter().try_for_each(|title| {
+                catalog
+                    .write(|tables| preload_revision(tables, START_TIME, &title.revision))
+                    .result
+                    .map(drop)
+            })
+        },
+        || place_packs(scenario, &tabs, &titles, &packs),
+    );
+    saved.context("cannot preload the catalog")?;
+    Ok(Preload { titles, packs, inventories: inventories? })
+}
+
+fn place_packs(
+    scenario: &Scenario,
+    tabs: &[PlannedTab],
+    titles: &[Arc<SavedTitle>],
+    packs: &[SavedPack],
+) -> anyhow::Result<Vec<Vec<(PackRef, u32)>>> {
+    let lengths: Vec<u32> = packs.iter().map(|pack| pack.length).collect();
+    let mut placements = plan_placement(tabs, &lengths, scenario.seed);
+    if placements.iter().map(Vec::len).sum::<usize>() < REPLICA_COUNT * packs.len() {
+        let required_bytes =
+            REPLICA_COUNT as u64 * lengths.iter().copied().map(u64::from).sum::<u64>();
+        let (count, quota_bytes) = (tabs.len(), scenario.tabs.get_quota_bytes());
+        bail!(
+            "the catalog does not fit: its replicas have {required_bytes} bytes, and {count} tabs have {quota_bytes} bytes each"
+        );
+    }
+    placements.push(
+        scenario.storage.archive_mbit_s.into_iter().flat_map(|_| 0..packs.len() as u32).collect(),
+    );
+    let references: Vec<_> =
+        titles.iter().flat_map(|title| title.revision.list_all_packs()).collect();
+    let describe = |index: u32| (*references[index as usize], packs[index as usize].chunk_count);
+    Ok(placements
+        .into_par_iter()
+        .map(|indices| indices.into_iter().map(describe).collect())
+        .collect())
+}
+
+fn plan_title(tracks: &[TrackContent], pack_length: u32) -> Vec<PackPlan> {
+    let shapes = (0..).map(TrackIndex).zip(tracks).flat_map(|(track, content)| {
+        content.segments.iter().map(move |segment| ChunkShape {
+            track,
+            start_ms: segment.start_ms,
+            length: segment.length + CIPHERTEXT_OVERHEAD as u32,
+        })
+    });
+    let shapes: Vec<_> = shapes.collect();
+    let total_bytes = shapes.iter().map(|shape| u64::from(shape.length)).sum();
+    plan_packs(&shapes, limit_pack_length(pack_length, total_bytes))
+}
+
+/// Returns a revision of `content` whose packs are modeled, for `preload_revision`.
+///
+/// Serials count from `first_serial` through the data packs, and then the parity packs.
+pub fn model_revision(
+    content: &TitleContent,
+    pack_length: u32,
+    geometry: StripeGeometry,
+    first_serial: u64,
+) -> anyhow::Result<Revision> {
+    let mut serials = first_serial..;
+    let mut create_pack = |length| {
+        let serial = serials.next().expect("the range is unbounded");
+        PackRef {
+            serial: PackSerial(serial),
+            id: PackId(derive_seed(serial, "modeled pack", &[])),
+            length,
+        }
+    };
+    let tracks = content.generate_tracks();
+    let mut segments: Vec<_> = (tracks.iter().flat_map(|track| &track.segments))
+        .map(|segment| Segment {
+            start_ms: segment.start_ms,
+            duration_ms: segment.duration_ms,
+            length: 0,
+            chunk_id: ChunkId([0; 32]),
+        })
+        .collect();
+    segments.shrink_to_fit();
+    let mut locations = vec![ChunkLocation::default(); segments.len()];
+    let mut packs = Vec::new();
+    for (pack_index, plan) in (0..).zip(plan_title(&tracks, pack_length)) {
+        let pack = create_pack(plan.length);
+        for chunk in plan.chunks {
+            let segment = &mut segments[chunk.index];
+            segment.length = chunk.length;
+            segment.chunk_id = ChunkId(
+                Payload::model(&pack.id, chunk.offset..chunk.offset + chunk.length).compute_hash(),
+            );
+            locations[chunk.index] = ChunkLocation { pack_index, offset: chunk.offset };
+        }
+        packs.push(pack);
+    }
+    let stripes = (geometry.plan_stripes(packs.len()).into_iter())
+        .map(|plan| {
+            let data = packs[plan.data].to_vec();
+            let length = get_parity_pack_length(data.iter().map(|pack| pack.length));
+            Stripe { data, parity: (0..plan.parity_count).map(|_| create_pack(length)).collect() }
+        })
+        .collect();
+    let (owner, title_id) = (content.get_owner(), content.get_title_id());
+    let title_key = owner.derive_title_key(title_id, Epoch(0));
+    let describe_track = |track: &TrackContent| TrackHeader {
+        range_lengths: track.list_range_lengths(),
+        initialization: title_key
+            .derive_track_key(&track.name)
+            .derive_initialization_key()
+            .encrypt(&[])
+            .into(),
+    };
+    let description = RevisionDescription {
+        title_id,
+        epoch: Epoch(0),
+        source_fingerprint: Fingerprint::default(),
+        cut_fingerprint: Fingerprint::default(),
+        tracks: tracks.iter().map(describe_track).collect(),
+        metadata: title_key.derive_metadata_key().encrypt(&[]).into(),
+    };
+    let manifest = Manifest::sign(&owner.derive_signing_key(), description, segments)?;
+    Ok(Revision { manifest, packs, locations, stripes })
+}

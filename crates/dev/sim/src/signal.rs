@@ -1,0 +1,79 @@
+//! Everything that can happen to an actor.
+
+use blindcast_protocol::{LinkId, Timestamp};
+use blindcast_testkit::scenario::Direction;
+
+use crate::{
+    consensus::ConsensusSignal,
+    host::Interceptor,
+    network::{Deferred, Packet},
+};
+
+/// Virtual time starts on 1 January 2030.
+pub const START_TIME: Timestamp = Timestamp(1_893_456_000_000_000);
+
+pub(crate) type Context<'a> = crate::engine::Context<'a, Signal>;
+
+pub(crate) enum Signal {
+    NodeTimer,
+    UplinkTimer,
+    /// A timer of the application around a node.
+    ApplicationTimer,
+    Packet(Packet),
+    Deferred {
+        incarnation: u32,
+        link: LinkId,
+        action: Deferred,
+    },
+    Control(Control),
+    InterceptSent(Interceptor),
+    InterceptReceived(Interceptor),
+    Consensus(Box<ConsensusSignal>),
+}
+
+/// What the outside world does to a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Control {
+    /// Starts the process on the disk that it left, unless it is running.
+    Start,
+    /// Ends the process. A silent stop closes no socket.
+    Stop {
+        is_silent: bool,
+    },
+    /// Ends the process and erases its disk.
+    Wipe,
+    /// Makes one block of each pack on the disk unreadable.
+    DamageDisk,
+    Pause,
+    Resume,
+    Partition(Direction),
+    Heal,
+    /// Records the traffic since the previous sample.
+    Sample,
+}
+
+/// The earliest signal of one kind that an actor has scheduled for itself.
+///
+/// Scheduled signals cannot be canceled, so a timer may fire early, and ignores superseded ones.
+#[derive(Default)]
+pub(crate) struct Timer(Option<Timestamp>);
+
+impl Timer {
+    pub(crate) fn arm(
+        &mut self,
+        context: &mut Context<'_>,
+        time: Timestamp,
+        create_signal: fn() -> Signal,
+    ) {
+        let time = time.max(context.now);
+        if self.0.is_none_or(|armed| time < armed) {
+            self.0 = Some(time);
+            context.schedule(time, create_signal());
+        }
+    }
+
+    /// Returns whether the timer is due, and disarms it if so.
+    pub(crate) fn fire(&mut self, now: Timestamp) -> bool {
+        self.0.take_if(|armed| *armed <= now).is_some()
+    }
+}

@@ -1,0 +1,111 @@
+//! Small randomized fault scenarios with real bytes, one per seed.
+//!
+//! Any violation and any failed upload fails the seed.
+
+mod generate;
+mod theme;
+
+use std::{collections::BTreeMap, fmt};
+
+use blindcast_testkit::Report;
+use rayon::prelude::*;
+use serde::Serialize;
+
+pub use self::{generate::generate_scenario, theme::Theme};
+use crate::{Options, simulate};
+
+#[derive(Debug, Default, Serialize)]
+pub struct SweepReport {
+    pub seed_count: usize,
+    /// For each occurrence, the number of seeds in which it happened.
+    pub coverage: BTreeMap<&'static str, usize>,
+    pub seek_count: usize,
+    pub failures: Vec<SweepFailure>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct SweepFailure {
+    pub seed: u64,
+    pub theme: Theme,
+    pub problems: Vec<String>,
+}
+
+/// Runs the scenario of each seed, on all cores.
+pub fn run_sweep(seeds: impl IntoIterator<Item = u64>) -> SweepReport {
+    let results: Vec<_> =
+        Vec::from_iter(seeds).into_par_iter().map(|seed| (seed, run_seed(seed))).collect();
+    let mut sweep = SweepReport { seed_count: results.len(), ..SweepReport::default() };
+    for (seed, result) in results {
+        let problems = result.as_ref().map_or_else(|error| vec![error.clone()], list_problems);
+        sweep.seek_count += result.as_ref().map_or(0, |report| report.seek.figures.count);
+        for (name, has_occurred) in result.iter().flat_map(list_occurrences) {
+            *sweep.coverage.entry(name).or_default() += usize::from(has_occurred);
+        }
+        if !problems.is_empty() {
+            sweep.failures.push(SweepFailure { seed, theme: Theme::from_seed(seed), problems });
+        }
+    }
+    sweep
+}
+
+fn run_seed(seed: u64) -> Result<Report, String> {
+    let options = Options {
+        thread_count: Some(1),
+        has_real_bytes: true,
+        reuploads_titles: Theme::from_seed(seed) == Theme::Reupload,
+        prints_progress: false,
+    };
+    match std::panic::catch_unwind(|| simulate(&generate_scenario(seed), options)) {
+        Ok(result) => result.map_err(|error| format!("{error:#}")),
+        Err(_) => Err("the simulation panicked; standard error has the message".into()),
+    }
+}
+
+fn list_problems(report: &Report) -> Vec<String> {
+    let violations = report
+        .violations
+        .iter()
+        .map(|(promise, count, examples)| format!("{promise:?} ({count}): {}", examples[0]));
+    let missing_count = report.harness.missing_seek_count;
+    let incomplete = (missing_count > 0).then(|| format!("{missing_count} seeks did not end"));
+    violations.chain(report.upload.errors.iter().cloned()).chain(incomplete).collect()
+}
+
+fn list_occurrences(report: &Report) -> [(&'static str, bool); 9] {
+    let is_counted = |name: &str| {
+        let routers = report.extra["sim"]["routers"].as_array().into_iter().flatten();
+        routers.filter_map(|router| router["repair"][name].as_u64()).any(|count| count > 0)
+    };
+    [
+        ("surplus replica deleted", is_counted("deleted_replica_count")),
+        ("abandoned pack collected", is_counted("collected_replica_count")),
+        ("challenge failed", is_counted("failed_challenge_count")),
+        ("silent tab answered again", is_counted("false_silent_count")),
+        ("pack lost its last replica", report.durability.last_replica_loss_count > 0),
+        ("damaged replica detected", report.durability.damaged_replica_count > 0),
+        ("pack reconstructed", report.durability.reconstructed_chunk_count > 0),
+        ("catalog exceeded the quotas", report.durability.required_quota_ratio > 1.0),
+        ("seek served from a cache", report.seek.figures.cache_hit_ratio > 0.0),
+    ]
+}
+
+impl fmt::Display for SweepReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for SweepFailure { seed, theme, problems } in &self.failures {
+            writeln!(formatter, "seed {seed} ({theme:?}): {}", problems.join("; "))?;
+            let option = if *theme == Theme::Reupload { " --reupload" } else { "" };
+            writeln!(
+                formatter,
+                "  replay: blindcast sweep --print {seed} > seed.toml && blindcast sim seed.toml --real-bytes{option}"
+            )?;
+        }
+        for (name, count) in &self.coverage {
+            writeln!(formatter, "{name}: {count} seeds")?;
+        }
+        let (failure_count, Self { seed_count, seek_count, .. }) = (self.failures.len(), self);
+        writeln!(
+            formatter,
+            "{failure_count} of {seed_count} seeds failed, with {seek_count} seeks in all"
+        )
+    }
+}

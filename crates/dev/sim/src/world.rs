@@ -1,0 +1,391 @@
+//! A cluster in virtual time, for scenarios and for protocol tests.
+
+use std::{marker::PhantomData, sync::Arc, time::Duration};
+
+use blindcast_catalog::{Cluster, Command, MemoryCatalog, Outcome, Rejection, RouterRecord};
+use blindcast_format::{ClusterId, PackRef, PackSerial, PublicKey, SigningKey};
+use blindcast_holder_core::Tab;
+use blindcast_protocol::{Message, Node, RouterId, Timestamp};
+use blindcast_router_core::{Router, RouterConfig, derive_archive_token};
+use blindcast_testkit::{Event, plan::Behavior, random::derive_seed, workload::derive_identity};
+
+use crate::{
+    applications::{
+        ContentPool, CustomApplication, RouterApplication, TabApplication, TabSpecification,
+    },
+    consensus::{Consensus, ConsensusSignal},
+    engine::{ActorId, Engine},
+    host::{Application, Environment, Host},
+    network::{AccessLink, MIN_LATENCY, format_url},
+    signal::{Control, START_TIME, Signal},
+};
+
+/// Interval at which [`World::run_until`] evaluates its condition.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug)]
+pub struct WorldConfig {
+    pub seed: u64,
+    pub router_count: usize,
+    pub router_link: AccessLink,
+    /// It changes no result.
+    pub thread_count: usize,
+    /// With several threads, no peer may have a shorter round trip. A higher value runs faster.
+    pub min_peer_rtt: Duration,
+}
+
+impl WorldConfig {
+    /// Returns the configuration of a single-threaded world with fast routers.
+    pub fn new(seed: u64, router_count: usize) -> Self {
+        let router_link = AccessLink::for_router(1000.0, 0.0);
+        Self { seed, router_count, router_link, thread_count: 1, min_peer_rtt: Duration::ZERO }
+    }
+
+    /// Routers exchange messages with a short latency, so they get threads of their own.
+    fn get_router_shard_count(&self) -> usize {
+        let max_count = (self.thread_count * 3 / 8).clamp(1, self.router_count);
+        self.router_count.div_ceil(self.router_count.div_ceil(max_count))
+    }
+}
+
+/// A node that [`World::spawn`] created.
+pub struct NodeHandle<N> {
+    pub host: ActorId,
+    node_type: PhantomData<fn() -> N>,
+}
+
+impl<N> Clone for NodeHandle<N> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<N> Copy for NodeHandle<N> {}
+
+/// Methods that take the host of a tab or of a router panic if it is of another kind.
+pub struct World {
+    pub(crate) engine: Engine<Signal>,
+    pub(crate) consensus: ActorId,
+    pub(crate) router_urls: Arc<[String]>,
+    config: WorldConfig,
+    routers: Vec<ActorId>,
+    cluster_secret: [u8; 32],
+    pool: Arc<ContentPool>,
+}
+
+impl World {
+    /// Starts the routers on an empty catalog.
+    pub fn new(config: WorldConfig) -> Self {
+        Self::with_catalog(config, MemoryCatalog::default())
+    }
+
+    /// Adds the cluster's own records to `catalog`, and starts the routers on it.
+    pub fn with_catalog(config: WorldConfig, catalog: MemoryCatalog) -> Self {
+        let router_shard_count = config.get_router_shard_count();
+        let router_latency = config.router_link.get_latency(&config.router_link);
+        let peer_latency = (config.min_peer_rtt / 2).max(MIN_LATENCY);
+        let mut engine = Engine::new(START_TIME, config.thread_count.max(1), |from, to| {
+            let is_between_routers = from.max(to) < router_shard_count;
+            if is_between_routers { router_latency } else { peer_latency }
+        });
+        let routers: Vec<_> = (0..config.router_count as u32).map(ActorId).collect();
+        let router_urls: Arc<[String]> = routers.iter().copied().map(format_url).collect();
+        let cluster_secret = derive_seed(config.seed, "cluster secret", &[]);
+        let id = ClusterId(derive_operator_key(config.seed).get_public_key().to_peer_id().0);
+        let operator = derive_operator_key(config.seed).get_public_key();
+        let records = (0..).zip(router_urls.iter()).map(|(id, url)| {
+            Command::SetRouter(RouterRecord {
+                id: RouterId(id),
+                url: url.clone(),
+                stun_address: Some(format!("router-{id}:3478")),
+            })
+        });
+        for command in records.chain([Command::SetCluster(Cluster { id, operator })]) {
+            catalog.apply(START_TIME, &command).result.expect("the catalog has no cluster yet");
+        }
+        let consensus = ActorId(config.router_count as u32);
+        for (index, &host) in routers.iter().enumerate() {
+            let (_, seed) = derive_identity(&derive_seed(config.seed, "router", &[index as u64]));
+            let router_config = RouterConfig {
+                uplink_bytes_per_s: Some(config.router_link.uplink_bytes_per_s as u64),
+                ..RouterConfig::new(RouterId(index as u16), cluster_secret, seed)
+            };
+            let application =
+                RouterApplication::new(router_config, catalog.clone(), consensus, router_latency);
+            engine.add_actor(
+                index % router_shard_count,
+                Host::new(application, config.router_link, seed),
+            );
+            engine.send(host, START_TIME, Signal::Control(Control::Start));
+        }
+        engine.add_actor(0, Consensus::new(catalog, &routers, router_latency, config.seed));
+        Self {
+            engine,
+            consensus,
+            router_urls,
+            config,
+            routers,
+            cluster_secret,
+            pool: Arc::default(),
+        }
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        self.engine.get_time()
+    }
+
+    pub fn get_router_urls(&self) -> Vec<String> {
+        self.router_urls.to_vec()
+    }
+
+    /// Returns the routers' hosts, by router ID.
+    pub fn list_routers(&self) -> Vec<ActorId> {
+        self.routers.clone()
+    }
+
+    pub fn get_operator_key(&self) -> SigningKey {
+        derive_operator_key(self.config.seed)
+    }
+
+    pub fn get_leader(&mut self) -> Option<ActorId> {
+        let leader =
+            self.engine.call(self.consensus, |consensus: &mut Consensus, _| consensus.leader);
+        leader.map(|router| self.routers[router])
+    }
+
+    /// Returns a copy of the committed catalog.
+    pub fn get_catalog(&mut self) -> MemoryCatalog {
+        self.engine.call(self.consensus, |consensus: &mut Consensus, _| consensus.catalog.clone())
+    }
+
+    /// Commits `command` at once. The routers apply it within their replica lag.
+    pub fn commit(&mut self, command: Command) -> Result<Outcome, Rejection> {
+        self.engine.call(self.consensus, |consensus: &mut Consensus, context| {
+            consensus.commit(context, command, None)
+        })
+    }
+
+    /// Enrolls an owner with an unlimited quota.
+    pub fn enroll_owner(&mut self, key: PublicKey) {
+        self.commit(create_enrollment(key)).expect("the catalog accepts any member");
+    }
+
+    /// Adds a tab without starting it.
+    pub fn add_tab(&mut self, specification: TabSpecification) -> ActorId {
+        let (access_link, token) =
+            (specification.access_link, derive_archive_token(&self.cluster_secret));
+        self.add_host(
+            TabApplication::new(specification, self.router_urls.clone(), token, self.pool.clone()),
+            access_link,
+        )
+    }
+
+    /// Starts `count` empty honest tabs, numbered in the history by their hosts.
+    pub fn start_tabs(
+        &mut self,
+        count: usize,
+        access_link: AccessLink,
+        quota_bytes: u64,
+    ) -> Vec<ActorId> {
+        let start_tab = |_| {
+            let index = self.engine.get_next_actor().0 as usize;
+            let seed = derive_seed(self.config.seed, "test tab", &[index as u64]);
+            let (behavior, packs) = (Behavior::Honest, Vec::new());
+            let host = self.add_tab(TabSpecification {
+                index: Some(index),
+                seed,
+                access_link,
+                quota_bytes,
+                behavior,
+                packs,
+            });
+            self.control(host, Control::Start);
+            host
+        };
+        (0..count).map(start_tab).collect()
+    }
+
+    /// Starts a node. `handle_event` answers events, and returns those to keep for `take_events`.
+    pub fn spawn<N: Node<Event: Send> + Send + 'static>(
+        &mut self,
+        access_link: AccessLink,
+        create_node: impl FnMut(Timestamp) -> N + Send + 'static,
+        handle_event: impl FnMut(&mut N, Timestamp, N::Event) -> Option<N::Event> + Send + 'static,
+    ) -> NodeHandle<N> {
+        let application = CustomApplication {
+            create_node: Box::new(create_node),
+            handle_event: Box::new(handle_event),
+            events: Vec::new(),
+        };
+        let host = self.add_host(application, access_link);
+        self.control(host, Control::Start);
+        self.run_for(Duration::from_micros(1));
+        NodeHandle { host, node_type: PhantomData }
+    }
+
+    /// Calls a method of a node. Panics if its host is stopped.
+    pub fn call<N: Node<Event: Send> + Send + 'static, R>(
+        &mut self,
+        handle: NodeHandle<N>,
+        action: impl FnOnce(&mut N, Timestamp) -> R,
+    ) -> R {
+        self.call_host(handle.host, |_: &mut CustomApplication<N>, node, environment| {
+            action(node, environment.context.now)
+        })
+        .expect("the node is running")
+    }
+
+    /// Returns the events that a node has produced since the last call, each with its time.
+    pub fn take_events<N: Node<Event: Send> + Send + 'static>(
+        &mut self,
+        handle: NodeHandle<N>,
+    ) -> Vec<(Timestamp, N::Event)> {
+        self.inspect(handle.host, |application: &mut CustomApplication<N>| {
+            std::mem::take(&mut application.events)
+        })
+    }
+
+    /// Returns `None` if the router is stopped.
+    pub fn call_router<R>(
+        &mut self,
+        host: ActorId,
+        action: impl FnOnce(&mut Router, Timestamp) -> R,
+    ) -> Option<R> {
+        self.call_host(host, |_: &mut RouterApplication, router, environment| {
+            action(router, environment.context.now)
+        })
+    }
+
+    /// Returns `None` if the tab is stopped.
+    pub fn call_tab<R>(
+        &mut self,
+        host: ActorId,
+        action: impl FnOnce(&mut Tab, Timestamp) -> R,
+    ) -> Option<R> {
+        self.call_host(host, |_: &mut TabApplication, tab, environment| {
+            action(tab, environment.context.now)
+        })
+    }
+
+    /// Returns the intact packs in a tab's store, in order of serial.
+    pub fn list_stored_packs(&mut self, host: ActorId) -> Vec<PackRef> {
+        self.inspect(host, |application: &mut TabApplication| application.list_packs())
+    }
+
+    pub fn list_damaged_packs(&mut self, host: ActorId) -> Vec<PackRef> {
+        self.inspect(host, |application: &mut TabApplication| application.list_damaged_packs())
+    }
+
+    /// Makes `blocks` of a stored pack unreadable. The tab notices when it reads them or restarts.
+    pub fn damage_blocks(&mut self, host: ActorId, serial: PackSerial, blocks: &[u32]) {
+        self.inspect(host, |application: &mut TabApplication| {
+            application.damage_blocks(serial, blocks)
+        });
+    }
+
+    /// Changes how the store of a running tab behaves.
+    pub fn set_behavior(&mut self, host: ActorId, behavior: Behavior) {
+        self.call_host(host, |application: &mut TabApplication, _, environment| {
+            application.set_behavior(environment, behavior)
+        });
+    }
+
+    /// Lets `intercept` alter each message that `host` sends, or drop it by returning false.
+    pub fn intercept_sent(
+        &mut self,
+        host: ActorId,
+        intercept: impl FnMut(Timestamp, &mut Message) -> bool + Send + 'static,
+    ) {
+        self.engine.send(host, self.get_time(), Signal::InterceptSent(Box::new(intercept)));
+    }
+
+    /// The same for each message that `host` receives.
+    pub fn intercept_received(
+        &mut self,
+        host: ActorId,
+        intercept: impl FnMut(Timestamp, &mut Message) -> bool + Send + 'static,
+    ) {
+        self.engine.send(host, self.get_time(), Signal::InterceptReceived(Box::new(intercept)));
+    }
+
+    /// Starts, stops, pauses or cuts off a host when the world next runs.
+    pub fn control(&mut self, host: ActorId, control: Control) {
+        self.schedule_control(self.get_time(), host, control);
+    }
+
+    pub fn schedule_control(&mut self, time: Timestamp, host: ActorId, control: Control) {
+        match self.routers.iter().position(|router| *router == host) {
+            Some(router) if control != Control::Sample => {
+                self.engine.send(
+                    self.consensus,
+                    time,
+                    ConsensusSignal::Control { router, control }.into(),
+                );
+            }
+            _ => self.engine.send(host, time, Signal::Control(control)),
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.engine.run_until(self.get_time() + duration);
+    }
+
+    /// Runs until `poll` returns a value. Returns `None` if `timeout` passes first.
+    pub fn run_until<R>(
+        &mut self,
+        timeout: Duration,
+        mut poll: impl FnMut(&mut Self) -> Option<R>,
+    ) -> Option<R> {
+        let deadline = self.get_time() + timeout;
+        loop {
+            let result = poll(self);
+            if result.is_some() || self.get_time() >= deadline {
+                return result;
+            }
+            self.run_for(POLL_INTERVAL);
+        }
+    }
+
+    /// Returns the history since the last call, in order of time.
+    pub fn take_history(&mut self) -> Vec<Event> {
+        self.engine.take_history().into_sorted().collect()
+    }
+
+    pub(crate) fn add_host(
+        &mut self,
+        application: impl Application,
+        access_link: AccessLink,
+    ) -> ActorId {
+        let number = self.engine.get_next_actor().0;
+        let first_shard =
+            self.config.get_router_shard_count().min(self.config.thread_count.max(1) - 1);
+        let shard = first_shard + number as usize % (self.config.thread_count.max(1) - first_shard);
+        let seed = self.config.seed.rotate_left(24) ^ u64::from(number);
+        self.engine.add_actor(shard, Host::new(application, access_link, seed))
+    }
+
+    pub(crate) fn inspect<A: Application, R>(
+        &mut self,
+        host: ActorId,
+        action: impl FnOnce(&mut A) -> R,
+    ) -> R {
+        self.engine.call(host, |host: &mut Host<A>, _| action(&mut host.application))
+    }
+
+    /// Returns `None` if the host is stopped.
+    pub(crate) fn call_host<A: Application, R>(
+        &mut self,
+        host: ActorId,
+        action: impl FnOnce(&mut A, &mut A::Node, &mut Environment<'_, '_>) -> R,
+    ) -> Option<R> {
+        self.engine.call(host, |host: &mut Host<A>, context| host.call(context, action))
+    }
+}
+
+pub(crate) fn create_enrollment(key: PublicKey) -> Command {
+    Command::SetMember { key, name: key.to_peer_id().to_string(), quota_bytes: u64::MAX / 2 }
+}
+
+fn derive_operator_key(seed: u64) -> SigningKey {
+    SigningKey::from_seed(&derive_seed(seed, "operator", &[]))
+}

@@ -1,0 +1,48 @@
+//! Archive nodes.
+
+use blindcast_sim::{ActorId, Control, TabSpecification};
+use blindcast_testkit::plan::Behavior;
+
+use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, get_link, seconds};
+
+fn start_archive(cluster: &mut Cluster) -> ActorId {
+    let archive = cluster.world.add_tab(TabSpecification {
+        index: None,
+        seed: [9; 32],
+        access_link: get_link(),
+        quota_bytes: u64::MAX,
+        behavior: Behavior::Honest,
+        packs: Vec::new(),
+    });
+    cluster.world.control(archive, Control::Start);
+    archive
+}
+
+#[test]
+fn restores_the_catalog_after_the_loss_of_every_tab() {
+    let mut cluster = Cluster::start_with_title(3, 6);
+    let archive = start_archive(&mut cluster);
+    cluster.save_title(2, 10);
+    cluster.world.run_for(seconds(10));
+    assert_eq!(cluster.world.list_stored_packs(archive).len(), 34);
+    cluster.assert_directories_complete();
+
+    cluster.close_tabs(&cluster.tabs.clone());
+    cluster.world.control(archive, Control::Stop { is_silent: true });
+    cluster.world.run_for(seconds(600));
+    cluster.world.control(archive, Control::Start);
+    cluster.add_tabs(6, LARGE_QUOTA_BYTES);
+    cluster.wait_for_three_replicas(seconds(30));
+    assert_eq!(cluster.sum_statistic(|repair| repair.reconstructed_pack_count), 0);
+}
+
+#[test]
+fn collects_deleted_packs_from_the_archive() {
+    let mut cluster = Cluster::start_with_title(3, 6);
+    let archive = start_archive(&mut cluster);
+    cluster.world.run_for(seconds(10));
+    assert_eq!(cluster.get_statistics(0).tabs.archived_pack_count, 22);
+    cluster.delete_title(1);
+    cluster.world.run_for(seconds(2));
+    assert_eq!(cluster.world.list_stored_packs(archive), []);
+}

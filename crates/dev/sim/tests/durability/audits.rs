@@ -1,0 +1,97 @@
+//! Tabs that corrupt, stall, discard or lie.
+
+use blindcast_protocol::{
+    Message,
+    storage::{StorageMessage, TabMessage},
+};
+use blindcast_sim::Control;
+use blindcast_testkit::plan::Behavior;
+
+use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, seconds};
+
+const MISBEHAVIORS: [Behavior; 3] = [Behavior::Corrupt, Behavior::Stall, Behavior::Discard];
+
+#[test]
+fn stops_counting_a_tab_that_misbehaves_unobserved() {
+    for behavior in MISBEHAVIORS {
+        let mut cluster = Cluster::start_with_title(3, 8);
+        let tab = cluster.find_fullest_tab();
+        cluster.world.set_behavior(tab, behavior);
+        cluster.tabs.retain(|other| *other != tab);
+        cluster.wait_for_three_replicas(seconds(100));
+        cluster.world.run_for(seconds(1));
+        cluster.assert_directories_complete();
+    }
+}
+
+#[test]
+fn saves_an_upload_only_on_honest_tabs() {
+    let mut cluster = Cluster::start(3, 9, LARGE_QUOTA_BYTES);
+    for behavior in MISBEHAVIORS {
+        let tab = cluster.tabs.pop().unwrap();
+        cluster.world.set_behavior(tab, behavior);
+    }
+    cluster.save_title(1, 20);
+    assert!(cluster.list_replica_counts().iter().all(|count| *count == 3));
+}
+
+#[test]
+fn counts_a_tab_again_after_it_recovers() {
+    let mut cluster = Cluster::start_with_title(3, 3);
+    let tab = cluster.tabs[0];
+    cluster.world.set_behavior(tab, Behavior::Stall);
+    let is_on_probation =
+        |cluster: &mut Cluster| cluster.get_statistics(0).tabs.probation_count == 1;
+    assert!((0..100).any(|_| {
+        cluster.world.run_for(seconds(1));
+        is_on_probation(&mut cluster)
+    }));
+    cluster.world.set_behavior(tab, Behavior::Honest);
+    cluster.world.run_for(seconds(20));
+    cluster.assert_directories_complete();
+}
+
+#[test]
+fn never_counts_an_inventory_that_the_tab_lacks() {
+    let mut cluster = Cluster::start_with_title(3, 3);
+    cluster.close_tabs(&[cluster.tabs[0]]);
+    let serials: Vec<_> = cluster.serials.iter().copied().collect();
+    let dishonest_tab = cluster.add_tabs(1, 0)[0];
+    cluster.world.intercept_sent(dishonest_tab, move |_, message| {
+        if let Message::Storage(StorageMessage::FromTab(TabMessage::Register(registration))) =
+            message
+        {
+            registration.inventory.clone_from(&serials);
+        }
+        true
+    });
+    cluster.world.run_for(seconds(1) / 2);
+    for _ in 0..300 {
+        cluster.world.run_for(seconds(1) / 10);
+        assert_eq!(cluster.get_statistics(1).health.under_replicated_pack_count, 22);
+    }
+    assert_eq!(cluster.get_statistics(1).tabs.probation_count, 1);
+}
+
+#[test]
+fn ignores_false_reports_about_an_honest_tab() {
+    let mut cluster = Cluster::start_with_title(3, 6);
+    let honest_tab = cluster.find_fullest_tab();
+    let peer = cluster.world.call_tab(honest_tab, |tab, _| tab.get_peer_id()).unwrap();
+    let serial = cluster.world.list_stored_packs(honest_tab)[0].serial;
+    let reporter = cluster.add_tabs(1, 0)[0];
+    cluster.world.run_for(seconds(5));
+    cluster.world.intercept_sent(reporter, move |_, message| {
+        *message = TabMessage::Report { peer, serial }.into();
+        true
+    });
+    let (copy_count, passed_count) =
+        (cluster.count_copies(), cluster.sum_statistic(|repair| repair.passed_challenge_count));
+    cluster.world.run_for(seconds(60));
+    assert!(cluster.sum_statistic(|repair| repair.passed_challenge_count) >= passed_count + 25);
+    assert_eq!(cluster.sum_statistic(|repair| repair.failed_challenge_count), 0);
+    assert_eq!(cluster.count_copies(), copy_count);
+    cluster.remove_tabs(&[reporter], Control::Wipe);
+    cluster.world.run_for(seconds(1));
+    cluster.assert_directories_complete();
+}

@@ -1,0 +1,124 @@
+//! Replicas with blocks that their stores cannot read.
+
+use blindcast_format::{PackSerial, Revision};
+use blindcast_sim::{ActorId, Control};
+
+use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, seconds};
+
+/// Damages the replicas of every pack, so that parity restores none. Replica `n` of a pack loses
+/// the blocks in `blocks[n]`. The tabs notice when they restart.
+fn damage_all_packs(cluster: &mut Cluster, blocks: [&[u32]; 3]) {
+    for (serial, holders) in cluster.list_holders() {
+        for (tab, blocks) in holders.into_iter().zip(blocks) {
+            cluster.world.damage_blocks(tab, serial, blocks);
+        }
+    }
+    let tabs = cluster.tabs.clone();
+    cluster.close_tabs(&tabs);
+    cluster.restore_tabs(&tabs, Control::Start);
+}
+
+fn list_damaged_replicas(cluster: &mut Cluster) -> Vec<(ActorId, PackSerial)> {
+    let list_replicas = |&tab| {
+        cluster.world.list_damaged_packs(tab).into_iter().map(move |pack| (tab, pack.serial))
+    };
+    cluster.tabs.iter().flat_map(list_replicas).collect()
+}
+
+fn start_cluster(tab_count: usize) -> (Cluster, std::sync::Arc<Revision>) {
+    let mut cluster = Cluster::start(3, tab_count, LARGE_QUOTA_BYTES);
+    let revision = cluster.save_title(1, 4);
+    (cluster, revision)
+}
+
+#[test]
+fn assembles_a_pack_from_replicas_with_different_damaged_blocks() {
+    let (mut cluster, _) = start_cluster(8);
+    damage_all_packs(&mut cluster, [&[0, 2, 5], &[1, 3, 6], &[0, 1, 2, 3, 4, 5, 6]]);
+    cluster.wait_for_three_replicas(seconds(30));
+    cluster.world.run_for(seconds(3));
+    assert_eq!(list_damaged_replicas(&mut cluster), []);
+    assert_eq!(cluster.sum_statistic(|repair| repair.reconstructed_pack_count), 0);
+    cluster.assert_directories_complete();
+}
+
+#[test]
+fn replaces_damaged_replicas_when_no_other_tab_exists() {
+    let (mut cluster, _) = start_cluster(3);
+    damage_all_packs(&mut cluster, [&[0], &[1], &[2]]);
+    cluster.wait_for_three_replicas(seconds(30));
+    cluster.world.run_for(seconds(1));
+    cluster.assert_directories_complete();
+}
+
+#[test]
+fn keeps_replicas_that_lack_the_same_block_until_their_title_is_deleted() {
+    let (mut cluster, revision) = start_cluster(8);
+    damage_all_packs(&mut cluster, [&[3]; 3]);
+    cluster.world.run_for(seconds(120));
+    let pack_count = revision.list_all_packs().count();
+    assert_eq!(list_damaged_replicas(&mut cluster).len(), 3 * pack_count);
+    assert_eq!(cluster.get_statistics(0).health.unavailable_pack_count, pack_count as u64);
+    cluster.delete_title(1);
+    cluster.world.run_for(seconds(5));
+    assert_eq!(list_damaged_replicas(&mut cluster), []);
+}
+
+#[test]
+fn merges_two_replicas_whose_damage_only_repair_finds() {
+    let (mut cluster, _) = start_cluster(8);
+    let closed = cluster.find_fullest_tab();
+    // The other packs lose the same block everywhere, so that parity restores nothing.
+    let target = cluster.world.list_stored_packs(closed)[0].serial;
+    for (serial, holders) in cluster.list_holders() {
+        for (index, tab) in (0..).zip(holders.into_iter().filter(|tab| *tab != closed)) {
+            cluster.world.damage_blocks(tab, serial, &[if serial == target { index } else { 0 }]);
+        }
+    }
+    cluster.close_tabs(&[closed]);
+    cluster.world.run_for(seconds(30));
+    assert_eq!(cluster.list_holders()[&target].len(), 3);
+    assert!(list_damaged_replicas(&mut cluster).iter().all(|(_, serial)| *serial != target));
+}
+
+#[test]
+fn full_tab_gives_up_a_damaged_replica_for_an_intact_one() {
+    let (mut cluster, revision) = start_cluster(3);
+    let (tab, serial) = (cluster.tabs[0], revision.packs[0].serial);
+    cluster.world.damage_blocks(tab, serial, &[1]);
+    cluster.world.call_tab(tab, |tab, now| {
+        let quota_bytes = tab.get_statistics().stored_bytes;
+        tab.set_limits(now, blindcast_holder_core::TabLimits { quota_bytes, ..Default::default() });
+        tab.mark_damaged(now, serial);
+    });
+    cluster.wait_for_three_replicas(seconds(70));
+}
+
+#[test]
+fn scrub_finds_damage_that_no_peer_reads() {
+    let mut cluster = Cluster::start_with_title(3, 6);
+    for (block, (serial, holders)) in (0..7).cycle().zip(cluster.list_holders()) {
+        cluster.world.damage_blocks(holders[0], serial, &[block]);
+    }
+    cluster.wait_for_three_replicas(seconds(30));
+    cluster.world.run_for(seconds(3));
+    assert_eq!(list_damaged_replicas(&mut cluster), []);
+    cluster.assert_directories_complete();
+}
+
+#[test]
+fn does_not_count_a_new_replica_that_is_found_damaged_during_its_first_challenge() {
+    let (mut cluster, _) = start_cluster(3);
+    cluster.close_tabs(&[cluster.tabs[0]]);
+    let tab = cluster.add_tabs(1, LARGE_QUOTA_BYTES)[0];
+    let first_pack = (0..10_000).find_map(|_| {
+        cluster.world.run_for(seconds(1) / 1000);
+        cluster.world.list_stored_packs(tab).pop()
+    });
+    let serial = first_pack.unwrap().serial;
+    cluster.world.damage_blocks(tab, serial, &[0]);
+    cluster.world.call_tab(tab, |tab, now| tab.mark_damaged(now, serial));
+    cluster.wait_for_three_replicas(seconds(10));
+    cluster.world.run_for(seconds(1));
+    cluster.assert_directories_complete();
+}

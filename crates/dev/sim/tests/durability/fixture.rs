@@ -1,0 +1,253 @@
+//! A small cluster, and assertions on what its stores hold.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use blindcast_catalog::Command;
+use blindcast_client_core::owner::{
+    OwnerClientConfig, Source, SourceSegment, SourceTrack, UploadConfig, UploadError, UploadEvent,
+    Uploader,
+};
+use blindcast_format::{Fingerprint, PackSerial, Revision, SegmentIndex, TitleId, TrackIndex};
+use blindcast_keys::RootSecret;
+use blindcast_router_core::{RepairStatistics, RouterStatistics};
+use blindcast_sim::{AccessLink, ActorId, Control, NodeHandle, World, WorldConfig};
+
+/// Bytes. Each segment fills one pack.
+const SEGMENT_LENGTH: u32 = 100_000;
+
+/// Bytes that any pack of this fixture occupies at most.
+pub(crate) const PACK_LENGTH: u64 = 101_000;
+
+pub(crate) const LARGE_QUOTA_BYTES: u64 = 1000 * PACK_LENGTH;
+
+pub(crate) fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+pub(crate) fn get_link() -> AccessLink {
+    AccessLink::new(40.0, 30.0)
+}
+
+pub(crate) struct Cluster {
+    pub(crate) world: World,
+    pub(crate) routers: Vec<ActorId>,
+    /// The running tabs, apart from those that a test has taken out.
+    pub(crate) tabs: Vec<ActorId>,
+    /// Packs of the saved titles.
+    pub(crate) serials: BTreeSet<PackSerial>,
+    upload_count: u8,
+}
+
+impl Cluster {
+    pub(crate) fn start(router_count: usize, tab_count: usize, quota_bytes: u64) -> Self {
+        let mut world = World::new(WorldConfig::new(1, router_count));
+        world.enroll_owner(get_owner().derive_signing_key().get_public_key());
+        world.run_for(seconds(1));
+        let routers = world.list_routers();
+        let mut cluster =
+            Self { world, routers, tabs: Vec::new(), serials: BTreeSet::new(), upload_count: 0 };
+        cluster.add_tabs(tab_count, quota_bytes);
+        cluster.world.run_for(seconds(6));
+        cluster
+    }
+
+    /// Starts a cluster with large quotas and one title of 20 data packs and 2 parity packs.
+    pub(crate) fn start_with_title(router_count: usize, tab_count: usize) -> Self {
+        let mut cluster = Self::start(router_count, tab_count, LARGE_QUOTA_BYTES);
+        cluster.save_title(1, 20);
+        cluster
+    }
+
+    pub(crate) fn add_tabs(&mut self, count: usize, quota_bytes: u64) -> Vec<ActorId> {
+        let tabs = self.world.start_tabs(count, get_link(), quota_bytes);
+        self.tabs.extend(&tabs);
+        tabs
+    }
+
+    pub(crate) fn start_upload(&mut self, title: u8, pack_count: u32) -> NodeHandle<Uploader> {
+        self.upload_count += 1;
+        let client = OwnerClientConfig {
+            router_urls: self.world.get_router_urls(),
+            seed: [self.upload_count; 32],
+            is_relay_only: false,
+        };
+        let config = UploadConfig {
+            target_pack_length: Some(PACK_LENGTH as u32),
+            lease_duration: seconds(20),
+            ..UploadConfig::new(client, get_owner(), TitleId([title; 16]), Fingerprint::default())
+        };
+        self.world.spawn(
+            get_link(),
+            move |now| Uploader::new(config.clone(), now),
+            move |uploader, now, event| {
+                match event {
+                    UploadEvent::SourceRequired => {
+                        uploader.set_source(now, create_source(pack_count))
+                    }
+                    UploadEvent::Job(job) => uploader.complete_job(now, job.run()),
+                    UploadEvent::PackAcknowledged { .. } => {}
+                    UploadEvent::Finished(_) => return Some(event),
+                }
+                None
+            },
+        )
+    }
+
+    pub(crate) fn wait_for_upload(
+        &mut self,
+        uploader: NodeHandle<Uploader>,
+    ) -> Result<Arc<Revision>, UploadError> {
+        let event = self.world.run_until(seconds(120), |world| world.take_events(uploader).pop());
+        let Some((_, UploadEvent::Finished(result))) = event else {
+            panic!("the upload did not finish")
+        };
+        let revision = result?.revision;
+        self.serials.extend(revision.list_all_packs().map(|pack| pack.serial));
+        Ok(revision)
+    }
+
+    /// Also stops the uploader, and gives the routers time to learn of a saved title.
+    pub(crate) fn finish_upload(
+        &mut self,
+        uploader: NodeHandle<Uploader>,
+    ) -> Result<Arc<Revision>, UploadError> {
+        let result = self.wait_for_upload(uploader);
+        self.world.control(uploader.host, Control::Stop { is_silent: false });
+        result.inspect(|_| self.world.run_for(seconds(1)))
+    }
+
+    pub(crate) fn save_title(&mut self, title: u8, pack_count: u32) -> Arc<Revision> {
+        let uploader = self.start_upload(title, pack_count);
+        self.finish_upload(uploader).unwrap()
+    }
+
+    /// Deletes the only title.
+    pub(crate) fn delete_title(&mut self, title: u8) {
+        let requester = get_owner().derive_signing_key().get_public_key();
+        self.world.commit(Command::DeleteTitle { requester, title: TitleId([title; 16]) }).unwrap();
+        self.serials.clear();
+    }
+
+    /// Applies `control` to `tabs`, which then no longer count as holders in assertions.
+    pub(crate) fn remove_tabs(&mut self, tabs: &[ActorId], control: Control) {
+        tabs.iter().for_each(|tab| self.world.control(*tab, control));
+        self.tabs.retain(|tab| !tabs.contains(tab));
+    }
+
+    pub(crate) fn close_tabs(&mut self, tabs: &[ActorId]) {
+        self.remove_tabs(tabs, Control::Stop { is_silent: false });
+    }
+
+    pub(crate) fn restore_tabs(&mut self, tabs: &[ActorId], control: Control) {
+        tabs.iter().for_each(|tab| self.world.control(*tab, control));
+        self.tabs.extend(tabs);
+    }
+
+    /// Returns the tabs whose stores hold each pack, the saved ones and any others.
+    pub(crate) fn list_holders(&mut self) -> BTreeMap<PackSerial, Vec<ActorId>> {
+        let mut holders: BTreeMap<_, _> =
+            self.serials.iter().map(|serial| (*serial, Vec::new())).collect();
+        for &tab in &self.tabs {
+            for pack in self.world.list_stored_packs(tab) {
+                holders.entry(pack.serial).or_default().push(tab);
+            }
+        }
+        holders
+    }
+
+    pub(crate) fn list_replica_counts(&mut self) -> Vec<usize> {
+        self.list_holders().values().map(Vec::len).collect()
+    }
+
+    pub(crate) fn find_fullest_tab(&mut self) -> ActorId {
+        *self.tabs.iter().max_by_key(|tab| self.world.list_stored_packs(**tab).len()).unwrap()
+    }
+
+    /// Runs until `is_done` accepts the replica counts, and returns the time that this took.
+    #[track_caller]
+    pub(crate) fn wait_until(
+        &mut self,
+        timeout: Duration,
+        mut is_done: impl FnMut(&[usize]) -> bool,
+    ) -> Duration {
+        let start = self.world.get_time();
+        loop {
+            self.world.run_for(Duration::from_millis(50));
+            let (counts, elapsed) = (self.list_replica_counts(), self.world.get_time() - start);
+            if is_done(&counts) {
+                return elapsed;
+            }
+            assert!(elapsed < timeout, "replica counts after {elapsed:?}: {counts:?}");
+        }
+    }
+
+    #[track_caller]
+    pub(crate) fn wait_for_three_replicas(&mut self, timeout: Duration) -> Duration {
+        self.wait_until(timeout, |counts| counts.iter().all(|count| *count == 3))
+    }
+
+    pub(crate) fn get_statistics(&mut self, router: usize) -> RouterStatistics {
+        self.world.call_router(self.routers[router], |router, _| router.get_statistics()).unwrap()
+    }
+
+    /// Sums a counter over the running routers.
+    pub(crate) fn sum_statistic(&mut self, get_counter: fn(&RepairStatistics) -> u64) -> u64 {
+        let get_value = |host| {
+            self.world.call_router(host, |router, _| get_counter(&router.get_statistics().repair))
+        };
+        self.routers.iter().copied().filter_map(get_value).sum()
+    }
+
+    /// Returns the packs that the running tabs have copied or reconstructed.
+    pub(crate) fn count_copies(&mut self) -> u64 {
+        let statistics = self
+            .tabs
+            .iter()
+            .filter_map(|tab| self.world.call_tab(*tab, |tab, _| tab.get_statistics()));
+        statistics.map(|tab| tab.copied_pack_count + tab.reconstructed_pack_count).sum()
+    }
+
+    /// Asserts that every router counts exactly the running tabs, and three holders per pack.
+    #[track_caller]
+    pub(crate) fn assert_directories_complete(&mut self) {
+        for router in 0..self.routers.len() {
+            let statistics = self.get_statistics(router);
+            let expected = [0, 0, 0, self.serials.len() as u64, 0];
+            assert_eq!(statistics.health.pack_counts_by_replica_count, expected, "router {router}");
+            assert_eq!(statistics.tabs.counted_count, self.tabs.len() as u64, "router {router}");
+            assert!(
+                !statistics.network.is_degraded && statistics.repair.is_coordinating,
+                "router {router}"
+            );
+        }
+    }
+}
+
+fn get_owner() -> RootSecret {
+    RootSecret::from_bytes([7; 32])
+}
+
+fn create_source(segment_count: u32) -> Source {
+    let create_segment =
+        |index| SourceSegment { start_ms: index * 2000, duration_ms: 2000, length: SEGMENT_LENGTH };
+    let track = SourceTrack {
+        name: "video".to_owned(),
+        initialization: Vec::new(),
+        range_lengths: vec![segment_count],
+        segments: (0..segment_count).map(create_segment).collect(),
+    };
+    let read_segment = |_: TrackIndex, segment: SegmentIndex, buffer: &mut [u8]| {
+        buffer.fill(segment.0 as u8);
+        Ok(())
+    };
+    Source {
+        metadata: Vec::new(),
+        cut: Vec::new(),
+        tracks: vec![track],
+        reader: Arc::new(read_segment),
+    }
+}

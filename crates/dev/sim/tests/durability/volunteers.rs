@@ -1,0 +1,58 @@
+//! Measurements of tabs, and the limits that volunteers set.
+
+use blindcast_holder_core::{TabLimits, TabState};
+use blindcast_sim::AccessLink;
+
+use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, seconds};
+
+#[test]
+fn measures_uplinks() {
+    let mut cluster = Cluster::start(1, 0, 0);
+    for (mbit_s, rtt_ms) in [(1.0, 30.0), (10.0, 45.0), (10.0, 200.0), (30.0, 30.0), (100.0, 20.0)]
+    {
+        let tab =
+            cluster.world.start_tabs(1, AccessLink::new(mbit_s, rtt_ms), LARGE_QUOTA_BYTES)[0];
+        cluster.world.run_for(seconds(10));
+        let kbit_s =
+            cluster.world.call_tab(tab, |tab, _| tab.get_statistics().uplink_kbit_s).flatten();
+        let ratio = f64::from(kbit_s.unwrap()) / (mbit_s * 1000.0);
+        assert!(
+            (0.85..=1.0).contains(&ratio),
+            "{kbit_s:?} kbit/s on {mbit_s} Mbit/s at {rtt_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn replaces_the_replicas_of_a_paused_tab_and_keeps_its_store() {
+    let mut cluster = Cluster::start_with_title(3, 6);
+    let tab = cluster.find_fullest_tab();
+    let packs = cluster.world.list_stored_packs(tab);
+    cluster.world.call_tab(tab, |tab, now| tab.set_paused(now, true));
+    cluster.tabs.retain(|other| *other != tab);
+    cluster.wait_for_three_replicas(seconds(5));
+    cluster.world.run_for(seconds(200));
+    assert_eq!(cluster.world.list_stored_packs(tab), packs);
+    cluster.world.call_tab(tab, |tab, now| tab.set_paused(now, false));
+    cluster.world.run_for(seconds(1));
+    assert_eq!(
+        cluster.get_statistics(0).health.pack_counts_by_replica_count[4],
+        packs.len() as u64
+    );
+}
+
+#[test]
+fn stops_at_the_volume_limit_and_within_the_quota() {
+    let mut cluster = Cluster::start(3, 5, LARGE_QUOTA_BYTES);
+    let (limited_tab, small_tab) = (cluster.tabs[0], cluster.tabs[1]);
+    let limits = TabLimits { quota_bytes: LARGE_QUOTA_BYTES, ..TabLimits::default() };
+    let volume_limits = TabLimits { daily_volume_bytes: Some(10 * PACK_LENGTH), ..limits };
+    let quota_limits = TabLimits { quota_bytes: 2 * PACK_LENGTH, ..limits };
+    cluster.world.call_tab(limited_tab, |tab, now| tab.set_limits(now, volume_limits));
+    cluster.world.call_tab(small_tab, |tab, now| tab.set_limits(now, quota_limits));
+    cluster.save_title(1, 100);
+    let statistics = cluster.world.call_tab(limited_tab, |tab, _| tab.get_statistics()).unwrap();
+    assert_eq!(statistics.state, TabState::VolumeLimitReached);
+    assert!(statistics.sent_bytes + statistics.received_bytes < 12 * PACK_LENGTH, "{statistics:?}");
+    assert_eq!(cluster.world.list_stored_packs(small_tab).len(), 2);
+}

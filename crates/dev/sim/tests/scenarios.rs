@@ -1,0 +1,104 @@
+//! Whole scenarios: the promises, and determinism.
+
+use blindcast_sim::{Options, Theme, generate_scenario, run_sweep, simulate};
+use blindcast_testkit::{Report, Scenario};
+
+const SMOKE: &str = include_str!("../../../../scenarios/smoke.toml");
+
+fn parse_scenario(text: &str, overrides: &[&str]) -> Scenario {
+    Scenario::parse(text, &overrides.iter().map(ToString::to_string).collect::<Vec<_>>()).unwrap()
+}
+
+fn run_on_threads(scenario: &Scenario, thread_count: usize) -> Report {
+    let mut report =
+        simulate(scenario, Options { thread_count: Some(thread_count), ..Options::default() })
+            .unwrap();
+    report.extra["sim"]["resources"].take();
+    report
+}
+
+#[test]
+fn smoke_scenario_keeps_every_promise_with_modeled_and_real_bytes() {
+    for has_real_bytes in [false, true] {
+        let report =
+            simulate(&parse_scenario(SMOKE, &[]), Options { has_real_bytes, ..Options::default() })
+                .unwrap();
+        assert!(report.violations.is_empty(), "{report}");
+        assert_eq!((report.upload.saved_count, report.upload.error_count), (1, 0));
+        assert_eq!(
+            (report.harness.missing_seek_count, report.durability.saved_chunk_count),
+            (0, 208)
+        );
+        assert!(report.seek.figures.count > 40 && report.repair.departed_bytes > 0);
+    }
+}
+
+#[test]
+fn report_depends_on_the_seed_and_not_on_the_thread_count() {
+    let mut scenario = generate_scenario(0);
+    (scenario.routers.rtt_ms, scenario.links[0].rtt_ms) = (30.0, 40.0);
+    let expected = run_on_threads(&scenario, 1);
+    for thread_count in [1, 2, 6] {
+        assert!(run_on_threads(&scenario, thread_count) == expected, "{thread_count} threads");
+    }
+    scenario.seed += 1;
+    assert_ne!(run_on_threads(&scenario, 1).seek, expected.seek);
+}
+
+#[test]
+fn closing_every_tab_loses_the_catalog_unless_an_archive_runs() {
+    let overrides = [
+        "duration_s=60",
+        "loads=[]",
+        "tabs.lifetime.mean_s=30",
+        "faults=[{kind='close_tabs',at_s=1,ratio=1}]",
+    ];
+    let mut scenario = parse_scenario(SMOKE, &overrides);
+    let durability = run_on_threads(&scenario, 1).durability;
+    assert_eq!(durability.lost_chunk_count, durability.saved_chunk_count);
+
+    scenario.storage.archive_mbit_s = Some(100.0);
+    let durability = run_on_threads(&scenario, 1).durability;
+    assert_eq!((durability.lost_chunk_count, durability.under_replicated_pack_count), (0, 0));
+}
+
+#[test]
+fn catalog_that_exceeds_the_quotas_is_an_error() {
+    let error = simulate(&parse_scenario(SMOKE, &["catalog.title_count=30"]), Options::default())
+        .unwrap_err();
+    assert!(error.to_string().contains("does not fit"), "{error}");
+}
+
+#[test]
+fn third_replica_gives_way_to_a_pack_that_is_longer_than_every_gap() {
+    let report = run_sweep(523..524);
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
+fn pack_without_a_replica_gets_the_space_of_an_evicted_third_one() {
+    let report = run_sweep([30859, 31563, 32315]);
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
+fn tabs_leave_a_silent_standby_after_a_loss_of_quorum() {
+    let report = run_sweep([31135, 31751]);
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
+fn reconstruction_avoids_rows_whose_holders_are_on_probation() {
+    let report = run_sweep(1509..1510);
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
+fn randomized_faults_break_no_promise() {
+    let list_seeds = |theme| (0..).filter(move |seed| Theme::from_seed(*seed) == theme).take(3);
+    let later_seeds =
+        [Theme::LaggingCatalog, Theme::DamagedReplicas].into_iter().flat_map(list_seeds);
+    let report = run_sweep((0..3 * Theme::CYCLE.len() as u64).chain(later_seeds));
+    assert!(report.failures.is_empty(), "{report}");
+    assert!(report.coverage.values().all(|seed_count| *seed_count > 0), "{report}");
+}

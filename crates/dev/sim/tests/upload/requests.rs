@@ -1,0 +1,165 @@
+//! Who may read, delete and revoke.
+
+use std::time::Duration;
+
+use blindcast_catalog::CatalogView;
+use blindcast_client_core::owner::{ClientEvent, OwnerClient};
+use blindcast_client_core::reader::ReaderEvent;
+use blindcast_format::{SigningKey, TitleId};
+use blindcast_keys::{DelegatedTitle, Link, LinkIssuer, RootSecret};
+use blindcast_protocol::owner::{NewPack, Request, RequestError, RequestResult, Response};
+use blindcast_sim::{AccessLink, Control};
+
+use crate::{Cluster, Film, TIMEOUT, TITLE};
+
+impl Cluster {
+    fn send_request(&mut self, key: &SigningKey, request: Request) -> RequestResult {
+        let (config, key) = (self.create_client_config(), key.clone());
+        let create_client = move |now| OwnerClient::new(&config, key.clone(), now);
+        let client =
+            self.world.spawn(AccessLink::new(50.0, 30.0), create_client, |_, _, event| Some(event));
+        self.world.call(client, |client, now| client.send_request(now, request));
+        let result =
+            self.world.run_until(TIMEOUT, |world| match world.take_events(client).pop()? {
+                (_, ClientEvent::Response { result, .. }) => Some(result),
+                _ => None,
+            });
+        result.expect("the request has a result")
+    }
+
+    fn is_delivered(&mut self, link: &Link) -> bool {
+        matches!(self.open_link(link).1, ReaderEvent::TitleOpened { .. })
+    }
+}
+
+#[test]
+fn only_the_owner_and_the_operator_see_or_delete_a_title() {
+    let mut cluster = Cluster::start(6);
+    let pack = cluster.upload_film(&Film::default()).revision.packs[0];
+    let [member, non_member] =
+        [2, 3].map(|seed| RootSecret::from_bytes([seed; 32]).derive_signing_key());
+    cluster.world.enroll_owner(member.get_public_key());
+    let updated = cluster.world.get_catalog().get_title(TITLE).unwrap().updated;
+    for key in [&member, &non_member] {
+        for request in [
+            Request::PrepareUpload { title: TITLE },
+            Request::GetTitle { title: TITLE },
+            Request::GetStatus { title: Some(TITLE) },
+            Request::ConfirmPack { pack, nonce: None, source: None },
+            Request::Announce { title: TITLE },
+            Request::RevokeDelegate { title: TITLE, delegate: member.get_public_key() },
+            Request::DeleteTitle { title: TITLE },
+            Request::DeleteTitleVersion { title: TITLE, updated },
+        ] {
+            let result = cluster.send_request(key, request);
+            assert!(matches!(result, Err(RequestError::Refused(_))), "{result:?}");
+        }
+    }
+    let (owner, operator) = (cluster.owner.derive_signing_key(), cluster.world.get_operator_key());
+    for (key, expected_count) in [(&owner, 1), (&member, 0), (&operator, 1)] {
+        let result = cluster.send_request(key, Request::ListTitles);
+        assert!(matches!(result, Ok(Response::Titles(titles)) if titles.len() == expected_count));
+    }
+    cluster.send_request(&operator, Request::DeleteTitle { title: TITLE }).unwrap();
+    let result = cluster.send_request(&owner, Request::GetTitle { title: TITLE });
+    assert_eq!(result.unwrap_err(), RequestError::TitleNotFound(TITLE));
+    assert_eq!(cluster.assert_no_orphans(), [].into());
+}
+
+#[test]
+fn delayed_copy_of_a_deletion_keeps_a_title_that_was_uploaded_again() {
+    let (mut cluster, film) = (Cluster::start(6), Film::default());
+    cluster.upload_film(&film);
+    let owner = cluster.owner.derive_signing_key();
+    let result = cluster.send_request(&owner, Request::GetTitle { title: TITLE });
+    let Ok(Response::Title(summary)) = result else { panic!("{result:?}") };
+    let deletion = Request::DeleteTitleVersion { title: TITLE, updated: summary.updated };
+    cluster.send_request(&owner, deletion.clone()).unwrap();
+    let result = cluster.send_request(&owner, deletion.clone());
+    assert_eq!(result.unwrap_err(), RequestError::TitleNotFound(TITLE));
+
+    let saved = cluster.upload_film(&film);
+    let error = cluster.send_request(&owner, deletion).unwrap_err();
+    assert!(error.to_string().contains("gained a revision"), "{error}");
+    assert_eq!(cluster.assert_no_orphans(), [3].into());
+    cluster.assert_readable(&saved.revision, &film);
+}
+
+#[test]
+fn delegate_revokes_tickets_until_it_is_revoked() {
+    let (mut cluster, film) = (Cluster::start(6), Film::default());
+    let header = cluster.upload_film(&film).revision.get_header().clone();
+    let signing_key = SigningKey::from_seed(&[5; 32]);
+    let delegate = signing_key.get_public_key();
+    let DelegatedTitle { title_key, delegation, .. } =
+        DelegatedTitle::create(&cluster.owner, &header, delegate, None);
+    let issuer =
+        LinkIssuer { header, title_key, signing_key, delegation: Some(delegation.clone()) };
+    let [first, second] = [(); 2].map(|()| {
+        let link = cluster.issue_link(&issuer, &film);
+        assert!(cluster.is_delivered(&link));
+        link
+    });
+    let revoke_link = |link: &Link| Request::RevokeTicket {
+        title: TITLE,
+        ticket: link.ticket.get_unverified_claims().id,
+        delegation: Some(delegation.clone().into()),
+    };
+    assert!(cluster.send_request(&SigningKey::from_seed(&[6; 32]), revoke_link(&second)).is_err());
+    cluster.send_request(&issuer.signing_key, revoke_link(&first)).unwrap();
+    assert!(!cluster.is_delivered(&first) && cluster.is_delivered(&second));
+
+    let owner = cluster.owner.derive_signing_key();
+    cluster.send_request(&owner, Request::RevokeDelegate { title: TITLE, delegate }).unwrap();
+    assert!(!cluster.is_delivered(&second));
+    assert!(cluster.send_request(&issuer.signing_key, revoke_link(&second)).is_err());
+}
+
+#[test]
+fn status_of_a_title_needs_no_leader() {
+    let mut cluster = Cluster::start(6);
+    let pack_count = cluster.upload_film(&Film::default()).revision.list_all_packs().count();
+    for router in &cluster.world.list_routers()[..2] {
+        cluster.world.control(*router, Control::Stop { is_silent: false });
+    }
+    cluster.world.run_for(Duration::from_secs(10));
+    let owner = cluster.owner.derive_signing_key();
+    let result = cluster.send_request(&owner, Request::GetStatus { title: Some(TITLE) });
+    let Ok(Response::Status(status)) = result else { panic!("{result:?}") };
+    assert_eq!((status.tab_count, status.packs.len()), (6, pack_count));
+    assert!(status.packs.iter().all(|pack| pack.holders.len() == 3));
+}
+
+#[test]
+fn pack_length_fits_the_quotas_of_tabs_that_have_just_registered() {
+    for delay_ms in [0, 300, 600] {
+        let mut cluster = Cluster::start(0);
+        cluster.world.run_for(Duration::from_millis(delay_ms));
+        cluster.world.start_tabs(3, AccessLink::new(50.0, 30.0), 8 << 20);
+        let owner = cluster.owner.derive_signing_key();
+        let result = cluster.send_request(&owner, Request::PrepareUpload { title: TITLE });
+        let Ok(Response::UploadContext(context)) = result else { panic!("{result:?}") };
+        assert_eq!(context.target_pack_length, 1 << 20, "delay {delay_ms} ms");
+    }
+}
+
+#[test]
+fn long_requests_and_responses_pass_for_members_only() {
+    let mut cluster = Cluster::start(3);
+    let create_pack = |index: u32| {
+        let id = std::array::from_fn(|position| index.to_le_bytes()[position % 4]);
+        NewPack { id: blindcast_format::PackId(id), length: 1, is_parity: false }
+    };
+    let request = Request::Reserve {
+        lease: 1,
+        title: TitleId([2; 16]),
+        duration: TIMEOUT,
+        packs: (0..10_000).map(create_pack).collect(),
+        planned_bytes: 0,
+    };
+    let result = cluster.send_request(&SigningKey::from_seed(&[6; 32]), request.clone());
+    assert!(result.unwrap_err().to_string().contains("exceeds the limit"));
+    let result = cluster.send_request(&cluster.owner.derive_signing_key(), request);
+    let Ok(Response::Reserved(packs)) = result else { panic!("{result:?}") };
+    assert!(packs.iter().map(|pack| pack.id).eq((0..10_000).map(|index| create_pack(index).id)));
+}

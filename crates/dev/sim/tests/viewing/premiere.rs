@@ -1,0 +1,43 @@
+//! Premieres that exceed the routers' uplinks, in virtual time.
+
+use blindcast_sim::{Options, simulate};
+use blindcast_testkit::{Report, Scenario};
+
+const SWARM: &str = include_str!("../../../../../scenarios/swarm.toml");
+
+fn run_premiere(overrides: &[&str]) -> Report {
+    let common = ["duration_s=16", "loads.0.play_s=6", "catalog.title_duration_s=60"];
+    let overrides: Vec<_> = common.iter().chain(overrides).map(ToString::to_string).collect();
+    simulate(&Scenario::parse(SWARM, &overrides).unwrap(), Options::default()).unwrap()
+}
+
+fn assert_no_collapse(report: &Report) {
+    assert!(report.violations.is_empty(), "{report}");
+    assert!(report.playback.stall_ratio < 0.05, "{report}");
+    assert!(report.router.viewer_bytes_ratio < 0.2, "{report}");
+}
+
+#[test]
+fn burst_of_seventeen_times_the_routers_uplinks_spreads_through_tabs() {
+    assert_no_collapse(&run_premiere(&["loads.0.window_s=2"]));
+}
+
+#[test]
+fn full_caches_take_further_viewers_when_no_tab_is_idle() {
+    assert_no_collapse(&run_premiere(&[
+        "routers.count=1",
+        "tabs.count=24",
+        "loads.0.viewer_count=130",
+        "loads.0.window_s=4",
+        "loads.0.sharing_ratio=0",
+    ]));
+}
+
+#[test]
+fn announced_premiere_fills_every_cache_through_the_tree() {
+    assert_no_collapse(&run_premiere(&[
+        "duration_s=80",
+        "loads.0.announced=true",
+        "loads.0.start_s=62",
+    ]));
+}

@@ -1,0 +1,219 @@
+//! The record of a run: what clients sent and received, and what tabs' stores held.
+//!
+//! No event about stores comes from a router's view. Indices refer to the lists of the plan.
+
+use std::time::Duration;
+
+use blindcast_format::{
+    ChunkId, PackSerial, Payload, PeerId, SegmentIndex, TrackIndex, decode_pack_header,
+};
+use blindcast_holder_core::TabStatistics;
+use blindcast_protocol::Timestamp;
+use blindcast_router_core::RouterStatistics;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub time: Timestamp,
+    pub kind: EventKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum EventKind {
+    MeasurementStarted,
+    /// The tab runs, with whatever its store held when it stopped.
+    TabStarted {
+        tab: usize,
+        id: PeerId,
+    },
+    TabStopped {
+        tab: usize,
+    },
+    TabPaused {
+        tab: usize,
+    },
+    TabResumed {
+        tab: usize,
+    },
+    /// The store flushed the whole pack.
+    PackStored {
+        tab: usize,
+        pack: PackSerial,
+        length: u32,
+        chunk_count: u32,
+    },
+    /// The store deleted the pack, on the tab's request or because it discards packs.
+    PackDeleted {
+        tab: usize,
+        pack: PackSerial,
+    },
+    /// A block of the stored pack became unreadable, which the tab does not know yet.
+    PackDamaged {
+        tab: usize,
+        pack: PackSerial,
+    },
+    /// The store told the tab that the pack is damaged.
+    DamageDetected {
+        tab: usize,
+        pack: PackSerial,
+    },
+    /// A tab rebuilt the pack from its stripe.
+    PackReconstructed {
+        pack: PackSerial,
+    },
+    /// The archive node flushed the whole pack.
+    PackArchived {
+        pack: PackSerial,
+    },
+    /// A read of a saved pack failed after the settling period.
+    PackUnreadable {
+        pack: PackSerial,
+    },
+    /// A router told an uploader that `holders` have the pack.
+    PackAcknowledged {
+        pack: PackSerial,
+        holders: Vec<PeerId>,
+    },
+    /// An uploader was told that a revision is saved. Lists all of its packs, parity included.
+    RevisionSaved {
+        packs: Vec<SavedPack>,
+        stripes: Vec<SavedStripe>,
+    },
+    UploadFinished {
+        device: usize,
+        started_at: Timestamp,
+        outcome: UploadOutcome,
+    },
+    SeekFinished(Box<SeekRecord>),
+    /// Played and stalled time that followed one seek.
+    PlaybackFinished {
+        viewer: usize,
+        played_s: f64,
+        stalled_s: f64,
+        received_bytes: u64,
+    },
+    /// A read returned bytes that differ from the generated source.
+    WrongBytesRead {
+        title: usize,
+        track: TrackIndex,
+        segment: SegmentIndex,
+    },
+    /// A router told a client that a saved title does not exist.
+    SavedTitleNotFound {
+        title: usize,
+    },
+    /// A router or a tab received or stored plaintext or a key.
+    SecretExposed {
+        description: String,
+    },
+    /// Increments since the tab's previous event of this kind.
+    TabTraffic {
+        tab: usize,
+        traffic: TabTraffic,
+    },
+    /// Increments since the router's previous event of this kind, or since it started.
+    RouterTraffic {
+        router: usize,
+        traffic: RouterTraffic,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedPack {
+    pub serial: PackSerial,
+    pub length: u32,
+    pub is_parity: bool,
+    pub chunk_count: u32,
+    /// For the detection of duplicate replica sets. Empty for a modeled pack.
+    pub chunk_ids: Vec<ChunkId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedStripe {
+    /// The data packs, and then the parity packs.
+    pub packs: Vec<PackSerial>,
+    pub parity_count: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UploadOutcome {
+    Saved,
+    Aborted,
+    Failed { reason: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SeekRecord {
+    pub viewer: usize,
+    pub segment: SegmentIndex,
+    /// The packs that hold the target chunks.
+    pub packs: Vec<PackSerial>,
+    pub scheduled_at: Timestamp,
+    pub started_at: Timestamp,
+    pub error: Option<String>,
+    pub is_cache_hit: bool,
+    /// Verified chunk bytes.
+    pub received_bytes: u64,
+    /// Milliseconds from `started_at` to the end of each named phase.
+    pub phases_ms: Vec<(String, f64)>,
+    /// The reader's account of the read, for diagnosis.
+    pub details: String,
+}
+
+/// Chunk bytes, without protocol overhead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TabTraffic {
+    pub sent_bytes: u64,
+    /// Received in order to copy or reconstruct packs, failed attempts included.
+    pub repair_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RouterTraffic {
+    /// Length of the interval that the other fields cover.
+    pub interval_s: f64,
+    /// Chunk bytes sent to anyone, repair aside.
+    pub viewer_bytes: u64,
+    pub repair_bytes: u64,
+    /// Received messages other than chunk data.
+    pub control_message_count: u64,
+    pub cpu_s: Option<f64>,
+    /// The current value, not an increment.
+    pub rss_bytes: Option<u64>,
+}
+
+impl TabTraffic {
+    pub fn between(earlier: &TabStatistics, later: &TabStatistics) -> Self {
+        Self {
+            sent_bytes: later.sent_bytes - earlier.sent_bytes,
+            repair_bytes: later.repair_received_bytes - earlier.repair_received_bytes,
+        }
+    }
+}
+
+impl RouterTraffic {
+    /// Leaves the figures of the process to the caller.
+    pub fn between(
+        earlier: &RouterStatistics,
+        later: &RouterStatistics,
+        interval: Duration,
+    ) -> Self {
+        let subtract =
+            |get_count: fn(&RouterStatistics) -> u64| get_count(later) - get_count(earlier);
+        Self {
+            interval_s: interval.as_secs_f64(),
+            viewer_bytes: subtract(|router| router.delivery.viewer_bytes),
+            repair_bytes: subtract(|router| router.delivery.repair_bytes),
+            control_message_count: subtract(|router| router.network.received_control_message_count),
+            cpu_s: None,
+            rss_bytes: None,
+        }
+    }
+}
+
+/// Returns the number of chunks in a pack. A modeled or malformed pack counts as one.
+pub fn count_chunks(pack: &Payload) -> u32 {
+    let entries =
+        pack.as_bytes().and_then(|bytes| decode_pack_header(bytes, bytes.len() as u32).ok());
+    entries.map_or(1, |entries| entries.len() as u32)
+}

@@ -1,0 +1,130 @@
+//! A saved title, and the comparison of what was read with its source.
+
+use std::sync::{Arc, OnceLock};
+
+use blindcast_client_core::reader::{ChunkPosition, Denial, ReadError, ReaderEvent};
+use blindcast_format::{
+    PackRef, PackSerial, Payload, Revision, Stripe, TicketId, TrackIndex, VerifiedChunk,
+};
+use blindcast_keys::{Link, LinkIssuer, TrackSelection};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    EventKind, TitleContent,
+    content::TrackContent,
+    history::{SavedPack, SavedStripe},
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedTitle {
+    pub content: TitleContent,
+    pub revision: Arc<Revision>,
+    /// Grants every track.
+    pub link: Link,
+    #[serde(skip)]
+    tracks: OnceLock<Vec<TrackContent>>,
+}
+
+impl SavedTitle {
+    /// Panics if `revision` lacks a track of `content`.
+    pub fn new(content: TitleContent, revision: Arc<Revision>) -> Self {
+        let select =
+            |(track, name)| TrackSelection { track: TrackIndex(track), name, range_indices: None };
+        let selections: Vec<_> = (0..).zip(content.list_track_names()).map(select).collect();
+        let link = LinkIssuer::for_owner(&content.get_owner(), revision.get_header().clone())
+            .issue_link(&selections, TicketId(1), None)
+            .expect("the revision has the tracks of its content");
+        Self { content, revision, link, tracks: OnceLock::new() }
+    }
+
+    /// Returns the pack and the offset of a chunk. Panics if the title lacks it.
+    pub fn locate(&self, (track, segment): ChunkPosition) -> (PackRef, u32) {
+        let leaf_index = self.revision.get_header().get_leaf_index(track, segment);
+        leaf_index
+            .and_then(|index| self.revision.get_location(index))
+            .expect("the title has the chunk")
+    }
+
+    /// Returns an event for each of the `requested` chunks that `chunks` does not reproduce.
+    pub fn list_wrong_reads(
+        &self,
+        requested: &[ChunkPosition],
+        chunks: &[VerifiedChunk],
+    ) -> Vec<EventKind> {
+        let is_wrong = |index: usize| {
+            !chunks.get(index).is_some_and(|chunk| self.is_expected(requested[index], chunk))
+        };
+        let wrong_positions =
+            (0..requested.len()).filter(|index| is_wrong(*index)).map(|index| requested[index]);
+        let title = self.content.title;
+        wrong_positions
+            .map(|(track, segment)| EventKind::WrongBytesRead { title, track, segment })
+            .collect()
+    }
+
+    /// Returns an event if `event` says that this title does not exist.
+    pub(super) fn check_denial(&self, event: &ReaderEvent) -> Option<EventKind> {
+        let (ReaderEvent::OpenFailed { error, .. } | ReaderEvent::ReadFailed { error, .. }) = event
+        else {
+            return None;
+        };
+        (*error == ReadError::Denied(Denial::NotFound))
+            .then_some(EventKind::SavedTitleNotFound { title: self.content.title })
+    }
+
+    fn is_expected(
+        &self,
+        position @ (track, segment): ChunkPosition,
+        chunk: &VerifiedChunk,
+    ) -> bool {
+        if chunk.get_payload().as_bytes().is_none() {
+            let (pack, offset) = self.locate(position);
+            let length =
+                self.revision.manifest.get_track_segments(track)[segment.0 as usize].length;
+            return *chunk.get_payload() == Payload::model(&pack.id, offset..offset + length);
+        }
+        let tracks = self.tracks.get_or_init(|| self.content.generate_tracks());
+        let content = &tracks[usize::from(track.0)].segments[segment.0 as usize];
+        let mut expected = vec![0; content.length as usize];
+        self.content.fill_plaintext(track, segment, content, &mut expected);
+        self.link
+            .grant
+            .decrypt_chunk(self.revision.get_header(), chunk)
+            .is_ok_and(|actual| actual == expected)
+    }
+
+    pub(super) fn list_packs(&self, positions: &[ChunkPosition]) -> Vec<PackSerial> {
+        let mut packs: Vec<_> =
+            positions.iter().map(|position| self.locate(*position).0.serial).collect();
+        packs.dedup();
+        packs
+    }
+}
+
+/// Returns the packs of `revision` for [`EventKind::RevisionSaved`].
+pub fn describe_saved_packs(revision: &Revision, has_chunk_ids: bool) -> Vec<SavedPack> {
+    let describe = |pack: &PackRef, is_parity| SavedPack {
+        serial: pack.serial,
+        length: pack.length,
+        is_parity,
+        chunk_count: u32::from(is_parity),
+        chunk_ids: Vec::new(),
+    };
+    let mut packs: Vec<_> = revision.packs.iter().map(|pack| describe(pack, false)).collect();
+    for (segment, location) in revision.manifest.get_segments().iter().zip(&revision.locations) {
+        let pack = &mut packs[location.pack_index as usize];
+        pack.chunk_count += 1;
+        pack.chunk_ids.extend(has_chunk_ids.then_some(segment.chunk_id));
+    }
+    packs.extend(revision.list_parity_packs().map(|pack| describe(pack, true)));
+    packs
+}
+
+/// Returns the stripes of `revision` for [`EventKind::RevisionSaved`].
+pub fn describe_saved_stripes(revision: &Revision) -> Vec<SavedStripe> {
+    let describe = |stripe: &Stripe| SavedStripe {
+        packs: stripe.list_packs().map(|pack| pack.serial).collect(),
+        parity_count: stripe.parity.len(),
+    };
+    revision.stripes.iter().map(describe).collect()
+}

@@ -1,0 +1,273 @@
+//! A viewer that has a title open, seeks at planned times and plays on.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use blindcast_client_core::reader::{
+    ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode, ReadReport, Reader, ReaderEvent,
+};
+use blindcast_format::{SegmentIndex, VerifiedChunk};
+use blindcast_protocol::{Input, Node, Output, Timestamp};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::{SavedTitle, configure_client, playback::Playback};
+use crate::{
+    Event, EventKind, history::SeekRecord, misbehavior::substitute_proofs, plan::ViewerPlan,
+};
+
+/// Delay before a title that failed to open is opened again.
+const REOPEN_DELAY: Duration = Duration::from_secs(1);
+
+struct Seek {
+    read: ReadId,
+    segment: SegmentIndex,
+    scheduled_at: Timestamp,
+    started_at: Timestamp,
+}
+
+/// Seeks are open loop: one starts on time even if an earlier one has not ended.
+pub struct Viewer {
+    reader: Reader,
+    plan: ViewerPlan,
+    title: Arc<SavedTitle>,
+    rng: StdRng,
+    is_open: bool,
+    reopen_at: Option<Timestamp>,
+    /// Start of the measured period.
+    start: Option<Timestamp>,
+    next_seek_index: usize,
+    seeks: Vec<Seek>,
+    /// With the read in progress, if there is one.
+    playback: Option<(Playback, Option<ReadId>)>,
+    events: VecDeque<Event>,
+}
+
+impl Viewer {
+    /// Connects and opens the title. The reader learns nothing about the planned seeks.
+    pub fn new(
+        plan: ViewerPlan,
+        title: Arc<SavedTitle>,
+        router_urls: Vec<String>,
+        now: Timestamp,
+    ) -> Self {
+        let config = EndpointConfig {
+            is_caching: plan.is_sharing,
+            ..configure_client(router_urls, &plan.seed)
+        };
+        let mut reader = Reader::new(config, now);
+        reader.open_title(now, title.link.ticket.clone());
+        Self {
+            reader,
+            rng: StdRng::from_seed(plan.seed),
+            plan,
+            title,
+            is_open: false,
+            reopen_at: None,
+            start: None,
+            next_seek_index: 0,
+            seeks: Vec::new(),
+            playback: None,
+            events: VecDeque::new(),
+        }
+    }
+
+    pub fn is_title_open(&self) -> bool {
+        self.is_open
+    }
+
+    /// Sets the time from which the plan's offsets count. No seek starts before this call.
+    pub fn set_measurement_start(&mut self, start: Timestamp) {
+        self.start = Some(start);
+    }
+
+    /// Returns whether every seek and all playback has ended and has been reported.
+    pub fn is_finished(&self) -> bool {
+        self.next_seek_index == self.plan.seeks.len()
+            && self.seeks.is_empty()
+            && self.playback.is_none()
+            && self.events.is_empty()
+    }
+
+    fn get_next_seek(&self) -> Option<(Timestamp, SegmentIndex)> {
+        let (offset, segment) = *self.plan.seeks.get(self.next_seek_index)?;
+        Some((self.start? + offset, segment))
+    }
+
+    fn list_positions(&self, segment: SegmentIndex) -> Vec<ChunkPosition> {
+        self.title.content.get_played_tracks().iter().map(|track| (*track, segment)).collect()
+    }
+
+    fn read_segment(&mut self, now: Timestamp, segment: SegmentIndex, mode: ReadMode) -> ReadId {
+        self.reader.read(now, self.title.link.get_root(), &self.list_positions(segment), mode)
+    }
+
+    fn record(&mut self, time: Timestamp, kind: EventKind) {
+        self.events.push_back(Event { time, kind });
+    }
+
+    /// Handles the reader's events and starts the reads that are due.
+    fn advance(&mut self, now: Timestamp) {
+        loop {
+            while let Some(event) = self.reader.poll_event() {
+                if let Some(kind) = self.title.check_denial(&event) {
+                    self.record(now, kind);
+                }
+                match event {
+                    ReaderEvent::TitleOpened { .. } => self.is_open = true,
+                    ReaderEvent::OpenFailed { .. } => self.reopen_at = Some(now + REOPEN_DELAY),
+                    ReaderEvent::ReadCompleted { read, chunks, report } => {
+                        self.finish_read(now, read, Ok((chunks, report)))
+                    }
+                    ReaderEvent::ReadFailed { read, error } => {
+                        self.finish_read(now, read, Err(error))
+                    }
+                }
+            }
+            if let Some((scheduled_at, segment)) =
+                self.get_next_seek().filter(|(time, _)| *time <= now)
+            {
+                self.next_seek_index += 1;
+                self.stop_playback(now);
+                let read = self.read_segment(now, segment, ReadMode::Seek);
+                self.seeks.push(Seek { read, segment, scheduled_at, started_at: now });
+            } else if let Some((playback, None)) = &self.playback {
+                match playback.get_next_read() {
+                    None => self.stop_playback(now),
+                    Some((_, time)) if time > now => return,
+                    Some((segment, _)) => {
+                        let read = self.read_segment(now, segment, ReadMode::Playback);
+                        self.playback.iter_mut().for_each(|(_, active)| *active = Some(read));
+                    }
+                }
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn finish_read(
+        &mut self,
+        now: Timestamp,
+        read: ReadId,
+        result: Result<(Vec<VerifiedChunk>, ReadReport), ReadError>,
+    ) {
+        let received_bytes = result.as_ref().map_or(0, |(_, report)| report.chunk_bytes);
+        let segment = if let Some(index) = self.seeks.iter().position(|seek| seek.read == read) {
+            let is_latest = index + 1 == self.seeks.len() && self.playback.is_none();
+            let seek = self.seeks.remove(index);
+            self.record_seek(now, &seek, result.as_ref().map(|(_, report)| report));
+            if is_latest && result.is_ok() {
+                let content = &self.title.content;
+                let (count, duration) =
+                    (content.get_segment_count(), content.get_segment_duration());
+                self.playback = Some((
+                    Playback::new(now, seek.segment, count, duration, self.plan.play_duration),
+                    None,
+                ));
+            }
+            seek.segment
+        } else if let Some((playback, active)) = &mut self.playback
+            && active.take_if(|active| *active == read).is_some()
+        {
+            let (segment, _) = playback.get_next_read().expect("the read was for the next segment");
+            playback.complete_read(now, result.is_ok());
+            playback.received_bytes += received_bytes;
+            segment
+        } else {
+            return;
+        };
+        if let Ok((chunks, _)) = result {
+            for kind in self.title.list_wrong_reads(&self.list_positions(segment), &chunks) {
+                self.record(now, kind);
+            }
+        }
+    }
+
+    fn record_seek(
+        &mut self,
+        now: Timestamp,
+        seek: &Seek,
+        result: Result<&ReadReport, &ReadError>,
+    ) {
+        let phases = result.iter().flat_map(|report| {
+            let ReadReport { located, connected, first_slice, completed, .. } = **report;
+            [
+                ("located", Some(located)),
+                ("connected", connected),
+                ("first_slice", Some(first_slice)),
+                ("completed", Some(completed)),
+            ]
+        });
+        let record = SeekRecord {
+            viewer: self.plan.viewer,
+            segment: seek.segment,
+            packs: self.title.list_packs(&self.list_positions(seek.segment)),
+            scheduled_at: seek.scheduled_at,
+            started_at: seek.started_at,
+            error: result.err().map(ToString::to_string),
+            is_cache_hit: result.is_ok_and(|report| report.is_cached),
+            received_bytes: result.map_or(0, |report| report.chunk_bytes),
+            phases_ms: phases
+                .filter_map(|(name, time)| Some((name.to_owned(), time?.as_secs_f64() * 1e3)))
+                .collect(),
+            details: result.map_or_else(|_| String::new(), |report| format!("{report:?}")),
+        };
+        self.record(now, EventKind::SeekFinished(Box::new(record)));
+    }
+
+    fn stop_playback(&mut self, now: Timestamp) {
+        let Some((playback, read)) = self.playback.take() else { return };
+        read.into_iter().for_each(|read| self.reader.cancel(read));
+        let (played, stalled) = playback.summarize(now);
+        self.record(
+            now,
+            EventKind::PlaybackFinished {
+                viewer: self.plan.viewer,
+                played_s: played.as_secs_f64(),
+                stalled_s: stalled.as_secs_f64(),
+                received_bytes: playback.received_bytes,
+            },
+        );
+    }
+}
+
+impl Node for Viewer {
+    type Event = Event;
+
+    fn handle_input(&mut self, now: Timestamp, mut input: Input) {
+        if let Input::Received { message, .. } = &mut input
+            && self.rng.random_bool(self.plan.wrong_proof_ratio)
+        {
+            substitute_proofs(&self.title.revision, message);
+        }
+        self.reader.handle_input(now, input);
+        self.advance(now);
+    }
+
+    fn handle_timeout(&mut self, now: Timestamp) {
+        self.reader.handle_timeout(now);
+        if self.reopen_at.take_if(|time| *time <= now).is_some() {
+            self.reader.open_title(now, self.title.link.ticket.clone());
+        }
+        self.advance(now);
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.reader.poll_output()
+    }
+
+    fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Option<Timestamp> {
+        let next_playback_read = match &self.playback {
+            Some((playback, None)) => playback.get_next_read().map(|(_, time)| time),
+            _ => None,
+        };
+        let next_seek = self.get_next_seek().map(|(time, _)| time);
+        [self.reader.poll_timeout(), self.reopen_at, next_seek, next_playback_read]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+}

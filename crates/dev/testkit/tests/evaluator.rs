@@ -1,0 +1,276 @@
+//! The checker accepts a correct history, and rejects each kind of incorrect one.
+
+use blindcast_format::{ChunkId, PackSerial, PeerId, SegmentIndex};
+use blindcast_protocol::Timestamp;
+use blindcast_testkit::{
+    Evaluator, Event, EventKind, Plan, Report, Scenario,
+    content::CANARY,
+    history::{SavedPack, SavedStripe, SeekRecord, TabTraffic},
+    report::Promise,
+    secrets::SecretScanner,
+};
+
+const PACK: PackSerial = PackSerial(7);
+
+fn load_scenario() -> Scenario {
+    Scenario::parse(include_str!("../../../../scenarios/smoke.toml"), &[]).unwrap()
+}
+
+fn to_peer_id(tab: usize) -> PeerId {
+    PeerId([tab as u8; 16])
+}
+
+fn store_pack(tab: usize, pack: PackSerial) -> EventKind {
+    EventKind::PackStored { tab, pack, length: 1000, chunk_count: 2 }
+}
+
+fn save_pack(serial: PackSerial) -> EventKind {
+    let chunk_ids = vec![ChunkId([1; 32]), ChunkId([2; 32])];
+    EventKind::RevisionSaved {
+        packs: vec![SavedPack {
+            serial,
+            length: 1000,
+            is_parity: false,
+            chunk_count: 2,
+            chunk_ids,
+        }],
+        stripes: Vec::new(),
+    }
+}
+
+fn acknowledge_pack(tabs: &[usize]) -> EventKind {
+    EventKind::PackAcknowledged {
+        pack: PACK,
+        holders: tabs.iter().copied().map(to_peer_id).collect(),
+    }
+}
+
+fn finish_seek(scheduled_s: u64, error: Option<&str>) -> EventKind {
+    let scheduled_at = Timestamp::from_unix_seconds(scheduled_s);
+    EventKind::SeekFinished(Box::new(SeekRecord {
+        viewer: 0,
+        segment: SegmentIndex(0),
+        packs: vec![PACK],
+        scheduled_at,
+        started_at: scheduled_at,
+        error: error.map(str::to_owned),
+        is_cache_hit: false,
+        received_bytes: 0,
+        phases_ms: Vec::new(),
+        details: String::new(),
+    }))
+}
+
+/// Evaluates `events`, each at its time in seconds, after tabs 0 to 2 of 5 have saved `PACK`.
+fn evaluate_events(events: impl IntoIterator<Item = (u64, EventKind)>) -> Report {
+    evaluate_in_scenario(load_scenario(), events)
+}
+
+fn evaluate_in_scenario(
+    scenario: Scenario,
+    events: impl IntoIterator<Item = (u64, EventKind)>,
+) -> Report {
+    let plan = Plan::new(&scenario);
+    let mut evaluator = Evaluator::new(&scenario, &plan);
+    let prefix = (0..5)
+        .map(|tab| EventKind::TabStarted { tab, id: to_peer_id(tab) })
+        .chain((0..3).map(|tab| store_pack(tab, PACK)))
+        .chain([save_pack(PACK), EventKind::MeasurementStarted]);
+    for (time_s, kind) in prefix.map(|kind| (0, kind)).chain(events) {
+        evaluator.observe(Event { time: Timestamp::from_unix_seconds(time_s), kind });
+    }
+    evaluator.finish()
+}
+
+fn list_violated(report: &Report) -> Vec<Promise> {
+    report.violations.iter().map(|(promise, ..)| promise).collect()
+}
+
+#[test]
+fn accepts_a_repaired_departure_and_measures_it() {
+    let report = evaluate_events([
+        (1, EventKind::TabStopped { tab: 0 }),
+        (2, acknowledge_pack(&[0, 1, 2])),
+        (3, finish_seek(2, None)),
+        (5, store_pack(3, PACK)),
+    ]);
+    assert_eq!(list_violated(&report), []);
+    assert_eq!((report.repair.departed_bytes, report.repair.p99_s), (1000, 4.0));
+    assert_eq!((report.durability.saved_chunk_count, report.seek.figures.p50_ms), (2, 1000.0));
+}
+
+#[test]
+fn rejects_acknowledgements_without_three_distinct_live_holders() {
+    for tabs in [&[1, 2][..], &[1, 2, 2], &[1, 2, 4], &[0, 1, 2], &[1, 2, 3, 4]] {
+        let report = evaluate_events([
+            (1, EventKind::TabStopped { tab: 0 }),
+            (2, store_pack(3, PACK)),
+            (30, acknowledge_pack(tabs)),
+        ]);
+        assert_eq!((list_violated(&report), report.upload.early_ack_count), (vec![Promise::P1], 1));
+    }
+}
+
+#[test]
+fn rejects_a_deletion_that_leaves_one_replica_even_if_repair_follows() {
+    let delete = |tab| EventKind::PackDeleted { tab, pack: PACK };
+    assert_eq!(list_violated(&evaluate_events([(1, delete(0)), (3, store_pack(3, PACK))])), []);
+    let report = evaluate_events([
+        (1, delete(0)),
+        (2, delete(1)),
+        (3, store_pack(3, PACK)),
+        (3, store_pack(4, PACK)),
+    ]);
+    assert_eq!(list_violated(&report), [Promise::P2]);
+}
+
+#[test]
+fn restarted_tab_is_one_replica_for_a_deletion() {
+    let report = evaluate_events([
+        (1, EventKind::TabStopped { tab: 2 }),
+        (2, EventKind::TabStarted { tab: 2, id: to_peer_id(2) }),
+        (3, EventKind::PackDeleted { tab: 0, pack: PACK }),
+        (3, EventKind::PackDeleted { tab: 1, pack: PACK }),
+    ]);
+    assert_eq!(report.violations.get_count(Promise::P2), 1);
+}
+
+#[test]
+fn damaged_replica_needs_repair_once_detected_and_backs_no_acknowledgement() {
+    let damage = |tab| (1, EventKind::PackDamaged { tab, pack: PACK });
+    let detect = |tab| (2, EventKind::DamageDetected { tab, pack: PACK });
+    let delete = |tab| (30, EventKind::PackDeleted { tab, pack: PACK });
+    for (events, expected) in [
+        (vec![damage(0)], &[][..]),
+        (vec![damage(0), (30, acknowledge_pack(&[0, 1, 2]))], &[Promise::P1]),
+        (vec![damage(0), detect(0)], &[Promise::P7]),
+        (vec![damage(0), detect(0), (3, store_pack(0, PACK))], &[]),
+        (vec![damage(0), detect(0), (3, store_pack(3, PACK)), delete(0)], &[]),
+        (vec![damage(0), damage(1), detect(0), detect(1), delete(0)], &[Promise::P2, Promise::P7]),
+    ] {
+        assert_eq!(list_violated(&evaluate_events(events.clone())), expected, "{events:?}");
+    }
+}
+
+#[test]
+fn online_time_ends_with_the_measured_period() {
+    let traffic = TabTraffic { sent_bytes: 1_000_000, repair_bytes: 0 };
+    let sample = (1, EventKind::TabTraffic { tab: 0, traffic });
+    let expected = evaluate_events([sample.clone()]).tab;
+    assert_eq!(evaluate_events([sample, (70, EventKind::TabStopped { tab: 4 })]).tab, expected);
+}
+
+#[test]
+fn rejects_not_found_for_a_saved_title() {
+    let report = evaluate_events([(1, EventKind::SavedTitleNotFound { title: 0 })]);
+    assert_eq!(list_violated(&report), [Promise::P2]);
+}
+
+#[test]
+fn counts_loss_from_the_stores_and_from_the_final_read() {
+    let report = evaluate_events((0..3).map(|tab| (1, EventKind::TabStopped { tab })));
+    assert_eq!(
+        (report.durability.lost_chunk_count, list_violated(&report)),
+        (2, vec![Promise::P2, Promise::P7])
+    );
+    assert_eq!(
+        evaluate_events([(1, EventKind::PackUnreadable { pack: PACK })])
+            .durability
+            .lost_chunk_count,
+        2
+    );
+}
+
+#[test]
+fn tells_unrecoverable_chunks_from_those_that_await_reconstruction() {
+    let evaluate_departures = |tab_count| {
+        let serial = PackSerial(8);
+        let parity =
+            SavedPack { serial, length: 1000, is_parity: true, chunk_count: 1, chunk_ids: vec![] };
+        let stripes = vec![SavedStripe { packs: vec![PACK, serial], parity_count: 1 }];
+        let saved =
+            [store_pack(3, serial), EventKind::RevisionSaved { packs: vec![parity], stripes }];
+        let departures = (0..tab_count).map(|tab| EventKind::TabStopped { tab });
+        let report =
+            evaluate_events(saved.into_iter().chain(departures).map(|kind| (1, kind))).durability;
+        let stripe_counts = report.outage.stripe_counts_by_max_absent_count;
+        (report.lost_chunk_count, report.unrecoverable_chunk_count, stripe_counts)
+    };
+    assert_eq!([3, 4].map(evaluate_departures), [(2, 0, vec![0, 1]), (2, 2, vec![0, 0, 1])]);
+}
+
+#[test]
+fn excuses_only_the_replicas_that_exceed_the_quotas() {
+    // The pack has 1,000 bytes, and two of the five tabs are left.
+    let is_violated = |stopped_tabs: [usize; 3], total_quota_bytes: f64| {
+        let mut scenario = load_scenario();
+        scenario.links.iter_mut().for_each(|link| link.relay_only = false);
+        scenario.tabs.quota_mib = total_quota_bytes / 2.0 / f64::from(1 << 20);
+        let report = evaluate_in_scenario(
+            scenario,
+            stopped_tabs.map(|tab| (1, EventKind::TabStopped { tab })),
+        );
+        list_violated(&report) == [Promise::P7]
+    };
+    let quotas = [3100.0, 2900.0, 2100.0, 1900.0];
+    assert_eq!(quotas.map(|quota| is_violated([0, 3, 4], quota)), [true, false, false, false]);
+    assert_eq!(quotas.map(|quota| is_violated([0, 1, 4], quota)), [true, true, true, false]);
+}
+
+#[test]
+fn repair_after_the_settling_period_does_not_count() {
+    let evaluate_repair_at = |time_s| {
+        let departures = (0..3).map(|tab| (1, EventKind::TabStopped { tab }));
+        let returns =
+            (0..3).map(|tab| (time_s, EventKind::TabStarted { tab, id: to_peer_id(tab) }));
+        let durability = evaluate_events(departures.chain(returns)).durability;
+        (durability.lost_chunk_count, durability.under_replicated_pack_count)
+    };
+    assert_eq!([79, 81].map(evaluate_repair_at), [(0, 0), (2, 1)]);
+}
+
+#[test]
+fn failed_seek_is_infinite_unless_no_replica_was_reachable_throughout() {
+    let report = evaluate_events([(3, finish_seek(2, Some("timeout"))), (6, finish_seek(3, None))]);
+    assert_eq!((report.seek.figures.error_count, report.violations.get_count(Promise::P4)), (1, 2));
+    assert!(serde_json::to_value(&report).unwrap()["seek"]["p99_ms"].is_null());
+
+    let pauses = (0..3).map(|tab| (1, EventKind::TabPaused { tab }));
+    let report = evaluate_events(
+        pauses.chain([(3, EventKind::TabResumed { tab: 0 }), (9, finish_seek(2, Some("timeout")))]),
+    );
+    assert_eq!((report.seek.figures.unreachable_count, list_violated(&report)), (1, vec![]));
+}
+
+#[test]
+fn rejects_orphans_and_duplicate_replica_sets() {
+    let report = evaluate_events([(1, store_pack(4, PackSerial(8)))]);
+    assert_eq!(
+        (report.durability.orphan_chunk_count, list_violated(&report)),
+        (2, vec![Promise::P6])
+    );
+    let report = evaluate_events(
+        (0..3)
+            .map(|tab| (1, store_pack(tab, PackSerial(8))))
+            .chain([(2, save_pack(PackSerial(8)))]),
+    );
+    assert_eq!((report.upload.duplicate_set_count, list_violated(&report)), (2, vec![Promise::P6]));
+}
+
+#[test]
+fn scanner_finds_plaintext_and_keys_at_any_offset() {
+    let plan = Plan::new(&load_scenario());
+    let scanner = SecretScanner::new(&plan.catalog);
+    let title = &plan.catalog[1];
+    let track_key = title
+        .get_owner()
+        .derive_title_key(title.get_title_id(), Default::default())
+        .derive_track_key("audio");
+    let chunk_key = track_key.derive_range_key(0..30).derive_chunk_key(SegmentIndex(29));
+    for offset in 0..40 {
+        let scan = |secret: &[u8]| scanner.find_secret(&[&vec![0; offset], secret].concat());
+        assert_eq!(scan(CANARY), Some("plaintext"));
+        assert_eq!(scan(chunk_key.expose_bytes()), Some("a chunk key of title 1"));
+        assert_eq!(scan(&title.get_title_id().0), None);
+    }
+}

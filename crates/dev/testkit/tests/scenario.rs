@@ -1,0 +1,143 @@
+//! Parsing and planning.
+
+use std::time::Duration;
+
+use blindcast_testkit::{
+    Plan, Scenario, ScenarioArguments,
+    plan::Action,
+    scenario::{Distribution, Load},
+};
+
+const SMOKE: &str = include_str!("../../../../scenarios/smoke.toml");
+const FAULTS: &str = include_str!("../../../../scenarios/faults.toml");
+
+fn parse_scenario(text: &str, overrides: &[&str]) -> Result<Scenario, String> {
+    let overrides: Vec<_> = overrides.iter().map(ToString::to_string).collect();
+    Scenario::parse(text, &overrides).map_err(|error| error.to_string())
+}
+
+/// Returns the number of running tabs after the actions up to `time`.
+fn count_online_tabs(plan: &Plan, time: Duration) -> i64 {
+    let changes =
+        plan.actions.iter().filter(|(at, _)| *at <= time).map(|(_, action)| match action {
+            Action::StartTab { .. } => 1,
+            Action::StopTab { .. } => -1,
+            _ => 0,
+        });
+    plan.initial_tab_count as i64 + changes.sum::<i64>()
+}
+
+#[test]
+fn every_scenario_file_is_valid_and_survives_a_round_trip() {
+    let entries: Vec<_> =
+        std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scenarios"))
+            .unwrap()
+            .collect();
+    assert!(entries.len() >= 6);
+    for entry in entries {
+        let scenario =
+            parse_scenario(&std::fs::read_to_string(entry.unwrap().path()).unwrap(), &[]).unwrap();
+        assert_eq!(parse_scenario(&toml::to_string(&scenario).unwrap(), &[]), Ok(scenario));
+    }
+}
+
+#[test]
+fn errors_name_the_key() {
+    for (assignment, expected) in [
+        ("colour=1", "colour"),
+        ("tabs.quota_gib=1", "quota_gib"),
+        ("tabs.lifetime.shape=2", "shape"),
+        ("loads.1.viewer_count=5", "viewer_count"),
+        ("faults.0.ratio=0.5", "ratio"),
+        ("faults.0.kind=melt_router", "melt_router"),
+        ("tabs.count=many", "tabs.count"),
+        ("tabs.count=0", "tabs.count"),
+        ("tabs.count=-1", "tabs.count"),
+        ("duration_s=nan", "duration_s"),
+        ("links.1.share=0.9", "links"),
+        ("links.2.loss_ratio=2", "links[2].loss_ratio"),
+        ("links.9.share=1", "below 4"),
+        ("faults.0.count=7", "faults[0].count"),
+        ("loads.0.seeks_per_s=1e6", "seeks_per_s"),
+        ("seed", "KEY=VALUE"),
+    ] {
+        let error = parse_scenario(FAULTS, &[assignment]).unwrap_err();
+        assert!(error.contains(expected), "{assignment}: {error}");
+    }
+}
+
+#[test]
+fn report_path_is_checked_before_the_run() {
+    let is_accepted = |report: &str| {
+        let (file, report) = ("../../../scenarios/smoke.toml".into(), Some(report.into()));
+        ScenarioArguments { file, report, seed: None, overrides: Vec::new() }
+            .load_scenario()
+            .is_ok()
+    };
+    let paths = ["report.json", "src/report.json", "absent/report.json", "src"];
+    assert_eq!(paths.map(is_accepted), [true, true, false, false]);
+}
+
+#[test]
+fn overrides_replace_values_arrays_and_absent_tables() {
+    let overrides = [
+        "loads.0.seeks_per_s=7",
+        "faults=[]",
+        "storage.parity=false",
+        "name=a b",
+        "tabs.lifetime={distribution='weibull',mean_s=9,shape=0.5}",
+    ];
+    let scenario = parse_scenario(FAULTS, &overrides).unwrap();
+    assert!(matches!(&scenario.loads[0], Load::Seek(load) if load.seeks_per_s == 7.0));
+    assert!(scenario.faults.is_empty() && !scenario.storage.parity);
+    assert_eq!(scenario.name, "a b");
+    assert_eq!(scenario.tabs.lifetime, Distribution::Weibull { mean_s: 9.0, shape: 0.5 });
+}
+
+#[test]
+fn plan_depends_only_on_the_scenario_and_its_seed() {
+    let create_plan = |overrides| Plan::new(&parse_scenario(FAULTS, overrides).unwrap());
+    assert_eq!(create_plan(&[]), create_plan(&[]));
+    assert_ne!(create_plan(&[]).viewers, create_plan(&["seed=5"]).viewers);
+    assert_eq!(create_plan(&[]).viewers, create_plan(&["tabs.count=10"]).viewers);
+}
+
+#[test]
+fn population_is_stationary_with_heavy_tailed_lifetimes_and_returns() {
+    let overrides = [
+        "tabs.count=20000",
+        "duration_s=1000",
+        "tabs.lifetime={distribution='weibull',mean_s=500,shape=0.6}",
+        "tabs.return_ratio=0.5",
+        "tabs.return_delay={distribution='exponential',mean_s=50}",
+    ];
+    let plan = Plan::new(&parse_scenario(SMOKE, &overrides).unwrap());
+    for time_s in [50, 200, 1000] {
+        let actual = count_online_tabs(&plan, Duration::from_secs(time_s));
+        assert!((actual - 20_000).abs() < 600, "{actual} tabs at {time_s} s");
+    }
+    let departures =
+        plan.actions.iter().filter(|(_, action)| matches!(action, Action::StopTab { .. }));
+    assert!(departures.count().abs_diff(40_000) < 1200);
+}
+
+#[test]
+fn closed_tabs_stay_away_for_the_duration_of_the_fault() {
+    let fault = "faults=[{kind='close_tabs',at_s=5,ratio=0.25,window_s=2,duration_s=8}]";
+    let plan = Plan::new(
+        &parse_scenario(SMOKE, &["tabs.count=1000", "tabs.lifetime.mean_s=1e12", fault]).unwrap(),
+    );
+    let actual = [4, 8, 16].map(|time_s| count_online_tabs(&plan, Duration::from_secs(time_s)));
+    assert_eq!(actual, [1000, 750, 1000]);
+}
+
+#[test]
+fn copies_of_a_title_differ_in_the_stated_share_of_segments() {
+    let overrides = ["loads.1.title_duration_s=4000", "loads.1.changed_segment_ratio=0.1"];
+    let plan = Plan::new(&parse_scenario(SMOKE, &overrides).unwrap());
+    let [original, copy] = [0, 1].map(|device| plan.devices[device].content.generate_tracks());
+    let changed =
+        original[0].segments.iter().zip(&copy[0].segments).filter(|(left, right)| left != right);
+    assert!(changed.count().abs_diff(200) < 50);
+    assert_eq!(original[1..], copy[1..]);
+}

@@ -1,0 +1,163 @@
+//! The client configuration file.
+
+use std::{
+    env, fs,
+    io::Write,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, anyhow, ensure};
+use blindcast_client_core::owner::OwnerClientConfig;
+use blindcast_keys::{DEFAULT_LINK_BASE, Link, RootSecret};
+use blindcast_native::DriverConfig;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClientConfig {
+    /// WebSocket URLs. One reachable router suffices.
+    pub router_urls: Vec<String>,
+    /// The storefront to which titles are published, and in whose player links open.
+    pub storefront_url: Option<String>,
+    /// Exchanges all data through routers, which hides this machine's address from tabs.
+    pub relay_only: bool,
+    /// PEM file with root certificates in addition to the system's, relative to this file.
+    pub trusted_certificates: Option<PathBuf>,
+    /// Stored as its recovery code. A viewer needs none.
+    #[serde(with = "recovery_code", skip_serializing_if = "Option::is_none")]
+    pub root_secret: Option<RootSecret>,
+}
+
+impl ClientConfig {
+    /// Returns `path`, or else `blindcast/client.toml` in the user's configuration directory.
+    pub(crate) fn resolve_path(path: Option<&Path>) -> anyhow::Result<PathBuf> {
+        let directory = (env::var_os("XDG_CONFIG_HOME").filter(|value| !value.is_empty()))
+            .map(PathBuf::from)
+            .or_else(|| Some(env::home_dir()?.join(".config")));
+        (path.map(Path::to_owned))
+            .or_else(|| Some(directory?.join("blindcast/client.toml")))
+            .context("no client configuration: set BLINDCAST_CONFIG or pass --config")
+    }
+
+    /// Loads the file at `path`, or the default file, and checks that it names a router.
+    pub fn load(path: Option<&Path>) -> anyhow::Result<Self> {
+        let path = Self::resolve_path(path)?;
+        let config = Self::read_file(&path)?;
+        ensure!(!config.router_urls.is_empty(), "router_urls is empty in {}", path.display());
+        Ok(config)
+    }
+
+    pub(crate) fn read_file(path: &Path) -> anyhow::Result<Self> {
+        let name = path.display();
+        let text = fs::read_to_string(path).with_context(|| {
+            format!("cannot read the client configuration {name} (see --config and `keygen`)")
+        })?;
+        // The full message of a TOML error quotes the line, which may hold the root secret.
+        let mut config: Self = toml::from_str(&text).map_err(|error: toml::de::Error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            let line = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
+            anyhow!("invalid client configuration {name}, line {line}: {}", error.message())
+        })?;
+        if config.root_secret.is_some() && fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
+            tracing::warn!("other users have access to the root secret in {name}: run chmod 600");
+        }
+        if let Some(certificates) = &mut config.trusted_certificates {
+            *certificates = std::path::absolute(path)?.with_file_name(&certificates);
+        }
+        Ok(config)
+    }
+
+    /// Atomically and durably replaces `path` with a file that only its owner can read.
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        let write_file = || -> anyhow::Result<()> {
+            let path = std::path::absolute(path)?;
+            let directory = path.parent().context("the path has no parent directory")?;
+            fs::create_dir_all(directory)?;
+            let permissions = fs::Permissions::from_mode(0o600);
+            let mut file =
+                tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+            file.write_all(toml::to_string(self)?.as_bytes())?;
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
+            Ok(fs::File::open(directory)?.sync_all()?)
+        };
+        write_file().with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn get_owner(&self) -> anyhow::Result<&RootSecret> {
+        let cause = "the client configuration has no root_secret: run `blindcast keygen`";
+        self.root_secret.as_ref().context(cause)
+    }
+
+    pub fn create_driver_config(&self) -> anyhow::Result<DriverConfig> {
+        let read_certificates = |path: &PathBuf| {
+            fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let trusted_certificates_pem =
+            self.trusted_certificates.as_ref().map(read_certificates).transpose()?;
+        Ok(DriverConfig { trusted_certificates_pem, ..DriverConfig::default() })
+    }
+
+    pub(crate) fn create_owner_client_config(&self) -> OwnerClientConfig {
+        let router_urls = self.router_urls.clone();
+        OwnerClientConfig { router_urls, seed: rand::random(), is_relay_only: self.relay_only }
+    }
+
+    pub(crate) fn format_link(&self, link: &Link) -> String {
+        match &self.storefront_url {
+            Some(url) => link.to_url(&format!("{}/player/", url.trim_end_matches('/'))),
+            None => link.to_url(DEFAULT_LINK_BASE),
+        }
+    }
+}
+
+mod recovery_code {
+    use blindcast_keys::RootSecret;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+    pub(super) fn serialize<S: Serializer>(
+        secret: &Option<RootSecret>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let code = secret.as_ref().map(RootSecret::to_recovery_code);
+        code.as_deref().serialize(serializer)
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<RootSecret>, D::Error> {
+        let code = String::deserialize(deserializer)?;
+        RootSecret::from_recovery_code(&code).map(Some).map_err(de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn saves_privately_and_never_quotes_the_secret_in_errors() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("owner/client.toml");
+        let secret = RootSecret::from_bytes([7; 32]);
+        let config = ClientConfig {
+            router_urls: vec!["ws://127.0.0.1:1".into()],
+            root_secret: Some(secret.clone()),
+            ..ClientConfig::default()
+        };
+        config.save(&path).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(ClientConfig::load(Some(&path)).unwrap(), config);
+
+        let code = secret.to_recovery_code();
+        for text in [
+            format!("\nroot_secret = \"{}", *code),
+            format!("\nroot_secret = \"{}Z\"", &code[..70]),
+        ] {
+            fs::write(&path, text).unwrap();
+            let message = format!("{:#}", ClientConfig::load(Some(&path)).unwrap_err());
+            assert!(message.contains("line 2") && !message.contains(&code[..8]), "{message}");
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! Small files that other processes read.
+
+use std::{fs, io::Write, path::Path};
+
+use anyhow::Context;
+use serde::{Serialize, de::DeserializeOwned};
+use tempfile::NamedTempFile;
+
+/// Replaces `path` atomically and durably with a file that only its owner can read.
+pub fn write_file(path: &Path, content: &[u8]) -> anyhow::Result<()> {
+    let write = || {
+        let directory = path.parent().context("the path has no parent")?;
+        let mut file = NamedTempFile::new_in(directory)?;
+        file.write_all(content)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        anyhow::Ok(fs::File::open(directory)?.sync_all()?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    write_file(path, &serde_json::to_vec_pretty(value)?)
+}
+
+pub fn write_toml(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    write_file(path, toml::to_string(value)?.as_bytes())
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+    read().with_context(|| format!("cannot read {}", path.display()))
+}

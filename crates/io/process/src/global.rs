@@ -1,0 +1,67 @@
+//! The options and the error output that every command has, in every program.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use blindcast_native::exit_process;
+use tracing_subscriber::{Layer, filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
+
+pub const DEFAULT_LOG_FILTER: &str = "warn,blindcast=info";
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Global options")]
+pub struct GlobalOptions {
+    /// Print the result as one JSON object
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// Client configuration file
+    #[arg(long, global = true, env = "BLINDCAST_CONFIG", value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// Log filter, such as `debug` or `warn,blindcast_router=debug`
+    #[arg(long, global = true, env = "BLINDCAST_LOG", value_name = "FILTER")]
+    log: Option<String>,
+    /// Format of log lines
+    #[arg(long, global = true, env = "BLINDCAST_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl GlobalOptions {
+    /// Runs `command` with logging to standard error, and ends the process with its result.
+    pub fn run_program(
+        &self,
+        default_log_filter: &str,
+        command: impl FnOnce() -> anyhow::Result<()>,
+    ) -> ! {
+        let result = self.initialize_logging(default_log_filter).and_then(|()| command());
+        exit_with_result(result, self.json)
+    }
+
+    fn initialize_logging(&self, default_filter: &str) -> anyhow::Result<()> {
+        let filter = self.log.as_deref().unwrap_or(default_filter);
+        let targets: Targets =
+            filter.parse().with_context(|| format!("invalid log filter {filter:?}"))?;
+        let layer = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(std::io::stderr);
+        let layer = match self.log_format {
+            LogFormat::Text => layer.boxed(),
+            LogFormat::Json => layer.json().boxed(),
+        };
+        tracing_subscriber::registry().with(layer).with(targets).init();
+        Ok(())
+    }
+}
+
+/// Prints a command's error, if any, and ends the process.
+fn exit_with_result(result: anyhow::Result<()>, is_json: bool) -> ! {
+    let Err(error) = result else { exit_process(0) };
+    eprintln!("error: {error:#}");
+    if is_json {
+        println!("{}", serde_json::json!({ "error": format!("{error:#}") }));
+    }
+    exit_process(1)
+}

@@ -1,0 +1,145 @@
+//! Answers a tab's store requests. Reads overlap; writes and deletions run in request order.
+
+use std::{cell::RefCell, rc::Rc};
+
+use blindcast_format::{BlockRange, ClusterId, PackRef};
+use blindcast_holder_core::{StoreToken, Tab, TabEvent, TabState, WriteError};
+use bytes::Bytes;
+use futures_channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use wasm_bindgen_futures::spawn_local;
+
+use super::{
+    opfs::FileError,
+    store::{Store, StoreError},
+};
+use crate::{driver::Driver, host::Host};
+
+enum Job {
+    Bind(ClusterId),
+    Write(PackRef, Bytes),
+    Delete(PackRef),
+    /// Hashes a record from an earlier run, which a power loss may have damaged.
+    Check(PackRef),
+}
+
+pub(crate) struct StoreJobs {
+    store: Store,
+    queue: UnboundedSender<Job>,
+    store_error: RefCell<Option<String>>,
+    refusal: RefCell<Option<String>>,
+}
+
+impl StoreJobs {
+    /// Starts `tab`. The records of `unchecked_packs` are hashed whenever no other job is waiting.
+    pub(crate) fn start(
+        host: Host,
+        tab: Tab,
+        store: Store,
+        unchecked_packs: Vec<PackRef>,
+    ) -> (Rc<Driver<Tab>>, Rc<Self>) {
+        let (queue, receiver) = mpsc::unbounded();
+        let jobs = Rc::new(Self { store, queue, store_error: None.into(), refusal: None.into() });
+        let event_jobs = jobs.clone();
+        let driver =
+            Driver::start(host, tab, move |driver, event| event_jobs.handle_event(driver, event));
+        spawn_local(jobs.clone().run_queue(driver.clone(), receiver, unchecked_packs));
+        (driver, jobs)
+    }
+
+    pub(crate) fn get_error(&self, state: TabState) -> Option<String> {
+        if state != TabState::Connecting {
+            self.refusal.take();
+        }
+        self.refusal.borrow().clone().or_else(|| self.store_error.borrow().clone())
+    }
+
+    fn enqueue_job(&self, job: Job) {
+        self.queue.unbounded_send(job).expect("run_queue never returns");
+    }
+
+    fn handle_event(self: &Rc<Self>, driver: &Rc<Driver<Tab>>, event: TabEvent) {
+        match event {
+            TabEvent::BindCluster { cluster } => self.enqueue_job(Job::Bind(cluster)),
+            TabEvent::ReadSlice { token, pack, blocks } => {
+                spawn_local(self.clone().read_slice(driver.clone(), token, pack, blocks));
+            }
+            TabEvent::WritePack { pack, payload, .. } => {
+                let bytes = payload.as_bytes().expect("only the simulator models payloads");
+                self.enqueue_job(Job::Write(pack, bytes.clone()));
+            }
+            TabEvent::DeletePack { pack } => self.enqueue_job(Job::Delete(pack)),
+            TabEvent::WriteManifest { .. } => unreachable!("a browser tab is not an archive"),
+            TabEvent::Refused { reason } => *self.refusal.borrow_mut() = Some(reason),
+        }
+    }
+
+    async fn read_slice(
+        self: Rc<Self>,
+        driver: Rc<Driver<Tab>>,
+        token: StoreToken,
+        pack: PackRef,
+        blocks: BlockRange,
+    ) {
+        let result = self.store.read_slice(pack, blocks).await;
+        driver.call(|tab, now| {
+            match &result {
+                Err(StoreError::File(FileError::Missing)) => tab.forget_pack(now, pack.serial),
+                Err(error) if error.is_damage() => tab.mark_damaged(now, pack.serial),
+                _ => {}
+            }
+            tab.complete_read(now, token, result.ok());
+        });
+    }
+
+    async fn run_queue(
+        self: Rc<Self>,
+        driver: Rc<Driver<Tab>>,
+        mut receiver: UnboundedReceiver<Job>,
+        mut unchecked_packs: Vec<PackRef>,
+    ) {
+        let mut unbound_cluster = None;
+        loop {
+            let ready_job = receiver.try_recv().ok();
+            let job = match ready_job.or_else(|| unchecked_packs.pop().map(Job::Check)) {
+                Some(job) => job,
+                None => receiver.recv().await.expect("self owns a sender"),
+            };
+            match job {
+                // The binding is written with the first pack, so that its failure fails that write.
+                Job::Bind(cluster) => unbound_cluster = Some(cluster),
+                Job::Write(pack, bytes) => {
+                    let result = self.write_pack(&mut unbound_cluster, pack, bytes).await;
+                    self.store_error.replace(match &result {
+                        Err(error @ WriteError::Io(_)) => Some(error.to_string()),
+                        _ => None,
+                    });
+                    driver.call(|tab, now| tab.complete_write(now, pack.serial, result));
+                }
+                Job::Delete(pack) => {
+                    if let Err(error) = self.store.delete_pack(pack).await {
+                        self.store_error.replace(Some(format!("cannot delete a pack: {error}")));
+                    }
+                }
+                Job::Check(pack) => {
+                    if self.store.is_damaged(pack).await {
+                        driver.call(|tab, now| tab.mark_damaged(now, pack.serial));
+                    }
+                }
+            }
+        }
+    }
+
+    async fn write_pack(
+        &self,
+        unbound_cluster: &mut Option<ClusterId>,
+        pack: PackRef,
+        bytes: Bytes,
+    ) -> Result<(), WriteError> {
+        if let Some(cluster) = *unbound_cluster {
+            let result = self.store.bind_cluster(cluster).await;
+            result.map_err(|error| WriteError::Io(error.to_string()))?;
+            *unbound_cluster = None;
+        }
+        self.store.write_pack(pack, bytes).await
+    }
+}
