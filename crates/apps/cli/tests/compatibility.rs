@@ -1,0 +1,337 @@
+//! The current programs open the files in `fixtures/v1`, which commit f7a573d wrote.
+//!
+//! These tests use only commands and HTTP, so that they outlive changes to internal APIs.
+
+mod support;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+};
+
+use reqwest::{
+    Method,
+    blocking::{Client, RequestBuilder},
+    header,
+};
+use serde_json::{Value, json};
+use support::{ChildGuard, create_command, wait_until};
+use tempfile::TempDir;
+
+const ROUTER_COUNT: usize = 3;
+const TAB_COUNT: usize = 3;
+
+/// The ports of the routers and then the storefront in the fixture's configuration files.
+const RECORDED_PORTS: [u16; ROUTER_COUNT + 1] = [32100, 32101, 32102, 32110];
+
+/// An extracted copy of the fixture, and the nodes that run on it.
+struct Fixture {
+    expected: Value,
+    ports: Vec<u16>,
+    // Declared before the directory, so that the nodes stop before it is removed.
+    nodes: Vec<ChildGuard>,
+    directory: TempDir,
+}
+
+impl Fixture {
+    /// Extracts the fixture and replaces `RECORDED_PORTS` with free ports.
+    fn extract() -> Self {
+        let source_directory = (Path::new(env!("CARGO_MANIFEST_DIR")).ancestors())
+            .map(|path| path.join("fixtures/v1"))
+            .find(|path| path.is_dir())
+            .expect("an ancestor of CARGO_MANIFEST_DIR contains fixtures/v1");
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = Command::new("tar");
+        command.current_dir(&directory).arg("-xJf").arg(source_directory.join("data.tar.xz"));
+        assert!(command.status().unwrap().success(), "{command:?} failed");
+
+        let ports = blindcast_process::ports::find_free_ports(RECORDED_PORTS.len()).unwrap();
+        for name in ["client", "operator", "router-0", "router-1", "router-2"] {
+            let path = directory.path().join(format!("{name}.toml"));
+            let mut text = fs::read_to_string(&path).unwrap();
+            for (recorded_port, port) in RECORDED_PORTS.iter().zip(&ports) {
+                text = text.replace(&format!(":{recorded_port}"), &format!(":{port}"));
+            }
+            fs::write(path, text).unwrap();
+        }
+        let expected = fs::read(source_directory.join("expectations.json")).unwrap();
+        let expected = serde_json::from_slice(&expected).unwrap();
+        Self { expected, ports, nodes: Vec::new(), directory }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    /// Returns `blindcast --json` with the space-separated `arguments`.
+    fn create_command(&self, arguments: &str) -> Command {
+        let mut command = create_command();
+        command.current_dir(&self.directory).env("BLINDCAST_CONFIG", self.get_path("client.toml"));
+        command.arg("--json").args(arguments.split(' '));
+        command
+    }
+
+    /// Returns the printed object, or the standard error of a failed command.
+    fn try_command(&self, arguments: &str) -> Result<Value, String> {
+        let output = self.create_command(arguments).output().unwrap();
+        if output.status.success() {
+            Ok(serde_json::from_slice(&output.stdout).unwrap())
+        } else {
+            Err(String::from_utf8_lossy(&output.stderr).into_owned())
+        }
+    }
+
+    fn run_command(&self, arguments: &str) -> Value {
+        self.try_command(arguments).unwrap_or_else(|error| panic!("`{arguments}` failed: {error}"))
+    }
+
+    fn start_node(&mut self, arguments: &str) {
+        let log = fs::File::options().create(true).append(true).open(self.get_path("nodes.log"));
+        let mut command = self.create_command(arguments);
+        command.stdout(Stdio::null()).stderr(log.unwrap());
+        self.nodes.push(ChildGuard(command.spawn().unwrap()));
+    }
+
+    /// Like `start_node`, with a `--router` option for each router.
+    fn start_peer(&mut self, arguments: &str) {
+        let ports = self.ports[..ROUTER_COUNT].iter();
+        let options: Vec<_> = ports.map(|port| format!("--router=ws://127.0.0.1:{port}")).collect();
+        self.start_node(&format!("{arguments} {}", options.join(" ")));
+    }
+
+    fn start_routers(&mut self) {
+        for id in 0..ROUTER_COUNT {
+            self.start_node(&format!("router --config-file=router-{id}.toml"));
+        }
+        self.run_command(&format!("routers wait --count={ROUTER_COUNT} --timeout=2m"));
+    }
+
+    /// Starts the routers on the fixture's data directories, which they detect as copies.
+    fn resume_routers(&mut self) {
+        for id in 0..ROUTER_COUNT {
+            self.run_command(&format!("catalog confirm-directory --config-file=router-{id}.toml"));
+        }
+        self.start_routers();
+    }
+
+    /// Deletes the routers' data directories and starts the routers from `backup_name`.
+    fn restore_routers(&mut self, backup_name: &str) {
+        fs::remove_dir_all(self.get_path("routers")).unwrap();
+        self.run_command(&format!("catalog restore {backup_name} --config-file=router-0.toml"));
+        self.start_routers();
+    }
+
+    fn start_tabs(&mut self) {
+        for index in 0..TAB_COUNT {
+            self.start_peer(&format!("tab --data-dir=tabs/{index}"));
+        }
+        self.wait_for_tab_statistic("counted_count", TAB_COUNT as u64);
+    }
+
+    fn start_storefront(&mut self) {
+        let port = self.ports[ROUTER_COUNT];
+        self.start_peer(&format!(
+            "storefront --data-dir=storefront --listen=127.0.0.1:{port} \
+             --checkout-url=http://127.0.0.1:{port}/pay --webhook-secret=whsec_{}",
+            data_encoding::BASE64.encode(&[9; 32])
+        ));
+        wait_until("the storefront has started", || {
+            self.create_request(Method::GET, "healthz").send().is_ok()
+        });
+    }
+
+    fn wait_for_tab_statistic(&self, field: &str, minimum: u64) {
+        wait_until(&format!("every router reports {field} of at least {minimum}"), || {
+            self.try_command("routers list").is_ok_and(|reply| {
+                get_array(&reply["routers"]).iter().all(|router| {
+                    router["status"]["statistics"]["tabs"][field].as_u64() >= Some(minimum)
+                })
+            })
+        });
+    }
+
+    /// Returns a request for `path` on the storefront.
+    fn create_request(&self, method: Method, path: &str) -> RequestBuilder {
+        let client = Client::builder().no_proxy().build().unwrap();
+        client.request(method, format!("http://127.0.0.1:{}/{path}", self.ports[ROUTER_COUNT]))
+    }
+
+    /// Runs each command of `case["reads"]` on `link`, and requires its `blake3` or its `error`.
+    fn assert_reads(&self, link: &str, case: &Value) {
+        for read in get_array(&case["reads"]) {
+            let command = get_string(&read["command"]);
+            let context = format!("`{command}` with link {}", case["name"]);
+            match (self.try_command(&format!("{command} {link}")), read["error"].as_str()) {
+                (Ok(_), None) => {
+                    let output_path = self.get_path(command.split_once("--output=").unwrap().1);
+                    let hash = blake3::hash(&fs::read(&output_path).unwrap());
+                    assert_eq!(hash.to_string(), read["blake3"], "{context}");
+                    fs::remove_file(output_path).unwrap();
+                }
+                (Err(actual), Some(expected)) if actual.contains(expected) => {}
+                (actual, _) => panic!("{context}: expected {read}, actual {actual:?}"),
+            }
+        }
+    }
+
+    /// Checks the members, the owner's titles and every link.
+    fn assert_catalog(&self) {
+        for (command, field) in [("member list", "members"), ("list", "titles")] {
+            assert_fields(&self.run_command(command)[field], &self.expected[field], field);
+        }
+        for case in get_array(&self.expected["links"]) {
+            self.assert_reads(get_string(&case["link"]), case);
+        }
+    }
+}
+
+impl Drop for Fixture {
+    /// Shows the nodes' log when a test fails.
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", fs::read_to_string(self.get_path("nodes.log")).unwrap_or_default());
+        }
+    }
+}
+
+fn get_array(value: &Value) -> &[Value] {
+    value.as_array().unwrap_or_else(|| panic!("expected an array, actual {value}"))
+}
+
+fn get_string(value: &Value) -> &str {
+    value.as_str().unwrap_or_else(|| panic!("expected a string, actual {value}"))
+}
+
+/// Requires that `actual` equals `expected`, except that its objects may have additional fields.
+fn assert_fields(actual: &Value, expected: &Value, path: &str) {
+    match expected {
+        Value::Object(fields) => {
+            for (name, field) in fields {
+                assert_fields(&actual[name], field, &format!("{path}.{name}"));
+            }
+        }
+        Value::Array(elements) => {
+            assert_eq!(get_array(actual).len(), elements.len(), "length of {path}: {actual}");
+            for (index, element) in elements.iter().enumerate() {
+                assert_fields(&actual[index], element, &format!("{path}[{index}]"));
+            }
+        }
+        Value::Number(number) => assert_eq!(actual.as_f64(), number.as_f64(), "{path}"),
+        _ => assert_eq!(actual, expected, "{path}"),
+    }
+}
+
+#[test]
+fn data_directories_serve_every_link() {
+    let mut fixture = Fixture::extract();
+    fixture.resume_routers();
+    fixture.start_tabs();
+    fixture.assert_catalog();
+
+    let title_id = get_string(&fixture.expected["raw_title_id"]);
+    let status = fixture.run_command(&format!("status {title_id}"));
+    let mut holders: Vec<_> =
+        get_array(&status["packs"][0]["holders"]).iter().map(get_string).collect();
+    holders.sort_unstable();
+    assert_eq!(json!(holders), fixture.expected["native_tab_ids"]);
+}
+
+#[test]
+fn raft_log_rebuilds_the_catalog() {
+    let mut fixture = Fixture::extract();
+    let catalog_path = fixture.get_path("routers/0/catalog.redb");
+    fs::rename(fixture.get_path("initial-catalog.redb"), catalog_path).unwrap();
+    // Only router 0 has the first entries. Its log is complete, so no leader sends it a snapshot.
+    fixture.resume_routers();
+    fixture.nodes.clear();
+
+    fixture.run_command("catalog backup --output=replayed.backup --config-file=router-0.toml");
+    fixture.restore_routers("replayed.backup");
+    fixture.start_tabs();
+    fixture.assert_catalog();
+}
+
+#[test]
+fn backup_restores_the_catalog() {
+    let mut fixture = Fixture::extract();
+    fixture.restore_routers("catalog.backup");
+    fixture.start_tabs();
+    fixture.assert_catalog();
+}
+
+#[test]
+fn archive_store_serves_every_link_without_tabs() {
+    let mut fixture = Fixture::extract();
+    fixture.resume_routers();
+    fixture.start_peer("archive --store=archive --token-file=archive.token");
+    let pack_count = fixture.expected["saved_pack_count"].as_u64().unwrap();
+    fixture.wait_for_tab_statistic("archived_pack_count", pack_count);
+    fixture.assert_catalog();
+}
+
+#[test]
+fn client_configuration_manages_its_titles() {
+    let mut fixture = Fixture::extract();
+    fixture.resume_routers();
+    fixture.start_tabs();
+    let upload = fixture.run_command("upload --raw raw.bin");
+    let expected = json!({ "title_id": fixture.expected["raw_title_id"], "new_chunk_count": 0 });
+    assert_fields(&upload, &expected, "upload");
+    assert_fields(&fixture.run_command("list")["titles"], &fixture.expected["titles"], "titles");
+
+    let film_id = get_string(&fixture.expected["storefront"]["title_id"]);
+    let grant = fixture.run_command(&format!("grant {film_id}"));
+    let mut cases = get_array(&fixture.expected["links"]).iter();
+    let whole_film = cases.find(|case| case["name"] == "whole film").unwrap();
+    fixture.assert_reads(get_string(&grant["link"]), whole_film);
+
+    let upload = fixture.run_command("upload --raw unfinished.bin");
+    fixture.run_command(&format!("download {} --output=finished.bin", get_string(&upload["link"])));
+    let read_file = |name| fs::read(fixture.get_path(name)).unwrap();
+    assert!(read_file("finished.bin") == read_file("unfinished.bin"), "finished.bin differs");
+}
+
+#[test]
+fn storefront_honors_rentals_and_vouchers() {
+    let mut fixture = Fixture::extract();
+    fixture.resume_routers();
+    fixture.start_tabs();
+    fixture.start_storefront();
+    let expected = &fixture.expected["storefront"];
+    let title_id = get_string(&expected["title_id"]);
+
+    let fetch_path = |path: &str| fixture.create_request(Method::GET, path).send().unwrap();
+    let config: Value = fetch_path("config.json").json().unwrap();
+    assert_eq!(config["public_key"], expected["public_key"]);
+    let listing: Value = fetch_path(&format!("api/titles/{title_id}")).json().unwrap();
+    assert_fields(&listing, &expected["listing"], "listing");
+    let poster = fetch_path(get_string(&listing["poster_url"]).trim_start_matches('/'));
+    assert_eq!(blake3::hash(&poster.bytes().unwrap()).to_string(), expected["poster_blake3"]);
+    let reply = fixture.run_command(&format!("rentals {title_id}"));
+    assert_fields(&reply["rentals"], &expected["rentals"], "rentals");
+
+    let fetch_access = |viewer: &Value| -> Value {
+        let request = fixture.create_request(Method::GET, &format!("api/titles/{title_id}/access"));
+        let request = request.header(header::COOKIE, get_string(&viewer["cookie"]));
+        request.send().unwrap().json().unwrap()
+    };
+    let [free, voucher, paid, refunded] = get_array(&expected["viewers"]) else {
+        panic!("expected 4 viewers, actual {}", expected["viewers"]);
+    };
+    for viewer in [free, voucher, paid] {
+        let access = fetch_access(viewer);
+        assert_fields(&access["entitlements"], &viewer["entitlements"], "entitlements");
+        fixture.assert_reads(get_string(&access["link"]), viewer);
+    }
+    assert_fields(&fetch_access(refunded), &json!({ "link": null, "entitlements": [] }), "access");
+
+    for (field, expected_status) in [("used_voucher", 403), ("unused_voucher", 200)] {
+        let request = fixture
+            .create_request(Method::POST, &format!("api/offers/{title_id}:film/claim"))
+            .header(header::COOKIE, get_string(&refunded["cookie"]))
+            .json(&json!({ "voucher": expected[field] }));
+        assert_eq!(request.send().unwrap().status(), expected_status, "{field}");
+    }
+    fixture.assert_reads(get_string(&fetch_access(refunded)["link"]), voucher);
+}
