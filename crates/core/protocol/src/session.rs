@@ -8,8 +8,10 @@ use std::{
     time::Duration,
 };
 
-use blindcast_format::{ClusterId, PeerId, Signable, Signed};
+use blindcast_format::{ClusterId, PeerId, PublicKey, Signable, Signed, TicketId, TitleId};
 use serde::{Deserialize, Serialize};
+
+use crate::Timestamp;
 
 /// Identifies a router across restarts and disk replacements. It is also its Raft node ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -85,11 +87,46 @@ pub enum SessionMessage {
     /// From a router: it pings this session after that much silence, so longer silence is a failure.
     PingInterval(Duration),
     /// From a tab's gateway: use the router at `url` for `slot`. A replaced gateway becomes the
-    /// standby. The tab may decline. A tab of 0.1.0 cannot decode it, and fails over to its standby.
+    /// standby. The tab may decline.
     Redirect {
         url: String,
         slot: SessionSlot,
     },
+    /// A tab passes it on unchanged to its other router, if that is one of `routers`.
+    Relay {
+        routers: Vec<RouterId>,
+        heartbeat: Box<Signed<RouterHeartbeat>>,
+    },
+}
+
+/// What a router tells those that it cannot reach. The signing key derives from the cluster secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RouterHeartbeat {
+    pub router: RouterId,
+    pub stamp: HeartbeatStamp,
+    /// The latest stamp from each of those routers.
+    pub echoes: Vec<HeartbeatStamp>,
+}
+
+impl Signable for RouterHeartbeat {
+    const DOMAIN: &'static str = "blindcast v2 router heartbeat";
+}
+
+/// A time on the clock of one router process.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HeartbeatStamp {
+    /// Chosen at random when the process starts.
+    pub incarnation: u64,
+    pub time: Timestamp,
+}
+
+/// The tickets that one catalog command has stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AccessDenial {
+    Title(TitleId),
+    Owner(PublicKey),
+    Ticket(TitleId, TicketId),
+    Delegate(TitleId, PublicKey),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

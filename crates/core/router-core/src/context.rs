@@ -24,6 +24,11 @@ pub enum RouterEvent {
     ReadBarrier {
         token: CatalogToken,
     },
+    /// Answer once an enrolled archive has stored every entry that the local replica has applied,
+    /// or at once if none is enrolled. Otherwise answer `Rejection::Unavailable` within seconds.
+    ArchiveBarrier {
+        token: CatalogToken,
+    },
     /// Run the job, on any thread, and pass its result to `Router::handle_job_result`.
     RunJob(Job),
 }
@@ -66,6 +71,13 @@ impl Context<'_> {
     pub(crate) fn request_read_barrier(&mut self) -> CatalogToken {
         let token = self.allocate_token();
         self.catalog_requests.events.push_back(RouterEvent::ReadBarrier { token });
+        token
+    }
+
+    #[allow(dead_code, reason = "owner requests do not wait for archives yet")]
+    pub(crate) fn request_archive_barrier(&mut self) -> CatalogToken {
+        let token = self.allocate_token();
+        self.catalog_requests.events.push_back(RouterEvent::ArchiveBarrier { token });
         token
     }
 

@@ -4,6 +4,7 @@ mod membership;
 mod mesh;
 mod quotas;
 mod redirects;
+mod relayed_heartbeats;
 mod sessions;
 
 use std::{
@@ -26,7 +27,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::sessions::Session;
-use self::{membership::Remote, mesh::Dial, quotas::Quotas};
+use self::{membership::Remote, mesh::Dial, quotas::Quotas, relayed_heartbeats::RelayedHeartbeats};
 use crate::{CatalogFreshness, NetworkStatistics, RouterConfig, deadlines::DeadlineQueue};
 
 /// Time in which a link must authenticate.
@@ -85,6 +86,7 @@ pub(crate) struct Network {
     checks: DeadlineQueue<LinkId>,
     quotas: Quotas,
     remotes: BTreeMap<RouterId, Remote>,
+    relayed: RelayedHeartbeats,
     /// When another router was declared dead, and the number of sessions here at that time.
     recent_deaths: Vec<(Timestamp, usize)>,
     view: ClusterView,
@@ -110,10 +112,12 @@ impl Network {
             let rate = EgressRate::limit_all(bytes_per_s / 100 * EGRESS_PERCENT);
             outbox.push(Output::SetEgressRate(rate));
         }
+        let mut random = StdRng::from_seed(config.derive_seed(&format!("network {}", now.0)));
         Self {
             config: config.clone(),
             cluster: None,
-            random: StdRng::from_seed(config.derive_seed(&format!("network {}", now.0))),
+            relayed: RelayedHeartbeats::new(config, random.random()),
+            random,
             outbox,
             events: VecDeque::new(),
             links: FxHashMap::default(),
@@ -238,6 +242,9 @@ impl Network {
             is_degraded: self.is_degraded(),
             router_count: self.view.routers.len() as u32,
             live_routers: self.list_live_routers().map(|router| router.0).collect(),
+            relayed_router_count: (self.remotes.keys())
+                .filter(|router| self.is_router_alive_through_tabs(self.last_tick, **router))
+                .count() as u32,
             session_count: self.peer_links.len() as u64,
             ..self.statistics
         }
@@ -277,6 +284,7 @@ impl Network {
         self.view_allowance = sessions::VIEW_COUNT_PER_TICK;
         self.update_view(now);
         self.send_heartbeats();
+        self.send_relayed_heartbeats(now);
         self.send_views();
     }
 

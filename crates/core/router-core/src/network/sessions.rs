@@ -152,6 +152,9 @@ impl Network {
                 self.send_control(link, SessionMessage::Pong { sequence });
             }
             Message::Session(SessionMessage::Pong { .. }) => {}
+            Message::Session(SessionMessage::Relay { heartbeat, .. }) => {
+                self.handle_relayed_heartbeat(now, link, &heartbeat);
+            }
             // A peer chooses its role, so a client may have opened a tab's session.
             Message::Locate(LocateMessage::Open { .. }) | Message::Owner(_)
                 if let Some(reason) = self.catalog_freshness.describe_refusal() =>

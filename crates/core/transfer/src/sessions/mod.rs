@@ -172,6 +172,11 @@ impl Sessions {
             SessionMessage::Redirect { url, slot } => {
                 self.handle_redirect(now, link, url, slot, outbox)
             }
+            SessionMessage::Relay { ref routers, .. } => {
+                let mut others = self.sessions.iter().filter(|session| session.link != link);
+                let other = others.find(|session| routers.contains(&session.router))?;
+                outbox.send_control(other.link, message);
+            }
             SessionMessage::Hello(_) => {}
         }
         None

@@ -82,7 +82,10 @@ impl Application for RouterApplication {
     ) {
         let (token, command) = match event {
             RouterEvent::Propose { token, command } => (token, Some(command)),
-            RouterEvent::ReadBarrier { token } => (token, None),
+            // The modeled log is never lost, so it needs no archive.
+            RouterEvent::ReadBarrier { token } | RouterEvent::ArchiveBarrier { token } => {
+                (token, None)
+            }
             RouterEvent::RunJob(job) => {
                 return router.handle_job_result(environment.context.now, job.run(&*self.catalog));
             }

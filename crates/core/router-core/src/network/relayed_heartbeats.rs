@@ -1,0 +1,138 @@
+//! Heartbeats that tabs carry between routers that have no link to each other.
+//!
+//! A heartbeat proves that its sender runs only if it echoes a recent stamp of the receiver, so a
+//! tab gains nothing by delaying or replaying one. See `journal/relayed-heartbeats.md`.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use blindcast_format::{Signed, SigningKey};
+use blindcast_protocol::{
+    LinkId, RouterId, Timestamp,
+    session::{HeartbeatStamp, Role, RouterHeartbeat, SessionMessage},
+};
+
+use super::Network;
+use crate::RouterConfig;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Age up to which an echoed stamp counts. An echo takes two intervals and two tabs' round trips.
+const ECHO_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Rounds in which every tab carries a heartbeat once. A denial needs two such cycles if only one
+/// tab connects two routers.
+const CYCLE_ROUND_COUNT: usize = 20;
+
+/// Tabs per round in a small cluster, so that the first round probably reaches every router.
+const MIN_CARRIER_COUNT: usize = 32;
+
+pub(super) struct RelayedHeartbeats {
+    key: SigningKey,
+    incarnation: u64,
+    next_round: Timestamp,
+    /// The tabs that have not carried a heartbeat in this cycle.
+    unused_links: Vec<LinkId>,
+    senders: BTreeMap<RouterId, HeartbeatSender>,
+}
+
+struct HeartbeatSender {
+    stamp: HeartbeatStamp,
+    /// The session that delivered `stamp`, and so leads back to the sender.
+    link: LinkId,
+    /// The latest time of this router that the sender has echoed.
+    echoed_time: Option<Timestamp>,
+}
+
+impl HeartbeatSender {
+    fn is_alive(&self, now: Timestamp) -> bool {
+        self.echoed_time.is_some_and(|time| now - time < ECHO_TIMEOUT)
+    }
+
+    /// Incarnations have no order, so another one is believed only after this one has fallen silent.
+    fn is_superseded_by(&self, now: Timestamp, stamp: HeartbeatStamp) -> bool {
+        if stamp.incarnation == self.stamp.incarnation {
+            stamp.time > self.stamp.time
+        } else {
+            !self.is_alive(now)
+        }
+    }
+}
+
+impl RelayedHeartbeats {
+    pub(super) fn new(config: &RouterConfig, incarnation: u64) -> Self {
+        let seed = blake3::derive_key("blindcast v2 router heartbeat key", &config.cluster_secret);
+        Self {
+            key: SigningKey::from_seed(&seed),
+            incarnation,
+            next_round: Timestamp::default(),
+            unused_links: Vec::new(),
+            senders: BTreeMap::new(),
+        }
+    }
+}
+
+impl Network {
+    /// Returns whether `router` is not live, yet exchanges heartbeats with this one through tabs.
+    pub(crate) fn is_router_alive_through_tabs(&self, now: Timestamp, router: RouterId) -> bool {
+        !self.is_router_live(router)
+            && self.relayed.senders.get(&router).is_some_and(|sender| sender.is_alive(now))
+    }
+
+    pub(super) fn send_relayed_heartbeats(&mut self, now: Timestamp) {
+        let routers: Vec<_> =
+            self.remotes.keys().copied().filter(|router| !self.is_router_live(*router)).collect();
+        if now < self.relayed.next_round || routers.is_empty() {
+            return;
+        }
+        self.relayed.next_round = now + HEARTBEAT_INTERVAL;
+        let mut links = self.select_carriers();
+        let senders = self.relayed.senders.iter().filter(|(router, _)| routers.contains(router));
+        links.extend(senders.clone().map(|(_, sender)| sender.link));
+        let heartbeat = Box::new(self.relayed.key.sign(RouterHeartbeat {
+            router: self.config.id,
+            stamp: HeartbeatStamp { incarnation: self.relayed.incarnation, time: now },
+            echoes: senders.map(|(_, sender)| sender.stamp).collect(),
+        }));
+        links.sort_unstable();
+        links.dedup();
+        let message = SessionMessage::Relay { routers, heartbeat };
+        links.into_iter().for_each(|link| self.send_control(link, message.clone()));
+    }
+
+    /// Returns the sessions of this round's share of the tabs.
+    fn select_carriers(&mut self) -> Vec<LinkId> {
+        if self.relayed.unused_links.is_empty() {
+            let is_tab = |link: &LinkId| {
+                self.get_session(*link).is_some_and(|session| session.role == Role::Tab)
+            };
+            self.relayed.unused_links = self.peer_links.values().copied().filter(is_tab).collect();
+        }
+        let count = self.peer_links.len().div_ceil(CYCLE_ROUND_COUNT).max(MIN_CARRIER_COUNT);
+        let unused_links = &mut self.relayed.unused_links;
+        unused_links.split_off(unused_links.len().saturating_sub(count))
+    }
+
+    pub(super) fn handle_relayed_heartbeat(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        signed: &Signed<RouterHeartbeat>,
+    ) {
+        // Many tabs deliver each heartbeat, and only the first costs a signature check.
+        let RouterHeartbeat { router, stamp, .. } = *signed.get_unverified();
+        let previous = self.relayed.senders.get(&router);
+        if previous.is_some_and(|sender| !sender.is_superseded_by(now, stamp))
+            || signed.get_signer() != self.relayed.key.get_public_key()
+        {
+            return;
+        }
+        let Ok(heartbeat) = signed.verify() else {
+            return self.refuse_link(link, "a relayed heartbeat has an invalid signature");
+        };
+        let echo =
+            heartbeat.echoes.iter().find(|echo| echo.incarnation == self.relayed.incarnation);
+        let echoed_time =
+            echo.map(|echo| echo.time).max(previous.and_then(|sender| sender.echoed_time));
+        self.relayed.senders.insert(router, HeartbeatSender { stamp, link, echoed_time });
+    }
+}
