@@ -94,6 +94,11 @@ impl Tab {
         self.endpoint.get_peer_id()
     }
 
+    /// Returns whether the routers use a later wire version. Check it on [`TabEvent::Refused`].
+    pub fn is_upgrade_required(&self) -> bool {
+        self.endpoint.get_required_upgrade().is_some()
+    }
+
     pub fn get_statistics(&self) -> TabStatistics {
         let totals = self.endpoint.get_totals();
         TabStatistics {
@@ -257,6 +262,7 @@ impl Tab {
                 self.statistics.uplink_kbit_s = Some(kbit_s);
                 self.apply_rates();
             }
+            GatewayMessage::Authorize(capability) => self.endpoint.add_capability(now, capability),
             GatewayMessage::Copy(order) => self.start_copy(now, *order),
             GatewayMessage::Reconstruct(order) => {
                 self.start_reconstruction(now, order.pack, RowFetches::for_stripe(*order))

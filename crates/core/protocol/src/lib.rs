@@ -1,5 +1,6 @@
 //! Wire messages, their limits, and the contract between state machines and drivers.
 
+pub mod capability;
 pub mod locate;
 pub mod mesh;
 pub mod message;

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    PeerAddress, RequestId,
+    PeerAddress, Priority, RequestId,
+    capability::SignedCapability,
     signal::{OfferId, PreparedOffer, Source},
     transfer::SourceFault,
 };
@@ -30,7 +31,32 @@ pub const PROBE_LENGTH: usize = 12_000;
 /// A faster downlink passes the padding too quickly for timers, and a seek does not overflow it.
 pub const MAX_PROBED_BYTES_PER_S: u64 = 4_000_000;
 
+/// Chunks that are at most this many blocks apart in a pack are granted and fetched as one range.
+const MAX_GAP_BLOCK_COUNT: u32 = 2;
+
 pub type ChunkPosition = (TrackIndex, SegmentIndex);
+
+/// Returns the blocks that contain `chunk`.
+pub fn get_chunk_blocks(chunk: &LocatedChunk) -> BlockRange {
+    BlockRange::cover(chunk.offset..chunk.offset.saturating_add(chunk.leaf.length))
+}
+
+/// Returns the ascending block ranges that a reader fetches for `chunks`.
+pub fn list_block_ranges<'a>(
+    chunks: impl IntoIterator<Item = &'a LocatedChunk>,
+) -> Vec<(PackRef, BlockRange)> {
+    let mut ranges: Vec<_> =
+        chunks.into_iter().map(|chunk| (chunk.pack, get_chunk_blocks(chunk))).collect();
+    ranges.sort_unstable();
+    ranges.dedup_by(|(next_pack, next), (pack, blocks)| {
+        let is_adjacent = next_pack == pack && next.start <= blocks.end + MAX_GAP_BLOCK_COUNT;
+        if is_adjacent {
+            blocks.end = blocks.end.max(next.end);
+        }
+        is_adjacent
+    });
+    ranges
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LocateMessage {
@@ -109,6 +135,15 @@ pub enum ReadMode {
     Prepare,
 }
 
+impl ReadMode {
+    pub fn get_priority(self) -> Priority {
+        match self {
+            Self::Seek => Priority::Seek,
+            Self::Playback | Self::Download | Self::Prepare => Priority::Playback,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Locate {
     pub request: RequestId,
@@ -129,6 +164,8 @@ pub struct Located {
     /// In the order of the request.
     pub chunks: Vec<LocatedChunk>,
     pub packs: Vec<PackSources>,
+    /// Grants the chunks' blocks. Repeating the request renews it.
+    pub capability: SignedCapability,
     /// Replacements for the request's lanes, by lane index.
     pub lanes: Vec<Option<Source>>,
     pub forwarded_offers: Vec<(OfferId, PeerAddress)>,

@@ -3,11 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    locate::LocateMessage, mesh::MeshMessage, owner::OwnerMessage, session::SessionMessage,
-    signal::SignalMessage, storage::StorageMessage, transfer::TransferMessage,
+    capability::RouterClocks, locate::LocateMessage, mesh::MeshMessage, owner::OwnerMessage,
+    session::SessionMessage, signal::SignalMessage, storage::StorageMessage,
+    transfer::TransferMessage,
 };
 
-pub const WIRE_VERSION: u8 = 1;
+/// The first byte of every message in every version, so that any two programs detect a mismatch.
+pub const WIRE_VERSION: u8 = 2;
 
 /// Send priority, highest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -28,6 +30,18 @@ pub enum Priority {
 impl Priority {
     pub const ALL: [Self; 6] =
         [Self::Control, Self::Fill, Self::Seek, Self::Prefill, Self::Playback, Self::Bulk];
+
+    /// Returns the priority at which a cache fetches the blocks for a reader of this priority.
+    ///
+    /// A fill outranks its readers. Otherwise readers that hedge around a late fill would delay it
+    /// further, and all readers would end up on the router.
+    pub fn to_fill_priority(self) -> Self {
+        match self {
+            Self::Seek => Self::Fill,
+            Self::Playback => Self::Prefill,
+            priority => priority,
+        }
+    }
 }
 
 /// Matches replies to a request. Unique among the sender's outstanding requests of one kind.
@@ -40,6 +54,9 @@ macro_rules! define_message {
         #[derive(Clone, Debug, Serialize, Deserialize)]
         pub enum Message {
             $($variant($body),)*
+            /// Delivered instead of a message of another wire version, before its link fails.
+            #[serde(skip)]
+            Incompatible(VersionMismatch),
         }
 
         $(impl From<$body> for Message {
@@ -54,18 +71,39 @@ define_message! {
     Session(SessionMessage),
     Signal(SignalMessage),
     Transfer(TransferMessage),
+    Clocks(RouterClocks),
     Locate(LocateMessage),
     Storage(StorageMessage),
     Mesh(MeshMessage),
     Owner(OwnerMessage),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the remote node uses wire version {remote_version} and this program uses version \
+    {WIRE_VERSION}: {}",
+    if self.is_local_outdated() {
+        "upgrade this program, or reload this page"
+    } else {
+        "the remote node must be upgraded"
+    }
+)]
+pub struct VersionMismatch {
+    pub remote_version: u8,
+}
+
+impl VersionMismatch {
+    pub fn is_local_outdated(self) -> bool {
+        self.remote_version > WIRE_VERSION
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
     #[error("empty message")]
     Empty,
-    #[error("unsupported wire version {actual}: expected {WIRE_VERSION}")]
-    UnsupportedVersion { actual: u8 },
+    #[error(transparent)]
+    UnsupportedVersion(#[from] VersionMismatch),
     #[error("malformed message: {0}")]
     Malformed(String),
 }
@@ -90,7 +128,7 @@ impl Message {
             None => Err(DecodeError::Empty),
             Some((&WIRE_VERSION, body)) => postcard::from_bytes(body)
                 .map_err(|error| DecodeError::Malformed(error.to_string())),
-            Some((&actual, _)) => Err(DecodeError::UnsupportedVersion { actual }),
+            Some((&remote_version, _)) => Err(VersionMismatch { remote_version }.into()),
         }
     }
 }

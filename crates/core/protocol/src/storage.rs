@@ -8,7 +8,7 @@ use blindcast_format::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Priority, RequestId, RouterId, signal::Source};
+use crate::{Priority, RequestId, RouterId, capability::SignedCapability, signal::Source};
 
 /// Counted holders per pack.
 pub const REPLICA_COUNT: usize = 3;
@@ -139,6 +139,8 @@ pub enum GatewayMessage {
     },
     /// One step of a reconstruction that several tabs share.
     SumRows(Box<SumOrder>),
+    /// Precedes an order, and is repeated while the order runs.
+    Authorize(SignedCapability),
 }
 
 impl From<TabMessage> for crate::Message {

@@ -3,7 +3,7 @@
 use blindcast_format::{BlockRange, PackRef, Slice};
 use serde::{Deserialize, Serialize};
 
-use crate::{PeerAddress, Priority, RequestId};
+use crate::{PeerAddress, Priority, RequestId, capability::SignedCapability};
 
 /// Blocks per slice, which bounds the length of a data message.
 pub const MAX_SLICE_BLOCK_COUNT: u32 = 128;
@@ -41,6 +41,8 @@ pub struct Read {
     pub slices: Vec<BlockRange>,
     pub priority: Priority,
     pub origin: ReadOrigin,
+    /// `None` only in a router's own reads, on links that authenticate it as a router.
+    pub capability: Option<SignedCapability>,
 }
 
 impl Read {
@@ -80,8 +82,11 @@ pub enum RefusalReason {
     Missing,
     /// The server is at a rate or queue limit. A later read may succeed.
     Busy,
-    /// The read is malformed, or the session has no right to read.
+    /// The read is malformed, or its capability does not allow it.
     Denied,
+    /// The capability has expired, or the server does not know its clock yet. A later read may
+    /// succeed.
+    Expired,
 }
 
 /// How a source failed a reader. A router audits the source before it acts on such a report.

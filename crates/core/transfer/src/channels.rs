@@ -93,6 +93,14 @@ impl Channels {
         self.channels.contains_key(&link)
     }
 
+    /// Returns the remote peer, whose identity the routers authenticated during signaling.
+    pub(crate) fn get_peer(&self, link: LinkId) -> Option<PeerId> {
+        match self.channels.get(&link)?.kind {
+            Kind::Prepared { .. } => None,
+            Kind::Outgoing { peer, .. } | Kind::Incoming { peer, .. } => Some(peer.id),
+        }
+    }
+
     pub(crate) fn count_open(&self) -> usize {
         self.channels.values().filter(|channel| channel.is_open).count()
     }

@@ -3,6 +3,7 @@
 //! [`Endpoint`] is the network core of tabs, readers and uploaders. Routers use its [`Fetcher`] and
 //! [`Proxy`] for relay and hot content.
 
+mod authorization;
 mod cache;
 mod channels;
 mod endpoint;
@@ -12,6 +13,7 @@ mod proxy;
 mod reachability;
 mod sessions;
 
+pub use authorization::{Issuers, ReadAuthorizer};
 pub use endpoint::{
     Endpoint, EndpointConfig, EndpointEvent, FetchError, FetchRequest, ReadToken, TransferTotals,
 };

@@ -6,6 +6,7 @@
 use blindcast_format::{BlockRange, PackRef, VerifiedSlice};
 use blindcast_protocol::{
     LinkId, Outbox, Output, Priority, RequestId,
+    capability::SignedCapability,
     transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 use rustc_hash::FxHashMap;
@@ -44,6 +45,8 @@ pub struct UpstreamRead {
     pub origin: ReadOrigin,
     pub priority: Priority,
     pub units: Vec<BlockRange>,
+    /// The reader's capability, which a caching peer presents upstream.
+    pub capability: Option<SignedCapability>,
 }
 
 impl UpstreamRead {
@@ -53,6 +56,7 @@ impl UpstreamRead {
             units: self.units.clone(),
             priority: self.priority,
             is_interactive: self.priority < Priority::Bulk,
+            capability: self.capability.clone(),
         }
     }
 }
@@ -97,7 +101,7 @@ impl Proxy {
         read: Read,
         outbox: &mut Outbox,
     ) -> Option<UpstreamRead> {
-        let Read { request, pack, slices, priority, origin } = read;
+        let Read { request, pack, slices, priority, origin, capability } = read;
         let mut waiter = Waiter { link, request, priority, missing: Vec::new() };
         for blocks in slices {
             let gaps = self.cache.read(pack, blocks, |slice| send_slice(&waiter, slice, outbox));
@@ -106,13 +110,8 @@ impl Proxy {
         if waiter.missing.is_empty() {
             return None;
         }
-        // A fill outranks its readers. Otherwise readers that hedge around a late fill would delay it
-        // further, and all readers would end up on the router.
-        let priority = match (origin, priority) {
-            (ReadOrigin::Upstream, Priority::Seek) => Priority::Fill,
-            (ReadOrigin::Upstream, Priority::Playback) => Priority::Prefill,
-            _ => priority,
-        };
+        let priority =
+            if origin == ReadOrigin::Upstream { priority.to_fill_priority() } else { priority };
         let flight = self.flights.entry((pack, origin)).or_default();
         let mut units = waiter.missing.clone();
         for fill in flight.fills.iter().filter(|fill| fill.priority <= priority) {
@@ -120,7 +119,7 @@ impl Proxy {
         }
         flight.waiters.push(waiter);
         units.sort_unstable();
-        (!units.is_empty()).then_some(UpstreamRead { pack, origin, priority, units })
+        (!units.is_empty()).then_some(UpstreamRead { pack, origin, priority, units, capability })
     }
 
     pub fn register_fill(&mut self, fetch: FetchId, read: UpstreamRead) {

@@ -34,7 +34,13 @@ fn create_router_path(origin: ReadOrigin) -> Path {
 fn start_fetch(priority: Priority, paths: Vec<Path>) -> (Fetcher, FetchId, Outbox) {
     let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 1 << 20 };
     let units = pack.get_all_blocks().split_aligned(2).collect();
-    let spec = FetchSpec { pack, units, priority, is_interactive: priority == Priority::Seek };
+    let spec = FetchSpec {
+        pack,
+        units,
+        priority,
+        is_interactive: priority == Priority::Seek,
+        capability: None,
+    };
     let (mut fetcher, mut outbox) = (Fetcher::default(), Outbox::default());
     let fetch = fetcher.start(NOW, spec, paths, &mut outbox);
     (fetcher, fetch, outbox)

@@ -13,6 +13,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use blindcast_protocol::{
     EgressRate, LinkId, Message, Priority, RequestId, Timestamp,
+    message::DecodeError,
     transfer::{RefusalReason, TransferMessage},
 };
 use rustc_hash::FxHashMap;
@@ -358,7 +359,11 @@ impl Multiplexer {
             if let Some(tap) = &self.tap {
                 tap(&bytes);
             }
-            let message = Message::decode(&bytes)?;
+            let message = Message::decode(&bytes).inspect_err(|error| {
+                if let DecodeError::UnsupportedVersion(mismatch) = error {
+                    deliver(Message::Incompatible(*mismatch));
+                }
+            })?;
             counters.record_message(priority, bytes.len(), message.get_payload_length());
             deliver(message);
         }

@@ -32,7 +32,14 @@ fn transfer_frames(sender: &mut Multiplexer, receiver: &mut Multiplexer) -> Vec<
 fn is_read_delivered(tab: &mut Multiplexer, link: LinkId) -> bool {
     let pack = PackRef { serial: PackSerial(0), id: PackId([0; 32]), length: 1 };
     let (slices, origin) = (vec![pack.get_all_blocks()], ReadOrigin::Store);
-    let read = Read { request: RequestId(7), pack, slices, priority: Priority::Seek, origin };
+    let read = Read {
+        request: RequestId(7),
+        pack,
+        slices,
+        priority: Priority::Seek,
+        origin,
+        capability: None,
+    };
     let mut reader = create_multiplexer();
     reader.send(link, Priority::Control, TransferMessage::Read(Box::new(read)).into());
     !transfer_frames(&mut reader, tab).is_empty()

@@ -4,17 +4,21 @@
 
 use std::{collections::BTreeMap, convert::Infallible};
 
-use blindcast_format::{BlockRange, PackRef, SigningKey};
+use blindcast_format::{BlockRange, PackRef, SigningKey, Ticket};
 use blindcast_native::{DriverConfig, Handle, get_time};
 use blindcast_protocol::{
     Input, LinkId, Message, Node, Outbox, Output, PeerAddress, Priority, RequestId, Timestamp,
+    capability::SignedCapability,
+    locate::{LocateMessage, ReadMode},
     session::{Hello, Role, SessionMessage},
     signal::{OfferId, SignalBody, SignalMessage},
     transfer::{Read, ReadOrigin, TransferMessage},
 };
 use tokio::runtime::Runtime;
 
-use super::{PAUSE, Target, create_runtime, session::generate_identity};
+use super::{
+    PAUSE, Target, create_locate, create_open, create_runtime, session::generate_identity,
+};
 
 /// As many as an ordinary seek opens.
 const CHANNELS_PER_HOLDER: usize = 4;
@@ -85,6 +89,8 @@ struct Channel {
 struct Viewer {
     behavior: ChannelBehavior,
     identity: SigningKey,
+    ticket: Ticket,
+    capability: Option<SignedCapability>,
     pack: PackRef,
     holders: Vec<PeerAddress>,
     session: LinkId,
@@ -105,6 +111,8 @@ impl Viewer {
         Self {
             behavior,
             identity: generate_identity(),
+            ticket: target.ticket.clone(),
+            capability: None,
             pack,
             holders: sources.unwrap().holders.iter().map(|holder| holder.address).collect(),
             session,
@@ -124,6 +132,11 @@ impl Viewer {
                 let id = hello.get_signer().to_peer_id();
                 self.address = Some(PeerAddress { id, gateway: router, standby: None });
                 self.outbox.send_control(link, SessionMessage::Hello(Box::new(hello)));
+                self.outbox.send_control(link, create_open(&self.ticket));
+                self.outbox.send_control(link, create_locate(&self.ticket, ReadMode::Seek, 0));
+            }
+            Message::Locate(LocateMessage::Located(located)) => {
+                self.capability = Some(located.capability)
             }
             Message::Signal(SignalMessage { offer, body: SignalBody::Answer(answer), .. }) => {
                 self.outbox.push(Output::AcceptAnswer { link: LinkId(offer.0), answer });
@@ -181,6 +194,7 @@ impl Viewer {
                     slices: slices.collect(),
                     priority,
                     origin: ReadOrigin::Store,
+                    capability: self.capability.clone(),
                 };
                 assert!(read.is_valid(), "the pack has under {READ_BLOCK_COUNT} blocks");
                 self.outbox.send_control(link, TransferMessage::Read(Box::new(read)));
@@ -232,6 +246,6 @@ impl Node for Viewer {
     }
 
     fn poll_timeout(&self) -> Option<Timestamp> {
-        self.address.map(|_| self.next_round)
+        self.capability.as_ref().map(|_| self.next_round)
     }
 }

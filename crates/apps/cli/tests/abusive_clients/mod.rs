@@ -45,7 +45,7 @@ pub(crate) enum Behavior {
     LocateFlood,
     /// The longest offers, to every holder.
     SignalFlood,
-    /// Reads with seek priority, as a tab, which needs no ticket.
+    /// Reads with seek priority.
     RelayFlood,
     /// The same, without ever reading the socket.
     UnreadRelayFlood,
@@ -108,9 +108,30 @@ fn create_locate(ticket: &Ticket, mode: ReadMode, offer_count: u64) -> Message {
         mode,
         offers: (0..offer_count).map(create_offer).collect(),
         excluded_peers: Vec::new(),
-        lanes: vec![None; LANE_COUNT],
+        lanes: vec![None; offer_count as usize],
     };
     LocateMessage::Locate(Box::new(locate)).into()
+}
+
+async fn request_location(
+    writer: &mut Writer,
+    reader: &mut Reader,
+    ticket: &Ticket,
+    mode: ReadMode,
+) -> anyhow::Result<Located> {
+    let requests = [create_open(ticket), create_locate(ticket, mode, 0)];
+    writer.send_frames(&encode_frames(requests)).await?;
+    loop {
+        for message in reader.receive().await? {
+            match message {
+                Message::Locate(LocateMessage::Located(located)) => return Ok(*located),
+                Message::Locate(LocateMessage::LocateRefused { denial, .. }) => {
+                    return Err(denial.into());
+                }
+                _ => {}
+            }
+        }
+    }
 }
 
 impl Target {
@@ -118,19 +139,13 @@ impl Target {
         let ticket = link.parse::<Link>().unwrap().ticket;
         let located = create_runtime().block_on(async {
             let (mut writer, mut reader) = open_session(&urls[0], Role::Client).await.unwrap();
-            let requests = [create_open(&ticket), create_locate(&ticket, ReadMode::Download, 0)];
-            writer.send_frames(&encode_frames(requests)).await.unwrap();
-            loop {
-                match reader.receive().await.unwrap().pop() {
-                    Some(Message::Locate(LocateMessage::Located(located))) => break *located,
-                    Some(Message::Locate(LocateMessage::LocateRefused { denial, .. })) => {
-                        panic!("{denial}")
-                    }
-                    _ => {}
-                }
-            }
+            request_location(&mut writer, &mut reader, &ticket, ReadMode::Download).await.unwrap()
         });
         Self { urls, ticket, located }
+    }
+
+    fn create_round(&self, behavior: Behavior) -> Vec<Vec<u8>> {
+        encode_frames((0..ROUND_LENGTH).map(|number| self.create_message(behavior, number)))
     }
 
     fn create_message(&self, behavior: Behavior, number: u64) -> Message {
@@ -158,6 +173,7 @@ impl Target {
                     slices,
                     priority,
                     origin,
+                    capability: Some(self.located.capability.clone()),
                 }))
                 .into()
             }
@@ -172,6 +188,7 @@ pub(crate) struct Abuse {
 }
 
 struct Client {
+    target: Target,
     behavior: Behavior,
     /// Sent once, and then repeatedly.
     first_frames: Vec<Vec<u8>>,
@@ -190,9 +207,7 @@ fn encode_long_message(length: u32, part_length: usize) -> (Vec<Vec<u8>>, Vec<Ve
 impl Abuse {
     /// Starts `session_count` clients for each router.
     pub(crate) fn start(target: &Target, behavior: Behavior, session_count: usize) -> Self {
-        let create_round = || {
-            encode_frames((0..ROUND_LENGTH).map(|number| target.create_message(behavior, number)))
-        };
+        let create_round = || target.create_round(behavior);
         let (first_frames, round_frames) = match behavior {
             Behavior::Idle | Behavior::ConnectionFlood | Behavior::HttpFlood => Default::default(),
             Behavior::SlowMessages => encode_long_message(1_000_000, 1),
@@ -205,6 +220,7 @@ impl Abuse {
         };
         let (connection_count, refusal_count) = Default::default();
         let client = Arc::new(Client {
+            target: target.clone(),
             behavior,
             first_frames,
             round_frames,
@@ -267,10 +283,20 @@ impl Client {
         if self.behavior == Behavior::ConnectionFlood {
             return Ok(());
         }
+        let round_frames = match self.behavior {
+            // Each session needs its own capability.
+            Behavior::RelayFlood | Behavior::UnreadRelayFlood => {
+                let ticket = &self.target.ticket;
+                let located =
+                    request_location(&mut writer, &mut reader, ticket, ReadMode::Seek).await?;
+                &Target { located, ..self.target.clone() }.create_round(self.behavior)
+            }
+            _ => &self.round_frames,
+        };
         let write_rounds = async {
             writer.send_frames(&self.first_frames).await?;
             loop {
-                writer.send_frames(&self.round_frames).await?;
+                writer.send_frames(round_frames).await?;
                 sleep(PAUSE).await;
             }
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use blindcast_format::{ChunkIdMismatch, HeaderError, ProofError};
-use blindcast_protocol::{RouterId, locate::Denial};
+use blindcast_protocol::{RouterId, locate::Denial, message::VersionMismatch};
 use blindcast_transfer::FetchError;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -12,6 +12,9 @@ pub enum ReadError {
     Denied(#[from] Denial),
     #[error("no router answered: {0}")]
     RouterUnreachable(String),
+    /// A page reloads itself on this error.
+    #[error("the routers have been upgraded: {0}")]
+    UpgradeRequired(VersionMismatch),
     #[error("router {} sent a reply that failed verification: {cause}", router.0)]
     InvalidReply { router: RouterId, cause: Arc<ReplyError> },
     #[error(transparent)]

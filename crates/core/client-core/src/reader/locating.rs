@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use blindcast_protocol::{
     Priority, RequestId, RouterId, Timestamp,
+    capability::RENEWAL_INTERVAL,
     locate::{Denial, Locate, LocateMessage, Located, MAX_LOCATE_PEER_COUNT, ReadMode},
 };
 
@@ -91,8 +92,10 @@ impl Reader {
     }
 
     pub(crate) fn handle_locate_timeouts(&mut self, now: Timestamp) {
-        while let Some((&read, active)) =
-            self.reads.iter_mut().find(|(_, active)| active.locate_at.is_some_and(|at| at <= now))
+        while let Some((&read, active)) = self
+            .reads
+            .iter_mut()
+            .find(|(_, active)| active.get_locate_time().is_some_and(|at| at <= now))
         {
             // A running fetch has its own timeout.
             if active.fails_at <= now && active.parts.is_empty() {
@@ -140,7 +143,8 @@ impl Reader {
         for (lane, replacement) in title.lanes.iter_mut().zip(&located.lanes) {
             *lane = replacement.or(*lane);
         }
-        active.locate_at = None;
+        (active.locate_at, active.renew_at) = (None, Some(now + RENEWAL_INTERVAL));
+        self.endpoint.add_capability(now, located.capability.clone());
         match active.start_fetches(now, router, header, located, &title.lanes, &mut self.endpoint) {
             Ok(()) if active.mode == ReadMode::Prepare => self.cancel(read),
             Ok(()) => {}

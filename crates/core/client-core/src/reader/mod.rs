@@ -148,6 +148,9 @@ impl Reader {
     }
 
     fn create_unreachable_error(&self) -> ReadError {
+        if let Some(mismatch) = self.endpoint.get_required_upgrade() {
+            return ReadError::UpgradeRequired(mismatch);
+        }
         ReadError::RouterUnreachable(
             self.endpoint.get_last_error().unwrap_or("the request timed out").to_owned(),
         )
@@ -252,7 +255,7 @@ impl Node for Reader {
     }
 
     fn poll_timeout(&self) -> Option<Timestamp> {
-        let read_timeouts = self.reads.values().filter_map(|read| read.locate_at);
+        let read_timeouts = self.reads.values().filter_map(ActiveRead::get_locate_time);
         let title_timeouts = self.titles.values().filter_map(Title::get_timeout);
         read_timeouts
             .chain(title_timeouts)

@@ -8,7 +8,9 @@ use blindcast_format::{
 };
 use blindcast_protocol::{
     Priority, RouterId, Timestamp,
-    locate::{ChunkPosition, LocateMessage, Located, ReadMode},
+    locate::{
+        ChunkPosition, LocateMessage, Located, ReadMode, get_chunk_blocks, list_block_ranges,
+    },
     signal::{PreparedOffer, Source},
 };
 use blindcast_transfer::{Endpoint, FetchId, FetchReport, SourceSet};
@@ -24,9 +26,6 @@ const PLAYBACK_DEADLINE: Duration = Duration::from_millis(1500);
 /// A failed attempt is repeated until this time after the start.
 const INTERACTIVE_RETRY_DURATION: Duration = Duration::from_secs(6);
 const DOWNLOAD_RETRY_DURATION: Duration = Duration::from_secs(20);
-
-/// Chunks that are at most this many blocks apart in a pack are fetched as one range.
-const MAX_GAP_BLOCK_COUNT: u32 = 2;
 
 /// One block range of one pack, and the chunks in it.
 #[derive(Debug)]
@@ -54,6 +53,8 @@ pub(crate) struct ActiveRead {
     pub(crate) fails_at: Timestamp,
     /// When to send the next locate request. `None` while no reply is needed.
     pub(crate) locate_at: Option<Timestamp>,
+    /// When to repeat the request, for a new capability.
+    pub(crate) renew_at: Option<Timestamp>,
     /// The router and send time of the latest unanswered request.
     pub(crate) asked_router: Option<(RouterId, Timestamp)>,
     pub(crate) distrusted_router: Option<RouterId>,
@@ -84,6 +85,7 @@ impl ActiveRead {
             started_at: now,
             fails_at: now + retry_duration,
             locate_at: None,
+            renew_at: None,
             asked_router: None,
             distrusted_router: None,
             offers: Vec::new(),
@@ -91,6 +93,10 @@ impl ActiveRead {
             last_error: None,
             report: ReadReport::default(),
         }
+    }
+
+    pub(crate) fn get_locate_time(&self) -> Option<Timestamp> {
+        self.locate_at.or(self.renew_at)
     }
 
     pub(crate) fn cancel_fetches(&mut self, endpoint: &mut Endpoint) {
@@ -125,15 +131,12 @@ impl ActiveRead {
         for span in self.list_missing_spans(header, &located)? {
             let sources = get_sources(&span.pack);
             self.report.is_cached |= sources.is_hot;
-            let (priority, deadline) = match self.mode {
-                ReadMode::Seek => (
-                    Priority::Seek,
-                    Some(self.started_at + located.seek_deadline.min(MAX_SEEK_DEADLINE)),
-                ),
-                ReadMode::Playback => {
-                    (Priority::Playback, Some(self.started_at + PLAYBACK_DEADLINE))
+            let deadline = match self.mode {
+                ReadMode::Seek => {
+                    Some(self.started_at + located.seek_deadline.min(MAX_SEEK_DEADLINE))
                 }
-                ReadMode::Download => (Priority::Playback, None),
+                ReadMode::Playback => Some(self.started_at + PLAYBACK_DEADLINE),
+                ReadMode::Download => None,
                 ReadMode::Prepare => {
                     endpoint.connect_sources(now, &sources);
                     continue;
@@ -143,7 +146,7 @@ impl ActiveRead {
                 now,
                 span.pack,
                 span.blocks,
-                priority,
+                self.mode.get_priority(),
                 sources,
                 deadline,
             );
@@ -161,7 +164,7 @@ impl ActiveRead {
         if expected != actual || expected == 0 {
             return Err(ReplyError::ChunkCountMismatch { expected, actual });
         }
-        let mut spans = Vec::new();
+        let mut missing = Vec::new();
         for (index, (&(track, segment), chunk)) in
             self.positions.iter().zip(&located.chunks).enumerate()
         {
@@ -172,24 +175,18 @@ impl ActiveRead {
                 return Err(ReplyError::OutsidePack { offset, end, pack_length: pack.length });
             }
             if self.chunks[index].is_none() {
-                spans.push(Span {
-                    pack,
-                    blocks: BlockRange::cover(offset..end),
-                    chunks: vec![(index, leaf, offset)],
-                });
+                missing.push((index, leaf, chunk));
             }
         }
-        spans.sort_by_key(|span| (span.pack, span.blocks));
-        spans.dedup_by(|next, span| {
-            let is_adjacent = next.pack == span.pack
-                && next.blocks.start <= span.blocks.end + MAX_GAP_BLOCK_COUNT;
-            if is_adjacent {
-                span.blocks.end = span.blocks.end.max(next.blocks.end);
-                span.chunks.append(&mut next.chunks);
-            }
-            is_adjacent
-        });
-        Ok(spans)
+        let create_span = |(pack, blocks): (PackRef, BlockRange)| {
+            let contained = missing.iter().filter(|(.., chunk)| {
+                chunk.pack == pack && blocks.contains(get_chunk_blocks(chunk))
+            });
+            let chunks = contained.map(|&(index, leaf, chunk)| (index, leaf, chunk.offset));
+            Span { pack, blocks, chunks: chunks.collect() }
+        };
+        let ranges = list_block_ranges(missing.iter().map(|(.., chunk)| *chunk));
+        Ok(ranges.into_iter().map(create_span).collect())
     }
 
     /// Verifies the chunks of the part `fetch`, whose blocks are `payload`.

@@ -8,7 +8,7 @@ use blindcast_protocol::{
 };
 
 use super::Delivery;
-use crate::{Allowance, allowance::RelayAllowance, context::Context};
+use crate::{Allowance, allowance::RelayAllowance, context::Context, network::Session};
 
 /// Concurrent fetches above which reads are refused as `Busy`.
 const MAX_FILL_COUNT: usize = 8192;
@@ -56,8 +56,18 @@ impl Delivery {
         if !read.is_valid() || read.origin == ReadOrigin::Store {
             return Err(RefusalReason::Denied);
         }
-        match (context.network.get_session(link).map(|session| session.role), read.origin) {
-            (Some(role), _) => self.admit_session_read(context, link, role, read)?,
+        match (context.network.get_session(link), read.origin) {
+            (Some(&Session { peer, role, .. }), _) => {
+                self.authorizer.authorize_read(
+                    context.now,
+                    &*context.network,
+                    (link, peer),
+                    read,
+                )?;
+                // The router reads upstream in its own name, for all readers together.
+                read.capability = None;
+                self.admit_session_read(context, link, role, read)?;
+            }
             // A read passes through at most two routers, so it cannot loop.
             (None, ReadOrigin::Relay(peer)) if context.network.get_peer_link(peer.id).is_some() => {
             }
@@ -69,7 +79,7 @@ impl Delivery {
         Ok(())
     }
 
-    /// Checks the right to read and the limits, and lowers the priority of an excessive read.
+    /// Checks the limits, and lowers the priority of an excessive read.
     fn admit_session_read(
         &mut self,
         context: &mut Context,
@@ -77,9 +87,6 @@ impl Delivery {
         role: Role,
         read: &mut Read,
     ) -> Result<(), RefusalReason> {
-        if role != Role::Tab && !self.access.has_valid_ticket(context, link) {
-            return Err(RefusalReason::Denied);
-        }
         let Context { now, network, .. } = context;
         let allowances = self.allowances.entry(link).or_default();
         let byte_count = f64::from(read.get_block_count() * BLOCK_LENGTH);

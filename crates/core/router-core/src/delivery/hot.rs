@@ -27,7 +27,12 @@ impl Delivery {
         let (pack, blocks) = spans[hot_index];
         let mut lane_units: [Vec<BlockRange>; LANE_COUNT] = Default::default();
         let is_reading = locate.mode != ReadMode::Prepare;
-        let units: Vec<_> = blocks.split_aligned(UNIT_BLOCK_COUNT).filter(|_| is_reading).collect();
+        let capability = located.capability.clone();
+        let granted = capability.get_unverified().grant.ranges.iter();
+        let units: Vec<_> = granted
+            .filter(|(serial, _)| is_reading && *serial == pack.serial)
+            .flat_map(|(_, blocks)| blocks.split_aligned(UNIT_BLOCK_COUNT))
+            .collect();
         for &unit in &units {
             lane_units[Affinity::get_residue(unit, LANE_COUNT as u32) as usize].push(unit);
         }
@@ -68,7 +73,12 @@ impl Delivery {
             self.relay.prefetch(context, create_prefetch(pack, &units));
         }
         for (lane, cache) in caches {
-            send_prefetch(context, &cache, pack, &lane_units[lane]);
+            let capability = Some(capability.clone());
+            send_prefetch(
+                context,
+                &cache,
+                Read { capability, ..create_prefetch(pack, &lane_units[lane]) },
+            );
         }
     }
 }
@@ -87,10 +97,9 @@ fn estimate_bytes_per_s(revision: &Revision) -> u64 {
 }
 
 /// Has a cache fill its lane before the viewer's handshake ends.
-fn send_prefetch(context: &mut Context, cache: &Source, pack: PackRef, units: &[BlockRange]) {
+fn send_prefetch(context: &mut Context, cache: &Source, read: Read) {
     let Some(link) = context.network.get_peer_link(cache.get_id()) else { return };
-    let read = Box::new(create_prefetch(pack, units));
-    context.network.send_control(link, TransferMessage::Prefetch(read));
+    context.network.send_control(link, TransferMessage::Prefetch(Box::new(read)));
 }
 
 fn create_prefetch(pack: PackRef, units: &[BlockRange]) -> Read {
@@ -102,5 +111,6 @@ fn create_prefetch(pack: PackRef, units: &[BlockRange]) -> Read {
         slices,
         priority: Priority::Seek,
         origin: ReadOrigin::Upstream,
+        capability: None,
     }
 }

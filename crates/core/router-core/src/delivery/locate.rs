@@ -3,9 +3,10 @@
 use blindcast_format::{BlockRange, LocatedChunk, PackRef, PeerId};
 use blindcast_protocol::{
     LinkId, PeerAddress,
+    capability::ReadGrant,
     locate::{
         Demand, Denial, Locate, LocateMessage, Located, MAX_LOCATE_CHUNK_COUNT,
-        MAX_LOCATE_PEER_COUNT, PackSources, ReadMode,
+        MAX_LOCATE_PEER_COUNT, PackSources, ReadMode, get_chunk_blocks, list_block_ranges,
     },
     signal::{SignalBody, SignalMessage, Source},
 };
@@ -101,18 +102,27 @@ impl Delivery {
                     && self.heat.is_hot(context.now, pack.serial));
             packs.push(PackSources { serial: pack.serial, holders, is_hot });
         }
+        let seek_deadline = self.relay.budget.get_seek_deadline(context.now)
+            + self.lanes.get_fill_backlog(context.now);
+        if locate.mode != ReadMode::Prepare {
+            self.relay.budget.record_demand(context.now, count_bytes(&chunks));
+        }
+        let ranges = list_block_ranges(&chunks).into_iter();
+        let grant = ReadGrant {
+            peer,
+            ranges: ranges.map(|(pack, blocks)| (pack.serial, blocks)).collect(),
+            priority: locate.mode.get_priority(),
+            is_forwardable: !locate.lanes.is_empty() && packs.iter().any(|pack| pack.is_hot),
+        };
         let mut located = Located {
             request: locate.request,
             chunks,
             packs,
+            capability: context.network.issue_capability(context.now, grant),
             lanes: Vec::new(),
             forwarded_offers: Vec::new(),
-            seek_deadline: self.relay.budget.get_seek_deadline(context.now)
-                + self.lanes.get_fill_backlog(context.now),
+            seek_deadline,
         };
-        if locate.mode != ReadMode::Prepare {
-            self.relay.budget.record_demand(context.now, count_bytes(&located.chunks));
-        }
         if !locate.lanes.is_empty() {
             self.assign_lanes(context, (link, peer), locate, &revision, &spans, &mut located);
         }
@@ -184,7 +194,7 @@ fn check_limits(locate: &Locate) -> Result<(), Denial> {
 fn list_spans(chunks: &[LocatedChunk]) -> Vec<(PackRef, BlockRange)> {
     let mut spans: Vec<(PackRef, BlockRange)> = Vec::new();
     for chunk in chunks {
-        let blocks = BlockRange::cover(chunk.offset..chunk.offset + chunk.leaf.length);
+        let blocks = get_chunk_blocks(chunk);
         match spans.iter_mut().find(|(pack, _)| *pack == chunk.pack) {
             Some((_, span)) => {
                 *span = BlockRange {

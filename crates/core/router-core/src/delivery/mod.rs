@@ -19,6 +19,7 @@ use std::time::Duration;
 use blindcast_catalog::{Outcome, Rejection};
 use blindcast_format::PeerId;
 use blindcast_protocol::{LinkId, Message, Timestamp, locate::LocateMessage};
+use blindcast_transfer::ReadAuthorizer;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +62,7 @@ pub const SEEK_LATENCY_BOUNDS_MS: [u32; 10] = [100, 200, 300, 400, 500, 600, 700
 
 pub(crate) struct Delivery {
     access: Access,
+    authorizer: ReadAuthorizer,
     allowances: FxHashMap<LinkId, SessionAllowances>,
     announcements: Announcements,
     probes: ProbeQueue,
@@ -77,6 +79,7 @@ impl Delivery {
         let uplink_bytes_per_s = config.get_uplink_bytes_per_s();
         Self {
             access: Access::default(),
+            authorizer: ReadAuthorizer::default(),
             allowances: FxHashMap::default(),
             announcements: Announcements::default(),
             probes: ProbeQueue::new(uplink_bytes_per_s),
@@ -147,6 +150,7 @@ impl Delivery {
         sender: Sender,
     ) {
         self.access.remove_session(link);
+        self.authorizer.remove_link(link);
         self.allowances.remove(&link);
         self.relay.handle_link_closed(context, link);
         if let Sender::Peer(peer) = sender {

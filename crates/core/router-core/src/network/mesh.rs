@@ -101,6 +101,7 @@ impl Network {
         remote.record_message(now);
         self.links.insert(link, Link::Mesh(router));
         self.events.push_back(NetworkEvent::MeshOpened { router });
+        self.send_clocks(now, link);
         self.send_heartbeats();
     }
 

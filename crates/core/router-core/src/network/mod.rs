@@ -1,5 +1,6 @@
 //! Authenticated links to peers and to other routers, and their liveness.
 
+mod capabilities;
 mod membership;
 mod mesh;
 mod quotas;
@@ -85,6 +86,7 @@ pub(crate) struct Network {
     /// Handshake timeouts and session liveness checks.
     checks: DeadlineQueue<LinkId>,
     quotas: Quotas,
+    issuer: capabilities::CapabilityIssuer,
     remotes: BTreeMap<RouterId, Remote>,
     relayed: RelayedHeartbeats,
     /// When another router was declared dead, and the number of sessions here at that time.
@@ -124,6 +126,7 @@ impl Network {
             peer_links: FxHashMap::default(),
             checks: DeadlineQueue::default(),
             quotas: Quotas::default(),
+            issuer: capabilities::CapabilityIssuer::new(config, now),
             remotes: BTreeMap::new(),
             recent_deaths: Vec::new(),
             view: ClusterView { routers: Vec::new(), is_degraded: true },
@@ -281,6 +284,7 @@ impl Network {
         }
         self.quotas.remove_unused(now);
         self.maintain_mesh_links(now);
+        self.distribute_clocks(now);
         self.view_allowance = sessions::VIEW_COUNT_PER_TICK;
         self.update_view(now);
         self.send_heartbeats();
@@ -312,6 +316,9 @@ impl Network {
             (Link::Session(_), message) => return self.handle_session_message(now, link, message),
             (&Link::Mesh(router), Message::Mesh(MeshMessage::Heartbeat(heartbeat))) => {
                 self.handle_heartbeat(now, router, heartbeat);
+            }
+            (&Link::Mesh(router), Message::Clocks(clocks)) => {
+                self.handle_clocks(now, router, &clocks)
             }
             (&Link::Mesh(router), message) => {
                 // A heartbeat may be waiting behind megabytes that this router has yet to apply.

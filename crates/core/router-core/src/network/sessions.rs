@@ -116,6 +116,7 @@ impl Network {
         self.peer_links.insert(peer, link);
         self.schedule_check(link, now + PING_INTERVAL);
         self.send_control(link, SessionMessage::Welcome(self.view.clone()));
+        self.send_clocks(now, link);
     }
 
     pub(super) fn handle_session_message(

@@ -5,6 +5,7 @@ use std::time::Duration;
 use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef, Payload, VerifiedSlice};
 use blindcast_protocol::{
     Priority, Timestamp,
+    capability::SignedCapability,
     signal::Source,
     transfer::{RefusalReason, SourceFault},
 };
@@ -57,6 +58,12 @@ pub(super) struct ActiveFetch {
 }
 
 impl Endpoint {
+    /// Lets the running and later fetches that `capability` covers present it.
+    pub fn add_capability(&mut self, now: Timestamp, capability: SignedCapability) {
+        self.fetcher.renew_capability(&capability);
+        self.capabilities.insert(now, capability);
+    }
+
     /// Starts a fetch that relays through a router only if no data channel works.
     pub fn start_fetch(&mut self, now: Timestamp, request: FetchRequest) -> FetchId {
         let sources = SourceSet { holders: request.sources, ..SourceSet::default() };
@@ -89,7 +96,9 @@ impl Endpoint {
         };
         // Aligned units are the same for every reader, so caches never split them.
         let units = blocks.split_aligned(unit_length).collect();
-        let spec = FetchSpec { pack, units, priority, is_interactive: deadline.is_some() };
+        let capability = self.capabilities.find(pack.serial, blocks);
+        let spec =
+            FetchSpec { pack, units, priority, is_interactive: deadline.is_some(), capability };
         let fetch = self.register_fetch(now, spec, sources, deadline);
         self.process_changes(now);
         fetch

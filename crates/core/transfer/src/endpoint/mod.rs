@@ -12,6 +12,7 @@ use blindcast_format::{BlockRange, ClusterId, PackRef, Payload, PeerId, SigningK
 use blindcast_protocol::{
     Input, LinkId, Message, Node, Outbox, Output, PeerAddress, Priority, RouterId, Timestamp,
     locate::LocateMessage,
+    message::VersionMismatch,
     session::Role,
     signal::{OfferId, PreparedOffer, Source},
     transfer::{SourceFault, TransferMessage},
@@ -25,8 +26,12 @@ pub use self::{
     serving::ReadToken,
 };
 use crate::{
-    FetchId, FetchReport, Fetcher, Proxy, channels::Channels, paths::RecentFailures,
-    reachability::Reachability, sessions::Sessions,
+    FetchId, FetchReport, Fetcher, Proxy, ReadAuthorizer,
+    authorization::{CapabilityStore, ReportedClocks},
+    channels::Channels,
+    paths::RecentFailures,
+    reachability::Reachability,
+    sessions::Sessions,
 };
 
 /// Bytes of hot content that a caching peer keeps in memory.
@@ -99,8 +104,8 @@ pub enum EndpointEvent {
         pack: PackRef,
         fault: SourceFault,
     },
-    /// Must be answered once, with [`Endpoint::complete_read`]. The owner checks that it stores a pack
-    /// equal to `pack` in every field, because the pack ID authorizes the read.
+    /// Must be answered once, with [`Endpoint::complete_read`]. The reader may read the serial of
+    /// `pack`. The owner checks that it stores a pack that is equal to `pack` in every field.
     ReadRequested {
         token: ReadToken,
         pack: PackRef,
@@ -130,6 +135,9 @@ pub struct Endpoint {
     reachability: Reachability,
     fetcher: Fetcher,
     proxy: Proxy,
+    authorizer: ReadAuthorizer,
+    clocks: ReportedClocks,
+    capabilities: CapabilityStore,
     /// Blocks of the `ReadRequested` events that have not been answered.
     pending_block_count: u64,
     /// The cache from which this one is filled, if not from a router.
@@ -161,6 +169,9 @@ impl Endpoint {
             reachability: Reachability::new(config.is_relay_only),
             fetcher: Fetcher::default(),
             proxy: Proxy::new(CACHE_CAPACITY),
+            authorizer: ReadAuthorizer::default(),
+            clocks: ReportedClocks::default(),
+            capabilities: CapabilityStore::default(),
             pending_block_count: 0,
             parent: None,
             fetches: BTreeMap::new(),
@@ -201,6 +212,11 @@ impl Endpoint {
     /// Returns why the latest session or connection attempt ended, for error messages.
     pub fn get_last_error(&self) -> Option<&str> {
         self.sessions.get_last_error()
+    }
+
+    /// Returns the mismatch if there is no session and a router uses a later wire version.
+    pub fn get_required_upgrade(&self) -> Option<VersionMismatch> {
+        self.sessions.required_upgrade.filter(|_| self.get_address().is_none())
     }
 
     /// Returns whether data channels work, or `None` until that is known.
@@ -296,6 +312,13 @@ impl Endpoint {
                 let refusal = self.sessions.handle_message(now, link, message, &mut self.outbox);
                 self.events.extend(refusal.map(|reason| EndpointEvent::SessionRefused { reason }));
             }
+            (Message::Incompatible(mismatch), _) => {
+                let refusal = self.sessions.handle_mismatch(now, link, mismatch, &mut self.outbox);
+                self.events.extend(refusal.map(|reason| EndpointEvent::SessionRefused { reason }));
+            }
+            (Message::Clocks(clocks), Some(router)) => {
+                self.clocks.update(now, router, clocks, &self.list_routers());
+            }
             (Message::Transfer(message), _)
                 if router.is_some() || self.channels.record_traffic(now, link) =>
             {
@@ -352,6 +375,7 @@ impl Endpoint {
                 self.reachability.handle_handshake_failed(now);
             }
         }
+        self.authorizer.remove_link(link);
         self.cancel_reads(link, None);
         self.fetcher.handle_link_closed(now, link, &mut self.outbox);
     }

@@ -55,11 +55,11 @@ impl Endpoint {
         self.process_changes(now);
     }
 
-    pub(super) fn handle_read(&mut self, now: Timestamp, link: LinkId, read: Read) {
+    pub(super) fn handle_read(&mut self, now: Timestamp, link: LinkId, mut read: Read) {
+        if let Err(reason) = self.authorize_read(now, link, &mut read) {
+            return self.refuse_read(link, read.request, reason);
+        }
         match read.origin {
-            _ if !self.is_serving || !read.is_valid() => {
-                self.refuse_read(link, read.request, RefusalReason::Denied)
-            }
             ReadOrigin::Store
                 if self.pending_block_count >= MAX_PENDING_BLOCK_COUNT
                     && self.channels.contains(link) =>
@@ -91,6 +91,23 @@ impl Endpoint {
                 self.refuse_read(link, read.request, RefusalReason::Denied)
             }
         }
+    }
+
+    /// A router needs no capability on its own session, on which it names the key that signs them.
+    fn authorize_read(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        read: &mut Read,
+    ) -> Result<(), RefusalReason> {
+        if !self.is_serving || !read.is_valid() {
+            return Err(RefusalReason::Denied);
+        }
+        if !self.channels.contains(link) {
+            return Ok(());
+        }
+        let reader = self.channels.get_peer(link).ok_or(RefusalReason::Denied)?;
+        self.authorizer.authorize_read(now, &self.clocks, (link, reader), read)
     }
 
     pub(super) fn handle_prefetch(&mut self, now: Timestamp, read: Read) {

@@ -5,6 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use blindcast_format::{PackRef, PeerId, Slice};
 use blindcast_protocol::{
     LinkId, Outbox, Priority, Timestamp,
+    capability::SignedCapability,
     transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 
@@ -71,6 +72,7 @@ pub(super) struct Job {
     id: FetchId,
     pack: PackRef,
     priority: Priority,
+    capability: Option<SignedCapability>,
     pub(super) is_interactive: bool,
     units: Vec<Unit>,
     missing_unit_count: usize,
@@ -90,6 +92,7 @@ impl Job {
             id,
             pack: spec.pack,
             priority: spec.priority,
+            capability: spec.capability,
             is_interactive: spec.is_interactive,
             missing_unit_count: spec.units.len(),
             units: spec.units.into_iter().map(Unit::new).collect(),
@@ -116,6 +119,13 @@ impl Job {
         if priority < std::mem::replace(&mut self.priority, priority) {
             self.cancel_requests(outbox);
             self.paths.iter_mut().for_each(PathState::clear_requests);
+        }
+    }
+
+    pub(super) fn renew_capability(&mut self, capability: &SignedCapability) {
+        let grant = &capability.get_unverified().grant;
+        if self.units.iter().all(|unit| grant.covers(self.pack.serial, unit.blocks)) {
+            self.capability = Some(capability.clone());
         }
     }
 
@@ -248,7 +258,7 @@ impl Job {
     ) {
         let state = &mut self.paths[path_index];
         let fault = match reason {
-            RefusalReason::Busy => {
+            RefusalReason::Busy | RefusalReason::Expired => {
                 state.paused_until = now + BUSY_DELAY;
                 return state.queue.clear();
             }
@@ -435,6 +445,7 @@ impl Job {
                     ReadOrigin::Upstream if is_hedge => ReadOrigin::UpstreamIfIdle,
                     origin => origin,
                 },
+                capability: self.capability.clone(),
             };
             outbox.send_control(state.path.link, TransferMessage::Read(Box::new(read)));
         }

@@ -13,7 +13,8 @@ use std::{
 
 use blindcast_format::{BlockRange, PackRef, PeerId, VerifiedSlice};
 use blindcast_protocol::{
-    LinkId, Outbox, Priority, RequestId, Timestamp, transfer::TransferMessage,
+    LinkId, Outbox, Priority, RequestId, Timestamp, capability::SignedCapability,
+    transfer::TransferMessage,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,8 @@ pub struct FetchSpec {
     pub priority: Priority,
     /// Whether a viewer waits, which justifies duplicate requests for small gains.
     pub is_interactive: bool,
+    /// `None` in a router.
+    pub capability: Option<SignedCapability>,
 }
 
 /// How a completed fetch went. Durations count from its start.
@@ -134,6 +137,11 @@ impl Fetcher {
         if let Some(job) = self.jobs.get_mut(&fetch) {
             job.set_priority(priority, outbox);
         }
+    }
+
+    /// Gives `capability` to the fetches that it covers.
+    pub(crate) fn renew_capability(&mut self, capability: &SignedCapability) {
+        self.jobs.values_mut().for_each(|job| job.renew_capability(capability));
     }
 
     /// Removes the direct and relayed paths to `peer`, from the fetch's next plan.

@@ -16,6 +16,7 @@ use std::time::Duration;
 use blindcast_format::{ClusterId, PeerId, SigningKey};
 use blindcast_protocol::{
     LinkId, Outbox, Output, PeerAddress, RouterId, Timestamp,
+    message::VersionMismatch,
     session::{ClusterView, Hello, Role, SessionMessage, SessionSlot},
 };
 use rand::{rngs::StdRng, seq::IndexedRandom};
@@ -56,6 +57,8 @@ pub(crate) struct Sessions {
     last_error: Option<String>,
     /// The latest refusal since a session started. It explains more than a later connection error.
     last_refusal: Option<String>,
+    /// Set if a router of a later wire version has answered since a session started.
+    pub(crate) required_upgrade: Option<VersionMismatch>,
 }
 
 impl Sessions {
@@ -82,6 +85,7 @@ impl Sessions {
             cluster_id: None,
             last_error: None,
             last_refusal: None,
+            required_upgrade: None,
         };
         router_urls.into_iter().for_each(|url| sessions.candidates.update(url, true));
         sessions
@@ -182,6 +186,26 @@ impl Sessions {
         None
     }
 
+    /// Treats a router of another wire version as one that refuses the session.
+    pub(crate) fn handle_mismatch(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        mismatch: VersionMismatch,
+        outbox: &mut Outbox,
+    ) -> Option<String> {
+        self.attempts.iter().find(|attempt| attempt.link == link)?;
+        if mismatch.is_local_outdated() {
+            self.required_upgrade = Some(mismatch);
+        }
+        self.handle_message(
+            now,
+            link,
+            SessionMessage::Refuse { reason: mismatch.to_string() },
+            outbox,
+        )
+    }
+
     fn handle_welcome(
         &mut self,
         now: Timestamp,
@@ -207,7 +231,7 @@ impl Sessions {
                 return self.connect(now, outbox);
             }
             self.candidates.record_success(&url);
-            self.last_refusal = None;
+            (self.last_refusal, self.required_upgrade) = (None, None);
             tracing::debug!(peer = ?self.peer_id, ?now, url, "session started");
         }
         let Some(session) = self.sessions.iter_mut().find(|session| session.link == link) else {

@@ -129,6 +129,7 @@ impl Gateway {
                     continue;
                 }
                 tab.orders.push(Order::new(scope.now, pack));
+                super::authorization::authorize_order(scope, peer, serial, false);
                 let order = CopyOrder { pack, sources, priority: Priority::Bulk, is_upload: false };
                 scope.network.send_control(tab.link, GatewayMessage::Copy(Box::new(order)));
             }

@@ -207,6 +207,7 @@ impl Gateway {
             slices: vec![blocks],
             priority: Priority::Seek,
             origin: ReadOrigin::Store,
+            capability: None,
         };
         scope.network.send_control(link, TransferMessage::Read(Box::new(read)));
     }

@@ -2,6 +2,7 @@
 
 mod archive;
 mod audit;
+mod authorization;
 mod damage;
 mod matching;
 mod measurement;
@@ -97,6 +98,7 @@ impl LocalTab {
 }
 
 pub(super) struct Gateway {
+    next_renewal: Timestamp,
     archive_token: blake3::Hash,
     tabs: FxHashMap<PeerId, LocalTab>,
     /// Tabs with a free slot: the direct ones, then the relay-only ones.
@@ -125,6 +127,7 @@ pub(super) struct Gateway {
 impl Gateway {
     pub(super) fn new(config: &RouterConfig) -> Self {
         Self {
+            next_renewal: Timestamp::default(),
             archive_token: derive_archive_token(&config.cluster_secret).into(),
             tabs: FxHashMap::default(),
             pools: Default::default(),

@@ -63,6 +63,7 @@ impl Gateway {
     pub(super) fn start_order(&mut self, scope: &mut Scope, peer: PeerId, queued: QueuedPlacement) {
         let pack = queued.placement.pack;
         let is_reconstruction = matches!(queued.placement.method, PlacementMethod::Reconstruct);
+        super::authorization::authorize_order(scope, peer, pack.serial, is_reconstruction);
         let timeout = if is_reconstruction {
             self.start_reconstruction(scope, peer, &queued.placement)
         } else {

@@ -165,6 +165,7 @@ impl Gateway {
     fn assign_share(&mut self, scope: &mut Scope, active: &ActiveReconstruction, share: &Share) {
         let Some(tab) = self.tabs.get_mut(&share.helper) else { return };
         tab.reconstruction = Some(active.pack.serial);
+        super::authorization::authorize_order(scope, share.helper, active.pack.serial, true);
         let order = SumOrder {
             pack: active.pack,
             shard_length: active.stripe.get_shard_length(),

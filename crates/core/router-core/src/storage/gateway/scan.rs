@@ -55,6 +55,7 @@ impl Gateway {
         );
         self.load = load;
 
+        self.renew_capabilities(scope);
         self.update_row_sources(scope);
         for peer in due_tabs {
             let Some(tab) = self.tabs.get_mut(&peer) else { continue };
