@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use blindcast_format::{BlockRange, ClusterId, MerkleRoot, PackRef, Slice};
 use blindcast_holder_core::store::RecordError;
-use blindcast_holder_core::{StoreToken, Tab, TabEvent, WriteError};
+use blindcast_holder_core::{ReadError, StoreToken, Tab, TabEvent, WriteError};
 use blindcast_native::Handle;
 use bytes::Bytes;
 use tokio::{
@@ -126,14 +126,11 @@ async fn answer_read(
     if let Err(error) = &result {
         tracing::warn!(serial = pack.serial.0, %error, "cannot read a pack");
     }
-    tab.call(|tab, now| {
-        match result {
-            Err(StoreError::Missing) => tab.forget_pack(now, pack.serial),
-            Err(StoreError::Damaged(_)) => tab.mark_damaged(now, pack.serial),
-            _ => {}
-        }
-        tab.complete_read(now, token, result.ok());
+    let result = result.map_err(|error| match error {
+        StoreError::Damaged(_) => ReadError::Corrupt,
+        _ => ReadError::Unavailable,
     });
+    tab.call(|tab, now| tab.complete_read(now, token, result));
 }
 
 /// Runs writes concurrently. A binding or deletion ends before any later mutation starts, and a

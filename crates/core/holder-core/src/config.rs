@@ -12,8 +12,10 @@ pub struct TabConfig {
     pub cluster: Option<ClusterId>,
     /// Packs in the store that are not known to be damaged.
     pub inventory: Vec<PackRef>,
-    /// The other packs in the store; see `Tab::mark_damaged`.
+    /// Packs with bytes that fail verification.
     pub damaged_packs: Vec<PackRef>,
+    /// Packs that the store lists but could not read. They count once a retry succeeds.
+    pub unavailable_packs: Vec<PackRef>,
     pub limits: TabLimits,
     /// Opens no data channel, which hides the tab's IP address from peers.
     pub is_relay_only: bool,
@@ -40,6 +42,7 @@ impl TabConfig {
             cluster: None,
             inventory: Vec::new(),
             damaged_packs: Vec::new(),
+            unavailable_packs: Vec::new(),
             limits: TabLimits { quota_bytes, ..TabLimits::default() },
             is_relay_only: false,
             uplink_kbit_s: None,

@@ -244,7 +244,12 @@ impl Tab {
         }
     }
 
-    pub(crate) fn finish_write(&mut self, serial: PackSerial, result: Result<(), WriteError>) {
+    pub(crate) fn finish_write(
+        &mut self,
+        now: Timestamp,
+        serial: PackSerial,
+        result: Result<(), WriteError>,
+    ) {
         let Some(&PendingCopy { pack, stage: Stage::Writing { is_reconstructed } }) =
             self.copies.get(&serial)
         else {
@@ -254,6 +259,7 @@ impl Tab {
             Ok(()) => {
                 self.copies.remove(&serial);
                 self.inventory.insert(pack);
+                self.deletion_nonces.record_replica(now, serial);
                 self.statistics.reconstructed_pack_count += u64::from(is_reconstructed);
                 self.statistics.copied_pack_count += u64::from(!is_reconstructed);
                 self.send_to_gateway(TabMessage::Stored { serial, capacity: self.get_capacity() });

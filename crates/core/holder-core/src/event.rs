@@ -1,32 +1,35 @@
 //! Requests from a tab to its driver.
 
-use blindcast_format::{BlockRange, ClusterId, MerkleRoot, PackRef, Payload};
+use blindcast_format::{BlockRange, ClusterId, MerkleRoot, PackRef, PackSerial, Payload};
 use blindcast_transfer::ReadToken;
 use bytes::Bytes;
 
 /// Matches `Tab::complete_read` to a `TabEvent::ReadSlice`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StoreToken(pub(crate) ReadPurpose);
+pub struct StoreToken {
+    pub(crate) purpose: ReadPurpose,
+    pub(crate) serial: PackSerial,
+    pub(crate) blocks: BlockRange,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ReadPurpose {
     Peer(ReadToken),
-    /// Precedes a receipt. `end` is the end of the block range.
-    Verification {
-        end: u32,
-    },
+    /// Precedes a receipt.
+    Verification,
     Scrub,
+    /// Tests whether an unavailable pack is readable again.
+    Retry,
 }
 
 #[derive(Debug)]
 pub enum TabEvent {
     /// Persist `cluster` as `TabConfig::cluster`. This event precedes the first `WritePack`.
     BindCluster { cluster: ClusterId },
-    /// Verify the blocks and answer with `Tab::complete_read`. If the record is damaged or missing,
-    /// first call `Tab::mark_damaged` or `Tab::forget_pack`.
+    /// Verify the blocks and answer with `Tab::complete_read`.
     ReadSlice { token: StoreToken, pack: PackRef, blocks: BlockRange },
     /// Check `payload` with `verify_pack`, write and flush it, then call `Tab::complete_write`.
-    /// It replaces a damaged record of the pack.
+    /// It replaces a corrupt or unavailable record of the pack.
     WritePack { pack: PackRef, payload: Payload, is_reconstructed: bool },
     /// Needs no answer. It takes effect before any later `WritePack`.
     DeletePack { pack: PackRef },
@@ -34,6 +37,12 @@ pub enum TabEvent {
     WriteManifest { root: MerkleRoot, bytes: Bytes },
     /// A router refused the session, or belongs to another cluster. The tab keeps retrying.
     Refused { reason: String },
+}
+
+impl TabEvent {
+    pub(crate) fn read_slice(purpose: ReadPurpose, pack: PackRef, blocks: BlockRange) -> Self {
+        Self::ReadSlice { token: StoreToken { purpose, serial: pack.serial, blocks }, pack, blocks }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,14 +1,22 @@
 //! The packs that a tab's store holds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeMap, ops::Bound};
 
-use blindcast_format::{PackRef, PackSerial};
+use blindcast_format::{BlockRange, PackRef, PackSerial};
+use blindcast_protocol::storage::ReadError;
+
+/// A failed read of a stored pack.
+#[derive(Clone, Copy)]
+pub(crate) struct Fault {
+    pub(crate) error: ReadError,
+    pub(crate) blocks: BlockRange,
+}
 
 #[derive(Default)]
 pub(crate) struct Inventory {
     packs: BTreeMap<PackSerial, PackRef>,
-    /// Those of `packs` that have unreadable blocks.
-    damaged: BTreeSet<PackSerial>,
+    /// Those of `packs` that do not count as replicas.
+    faults: BTreeMap<PackSerial, Fault>,
     stored_bytes: u64,
 }
 
@@ -20,13 +28,24 @@ impl Inventory {
     }
 
     pub(crate) fn remove(&mut self, serial: PackSerial) -> Option<PackRef> {
-        self.damaged.remove(&serial);
+        self.faults.remove(&serial);
         self.packs.remove(&serial).inspect(|pack| self.stored_bytes -= u64::from(pack.length))
     }
 
-    /// Returns whether the pack is stored and was not marked before.
-    pub(crate) fn mark_damaged(&mut self, serial: PackSerial) -> bool {
-        self.packs.contains_key(&serial) && self.damaged.insert(serial)
+    /// Returns whether the pack is stored and its condition became worse. Corruption is permanent.
+    pub(crate) fn record_fault(&mut self, serial: PackSerial, fault: Fault) -> bool {
+        let is_worse = self.packs.contains_key(&serial)
+            && self.faults.get(&serial).is_none_or(|known| known.error < fault.error);
+        if is_worse {
+            self.faults.insert(serial, fault);
+        }
+        is_worse
+    }
+
+    /// Returns whether the pack was unavailable.
+    pub(crate) fn mark_available(&mut self, serial: PackSerial) -> bool {
+        let is_unavailable = |_: &_, fault: &mut Fault| fault.error == ReadError::Unavailable;
+        self.faults.extract_if(serial..=serial, is_unavailable).next().is_some()
     }
 
     pub(crate) fn get(&self, serial: PackSerial) -> Option<PackRef> {
@@ -39,7 +58,7 @@ impl Inventory {
     }
 
     pub(crate) fn is_intact(&self, pack: &PackRef) -> bool {
-        self.contains(pack) && !self.damaged.contains(&pack.serial)
+        self.contains(pack) && !self.faults.contains_key(&pack.serial)
     }
 
     pub(crate) fn list_intact(&self) -> Vec<PackSerial> {
@@ -49,15 +68,30 @@ impl Inventory {
     /// Returns the intact packs whose serial is at least `start`, by ascending serial.
     pub(crate) fn iterate_intact_from(&self, start: PackSerial) -> impl Iterator<Item = PackRef> {
         let packs = self.packs.range(start..).map(|(_, pack)| *pack);
-        packs.filter(|pack| !self.damaged.contains(&pack.serial))
+        packs.filter(|pack| !self.faults.contains_key(&pack.serial))
     }
 
-    pub(crate) fn list_damaged(&self) -> Vec<PackSerial> {
-        self.damaged.iter().copied().collect()
+    pub(crate) fn list_faults(&self) -> Vec<(PackSerial, ReadError)> {
+        self.faults.iter().map(|(serial, fault)| (*serial, fault.error)).collect()
+    }
+
+    /// Returns the first unavailable pack after `previous`, with the blocks whose read failed.
+    pub(crate) fn find_unavailable(
+        &self,
+        previous: Option<PackSerial>,
+    ) -> Option<(PackRef, BlockRange)> {
+        let start = previous.map_or(Bound::Unbounded, Bound::Excluded);
+        let mut faults = self.faults.range((start, Bound::Unbounded));
+        let (serial, fault) = faults.find(|(_, fault)| fault.error == ReadError::Unavailable)?;
+        Some((self.get(*serial)?, fault.blocks))
     }
 
     pub(crate) fn get_pack_count(&self) -> usize {
         self.packs.len()
+    }
+
+    pub(crate) fn get_fault_count(&self) -> usize {
+        self.faults.len()
     }
 
     pub(crate) fn get_stored_bytes(&self) -> u64 {

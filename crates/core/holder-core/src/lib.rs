@@ -6,9 +6,11 @@
 
 mod config;
 mod copies;
+mod deletion_nonces;
 mod event;
 mod inventory;
 mod limits;
+mod read_faults;
 mod receipts;
 mod reconstruction;
 mod registration;
@@ -19,6 +21,7 @@ mod statistics;
 pub mod store;
 mod tab;
 
+pub use blindcast_protocol::storage::ReadError;
 pub use config::{ArchiveConfig, TabConfig, TabLimits};
 pub use event::{StoreToken, TabEvent, WriteError};
 pub use statistics::{TabState, TabStatistics};

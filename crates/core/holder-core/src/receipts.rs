@@ -8,7 +8,7 @@ use blindcast_protocol::{
     storage::{Receipt, TabMessage},
 };
 
-use crate::{StoreToken, Tab, TabEvent, event::ReadPurpose};
+use crate::{Tab, TabEvent, event::ReadPurpose};
 
 /// Blocks per store read, which bounds its memory and the time for which it delays a seek.
 const BLOCK_COUNT_PER_READ: u32 = 64;
@@ -78,11 +78,8 @@ impl Tab {
 
     fn read_blocks(&mut self, pack: PackRef, start: u32) {
         let end = pack.get_all_blocks().end.min(start + BLOCK_COUNT_PER_READ);
-        self.events.push_back(TabEvent::ReadSlice {
-            token: StoreToken(ReadPurpose::Verification { end }),
-            pack,
-            blocks: BlockRange { start, end },
-        });
+        let blocks = BlockRange { start, end };
+        self.events.push_back(TabEvent::read_slice(ReadPurpose::Verification, pack, blocks));
     }
 
     fn send_receipt(

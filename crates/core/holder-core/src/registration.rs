@@ -1,5 +1,7 @@
 //! What a tab tells its gateway about itself.
 
+use std::time::Duration;
+
 use blindcast_protocol::{
     Priority, RouterId, Timestamp,
     signal::BYTES_PER_KBIT,
@@ -11,8 +13,39 @@ use crate::{Tab, TabEvent};
 /// Manifest roots per inventory message.
 const MANIFESTS_PER_MESSAGE: usize = 8192;
 
+/// Minimum time between registrations that replace another process's, so that two processes with
+/// one identity alternate slowly.
+const CONFLICT_RETRY_INTERVAL: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct RegistrationState {
+    counter: u64,
+    last_conflict: Option<Timestamp>,
+    pub(crate) retry_at: Option<Timestamp>,
+}
+
 impl Tab {
-    pub(crate) fn update_gateway(&mut self, now: Timestamp, gateway: Option<RouterId>) {
+    /// An earlier process, or one that runs on a copy of the store, has registered with `counter`.
+    pub(crate) fn handle_stale_registration(&mut self, now: Timestamp, counter: u64) {
+        let state = &mut self.registration;
+        if counter < state.counter {
+            return;
+        }
+        state.counter = counter;
+        let retry_at =
+            state.last_conflict.map_or(now, |time| time + CONFLICT_RETRY_INTERVAL).max(now);
+        (state.last_conflict, state.retry_at) = (Some(retry_at), Some(retry_at));
+        self.gateway = None;
+        self.retry_registration(now);
+    }
+
+    pub(crate) fn retry_registration(&mut self, now: Timestamp) {
+        if self.registration.retry_at.take_if(|deadline| *deadline <= now).is_some() {
+            self.update_gateway(self.endpoint.get_address().map(|address| address.gateway));
+        }
+    }
+
+    pub(crate) fn update_gateway(&mut self, gateway: Option<RouterId>) {
         if gateway == self.gateway {
             return self.report_status();
         }
@@ -33,17 +66,16 @@ impl Tab {
             Some(_) => {}
         }
         (self.cluster, self.gateway) = (Some(actual), Some(gateway));
-        self.send_registration(now);
+        self.send_registration();
     }
 
-    pub(crate) fn send_registration(&mut self, now: Timestamp) {
+    fn send_registration(&mut self) {
         // An unfinished measurement has suspended playback and repair.
         self.apply_rates();
-        // The clock orders the registrations of successive processes on one store.
-        self.registration_counter = self.registration_counter.saturating_add(1).max(now.0);
+        self.registration.counter = self.registration.counter.saturating_add(1);
         let (status, mut serials) = (self.get_status(), self.inventory.list_intact());
         self.send_to_gateway(TabMessage::Register(Box::new(Registration {
-            counter: self.registration_counter,
+            counter: self.registration.counter,
             status,
             uplink_kbit_s: self.statistics.uplink_kbit_s,
             archive_token: self.archive.as_ref().map(|archive| archive.token),
@@ -53,8 +85,8 @@ impl Tab {
                 std::mem::take(&mut serials)
             },
         })));
-        for serial in self.inventory.list_damaged() {
-            self.send_to_gateway(TabMessage::Damaged { serial });
+        for (serial, error) in self.inventory.list_faults() {
+            self.send_to_gateway(TabMessage::Unreadable { serial, error });
         }
         let (Some(archive), Some(gateway)) = (&self.archive, self.gateway) else { return };
         let packs = serials

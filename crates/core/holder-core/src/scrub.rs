@@ -8,7 +8,7 @@ use std::time::Duration;
 use blindcast_format::{BLOCK_LENGTH, BlockRange, PackSerial};
 use blindcast_protocol::Timestamp;
 
-use crate::{StoreToken, TabEvent, event::ReadPurpose, inventory::Inventory};
+use crate::{TabEvent, event::ReadPurpose, inventory::Inventory};
 
 /// Time between batches of reads. A tab wakes about as often for its gateway's pings.
 const BATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -104,7 +104,7 @@ impl Scrub {
         };
         (self.serial, self.next_block, self.is_reading) = (pack.serial, blocks.end, true);
         self.remaining_read_count = remaining_read_count;
-        Some(TabEvent::ReadSlice { token: StoreToken(ReadPurpose::Scrub), pack, blocks })
+        Some(TabEvent::read_slice(ReadPurpose::Scrub, pack, blocks))
     }
 }
 
@@ -115,6 +115,7 @@ mod tests {
     use blindcast_format::{PackId, PackRef};
 
     use super::*;
+    use crate::{ReadError, inventory::Fault};
 
     const MIB: u32 = 1 << 20;
 
@@ -144,7 +145,8 @@ mod tests {
     #[test]
     fn cycles_through_every_intact_block_at_one_mib_per_second() {
         let mut inventory = create_inventory(&[1, 3 * MIB + 1, MIB, 2 * MIB]);
-        inventory.mark_damaged(PackSerial(2));
+        let fault = Fault { error: ReadError::Corrupt, blocks: BlockRange { start: 0, end: 1 } };
+        inventory.record_fault(PackSerial(2), fault);
         let reads = list_read_blocks(&inventory, 1, 100);
         let expected = [(1, 193), (3, 128), (0, 1)]
             .into_iter()

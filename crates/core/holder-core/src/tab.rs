@@ -1,27 +1,30 @@
 //! The tab's public interface, and the dispatch of its endpoint's events.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 
-use blindcast_format::{ClusterId, MerkleRoot, PackRef, PackSerial, PeerId, SigningKey, Slice};
+use blindcast_format::{ClusterId, MerkleRoot, PackSerial, PeerId, SigningKey, Slice};
 use blindcast_protocol::{
     Input, Message, Node, Output, Priority, RouterId, Timestamp,
     session::Role,
-    storage::{DeletionNonce, GatewayMessage, StorageMessage, TabMessage},
+    storage::{GatewayMessage, ReadError, StorageMessage, TabMessage},
 };
 use blindcast_transfer::{Endpoint, EndpointConfig, EndpointEvent};
 use bytes::BytesMut;
 
 use crate::{
     ArchiveConfig, StoreToken, TabConfig, TabEvent, TabLimits, TabStatistics, WriteError,
-    copies::PendingCopy, event::ReadPurpose, inventory::Inventory, limits::VolumePeriod,
-    receipts::Verifications, reconstruction::RowFetches, scrub::Scrub, slots::Slots,
+    copies::PendingCopy,
+    deletion_nonces::DeletionNonces,
+    event::ReadPurpose,
+    inventory::{Fault, Inventory},
+    limits::VolumePeriod,
+    read_faults::Retries,
+    receipts::Verifications,
+    reconstruction::RowFetches,
+    registration::RegistrationState,
+    scrub::Scrub,
+    slots::Slots,
 };
-
-/// Age up to which a deletion nonce is honored.
-const DELETION_NONCE_LIFETIME: Duration = Duration::from_secs(5);
 
 /// Bytes. The manifest of a two-hour film has about half a megabyte.
 const MAX_MANIFEST_LENGTH: usize = 256 << 20;
@@ -42,7 +45,9 @@ pub struct Tab {
     pub(crate) archive: Option<ArchiveConfig>,
     /// The router that has this tab's latest registration.
     pub(crate) gateway: Option<RouterId>,
-    pub(crate) registration_counter: u64,
+    pub(crate) registration: RegistrationState,
+    pub(crate) retries: Retries,
+    pub(crate) deletion_nonces: DeletionNonces,
     /// Parts of the manifest that the gateway is sending.
     pub(crate) manifest_buffer: BytesMut,
     pub(crate) statistics: TabStatistics,
@@ -63,10 +68,11 @@ impl Tab {
         };
         let mut inventory = Inventory::default();
         config.inventory.into_iter().for_each(|pack| inventory.insert(pack));
-        for pack in config.damaged_packs {
-            inventory.insert(pack);
-            inventory.mark_damaged(pack.serial);
-        }
+        let corrupt = config.damaged_packs.iter().map(|pack| (*pack, ReadError::Corrupt));
+        let unavailable =
+            config.unavailable_packs.iter().map(|pack| (*pack, ReadError::Unavailable));
+        let faults = corrupt.chain(unavailable);
+        faults.clone().for_each(|(pack, _)| inventory.insert(pack));
         let mut tab = Self {
             endpoint: Endpoint::new(endpoint_config, now),
             identity: config.identity,
@@ -81,11 +87,14 @@ impl Tab {
             volume: VolumePeriod::new(now),
             archive: config.archive,
             gateway: None,
-            registration_counter: 0,
+            registration: RegistrationState::default(),
+            retries: Retries::default(),
+            deletion_nonces: DeletionNonces::new(config.seed),
             manifest_buffer: BytesMut::new(),
             statistics: TabStatistics { uplink_kbit_s: config.uplink_kbit_s, ..Default::default() },
             events: VecDeque::new(),
         };
+        faults.for_each(|(pack, error)| tab.report_fault(now, pack.serial, error));
         tab.set_limits(now, config.limits);
         tab
     }
@@ -115,14 +124,36 @@ impl Tab {
         }
     }
 
-    /// Answers [`TabEvent::ReadSlice`]. `None` tells the reader that the pack is missing.
-    pub fn complete_read(&mut self, now: Timestamp, token: StoreToken, slice: Option<Slice>) {
-        match token.0 {
+    /// Answers [`TabEvent::ReadSlice`]. After an error the pack stops counting, and the store keeps
+    /// its record. An unavailable pack counts again once a retry succeeds.
+    pub fn complete_read(
+        &mut self,
+        now: Timestamp,
+        token: StoreToken,
+        result: Result<Slice, ReadError>,
+    ) {
+        let StoreToken { serial, blocks, .. } = token;
+        // The report precedes the refusal, so that the gateway does not take that for a lie.
+        if let Err(error) = result {
+            self.record_fault(now, serial, Fault { error, blocks });
+        }
+        self.finish_read(now, token, result.ok());
+    }
+
+    /// Answers [`TabEvent::ReadSlice`] without bytes, and without a fault of the pack.
+    pub fn refuse_read(&mut self, now: Timestamp, token: StoreToken) {
+        self.finish_read(now, token, None);
+    }
+
+    fn finish_read(&mut self, now: Timestamp, token: StoreToken, slice: Option<Slice>) {
+        let StoreToken { purpose, serial, blocks } = token;
+        match purpose {
+            ReadPurpose::Retry => self.complete_retry(now, serial, slice.is_some()),
             ReadPurpose::Peer(token) => {
                 self.endpoint.complete_read(token, slice.filter(|_| self.is_serving()));
             }
-            ReadPurpose::Verification { end } => {
-                self.continue_verification(now, end, slice.is_some());
+            ReadPurpose::Verification => {
+                self.continue_verification(now, blocks.end, slice.is_some());
             }
             ReadPurpose::Scrub => {
                 if let Some(scrub) = &mut self.scrub {
@@ -141,7 +172,7 @@ impl Tab {
         serial: PackSerial,
         result: Result<(), WriteError>,
     ) {
-        self.finish_write(serial, result);
+        self.finish_write(now, serial, result);
         self.check_volume(now);
         self.process_events(now);
     }
@@ -152,21 +183,6 @@ impl Tab {
             archive.manifests.push(root);
         }
         self.send_to_gateway(TabMessage::ManifestStored { root, is_ok });
-        self.process_events(now);
-    }
-
-    /// Reports that some blocks of the pack are unreadable. The store keeps the record and serves its
-    /// other blocks, until the gateway has it deleted or replaced.
-    pub fn mark_damaged(&mut self, now: Timestamp, serial: PackSerial) {
-        if self.inventory.mark_damaged(serial) {
-            self.send_to_gateway(TabMessage::Damaged { serial });
-        }
-        self.process_events(now);
-    }
-
-    /// Reports that the store no longer has the pack's record.
-    pub fn forget_pack(&mut self, now: Timestamp, serial: PackSerial) {
-        self.drop_pack(serial);
         self.process_events(now);
     }
 
@@ -192,15 +208,9 @@ impl Tab {
         }
     }
 
-    fn drop_pack(&mut self, serial: PackSerial) -> Option<PackRef> {
-        let pack = self.inventory.remove(serial)?;
-        self.send_to_gateway(TabMessage::Dropped { serial, capacity: self.get_capacity() });
-        Some(pack)
-    }
-
     fn delete_pack(&mut self, serial: PackSerial) {
-        let pack = self.drop_pack(serial);
-        self.events.extend(pack.map(|pack| TabEvent::DeletePack { pack }));
+        self.events.extend(self.inventory.remove(serial).map(|pack| TabEvent::DeletePack { pack }));
+        self.send_to_gateway(TabMessage::Dropped { serial, capacity: self.get_capacity() });
     }
 
     fn process_events(&mut self, now: Timestamp) {
@@ -209,18 +219,18 @@ impl Tab {
                 EndpointEvent::ReadRequested { token, pack, blocks }
                     if self.inventory.contains(&pack) =>
                 {
-                    self.events.push_back(TabEvent::ReadSlice {
-                        token: StoreToken(ReadPurpose::Peer(token)),
+                    self.events.push_back(TabEvent::read_slice(
+                        ReadPurpose::Peer(token),
                         pack,
                         blocks,
-                    });
+                    ));
                 }
                 EndpointEvent::ReadRequested { token, pack, blocks } => {
                     let slice = self.find_partial_sum(&pack).map(|sum| sum.create_slice(blocks));
                     self.endpoint.complete_read(token, slice)
                 }
                 EndpointEvent::SessionsChanged { address } => {
-                    self.update_gateway(now, address.map(|address| address.gateway));
+                    self.update_gateway(address.map(|address| address.gateway));
                 }
                 EndpointEvent::SessionRefused { reason } => {
                     self.events.push_back(TabEvent::Refused { reason })
@@ -254,8 +264,7 @@ impl Tab {
     fn handle_gateway_message(&mut self, now: Timestamp, message: GatewayMessage) {
         match message {
             GatewayMessage::StaleRegistration { counter } => {
-                self.registration_counter = self.registration_counter.max(counter);
-                self.send_registration(now);
+                self.handle_stale_registration(now, counter);
             }
             GatewayMessage::MeasureUplink { length } => self.send_padding(length),
             GatewayMessage::UplinkMeasured { kbit_s } => {
@@ -284,12 +293,11 @@ impl Tab {
             GatewayMessage::IssueDeletionNonce { request } => {
                 self.send_to_gateway(TabMessage::DeletionNonce {
                     request,
-                    nonce: DeletionNonce(now.0),
+                    nonce: self.deletion_nonces.issue_nonce(now),
                 });
             }
             GatewayMessage::Delete { serial, nonce } => {
-                let issued_at = Timestamp(nonce.0);
-                if issued_at <= now && now - issued_at <= DELETION_NONCE_LIFETIME {
+                if self.deletion_nonces.is_valid(now, serial, nonce) {
                     self.delete_pack(serial);
                 }
             }
@@ -321,6 +329,8 @@ impl Node for Tab {
 
     fn handle_timeout(&mut self, now: Timestamp) {
         self.endpoint.handle_timeout(now);
+        self.retry_registration(now);
+        self.start_due_retry(now);
         self.check_volume(now);
         if self.is_serving()
             && let Some(scrub) = &mut self.scrub
@@ -343,6 +353,8 @@ impl Node for Tab {
         let timeouts = [
             self.endpoint.poll_timeout(),
             self.volume.poll_timeout(),
+            self.registration.retry_at,
+            self.retries.poll_timeout(),
             scrub.and_then(Scrub::poll_timeout),
         ];
         timeouts.into_iter().flatten().min()

@@ -9,7 +9,7 @@ use blindcast_format::{PackRef, PackSerial, PeerId, Signed};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    PeerAddress, RequestId, RouterId, Timestamp,
+    PeerAddress, RequestId, RouterId,
     signal::Source,
     storage::{DeletionNonce, Receipt},
 };
@@ -69,10 +69,20 @@ pub enum DirectoryUpdate {
         tab: PeerId,
     },
     /// The replica does not count, and is a fallback source until `Add`, `Remove` or `Register`.
-    Damage {
+    Exclude {
         tab: PeerId,
         serial: PackSerial,
+        reason: Exclusion,
     },
+}
+
+/// Why a stored replica does not count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Exclusion {
+    Unavailable,
+    Corrupt,
+    /// The tab stores more than its quota, so the replica moves to another.
+    OverQuota,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,9 +90,8 @@ pub struct TabRecord {
     pub address: PeerAddress,
     /// See `Registration::counter`.
     pub counter: u64,
-    pub joined: Timestamp,
-    /// Hash of the tab's /24 or /48 network prefix.
-    pub prefix: u32,
+    /// Identifies the failure domain: the tabs that are likely to depart together.
+    pub domain: u32,
     /// Measured, and reduced to the volunteer's limit. 0 if unknown.
     pub uplink_kbit_s: u32,
     pub rtt_ms: u16,
@@ -96,7 +105,16 @@ pub struct TabRecord {
 
 impl TabRecord {
     pub fn is_counted(&self) -> bool {
-        self.is_responsive && self.is_trusted && !self.is_archive
+        self.is_reliable() && !self.is_archive
+    }
+
+    pub fn is_reliable(&self) -> bool {
+        self.is_responsive && self.is_trusted
+    }
+
+    /// Orders the registrations of one tab.
+    pub fn get_version(&self) -> (u64, RouterId) {
+        (self.counter, self.address.gateway)
     }
 }
 
@@ -141,6 +159,11 @@ pub enum RouterRequest {
     Placed {
         serial: PackSerial,
         outcome: PlacementOutcome,
+    },
+    /// To a gateway whose `Register` was ignored: the directory has one with this counter.
+    StaleRegistration {
+        tab: PeerId,
+        counter: u64,
     },
     /// To a tab's gateway: a reader or another tab reported it.
     Audit {

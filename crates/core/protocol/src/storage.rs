@@ -54,7 +54,7 @@ pub enum TabMessage {
         reason: CopyFailure,
         capacity: Capacity,
     },
-    /// The pack was deleted, or the store lost it.
+    /// The pack was deleted.
     Dropped {
         serial: PackSerial,
         capacity: Capacity,
@@ -78,9 +78,14 @@ pub enum TabMessage {
         root: MerkleRoot,
         is_ok: bool,
     },
-    /// Some blocks of the pack are unreadable. The tab keeps serving the others. These messages
+    /// A read of the pack failed. The tab keeps the record and serves what it can. These messages
     /// also follow a registration, whose inventory omits such packs.
-    Damaged {
+    Unreadable {
+        serial: PackSerial,
+        error: ReadError,
+    },
+    /// A pack that was unavailable is readable again.
+    Available {
         serial: PackSerial,
     },
     /// The tab serves the partial sum under the pack's serial and this hash, until `CancelCopy`.
@@ -92,7 +97,7 @@ pub enum TabMessage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum GatewayMessage {
-    /// The registration was ignored, because the directory has one with this higher counter.
+    /// The tab is not registered, because the directory has a registration with this counter.
     StaleRegistration {
         counter: u64,
     },
@@ -122,12 +127,12 @@ pub enum GatewayMessage {
     IssueDeletionNonce {
         request: RequestId,
     },
-    /// Deletes a surplus replica, unless `nonce` has expired.
+    /// Deletes a replica whose other copies passed challenges, unless `nonce` has expired.
     Delete {
         serial: PackSerial,
         nonce: DeletionNonce,
     },
-    /// Deletes a pack that the catalog removed, or a replica that is damaged or failed a challenge.
+    /// Deletes a pack whose deletion the catalog has logged.
     Discard {
         serial: PackSerial,
     },
@@ -141,6 +146,15 @@ pub enum GatewayMessage {
     SumRows(Box<SumOrder>),
     /// Precedes an order, and is repeated while the order runs.
     Authorize(SignedCapability),
+}
+
+/// Why a store returned no bytes, from the less to the more severe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ReadError {
+    /// Any I/O error, absent file or object, or timeout. It says nothing about the stored bytes.
+    Unavailable,
+    /// The store read bytes that fail verification.
+    Corrupt,
 }
 
 impl From<TabMessage> for crate::Message {

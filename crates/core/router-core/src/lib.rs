@@ -32,4 +32,4 @@ pub use statistics::{
     CapacityStatistics, HealthStatistics, NetworkStatistics, RepairStatistics, RouterStatistics,
     TabCounts,
 };
-pub use storage::{PlannedTab, plan_placement, recommend_pack_length};
+pub use storage::{PackHealth, PlannedTab, plan_placement, recommend_pack_length};

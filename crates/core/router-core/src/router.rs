@@ -141,6 +141,10 @@ impl Router {
             .or(network.is_degraded().then_some(degradation))
     }
 
+    pub fn get_pack_health(&self, serial: blindcast_format::PackSerial) -> crate::PackHealth {
+        self.shared.storage.get_pack_health(serial)
+    }
+
     pub fn get_statistics(&self) -> RouterStatistics {
         let Shared { network, storage, .. } = &self.shared;
         RouterStatistics {

@@ -67,6 +67,9 @@ pub struct HealthStatistics {
     pub under_replicated_pack_count: u64,
     /// Saved packs with no counted holder. Parity or an archive node may still restore them.
     pub unavailable_pack_count: u64,
+    /// Saved packs that lack 3 failure domains and have several replicas in one.
+    #[serde(default)]
+    pub shared_domain_pack_count: u64,
     /// Copies that would restore 3 holders for every saved pack.
     pub backlog_replica_count: u64,
 }

@@ -283,6 +283,13 @@ impl World {
         });
     }
 
+    /// Makes every read of a tab's store fail with an I/O error, or succeed again.
+    pub fn set_reads_failing(&mut self, host: ActorId, are_failing: bool) {
+        self.inspect(host, |application: &mut TabApplication| {
+            application.are_reads_failing = are_failing
+        });
+    }
+
     /// Changes how the store of a running tab behaves.
     pub fn set_behavior(&mut self, host: ActorId, behavior: Behavior) {
         self.call_host(host, |application: &mut TabApplication, _, environment| {

@@ -87,7 +87,8 @@ impl Capacity {
         self.mean_pack_length =
             mean_length.map_or(recommended_pack_length, |mean| mean as u32).max(1);
 
-        let counts = scope.directory.get_packs().get_histogram(PackState::Saved);
+        let counts =
+            scope.directory.get_packs().get_totals(PackState::Saved).counts_by_replica_count;
         let free_pack_count: u64 = scope.list_loads().map(|load| load.direct.free_pack_count).sum();
         // The factors allow for free space that is on a pack's own holder, or too short for it.
         self.space_deficit = (2 * counts[1]).saturating_sub(free_pack_count);

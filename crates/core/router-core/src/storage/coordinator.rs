@@ -157,7 +157,9 @@ impl Coordinator {
         (self.needs_scan, self.last_scan) = (false, scope.now);
         self.surplus.clear();
         let packs = scope.directory.get_packs().list_live().filter(|(serial, entry)| {
-            entry.get_replica_count() != REPLICA_COUNT && self.partitions.is_own(*serial)
+            self.partitions.is_own(*serial)
+                && (entry.get_replica_count() < REPLICA_COUNT
+                    || super::trim::has_extra_replica(scope.directory, *serial))
         });
         self.unevaluated =
             packs.map(|(serial, _)| serial).chain(self.tasks.keys().copied()).collect();
@@ -191,7 +193,7 @@ impl Coordinator {
         uploaders.retain(|(source, _)| source.get_id() != uploader.get_id());
         uploaders.insert(0, (uploader, scope.now + OFFER_LIFETIME));
         uploaders.truncate(MAX_UPLOADER_COUNT);
-        let has_holder = scope.directory.get_pack(serial).counted_count > 0;
+        let has_holder = scope.directory.get_pack(serial).health.replica_count > 0;
         match self.tasks.get(&serial).map(|task| task.stage) {
             Some(Stage::Dispatched(gateway)) if is_new && !has_holder => {
                 self.send_placement(scope, serial, gateway)
@@ -226,17 +228,17 @@ impl Coordinator {
             return;
         }
         let entry = scope.directory.get_pack(serial);
+        if super::trim::has_extra_replica(scope.directory, serial) {
+            self.surplus.insert(serial);
+        }
         if !self.needs_replica(scope, serial, entry) {
             if let Some(Task { stage: Stage::Dispatched(gateway), .. }) = self.tasks.remove(&serial)
             {
                 scope.send_request(gateway, RouterRequest::CancelPlacement { serial });
             }
-            if entry.get_replica_count() > REPLICA_COUNT {
-                self.surplus.insert(serial);
-            }
             return;
         }
-        let replica_count = entry.counted_count as u8;
+        let replica_count = entry.health.replica_count;
         match self.tasks.get_mut(&serial) {
             Some(task) if task.replica_count == replica_count => {}
             Some(task @ &mut Task { stage: Stage::Dispatched(gateway), .. }) => {
@@ -417,12 +419,14 @@ impl Coordinator {
             && match entry.state {
                 PackState::Absent => false,
                 PackState::Saved => true,
-                PackState::Unsaved => entry.counted_count > 0 || self.has_source(scope, serial),
+                PackState::Unsaved => {
+                    entry.health.replica_count > 0 || self.has_source(scope, serial)
+                }
             }
     }
 
     fn has_source(&self, scope: &Scope, serial: PackSerial) -> bool {
-        let damaged_holders = scope.directory.list_damaged_holders(serial);
+        let damaged_holders = scope.directory.list_excluded(serial).map(|(holder, _)| holder);
         let mut holders = scope.directory.list_holders(serial).chain(damaged_holders);
         self.uploaders.contains_key(&serial) || holders.any(|holder| holder.is_responsive)
     }
@@ -436,19 +440,19 @@ impl Coordinator {
         let (pack, is_saved) = (live.pack, entry.state == PackState::Saved);
         // Uncounted sources may be faulty, so they alternate with parity.
         let needs_parity = is_saved
-            && entry.counted_count == 0
+            && entry.health.replica_count == 0
             && (task.attempt_count % 2 == 1 || !self.has_source(scope, serial));
         let method = if needs_parity {
             PlacementMethod::Reconstruct
         } else {
-            let uploaders = self.uploaders.get(&serial).filter(|_| entry.counted_count == 0);
+            let uploaders = self.uploaders.get(&serial).filter(|_| entry.health.replica_count == 0);
             let uploaders = uploaders.into_iter().flatten().map(|(source, _)| *source).collect();
             PlacementMethod::Copy { uploaders }
         };
         Some(Placement {
             pack,
             method,
-            is_urgent: is_saved && entry.counted_count < 2,
+            is_urgent: is_saved && entry.health.replica_count < 2,
             allows_any_tab: task.rejection_count >= MAX_SELECTIVE_REJECTION_COUNT,
             attempt_count: task.attempt_count,
         })
@@ -489,7 +493,7 @@ impl Coordinator {
         let is_weak = |holder: &TabRecord| {
             !holder.is_direct || holder.uplink_kbit_s < self.slow_threshold_kbit_s
         };
-        let queue = match (entry.state, entry.counted_count) {
+        let queue = match (entry.state, entry.health.replica_count) {
             (PackState::Unsaved, _) => Queue::Upload,
             (_, 0) if task.attempt_count <= MAX_LEADING_ATTEMPT_COUNT => Queue::NoReplica,
             (_, 0 | 1) => Queue::LastReplica,

@@ -8,12 +8,12 @@ use std::collections::hash_map::Entry;
 use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
     PeerAddress, RouterId, Timestamp,
-    mesh::{DirectoryUpdate, TabRecord},
+    mesh::{DirectoryUpdate, Exclusion, TabRecord},
     signal::Source,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::pack_table::{PackEntry, PackState, PackTable, TabIndex};
+use super::pack_table::{Contribution, PackEntry, PackState, PackTable, TabIndex};
 use crate::TabCounts;
 
 /// Sources per pack that are given to readers and tabs.
@@ -22,8 +22,8 @@ const MAX_SOURCE_COUNT: usize = 8;
 pub(super) struct TabEntry {
     pub(super) record: TabRecord,
     pub(super) packs: FxHashSet<PackSerial>,
-    /// Packs of which the tab has only some blocks. Disjoint from `packs`.
-    pub(super) damaged_packs: FxHashSet<PackSerial>,
+    /// Stored replicas that do not count. Disjoint from `packs`.
+    pub(super) excluded_packs: FxHashMap<PackSerial, Exclusion>,
     /// Since when no gateway is known to have a session with the tab.
     detached_at: Option<Timestamp>,
 }
@@ -31,7 +31,7 @@ pub(super) struct TabEntry {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Replica {
     Absent,
-    Damaged,
+    Excluded(Exclusion),
     Whole,
 }
 
@@ -41,8 +41,8 @@ pub(super) struct Directory {
     free_indices: Vec<TabIndex>,
     indices: FxHashMap<PeerId, TabIndex>,
     packs: PackTable,
-    /// The inverse of the tabs' `damaged_packs`.
-    damaged_holders: FxHashMap<PackSerial, Vec<TabIndex>>,
+    /// The inverse of the tabs' `excluded_packs`.
+    excluded_holders: FxHashMap<PackSerial, Vec<TabIndex>>,
     detached: FxHashSet<PeerId>,
     /// Packs whose state or number of counted holders changed. The consumer drains it.
     pub(super) changed_packs: Vec<PackSerial>,
@@ -55,12 +55,19 @@ impl Directory {
         self.tabs[*self.indices.get(&peer)? as usize].as_ref()
     }
 
+    /// Returns the record of a later registration of the same tab.
+    pub(super) fn find_newer_record(&self, record: &TabRecord) -> Option<&TabRecord> {
+        let known = &self.get_tab(record.address.id)?.record;
+        (known.get_version() > record.get_version()).then_some(known)
+    }
+
     pub(super) fn is_holder(&self, peer: PeerId, serial: PackSerial) -> bool {
         self.get_tab(peer).is_some_and(|tab| tab.packs.contains(&serial))
     }
 
-    pub(super) fn is_damaged(&self, peer: PeerId, serial: PackSerial) -> bool {
-        self.list_damaged_holders(serial).any(|record| record.address.id == peer)
+    pub(super) fn get_exclusion(&self, peer: PeerId, serial: PackSerial) -> Option<Exclusion> {
+        let mut holders = self.list_excluded(serial);
+        holders.find(|(record, _)| record.address.id == peer).map(|(_, reason)| reason)
     }
 
     pub(super) fn get_tab_count(&self) -> usize {
@@ -85,12 +92,13 @@ impl Directory {
         tabs.map(|tab| &tab.record)
     }
 
-    pub(super) fn list_damaged_holders(
+    pub(super) fn list_excluded(
         &self,
         serial: PackSerial,
-    ) -> impl Iterator<Item = &TabRecord> {
-        let indices = self.damaged_holders.get(&serial).into_iter().flatten();
-        indices.flat_map(|index| &self.tabs[*index as usize]).map(|tab| &tab.record)
+    ) -> impl Iterator<Item = (&TabRecord, Exclusion)> {
+        let indices = self.excluded_holders.get(&serial).into_iter().flatten();
+        let tabs = indices.flat_map(|index| &self.tabs[*index as usize]);
+        tabs.filter_map(move |tab| Some((&tab.record, *tab.excluded_packs.get(&serial)?)))
     }
 
     pub(super) fn list_counted(&self, serial: PackSerial) -> impl Iterator<Item = &TabRecord> {
@@ -104,9 +112,9 @@ impl Directory {
             let rank = (record.is_counted(), record.is_responsive, record.is_trusted);
             std::cmp::Reverse((rank, record.uplink_kbit_s))
         });
-        let damaged = (self.list_damaged_holders(serial))
-            .map(|record| Source { is_fallback: true, ..create_source(record) });
-        holders.into_iter().map(create_source).chain(damaged).take(MAX_SOURCE_COUNT).collect()
+        let excluded = (self.list_excluded(serial))
+            .map(|(record, _)| Source { is_fallback: true, ..create_source(record) });
+        holders.into_iter().map(create_source).chain(excluded).take(MAX_SOURCE_COUNT).collect()
     }
 
     pub(super) fn count_tabs(&self) -> TabCounts {
@@ -114,7 +122,7 @@ impl Directory {
         for TabEntry { record, packs, .. } in self.list_tabs() {
             if !record.is_responsive {
                 counts.unresponsive_count += 1;
-            } else if record.is_archive {
+            } else if record.is_archive && record.is_trusted {
                 counts.archive_count += 1;
                 counts.archived_pack_count = counts.archived_pack_count.max(packs.len() as u64);
             } else if !record.is_trusted {
@@ -176,7 +184,7 @@ impl Directory {
             DirectoryUpdate::SetRecord(record) => record.address.id,
             DirectoryUpdate::Add { tab, .. }
             | DirectoryUpdate::Remove { tab, .. }
-            | DirectoryUpdate::Damage { tab, .. }
+            | DirectoryUpdate::Exclude { tab, .. }
             | DirectoryUpdate::Detach { tab }
             | DirectoryUpdate::Depart { tab } => *tab,
         };
@@ -191,8 +199,8 @@ impl Directory {
             DirectoryUpdate::Remove { serial, .. } => {
                 self.set_replica(index, serial, Replica::Absent)
             }
-            DirectoryUpdate::Damage { serial, .. } => {
-                self.set_replica(index, serial, Replica::Damaged)
+            DirectoryUpdate::Exclude { serial, reason, .. } => {
+                self.set_replica(index, serial, Replica::Excluded(reason))
             }
             DirectoryUpdate::Detach { .. } => {
                 tab.detached_at.get_or_insert(now);
@@ -205,18 +213,18 @@ impl Directory {
 
     fn set_replica(&mut self, index: TabIndex, serial: PackSerial, replica: Replica) {
         let Some(tab) = &mut self.tabs[index as usize] else { return };
+        self.changed_packs.push(serial);
         if replica == Replica::Whole && tab.packs.insert(serial) {
-            self.packs.add_holder(serial, index, tab.record.is_counted());
-            self.changed_packs.push(serial);
+            self.packs.add_holder(serial, index);
         } else if replica != Replica::Whole && tab.packs.remove(&serial) {
-            self.packs.remove_holder(serial, index, tab.record.is_counted());
-            self.changed_packs.push(serial);
+            self.packs.remove_holder(serial, index);
         }
-        if replica == Replica::Damaged && tab.damaged_packs.insert(serial) {
-            self.damaged_holders.entry(serial).or_default().push(index);
-        } else if replica != Replica::Damaged
-            && tab.damaged_packs.remove(&serial)
-            && let Entry::Occupied(mut holders) = self.damaged_holders.entry(serial)
+        if let Replica::Excluded(reason) = replica {
+            if tab.excluded_packs.insert(serial, reason).is_none() {
+                self.excluded_holders.entry(serial).or_default().push(index);
+            }
+        } else if tab.excluded_packs.remove(&serial).is_some()
+            && let Entry::Occupied(mut holders) = self.excluded_holders.entry(serial)
         {
             holders.get_mut().retain(|holder| *holder != index);
             if holders.get().is_empty() {
@@ -225,16 +233,15 @@ impl Directory {
         }
     }
 
-    fn remove_damaged_replicas(&mut self, index: TabIndex) {
+    fn remove_excluded_replicas(&mut self, index: TabIndex) {
         let tab = self.tabs[index as usize].iter();
-        let serials: Vec<_> = tab.flat_map(|tab| &tab.damaged_packs).copied().collect();
+        let serials: Vec<_> = tab.flat_map(|tab| tab.excluded_packs.keys()).copied().collect();
         serials.into_iter().for_each(|serial| self.set_replica(index, serial, Replica::Absent));
     }
 
     fn register_tab(&mut self, now: Timestamp, record: &TabRecord, serials: &[PackSerial]) {
         let peer = record.address.id;
-        let get_version = |record: &TabRecord| (record.counter, record.address.gateway);
-        if self.get_tab(peer).is_some_and(|tab| get_version(&tab.record) > get_version(record)) {
+        if self.find_newer_record(record).is_some() {
             return;
         }
         let index = *self.indices.entry(peer).or_insert_with(|| {
@@ -244,52 +251,52 @@ impl Directory {
             })
         });
         self.set_record(index, record);
-        self.remove_damaged_replicas(index);
+        self.remove_excluded_replicas(index);
         self.detached.remove(&peer);
         self.packs.prefetch(serials);
         let packs: FxHashSet<_> = serials.iter().copied().collect();
-        let previous = self.tabs[index as usize].take().map(|tab| tab.packs).unwrap_or_default();
-        for &serial in previous.difference(&packs) {
-            self.packs.remove_holder(serial, index, record.is_counted());
+        let Some(tab) = &mut self.tabs[index as usize] else { return };
+        for &serial in tab.packs.difference(&packs) {
+            self.packs.remove_holder(serial, index);
             self.changed_packs.push(serial);
         }
-        for &serial in packs.difference(&previous) {
-            self.packs.add_holder(serial, index, record.is_counted());
+        for &serial in packs.difference(&tab.packs) {
+            self.packs.add_holder(serial, index);
             self.changed_packs.push(serial);
             self.last_inventory_growth = now;
         }
-        self.tabs[index as usize] = Some(TabEntry {
-            record: *record,
-            packs,
-            damaged_packs: FxHashSet::default(),
-            detached_at: None,
-        });
+        (tab.packs, tab.detached_at) = (packs, None);
     }
 
     fn set_record(&mut self, index: TabIndex, record: &TabRecord) {
-        let Some(tab) = &mut self.tabs[index as usize] else { return };
-        let change = i16::from(record.is_counted()) - i16::from(tab.record.is_counted());
+        let tab = self.tabs[index as usize].get_or_insert_with(|| TabEntry {
+            record: *record,
+            packs: FxHashSet::default(),
+            excluded_packs: FxHashMap::default(),
+            detached_at: None,
+        });
         tab.record = *record;
-        if change != 0 {
-            self.packs.prefetch(&tab.packs);
-            tab.packs.iter().for_each(|serial| self.packs.adjust_count(*serial, change));
+        let contribution = match (record.is_reliable(), record.is_archive) {
+            (false, _) => Contribution::None,
+            (true, true) => Contribution::Archive,
+            (true, false) => Contribution::Replica { domain: record.domain },
+        };
+        if self.packs.set_contribution(index, contribution, &tab.packs) {
             self.changed_packs.extend(&tab.packs);
         }
     }
 
     fn remove_tab(&mut self, peer: PeerId) {
         let Some(index) = self.indices.remove(&peer) else { return };
-        self.remove_damaged_replicas(index);
+        self.remove_excluded_replicas(index);
         let Some(tab) = self.tabs[index as usize].take() else { return };
         self.free_indices.push(index);
         self.detached.remove(&peer);
         self.packs.prefetch(&tab.packs);
         for &serial in &tab.packs {
-            self.packs.remove_holder(serial, index, tab.record.is_counted());
+            self.packs.remove_holder(serial, index);
         }
-        if tab.record.is_counted() {
-            self.changed_packs.extend(&tab.packs);
-        }
+        self.changed_packs.extend(&tab.packs);
     }
 }
 

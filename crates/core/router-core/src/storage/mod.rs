@@ -35,6 +35,7 @@ use rand::{SeedableRng, rngs::StdRng};
 
 pub use self::capacity::recommend_pack_length;
 pub(crate) use self::confirmation::{ConfirmationError, ConfirmationId, ConfirmationResult};
+pub use self::pack_table::PackHealth;
 pub use self::preload::{PlannedTab, plan_placement};
 use self::{
     capacity::Capacity, confirmation::Confirmations, coordinator::Coordinator,
@@ -136,6 +137,10 @@ impl Storage {
         self.shared.directory.get_sources(serial)
     }
 
+    pub(crate) fn get_pack_health(&self, serial: PackSerial) -> PackHealth {
+        self.shared.directory.get_pack(serial).health
+    }
+
     /// Returns the counted holders.
     pub(crate) fn get_holders(&self, serial: PackSerial) -> Vec<PeerId> {
         self.shared.directory.list_counted(serial).map(|record| record.address.id).collect()
@@ -175,13 +180,19 @@ impl Storage {
 
     pub(crate) fn get_health(&self) -> HealthStatistics {
         let packs = self.shared.directory.get_packs();
-        let counts = packs.get_histogram(PackState::Saved);
+        let totals = packs.get_totals(PackState::Saved);
+        let counts = totals.counts_by_replica_count;
         HealthStatistics {
             pack_count: counts.iter().sum(),
-            unsaved_pack_count: packs.get_histogram(PackState::Unsaved).iter().sum(),
+            unsaved_pack_count: packs
+                .get_totals(PackState::Unsaved)
+                .counts_by_replica_count
+                .iter()
+                .sum(),
             pack_counts_by_replica_count: counts,
             under_replicated_pack_count: counts[0] + counts[1] + counts[2],
             unavailable_pack_count: counts[0],
+            shared_domain_pack_count: totals.shared_domain_count,
             backlog_replica_count: 3 * counts[0] + 2 * counts[1] + counts[2],
         }
     }
@@ -277,6 +288,10 @@ impl Storage {
             scope.directory.apply_update(scope.now, from, update);
             if let DirectoryUpdate::Register { record, .. } = update {
                 self.gateway.release_superseded_tab(scope, record);
+                if let Some(newer) = scope.directory.find_newer_record(record) {
+                    let (tab, counter) = (record.address.id, newer.counter);
+                    scope.send_request(from, RouterRequest::StaleRegistration { tab, counter });
+                }
             }
         }
         self.synchronization.update_readiness(scope);
@@ -416,6 +431,9 @@ impl Storage {
             RouterRequest::Place(placement) => self.gateway.add_placement(scope, from, placement),
             RouterRequest::CancelPlacement { serial } => {
                 self.gateway.cancel_placement(scope, serial)
+            }
+            RouterRequest::StaleRegistration { tab, counter } => {
+                self.gateway.report_stale_registration(scope, tab, counter);
             }
             RouterRequest::Audit { tab, serial } => self.gateway.handle_report(scope, tab, serial),
             RouterRequest::Probe { request, tab, pack, kind } => {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use blindcast_format::PackSerial;
+use blindcast_protocol::storage::REPLICA_COUNT;
 use rustc_hash::FxHashMap;
 
 /// Entries per page. Serials are sequential, but jump after a catalog restore.
@@ -24,17 +25,38 @@ pub(super) enum PackState {
     Saved,
 }
 
+/// What a tab's replicas add to the health of their packs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Contribution {
+    #[default]
+    None,
+    Replica {
+        domain: u32,
+    },
+    Archive,
+}
+
+/// The copies of a pack that count: intact, and on responsive, trusted holders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PackHealth {
+    /// Replicas on tabs.
+    pub replica_count: u8,
+    /// Distinct failure domains among those tabs, up to 3.
+    pub domain_count: u8,
+    pub archive_count: u8,
+}
+
 #[derive(Clone, Copy, Default)]
 pub(super) struct PackEntry {
     holders: [TabIndex; INLINE_HOLDER_COUNT],
     inline_count: u8,
     pub(super) state: PackState,
-    pub(super) counted_count: u16,
+    pub(super) health: PackHealth,
 }
 
 impl PackEntry {
     pub(super) fn get_replica_count(&self) -> usize {
-        self.counted_count.into()
+        self.health.replica_count.into()
     }
 }
 
@@ -44,8 +66,28 @@ pub(super) struct PackTable {
     page_indices: FxHashMap<u64, usize>,
     /// Further holders of the entries whose inline array is full.
     overflow: BTreeMap<PackSerial, Vec<TabIndex>>,
-    /// Packs by state and by number of counted holders, the last column being "more than 3".
-    histogram: [[i64; 5]; 3],
+    /// By tab index.
+    contributions: Vec<Contribution>,
+    /// By pack state.
+    totals: [PackTotals; 3],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct PackTotals {
+    /// Packs with 0, 1, 2, 3, and more than 3 replicas.
+    pub(super) counts_by_replica_count: [u64; 5],
+    /// Packs with under 3 failure domains, of which one has several replicas.
+    pub(super) shared_domain_count: u64,
+}
+
+impl PackTotals {
+    fn add_pack(&mut self, health: PackHealth, change: i64) {
+        let add = |count: &mut u64| *count = count.saturating_add_signed(change);
+        add(&mut self.counts_by_replica_count[usize::from(health.replica_count.min(4))]);
+        if health.domain_count < health.replica_count.min(REPLICA_COUNT as u8) {
+            add(&mut self.shared_domain_count);
+        }
+    }
 }
 
 impl PackTable {
@@ -77,8 +119,8 @@ impl PackTable {
         entries.filter(|(_, entry)| entry.state != PackState::Absent)
     }
 
-    pub(super) fn get_histogram(&self, state: PackState) -> [u64; 5] {
-        self.histogram[state as usize].map(|count| count.max(0) as u64)
+    pub(super) fn get_totals(&self, state: PackState) -> PackTotals {
+        self.totals[state as usize]
     }
 
     pub(super) fn set_state(&mut self, serial: PackSerial, state: PackState) {
@@ -87,38 +129,45 @@ impl PackTable {
 
     pub(super) fn clear_states(&mut self) {
         self.pages.iter_mut().flatten().for_each(|entry| entry.state = PackState::Absent);
-        self.histogram = Default::default();
+        self.totals = Default::default();
     }
 
-    /// Records that a holder started or stopped being counted.
-    pub(super) fn adjust_count(&mut self, serial: PackSerial, change: i16) {
-        self.modify_entry(serial, |entry| {
-            entry.counted_count = entry.counted_count.wrapping_add_signed(change);
-        });
+    /// Returns whether the contribution of `tab`, which holds `serials`, changed.
+    pub(super) fn set_contribution<'a>(
+        &mut self,
+        tab: TabIndex,
+        contribution: Contribution,
+        serials: impl IntoIterator<Item = &'a PackSerial> + Clone,
+    ) -> bool {
+        let length = self.contributions.len().max(tab as usize + 1);
+        self.contributions.resize(length, Contribution::None);
+        let previous = std::mem::replace(&mut self.contributions[tab as usize], contribution);
+        if previous != contribution {
+            self.prefetch(serials.clone());
+            serials.into_iter().for_each(|serial| self.modify_entry(*serial, |_| ()));
+        }
+        previous != contribution
     }
 
-    pub(super) fn add_holder(&mut self, serial: PackSerial, tab: TabIndex, is_counted: bool) {
-        let is_inline = self.modify_entry(serial, |entry| {
-            entry.counted_count = entry.counted_count.wrapping_add(is_counted.into());
-            let Some(slot) = entry.holders.get_mut(usize::from(entry.inline_count)) else {
-                return false;
-            };
-            *slot = tab;
-            entry.inline_count += 1;
-            true
-        });
-        if !is_inline {
+    /// The contribution of `tab` must have been set.
+    pub(super) fn add_holder(&mut self, serial: PackSerial, tab: TabIndex) {
+        if usize::from(self.get(serial).inline_count) == INLINE_HOLDER_COUNT {
             self.overflow.entry(serial).or_default().push(tab);
         }
+        self.modify_entry(serial, |entry| {
+            if let Some(slot) = entry.holders.get_mut(usize::from(entry.inline_count)) {
+                *slot = tab;
+                entry.inline_count += 1;
+            }
+        });
     }
 
     /// `tab` must be a holder.
-    pub(super) fn remove_holder(&mut self, serial: PackSerial, tab: TabIndex, is_counted: bool) {
+    pub(super) fn remove_holder(&mut self, serial: PackSerial, tab: TabIndex) {
         // The last holder takes the position of the removed one.
         let is_full = usize::from(self.get(serial).inline_count) == INLINE_HOLDER_COUNT;
         let last_overflow = is_full.then(|| self.pop_overflow(serial, tab)).flatten();
         self.modify_entry(serial, |entry| {
-            entry.counted_count = entry.counted_count.wrapping_sub(is_counted.into());
             let holders = &mut entry.holders[..usize::from(entry.inline_count)];
             let Some(position) = holders.iter().position(|holder| *holder == tab) else { return };
             holders[position] = last_overflow.unwrap_or(holders[holders.len() - 1]);
@@ -148,11 +197,35 @@ impl PackTable {
             self.pages.len() - 1
         });
         let entry = &mut self.pages[index][offset];
-        self.histogram[entry.state as usize][entry.get_replica_count().min(4)] -= 1;
+        self.totals[entry.state as usize].add_pack(entry.health, -1);
         let result = change(entry);
-        self.histogram[entry.state as usize][entry.get_replica_count().min(4)] += 1;
+        let inline = &entry.holders[..usize::from(entry.inline_count)];
+        let overflow = (inline.len() == INLINE_HOLDER_COUNT).then(|| self.overflow.get(&serial));
+        let holders = inline.iter().chain(overflow.flatten().into_iter().flatten());
+        entry.health = compute_health(holders.map(|tab| self.contributions[*tab as usize]));
+        self.totals[entry.state as usize].add_pack(entry.health, 1);
         result
     }
+}
+
+/// Counts failure domains up to `REPLICA_COUNT`.
+fn compute_health(holders: impl Iterator<Item = Contribution>) -> PackHealth {
+    let (mut health, mut domains) = (PackHealth::default(), [0; REPLICA_COUNT]);
+    for contribution in holders {
+        match contribution {
+            Contribution::None => {}
+            Contribution::Archive => health.archive_count = health.archive_count.saturating_add(1),
+            Contribution::Replica { domain } => {
+                health.replica_count = health.replica_count.saturating_add(1);
+                let count = usize::from(health.domain_count);
+                if count < REPLICA_COUNT && !domains[..count].contains(&domain) {
+                    domains[count] = domain;
+                    health.domain_count += 1;
+                }
+            }
+        }
+    }
+    health
 }
 
 fn split_serial(serial: PackSerial) -> (u64, usize) {
@@ -174,23 +247,41 @@ mod tests {
         let mut model = serials.map(|_| BTreeSet::new());
         let mut random = StdRng::seed_from_u64(1);
         serials.iter().for_each(|serial| table.set_state(*serial, PackState::Saved));
+        let mut contributions = [Contribution::None; 9];
+        table.set_contribution(8, Contribution::None, []);
         for _ in 0..20_000 {
             let (index, tab) = (random.random_range(0..4), random.random_range(0..9));
-            let (serial, is_counted) = (serials[index], tab % 3 != 0);
+            let serial = serials[index];
+            contributions[tab as usize] = match random.random_range(0..6) {
+                0 => Contribution::None,
+                1 => Contribution::Archive,
+                domain => Contribution::Replica { domain },
+            };
+            table.set_contribution(tab, contributions[tab as usize], &serials);
             if model[index].insert(tab) {
-                table.add_holder(serial, tab, is_counted);
+                table.add_holder(serial, tab);
             } else {
                 model[index].remove(&tab);
-                table.remove_holder(serial, tab, is_counted);
+                table.remove_holder(serial, tab);
             }
             let mut holders: Vec<_> = table.list_holders(serial).collect();
             holders.sort_unstable();
             assert!(holders.iter().eq(&model[index]));
-            let mut expected = [0; 5];
-            for holders in &model {
-                expected[holders.iter().filter(|tab| *tab % 3 != 0).count().min(4)] += 1;
+            let mut expected = PackTotals::default();
+            for (serial, holders) in serials.iter().zip(&model) {
+                let (mut domains, mut health) = (BTreeSet::new(), PackHealth::default());
+                for contribution in holders.iter().map(|tab| contributions[*tab as usize]) {
+                    health.archive_count += u8::from(contribution == Contribution::Archive);
+                    if let Contribution::Replica { domain } = contribution {
+                        domains.insert(domain);
+                        health.replica_count += 1;
+                    }
+                }
+                health.domain_count = domains.len().min(3) as u8;
+                assert_eq!(table.get(*serial).health, health);
+                expected.add_pack(health, 1);
             }
-            assert_eq!(table.get_histogram(PackState::Saved), expected);
+            assert_eq!(table.get_totals(PackState::Saved), expected);
         }
     }
 }

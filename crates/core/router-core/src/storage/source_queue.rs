@@ -28,7 +28,8 @@ pub(super) fn estimate_wait(directory: &Directory, pack: PackRef) -> Option<Dura
     let packs = directory.get_tab(holder.address.id)?.packs.iter().take(MAX_EXAMINED_PACK_COUNT);
     let earlier =
         packs.filter(|serial| **serial < pack.serial).map(|serial| directory.get_pack(*serial));
-    let rank = earlier.filter(|entry| entry.state == PackState::Saved && entry.counted_count == 1);
+    let rank =
+        earlier.filter(|entry| entry.state == PackState::Saved && entry.health.replica_count == 1);
     Some(copy_duration * (rank.count() as u32 + 1).checked_sub(CONCURRENT_COPY_COUNT)?)
         .filter(|wait| !wait.is_zero())
 }

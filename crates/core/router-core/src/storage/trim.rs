@@ -1,23 +1,27 @@
-//! Deletion of replicas when space is needed.
+//! Deletion of corrupt, surplus and evicted replicas, after challenges of the copies that remain.
 //!
-//! The holders of a pack have a secret order, the same on every router. A replica is deleted only
-//! after enough holders that precede it have passed a challenge, so the first holders in that
-//! order are never deleted, whatever the coordinators believe. The tab issues a nonce before the
-//! challenges and honors it only briefly, so a paused coordinator cannot act on old evidence.
+//! The holders of a pack have a secret order, the same on every router, in which the first holder
+//! of each failure domain precedes all others. A counted replica is deleted only after enough
+//! holders that precede it have passed a challenge, so the first holders in that order are never
+//! deleted, whatever the coordinators believe. The tab issues a nonce before the challenges and
+//! honors it only briefly, so a paused coordinator cannot act on old evidence.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use blindcast_catalog::PackStatus;
-use blindcast_format::{PackRef, PackSerial};
+use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     PeerAddress, RequestId, Timestamp,
-    mesh::{ProbeKind, ProbeOutcome, RouterRequest},
+    mesh::{Exclusion, ProbeKind, ProbeOutcome, RouterRequest, TabRecord},
     storage::{DeletionNonce, REPLICA_COUNT},
 };
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
-use super::{Scope, capacity::Capacity, coordinator::Coordinator, pack_table::PackState};
+use super::{
+    Scope, capacity::Capacity, coordinator::Coordinator, directory::Directory,
+    pack_table::PackState,
+};
 use crate::RouterConfig;
 
 /// Deletions that one coordinator starts per scan.
@@ -29,11 +33,17 @@ const DELETION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Duration of a space deficit after which third replicas are deleted.
 const EVICTION_DELAY: Duration = Duration::from_secs(3);
 
+struct Plan {
+    serial: PackSerial,
+    target: PeerAddress,
+    retained: Vec<PeerAddress>,
+}
+
 struct Deletion {
     pack: PackRef,
     target: PeerAddress,
-    /// Holders that precede `target` and must pass a challenge.
-    witnesses: Vec<PeerAddress>,
+    /// Holders that must pass a challenge.
+    retained: Vec<PeerAddress>,
     nonce: Option<DeletionNonce>,
     pending_probe_count: usize,
     expiry: Timestamp,
@@ -41,9 +51,10 @@ struct Deletion {
 
 pub(super) struct Trimmer {
     order_key: [u8; 32],
-    deletions: FxHashMap<PackSerial, Deletion>,
-    probes: FxHashMap<RequestId, PackSerial>,
+    deletions: FxHashMap<(PackSerial, PeerId), Deletion>,
+    probes: FxHashMap<RequestId, (PackSerial, PeerId)>,
     deficit_since: Option<Timestamp>,
+    scan_count: u64,
 }
 
 impl Trimmer {
@@ -53,6 +64,7 @@ impl Trimmer {
             deletions: FxHashMap::default(),
             probes: FxHashMap::default(),
             deficit_since: None,
+            scan_count: 0,
         }
     }
 
@@ -67,25 +79,24 @@ impl Trimmer {
         capacity: &Capacity,
     ) {
         self.deletions.retain(|_, deletion| deletion.expiry > scope.now);
-        self.probes.retain(|_, serial| self.deletions.contains_key(serial));
+        self.probes.retain(|_, key| self.deletions.contains_key(key));
         // The deficit counts packs of the mean length, and a longer one may fit in none of the gaps.
         let has_space_failure = coordinator
             .last_urgent_space_failure
             .is_some_and(|time| scope.now - time < 2 * super::SCAN_INTERVAL);
         self.deficit_since = (capacity.space_deficit > 0 || has_space_failure)
             .then(|| self.deficit_since.unwrap_or(scope.now));
-        if !capacity.is_space_low {
-            return;
-        }
         let directory = &*scope.directory;
-        coordinator
-            .surplus
-            .retain(|serial| directory.get_pack(*serial).get_replica_count() > REPLICA_COUNT);
-        let surplus =
-            coordinator.surplus.iter().filter(|serial| !self.deletions.contains_key(serial));
-        let mut serials: Vec<_> = surplus.take(MAX_DELETION_COUNT).copied().collect();
-        let mut retained_count = REPLICA_COUNT;
-        if coordinator.surplus.is_empty()
+        coordinator.surplus.retain(|serial| has_extra_replica(directory, *serial));
+        self.scan_count += 1;
+        let mut plans: Vec<_> = (coordinator.surplus.iter())
+            .flat_map(|serial| self.plan_cleanup(directory, *serial, capacity.is_space_low))
+            .filter(|plan| !self.deletions.contains_key(&(plan.serial, plan.target.id)))
+            .take(MAX_DELETION_COUNT)
+            .collect();
+        if plans.is_empty()
+            && self.deletions.is_empty()
+            && capacity.is_space_low
             && self.deficit_since.is_some_and(|since| scope.now - since >= EVICTION_DELAY)
         {
             // A pack's third replica gives way to another pack's second.
@@ -97,14 +108,63 @@ impl Trimmer {
                 entry.state == PackState::Saved
                     && entry.get_replica_count() == REPLICA_COUNT
                     && (has_space_failure || partitions.is_own(*serial))
-                    && !self.deletions.contains_key(serial)
             });
             // At random, because the space that one deletion frees may be on an unsuitable tab.
-            serials =
+            let serials =
                 packs.map(|(serial, _)| serial).sample(scope.random, share.min(MAX_DELETION_COUNT));
-            (retained_count, self.deficit_since) = (REPLICA_COUNT - 1, None);
+            let plan_eviction =
+                |serial| self.plan_deletion(directory, serial, None, REPLICA_COUNT - 1);
+            plans.extend(serials.into_iter().filter_map(plan_eviction));
+            self.deficit_since = None;
         }
-        serials.into_iter().for_each(|serial| self.start_deletion(scope, serial, retained_count));
+        plans.into_iter().for_each(|plan| self.start_deletion(scope, plan));
+    }
+
+    /// Plans the deletion of a pack's excluded replicas, and of one surplus replica.
+    fn plan_cleanup(
+        &self,
+        directory: &Directory,
+        serial: PackSerial,
+        is_space_low: bool,
+    ) -> impl Iterator<Item = Plan> {
+        let is_expendable = move |(holder, reason): &(&TabRecord, Exclusion)| {
+            holder.is_responsive
+                && !holder.is_archive
+                && (is_space_low || *reason != Exclusion::Unavailable)
+        };
+        let replica_count = directory.get_pack(serial).get_replica_count();
+        // A full tab has no room for the replica that would replace its corrupt one.
+        let is_forced = self.scan_count.is_multiple_of(60) && replica_count < REPLICA_COUNT;
+        let excluded = directory.list_excluded(serial).filter(is_expendable);
+        let excluded = excluded
+            .map(move |(holder, reason)| (Some(holder), is_forced && reason == Exclusion::Corrupt));
+        let surplus = (is_space_low && replica_count > REPLICA_COUNT).then_some((None, false));
+        excluded.chain(surplus).filter_map(move |(target, is_forced)| {
+            self.plan_deletion(directory, serial, target, REPLICA_COUNT - usize::from(is_forced))
+        })
+    }
+
+    /// Plans the deletion of `excluded`, or else of the last counted holder.
+    fn plan_deletion(
+        &self,
+        directory: &Directory,
+        serial: PackSerial,
+        excluded: Option<&TabRecord>,
+        retained_count: usize,
+    ) -> Option<Plan> {
+        let mut holders: Vec<_> = directory.list_counted(serial).collect();
+        holders.sort_by_cached_key(|holder| {
+            let mut hasher = blake3::Hasher::new_keyed(&self.order_key);
+            *hasher
+                .update(&serial.0.to_le_bytes())
+                .update(&holder.address.id.0)
+                .finalize()
+                .as_bytes()
+        });
+        let mut holders = spread_domains(holders, |holder| holder.domain);
+        let target = excluded.or_else(|| holders.pop())?.address;
+        let retained = holders.get(..retained_count)?.iter().map(|holder| holder.address).collect();
+        Some(Plan { serial, target, retained })
     }
 
     pub(super) fn handle_probe_outcome(
@@ -113,14 +173,14 @@ impl Trimmer {
         request: RequestId,
         outcome: ProbeOutcome,
     ) {
-        let Some(serial) = self.probes.remove(&request) else { return };
-        let Some(deletion) = self.deletions.get_mut(&serial) else { return };
+        let Some(key @ (serial, _)) = self.probes.remove(&request) else { return };
+        let Some(deletion) = self.deletions.get_mut(&key) else { return };
         match (outcome, deletion.nonce) {
             (ProbeOutcome::DeletionNonce(nonce), None) => {
                 deletion.nonce = Some(nonce);
                 let pack = deletion.pack;
-                for witness in deletion.witnesses.clone() {
-                    self.send_probe(scope, witness, pack, ProbeKind::Challenge);
+                for holder in deletion.retained.clone() {
+                    self.send_probe(scope, key.1, holder, pack, ProbeKind::Challenge);
                 }
             }
             (ProbeOutcome::Passed, Some(nonce)) => {
@@ -138,33 +198,70 @@ impl Trimmer {
         }
     }
 
-    fn start_deletion(&mut self, scope: &mut Scope, serial: PackSerial, retained_count: usize) {
+    fn start_deletion(&mut self, scope: &mut Scope, Plan { serial, target, retained }: Plan) {
         let PackStatus::Live(live) = scope.catalog.get_pack(serial) else { return };
-        let mut holders: Vec<_> =
-            scope.directory.list_counted(serial).map(|holder| holder.address).collect();
-        holders.sort_by_cached_key(|holder| {
-            let mut hasher = blake3::Hasher::new_keyed(&self.order_key);
-            *hasher.update(&serial.0.to_le_bytes()).update(&holder.id.0).finalize().as_bytes()
-        });
-        let Some(target) = holders.pop().filter(|_| holders.len() >= retained_count) else {
-            return;
-        };
-        holders.truncate(retained_count);
         let deletion = Deletion {
             pack: live.pack,
             target,
-            witnesses: holders,
+            pending_probe_count: retained.len(),
+            retained,
             nonce: None,
-            pending_probe_count: retained_count,
             expiry: scope.now + DELETION_TIMEOUT,
         };
-        self.deletions.insert(serial, deletion);
-        self.send_probe(scope, target, live.pack, ProbeKind::DeletionNonce);
+        self.deletions.insert((serial, target.id), deletion);
+        self.send_probe(scope, target.id, target, live.pack, ProbeKind::DeletionNonce);
     }
 
-    fn send_probe(&mut self, scope: &mut Scope, tab: PeerAddress, pack: PackRef, kind: ProbeKind) {
+    fn send_probe(
+        &mut self,
+        scope: &mut Scope,
+        target: PeerId,
+        tab: PeerAddress,
+        pack: PackRef,
+        kind: ProbeKind,
+    ) {
         let request = scope.network.allocate_request();
-        self.probes.insert(request, pack.serial);
+        self.probes.insert(request, (pack.serial, target));
         scope.send_request(tab.gateway, RouterRequest::Probe { request, tab: tab.id, pack, kind });
+    }
+}
+
+pub(super) fn has_extra_replica(directory: &Directory, serial: PackSerial) -> bool {
+    directory.get_pack(serial).get_replica_count() > REPLICA_COUNT
+        || directory.list_excluded(serial).any(|(holder, _)| !holder.is_archive)
+}
+
+/// Moves the first holder of each failure domain to the front, and otherwise keeps the order.
+fn spread_domains<T>(holders: Vec<T>, get_domain: impl Fn(&T) -> u32) -> Vec<T> {
+    let mut domains = BTreeSet::new();
+    let (mut first, others): (Vec<_>, Vec<_>) =
+        holders.into_iter().partition(|holder| domains.insert(get_domain(holder)));
+    first.extend(others);
+    first
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn concurrent_deletions_from_all_partial_views_keep_three_replicas_and_their_domains() {
+        let mut random = StdRng::seed_from_u64(1);
+        for _ in 0..500 {
+            let domain_count = random.random_range(1..6);
+            let domains: [u32; 7] = std::array::from_fn(|_| random.random_range(0..domain_count));
+            let mut remaining: BTreeSet<usize> = (0..7).collect();
+            for view in (0..128u32).filter(|view| view.count_ones() > 3) {
+                let holders = (0..7).filter(|holder| view >> holder & 1 == 1).collect();
+                remaining.remove(
+                    spread_domains(holders, |holder: &usize| domains[*holder]).last().unwrap(),
+                );
+            }
+            let actual: BTreeSet<_> = remaining.iter().map(|holder| domains[*holder]).collect();
+            assert_eq!(remaining.len(), 3, "{domains:?}");
+            assert_eq!(actual.len(), BTreeSet::from(domains).len().min(3), "{domains:?}");
+        }
     }
 }

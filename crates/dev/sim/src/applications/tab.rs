@@ -10,7 +10,9 @@ use blindcast_format::{
     BlockRange, ClusterId, MerkleRoot, PackId, PackRef, PackSerial, PackTree, Payload, Slice,
     verify_pack,
 };
-use blindcast_holder_core::{ArchiveConfig, Tab, TabConfig, TabEvent, TabStatistics, WriteError};
+use blindcast_holder_core::{
+    ArchiveConfig, ReadError, Tab, TabConfig, TabEvent, TabStatistics, WriteError,
+};
 use blindcast_protocol::Timestamp;
 use blindcast_testkit::{
     EventKind,
@@ -108,6 +110,8 @@ pub(crate) struct TabApplication {
     /// Oldest first. A crash loses them.
     writes: VecDeque<Write>,
     last_sample: TabStatistics,
+    /// Every read fails with an I/O error.
+    pub(crate) are_reads_failing: bool,
 }
 
 impl TabApplication {
@@ -127,6 +131,7 @@ impl TabApplication {
             manifests: Vec::new(),
             writes: VecDeque::new(),
             last_sample: TabStatistics::default(),
+            are_reads_failing: false,
         }
     }
 
@@ -254,15 +259,18 @@ impl Application for TabApplication {
                     tab,
                     pack: pack.serial,
                 });
-                tab.mark_damaged(now, pack.serial);
-                tab.complete_read(now, token, None);
+                tab.complete_read(now, token, Err(ReadError::Corrupt));
+            }
+            TabEvent::ReadSlice { token, .. } if self.are_reads_failing => {
+                tab.complete_read(now, token, Err(ReadError::Unavailable));
             }
             TabEvent::ReadSlice { token, pack, blocks } => {
-                let answer = match self.read_slice(&pack, blocks) {
-                    Some(slice) => apply_behavior(self.specification.behavior, slice).map(Some),
-                    None => Some(None),
+                let Some(slice) = self.read_slice(&pack, blocks) else {
+                    return tab.refuse_read(now, token);
                 };
-                answer.into_iter().for_each(|slice| tab.complete_read(now, token, slice));
+                if let Some(slice) = apply_behavior(self.specification.behavior, slice) {
+                    tab.complete_read(now, token, Ok(slice));
+                }
             }
             TabEvent::WritePack { pack, payload, is_reconstructed } => {
                 let start = self.writes.back().map_or(now, |write| write.flushed_at.max(now));

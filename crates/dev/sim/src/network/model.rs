@@ -107,6 +107,8 @@ pub struct AccessLink {
     pub loss_ratio: f64,
     pub is_relay_only: bool,
     pub is_router: bool,
+    /// Hosts with the same value share a public IP address.
+    pub household: Option<u8>,
 }
 
 impl AccessLink {
@@ -120,6 +122,7 @@ impl AccessLink {
             loss_ratio: 0.0,
             is_relay_only: false,
             is_router: false,
+            household: None,
         }
     }
 

@@ -172,8 +172,10 @@ impl Interface {
         self.set_remote(link, caller.socket, &caller.access_link);
         let time = context.now + self.access_link.get_latency(&caller.access_link);
         self.send_established(context, link, caller, time);
-        // Each host has a /24 network of its own.
-        let remote_ip = Ipv4Addr::from_bits((caller.socket.host.0 + (11 << 16)) << 8 | 1).into();
+        // Each household, and each other host, has a /24 network of its own.
+        let household = caller.access_link.household.map(|index| u32::from(index) + (9 << 16));
+        let network = household.unwrap_or(caller.socket.host.0 + (11 << 16));
+        let remote_ip = Ipv4Addr::from_bits(network << 8 | 1).into();
         Input::Accepted { link, remote_ip }
     }
 

@@ -46,3 +46,23 @@ fn collects_deleted_packs_from_the_archive() {
     cluster.world.run_for(seconds(2));
     assert_eq!(cluster.world.list_stored_packs(archive), []);
 }
+
+#[test]
+fn keeps_every_pack_through_read_errors_and_counts_it_again() {
+    let mut cluster = Cluster::start_with_title(3, 6);
+    let archive = start_archive(&mut cluster);
+    cluster.world.run_for(seconds(10));
+    let tab = cluster.find_fullest_tab();
+    let packs = cluster.world.list_stored_packs(tab);
+    for (are_failing, duration_s, expected) in [(true, 120, (3, 0)), (false, 20, (4, 1))] {
+        cluster.world.set_reads_failing(archive, are_failing);
+        cluster.world.set_reads_failing(tab, are_failing);
+        cluster.world.run_for(seconds(duration_s));
+        for pack in &packs {
+            let health = cluster.get_pack_health(pack.serial);
+            assert_eq!((health.replica_count, health.archive_count), expected);
+        }
+        assert_eq!(cluster.world.list_stored_packs(tab), packs);
+        assert_eq!(cluster.world.list_stored_packs(archive).len(), 22);
+    }
+}

@@ -1,6 +1,7 @@
 //! Replicas with blocks that their stores cannot read.
 
 use blindcast_format::{PackSerial, Revision};
+use blindcast_holder_core::ReadError;
 use blindcast_sim::{ActorId, Control};
 
 use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, seconds};
@@ -89,7 +90,7 @@ fn full_tab_gives_up_a_damaged_replica_for_an_intact_one() {
     cluster.world.call_tab(tab, |tab, now| {
         let quota_bytes = tab.get_statistics().stored_bytes;
         tab.set_limits(now, blindcast_holder_core::TabLimits { quota_bytes, ..Default::default() });
-        tab.mark_damaged(now, serial);
+        tab.report_fault(now, serial, ReadError::Corrupt);
     });
     cluster.wait_for_three_replicas(seconds(70));
 }
@@ -117,7 +118,7 @@ fn does_not_count_a_new_replica_that_is_found_damaged_during_its_first_challenge
     });
     let serial = first_pack.unwrap().serial;
     cluster.world.damage_blocks(tab, serial, &[0]);
-    cluster.world.call_tab(tab, |tab, now| tab.mark_damaged(now, serial));
+    cluster.world.call_tab(tab, |tab, now| tab.report_fault(now, serial, ReadError::Corrupt));
     cluster.wait_for_three_replicas(seconds(10));
     cluster.world.run_for(seconds(1));
     cluster.assert_directories_complete();

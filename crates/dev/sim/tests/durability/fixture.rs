@@ -13,7 +13,7 @@ use blindcast_client_core::owner::{
 };
 use blindcast_format::{Fingerprint, PackSerial, Revision, SegmentIndex, TitleId, TrackIndex};
 use blindcast_keys::RootSecret;
-use blindcast_router_core::{RepairStatistics, RouterStatistics};
+use blindcast_router_core::{PackHealth, RepairStatistics, RouterStatistics};
 use blindcast_sim::{AccessLink, ActorId, Control, NodeHandle, World, WorldConfig};
 
 /// Bytes. Each segment fills one pack.
@@ -192,6 +192,10 @@ impl Cluster {
 
     pub(crate) fn get_statistics(&mut self, router: usize) -> RouterStatistics {
         self.world.call_router(self.routers[router], |router, _| router.get_statistics()).unwrap()
+    }
+
+    pub(crate) fn get_pack_health(&mut self, serial: PackSerial) -> PackHealth {
+        self.world.call_router(self.routers[0], |router, _| router.get_pack_health(serial)).unwrap()
     }
 
     /// Sums a counter over the running routers.

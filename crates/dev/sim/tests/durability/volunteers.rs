@@ -1,9 +1,10 @@
 //! Measurements of tabs, and the limits that volunteers set.
 
 use blindcast_holder_core::{TabLimits, TabState};
-use blindcast_sim::AccessLink;
+use blindcast_sim::{AccessLink, Control, TabSpecification};
+use blindcast_testkit::plan::Behavior;
 
-use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, seconds};
+use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, get_link, seconds};
 
 #[test]
 fn measures_uplinks() {
@@ -55,4 +56,28 @@ fn stops_at_the_volume_limit_and_within_the_quota() {
     assert_eq!(statistics.state, TabState::VolumeLimitReached);
     assert!(statistics.sent_bytes + statistics.received_bytes < 12 * PACK_LENGTH, "{statistics:?}");
     assert_eq!(cluster.world.list_stored_packs(small_tab).len(), 2);
+}
+
+#[test]
+fn registers_again_after_a_copy_of_its_store_has_run() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::start(6, 0, 0);
+        let specification = TabSpecification {
+            index: Some(0),
+            seed: [seed; 32],
+            access_link: get_link(),
+            quota_bytes: LARGE_QUOTA_BYTES,
+            behavior: Behavior::Honest,
+            packs: Vec::new(),
+        };
+        let [original, copy] = [(); 2].map(|()| cluster.world.add_tab(specification.clone()));
+        cluster.world.control(original, Control::Start);
+        cluster.world.run_for(seconds(5));
+        cluster.world.control(copy, Control::Start);
+        cluster.world.run_for(seconds(1 + u64::from(seed)));
+        cluster.world.control(copy, Control::Stop { is_silent: false });
+        cluster.world.run_for(seconds(15));
+        cluster.tabs = vec![original];
+        cluster.assert_directories_complete();
+    }
 }

@@ -3,15 +3,12 @@
 use std::{cell::RefCell, rc::Rc};
 
 use blindcast_format::{BlockRange, ClusterId, PackRef};
-use blindcast_holder_core::{StoreToken, Tab, TabEvent, TabState, WriteError};
+use blindcast_holder_core::{ReadError, StoreToken, Tab, TabEvent, TabState, WriteError};
 use bytes::Bytes;
 use futures_channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use wasm_bindgen_futures::spawn_local;
 
-use super::{
-    opfs::FileError,
-    store::{Store, StoreError},
-};
+use super::store::Store;
 use crate::{driver::Driver, host::Host};
 
 enum Job {
@@ -81,14 +78,11 @@ impl StoreJobs {
         blocks: BlockRange,
     ) {
         let result = self.store.read_slice(pack, blocks).await;
-        driver.call(|tab, now| {
-            match &result {
-                Err(StoreError::File(FileError::Missing)) => tab.forget_pack(now, pack.serial),
-                Err(error) if error.is_damage() => tab.mark_damaged(now, pack.serial),
-                _ => {}
-            }
-            tab.complete_read(now, token, result.ok());
+        let result = result.map_err(|error| match error.is_damage() {
+            true => ReadError::Corrupt,
+            false => ReadError::Unavailable,
         });
+        driver.call(|tab, now| tab.complete_read(now, token, result));
     }
 
     async fn run_queue(
@@ -122,7 +116,9 @@ impl StoreJobs {
                 }
                 Job::Check(pack) => {
                     if self.store.is_damaged(pack).await {
-                        driver.call(|tab, now| tab.mark_damaged(now, pack.serial));
+                        driver.call(|tab, now| {
+                            tab.report_fault(now, pack.serial, ReadError::Corrupt)
+                        });
                     }
                 }
             }

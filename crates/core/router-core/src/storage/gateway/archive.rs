@@ -34,7 +34,7 @@ pub(super) struct Archive {
 impl Archive {
     fn rebuild_queues(&mut self, scope: &Scope, peer: PeerId) {
         let packs = scope.directory.get_packs().list_live().filter(|(serial, entry)| {
-            entry.state == PackState::Saved && !scope.directory.is_holder(peer, *serial)
+            entry.state != PackState::Absent && !scope.directory.is_holder(peer, *serial)
         });
         self.pack_queue = packs.map(|(serial, _)| serial).collect();
         let roots = scope.catalog.list_revision_roots().into_iter();
@@ -68,7 +68,7 @@ impl Gateway {
             self.archives.iter_mut().filter(|(_, archive)| archive.is_inventory_complete)
         {
             match *change {
-                Change::PackSaved(serial) => archive.pack_queue.push_back(serial),
+                Change::PackAdded(live) => archive.pack_queue.push_front(live.pack.serial),
                 Change::RevisionAdded(root) => archive.manifest_queue.push_back(root),
                 Change::Reset => archive.rebuild_queues(scope, peer),
                 _ => {}

@@ -10,7 +10,7 @@ use blindcast_catalog::PackStatus;
 use blindcast_format::{BlockRange, PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     LinkId, Priority, RequestId, Timestamp,
-    mesh::PlacementOutcome,
+    mesh::{Exclusion, PlacementOutcome},
     transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 use rand::{RngExt, rngs::StdRng};
@@ -60,8 +60,8 @@ pub(super) struct Challenge {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Verdict {
     Passed,
-    /// The tab's answer shows that its replica is missing or corrupt.
-    Invalid,
+    /// The tab's answer shows that its replica is unavailable or corrupt.
+    Invalid(Exclusion),
     Unanswered,
 }
 
@@ -237,9 +237,11 @@ impl Gateway {
             TransferMessage::Data { slice, .. } => {
                 let is_valid =
                     slice.blocks == challenge.blocks && slice.verify(&challenge.pack).is_ok();
-                if is_valid { Verdict::Passed } else { Verdict::Invalid }
+                if is_valid { Verdict::Passed } else { Verdict::Invalid(Exclusion::Corrupt) }
             }
-            TransferMessage::Refuse { reason: RefusalReason::Missing, .. } => Verdict::Invalid,
+            TransferMessage::Refuse { reason: RefusalReason::Missing, .. } => {
+                Verdict::Invalid(Exclusion::Unavailable)
+            }
             // Any other refusal is judged at the timeout, like no answer.
             _ => return,
         };
@@ -267,9 +269,11 @@ impl Gateway {
         let is_new_replica = matches!(purpose, Purpose::NewReplica);
         let is_registered = tab.is_some();
         // A paused or silent tab is already uncounted, and a pack may be deleted during a challenge.
-        let tab = tab.filter(|tab| {
-            tab.record.is_responsive && (is_new_replica || scope.directory.is_holder(peer, serial))
-        });
+        // A tab that declares each challenged pack unavailable must not keep its other packs counted.
+        let is_claimed = is_new_replica
+            || scope.directory.is_holder(peer, serial)
+            || scope.directory.get_exclusion(peer, serial) == Some(Exclusion::Unavailable);
+        let tab = tab.filter(|tab| tab.record.is_responsive && is_claimed);
         let is_judged = tab.is_some();
         let mut needs_follow_up = false;
         if let Some(tab) = tab {
@@ -281,15 +285,8 @@ impl Gateway {
                 scope.statistics.failed_challenge_count += 1;
                 needs_follow_up = tab.reputation.record_failure(scope.now);
             }
-            if verdict == Verdict::Invalid {
-                // Some blocks of a last replica may be intact, so it remains a fallback source.
-                if is_new_replica
-                    || scope.directory.list_counted(serial).any(|holder| holder.address.id != peer)
-                {
-                    self.discard_replica(scope, peer, serial);
-                } else {
-                    tab.reputation.is_on_probation = true;
-                }
+            if let Verdict::Invalid(reason) = verdict {
+                self.exclude_replica(scope, peer, serial, reason);
             }
             self.refresh_tab(scope, peer);
         }
@@ -302,7 +299,7 @@ impl Gateway {
             (Purpose::NewReplica, Verdict::Passed) => {
                 self.accept_replica(scope, peer, serial, PlacementOutcome::Stored)
             }
-            (Purpose::NewReplica, Verdict::Invalid) if is_judged => {
+            (Purpose::NewReplica, Verdict::Invalid(_)) if is_judged => {
                 self.finish_order(scope, peer, serial, PlacementOutcome::Failed)
             }
             (Purpose::NewReplica, _) if needs_follow_up => {

@@ -65,7 +65,7 @@ impl Gateway {
         scope
             .directory
             .list_counted(serial)
-            .for_each(|holder| holders.add(holder.uplink_kbit_s, holder.prefix));
+            .for_each(|holder| holders.add(holder.uplink_kbit_s, holder.domain));
         let queued = QueuedPlacement { coordinator, placement, holders, queued_at: scope.now };
         if matches!(queued.placement.method, PlacementMethod::Reconstruct) {
             match self.find_reconstructor(scope, &queued.placement) {
@@ -164,7 +164,7 @@ impl Gateway {
             for pool in self.pools.iter().take(1 + usize::from(allows_relay)) {
                 pool.sample(scope.random, pack.length, |peer| {
                     let tab = &self.tabs[&peer];
-                    let is_damaged = scope.directory.is_damaged(peer, pack.serial);
+                    let is_damaged = scope.directory.get_exclusion(peer, pack.serial).is_some();
                     let cost = self
                         .profile
                         .compute_cost(&queued.holders, &tab.create_candidate(scope.now))
@@ -195,8 +195,8 @@ impl LocalTab {
         let free_ratio = self.get_free_bytes() as f32 / self.get_quota_bytes().max(1) as f32;
         Candidate {
             uplink_kbit_s: self.record.uplink_kbit_s,
-            prefix: self.record.prefix,
-            age: now - self.record.joined,
+            prefix: self.record.domain,
+            age: now - self.registered_at,
             fill_ratio: 1.0 - free_ratio.min(1.0),
             load_ratio: self.orders.len() as f32 / self.get_slot_count().max(1) as f32,
         }

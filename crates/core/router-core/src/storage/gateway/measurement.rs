@@ -113,7 +113,7 @@ impl Gateway {
             }
             // Early samples include the queue that the first burst and the first copies cause.
             measurement.next_rtt_update =
-                now + (now - tab.record.joined).min(MEASUREMENT_INTERVAL / 10);
+                now + (now - tab.registered_at).min(MEASUREMENT_INTERVAL / 10);
         }
         if measurement.next_burst <= now {
             measurement.next_burst = draw_burst_time(scope);

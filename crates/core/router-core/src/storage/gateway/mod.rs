@@ -3,7 +3,6 @@
 mod archive;
 mod audit;
 mod authorization;
-mod damage;
 mod matching;
 mod measurement;
 mod moves;
@@ -19,9 +18,9 @@ use blindcast_catalog::Change;
 use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
     LinkId, RequestId, Timestamp,
-    mesh::{DirectoryUpdate, GatewayLoad, TabRecord},
+    mesh::{DirectoryUpdate, Exclusion, GatewayLoad, TabRecord},
     signal::Source,
-    storage::{Connectivity, GatewayMessage, MAX_SLOT_COUNT, TabMessage, TabStatus},
+    storage::{Connectivity, GatewayMessage, MAX_SLOT_COUNT, ReadError, TabMessage, TabStatus},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -44,6 +43,7 @@ struct LocalTab {
     link: LinkId,
     /// As last published.
     record: TabRecord,
+    registered_at: Timestamp,
     status: TabStatus,
     is_silent: bool,
     orders: Vec<Order>,
@@ -60,8 +60,6 @@ struct LocalTab {
     reputation: Reputation,
     /// Stored packs that this router's catalog does not know yet.
     unknown_serials: Vec<PackSerial>,
-    /// Replicas that the tab reported as damaged, with the time. The directory has their state.
-    damaged: VecDeque<(PackSerial, Timestamp)>,
 }
 
 impl LocalTab {
@@ -100,6 +98,8 @@ impl LocalTab {
 pub(super) struct Gateway {
     next_renewal: Timestamp,
     archive_token: blake3::Hash,
+    /// False if unrelated tabs share addresses, as behind a proxy.
+    has_client_addresses: bool,
     tabs: FxHashMap<PeerId, LocalTab>,
     /// Tabs with a free slot: the direct ones, then the relay-only ones.
     pools: [Pool<PeerId>; 2],
@@ -129,6 +129,7 @@ impl Gateway {
         Self {
             next_renewal: Timestamp::default(),
             archive_token: derive_archive_token(&config.cluster_secret).into(),
+            has_client_addresses: config.has_address_limits,
             tabs: FxHashMap::default(),
             pools: Default::default(),
             profile: UplinkProfile::default(),
@@ -198,7 +199,14 @@ impl Gateway {
             TabMessage::PartialSum { serial, id } => {
                 self.handle_partial_sum(scope, peer, serial, id)
             }
-            TabMessage::Damaged { serial } => self.handle_damage(scope, peer, serial),
+            TabMessage::Unreadable { serial, error } => {
+                let reason = match error {
+                    ReadError::Unavailable => Exclusion::Unavailable,
+                    ReadError::Corrupt => Exclusion::Corrupt,
+                };
+                self.exclude_replica(scope, peer, serial, reason);
+            }
+            TabMessage::Available { serial } => self.restore_replica(scope, peer, serial),
             TabMessage::Padding(bytes) => self.handle_padding(scope, peer, bytes.len()),
             TabMessage::Receipt { request, receipt } => {
                 self.handle_receipt(scope, peer, request, receipt)
@@ -217,8 +225,9 @@ impl Gateway {
     pub(super) fn handle_catalog_change(&mut self, scope: &mut Scope, change: &Change) {
         match *change {
             Change::PackRemoved(serial) => {
-                let holders: Vec<_> =
-                    scope.directory.list_holders(serial).map(|holder| holder.address.id).collect();
+                let excluded = scope.directory.list_excluded(serial).map(|(holder, _)| holder);
+                let holders = scope.directory.list_holders(serial).chain(excluded);
+                let holders: Vec<_> = holders.map(|holder| holder.address.id).collect();
                 for peer in holders {
                     scope.statistics.collected_replica_count +=
                         u64::from(self.tabs.contains_key(&peer));
@@ -277,7 +286,7 @@ impl Gateway {
         }
     }
 
-    /// Has a tab of this gateway delete a replica that is unreferenced or that it cannot serve.
+    /// Has a tab of this gateway delete a pack whose deletion the catalog has logged.
     fn discard_replica(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
         self.send_to_tab(scope, peer, GatewayMessage::Discard { serial });
         self.remove_holding(scope, peer, serial);
@@ -286,7 +295,8 @@ impl Gateway {
     fn remove_holding(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
         let directory = &scope.directory;
         if self.tabs.contains_key(&peer)
-            && (directory.is_holder(peer, serial) || directory.is_damaged(peer, serial))
+            && (directory.is_holder(peer, serial)
+                || directory.get_exclusion(peer, serial).is_some())
         {
             scope.publish_update(DirectoryUpdate::Remove { tab: peer, serial });
             self.requeue_archive_pack(peer, serial);

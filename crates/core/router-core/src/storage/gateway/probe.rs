@@ -38,8 +38,9 @@ impl Gateway {
         pack: PackRef,
         kind: ProbeKind,
     ) {
-        let is_counted = self.tabs.get(&peer).is_some_and(|tab| tab.record.is_counted());
-        if !is_counted || !scope.directory.is_holder(peer, pack.serial) {
+        let is_reliable = self.tabs.get(&peer).is_some_and(|tab| tab.record.is_reliable());
+        let is_counted = is_reliable && scope.directory.is_holder(peer, pack.serial);
+        if !is_counted && kind != ProbeKind::DeletionNonce {
             return send_outcome(scope, requester, ProbeOutcome::Failed);
         }
         match kind {

@@ -1,12 +1,12 @@
 //! Arrival, failover and departure of tabs, and their inventories.
 
-use std::{collections::VecDeque, net::IpAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use blindcast_catalog::PackStatus;
 use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
     LinkId, PeerAddress,
-    mesh::{DirectoryUpdate, PlacementOutcome, TabRecord},
+    mesh::{DirectoryUpdate, Exclusion, PlacementOutcome, TabRecord},
     session::Role,
     storage::{Connectivity, GatewayMessage, MAX_INVENTORY_LENGTH, Registration},
 };
@@ -44,7 +44,8 @@ impl Gateway {
         let Registration { counter, status, uplink_kbit_s, archive_token, inventory } =
             registration;
         let Some(session) = scope.network.get_session(link) else { return };
-        let prefix = hash_prefix(session.remote_ip);
+        let domain =
+            derive_domain(Some(session.remote_ip).filter(|_| self.has_client_addresses), peer);
         if session.role != Role::Tab || inventory.len() > MAX_INVENTORY_LENGTH {
             let reason = format!(
                 "a registration needs a tab session and at most {MAX_INVENTORY_LENGTH} packs"
@@ -78,8 +79,7 @@ impl Gateway {
                 standby: None,
             },
             counter,
-            joined: previous.map_or(scope.now, |previous| previous.joined),
-            prefix,
+            domain,
             uplink_kbit_s: 0,
             rtt_ms: 0,
             is_direct: true,
@@ -90,6 +90,7 @@ impl Gateway {
         let mut tab = LocalTab {
             link,
             record,
+            registered_at: scope.now,
             status,
             is_silent: false,
             orders: Vec::new(),
@@ -105,7 +106,6 @@ impl Gateway {
             ),
             reputation: Reputation::new(scope, is_trusted),
             unknown_serials,
-            damaged: VecDeque::new(),
         };
         tab.record = tab.derive_record();
         scope.publish_update(DirectoryUpdate::Register { record: Box::new(tab.record), serials });
@@ -149,15 +149,49 @@ impl Gateway {
         record: &TabRecord,
     ) {
         let peer = record.address.id;
-        let version = (record.counter, record.address.gateway);
-        if self
-            .tabs
-            .get(&peer)
-            .is_some_and(|tab| (tab.record.counter, tab.record.address.gateway) < version)
-        {
+        if self.tabs.get(&peer).is_some_and(|tab| tab.record.get_version() < record.get_version()) {
+            // The other registration may be that of a process on a copy of the store.
+            self.report_stale_registration(scope, peer, record.counter);
             self.release_tab(scope, peer);
             // A router that lacks the other gateway's stream must not count the tab forever.
             scope.publish_update(DirectoryUpdate::Detach { tab: peer });
+        }
+    }
+
+    pub(in crate::storage) fn report_stale_registration(
+        &self,
+        scope: &mut Scope,
+        peer: PeerId,
+        counter: u64,
+    ) {
+        self.send_to_tab(scope, peer, GatewayMessage::StaleRegistration { counter });
+    }
+
+    /// Stops counting a replica. Its pack's coordinator decides whether it is deleted.
+    pub(super) fn exclude_replica(
+        &mut self,
+        scope: &mut Scope,
+        peer: PeerId,
+        serial: PackSerial,
+        reason: Exclusion,
+    ) {
+        self.withdraw_new_replica(peer, serial);
+        let Some((tab, entry)) = self.tabs.get(&peer).zip(scope.directory.get_tab(peer)) else {
+            return;
+        };
+        let is_within_limit =
+            entry.packs.contains(&serial) || entry.excluded_packs.len() < MAX_INVENTORY_LENGTH;
+        let (live_serials, unknown_serials) = classify_inventory(scope, tab.link, vec![serial]);
+        if is_within_limit && !(live_serials.is_empty() && unknown_serials.is_empty()) {
+            scope.publish_update(DirectoryUpdate::Exclude { tab: peer, serial, reason });
+            self.requeue_archive_pack(peer, serial);
+        }
+    }
+
+    /// Counts an unavailable replica again.
+    pub(super) fn restore_replica(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
+        if scope.directory.get_exclusion(peer, serial) == Some(Exclusion::Unavailable) {
+            self.add_claims(scope, peer, vec![serial]);
         }
     }
 
@@ -192,8 +226,8 @@ impl Gateway {
             let serials = packs.by_ref().take(MAX_INVENTORY_LENGTH).collect();
             updates.push(DirectoryUpdate::Register { record: Box::new(entry.record), serials });
             updates.extend(packs.map(|serial| DirectoryUpdate::Add { tab, serial }));
-            let damaged = entry.damaged_packs.iter();
-            updates.extend(damaged.map(|&serial| DirectoryUpdate::Damage { tab, serial }));
+            let exclude = |(&serial, &reason)| DirectoryUpdate::Exclude { tab, serial, reason };
+            updates.extend(entry.excluded_packs.iter().map(exclude));
         }
         updates
     }
@@ -264,10 +298,15 @@ fn classify_inventory(
     (serials, unknown_serials)
 }
 
-fn hash_prefix(address: IpAddr) -> u32 {
-    let hash = match address.to_canonical() {
-        IpAddr::V4(address) => blake3::hash(&address.octets()[..3]),
-        IpAddr::V6(address) => blake3::hash(&address.octets()[..6]),
+/// Returns the failure domain of a tab: its /24 or /48 network. A tab on the router's own machine,
+/// or with an unknown `address`, is a domain of its own.
+fn derive_domain(address: Option<IpAddr>, peer: PeerId) -> u32 {
+    let hash = match address.map(|address| address.to_canonical()) {
+        None | Some(IpAddr::V4(Ipv4Addr::LOCALHOST) | IpAddr::V6(Ipv6Addr::LOCALHOST)) => {
+            blake3::hash(&peer.0)
+        }
+        Some(IpAddr::V4(address)) => blake3::hash(&address.octets()[..3]),
+        Some(IpAddr::V6(address)) => blake3::hash(&address.octets()[..6]),
     };
     u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer than 4 bytes"))
 }

@@ -23,7 +23,6 @@ impl Gateway {
         for (&peer, tab) in &self.tabs {
             if tab.cooldown_end.is_some()
                 || !tab.unknown_serials.is_empty()
-                || !tab.damaged.is_empty()
                 || tab.reputation.is_due(now)
                 || tab.measurement.is_due(now)
                 || tab.orders.iter().any(|order| order.deadline <= now)
@@ -63,7 +62,6 @@ impl Gateway {
             let lookup_count = tab.unknown_serials.len().min(UNKNOWN_SERIALS_PER_SCAN);
             let serials = tab.unknown_serials.drain(..lookup_count).collect();
             self.add_claims(scope, peer, serials);
-            self.collect_damaged_replicas(scope, peer);
             self.expire_orders(scope, peer);
             self.check_reputation(scope, peer);
             self.check_measurements(scope, peer);

@@ -1,0 +1,61 @@
+//! Nonces that keep a tab from acting on a deletion order whose evidence is out of date.
+
+use std::{collections::VecDeque, time::Duration};
+
+use blindcast_format::PackSerial;
+use blindcast_protocol::{Timestamp, storage::DeletionNonce};
+
+/// Age up to which a nonce is honored.
+const NONCE_LIFETIME: Duration = Duration::from_secs(5);
+
+pub(crate) struct DeletionNonces {
+    /// Added to the time, so that the nonce of an earlier process is invalid.
+    offset: u64,
+    /// Packs that became intact within a nonce's lifetime, oldest first.
+    new_replicas: VecDeque<(Timestamp, PackSerial)>,
+}
+
+impl DeletionNonces {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self { offset: seed.reverse_bits(), new_replicas: VecDeque::new() }
+    }
+
+    pub(crate) fn issue_nonce(&self, now: Timestamp) -> DeletionNonce {
+        DeletionNonce(now.0.wrapping_add(self.offset))
+    }
+
+    /// Invalidates the earlier nonces for `serial`, which were meant for its unreadable record.
+    pub(crate) fn record_replica(&mut self, now: Timestamp, serial: PackSerial) {
+        while self.new_replicas.pop_front_if(|(time, _)| now - *time > NONCE_LIFETIME).is_some() {}
+        self.new_replicas.push_back((now, serial));
+    }
+
+    pub(crate) fn is_valid(
+        &self,
+        now: Timestamp,
+        serial: PackSerial,
+        nonce: DeletionNonce,
+    ) -> bool {
+        let issued_at = Timestamp(nonce.0.wrapping_sub(self.offset));
+        issued_at <= now
+            && now - issued_at <= NONCE_LIFETIME
+            && self.new_replicas.iter().all(|(time, other)| *other != serial || *time < issued_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rejects_a_nonce_that_is_old_foreign_or_older_than_the_replica() {
+        let (mut nonces, start, serial) = (DeletionNonces::new(1), Timestamp(1000), PackSerial(7));
+        let (nonce, later) = (nonces.issue_nonce(start), start + Duration::from_secs(1));
+        assert!(nonces.is_valid(later, serial, nonce));
+        assert!(!nonces.is_valid(later + NONCE_LIFETIME, serial, nonce));
+        assert!(!DeletionNonces::new(2).is_valid(later, serial, nonce));
+        nonces.record_replica(later, serial);
+        assert!(!nonces.is_valid(later, serial, nonce));
+        assert!(nonces.is_valid(later, PackSerial(8), nonce));
+    }
+}

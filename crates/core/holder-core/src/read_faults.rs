@@ -1,0 +1,85 @@
+//! Packs that the store fails to read. They stop counting, and the unavailable ones are retried.
+
+use std::time::Duration;
+
+use blindcast_format::{BlockRange, PackSerial};
+use blindcast_protocol::{
+    Timestamp,
+    storage::{ReadError, TabMessage},
+};
+
+use crate::{Tab, TabEvent, event::ReadPurpose, inventory::Fault};
+
+/// Pause after a failed retry, which limits a failing store to one request per second.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Limit of the pause between passes over the unavailable packs, which doubles while none recovers.
+const MAX_PASS_DELAY: Duration = Duration::from_secs(16);
+
+/// Reads the unavailable packs in turn, one at a time.
+#[derive(Default)]
+pub(crate) struct Retries {
+    previous: Option<PackSerial>,
+    next_read: Option<Timestamp>,
+    is_reading: bool,
+    pass_delay: Duration,
+}
+
+impl Retries {
+    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
+        self.next_read.filter(|_| !self.is_reading)
+    }
+}
+
+impl Tab {
+    /// Reports a fault that the store found other than in answer to [`TabEvent::ReadSlice`].
+    pub fn report_fault(&mut self, now: Timestamp, serial: PackSerial, error: ReadError) {
+        self.record_fault(now, serial, Fault { error, blocks: BlockRange { start: 0, end: 1 } });
+    }
+
+    /// Returns the number of stored packs that are corrupt or unavailable.
+    pub fn get_unreadable_pack_count(&self) -> usize {
+        self.inventory.get_fault_count()
+    }
+
+    pub(crate) fn record_fault(&mut self, now: Timestamp, serial: PackSerial, fault: Fault) {
+        if self.inventory.record_fault(serial, fault) {
+            self.send_to_gateway(TabMessage::Unreadable { serial, error: fault.error });
+            self.retries.next_read.get_or_insert(now + RETRY_DELAY);
+        }
+    }
+
+    pub(crate) fn start_due_retry(&mut self, now: Timestamp) {
+        if self.retries.poll_timeout().is_none_or(|deadline| deadline > now) {
+            return;
+        }
+        match self.inventory.find_unavailable(self.retries.previous.take()) {
+            Some((pack, blocks)) => {
+                self.retries.is_reading = true;
+                self.events.push_back(TabEvent::read_slice(ReadPurpose::Retry, pack, blocks));
+            }
+            None if self.inventory.find_unavailable(None).is_some() => self.start_due_retry(now),
+            None => self.retries = Retries::default(),
+        }
+    }
+
+    pub(crate) fn complete_retry(&mut self, now: Timestamp, serial: PackSerial, is_ok: bool) {
+        let retries = &mut self.retries;
+        let delay = if is_ok {
+            retries.pass_delay = Duration::ZERO;
+            Duration::ZERO
+        } else if self.inventory.find_unavailable(Some(serial)).is_some() {
+            RETRY_DELAY
+        } else {
+            retries.pass_delay = (2 * retries.pass_delay).clamp(RETRY_DELAY, MAX_PASS_DELAY);
+            retries.pass_delay
+        };
+        (retries.previous, retries.next_read, retries.is_reading) =
+            (Some(serial), Some(now + delay), false);
+        if is_ok && self.inventory.mark_available(serial) {
+            self.deletion_nonces.record_replica(now, serial);
+            self.send_to_gateway(TabMessage::Available { serial });
+        }
+        self.start_due_retry(now);
+    }
+}
