@@ -5,19 +5,17 @@ import type { Remote } from "comlink";
 import type { Host, LinkEvents } from "../generated/tab";
 import { Channel, type ChannelListener } from "./channel";
 import { ChannelPool } from "./channel-pool";
+import { MonotonicClock } from "./clock";
 import type { Connections } from "./connections";
 import { openWebSocket, type Socket } from "./sockets";
-
-/** `performance.now()` may stop during system sleep. A larger lag behind the date is corrected. */
-const MAX_CLOCK_LAG_MS = 1000;
 
 export class Links implements Host {
   readonly #links = new Map<number, Socket | undefined>();
   readonly #channels: ChannelPool;
   readonly #connections: Remote<Connections>;
+  readonly #clock = new MonotonicClock();
   #events?: LinkEvents;
   #timer?: number;
-  #clockOffsetMs = performance.timeOrigin;
 
   constructor(connections: Remote<Connections>, spareOfferCount = 0) {
     this.#connections = connections;
@@ -29,12 +27,7 @@ export class Links implements Host {
   }
 
   getTimeMs(): number {
-    const elapsedMs = performance.now();
-    const dateOffsetMs = Date.now() - elapsedMs;
-    if (dateOffsetMs - this.#clockOffsetMs > MAX_CLOCK_LAG_MS) {
-      this.#clockOffsetMs = dateOffsetMs;
-    }
-    return this.#clockOffsetMs + elapsedMs;
+    return this.#clock.getTimeMs();
   }
 
   setTimer(delayMs: number): void {

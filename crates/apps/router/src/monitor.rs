@@ -10,7 +10,7 @@ use std::{
 
 use blindcast_catalog::{CatalogView, RouterRecord};
 use blindcast_format::TitleId;
-use blindcast_native::get_time;
+use blindcast_native::get_wall_time;
 use blindcast_protocol::RouterId;
 use blindcast_router_core::{
     CapacityStatistics, HealthStatistics, HotTitle, RouterStatistics, SEEK_LATENCY_BOUNDS_MS,
@@ -241,7 +241,7 @@ impl Server {
                 RouterEntry { status: self.poll_router(router.id).await, router }
             });
             let entries = join_all(entries).await;
-            self.monitor.record_poll(get_time().to_unix_seconds(), entries);
+            self.monitor.record_poll(get_wall_time().to_unix_seconds(), entries);
         }
     }
 

@@ -43,5 +43,5 @@ pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyho
 }
 
 fn get_unix_seconds() -> u64 {
-    blindcast_native::get_time().to_unix_seconds()
+    blindcast_native::get_wall_time().to_unix_seconds()
 }

@@ -34,7 +34,7 @@ pub fn prepare_restored_catalog(
         }
         let start = counters.totals.next_serial;
         // The second term covers a clock that is behind.
-        let end = ((now.to_unix_seconds() + 1) * SERIALS_PER_SECOND).max(start + (1 << 32));
+        let end = ((now.to_seconds() + 1) * SERIALS_PER_SECOND).max(start + (1 << 32));
         tables.insert::<UnknownSerials>(PackSerial(start), PackSerial(end))?;
         counters.totals.next_serial = end;
         for (id, _) in tables.list_all::<Routers>()? {

@@ -6,7 +6,7 @@ use blindcast_format::{
     MerkleRoot, PackSerial, PublicKey, Revision, Stripe, Ticket, TicketError, TitleId,
     VerifiedTicket,
 };
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{Timestamp, time::WallTime};
 
 use crate::{
     Cluster, LivePack, LiveSerials, Member, PackStatus, RevocationTarget, RouterRecord, SerialSet,
@@ -69,7 +69,7 @@ pub trait CatalogView: Send + Sync {
     /// the takedown list. Verifies no signature, so it is cheap enough for every request.
     fn check_access(
         &self,
-        now: Timestamp,
+        now: WallTime,
         title: TitleId,
         ticket: &VerifiedTicket,
     ) -> Result<(), AccessError>;
@@ -77,7 +77,7 @@ pub trait CatalogView: Send + Sync {
     /// Verifies the signature chain of `ticket`, then calls [`Self::check_access`].
     fn check_ticket(
         &self,
-        now: Timestamp,
+        now: WallTime,
         ticket: &Ticket,
     ) -> Result<(Arc<Revision>, VerifiedTicket), AccessError>;
 }
@@ -217,7 +217,7 @@ impl<S: TableSource> CatalogView for S {
 
     fn check_access(
         &self,
-        now: Timestamp,
+        now: WallTime,
         title: TitleId,
         ticket: &VerifiedTicket,
     ) -> Result<(), AccessError> {
@@ -228,7 +228,7 @@ impl<S: TableSource> CatalogView for S {
 
     fn check_ticket(
         &self,
-        now: Timestamp,
+        now: WallTime,
         ticket: &Ticket,
     ) -> Result<(Arc<Revision>, VerifiedTicket), AccessError> {
         let revision = read_revision(self, ticket.get_root())?;

@@ -37,7 +37,7 @@ fn create_reservation(number: u8) -> PackReservation {
 impl Fixture {
     fn new() -> Self {
         let key = SigningKey::from_seed(&[1; 32]);
-        let (owner, now) = (key.get_public_key(), Timestamp::from_unix_seconds(1_000_000_000));
+        let (owner, now) = (key.get_public_key(), Timestamp::from_seconds(1_000_000_000));
         let fixture = Self { catalog: MemoryCatalog::default(), key, owner, now };
         let cluster = Cluster { id: ClusterId([0; 16]), operator: OPERATOR };
         fixture.apply(Command::SetCluster(cluster)).unwrap();
@@ -236,8 +236,11 @@ fn denies_revoked_tickets_even_after_a_new_upload() {
         Ticket::issue(&fixture.key, None, create_claims(2)),
         Ticket::issue(&delegate, Some(fixture.key.sign(delegation)), create_claims(3)),
     ];
-    let list_denials =
-        || tickets.each_ref().map(|ticket| fixture.catalog.check_ticket(fixture.now, ticket).err());
+    let list_denials = || {
+        tickets
+            .each_ref()
+            .map(|ticket| fixture.catalog.check_ticket(Default::default(), ticket).err())
+    };
     assert_eq!(list_denials(), [None, None, None]);
     let (requester, title) = (fixture.owner, TITLE);
     for target in [
@@ -282,7 +285,7 @@ fn reports_an_unreadable_revision_as_unavailable_and_not_as_deleted() {
     let root = fixture.create_revision(&packs).get_root();
     let claims = TicketClaims { id: TicketId(1), root, ranges: Vec::new(), expiry_s: None };
     let ticket = Ticket::issue(&fixture.key, None, claims);
-    let result = DamagedCatalog(fixture.catalog).check_ticket(fixture.now, &ticket);
+    let result = DamagedCatalog(fixture.catalog).check_ticket(Default::default(), &ticket);
     assert_eq!(result.err(), Some(AccessError::Unavailable));
 }
 

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, net::IpAddr, time::Duration};
 
-use crate::{Message, Priority, RequestId, Timestamp, signal::SessionDescription};
+use crate::{Message, Priority, RequestId, Timestamp, signal::SessionDescription, time::WallTime};
 
 /// Identifies a link within one node. IDs are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -30,6 +30,9 @@ pub trait Node {
     fn poll_output(&mut self) -> Option<Output>;
     fn poll_event(&mut self) -> Option<Self::Event>;
     fn poll_timeout(&self) -> Option<Timestamp>;
+
+    /// Passes a fresh reading of the wall clock. It precedes every call that has a new `now`.
+    fn set_wall_time(&mut self, _wall_time: WallTime) {}
 
     /// Returns whether an accepted link is exempt, from now on, from the native driver's limits
     /// on the time and the memory that one client may use.

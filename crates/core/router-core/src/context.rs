@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use blindcast_catalog::{CatalogView, Command};
 use blindcast_format::{PackRef, PackSerial, PeerId};
-use blindcast_protocol::{Timestamp, signal::Source};
+use blindcast_protocol::{Timestamp, signal::Source, time::WallTime};
 
 use crate::{
     Job,
@@ -53,6 +53,8 @@ pub(crate) struct CatalogRequests {
 
 pub(crate) struct Context<'a> {
     pub(crate) now: Timestamp,
+    /// Only for the expiry of tickets and delegations.
+    pub(crate) wall_time: WallTime,
     pub(crate) network: &'a mut Network,
     pub(crate) catalog: &'a dyn CatalogView,
     /// For queries. The operations that send messages are methods of this type.

@@ -6,6 +6,7 @@ use blindcast_catalog::{CatalogView, Change, Outcome, Rejection};
 use blindcast_format::MerkleRoot;
 use blindcast_protocol::{
     Input, LinkId, Message, Node, Output, Timestamp, mesh::MeshMessage, storage::StorageMessage,
+    time::WallTime,
 };
 
 use crate::{
@@ -39,12 +40,15 @@ struct Shared {
     storage: Storage,
     catalog: Arc<dyn CatalogView>,
     catalog_requests: CatalogRequests,
+    /// Until the driver sets it, every ticket that can expire is refused.
+    wall_time: WallTime,
 }
 
 impl Shared {
     fn create_context(&mut self, now: Timestamp, component: Component) -> Context<'_> {
         Context {
             now,
+            wall_time: self.wall_time,
             network: &mut self.network,
             catalog: &*self.catalog,
             storage: &mut self.storage,
@@ -67,7 +71,13 @@ impl Router {
         network.load_routers(now, &*catalog);
         let storage = Storage::new(&config, &*catalog, now);
         Self {
-            shared: Shared { network, storage, catalog, catalog_requests: Default::default() },
+            shared: Shared {
+                network,
+                storage,
+                catalog,
+                catalog_requests: Default::default(),
+                wall_time: WallTime::MAX,
+            },
             deferral: Deferral::default(),
             delivery: Delivery::new(&config),
             owner: Owner::default(),
@@ -266,6 +276,10 @@ impl Node for Router {
             .into_iter()
             .flatten()
             .min()
+    }
+
+    fn set_wall_time(&mut self, wall_time: WallTime) {
+        self.shared.wall_time = wall_time;
     }
 
     fn handle_overload(&mut self, now: Timestamp) {

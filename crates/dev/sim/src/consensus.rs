@@ -241,7 +241,7 @@ impl Consensus {
             Control::Partition(_) | Control::Heal => {
                 replica.is_partitioned = control != Control::Heal
             }
-            Control::DamageDisk | Control::Sample => {}
+            Control::DamageDisk | Control::Sample | Control::SetWallClockOffset { .. } => {}
         }
         context.send(replica.host, context.now + self.latency, Signal::Control(control));
     }

@@ -1,6 +1,6 @@
 //! A machine that runs one node, and that can be stopped, paused or cut off.
 
-use blindcast_protocol::{Input, Message, Node, Output, Timestamp};
+use blindcast_protocol::{Input, Message, Node, Output, Timestamp, time::WallTime};
 use blindcast_testkit::scenario::Direction;
 
 use crate::{
@@ -90,6 +90,7 @@ pub(crate) struct Host<A: Application> {
     access_link: AccessLink,
     seed: u64,
     incarnation: u32,
+    wall_clock_offset_s: i32,
     process: Option<Box<Process<A::Node>>>,
 }
 
@@ -102,6 +103,7 @@ impl<A: Application> Host<A> {
             access_link,
             seed,
             incarnation: 0,
+            wall_clock_offset_s: 0,
             process: None,
         }
     }
@@ -122,9 +124,17 @@ impl<A: Application> Host<A> {
         context: &mut Context<'_>,
         action: impl FnOnce(&mut A, &mut A::Node, &mut Environment<'_, '_>) -> R,
     ) -> Option<R> {
+        self.update_wall_time(context.now);
         let Process { node, interface, .. } = &mut **self.process.as_mut()?;
         let mut environment = Environment { context, interface };
         Some(action(&mut self.application, node, &mut environment))
+    }
+
+    fn update_wall_time(&mut self, now: Timestamp) {
+        if let Some(process) = &mut self.process {
+            let offset_us = i64::from(self.wall_clock_offset_s) * 1_000_000;
+            process.node.set_wall_time(WallTime(now.0.saturating_add_signed(offset_us)));
+        }
     }
 
     /// Drains the node's outputs and events, and arms its timers.
@@ -173,6 +183,7 @@ impl<A: Application> Host<A> {
                 }
             }
             (Control::DamageDisk, _) => self.application.damage_disk(context),
+            (Control::SetWallClockOffset { seconds }, _) => self.wall_clock_offset_s = seconds,
             (Control::Pause, Some(process)) => process.is_paused = true,
             (Control::Resume, Some(process)) if process.is_paused => {
                 process.is_paused = false;
@@ -208,6 +219,7 @@ impl<A: Application> Host<A> {
             is_inbound_blocked: false,
             held_signals: Vec::new(),
         }));
+        self.update_wall_time(context.now);
     }
 
     fn release_held_signals(&mut self, context: &mut Context<'_>) {
@@ -219,6 +231,7 @@ impl<A: Application> Host<A> {
 
 impl<A: Application> Actor<Signal> for Host<A> {
     fn handle_signal(&mut self, context: &mut Context<'_>, signal: Signal) {
+        self.update_wall_time(context.now);
         match signal {
             Signal::Control(control) => {
                 self.handle_control(context, control);

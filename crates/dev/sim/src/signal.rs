@@ -48,6 +48,10 @@ pub enum Control {
     Resume,
     Partition(Direction),
     Heal,
+    /// Sets the host's wall clock ahead of the true time, or behind it.
+    SetWallClockOffset {
+        seconds: i32,
+    },
     /// Records the traffic since the previous sample.
     Sample,
 }

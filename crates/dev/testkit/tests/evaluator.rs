@@ -46,7 +46,7 @@ fn acknowledge_pack(tabs: &[usize]) -> EventKind {
 }
 
 fn finish_seek(scheduled_s: u64, error: Option<&str>) -> EventKind {
-    let scheduled_at = Timestamp::from_unix_seconds(scheduled_s);
+    let scheduled_at = Timestamp::from_seconds(scheduled_s);
     EventKind::SeekFinished(Box::new(SeekRecord {
         viewer: 0,
         segment: SegmentIndex(0),
@@ -77,7 +77,7 @@ fn evaluate_in_scenario(
         .chain((0..3).map(|tab| store_pack(tab, PACK)))
         .chain([save_pack(PACK), EventKind::MeasurementStarted]);
     for (time_s, kind) in prefix.map(|kind| (0, kind)).chain(events) {
-        evaluator.observe(Event { time: Timestamp::from_unix_seconds(time_s), kind });
+        evaluator.observe(Event { time: Timestamp::from_seconds(time_s), kind });
     }
     evaluator.finish()
 }

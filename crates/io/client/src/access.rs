@@ -57,7 +57,7 @@ struct RevocationTarget {
 
 /// Rounds up, so that a link is valid for at least `duration`.
 fn compute_expiry_s(duration: Option<Duration>) -> Option<u64> {
-    duration.map(|duration| (blindcast_native::get_time() + duration).0.div_ceil(1_000_000))
+    duration.map(|duration| (blindcast_native::get_wall_time() + duration).0.div_ceil(1_000_000))
 }
 
 pub(crate) fn issue_link(issuer: &LinkIssuer, scope: &LinkScope) -> anyhow::Result<Link> {

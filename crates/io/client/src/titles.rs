@@ -49,7 +49,7 @@ pub(crate) fn list_titles(config: &ClientConfig) -> anyhow::Result<Report> {
             "tracks": metadata.tracks.iter().map(|track| &track.name).collect::<Vec<_>>(),
             "revision_count": revision_count,
             "stored_bytes": summary.stored_bytes,
-            "updated_at": summary.updated.to_unix_seconds(),
+            "updated_at": summary.updated.to_seconds(),
             "is_taken_down": summary.is_taken_down,
         }));
     }

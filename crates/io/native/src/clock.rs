@@ -1,39 +1,25 @@
-//! The process-wide clock.
+//! The monotonic clock and the wall clock of the process.
 
 use std::{
-    sync::{
-        LazyLock,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::LazyLock,
     time::{Duration, Instant, SystemTime},
 };
 
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{Timestamp, time::WallTime};
 
-static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+/// The first reading of the monotonic clock. It takes the wall clock's value, so that successive
+/// processes do not repeat values and a benchmark can merge the histories of its processes.
+static ORIGIN: LazyLock<(Timestamp, Instant)> =
+    LazyLock::new(|| (Timestamp(get_wall_time().0), Instant::now()));
 
-/// Microseconds from the Unix epoch to `START`.
-static START_OFFSET_US: AtomicU64 = AtomicU64::new(0);
-
-/// Returns the current time, which never decreases.
-///
-/// It follows the system clock forward, as after a suspension, and runs on at the monotonic
-/// clock's rate when the system clock is set back.
+/// Reads the monotonic clock. On Linux and macOS, an `Instant` excludes suspension.
 pub fn get_time() -> Timestamp {
-    let unix_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-    let elapsed_us = START.elapsed().as_micros() as u64;
-    let offset_us = unix_us.saturating_sub(elapsed_us);
-    if offset_us > START_OFFSET_US.load(Ordering::Relaxed) {
-        START_OFFSET_US.fetch_max(offset_us, Ordering::Relaxed);
-    }
-    Timestamp(START_OFFSET_US.load(Ordering::Relaxed) + elapsed_us)
+    ORIGIN.0 + ORIGIN.1.elapsed()
 }
 
-/// One moment on both clocks, for libraries that take an `Instant`.
-static ORIGIN: LazyLock<(Timestamp, Instant)> = LazyLock::new(|| {
-    let now = get_time();
-    (Timestamp(START_OFFSET_US.load(Ordering::Relaxed).min(now.0)), *START)
-});
+pub fn get_wall_time() -> WallTime {
+    WallTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
 
 pub(crate) fn to_instant(time: Timestamp) -> Instant {
     ORIGIN.1 + (time - ORIGIN.0)

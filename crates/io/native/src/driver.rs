@@ -18,7 +18,7 @@ use tokio::{
 
 use crate::{
     DriverConfig, Handle,
-    clock::{find_earliest, get_time},
+    clock::{find_earliest, get_time, get_wall_time},
     handle::Shared,
     network::Network,
 };
@@ -147,6 +147,7 @@ impl<N: Node> Driver<N> {
         // Read under the lock, so that the node never sees an earlier time than a handle gave it.
         let now = get_time();
         self.network.context.now = now;
+        node.set_wall_time(get_wall_time());
         let mut has_handled_timeout = false;
         let mut last_turn = None;
         loop {

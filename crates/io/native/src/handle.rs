@@ -6,14 +6,14 @@ use std::{
 };
 
 use axum::{extract::WebSocketUpgrade, response::Response};
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{Node, Timestamp};
 use blindcast_transport::Traffic;
 use futures_util::task::AtomicWaker;
 use tokio::sync::watch;
 
 use crate::{
     context::Outage,
-    get_time,
+    get_time, get_wall_time,
     websocket::{AcceptedSocket, upgrade_request},
 };
 
@@ -89,9 +89,15 @@ impl<N> Handle<N> {
     ///
     /// The driver then processes the node's outputs and events. A call from the driver's event
     /// hook deadlocks; the hook receives the node as an argument instead.
-    pub fn call<R>(&self, function: impl FnOnce(&mut N, Timestamp) -> R) -> R {
+    pub fn call<R>(&self, function: impl FnOnce(&mut N, Timestamp) -> R) -> R
+    where
+        N: Node,
+    {
         let shared = &self.guard.0;
-        let result = function(&mut shared.lock_node(), get_time());
+        let mut node = shared.lock_node();
+        node.set_wall_time(get_wall_time());
+        let result = function(&mut node, get_time());
+        drop(node);
         shared.waker.wake();
         result
     }

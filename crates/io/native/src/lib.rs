@@ -18,7 +18,7 @@ mod webrtc;
 mod websocket;
 
 pub use blindcast_transport::{Tap, Traffic, TrafficCounters};
-pub use clock::get_time;
+pub use clock::{get_time, get_wall_time};
 pub use config::DriverConfig;
 pub use driver::{Driver, spawn};
 pub use handle::{Handle, has_several_cores};

@@ -6,7 +6,7 @@ use blindcast_protocol::{Input, LinkId, Node, Output, Timestamp, signal::Session
 use blindcast_transport::{Description, LinkKind, Multiplexer, Transmit};
 use wasm_bindgen::prelude::*;
 
-use crate::host::{Host, decode_link, encode_link};
+use crate::host::{Host, decode_link, encode_link, get_wall_time};
 
 type EventHandler<N> = Box<dyn Fn(&Rc<Driver<N>>, <N as Node>::Event)>;
 
@@ -45,6 +45,7 @@ impl<N: Node + 'static> Driver<N> {
     fn update<T>(self: &Rc<Self>, operation: impl FnOnce(&mut State<N>, Timestamp) -> T) -> T {
         let mut state = self.state.borrow_mut();
         let now = state.host.get_time();
+        state.node.set_wall_time(get_wall_time());
         let result = operation(&mut state, now);
         let events = state.drain(now);
         drop(state);

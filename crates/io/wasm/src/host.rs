@@ -1,6 +1,6 @@
 //! The browser objects that `web/driver/links.ts` operates for the driver.
 
-use blindcast_protocol::{LinkId, Timestamp};
+use blindcast_protocol::{LinkId, Timestamp, time::WallTime};
 use wasm_bindgen::prelude::*;
 
 use crate::driver::LinkEvents;
@@ -10,7 +10,7 @@ const HOST_INTERFACE: &str = r#"
 /** Sockets, data channels, a clock and a timer. No method calls `LinkEvents` synchronously. */
 export interface Host {
     attach(events: LinkEvents): void;
-    /** Returns non-decreasing milliseconds since the Unix epoch. */
+    /** Reads a monotonic clock that excludes suspension. */
     getTimeMs(): number;
     /** Replaces the timer that calls `handleTimeout`. */
     setTimer(delayMs: number): void;
@@ -55,6 +55,10 @@ impl Host {
     pub(crate) fn get_time(&self) -> Timestamp {
         Timestamp((self.get_time_ms() * 1000.0) as u64)
     }
+}
+
+pub(crate) fn get_wall_time() -> WallTime {
+    WallTime((js_sys::Date::now() * 1000.0) as u64)
 }
 
 /// The conversion is exact, because a node's own link IDs are below 2^48.

@@ -15,7 +15,7 @@ use axum::{
 };
 use blindcast_catalog::{CatalogView, Command, Outcome, Rejection, RouterRecord};
 use blindcast_format::TitleId;
-use blindcast_native::get_time;
+use blindcast_native::get_wall_time;
 use blindcast_protocol::Timestamp;
 use bytes::Bytes;
 use tokio::sync::mpsc;
@@ -70,7 +70,7 @@ impl FromRequestParts<Arc<Server>> for Observer {
             )
         })?;
         let token = get_bearer_token(&parts.headers).unwrap_or_default();
-        let scope = verify_token(token, cluster.operator, get_time())
+        let scope = verify_token(token, cluster.operator, get_wall_time())
             .map_err(|error| ApiError(StatusCode::UNAUTHORIZED, error.to_string()))?;
         Ok(Self(server.clone(), scope))
     }

@@ -151,7 +151,7 @@ mod tests {
     fn limits_the_rate_of_a_network_that_keeps_no_connection_open() {
         let limiter = Arc::new(ConnectionLimiter::new(&Limits::default()));
         let count_accepted = |time_s, address: &str| {
-            let (now, address) = (Timestamp::from_unix_seconds(time_s), address.parse().unwrap());
+            let (now, address) = (Timestamp::from_seconds(time_s), address.parse().unwrap());
             (0..5000).filter(|_| limiter.acquire_permit(now, address).is_some()).count()
         };
         assert_eq!(count_accepted(100, "192.0.2.1"), REQUEST_BURST as usize);

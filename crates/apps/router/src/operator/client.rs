@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, anyhow, bail, ensure};
 use blindcast_catalog::{Command, Rejection, RouterRecord};
 use blindcast_format::{PublicKey, SigningKey, TitleId};
-use blindcast_native::get_time;
+use blindcast_native::get_wall_time;
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
@@ -93,7 +93,7 @@ impl OperatorClient {
         url: &str,
         path: &str,
     ) -> anyhow::Result<RequestBuilder> {
-        let token = create_token(&self.key, Scope::Administer, get_time() + TOKEN_LIFETIME);
+        let token = create_token(&self.key, Scope::Administer, get_wall_time() + TOKEN_LIFETIME);
         Ok(self.client.request(method, to_http_url(url, path)?).bearer_auth(token))
     }
 
@@ -240,6 +240,6 @@ impl OperatorClient {
     /// dashboard and the metrics.
     pub fn get_dashboard_url(&self, lifetime: Duration) -> anyhow::Result<String> {
         let url = to_http_url(&self.router_urls[0], "/dashboard/")?;
-        Ok(format!("{url}#{}", create_token(&self.key, Scope::Monitor, get_time() + lifetime)))
+        Ok(format!("{url}#{}", create_token(&self.key, Scope::Monitor, get_wall_time() + lifetime)))
     }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use blindcast_format::{PublicKey, Signable, Signed, SigningKey};
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::time::WallTime;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,14 +15,14 @@ pub(crate) enum Scope {
 #[derive(Serialize, Deserialize)]
 struct Claims {
     scope: Scope,
-    expires: Timestamp,
+    expires: WallTime,
 }
 
 impl Signable for Claims {
     const DOMAIN: &'static str = "blindcast v1 operator token";
 }
 
-pub(super) fn create_token(operator: &SigningKey, scope: Scope, expires: Timestamp) -> String {
+pub(super) fn create_token(operator: &SigningKey, scope: Scope, expires: WallTime) -> String {
     let claims = operator.sign(Claims { scope, expires });
     hex::encode(postcard::to_vec(&claims).expect("claims have an encoding"))
 }
@@ -30,7 +30,7 @@ pub(super) fn create_token(operator: &SigningKey, scope: Scope, expires: Timesta
 pub(crate) fn verify_token(
     token: &str,
     operator: PublicKey,
-    now: Timestamp,
+    now: WallTime,
 ) -> anyhow::Result<Scope> {
     let signed: Signed<Claims> = (hex::decode(token).ok())
         .and_then(|bytes| postcard::from_bytes(&bytes).ok())
@@ -49,12 +49,12 @@ mod tests {
     fn accepts_only_unexpired_unaltered_tokens_of_the_operator() {
         let (operator, other) = (SigningKey::from_seed(&[1; 32]), SigningKey::from_seed(&[2; 32]));
         let verify =
-            |token: &str, now| verify_token(token, operator.get_public_key(), Timestamp(now)).ok();
-        let token = create_token(&operator, Scope::Monitor, Timestamp(100));
+            |token: &str, now| verify_token(token, operator.get_public_key(), WallTime(now)).ok();
+        let token = create_token(&operator, Scope::Monitor, WallTime(100));
         assert_eq!(verify(&token, 99), Some(Scope::Monitor));
         assert_eq!(verify(&token, 100), None);
         assert_eq!(verify(&format!("01{}", &token[2..]), 99), None);
-        assert_eq!(verify(&create_token(&other, Scope::Monitor, Timestamp(100)), 99), None);
+        assert_eq!(verify(&create_token(&other, Scope::Monitor, WallTime(100)), 99), None);
         assert_eq!(verify("", 99), None);
     }
 }

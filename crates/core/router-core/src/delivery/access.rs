@@ -29,7 +29,10 @@ impl OpenTitle {
     }
 
     fn check(&self, context: &Context) -> Result<(), Denial> {
-        context.catalog.check_access(context.now, self.title, &self.ticket).map_err(convert_error)
+        context
+            .catalog
+            .check_access(context.wall_time, self.title, &self.ticket)
+            .map_err(convert_error)
     }
 }
 
@@ -121,7 +124,7 @@ impl Access {
 
     fn try_open(&mut self, context: &mut Context, open: &PendingOpen) -> Result<(), Denial> {
         let (revision, ticket) =
-            context.catalog.check_ticket(context.now, &open.ticket).map_err(convert_error)?;
+            context.catalog.check_ticket(context.wall_time, &open.ticket).map_err(convert_error)?;
         let titles = self.sessions.entry(open.link).or_default();
         titles.retain(|title| title.get_root() != revision.get_root());
         if titles.len() == MAX_TITLE_COUNT {

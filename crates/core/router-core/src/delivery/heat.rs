@@ -171,7 +171,7 @@ mod tests {
     }
 
     fn get_time(milliseconds: u64) -> Timestamp {
-        Timestamp::from_unix_seconds(100) + Duration::from_millis(milliseconds)
+        Timestamp::from_seconds(100) + Duration::from_millis(milliseconds)
     }
 
     #[test]

@@ -148,7 +148,9 @@ fn authorize_delegate(
 ) -> Result<PublicKey, RequestError> {
     let is_valid = signed.verify().is_ok_and(|delegation| {
         (delegation.delegate, delegation.title_id) == (key, title)
-            && delegation.expiry_s.is_none_or(|expiry_s| context.now.to_unix_seconds() < expiry_s)
+            && delegation
+                .expiry_s
+                .is_none_or(|expiry_s| context.wall_time.to_unix_seconds() < expiry_s)
     });
     if !is_valid || context.catalog.is_revoked(title, RevocationTarget::Delegate(key)) {
         let cause = format!("the delegation of title {title} is invalid, expired or revoked");

@@ -18,7 +18,7 @@ use crate::{
 
 impl Coordinator {
     pub(super) async fn run_actions(&mut self, start: Timestamp) -> anyhow::Result<()> {
-        let start_at = format!("{}.{:06}", start.to_unix_seconds(), start.0 % 1_000_000);
+        let start_at = format!("{}.{:06}", start.to_seconds(), start.0 % 1_000_000);
         tracing::info!(start_at, "measuring for {:?}", self.plan.duration);
         self.processes.wait_until(start, |_| false).await?;
         self.processes.is_failure_fatal = false;

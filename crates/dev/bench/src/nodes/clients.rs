@@ -33,7 +33,10 @@ where
     Ok(handle)
 }
 
-async fn wait_for_all<N>(handles: &[Handle<N>], is_done: impl Fn(&N) -> bool) {
+async fn wait_for_all<N: blindcast_protocol::Node>(
+    handles: &[Handle<N>],
+    is_done: impl Fn(&N) -> bool,
+) {
     for handle in handles {
         while !handle.call(|node, _| is_done(node)) {
             sleep(POLL_INTERVAL).await;

@@ -75,7 +75,7 @@ mod tests {
 
     #[test]
     fn reads_two_segments_ahead_and_counts_late_arrivals_as_stalls() {
-        let to_time = |seconds| Timestamp::from_unix_seconds(100) + SECOND * seconds;
+        let to_time = |seconds| Timestamp::from_seconds(100) + SECOND * seconds;
         let mut playback = Playback::new(to_time(0), SegmentIndex(5), 100, 2 * SECOND, 7 * SECOND);
         playback.complete_read(to_time(1), true);
         assert_eq!(playback.get_next_read(), Some((SegmentIndex(7), to_time(0))));

@@ -150,7 +150,7 @@ mod tests {
                 if let Some(resolution) = &mut gatherer.resolution {
                     *resolution = Box::pin(std::future::ready(resolution.as_mut().await));
                 }
-                let now = Timestamp::from_unix_seconds(time_s);
+                let now = Timestamp::from_seconds(time_s);
                 let task = &mut Context::from_waker(Waker::noop());
                 gatherer.poll(task, now, |server, _| last_destination = Some(server));
             }
