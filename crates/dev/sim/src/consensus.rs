@@ -13,6 +13,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use rustc_hash::FxHashMap;
 
 use crate::{
+    WorldConfig,
     engine::{Actor, ActorId},
     signal::{Context, Control, Signal},
 };
@@ -66,6 +67,11 @@ pub(crate) enum ConsensusSignal {
     EndFault {
         fault: usize,
     },
+    /// Starts or ends a split between the routers below `boundary` and the others.
+    SetSplit {
+        boundary: usize,
+        is_split: bool,
+    },
     /// Applies `control` to one router.
     Control {
         router: usize,
@@ -105,13 +111,16 @@ struct Replica {
     votes_from: Option<Timestamp>,
     /// Signals to one replica arrive in order.
     last_arrival: Timestamp,
-    /// While the replica lags, the entries and results that it has not received.
-    held_signals: Option<Vec<ConsensusSignal>>,
+    /// The one-way delay to each replica, beyond that within a region.
+    regional_delays: Vec<Duration>,
+    is_lagging: bool,
+    /// The entries and results that the replica has not received, because it lags or is split off.
+    held_signals: Vec<ConsensusSignal>,
 }
 
 impl Replica {
     fn is_healthy(&self) -> bool {
-        self.is_running && !self.is_paused && !self.is_partitioned && self.held_signals.is_none()
+        self.is_running && !self.is_paused && !self.is_partitioned && !self.is_lagging
     }
 }
 
@@ -127,6 +136,8 @@ pub(crate) struct Consensus {
     /// Routers that wait for a leader in order to catch up.
     joins: Vec<(usize, Option<usize>)>,
     faults: FxHashMap<usize, (RouterFaultKind, Vec<usize>)>,
+    /// The boundary of each split in progress.
+    split_boundaries: Vec<usize>,
     wake_at: Option<Timestamp>,
     rng: SmallRng,
 }
@@ -136,29 +147,37 @@ impl Consensus {
         catalog: MemoryCatalog,
         hosts: &[ActorId],
         latency: Duration,
-        seed: u64,
+        config: &WorldConfig,
     ) -> Self {
-        let create_replica = |&host| Replica {
+        let get_delay = |from, to| {
+            let [from, to] = [from, to].map(|router| config.get_router_link(router));
+            Duration::from_secs_f64(config.internet.get_latency_s(&from, &to))
+                .saturating_sub(latency)
+        };
+        let create_replica = |(router, &host)| Replica {
             host,
             is_running: true,
             is_paused: false,
             is_partitioned: false,
             votes_from: Some(Timestamp::default()),
             last_arrival: Timestamp::default(),
-            held_signals: None,
+            regional_delays: (0..hosts.len()).map(|other| get_delay(router, other)).collect(),
+            is_lagging: false,
+            held_signals: Vec::new(),
         };
         Self {
             catalog,
             leader: Some(0),
             log: Vec::new(),
-            replicas: hosts.iter().map(create_replica).collect(),
+            replicas: hosts.iter().enumerate().map(create_replica).collect(),
             latency,
             election_at: None,
             proposals: VecDeque::new(),
             joins: Vec::new(),
             faults: FxHashMap::default(),
+            split_boundaries: Vec::new(),
             wake_at: None,
-            rng: SmallRng::seed_from_u64(seed),
+            rng: SmallRng::seed_from_u64(config.seed),
         }
     }
 
@@ -191,12 +210,59 @@ impl Consensus {
         delay: Duration,
         signal: ConsensusSignal,
     ) {
+        let leader_delay = self.get_leader_delay(router);
         let replica = &mut self.replicas[router];
-        if let Some(signals) = &mut replica.held_signals {
-            return signals.push(signal);
-        }
-        replica.last_arrival = replica.last_arrival.max(context.now + self.latency + delay);
+        let Some(leader_delay) =
+            leader_delay.filter(|_| !replica.is_lagging && replica.held_signals.is_empty())
+        else {
+            return replica.held_signals.push(signal);
+        };
+        let arrival = context.now + self.latency + leader_delay + delay;
+        replica.last_arrival = replica.last_arrival.max(arrival);
         context.send(replica.host, replica.last_arrival, signal.into());
+    }
+
+    fn are_connected(&self, left: usize, right: usize) -> bool {
+        self.split_boundaries.iter().all(|boundary| (left < *boundary) == (right < *boundary))
+    }
+
+    /// Returns the regional delay from `router` to the leader, or `None` if it reaches no leader.
+    fn get_leader_delay(&self, router: usize) -> Option<Duration> {
+        let leader = self.leader.filter(|leader| self.are_connected(router, *leader))?;
+        Some(self.replicas[router].regional_delays[leader])
+    }
+
+    /// Returns the regional delay from `router` to its nearest quorum, if it votes and reaches one.
+    fn get_quorum_delay(&self, now: Timestamp, router: usize) -> Option<Duration> {
+        self.list_voters(now).find(|voter| *voter == router)?;
+        let voters = self.list_voters(now).filter(|voter| self.are_connected(router, *voter));
+        let mut delays =
+            Vec::from_iter(voters.map(|voter| self.replicas[router].regional_delays[voter]));
+        delays.sort_unstable();
+        delays.get(self.replicas.len().min(MAX_VOTER_COUNT) / 2).copied()
+    }
+
+    fn set_split(&mut self, context: &mut Context<'_>, boundary: usize, is_split: bool) {
+        match self.split_boundaries.iter().position(|other| *other == boundary) {
+            Some(index) if !is_split => _ = self.split_boundaries.remove(index),
+            _ => self.split_boundaries.push(boundary),
+        }
+        for (router, replica) in self.replicas.iter().enumerate() {
+            let others =
+                (0..self.replicas.len()).filter(|other| !self.are_connected(router, *other));
+            let hosts = others.map(|other| self.replicas[other].host).collect();
+            context.send(replica.host, context.now + self.latency, Signal::SetUnreachable(hosts));
+        }
+    }
+
+    fn add_proposal(&mut self, now: Timestamp, proposal: Proposal) {
+        let quorum_delay = self.leader.and_then(|leader| self.get_quorum_delay(now, leader));
+        let time = now
+            + self.get_leader_delay(proposal.router).unwrap_or_default()
+            + 2 * (self.latency + quorum_delay.unwrap_or_default())
+            + FLUSH_DURATION;
+        let index = self.proposals.partition_point(|(other, _)| *other <= time);
+        self.proposals.insert(index, (time, proposal));
     }
 
     fn start_fault(&mut self, context: &mut Context<'_>, router: usize, kind: RouterFaultKind) {
@@ -206,9 +272,10 @@ impl Consensus {
             RouterFaultKind::Pause => Control::Pause,
             RouterFaultKind::Partition(direction) => Control::Partition(direction),
             RouterFaultKind::LagCatalog => {
-                self.replicas[router].held_signals = Some(Vec::new());
+                self.replicas[router].is_lagging = true;
                 return;
             }
+            RouterFaultKind::Split { .. } => unreachable!("a split selects no router"),
         };
         self.control_router(context, router, control);
     }
@@ -219,11 +286,10 @@ impl Consensus {
             RouterFaultKind::Pause => Control::Resume,
             RouterFaultKind::Partition(_) => Control::Heal,
             RouterFaultKind::LagCatalog => {
-                for signal in self.replicas[router].held_signals.take().unwrap_or_default() {
-                    self.send(context, router, Duration::ZERO, signal);
-                }
+                self.replicas[router].is_lagging = false;
                 return;
             }
+            RouterFaultKind::Split { .. } => unreachable!("a split selects no router"),
         };
         self.control_router(context, router, control);
     }
@@ -254,9 +320,10 @@ impl Consensus {
     }
 
     fn update_leader(&mut self, context: &mut Context<'_>) {
-        let voters: Vec<usize> = self.list_voters(context.now).collect();
-        let has_quorum = 2 * voters.len() > self.replicas.len().min(MAX_VOTER_COUNT);
-        if self.leader.take_if(|leader| !has_quorum || !voters.contains(leader)).is_some() {
+        let is_electable = |router: &usize| self.get_quorum_delay(context.now, *router).is_some();
+        let candidates: Vec<usize> = self.list_voters(context.now).filter(is_electable).collect();
+        let has_quorum = !candidates.is_empty();
+        if self.leader.take_if(|leader| !candidates.contains(leader)).is_some() {
             // The next leader may or may not have each entry in flight. No proposer gets a result.
             for (_, proposal) in std::mem::take(&mut self.proposals) {
                 if let Some(command) = proposal.command.filter(|_| has_quorum && self.rng.random())
@@ -271,15 +338,24 @@ impl Consensus {
             let delay = Duration::from_millis(self.rng.random_range(ELECTION_DELAY_MS));
             self.election_at = Some(context.now + delay);
         } else if self.election_at.take_if(|time| *time <= context.now).is_some() {
-            self.leader = voters.into_iter().choose(&mut self.rng);
+            self.leader = candidates.into_iter().choose(&mut self.rng);
         }
     }
 
     /// Does what only a leader can do. Returns when to continue.
     fn run_leader(&mut self, context: &mut Context<'_>) -> Option<Timestamp> {
         let now = context.now;
+        for router in 0..self.replicas.len() {
+            if !self.replicas[router].is_lagging && self.get_leader_delay(router).is_some() {
+                for signal in std::mem::take(&mut self.replicas[router].held_signals) {
+                    self.send(context, router, Duration::ZERO, signal);
+                }
+            }
+        }
         for (router, applied_count) in std::mem::take(&mut self.joins) {
-            if let Some(first_index) = applied_count {
+            if self.get_leader_delay(router).is_none() {
+                self.joins.push((router, applied_count));
+            } else if let Some(first_index) = applied_count {
                 let entries = self.log[first_index..].to_vec();
                 let delay = if entries.is_empty() { Duration::ZERO } else { CATCH_UP_DELAY };
                 self.send(context, router, delay, ConsensusSignal::Append { first_index, entries });
@@ -294,7 +370,7 @@ impl Consensus {
         }
         while let Some((_, proposal)) = self.proposals.pop_front_if(|(time, _)| *time <= now) {
             let Proposal { router, id, command, deadline } = proposal;
-            if deadline > now {
+            if deadline > now && self.get_leader_delay(router).is_some() {
                 let result = command.map_or(Ok(Outcome::Done), |command| {
                     self.commit(context, command, Some(router))
                 });
@@ -314,9 +390,7 @@ impl Actor<Signal> for Consensus {
         let Signal::Consensus(signal) = signal else { return };
         let now = context.now;
         match *signal {
-            ConsensusSignal::Propose(proposal) => {
-                self.proposals.push_back((now + 2 * self.latency + FLUSH_DURATION, proposal));
-            }
+            ConsensusSignal::Propose(proposal) => self.add_proposal(now, proposal),
             ConsensusSignal::Join { router, applied_count } => {
                 self.joins.push((router, applied_count))
             }
@@ -324,12 +398,21 @@ impl Actor<Signal> for Consensus {
                 let routers =
                     plan.select_routers(self.leader, |router| self.replicas[router].is_healthy());
                 routers.iter().for_each(|router| self.start_fault(context, *router, plan.kind));
+                if let RouterFaultKind::Split { boundary } = plan.kind {
+                    self.set_split(context, boundary, true);
+                }
                 self.faults.insert(fault, (plan.kind, routers));
             }
             ConsensusSignal::EndFault { fault } => {
                 let (kind, routers) =
                     self.faults.remove(&fault).expect("a fault starts before it ends");
+                if let RouterFaultKind::Split { boundary } = kind {
+                    self.set_split(context, boundary, false);
+                }
                 routers.into_iter().for_each(|router| self.end_fault(context, router, kind));
+            }
+            ConsensusSignal::SetSplit { boundary, is_split } => {
+                self.set_split(context, boundary, is_split)
             }
             ConsensusSignal::Control { router, control } => {
                 self.control_router(context, router, control)

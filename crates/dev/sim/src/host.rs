@@ -87,6 +87,7 @@ pub(crate) struct Host<A: Application> {
     pub(crate) application: A,
     send_interceptor: Option<Interceptor>,
     receive_interceptor: Option<Interceptor>,
+    unreachable_hosts: Vec<ActorId>,
     access_link: AccessLink,
     seed: u64,
     incarnation: u32,
@@ -100,6 +101,7 @@ impl<A: Application> Host<A> {
             application,
             send_interceptor: None,
             receive_interceptor: None,
+            unreachable_hosts: Vec::new(),
             access_link,
             seed,
             incarnation: 0,
@@ -239,6 +241,10 @@ impl<A: Application> Actor<Signal> for Host<A> {
             }
             Signal::InterceptSent(interceptor) => self.send_interceptor = Some(interceptor),
             Signal::InterceptReceived(interceptor) => self.receive_interceptor = Some(interceptor),
+            Signal::SetUnreachable(hosts) => {
+                self.unreachable_hosts = hosts;
+                self.release_held_signals(context);
+            }
             _ => self.pass_to_process(context, signal),
         }
     }
@@ -253,7 +259,9 @@ impl<A: Application> Host<A> {
             return;
         };
         let is_inbound = matches!(signal, Signal::Packet(_) | Signal::Consensus(_));
-        if process.is_paused || (is_inbound && process.is_inbound_blocked) {
+        let is_split_off = !self.unreachable_hosts.is_empty()
+            && matches!(&signal, Signal::Packet(packet) if process.interface.is_from(packet, &self.unreachable_hosts));
+        if process.is_paused || is_split_off || (is_inbound && process.is_inbound_blocked) {
             return process.held_signals.push(signal);
         }
         let now = context.now;
@@ -285,7 +293,10 @@ impl<A: Application> Host<A> {
                 });
                 return;
             }
-            Signal::Control(_) | Signal::InterceptSent(_) | Signal::InterceptReceived(_) => {
+            Signal::Control(_)
+            | Signal::SetUnreachable(_)
+            | Signal::InterceptSent(_)
+            | Signal::InterceptReceived(_) => {
                 unreachable!("these signals are for the host")
             }
         };

@@ -5,6 +5,7 @@
 
 mod applications;
 mod command;
+mod config;
 mod consensus;
 mod engine;
 mod host;
@@ -16,9 +17,10 @@ mod world;
 
 pub use applications::TabSpecification;
 pub use command::{Command, run};
+pub use config::WorldConfig;
 pub use engine::ActorId;
 pub use network::AccessLink;
 pub use scenario::{Options, model_revision, simulate};
 pub use signal::{Control, START_TIME};
 pub use sweep::{SweepFailure, SweepReport, Theme, generate_scenario, run_sweep};
-pub use world::{NodeHandle, World, WorldConfig};
+pub use world::{NodeHandle, World};

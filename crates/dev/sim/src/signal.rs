@@ -5,6 +5,7 @@ use blindcast_testkit::scenario::Direction;
 
 use crate::{
     consensus::ConsensusSignal,
+    engine::ActorId,
     host::Interceptor,
     network::{Deferred, Packet},
 };
@@ -26,6 +27,8 @@ pub(crate) enum Signal {
         action: Deferred,
     },
     Control(Control),
+    /// Sets the routers whose packets do not reach this one.
+    SetUnreachable(Vec<ActorId>),
     InterceptSent(Interceptor),
     InterceptReceived(Interceptor),
     Consensus(Box<ConsensusSignal>),

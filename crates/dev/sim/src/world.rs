@@ -10,43 +10,19 @@ use blindcast_router_core::{Router, RouterConfig, derive_archive_token};
 use blindcast_testkit::{Event, plan::Behavior, random::derive_seed, workload::derive_identity};
 
 use crate::{
+    WorldConfig,
     applications::{
         ContentPool, CustomApplication, RouterApplication, TabApplication, TabSpecification,
     },
     consensus::{Consensus, ConsensusSignal},
     engine::{ActorId, Engine},
     host::{Application, Environment, Host},
-    network::{AccessLink, MIN_LATENCY, format_url},
+    network::{AccessLink, MIN_LATENCY, format_url, get_latency},
     signal::{Control, START_TIME, Signal},
 };
 
 /// Interval at which [`World::run_until`] evaluates its condition.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-
-#[derive(Clone, Copy, Debug)]
-pub struct WorldConfig {
-    pub seed: u64,
-    pub router_count: usize,
-    pub router_link: AccessLink,
-    /// It changes no result.
-    pub thread_count: usize,
-    /// With several threads, no peer may have a shorter round trip. A higher value runs faster.
-    pub min_peer_rtt: Duration,
-}
-
-impl WorldConfig {
-    /// Returns the configuration of a single-threaded world with fast routers.
-    pub fn new(seed: u64, router_count: usize) -> Self {
-        let router_link = AccessLink::for_router(1000.0, 0.0);
-        Self { seed, router_count, router_link, thread_count: 1, min_peer_rtt: Duration::ZERO }
-    }
-
-    /// Routers exchange messages with a short latency, so they get threads of their own.
-    fn get_router_shard_count(&self) -> usize {
-        let max_count = (self.thread_count * 3 / 8).clamp(1, self.router_count);
-        self.router_count.div_ceil(self.router_count.div_ceil(max_count))
-    }
-}
 
 /// A node that [`World::spawn`] created.
 pub struct NodeHandle<N> {
@@ -71,6 +47,7 @@ pub struct World {
     routers: Vec<ActorId>,
     cluster_secret: [u8; 32],
     pool: Arc<ContentPool>,
+    archive_count: usize,
 }
 
 impl World {
@@ -82,7 +59,7 @@ impl World {
     /// Adds the cluster's own records to `catalog`, and starts the routers on it.
     pub fn with_catalog(config: WorldConfig, catalog: MemoryCatalog) -> Self {
         let router_shard_count = config.get_router_shard_count();
-        let router_latency = config.router_link.get_latency(&config.router_link);
+        let router_latency = get_latency(&config.router_link, &config.router_link);
         let peer_latency = (config.min_peer_rtt / 2).max(MIN_LATENCY);
         let mut engine = Engine::new(START_TIME, config.thread_count.max(1), |from, to| {
             let is_between_routers = from.max(to) < router_shard_count;
@@ -118,7 +95,7 @@ impl World {
             );
             engine.send(host, START_TIME, Signal::Control(Control::Start));
         }
-        engine.add_actor(0, Consensus::new(catalog, &routers, router_latency, config.seed));
+        engine.add_actor(0, Consensus::new(catalog, &routers, router_latency, &config));
         Self {
             engine,
             consensus,
@@ -127,6 +104,7 @@ impl World {
             routers,
             cluster_secret,
             pool: Arc::default(),
+            archive_count: 0,
         }
     }
 
@@ -174,10 +152,12 @@ impl World {
     pub fn add_tab(&mut self, specification: TabSpecification) -> ActorId {
         let (access_link, token) =
             (specification.access_link, derive_archive_token(&self.cluster_secret));
-        self.add_host(
-            TabApplication::new(specification, self.router_urls.clone(), token, self.pool.clone()),
-            access_link,
-        )
+        let is_archive = specification.index.is_none();
+        let mut application =
+            TabApplication::new(specification, self.router_urls.clone(), token, self.pool.clone());
+        application.archive_index = self.archive_count;
+        self.archive_count += usize::from(is_archive);
+        self.add_host(application, access_link)
     }
 
     /// Starts `count` empty honest tabs, numbered in the history by their hosts.
@@ -330,6 +310,14 @@ impl World {
                 );
             }
             _ => self.engine.send(host, time, Signal::Control(control)),
+        }
+    }
+
+    /// Cuts the first `count` routers off from the others for `duration`. Peers reach all of them.
+    pub fn split_routers(&mut self, count: usize, duration: Duration) {
+        for (delay, is_split) in [(Duration::ZERO, true), (duration, false)] {
+            let signal = ConsensusSignal::SetSplit { boundary: count, is_split };
+            self.engine.send(self.consensus, self.get_time() + delay, signal.into());
         }
     }
 

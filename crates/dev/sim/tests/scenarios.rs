@@ -1,6 +1,8 @@
 //! Whole scenarios: the promises, and determinism.
 
-use blindcast_sim::{Options, Theme, generate_scenario, run_sweep, simulate};
+use std::time::Duration;
+
+use blindcast_sim::{Options, Theme, World, WorldConfig, generate_scenario, run_sweep, simulate};
 use blindcast_testkit::{Report, Scenario};
 
 const SMOKE: &str = include_str!("../../../../scenarios/smoke.toml");
@@ -60,6 +62,37 @@ fn closing_every_tab_loses_the_catalog_unless_an_archive_runs() {
     scenario.storage.archive_mbit_s = Some(100.0);
     let durability = run_on_threads(&scenario, 1).durability;
     assert_eq!((durability.lost_chunk_count, durability.under_replicated_pack_count), (0, 0));
+}
+
+#[test]
+fn seeks_are_unreachable_only_while_every_archive_is_killed() {
+    let count_unreachable = |killed_count| {
+        let faults = format!(
+            "faults=[{{kind='close_tabs',at_s=1,ratio=1,suppress_arrivals_s=99}},\
+             {{kind='kill_archive',at_s=5,count={killed_count},duration_s=5}}]"
+        );
+        let overrides =
+            ["storage={archive_mbit_s=100,archive_count=2}", "loads.1.title_count=0", &faults];
+        run_on_threads(&parse_scenario(SMOKE, &overrides), 1).seek.figures.unreachable_count
+    };
+    assert_eq!(count_unreachable(1), 0);
+    assert!(count_unreachable(2) > 0);
+}
+
+#[test]
+fn split_separates_the_routers_and_leaves_the_leader_to_the_majority() {
+    let mut world = World::new(WorldConfig::new(1, 5));
+    let routers = world.list_routers();
+    world.run_for(Duration::from_secs(5));
+    world.split_routers(2, Duration::from_secs(40));
+    for expected in [[2, 2, 3, 3, 3], [5; 5]] {
+        world.run_for(Duration::from_secs(30));
+        let count_live = |host: &_| {
+            world.call_router(*host, |router, _| router.get_statistics().network.live_routers.len())
+        };
+        assert_eq!(Vec::from_iter(routers.iter().filter_map(count_live)), expected);
+        assert!(routers[2..].contains(&world.get_leader().unwrap()));
+    }
 }
 
 #[test]

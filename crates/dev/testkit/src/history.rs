@@ -61,9 +61,26 @@ pub enum EventKind {
     PackReconstructed {
         pack: PackSerial,
     },
+    /// The archive node runs, with whatever its store held when it stopped.
+    ArchiveStarted {
+        archive: usize,
+    },
+    ArchiveStopped {
+        archive: usize,
+    },
     /// The archive node flushed the whole pack.
     PackArchived {
+        archive: usize,
         pack: PackSerial,
+    },
+    ArchivedPackDeleted {
+        archive: usize,
+        pack: PackSerial,
+    },
+    /// Bytes of the IP packets that an archive node sent in the last `interval_s`.
+    ArchiveTraffic {
+        interval_s: f64,
+        sent_bytes: u64,
     },
     /// A read of a saved pack failed after the settling period.
     PackUnreadable {
@@ -83,6 +100,16 @@ pub enum EventKind {
         device: usize,
         started_at: Timestamp,
         outcome: UploadOutcome,
+    },
+    /// A viewer started to read `byte_count` bytes of chunks in `pack`.
+    ChunksRequested {
+        pack: PackSerial,
+        byte_count: u64,
+    },
+    /// All pack bytes that one viewer received, and those that were repeated or canceled.
+    ViewerFinished {
+        received_bytes: u64,
+        duplicate_bytes: u64,
     },
     SeekFinished(Box<SeekRecord>),
     /// Played and stalled time that followed one seek.
@@ -150,6 +177,8 @@ pub struct SeekRecord {
     pub packs: Vec<PackSerial>,
     pub scheduled_at: Timestamp,
     pub started_at: Timestamp,
+    /// From `scheduled_at` to the earliest start from which the segment plays without a stall.
+    pub playable_ms: f64,
     pub error: Option<String>,
     pub is_cache_hit: bool,
     /// Verified chunk bytes.
@@ -158,6 +187,25 @@ pub struct SeekRecord {
     pub phases_ms: Vec<(String, f64)>,
     /// The reader's account of the read, for diagnosis.
     pub details: String,
+}
+
+impl SeekRecord {
+    /// Returns the record of a seek that started on time, without a result.
+    pub fn new(viewer: usize, segment: SegmentIndex, scheduled_at: Timestamp) -> Self {
+        Self {
+            viewer,
+            segment,
+            packs: Vec::new(),
+            scheduled_at,
+            started_at: scheduled_at,
+            playable_ms: 0.0,
+            error: None,
+            is_cache_hit: false,
+            received_bytes: 0,
+            phases_ms: Vec::new(),
+            details: String::new(),
+        }
+    }
 }
 
 /// Chunk bytes, without protocol overhead.

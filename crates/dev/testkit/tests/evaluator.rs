@@ -48,16 +48,9 @@ fn acknowledge_pack(tabs: &[usize]) -> EventKind {
 fn finish_seek(scheduled_s: u64, error: Option<&str>) -> EventKind {
     let scheduled_at = Timestamp::from_seconds(scheduled_s);
     EventKind::SeekFinished(Box::new(SeekRecord {
-        viewer: 0,
-        segment: SegmentIndex(0),
         packs: vec![PACK],
-        scheduled_at,
-        started_at: scheduled_at,
         error: error.map(str::to_owned),
-        is_cache_hit: false,
-        received_bytes: 0,
-        phases_ms: Vec::new(),
-        details: String::new(),
+        ..SeekRecord::new(0, SegmentIndex(0), scheduled_at)
     }))
 }
 
@@ -70,7 +63,8 @@ fn evaluate_in_scenario(
     scenario: Scenario,
     events: impl IntoIterator<Item = (u64, EventKind)>,
 ) -> Report {
-    let plan = Plan::new(&scenario);
+    let mut plan = Plan::new(&scenario);
+    plan.viewers.iter_mut().for_each(|viewer| viewer.seeks.clear());
     let mut evaluator = Evaluator::new(&scenario, &plan);
     let prefix = (0..5)
         .map(|tab| EventKind::TabStarted { tab, id: to_peer_id(tab) })
@@ -240,6 +234,105 @@ fn failed_seek_is_infinite_unless_no_replica_was_reachable_throughout() {
         pauses.chain([(3, EventKind::TabResumed { tab: 0 }), (9, finish_seek(2, Some("timeout")))]),
     );
     assert_eq!((report.seek.figures.unreachable_count, list_violated(&report)), (1, vec![]));
+}
+
+#[test]
+fn unfinished_seek_is_a_failed_seek() {
+    let scenario = load_scenario();
+    let report = Evaluator::new(&scenario, &Plan::new(&scenario)).finish();
+    let expected = report.harness.missing_seek_count;
+    assert!(expected > 0 && report.seek.figures.playable_p50_ms.is_infinite());
+    assert_eq!(report.seek.figures.error_count, expected);
+    assert_eq!(report.violations.get_count(Promise::P4), expected as u64);
+}
+
+#[test]
+fn rejects_a_load_that_stalls_for_over_one_percent() {
+    for (stalled_s, expected) in [(0.9, &[][..]), (1.1, &[Promise::P4])] {
+        let playback = EventKind::PlaybackFinished {
+            viewer: 0,
+            played_s: 100.0,
+            stalled_s,
+            received_bytes: 0,
+        };
+        let report = evaluate_events([(1, playback)]);
+        assert_eq!(list_violated(&report), expected);
+        assert_eq!(report.loads[0].stall_ratio, stalled_s / 100.0);
+    }
+}
+
+/// The first of `archive_count` archive nodes, which have 8 Mbit/s, runs and holds `PACK`.
+fn evaluate_with_archives(
+    archive_count: usize,
+    quota_bytes: f64,
+    events: impl IntoIterator<Item = (u64, EventKind)>,
+) -> Report {
+    let mut scenario = load_scenario();
+    scenario.links.iter_mut().for_each(|link| link.relay_only = false);
+    scenario.tabs.quota_mib = quota_bytes / f64::from(1 << 20);
+    (scenario.storage.archive_mbit_s, scenario.storage.archive_count) =
+        (Some(8.0), Some(archive_count));
+    let prefix = [
+        EventKind::ArchiveStarted { archive: 0 },
+        EventKind::PackArchived { archive: 0, pack: PACK },
+    ];
+    evaluate_in_scenario(scenario, prefix.into_iter().map(|kind| (0, kind)).chain(events))
+}
+
+#[test]
+fn pack_on_a_running_archive_is_reachable() {
+    let seeks = [
+        (3, finish_seek(2, Some("timeout"))),
+        (4, EventKind::ArchiveStopped { archive: 0 }),
+        (6, finish_seek(5, Some("timeout"))),
+    ];
+    let report = evaluate_with_archives(
+        1,
+        1e6,
+        (0..3).map(|tab| (1, EventKind::TabPaused { tab })).chain(seeks),
+    );
+    assert_eq!((report.seek.figures.error_count, report.seek.figures.unreachable_count), (1, 1));
+}
+
+#[test]
+fn last_replica_may_be_evicted_only_for_lack_of_space_and_with_enough_archives() {
+    let evaluate_eviction = |archive_count, quota_bytes| {
+        let deletions = (0..3).map(|tab| (1, EventKind::PackDeleted { tab, pack: PACK }));
+        list_violated(&evaluate_with_archives(archive_count, quota_bytes, deletions))
+    };
+    assert_eq!(evaluate_eviction(1, 660.0), []);
+    assert_eq!(evaluate_eviction(1, 670.0), [Promise::P7]);
+    assert_eq!(evaluate_eviction(2, 660.0), [Promise::P2]);
+    let deletion = (1, EventKind::ArchivedPackDeleted { archive: 0, pack: PACK });
+    assert_eq!(list_violated(&evaluate_with_archives(1, 1e6, [deletion])), [Promise::P2]);
+}
+
+#[test]
+fn measures_the_archive_while_a_pack_is_on_no_tab() {
+    let request = |byte_count| EventKind::ChunksRequested { pack: PACK, byte_count };
+    let send = |sent_bytes| EventKind::ArchiveTraffic { interval_s: 1.0, sent_bytes };
+    let departures = (0..3).map(|tab| EventKind::TabStopped { tab });
+    let events = [request(300), send(100_000)]
+        .into_iter()
+        .chain(departures)
+        .chain([request(100), send(500_000)]);
+    let report = evaluate_with_archives(1, 1e6, events.map(|kind| (1, kind))).archive;
+    assert_eq!(
+        (report.viewer_bytes_ratio, report.sent_bytes, report.busy_ratio),
+        (0.25, 600_000, 0.5)
+    );
+}
+
+#[test]
+fn late_upload_rate_covers_the_last_half_of_the_measured_period() {
+    let send = |sent_bytes| EventKind::TabTraffic {
+        tab: 0,
+        traffic: TabTraffic { sent_bytes, repair_bytes: 0 },
+    };
+    // Five tabs are online for 20 s.
+    let report = evaluate_events([(10, send(300_000_000)), (20, send(100_000_000))]).tab;
+    let actual = [report.upload_gb_per_hour, report.late_upload_gb_per_hour];
+    assert_eq!(actual.map(|rate| (rate * 10.0).round()), [144.0, 72.0]);
 }
 
 #[test]

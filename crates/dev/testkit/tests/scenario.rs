@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use blindcast_testkit::{
     Plan, Scenario, ScenarioArguments,
+    network::compute_failed_pair_ratio,
     plan::Action,
     scenario::{Distribution, Load},
 };
 
 const SMOKE: &str = include_str!("../../../../scenarios/smoke.toml");
 const FAULTS: &str = include_str!("../../../../scenarios/faults.toml");
+const INTERNET: &str = include_str!("../../../../scenarios/internet.toml");
 
 fn parse_scenario(text: &str, overrides: &[&str]) -> Result<Scenario, String> {
     let overrides: Vec<_> = overrides.iter().map(ToString::to_string).collect();
@@ -59,6 +61,13 @@ fn errors_name_the_key() {
         ("links.9.share=1", "below 4"),
         ("faults.0.count=7", "faults[0].count"),
         ("loads.0.seeks_per_s=1e6", "seeks_per_s"),
+        ("network.nat={open=0.5}", "network.nat"),
+        ("network.peer_rtt_ratio={min=1,max=0.5}", "peer_rtt_ratio.max"),
+        ("regions=[{share=1,router_count=1,rtt_ms=[0]}]", "routers.count"),
+        ("regions=[{share=1,router_count=1,rtt_ms=[]}]", "regions[0].rtt_ms"),
+        ("tabs.arrival_curve=[[5,1],[4,1]]", "arrival_curve[1][0]"),
+        ("storage.archive_count=2", "archive_mbit_s"),
+        ("faults=[{kind='kill_archive',at_s=1}]", "archive_mbit_s"),
         ("seed", "KEY=VALUE"),
     ] {
         let error = parse_scenario(FAULTS, &[assignment]).unwrap_err();
@@ -140,4 +149,43 @@ fn copies_of_a_title_differ_in_the_stated_share_of_segments() {
         original[0].segments.iter().zip(&copy[0].segments).filter(|(left, right)| left != right);
     assert!(changed.count().abs_diff(200) < 50);
     assert_eq!(original[1..], copy[1..]);
+}
+
+#[test]
+fn population_follows_the_arrival_curve_with_returns_included() {
+    let overrides = [
+        "tabs.count=10000",
+        "duration_s=2000",
+        "tabs.lifetime.mean_s=100",
+        "tabs.return_ratio=0.8",
+        "tabs.return_delay={distribution='exponential',mean_s=300}",
+        "tabs.arrival_curve=[[0,2],[500,2],[600,0.2],[1300,0.2],[1400,1]]",
+    ];
+    let plan = Plan::new(&parse_scenario(SMOKE, &overrides).unwrap());
+    for (time_s, expected) in
+        [(0, 20_000), (500, 20_000), (600, 13_378), (1300, 2000), (2000, 10_000)]
+    {
+        let actual = count_online_tabs(&plan, Duration::from_secs(time_s));
+        assert!((actual - expected).abs() < 500, "{actual} tabs at {time_s} s");
+    }
+}
+
+#[test]
+fn cold_start_gives_each_seek_its_own_viewer() {
+    let create_plan = |overrides| Plan::new(&parse_scenario(INTERNET, overrides).unwrap());
+    let plan = create_plan(&["loads.0.cold_start=true", "loads.1.open_before_s=120"]);
+    let expected_count: usize =
+        create_plan(&[]).viewers.iter().map(|viewer| viewer.seeks.len()).sum();
+    assert_eq!(plan.viewers.len(), expected_count);
+    for viewer in &plan.viewers {
+        let expected_s = if viewer.load == 1 { 2.0..=120.0 } else { 0.0..=0.0 };
+        assert!(expected_s.contains(&viewer.open_duration.unwrap().as_secs_f64()));
+    }
+    assert!((80..90).contains(&plan.get_viewer_lead().as_secs()));
+}
+
+#[test]
+fn a_quarter_of_the_pairs_cannot_connect_on_the_internet() {
+    let actual = compute_failed_pair_ratio(&parse_scenario(INTERNET, &[]).unwrap());
+    assert!((actual - 0.251).abs() < 0.001, "{actual}");
 }

@@ -57,6 +57,9 @@ impl Coordinator {
             | Action::PauseTab { tab }
             | Action::DamageStore { tab }
             | Action::ResumeTab { tab } => self.topology.tabs.get_machine(tab),
+            Action::KillArchive { archive } | Action::StartArchive { archive } => {
+                self.topology.tabs.get_machine(archive)
+            }
             Action::StartUpload { device } | Action::AbortUpload { device } => {
                 self.topology.clients.get_machine(device)
             }
@@ -80,6 +83,11 @@ impl Coordinator {
                 processes.history.record(EventKind::TabResumed { tab });
             }
             Action::DamageStore { .. } => unreachable!("run_machine rejects this fault"),
+            Action::KillArchive { archive } => {
+                processes.kill(ProcessName::Archive(archive));
+                processes.history.record(EventKind::ArchiveStopped { archive });
+            }
+            Action::StartArchive { archive } => self.start_archive(archive)?,
             Action::StartUpload { device } => processes.start(Role::Device { device })?,
             Action::AbortUpload { device } => {
                 processes.kill(ProcessName::Device(device));
@@ -103,6 +111,11 @@ impl Coordinator {
         let id = plan.derive_peer_id();
         self.processes.history.record(EventKind::TabStarted { tab, id });
         self.processes.start(Role::Tab { tab, plan })
+    }
+
+    pub(super) fn start_archive(&mut self, archive: usize) -> anyhow::Result<()> {
+        self.processes.history.record(EventKind::ArchiveStarted { archive });
+        self.processes.start(Role::Archive { archive })
     }
 
     /// A silent tab stays stopped, with its sockets open, until it returns or the run ends.
@@ -146,6 +159,7 @@ impl Coordinator {
                     }
                 }
                 RouterFaultKind::LagCatalog => unreachable!("run_machine rejects this fault"),
+                RouterFaultKind::Split { .. } => unreachable!("a split selects no router"),
                 RouterFaultKind::Wipe => {
                     self.processes.kill_and_wait(name);
                     fs::remove_dir_all(self.directory.get_data_directory(name))?;
@@ -167,6 +181,7 @@ impl Coordinator {
                 RouterFaultKind::Pause => self.processes.send_signal(name, Signal::CONT),
                 RouterFaultKind::Partition(_) => self.processes.send_signal(name, HEAL_SIGNAL),
                 RouterFaultKind::LagCatalog => unreachable!("run_machine rejects this fault"),
+                RouterFaultKind::Split { .. } => unreachable!("a split selects no router"),
             }
         }
         Ok(())

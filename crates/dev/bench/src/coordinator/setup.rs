@@ -55,7 +55,8 @@ impl Coordinator {
         self.write_links()?;
         self.start_viewers().await?;
         self.pass_barrier("viewers are ready", ()).await?;
-        let proposal = (get_time() + START_DELAY).max(earliest_start.unwrap_or_default());
+        let proposal = (get_time() + START_DELAY + self.plan.get_viewer_lead())
+            .max(earliest_start.unwrap_or_default());
         let proposals = self.pass_barrier("the start is agreed", proposal).await?;
         let start = proposals.into_iter().fold(proposal, Timestamp::max);
         write_json(&self.directory.get_start_path(), &start)?;
@@ -73,7 +74,7 @@ impl Coordinator {
             .context("--resume needs the --data-dir of a started run, or --start-at")?;
         write_json(&path, &start)?;
         self.start_routers()?;
-        self.start_archive()?;
+        self.start_archives()?;
         self.skip_past_actions(get_time() - start)?;
         Ok(start)
     }
@@ -94,12 +95,10 @@ impl Coordinator {
         routers.into_iter().try_for_each(|router| self.processes.start(Role::Router { router }))
     }
 
-    fn start_archive(&mut self) -> anyhow::Result<()> {
-        let has_archive = self.config.scenario.storage.archive_mbit_s.is_some();
-        if has_archive && self.topology.tabs.get_machine(0) == self.machine {
-            self.processes.start(Role::Archive)?;
-        }
-        Ok(())
+    fn start_archives(&mut self) -> anyhow::Result<()> {
+        let count = self.config.scenario.storage.get_archive_count();
+        let archives = self.topology.tabs.list_nodes(self.machine, count);
+        archives.into_iter().try_for_each(|archive| self.start_archive(archive))
     }
 
     /// The machine of router 0 creates the cluster and enrolls the owners.
@@ -129,8 +128,8 @@ impl Coordinator {
 
     async fn start_initial_tabs(&mut self) -> anyhow::Result<()> {
         let is_tab =
-            |name: &ProcessName| matches!(name, ProcessName::Tab(_) | ProcessName::Archive);
-        self.start_archive()?;
+            |name: &ProcessName| matches!(name, ProcessName::Tab(_) | ProcessName::Archive(_));
+        self.start_archives()?;
         for tab in self.topology.tabs.list_nodes(self.machine, self.plan.initial_tab_count) {
             self.wait_until_ready(is_tab, STARTING_TABS_PER_CORE * get_core_count()).await?;
             self.start_tab(tab)?;

@@ -11,10 +11,11 @@ use blindcast_testkit::{
     scenario::LinkClass,
     workload::{Device, DeviceEvent, Verifier, Viewer, create_announcer},
 };
+use futures_util::future::try_join_all;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{ProcessContext, ProcessName};
-use crate::history::EntryKind;
+use crate::{history::EntryKind, run_directory::sleep_until};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -33,14 +34,9 @@ where
     Ok(handle)
 }
 
-async fn wait_for_all<N: blindcast_protocol::Node>(
-    handles: &[Handle<N>],
-    is_done: impl Fn(&N) -> bool,
-) {
-    for handle in handles {
-        while !handle.call(|node, _| is_done(node)) {
-            sleep(POLL_INTERVAL).await;
-        }
+async fn wait_until<N: Node>(handle: &Handle<N>, is_done: impl Fn(&N) -> bool) {
+    while !handle.call(|node, _| is_done(node)) {
+        sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -48,26 +44,43 @@ async fn wait_for_all<N: blindcast_protocol::Node>(
 pub(super) async fn run_viewers(context: &ProcessContext, viewers: &[usize]) -> anyhow::Result<()> {
     let scenario = &context.config.scenario;
     let plans = Plan::new(scenario).viewers;
-    let (mut titles, mut handles) = (BTreeMap::new(), Vec::new());
-    for (peer, plan) in viewers.iter().map(|viewer| plans[*viewer].clone()).enumerate() {
+    let (mut titles, mut viewer_plans) = (BTreeMap::new(), Vec::new());
+    for plan in viewers.iter().map(|viewer| plans[*viewer].clone()) {
         if let std::collections::btree_map::Entry::Vacant(entry) = titles.entry(plan.title) {
             entry
                 .insert(Arc::new(context.directory.read_title(ProcessName::Uploader(plan.title))?));
         }
+        viewer_plans.push(plan);
+    }
+    drop(plans);
+    let start_viewer = |peer: usize| {
+        let plan = viewer_plans[peer].clone();
         let config =
             context.create_driver_config(peer, Some(&scenario.links[plan.link]), &plan.seed);
         let title = titles[&plan.title].clone();
         let viewer = Viewer::new(plan, title, context.config.list_router_urls(), get_time());
-        handles.push(spawn_recorded(context, viewer, config)?);
+        spawn_recorded(context, viewer, config)
+    };
+    let mut early_handles = Vec::new();
+    for (peer, plan) in viewer_plans.iter().enumerate() {
+        early_handles.push(plan.open_duration.is_none().then(|| start_viewer(peer)).transpose()?);
     }
-    drop(plans);
-    wait_for_all(&handles, Viewer::is_title_open).await;
+    for handle in early_handles.iter().flatten() {
+        wait_until(handle, Viewer::is_title_open).await;
+    }
     context.history.append(EntryKind::ProcessReady(context.name));
     let start = context.directory.wait_for_start_time().await;
-    handles.iter().for_each(|handle| handle.call(|viewer, _| viewer.set_measurement_start(start)));
-    wait_for_all(&handles, Viewer::is_finished).await;
+    let run_viewer = async |(peer, handle): (usize, Option<Handle<Viewer>>)| {
+        let plan = &viewer_plans[peer];
+        sleep_until(plan.get_open_time(start).unwrap_or_default()).await;
+        let handle = handle.map_or_else(|| start_viewer(peer), Ok)?;
+        handle.call(|viewer, _| viewer.set_measurement_start(start));
+        wait_until(&handle, Viewer::is_finished).await;
+        anyhow::Ok(plan.is_sharing.then_some(handle))
+    };
+    let runs = early_handles.into_iter().enumerate().map(run_viewer);
+    let _sharing_viewers = try_join_all(runs).await?;
     context.history.append(EntryKind::ProcessFinished(context.name));
-    // Viewers that share still serve others.
     std::future::pending().await
 }
 
@@ -134,7 +147,7 @@ pub(super) async fn run_verifier(
     let seed = rand::random();
     let verifier = Verifier::new(vec![title], context.config.list_router_urls(), &seed, get_time());
     let handle = spawn_recorded(context, verifier, context.create_driver_config(0, None, &seed))?;
-    wait_for_all(&[handle], Verifier::is_finished).await;
+    wait_until(&handle, Verifier::is_finished).await;
     context.history.append(EntryKind::TitleVerified);
     context.history.append(EntryKind::ProcessFinished(context.name));
     Ok(())

@@ -27,7 +27,7 @@ use crate::{
 pub(crate) enum ProcessName {
     Router(usize),
     Tab(usize),
-    Archive,
+    Archive(usize),
     /// Hosts several viewers.
     Viewers(usize),
     /// Uploads during the measured period.
@@ -44,7 +44,7 @@ impl ProcessName {
         match self {
             Self::Router(index) => ("router", index),
             Self::Tab(index) => ("tab", index),
-            Self::Archive => ("archive", 0),
+            Self::Archive(index) => ("archive", index),
             Self::Viewers(index) => ("viewers", index),
             Self::Device(index) => ("device", index),
             Self::Uploader(index) => ("uploader", index),
@@ -70,7 +70,7 @@ impl fmt::Display for ProcessName {
 pub(crate) enum Role {
     Router { router: usize },
     Tab { tab: usize, plan: TabPlan },
-    Archive,
+    Archive { archive: usize },
     Viewers { host: usize, viewers: Vec<usize> },
     Device { device: usize },
     Uploader { title: usize },
@@ -83,7 +83,7 @@ impl Role {
         match *self {
             Self::Router { router } => ProcessName::Router(router),
             Self::Tab { tab, .. } => ProcessName::Tab(tab),
-            Self::Archive => ProcessName::Archive,
+            Self::Archive { archive } => ProcessName::Archive(archive),
             Self::Viewers { host, .. } => ProcessName::Viewers(host),
             Self::Device { device } => ProcessName::Device(device),
             Self::Uploader { title } => ProcessName::Uploader(title),
@@ -175,7 +175,7 @@ pub(crate) fn run_process(arguments: ProcessArguments) -> anyhow::Result<()> {
         match role {
             Role::Router { router } => router::run_router(&context, router).await,
             Role::Tab { tab, plan } => tab::run_tab(&context, tab, plan).await,
-            Role::Archive => tab::run_archive(&context).await,
+            Role::Archive { archive } => tab::run_archive(&context, archive).await,
             Role::Viewers { viewers, .. } => clients::run_viewers(&context, &viewers).await,
             Role::Device { device } => clients::run_device(&context, device).await,
             Role::Uploader { title } => clients::run_uploader(&context, title).await,

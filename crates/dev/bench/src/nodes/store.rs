@@ -15,19 +15,25 @@ use bytes::Bytes;
 
 use crate::history::HistoryWriter;
 
+/// The owner of a store, by its index in the plan.
+#[derive(Clone, Copy)]
+pub(super) enum Holder {
+    Tab(usize),
+    Archive(usize),
+}
+
 pub(super) struct ObservedStore {
     store: PackStore,
     history: HistoryWriter,
-    /// `None` for the archive node.
-    tab: Option<usize>,
+    holder: Holder,
     /// Set when the measured period starts. Until then every store is honest.
     behavior: OnceLock<Behavior>,
     packs: Mutex<BTreeSet<PackRef>>,
 }
 
 impl ObservedStore {
-    pub(super) fn new(store: PackStore, history: HistoryWriter, tab: Option<usize>) -> Self {
-        Self { store, history, tab, behavior: OnceLock::new(), packs: Mutex::default() }
+    pub(super) fn new(store: PackStore, history: HistoryWriter, holder: Holder) -> Self {
+        Self { store, history, holder, behavior: OnceLock::new(), packs: Mutex::default() }
     }
 
     fn get_behavior(&self) -> Behavior {
@@ -41,11 +47,11 @@ impl ObservedStore {
     fn record_pack(&self, pack: PackRef, payload: &Payload) {
         self.update_packs(|packs| packs.insert(pack));
         let chunk_count = count_chunks(payload);
-        self.history.record(match self.tab {
-            Some(tab) => {
+        self.history.record(match self.holder {
+            Holder::Tab(tab) => {
                 EventKind::PackStored { tab, pack: pack.serial, length: pack.length, chunk_count }
             }
-            None => EventKind::PackArchived { pack: pack.serial },
+            Holder::Archive(archive) => EventKind::PackArchived { archive, pack: pack.serial },
         });
     }
 
@@ -96,9 +102,12 @@ impl Store for ObservedStore {
 
     async fn delete_pack(&self, pack: PackRef) -> Result<(), StoreError> {
         self.update_packs(|packs| packs.remove(&pack));
-        if let Some(tab) = self.tab {
-            self.history.record(EventKind::PackDeleted { tab, pack: pack.serial });
-        }
+        self.history.record(match self.holder {
+            Holder::Tab(tab) => EventKind::PackDeleted { tab, pack: pack.serial },
+            Holder::Archive(archive) => {
+                EventKind::ArchivedPackDeleted { archive, pack: pack.serial }
+            }
+        });
         self.store.delete_pack(pack).await
     }
 

@@ -12,7 +12,11 @@ use blindcast_protocol::Timestamp;
 use blindcast_testkit::{EventKind, history::TabTraffic, plan::TabPlan, scenario::LinkClass};
 use tokio::{sync::mpsc, time::sleep};
 
-use super::{ProcessContext, router::derive_cluster_secret, store::ObservedStore};
+use super::{
+    ProcessContext,
+    router::derive_cluster_secret,
+    store::{Holder, ObservedStore},
+};
 use crate::{history::EntryKind, run_directory::sleep_until};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -30,7 +34,7 @@ pub(super) async fn run_tab(
 ) -> anyhow::Result<()> {
     let scenario = &context.config.scenario;
     let (store, config) =
-        open_store(context, Some(tab), plan.seed, scenario.tabs.get_quota_bytes()).await?;
+        open_store(context, Holder::Tab(tab), plan.seed, scenario.tabs.get_quota_bytes()).await?;
     let (handle, service) =
         start_tab(context, store.clone(), config, &scenario.links[plan.link], &plan.seed)?;
     let observe = async {
@@ -42,7 +46,7 @@ pub(super) async fn run_tab(
     tokio::try_join!(service, report_readiness(context, &handle), observe).map(drop)
 }
 
-pub(super) async fn run_archive(context: &ProcessContext) -> anyhow::Result<()> {
+pub(super) async fn run_archive(context: &ProcessContext, archive: usize) -> anyhow::Result<()> {
     let scenario = &context.config.scenario;
     let rate = scenario.storage.archive_mbit_s.context("the scenario has no archive")?;
     let link = LinkClass {
@@ -54,7 +58,8 @@ pub(super) async fn run_archive(context: &ProcessContext) -> anyhow::Result<()> 
         relay_only: false,
     };
     let seed = rand::random();
-    let (store, mut config) = open_store(context, None, seed, u64::MAX >> 2).await?;
+    let (store, mut config) =
+        open_store(context, Holder::Archive(archive), seed, u64::MAX >> 2).await?;
     let token = blindcast_router_core::derive_archive_token(
         derive_cluster_secret(scenario.seed).as_bytes(),
     );
@@ -65,14 +70,14 @@ pub(super) async fn run_archive(context: &ProcessContext) -> anyhow::Result<()> 
 
 async fn open_store(
     context: &ProcessContext,
-    tab: Option<usize>,
+    holder: Holder,
     identity_seed: [u8; 32],
     quota_bytes: u64,
 ) -> anyhow::Result<(Arc<ObservedStore>, TabConfig)> {
     let location = Location::open_directory(&context.directory.get_data_directory(context.name))?;
     let (store, inventory) =
         PackStore::open(location, InventoryCheck::Content, identity_seed).await?;
-    let store = ObservedStore::new(store, context.history.clone(), tab);
+    let store = ObservedStore::new(store, context.history.clone(), holder);
     store.record_inventory(&inventory.packs).await?;
     let limits = TabLimits { quota_bytes, ..TabLimits::default() };
     Ok((Arc::new(store), inventory.into_tab_config(context.config.list_router_urls(), limits)))

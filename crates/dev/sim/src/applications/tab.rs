@@ -102,6 +102,8 @@ struct Write {
 pub(crate) struct TabApplication {
     specification: TabSpecification,
     router_urls: Arc<[String]>,
+    /// Names an archive node in the history.
+    pub(crate) archive_index: usize,
     archive_token: [u8; 32],
     pool: Arc<ContentPool>,
     cluster: Option<ClusterId>,
@@ -124,6 +126,7 @@ impl TabApplication {
         Self {
             specification,
             router_urls,
+            archive_index: 0,
             archive_token,
             pool,
             cluster: None,
@@ -180,6 +183,16 @@ impl TabApplication {
         }
     }
 
+    fn record_for_archive(
+        &self,
+        context: &mut Context<'_>,
+        describe: impl FnOnce(usize) -> EventKind,
+    ) {
+        if self.specification.index.is_none() {
+            context.record(describe(self.archive_index));
+        }
+    }
+
     fn read_slice(&self, pack: &PackRef, blocks: BlockRange) -> Option<Slice> {
         let stored = self.packs.get(&pack.serial).filter(|stored| stored.pack == *pack)?;
         let Some(content) = &stored.content else { return Some(Slice::model(pack, blocks)) };
@@ -198,7 +211,7 @@ impl TabApplication {
         self.packs.insert(pack, stored);
         environment.context.record(match self.specification.index {
             Some(tab) => EventKind::PackStored { tab, pack, length, chunk_count },
-            None => EventKind::PackArchived { pack },
+            None => EventKind::PackArchived { archive: self.archive_index, pack },
         });
         if self.specification.behavior == Behavior::Discard {
             self.delete_pack(environment, pack);
@@ -208,6 +221,9 @@ impl TabApplication {
     fn delete_pack(&mut self, environment: &mut Environment<'_, '_>, pack: PackSerial) {
         if self.packs.remove(&pack).is_some() {
             self.record(environment.context, |tab| EventKind::PackDeleted { tab, pack });
+            self.record_for_archive(environment.context, |archive| {
+                EventKind::ArchivedPackDeleted { archive, pack }
+            });
         }
     }
 }
@@ -222,6 +238,9 @@ impl Application for TabApplication {
             self.record(environment.context, |tab| EventKind::DamageDetected { tab, pack });
         }
         self.record(environment.context, |tab| EventKind::TabStarted { tab, id });
+        self.record_for_archive(environment.context, |archive| EventKind::ArchiveStarted {
+            archive,
+        });
         for (pack, chunk_count) in std::mem::take(&mut self.specification.packs) {
             self.store_pack(environment, StoredPack::new(pack, None), chunk_count);
         }
@@ -322,6 +341,9 @@ impl Application for TabApplication {
         }
         match control {
             Control::Stop { .. } | Control::Wipe => {
+                self.record_for_archive(environment.context, |archive| EventKind::ArchiveStopped {
+                    archive,
+                });
                 self.record(environment.context, |tab| EventKind::TabStopped { tab })
             }
             Control::Pause => self.record(environment.context, |tab| EventKind::TabPaused { tab }),

@@ -11,11 +11,11 @@ mod window;
 use std::{collections::VecDeque, time::Duration};
 
 use blindcast_protocol::{Input, LinkId, Message, Output, Priority, Timestamp};
+pub use blindcast_testkit::network::AccessLink;
 use blindcast_transport::LinkKind;
 use rand::{SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
-pub use self::model::AccessLink;
 use self::{
     downlink::Downlink,
     model::{CHANNEL_FAILURE_TIMEOUT, Path, to_duration},
@@ -24,7 +24,7 @@ use self::{
     window::Window,
 };
 pub(crate) use self::{
-    model::MIN_LATENCY,
+    model::{MIN_LATENCY, get_latency},
     packet::{Deferred, Packet},
     receive::refuse_packet,
 };

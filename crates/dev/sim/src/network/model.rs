@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindcast_protocol::{Message, transfer::TransferMessage};
-use blindcast_testkit::scenario::{LinkClass, convert_mbit_s_to_bytes_per_s};
+use blindcast_testkit::network::{AccessLink, Internet};
 use blindcast_transport::LinkKind;
 
 /// No packet arrives sooner. This bounds how far parallel shards may run ahead of each other.
@@ -97,71 +97,17 @@ pub(super) fn estimate_wire_length(kind: LinkKind, message: &Message) -> f64 {
     kind.estimate_wire_length(length + 4) as f64
 }
 
-/// A host's connection to the network.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct AccessLink {
-    pub uplink_bytes_per_s: f64,
-    pub downlink_bytes_per_s: f64,
-    /// For a peer, to a router. For a router, to another router.
-    pub rtt_s: f64,
-    pub loss_ratio: f64,
-    pub is_relay_only: bool,
-    pub is_router: bool,
-    /// Hosts with the same value share a public IP address.
-    pub household: Option<u8>,
+/// Returns the one-way latency from `own` to `remote` with empty queues.
+pub(crate) fn get_latency(own: &AccessLink, remote: &AccessLink) -> Duration {
+    Duration::from_micros((Internet::default().get_latency_s(own, remote) * 1e6) as u64)
+        .max(MIN_LATENCY)
 }
 
-impl AccessLink {
-    /// Returns a lossless, symmetric link of a peer.
-    pub fn new(mbit_s: f64, rtt_ms: f64) -> Self {
-        let bytes_per_s = convert_mbit_s_to_bytes_per_s(mbit_s);
-        Self {
-            uplink_bytes_per_s: bytes_per_s,
-            downlink_bytes_per_s: bytes_per_s,
-            rtt_s: rtt_ms / 1e3,
-            loss_ratio: 0.0,
-            is_relay_only: false,
-            is_router: false,
-            household: None,
-        }
-    }
-
-    /// Returns the link of a router, whose downlink is not limited.
-    pub fn for_router(uplink_mbit_s: f64, rtt_ms: f64) -> Self {
-        Self {
-            downlink_bytes_per_s: f64::INFINITY,
-            is_router: true,
-            ..Self::new(uplink_mbit_s, rtt_ms)
-        }
-    }
-
-    /// Returns the one-way latency to `remote` with empty queues.
-    pub(crate) fn get_latency(&self, remote: &Self) -> Duration {
-        let rtt_s = match (self.is_router, remote.is_router) {
-            (true, false) => remote.rtt_s,
-            (false, true) => self.rtt_s,
-            _ => (self.rtt_s + remote.rtt_s) / 2.0,
-        };
-        Duration::from_micros((rtt_s * 5e5) as u64).max(MIN_LATENCY)
-    }
-
-    pub(super) fn get_path(&self, remote: &Self) -> Path {
-        Path {
-            latency_s: self.get_latency(remote).as_secs_f64(),
-            bottleneck_bytes_per_s: self.uplink_bytes_per_s.min(remote.downlink_bytes_per_s),
-            loss_ratio: 1.0 - (1.0 - self.loss_ratio) * (1.0 - remote.loss_ratio),
-        }
-    }
-}
-
-impl From<&LinkClass> for AccessLink {
-    fn from(class: &LinkClass) -> Self {
-        Self {
-            downlink_bytes_per_s: convert_mbit_s_to_bytes_per_s(class.downlink_mbit_s),
-            loss_ratio: class.loss_ratio,
-            is_relay_only: class.relay_only,
-            ..Self::new(class.uplink_mbit_s, class.rtt_ms)
-        }
+pub(super) fn get_path(own: &AccessLink, remote: &AccessLink) -> Path {
+    Path {
+        latency_s: get_latency(own, remote).as_secs_f64(),
+        bottleneck_bytes_per_s: own.uplink_bytes_per_s.min(remote.downlink_bytes_per_s),
+        loss_ratio: 1.0 - (1.0 - own.loss_ratio) * (1.0 - remote.loss_ratio),
     }
 }
 

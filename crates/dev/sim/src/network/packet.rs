@@ -2,7 +2,7 @@
 
 use blindcast_protocol::{LinkId, Message, Priority, signal::SessionDescription};
 
-use super::model::{AccessLink, DESCRIPTION_LENGTH};
+use super::{AccessLink, model::DESCRIPTION_LENGTH};
 use crate::engine::ActorId;
 
 /// One end of a link. The incarnation tells the links of a restarted host from its earlier ones.

@@ -11,7 +11,7 @@ use super::{
     model::{
         CHANNEL_FAILURE_TIMEOUT, CHANNEL_SETUP_CPU_S, CHANNEL_SETUP_LOSS_ROUND_TRIPS,
         CHANNEL_SETUP_PACKET_COUNT, CHANNEL_SETUP_ROUND_TRIPS, MIN_LATENCY,
-        WEBSOCKET_ACCEPT_ROUND_TRIPS, get_congestion, to_duration,
+        WEBSOCKET_ACCEPT_ROUND_TRIPS, get_congestion, get_latency, get_path, to_duration,
     },
     packet::{Caller, Socket},
     to_seconds,
@@ -32,7 +32,9 @@ impl Interface {
         let Some(host) = url.strip_prefix(URL_PREFIX).and_then(|number| number.parse().ok()) else {
             return Some(Input::Closed { link, reason: format!("unknown host in {url}") });
         };
-        self.links.insert(link, Link::new(LinkKind::WebSocket, None));
+        // No process has incarnation 0, so until the reply this socket names only the host.
+        let remote = Socket { host: ActorId(host), incarnation: 0, link };
+        self.links.insert(link, Link::new(LinkKind::WebSocket, Some(remote)));
         let caller = self.get_caller(context, link);
         let delay_s =
             WEBSOCKET_ACCEPT_ROUND_TRIPS * (self.access_link.rtt_s + caller.queue_delay_s);
@@ -68,13 +70,25 @@ impl Interface {
         match remote.filter(|_| !self.access_link.is_relay_only && self.links.contains_key(&link)) {
             Some(to) => {
                 let packet = Packet::Handshake { to, caller: self.get_caller(context, link) };
-                let time = context.now + self.access_link.get_latency(&self.access_link);
+                let time = context.now + get_latency(&self.access_link, &self.access_link);
                 self.transmit(context, to.host, time, Signal::Packet(packet));
             }
             None => {
                 self.defer(context, context.now + CHANNEL_FAILURE_TIMEOUT, link, Deferred::Close)
             }
         }
+    }
+
+    /// Returns whether one of `hosts` sent `packet`.
+    pub(crate) fn is_from(&mut self, packet: &Packet, hosts: &[ActorId]) -> bool {
+        let sender = match packet {
+            Packet::Connect(caller) | Packet::Handshake { caller, .. } => Some(caller.socket),
+            Packet::Established { from, .. } => Some(*from),
+            Packet::Message { to, .. } | Packet::Close { to } => {
+                self.find_link(*to).and_then(|link| link.remote)
+            }
+        };
+        sender.is_some_and(|sender| hosts.contains(&sender.host))
     }
 
     pub(crate) fn handle_packet(
@@ -170,7 +184,7 @@ impl Interface {
         let link = self.last_accepted_link;
         self.links.insert(link, Link { is_open: true, ..Link::new(LinkKind::WebSocket, None) });
         self.set_remote(link, caller.socket, &caller.access_link);
-        let time = context.now + self.access_link.get_latency(&caller.access_link);
+        let time = context.now + get_latency(&self.access_link, &caller.access_link);
         self.send_established(context, link, caller, time);
         // Each household, and each other host, has a /24 network of its own.
         let household = caller.access_link.household.map(|index| u32::from(index) + (9 << 16));
@@ -188,7 +202,7 @@ impl Interface {
         let round_trips = CHANNEL_SETUP_ROUND_TRIPS
             + if is_lossless { 0.0 } else { CHANNEL_SETUP_LOSS_ROUND_TRIPS };
         let duration_s = round_trips * (2.0 * path.latency_s + queue_delay_s) + CHANNEL_SETUP_CPU_S;
-        let elapsed_s = caller.access_link.get_latency(&caller.access_link).as_secs_f64();
+        let elapsed_s = get_latency(&caller.access_link, &caller.access_link).as_secs_f64();
         let open_time = context.now + to_duration(duration_s - elapsed_s - path.latency_s);
         self.deliver(context, self.get_socket(context, link), open_time, Deferred::Open);
         self.send_established(context, link, caller, open_time + to_duration(path.latency_s));
@@ -210,7 +224,7 @@ impl Interface {
     fn set_remote(&mut self, id: LinkId, remote: Socket, access_link: &AccessLink) -> super::Path {
         let link = self.links.get_mut(&id).expect("the link is being set up");
         link.remote = Some(remote);
-        link.path = self.access_link.get_path(access_link);
+        link.path = get_path(&self.access_link, access_link);
         link.window = Window::new(get_congestion(link.kind), &mut self.rng);
         link.path
     }
@@ -223,9 +237,9 @@ impl Interface {
 /// Answers a packet for which a host has no link, or no running process.
 pub(crate) fn refuse_packet(context: &mut Context<'_>, own: &AccessLink, packet: Packet) {
     let (to, delay) = match packet {
-        Packet::Connect(caller) => (caller.socket, own.get_latency(&caller.access_link)),
+        Packet::Connect(caller) => (caller.socket, get_latency(own, &caller.access_link)),
         Packet::Handshake { caller, .. } => (caller.socket, CHANNEL_FAILURE_TIMEOUT),
-        Packet::Established { from, access_link, .. } => (from, own.get_latency(&access_link)),
+        Packet::Established { from, access_link, .. } => (from, get_latency(own, &access_link)),
         Packet::Message { .. } | Packet::Close { .. } => return,
     };
     context.send(to.host, context.now + delay, Signal::Packet(Packet::Close { to }));

@@ -6,6 +6,7 @@ use blindcast_client_core::owner::OwnerClientConfig;
 use blindcast_protocol::{Timestamp, owner::Request};
 use blindcast_testkit::{
     TitleContent,
+    network::PeerKind,
     plan::{DevicePlan, RouterFaultKind},
     random::derive_seed,
 };
@@ -19,7 +20,7 @@ use crate::{
     },
 };
 
-/// A load's viewers connect in the first half of this time before the load starts.
+/// Viewers without an open time connect in the first half of this time before the measured period.
 pub(super) const VIEWER_LEAD: Duration = Duration::from_secs(20);
 
 impl Run<'_> {
@@ -83,7 +84,7 @@ impl Run<'_> {
         let mut first_hosts = Vec::new();
         for (index, DevicePlan { content, seed, link, .. }) in self.plan.devices.iter().enumerate()
         {
-            let access_link = (&self.scenario.links[*link]).into();
+            let access_link = AccessLink::for_peer(self.scenario, PeerKind::Device, index, *link);
             let successors =
                 if has_lag { self.add_early_readers(index, content) } else { Successors::None };
             let mut host = self.add_device(Some(index), content, *seed, access_link, successors);
@@ -106,23 +107,18 @@ impl Run<'_> {
     }
 
     pub(super) fn schedule_viewers(&mut self, measurement_start: Timestamp) {
-        for viewers in self.plan.viewers.chunk_by(|left, right| left.load == right.load) {
-            let first_seek =
-                viewers.iter().map(|viewer| viewer.seeks[0].0).min().unwrap_or_default();
-            for (index, plan) in viewers.iter().enumerate() {
-                let (title, router_urls) =
-                    (self.titles[plan.title].clone(), self.world.router_urls.clone());
-                let application =
-                    ViewerApplication { plan: plan.clone(), title, router_urls, measurement_start };
-                let host =
-                    self.world.add_host(application, (&self.scenario.links[plan.link]).into());
-                let offset = (VIEWER_LEAD / 2).mul_f64(index as f64 / viewers.len() as f64);
-                self.world.schedule_control(
-                    self.world.get_time() + first_seek + offset,
-                    host,
-                    Control::Start,
-                );
-            }
+        for plan in &self.plan.viewers {
+            let (title, router_urls) =
+                (self.titles[plan.title].clone(), self.world.router_urls.clone());
+            let host = self.world.add_host(
+                ViewerApplication { plan: plan.clone(), title, router_urls, measurement_start },
+                AccessLink::for_peer(self.scenario, PeerKind::Viewer, plan.viewer, plan.link),
+            );
+            let offset =
+                (VIEWER_LEAD / 2).mul_f64(plan.viewer as f64 / self.plan.viewers.len() as f64);
+            let time =
+                plan.get_open_time(measurement_start).unwrap_or(self.world.get_time() + offset);
+            self.world.schedule_control(time, host, Control::Start);
         }
     }
 }

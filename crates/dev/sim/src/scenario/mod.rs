@@ -107,7 +107,7 @@ struct Run<'a> {
     /// Hosts by index in the plan.
     tabs: Vec<ActorId>,
     devices: Vec<ActorId>,
-    archive: Option<ActorId>,
+    archives: Vec<ActorId>,
     titles: Vec<Arc<SavedTitle>>,
 }
 
@@ -118,7 +118,9 @@ impl Run<'_> {
         self.record(EventKind::MeasurementStarted);
         let interval = (self.plan.duration / TIMELINE_SAMPLE_COUNT).max(EPOCH_DURATION);
         let mut timeline = Vec::new();
-        for end in [start + self.plan.duration, start + self.plan.duration + SETTLE_DURATION] {
+        let duration = self.plan.duration;
+        for end in [duration / 2, duration, duration + SETTLE_DURATION].map(|offset| start + offset)
+        {
             while self.world.get_time() < end {
                 self.advance(end.min(self.world.get_time() + interval));
                 let sample = self.sample_cluster(start);
@@ -176,7 +178,7 @@ impl Run<'_> {
     }
 
     fn get_harness_link(&self) -> AccessLink {
-        AccessLink::new(HARNESS_LINK_MBIT_S, setup::get_min_rtt_ms(self.scenario))
+        AccessLink::for_server(self.scenario, HARNESS_LINK_MBIT_S)
     }
 
     fn advance(&mut self, end: Timestamp) {

@@ -11,6 +11,7 @@ use blindcast_catalog::MemoryCatalog;
 use blindcast_protocol::{Timestamp, owner::Request};
 use blindcast_testkit::{
     EventKind, Plan, Scenario,
+    network::{Internet, PeerKind},
     plan::{Action, Behavior},
     random::derive_seed,
     secrets::SecretScanner,
@@ -73,13 +74,13 @@ impl<'a> Run<'a> {
                 scenario.routers.uplink_mbit_s,
                 scenario.routers.rtt_ms,
             ),
+            internet: Arc::new(Internet::new(scenario)),
             // One core is left to the evaluator.
             thread_count: options
                 .thread_count
                 .unwrap_or((scenario.tabs.count / TABS_PER_THREAD).min(core_count - 1))
                 .max(1),
-            min_peer_rtt: Duration::from_micros((get_min_rtt_ms(scenario) * 1e3) as u64)
-                .min(SUCCESSOR_DELAY),
+            min_peer_rtt: compute_min_peer_rtt(scenario).min(SUCCESSOR_DELAY),
         };
         let world = World::with_catalog(config, catalog);
         let (tabs, devices, exposures) = (Vec::new(), Vec::new(), mpsc::channel());
@@ -91,7 +92,7 @@ impl<'a> Run<'a> {
             history,
             exposures,
             tabs,
-            archive: None,
+            archives: Vec::new(),
             devices,
             titles: preload.titles,
         };
@@ -106,7 +107,7 @@ impl<'a> Run<'a> {
         if options.has_real_bytes {
             run.upload_catalog()?;
         }
-        let start = run.world.get_time() + VIEWER_LEAD;
+        let start = run.world.get_time() + VIEWER_LEAD.max(plan.get_viewer_lead());
         run.schedule_viewers(start);
         run.schedule_actions(start);
         run.advance(Timestamp(start.0 - 1));
@@ -125,7 +126,7 @@ impl<'a> Run<'a> {
             let host = self.world.add_tab(TabSpecification {
                 index: Some(index),
                 seed: tab.seed,
-                access_link: (&scenario.links[tab.link]).into(),
+                access_link: AccessLink::for_peer(scenario, PeerKind::Tab, index, tab.link),
                 quota_bytes: scenario.tabs.get_quota_bytes(),
                 behavior: if index < initial_count { Behavior::Honest } else { tab.behavior },
                 packs: inventories.next().unwrap_or_default(),
@@ -141,24 +142,24 @@ impl<'a> Run<'a> {
                 );
             }
         }
-        if let Some(mbit_s) = scenario.storage.archive_mbit_s {
+        for archive in 0..scenario.storage.get_archive_count() {
             let host = self.world.add_tab(TabSpecification {
                 index: None,
-                seed: derive_seed(scenario.seed, "archive", &[]),
-                access_link: AccessLink::new(mbit_s, get_min_rtt_ms(scenario)),
+                seed: derive_seed(scenario.seed, "archive", &[archive as u64]),
+                access_link: AccessLink::for_archive(scenario, archive),
                 quota_bytes: u64::MAX / 2,
                 behavior: Behavior::Honest,
-                packs: archive_packs,
+                packs: archive_packs.clone(),
             });
             self.world.schedule_control(START_TIME + TAB_START_WINDOW.start, host, Control::Start);
-            self.archive = Some(host);
+            self.archives.push(host);
         }
     }
 
     /// Checks P5 on every message that a router, a tab or the archive node receives.
     fn scan_traffic(&mut self) {
         let scanner = Arc::new(SecretScanner::new(self.plan.list_contents()));
-        let stores = self.tabs.iter().copied().chain(self.archive);
+        let stores = self.tabs.iter().chain(&self.archives).copied();
         for host in self.world.list_routers().into_iter().chain(stores) {
             let (scanner, exposures) = (scanner.clone(), self.exposures.0.clone());
             self.world.intercept_received(host, move |_, message| {
@@ -203,6 +204,10 @@ impl<'a> Run<'a> {
                 Action::PauseTab { tab } => (self.tabs[tab], Control::Pause),
                 Action::ResumeTab { tab } => (self.tabs[tab], Control::Resume),
                 Action::DamageStore { tab } => (self.tabs[tab], Control::DamageDisk),
+                Action::KillArchive { archive } => {
+                    (self.archives[archive], Control::Stop { is_silent: false })
+                }
+                Action::StartArchive { archive } => (self.archives[archive], Control::Start),
                 Action::StartUpload { device } => (devices[device], Control::Start),
                 Action::AbortUpload { device } => {
                     (devices[device], Control::Stop { is_silent: false })
@@ -235,6 +240,8 @@ impl<'a> Run<'a> {
     }
 }
 
-pub(super) fn get_min_rtt_ms(scenario: &Scenario) -> f64 {
-    scenario.links.iter().map(|link| link.rtt_ms).fold(f64::INFINITY, f64::min)
+fn compute_min_peer_rtt(scenario: &Scenario) -> Duration {
+    let rtt_ms = scenario.links.iter().map(|link| link.rtt_ms).fold(f64::INFINITY, f64::min);
+    let ratio = (2.0 * scenario.network.peer_rtt_ratio.min).min(1.0);
+    Duration::from_millis((rtt_ms * ratio) as u64).saturating_sub(Duration::from_micros(2))
 }

@@ -7,8 +7,9 @@ use blindcast_testkit::{
     plan::{Action, Behavior, TabPlan},
     random::create_rng,
     scenario::{
-        Catalog, DamageFault, Direction, Distribution, Fault, LinkClass, Load, PremiereLoad,
-        RouterFault, RouterTarget, Routers, SeekLoad, Storage, TabFault, Tabs, UploadLoad,
+        Catalog, DamageFault, Direction, Distribution, Fault, LinkClass, Load, Network,
+        PremiereLoad, RouterFault, RouterTarget, Routers, SeekLoad, Storage, TabFault, Tabs,
+        UploadLoad,
     },
     workload::LEASE_DURATION,
 };
@@ -189,7 +190,10 @@ fn generate_base(seed: u64, theme: Theme, rng: &mut StdRng) -> Scenario {
             corrupt_ratio: 0.0,
             stall_ratio: 0.0,
             discard_ratio: 0.0,
+            arrival_curve: Vec::new(),
         },
+        network: Network::default(),
+        regions: Vec::new(),
         links: vec![
             create_link(0.55, 30.0, rng.random_range(5.0..40.0), 0.0, false),
             create_link(0.4, slow_uplink_mbit_s, rng.random_range(30.0..70.0), 0.0005, false),
@@ -257,6 +261,9 @@ fn add_router_faults(scenario: &mut Scenario, theme: Theme, mut at_s: f64, rng: 
             position_ratio: rng.random(),
             announced: rng.random_bool(0.25),
             sharing_ratio: 0.3,
+            cold_start: false,
+            buffer_s: None,
+            open_before_s: None,
         }));
     }
 }
@@ -273,5 +280,7 @@ fn add_seeks(scenario: &mut Scenario, period_s: Range<f64>) {
         seeks_per_s: 2.0,
         zipf_exponent: 0.5,
         play_s: 3.0,
+        cold_start: false,
+        buffer_s: None,
     }));
 }

@@ -1,6 +1,8 @@
 //! Checks a history against the promises and summarizes it, in one pass and without storing it.
 
+mod archives;
 mod outages;
+mod playback;
 mod replicas;
 mod seeks;
 mod traffic;
@@ -10,6 +12,8 @@ use std::{collections::BTreeSet, time::Duration};
 use blindcast_protocol::Timestamp;
 
 use self::{
+    archives::ArchiveLoad,
+    playback::PlaybackTotals,
     replicas::{REPLICA_COUNT, Replicas},
     seeks::{SEEK_DEADLINE_MS, SeekSample, summarize_seeks},
     traffic::Traffic,
@@ -17,12 +21,13 @@ use self::{
 use crate::{
     Event, EventKind, Plan, Scenario,
     history::{SeekRecord, UploadOutcome},
+    network::compute_failed_pair_ratio,
     plan::SETTLE_DURATION,
     report::{
-        DurabilityReport, HarnessReport, LoadReport, Percentiles, PlaybackReport, Promise,
-        ReadReport, RepairReport, Report, UploadReport, Violations, compute_ratio,
+        DurabilityReport, HarnessReport, LoadReport, NetworkReport, Percentiles, Promise,
+        ReadReport, RepairReport, Report, SeekReport, UploadReport, Violations, compute_ratio,
     },
-    scenario::{Fault, Load, convert_mbit_s_to_bytes_per_s},
+    scenario::{Fault, Load, Replication, convert_mbit_s_to_bytes_per_s},
 };
 
 /// Periodic traffic samples that arrive this long after the measured period still belong to it.
@@ -31,6 +36,12 @@ const SAMPLE_TOLERANCE: Duration = Duration::from_millis(500);
 /// Audits and the final read keep finding damage. Damage that is detected later than this after the
 /// measured period counts as undetected, because repair has had too little time for it.
 const DAMAGE_DETECTION_CUTOFF: Duration = SETTLE_DURATION.saturating_sub(Duration::from_secs(10));
+
+/// A load that is stalled for a larger share of its playback breaks P4.
+const MAX_STALL_RATIO: f64 = 0.01;
+
+/// Once three replicas have needed a larger share of the quota, archived packs may have fewer.
+const MAX_UNCONSTRAINED_QUOTA_RATIO: f64 = 0.9;
 
 pub struct Evaluator<'a> {
     scenario: &'a Scenario,
@@ -43,8 +54,12 @@ pub struct Evaluator<'a> {
     traffic: Traffic,
     seeks: Vec<SeekSample>,
     violations: Violations,
-    played_s: f64,
-    stalled_s: f64,
+    /// The traffic since the middle of the measured period.
+    late_traffic: Option<Traffic>,
+    playback: PlaybackTotals,
+    archive_load: ArchiveLoad,
+    /// P7 does not count the missing replicas of archived packs.
+    are_evictions_allowed: bool,
     viewer_received_bytes: u64,
     wrong_bytes_count: u64,
     /// By device: how long the upload took, and how it ended.
@@ -58,12 +73,14 @@ impl<'a> Evaluator<'a> {
             plan,
             start: None,
             settled: None,
-            replicas: Replicas::new(plan),
+            replicas: Replicas::new(scenario, plan),
             traffic: Traffic::new(plan.tabs.len(), scenario.routers.count),
             seeks: Vec::new(),
             violations: Violations::default(),
-            played_s: 0.0,
-            stalled_s: 0.0,
+            late_traffic: None,
+            playback: PlaybackTotals::default(),
+            archive_load: ArchiveLoad::default(),
+            are_evictions_allowed: scenario.storage.replication == Replication::Demand,
             viewer_received_bytes: 0,
             wrong_bytes_count: 0,
             uploads: vec![None; plan.devices.len()],
@@ -80,6 +97,13 @@ impl<'a> Evaluator<'a> {
             self.replicas.mark_absent_packs();
             self.settled = Some(self.replicas.summarize_durability());
         }
+        if let Some(middle) = self.start.map(|start| start + self.plan.duration / 2)
+            && self.late_traffic.is_none()
+            && now > middle + SAMPLE_TOLERANCE
+        {
+            self.late_traffic.insert(self.traffic.clone()).reset(middle);
+        }
+        let traffic_totals = std::iter::once(&mut self.traffic).chain(&mut self.late_traffic);
         let (replicas, violations) = (&mut self.replicas, &mut self.violations);
         violations.set_time(self.start.map(|start| now - start));
         match event.kind {
@@ -91,11 +115,11 @@ impl<'a> Evaluator<'a> {
             }
             EventKind::TabStarted { tab, id } => {
                 replicas.start_tab(now, tab, id);
-                self.traffic.set_online(measured_time, tab, true);
+                traffic_totals.for_each(|totals| totals.set_online(measured_time, tab, true));
             }
             EventKind::TabStopped { tab } => {
                 replicas.stop_tab(now, tab);
-                self.traffic.set_online(measured_time, tab, false);
+                traffic_totals.for_each(|totals| totals.set_online(measured_time, tab, false));
             }
             EventKind::TabPaused { tab } => replicas.set_responsive(tab, None),
             EventKind::TabResumed { tab } => replicas.set_responsive(tab, Some(now)),
@@ -112,7 +136,25 @@ impl<'a> Evaluator<'a> {
                 }
             }
             EventKind::PackReconstructed { pack } => replicas.mark_reconstructed(pack),
-            EventKind::PackArchived { pack } => replicas.mark_archived(pack),
+            EventKind::ArchiveStarted { archive } => {
+                replicas.set_archive_running(archive, Some(now))
+            }
+            EventKind::ArchiveStopped { archive } => replicas.set_archive_running(archive, None),
+            EventKind::PackArchived { archive, pack } => replicas.mark_archived(archive, pack),
+            EventKind::ArchivedPackDeleted { archive, pack } => {
+                replicas.delete_archived_pack(archive, pack, violations)
+            }
+            EventKind::ArchiveTraffic { interval_s, sent_bytes } => {
+                if is_measured {
+                    self.archive_load.add_traffic(interval_s, sent_bytes, replicas.can_refill());
+                }
+            }
+            EventKind::ChunksRequested { pack, byte_count } => {
+                self.archive_load.add_request(byte_count, replicas.is_on_tab(pack))
+            }
+            EventKind::ViewerFinished { received_bytes, duplicate_bytes } => {
+                self.playback.add_traffic(received_bytes, duplicate_bytes)
+            }
             EventKind::PackUnreadable { pack } => replicas.mark_unreadable(pack),
             EventKind::PackAcknowledged { pack, holders } => {
                 replicas.check_acknowledgement(now, pack, &holders, violations);
@@ -125,9 +167,8 @@ impl<'a> Evaluator<'a> {
                 self.uploads[device].get_or_insert((now - started_at, outcome));
             }
             EventKind::SeekFinished(record) => self.observe_seek(now, *record),
-            EventKind::PlaybackFinished { played_s, stalled_s, received_bytes, .. } => {
-                self.played_s += played_s;
-                self.stalled_s += stalled_s;
+            EventKind::PlaybackFinished { viewer, played_s, stalled_s, received_bytes } => {
+                self.playback.add_playback(&self.plan.viewers[viewer], played_s, stalled_s);
                 self.viewer_received_bytes += received_bytes;
             }
             EventKind::WrongBytesRead { title, track, segment } => {
@@ -141,12 +182,15 @@ impl<'a> Evaluator<'a> {
             }
             EventKind::SecretExposed { description } => violations.add(Promise::P5, description),
             EventKind::TabTraffic { tab, traffic } => {
-                self.traffic.add_tab_traffic(tab, traffic, is_measured);
+                traffic_totals.for_each(|totals| totals.add_tab_traffic(tab, traffic, is_measured));
             }
             EventKind::RouterTraffic { router, traffic } => {
                 self.traffic.add_router_traffic(router, traffic, is_measured);
             }
         }
+        let (required_bytes, quota_bytes) = self.replicas.get_required_and_quota_bytes();
+        self.are_evictions_allowed |=
+            self.start.is_some() && required_bytes > MAX_UNCONSTRAINED_QUOTA_RATIO * quota_bytes;
     }
 
     /// Returns whether every saved pack has three replicas and no other pack has any.
@@ -156,8 +200,8 @@ impl<'a> Evaluator<'a> {
         durability.under_replicated_pack_count == 0 && durability.orphan_chunk_count == 0
     }
 
-    pub fn finish(mut self) -> Report {
-        let start = self.start.unwrap_or_default();
+    /// Checks P2, P6 and P7 on the final state of the stores.
+    fn check_durability(&mut self) -> DurabilityReport {
         if self.settled.is_none() {
             self.replicas.mark_absent_packs();
         }
@@ -166,22 +210,20 @@ impl<'a> Evaluator<'a> {
             let DurabilityReport { lost_chunk_count, lost_bytes, lost_packs, .. } = durability;
             durability = DurabilityReport { lost_chunk_count, lost_bytes, lost_packs, ..settled };
         }
-        let is_direct = |tab: &usize| !self.scenario.links[self.plan.tabs[*tab].link].relay_only;
-        let tab_count = self.replicas.list_honest_running_tabs().filter(is_direct).count();
-        let required_bytes =
-            REPLICA_COUNT as u64 * (durability.saved_bytes + durability.parity_bytes);
-        durability.required_quota_ratio = compute_ratio(
-            required_bytes as f64,
-            tab_count as f64 * self.scenario.tabs.get_quota_bytes() as f64,
-        );
+        let (required_bytes, quota_bytes) = self.replicas.get_required_and_quota_bytes();
+        durability.required_quota_ratio = compute_ratio(required_bytes, quota_bytes);
+        let [absent, single, double] = durability.unarchived_pack_counts_by_replica_count;
+        let (under_replicated_count, endangered_count) = match self.are_evictions_allowed {
+            true => (absent + single + double, absent + single),
+            false => (durability.under_replicated_pack_count, durability.endangered_pack_count),
+        };
         // No repair can restore replicas that do not fit, but a third gives way to a second.
         let fitting_replica_count = REPLICA_COUNT as f64 / durability.required_quota_ratio;
         let repairable_count = match fitting_replica_count {
-            3.0.. => durability.under_replicated_pack_count,
-            2.0.. => durability.endangered_pack_count,
+            3.0.. => under_replicated_count,
+            2.0.. => endangered_count,
             _ => 0,
         };
-        self.violations.set_time(None);
         for (promise, count, subject) in [
             (Promise::P2, durability.lost_chunk_count, "saved chunks are lost"),
             (Promise::P6, durability.orphan_chunk_count, "stored chunks are unreferenced"),
@@ -191,41 +233,80 @@ impl<'a> Evaluator<'a> {
                 self.violations.add(promise, format!("{count} {subject} at the end of the run"));
             }
         }
-        let summarize_load = |load: Option<usize>| {
-            let is_selected = |sample: &&SeekSample| load.is_none_or(|load| load == sample.load);
-            let samples: Vec<_> = self.seeks.iter().filter(is_selected).collect();
-            summarize_seeks(&samples, self.scenario.links.len(), start)
-        };
-        let loads = self.scenario.loads.iter().enumerate().map(|(index, load)| match load {
-            Load::Seek(_) => LoadReport { kind: "seek", seek: Some(summarize_load(Some(index))) },
-            Load::Premiere(_) => {
-                LoadReport { kind: "premiere", seek: Some(summarize_load(Some(index))) }
+        durability
+    }
+
+    /// Adds a failed seek for each planned one that has no record. Returns their number.
+    fn fail_unfinished_seeks(&mut self, start: Timestamp) -> usize {
+        let recorded = self.seeks.iter().map(|sample| &sample.record);
+        let recorded: BTreeSet<_> = recorded.map(|seek| (seek.viewer, seek.scheduled_at)).collect();
+        let recorded_count = self.seeks.len();
+        for plan in &self.plan.viewers {
+            for &(offset, segment) in &plan.seeks {
+                let (viewer, scheduled_at) = (plan.viewer, start + offset);
+                if !recorded.contains(&(viewer, scheduled_at)) {
+                    let error = Some("the seek did not end".into());
+                    let record =
+                        SeekRecord { error, ..SeekRecord::new(viewer, segment, scheduled_at) };
+                    self.observe_seek(scheduled_at, record);
+                }
             }
-            Load::Upload(_) => LoadReport { kind: "upload", seek: None },
-        });
+        }
+        self.seeks.len() - recorded_count
+    }
+
+    fn summarize_seeks(&self, load: Option<usize>, start: Timestamp) -> SeekReport {
+        let is_selected = |sample: &&SeekSample| load.is_none_or(|load| load == sample.load);
+        let samples: Vec<_> = self.seeks.iter().filter(is_selected).collect();
+        let get_stall_ratio = |link| self.playback.get_stall_ratio(load, Some(link));
+        summarize_seeks(&samples, (0..self.scenario.links.len()).map(get_stall_ratio), start)
+    }
+
+    /// Summarizes the load of index `load`, and checks its stalls.
+    fn check_load(&mut self, load: usize, start: Timestamp) -> LoadReport {
+        let kind = match self.scenario.loads[load] {
+            Load::Seek(_) => "seek",
+            Load::Premiere(_) => "premiere",
+            Load::Upload(_) => return LoadReport { kind: "upload", seek: None, stall_ratio: 0.0 },
+        };
+        let stall_ratio = self.playback.get_stall_ratio(Some(load), None);
+        if stall_ratio > MAX_STALL_RATIO {
+            let text =
+                format!("load {load} stalled for {:.2}% of its playback", stall_ratio * 100.0);
+            self.violations.add(Promise::P4, text);
+        }
+        LoadReport { kind, seek: Some(self.summarize_seeks(Some(load), start)), stall_ratio }
+    }
+
+    pub fn finish(mut self) -> Report {
+        let start = self.start.unwrap_or_default();
+        self.violations.set_time(None);
+        let durability = self.check_durability();
+        let missing_seek_count = self.fail_unfinished_seeks(start);
+        let loads =
+            (0..self.scenario.loads.len()).map(|load| self.check_load(load, start)).collect();
         let lags =
             self.seeks.iter().map(|sample| sample.record.started_at - sample.record.scheduled_at);
-        let planned_seek_count: usize =
-            self.plan.viewers.iter().map(|viewer| viewer.seeks.len()).sum();
         Report {
             name: self.scenario.name.clone(),
             seed: self.scenario.seed,
-            seek: summarize_load(None),
-            loads: loads.collect(),
-            playback: PlaybackReport {
-                stall_ratio: compute_ratio(self.stalled_s, self.played_s),
-                played_s: self.played_s,
-            },
+            seek: self.summarize_seeks(None, start),
+            loads,
+            playback: self.playback.summarize(),
+            network: NetworkReport { failed_pair_ratio: compute_failed_pair_ratio(self.scenario) },
+            archive: self.archive_load.summarize(self.scenario),
             read: ReadReport { wrong_bytes_count: self.wrong_bytes_count },
             durability,
             upload: self.summarize_uploads(),
             repair: self.summarize_repairs(start),
-            tab: self.traffic.summarize_tabs(start + self.plan.duration),
+            tab: self
+                .traffic
+                .summarize_tabs(self.late_traffic.as_ref(), start + self.plan.duration),
             router: self.traffic.summarize_routers(self.viewer_received_bytes),
             harness: HarnessReport {
                 schedule_lag_p99_ms: Percentiles::new(lags.map(|lag| lag.as_secs_f64() * 1e3))
                     .get(0.99),
-                missing_seek_count: planned_seek_count.saturating_sub(self.seeks.len()),
+                missing_seek_count,
             },
             violations: self.violations,
             extra: serde_json::Map::new(),

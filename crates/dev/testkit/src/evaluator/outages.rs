@@ -77,6 +77,10 @@ impl Outages {
         })
     }
 
+    pub(super) fn has_absent_pack(&self) -> bool {
+        !self.absent_packs.is_empty()
+    }
+
     pub(super) fn get_count(&self) -> u64 {
         (self.durations_s.len() + self.absent_packs.len()) as u64
     }

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::outages::Outages;
 use crate::{
-    Plan,
+    Plan, Scenario,
     history::SavedPack,
     plan::Behavior,
     report::{DurabilityReport, Promise, Violations},
@@ -25,9 +25,14 @@ pub(super) const REPLICA_COUNT: usize = 3;
 /// silent departure at once.
 const DETECTION_GRACE: Duration = Duration::from_secs(10);
 
+/// Share of the quota that must be free before an archive is expected to refill tabs.
+const MIN_REFILL_FREE_RATIO: f64 = 0.15;
+
 #[derive(Default)]
 struct TabState {
     is_honest: bool,
+    /// Only honest tabs with data channels count toward the quota.
+    has_counted_quota: bool,
     /// `None` while the tab is stopped or paused.
     responsive_since: Option<Timestamp>,
     is_running: bool,
@@ -47,11 +52,20 @@ struct PackState {
     chunk_count: u32,
     is_saved: bool,
     is_parity: bool,
-    is_archived: bool,
+    /// One bit for each archive node whose store holds the pack.
+    archive_mask: u32,
     is_unreadable: bool,
     /// At the end of the settling period the pack had no replica, and parity could not restore it.
     is_unrecoverable: bool,
     is_reconstructed: bool,
+}
+
+impl PackState {
+    /// Returns whether `tab` was a holder.
+    fn remove_holder(&mut self, tab: usize) -> bool {
+        let index = self.holders.iter().position(|(holder, _)| *holder as usize == tab);
+        index.map(|index| self.holders.remove(index)).is_some()
+    }
 }
 
 /// The time from a departure until the pack had three replicas again.
@@ -69,6 +83,14 @@ pub(super) struct Replicas {
     recent_removals: VecDeque<(Timestamp, usize, PackSerial)>,
     chunk_packs: FxHashMap<ChunkId, PackSerial>,
     detected_damage_count: u64,
+    /// For each archive node, the time since which it runs.
+    archives: Vec<Option<Timestamp>>,
+    tab_quota_bytes: u64,
+    /// Of the running tabs that count toward the quota.
+    total_quota_bytes: u64,
+    used_quota_bytes: u64,
+    /// Of all saved packs, parity included.
+    saved_bytes: u64,
     pub(super) outages: Outages,
     pub(super) repairs: Vec<RepairSample>,
     pub(super) departed_bytes: u64,
@@ -77,17 +99,26 @@ pub(super) struct Replicas {
 }
 
 impl Replicas {
-    pub(super) fn new(plan: &Plan) -> Self {
+    pub(super) fn new(scenario: &Scenario, plan: &Plan) -> Self {
         let tabs = plan.tabs.iter().map(|tab| TabState {
             is_honest: tab.behavior == Behavior::Honest,
+            has_counted_quota: tab.behavior == Behavior::Honest
+                && !scenario.links[tab.link].relay_only,
             ..TabState::default()
         });
-        Self { tabs: tabs.collect(), ..Self::default() }
+        Self {
+            tabs: tabs.collect(),
+            archives: vec![None; scenario.storage.get_archive_count()],
+            tab_quota_bytes: scenario.tabs.get_quota_bytes(),
+            ..Self::default()
+        }
     }
 
     pub(super) fn start_tab(&mut self, now: Timestamp, tab: usize, id: PeerId) {
         self.tab_indices.insert(id, tab);
-        self.tabs[tab].is_running = true;
+        if !std::mem::replace(&mut self.tabs[tab].is_running, true) {
+            self.total_quota_bytes += self.get_counted_quota_bytes(tab);
+        }
         self.set_responsive(tab, Some(now));
         for serial in self.tabs[tab].packs.clone() {
             self.add_holder(now, tab, serial);
@@ -98,10 +129,30 @@ impl Replicas {
         if !std::mem::take(&mut self.tabs[tab].is_running) {
             return;
         }
+        self.total_quota_bytes -= self.get_counted_quota_bytes(tab);
         self.set_responsive(tab, None);
         for serial in self.tabs[tab].packs.clone() {
             self.lose_replica(now, tab, serial);
         }
+    }
+
+    fn get_counted_quota_bytes(&self, tab: usize) -> u64 {
+        if self.tabs[tab].has_counted_quota { self.tab_quota_bytes } else { 0 }
+    }
+
+    /// Returns the bytes of three replicas of every saved pack, and those of the tabs' quotas.
+    pub(super) fn get_required_and_quota_bytes(&self) -> (f64, f64) {
+        (REPLICA_COUNT as f64 * self.saved_bytes as f64, self.total_quota_bytes as f64)
+    }
+
+    /// Returns whether a saved pack has no replica on a tab, although the tabs have room.
+    pub(super) fn can_refill(&self) -> bool {
+        let max_used_bytes = (1.0 - MIN_REFILL_FREE_RATIO) * self.total_quota_bytes as f64;
+        self.outages.has_absent_pack() && (self.used_quota_bytes as f64) < max_used_bytes
+    }
+
+    pub(super) fn is_on_tab(&self, serial: PackSerial) -> bool {
+        self.packs.get(&serial).is_some_and(|pack| !pack.holders.is_empty())
     }
 
     pub(super) fn damage_pack(&mut self, now: Timestamp, tab: usize, serial: PackSerial) {
@@ -150,7 +201,8 @@ impl Replicas {
         }
     }
 
-    /// An honest tab may give up a saved pack only if two other replicas exist.
+    /// An honest tab may give up a saved pack only if two other replicas exist, or if it is
+    /// archived. The last replica needs two archives, or the only one.
     pub(super) fn delete_pack(
         &mut self,
         now: Timestamp,
@@ -167,6 +219,10 @@ impl Replicas {
         let pack = &self.packs[&serial];
         let holder_count = pack.holders.len();
         if !self.tabs[tab].is_honest || !pack.is_saved || holder_count >= REPLICA_COUNT - 1 {
+            return;
+        }
+        let required_count = if holder_count == 0 { self.archives.len().clamp(1, 2) } else { 1 };
+        if pack.archive_mask.count_ones() as usize >= required_count {
             return;
         }
         let has_record = |other: &usize| {
@@ -188,8 +244,25 @@ impl Replicas {
         self.packs.entry(serial).or_default().is_reconstructed = true;
     }
 
-    pub(super) fn mark_archived(&mut self, serial: PackSerial) {
-        self.packs.entry(serial).or_default().is_archived = true;
+    pub(super) fn set_archive_running(&mut self, archive: usize, since: Option<Timestamp>) {
+        self.archives[archive] = since;
+    }
+
+    pub(super) fn mark_archived(&mut self, archive: usize, serial: PackSerial) {
+        self.packs.entry(serial).or_default().archive_mask |= 1 << archive;
+    }
+
+    pub(super) fn delete_archived_pack(
+        &mut self,
+        archive: usize,
+        serial: PackSerial,
+        violations: &mut Violations,
+    ) {
+        let pack = self.packs.entry(serial).or_default();
+        if pack.is_saved && pack.archive_mask & 1 << archive != 0 {
+            violations.add(Promise::P2, format!("archive {archive} deleted saved {serial:?}"));
+        }
+        pack.archive_mask &= !(1 << archive);
     }
 
     pub(super) fn mark_unreadable(&mut self, serial: PackSerial) {
@@ -233,6 +306,7 @@ impl Replicas {
             return;
         }
         (pack.length, pack.chunk_count) = (saved.length, saved.chunk_count);
+        self.saved_bytes += u64::from(saved.length);
         pack.is_parity = saved.is_parity;
         pack.degraded_at = (pack.holders.len() < REPLICA_COUNT).then_some(now);
         for chunk in saved.chunk_ids.into_iter().filter(|_| !saved.is_parity) {
@@ -244,19 +318,20 @@ impl Replicas {
         }
     }
 
-    /// Returns whether an honest, running, unpaused tab has held the intact pack ever since `since`.
+    /// Returns whether a running archive node, or an honest, running, unpaused tab, has held the
+    /// intact pack ever since `since`.
     pub(super) fn is_reachable(&self, serial: PackSerial, since: Timestamp) -> bool {
-        let mut holders = self.packs.get(&serial).into_iter().flat_map(|pack| &pack.holders);
-        holders.any(|&(tab, stored_at)| {
-            let tab = &self.tabs[tab as usize];
-            let is_responsive = tab.responsive_since.is_some_and(|time| time <= since);
-            let is_intact = !tab.damaged_packs.contains_key(&serial);
-            tab.is_honest && is_responsive && is_intact && stored_at <= since
-        })
-    }
-
-    pub(super) fn list_honest_running_tabs(&self) -> impl Iterator<Item = usize> {
-        (0..self.tabs.len()).filter(|tab| self.tabs[*tab].is_honest && self.tabs[*tab].is_running)
+        let Some(pack) = self.packs.get(&serial) else { return false };
+        let is_archived = self.archives.iter().enumerate().any(|(archive, started_at)| {
+            pack.archive_mask & 1 << archive != 0 && started_at.is_some_and(|time| time <= since)
+        });
+        is_archived
+            || pack.holders.iter().any(|&(tab, stored_at)| {
+                let tab = &self.tabs[tab as usize];
+                let is_responsive = tab.responsive_since.is_some_and(|time| time <= since);
+                let is_intact = !tab.damaged_packs.contains_key(&serial);
+                tab.is_honest && is_responsive && is_intact && stored_at <= since
+            })
     }
 
     /// Returns the departure times of the packs that still lack a replica.
@@ -276,7 +351,8 @@ impl Replicas {
     }
 
     fn is_present(&self, pack: &PackState) -> bool {
-        pack.is_archived || pack.holders.iter().any(|(tab, _)| self.tabs[*tab as usize].is_honest)
+        pack.archive_mask != 0
+            || pack.holders.iter().any(|(tab, _)| self.tabs[*tab as usize].is_honest)
     }
 
     /// Summarizes the current state as if the run ended now.
@@ -299,6 +375,9 @@ impl Replicas {
             report.stored_bytes += u64::from(pack.length) * pack.holders.len() as u64;
             report.under_replicated_pack_count += u64::from(pack.holders.len() < REPLICA_COUNT);
             report.endangered_pack_count += u64::from(pack.holders.len() < REPLICA_COUNT - 1);
+            if pack.archive_mask == 0 && pack.holders.len() < REPLICA_COUNT {
+                report.unarchived_pack_counts_by_replica_count[pack.holders.len()] += 1;
+            }
             report.over_replicated_pack_count += u64::from(pack.holders.len() > REPLICA_COUNT);
             if pack.is_parity {
                 report.parity_bytes += u64::from(pack.length);
@@ -332,7 +411,9 @@ impl Replicas {
 
     fn add_holder(&mut self, now: Timestamp, tab: usize, serial: PackSerial) {
         let pack = self.packs.entry(serial).or_default();
-        pack.holders.retain(|(holder, _)| *holder as usize != tab);
+        if !pack.remove_holder(tab) && self.tabs[tab].has_counted_quota {
+            self.used_quota_bytes += u64::from(pack.length);
+        }
         pack.holders.push((tab as u32, now));
         if pack.holders.len() == 1 {
             self.outages.end_outage(now, serial);
@@ -351,7 +432,9 @@ impl Replicas {
         }
         self.recent_removals.push_back((now, tab, serial));
         let pack = self.packs.entry(serial).or_default();
-        pack.holders.retain(|(holder, _)| *holder as usize != tab);
+        if pack.remove_holder(tab) && self.tabs[tab].has_counted_quota {
+            self.used_quota_bytes -= u64::from(pack.length);
+        }
         if pack.is_saved && pack.holders.is_empty() {
             self.outages.start_outage(now, serial);
         }

@@ -6,7 +6,7 @@ use blindcast_protocol::Timestamp;
 
 use crate::{
     history::SeekRecord,
-    report::{Percentiles, SeekFigures, SeekReport, SlowSeek, compute_ratio},
+    report::{LinkFigures, Percentiles, SeekFigures, SeekReport, SlowSeek, compute_ratio},
 };
 
 /// The latency that P4 promises, in milliseconds.
@@ -23,9 +23,10 @@ pub(super) struct SeekSample {
     pub(super) is_reachable: bool,
 }
 
+/// `stall_ratios` has one value for each link class.
 pub(super) fn summarize_seeks(
     samples: &[&SeekSample],
-    link_count: usize,
+    stall_ratios: impl Iterator<Item = f64>,
     start: Timestamp,
 ) -> SeekReport {
     let mut reachable: Vec<_> = samples.iter().filter(|sample| sample.is_reachable).collect();
@@ -34,10 +35,9 @@ pub(super) fn summarize_seeks(
     for (name, time_ms) in reachable.iter().flat_map(|sample| &sample.record.phases_ms) {
         phases.entry(name).or_default().push(*time_ms);
     }
-    let summarize_link = |link| {
-        compute_figures(
-            &samples.iter().copied().filter(|sample| sample.link == link).collect::<Vec<_>>(),
-        )
+    let summarize_link = |(link, stall_ratio)| {
+        let samples = samples.iter().copied().filter(|sample| sample.link == link);
+        LinkFigures { figures: compute_figures(&samples.collect::<Vec<_>>()), stall_ratio }
     };
     let describe = |sample: &&&SeekSample| SlowSeek {
         latency_ms: sample.latency_ms,
@@ -49,7 +49,7 @@ pub(super) fn summarize_seeks(
     let latencies = Percentiles::new(reachable.iter().map(|sample| sample.latency_ms));
     SeekReport {
         figures: compute_figures(samples),
-        by_link: (0..link_count).map(summarize_link).collect(),
+        by_link: stall_ratios.enumerate().map(summarize_link).collect(),
         phases_ms: phases
             .into_iter()
             .map(|(name, times)| (name.to_owned(), Percentiles::new(times).summarize()))
@@ -68,6 +68,10 @@ fn compute_figures(samples: &[&SeekSample]) -> SeekFigures {
         list_reachable().filter(|sample| predicate(sample)).count()
     };
     let latencies = Percentiles::new(list_reachable().map(|sample| sample.latency_ms));
+    let playable = Percentiles::new(list_reachable().map(|sample| match sample.record.error {
+        Some(_) => f64::INFINITY,
+        None => sample.record.playable_ms,
+    }));
     let cache_hit_count = samples.iter().filter(|sample| sample.record.is_cache_hit).count();
     SeekFigures {
         count: samples.len(),
@@ -76,8 +80,11 @@ fn compute_figures(samples: &[&SeekSample]) -> SeekFigures {
         over_2s_count: count_if(|sample| sample.latency_ms > SEEK_DEADLINE_MS),
         cache_hit_ratio: compute_ratio(cache_hit_count as f64, samples.len() as f64),
         p50_ms: latencies.get(0.5),
+        p90_ms: latencies.get(0.9),
         p99_ms: latencies.get(0.99),
         p999_ms: latencies.get(0.999),
         max_ms: latencies.get(1.0),
+        playable_p50_ms: playable.get(0.5),
+        playable_p99_ms: playable.get(0.99),
     }
 }

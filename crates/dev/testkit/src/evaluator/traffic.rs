@@ -14,6 +14,7 @@ struct TabTotals {
     online_since: Option<Timestamp>,
 }
 
+#[derive(Clone)]
 pub(super) struct Traffic {
     tabs: Vec<TabTotals>,
     routers: Vec<RouterTraffic>,
@@ -69,15 +70,21 @@ impl Traffic {
         }
     }
 
-    pub(super) fn summarize_tabs(&self, end: Timestamp) -> TabReport {
+    fn compute_upload_gb_per_hour(&self, end: Timestamp) -> f64 {
         let get_online_s = |tab: &TabTotals| {
             tab.online_s + tab.online_since.map_or(0.0, |since| (end - since).as_secs_f64())
         };
         let online_hours = self.tabs.iter().map(get_online_s).sum::<f64>() / 3600.0;
         let sent_gb = self.tabs.iter().map(|tab| tab.sent_bytes).sum::<u64>() as f64 / 1e9;
+        compute_ratio(sent_gb, online_hours)
+    }
+
+    /// `late` has the totals of the last half of the period that ends at `end`.
+    pub(super) fn summarize_tabs(&self, late: Option<&Self>, end: Timestamp) -> TabReport {
         let sent_mb = Percentiles::new(self.tabs.iter().map(|tab| tab.sent_bytes as f64 / 1e6));
         TabReport {
-            upload_gb_per_hour: compute_ratio(sent_gb, online_hours),
+            upload_gb_per_hour: self.compute_upload_gb_per_hour(end),
+            late_upload_gb_per_hour: late.map_or(0.0, |late| late.compute_upload_gb_per_hour(end)),
             sent_mb_distribution: sent_mb.list_quantiles(),
         }
     }

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
 use rand_distr::{Distribution as _, Exp1, Gamma};
 
-use super::{Action, Behavior, Plan, TabPlan, sample_link};
+use super::{Action, Behavior, Plan, TabPlan, arrival_curve::ArrivalCurve, sample_link};
 use crate::{
     random::create_rng,
     scenario::{Distribution, Fault, Scenario, TabFault},
@@ -66,7 +66,7 @@ pub(super) fn plan_churn(scenario: &Scenario, plan: &mut Plan) {
         arrivals_suppressed_until: Duration::ZERO,
         unmatched_return_count: 0,
     };
-    for _ in 0..scenario.tabs.count {
+    for _ in 0..churn.plan.initial_tab_count {
         let tab = churn.create_tab();
         let lifetime_s = sample_residual(scenario.tabs.lifetime, &mut churn.rng);
         churn.begin_session(tab, lifetime_s);
@@ -106,7 +106,7 @@ impl<'a> Churn<'a> {
                     && self.rng.random_bool(tabs.return_ratio)
                 {
                     let delay_s = sample_duration(delay, &mut self.rng);
-                    self.schedule(delay_s, Step::Return { tab });
+                    self.schedule_on_curve(delay_s, Step::Return { tab });
                 }
             }
             Step::Return { tab } => {
@@ -205,7 +205,12 @@ impl<'a> Churn<'a> {
         let tabs = &self.scenario.tabs;
         let mean_s = tabs.lifetime.get_mean_s() / tabs.count as f64;
         let delay_s = sample_duration(Distribution::Exponential { mean_s }, &mut self.rng);
-        self.schedule(delay_s, Step::Arrive);
+        self.schedule_on_curve(delay_s, Step::Arrive);
+    }
+
+    fn schedule_on_curve(&mut self, delay_s: f64, step: Step) {
+        let curve = ArrivalCurve(&self.scenario.tabs.arrival_curve);
+        self.schedule(curve.scale_delay(self.now.as_secs_f64(), delay_s), step);
     }
 
     /// Drops `step` if it falls after the measured period.

@@ -16,6 +16,9 @@ use crate::{
 /// Seconds from the operator's announcement to the premiere.
 const ANNOUNCEMENT_LEAD_S: f64 = 60.0;
 
+/// Seconds before its seek by which a viewer with `open_before_s` has connected.
+const MIN_OPEN_DURATION_S: f64 = 2.0;
+
 struct LoadPlanner<'a> {
     scenario: &'a Scenario,
     plan: &'a mut Plan,
@@ -55,7 +58,10 @@ impl LoadPlanner<'_> {
         }
         for seeks in seeks_by_viewer.into_iter().filter(|seeks| !seeks.is_empty()) {
             let title = popularity.sample(&mut self.rng) as usize - 1;
-            self.add_viewer(title, load.play_s, false, seeks);
+            for seeks in seeks.chunks(if load.cold_start { 1 } else { seeks.len() }) {
+                let viewer = self.add_viewer(title, load.play_s, load.buffer_s, seeks.to_vec());
+                viewer.open_duration = load.cold_start.then_some(Duration::ZERO);
+            }
         }
     }
 
@@ -67,11 +73,18 @@ impl LoadPlanner<'_> {
             let action = Action::Announce { title: load.title_index };
             self.plan.add_action(load.start_s - ANNOUNCEMENT_LEAD_S, action);
         }
+        let mut open_rng = create_rng(self.scenario.seed, "open times", &[self.load as u64]);
         for _ in 0..load.viewer_count {
             let time_s = load.start_s + load.window_s * self.rng.random::<f64>();
             let is_sharing = self.rng.random::<f64>() < load.sharing_ratio;
             let seeks = vec![(Duration::from_secs_f64(time_s), segment)];
-            self.add_viewer(load.title_index, load.play_s, is_sharing, seeks);
+            let open_s = load.open_before_s.map(|max_s| {
+                MIN_OPEN_DURATION_S + (max_s - MIN_OPEN_DURATION_S) * open_rng.random::<f64>()
+            });
+            let viewer = self.add_viewer(load.title_index, load.play_s, load.buffer_s, seeks);
+            viewer.is_sharing = is_sharing;
+            viewer.open_duration =
+                load.cold_start.then_some(0.0).or(open_s).map(Duration::from_secs_f64);
         }
     }
 
@@ -79,20 +92,22 @@ impl LoadPlanner<'_> {
         &mut self,
         title: usize,
         play_s: f64,
-        is_sharing: bool,
+        buffer_s: Option<f64>,
         seeks: Vec<(Duration, SegmentIndex)>,
-    ) {
-        self.plan.viewers.push(ViewerPlan {
+    ) -> &mut ViewerPlan {
+        self.plan.viewers.push_mut(ViewerPlan {
             viewer: self.plan.viewers.len(),
             load: self.load,
             link: sample_link(self.scenario, &mut self.rng),
-            is_sharing,
+            is_sharing: false,
             seed: self.rng.random(),
             title,
             play_duration: Duration::from_secs_f64(play_s),
+            buffer_duration: buffer_s.map(Duration::from_secs_f64),
+            open_duration: None,
             wrong_proof_ratio: self.scenario.routers.wrong_proof_ratio,
             seeks,
-        });
+        })
     }
 
     fn plan_uploads(&mut self, load: &UploadLoad) {

@@ -2,18 +2,21 @@
 //!
 //! All times are offsets from the start of the measured period.
 
+mod arrival_curve;
 mod churn;
 mod loads;
 
 use std::time::Duration;
 
 use blindcast_format::{PeerId, SegmentIndex, SigningKey};
+use blindcast_protocol::Timestamp;
 use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
 use serde::{Deserialize, Serialize};
 
+use self::arrival_curve::ArrivalCurve;
 use crate::{
     TitleContent,
-    random::create_rng,
+    random::{create_rng, sample_index},
     scenario::{DamageFault, Direction, Fault, RouterFault, RouterTarget, Scenario},
 };
 
@@ -56,6 +59,13 @@ pub enum Action {
     /// Makes one block of each stored pack unreadable, whether or not the tab is running.
     DamageStore {
         tab: usize,
+    },
+    KillArchive {
+        archive: usize,
+    },
+    /// Restarts an archive node on its store.
+    StartArchive {
+        archive: usize,
     },
     StartUpload {
         device: usize,
@@ -115,10 +125,22 @@ pub struct ViewerPlan {
     pub title: usize,
     /// Playback time after each seek.
     pub play_duration: Duration,
+    /// How far the viewer reads ahead of its playhead. `None` is two segments, within the playback.
+    pub buffer_duration: Option<Duration>,
+    /// Time from connecting to the first seek. With `None`, it connects before the measured period.
+    pub open_duration: Option<Duration>,
     /// See `Routers::wrong_proof_ratio`.
     pub wrong_proof_ratio: f64,
     /// In order of time. Never empty.
     pub seeks: Vec<(Duration, SegmentIndex)>,
+}
+
+impl ViewerPlan {
+    /// Returns when the viewer connects, if that is planned. The measured period begins at `start`.
+    pub fn get_open_time(&self, start: Timestamp) -> Option<Timestamp> {
+        let lead_us = self.open_duration?.as_micros() as u64;
+        Some(Timestamp((start + self.seeks[0].0).0.saturating_sub(lead_us)))
+    }
 }
 
 /// One device's upload of one title.
@@ -138,6 +160,10 @@ pub enum RouterFaultKind {
     Wipe,
     /// The router applies no catalog entry and does not vote, but serves peers and reaches the leader.
     LagCatalog,
+    /// The routers with an index below `boundary` and the others lose all packets between them.
+    Split {
+        boundary: usize,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -170,13 +196,14 @@ impl Plan {
     /// Expands `scenario`, which must be valid.
     pub fn new(scenario: &Scenario) -> Self {
         let title_duration_s = scenario.catalog.title_duration_s;
+        let initial_ratio = ArrivalCurve(&scenario.tabs.arrival_curve).get_initial_ratio();
         let mut plan = Self {
             duration: Duration::from_secs_f64(scenario.duration_s),
             catalog: (0..scenario.catalog.title_count)
                 .map(|title| TitleContent::new(scenario, title, title_duration_s))
                 .collect(),
             tabs: Vec::new(),
-            initial_tab_count: scenario.tabs.count,
+            initial_tab_count: (scenario.tabs.count as f64 * initial_ratio).round() as usize,
             viewers: Vec::new(),
             devices: Vec::new(),
             router_faults: Vec::new(),
@@ -197,10 +224,22 @@ impl Plan {
                     plan.add_damage(fault, create_rng(scenario.seed, "damage", &[index]));
                     continue;
                 }
-                Fault::CloseTabs(_) | Fault::PauseTabs(_) => continue,
+                Fault::SplitRouters(fault) => (
+                    RouterFaultKind::Split { boundary: fault.count },
+                    &RouterFault {
+                        at_s: fault.at_s,
+                        // No router fails, so all of them remain targets of other faults.
+                        count: 0,
+                        target: RouterTarget::default(),
+                        direction: Direction::default(),
+                        duration_s: fault.duration_s,
+                    },
+                ),
+                Fault::CloseTabs(_) | Fault::PauseTabs(_) | Fault::KillArchive(_) => continue,
             };
             plan.add_router_fault(scenario, kind, fault);
         }
+        plan.add_archive_faults(scenario);
         plan.actions.sort_by_key(|(time, _)| *time);
         plan
     }
@@ -208,6 +247,31 @@ impl Plan {
     /// Returns the titles of the catalog, and each device's copy of an uploaded one.
     pub fn list_contents(&self) -> impl Iterator<Item = &TitleContent> {
         self.catalog.iter().chain(self.devices.iter().map(|device| &device.content))
+    }
+
+    /// Returns how long before the measured period the first viewer with an open time connects.
+    pub fn get_viewer_lead(&self) -> Duration {
+        let get_lead = |viewer: &ViewerPlan| viewer.open_duration?.checked_sub(viewer.seeks[0].0);
+        self.viewers.iter().filter_map(get_lead).max().unwrap_or_default()
+    }
+
+    /// Each fault kills the first archive nodes that are running.
+    fn add_archive_faults(&mut self, scenario: &Scenario) {
+        let mut faults = Vec::from_iter(scenario.faults.iter().filter_map(|fault| match fault {
+            Fault::KillArchive(fault) => Some(fault),
+            _ => None,
+        }));
+        faults.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
+        let mut restart_times_s = vec![0.0; scenario.storage.get_archive_count()];
+        for fault in faults {
+            let archives = restart_times_s.iter_mut().enumerate();
+            let running = archives.filter(|(_, restart_s)| **restart_s <= fault.at_s);
+            for (archive, restart_s) in running.take(fault.count) {
+                *restart_s = fault.at_s + fault.duration_s.unwrap_or(scenario.duration_s);
+                self.add_action(fault.at_s, Action::KillArchive { archive });
+                self.add_action(*restart_s, Action::StartArchive { archive });
+            }
+        }
     }
 
     fn add_router_fault(
@@ -242,10 +306,5 @@ impl Plan {
 }
 
 fn sample_link(scenario: &Scenario, rng: &mut StdRng) -> usize {
-    let mut remainder: f64 = rng.random();
-    let index = scenario.links.iter().position(|link| {
-        remainder -= link.share;
-        remainder < 0.0
-    });
-    index.unwrap_or(scenario.links.len() - 1)
+    sample_index(scenario.links.iter().map(|link| link.share), rng)
 }

@@ -24,6 +24,8 @@ pub struct Report {
     pub seek: SeekReport,
     pub loads: Vec<LoadReport>,
     pub playback: PlaybackReport,
+    pub network: NetworkReport,
+    pub archive: ArchiveReport,
     pub read: ReadReport,
     pub durability: DurabilityReport,
     pub upload: UploadReport,
@@ -62,13 +64,14 @@ pub struct LoadReport {
     pub kind: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub seek: Option<SeekReport>,
+    pub stall_ratio: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct SeekReport {
     #[serde(flatten)]
     pub figures: SeekFigures,
-    pub by_link: Vec<SeekFigures>,
+    pub by_link: Vec<LinkFigures>,
     /// Time from the start of a seek to the end of each phase.
     pub phases_ms: BTreeMap<String, Summary>,
     /// Pairs of quantile and latency.
@@ -86,9 +89,20 @@ pub struct SeekFigures {
     pub over_2s_count: usize,
     pub cache_hit_ratio: f64,
     pub p50_ms: f64,
+    pub p90_ms: f64,
     pub p99_ms: f64,
     pub p999_ms: f64,
     pub max_ms: f64,
+    pub playable_p50_ms: f64,
+    pub playable_p99_ms: f64,
+}
+
+/// The viewers of one link class.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct LinkFigures {
+    #[serde(flatten)]
+    pub figures: SeekFigures,
+    pub stall_ratio: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -105,6 +119,19 @@ pub struct SlowSeek {
 pub struct PlaybackReport {
     pub stall_ratio: f64,
     pub played_s: f64,
+    pub duplicate_bytes_ratio: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct NetworkReport {
+    pub failed_pair_ratio: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct ArchiveReport {
+    pub viewer_bytes_ratio: f64,
+    pub sent_bytes: u64,
+    pub busy_ratio: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -124,6 +151,8 @@ pub struct DurabilityReport {
     pub under_replicated_pack_count: u64,
     /// Those of them that have fewer than two replicas.
     pub endangered_pack_count: u64,
+    /// The under-replicated packs that no archive node holds.
+    pub unarchived_pack_counts_by_replica_count: [u64; 3],
     pub over_replicated_pack_count: u64,
     pub last_replica_loss_count: u64,
     /// Replicas in which their stores detected damage during the run.
@@ -178,6 +207,7 @@ pub struct RepairReport {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct TabReport {
     pub upload_gb_per_hour: f64,
+    pub late_upload_gb_per_hour: f64,
     /// Pairs of quantile and megabytes that one tab sent in the measured period.
     pub sent_mb_distribution: Vec<(f64, f64)>,
 }

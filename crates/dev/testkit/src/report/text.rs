@@ -12,7 +12,10 @@ impl Display for SeekFigures {
         write!(
             formatter,
             "{count} seeks, p50 {p50_ms:.0} ms, p99 {p99_ms:.0} ms, max {max_ms:.0} ms, \
+             playable p50 {:.0} ms, p99 {:.0} ms, \
              {over_2s_count} over 2 s, {error_count} errors, {} unreachable, {:.0}% from caches",
+            self.playable_p50_ms,
+            self.playable_p99_ms,
             self.unreachable_count,
             self.cache_hit_ratio * 100.0,
         )
@@ -26,16 +29,35 @@ impl Display for Report {
         write_row("scenario", format!("{}, seed {}", self.name, self.seed))?;
         for load in &self.loads {
             let Some(seek) = &load.seek else { continue };
-            write_row(load.kind, seek.figures.to_string())?;
-            for (index, figures) in
-                seek.by_link.iter().enumerate().filter(|_| seek.by_link.len() > 1)
+            let describe = |figures: &SeekFigures, stall_ratio: f64| {
+                format!("{figures}, {:.2}% stalled", stall_ratio * 100.0)
+            };
+            write_row(load.kind, describe(&seek.figures, load.stall_ratio))?;
+            for (index, link) in seek.by_link.iter().enumerate().filter(|_| seek.by_link.len() > 1)
             {
-                write_row(&format!("  link {index}"), figures.to_string())?;
+                write_row(&format!("  link {index}"), describe(&link.figures, link.stall_ratio))?;
             }
         }
         let (stall_percent, wrong_count) =
             (playback.stall_ratio * 100.0, self.read.wrong_bytes_count);
-        write_row("playback", format!("{stall_percent:.2}% stalled, {wrong_count} wrong reads"))?;
+        write_row(
+            "playback",
+            format!(
+                "{stall_percent:.2}% stalled, {:.1}% duplicate bytes, {wrong_count} wrong reads",
+                playback.duplicate_bytes_ratio * 100.0
+            ),
+        )?;
+        if self.archive.sent_bytes > 0 {
+            write_row(
+                "archives",
+                format!(
+                    "{:.1}% of viewers' bytes, {:.1} MB sent, {:.0}% busy while tabs had room",
+                    self.archive.viewer_bytes_ratio * 100.0,
+                    self.archive.sent_bytes as f64 / 1e6,
+                    self.archive.busy_ratio * 100.0
+                ),
+            )?;
+        }
         write_row(
             "durability",
             format!(

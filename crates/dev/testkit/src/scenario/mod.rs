@@ -1,10 +1,12 @@
 //! The scenario file format. `docs/scenarios.md` describes each key.
 
+mod network;
 mod parse;
 mod validate;
 
 use serde::{Deserialize, Serialize};
 
+pub use network::{NatShares, Network, RatioRange, Region};
 pub use parse::{ScenarioArguments, ScenarioError};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +18,11 @@ pub struct Scenario {
     pub duration_s: f64,
     pub routers: Routers,
     pub tabs: Tabs,
+    #[serde(default)]
+    pub network: Network,
+    /// Empty if all hosts are in one region.
+    #[serde(default)]
+    pub regions: Vec<Region>,
     pub links: Vec<LinkClass>,
     pub catalog: Catalog,
     #[serde(default)]
@@ -57,6 +64,9 @@ pub struct Tabs {
     pub stall_ratio: f64,
     #[serde(default)]
     pub discard_ratio: f64,
+    /// Pairs of a time and the factor of the arrival rate, in order of time.
+    #[serde(default)]
+    pub arrival_curve: Vec<(f64, f64)>,
 }
 
 impl Tabs {
@@ -94,7 +104,7 @@ pub struct LinkClass {
     pub share: f64,
     pub uplink_mbit_s: f64,
     pub downlink_mbit_s: f64,
-    /// To a router. Between two peers it is the mean of their values.
+    /// To a router of the same region.
     pub rtt_ms: f64,
     #[serde(default)]
     pub loss_ratio: f64,
@@ -128,8 +138,20 @@ pub struct Storage {
     pub stripe_data_count: Option<usize>,
     /// Parity packs per stripe. Without it, the uploader chooses.
     pub stripe_parity_count: Option<usize>,
-    /// Runs one archive node with this symmetric link rate.
+    /// Runs archive nodes with this symmetric link rate.
     pub archive_mbit_s: Option<f64>,
+    /// See [`Self::get_archive_count`].
+    pub archive_count: Option<usize>,
+    pub replication: Replication,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Replication {
+    /// Three replicas of every pack that fits.
+    Full,
+    /// Tabs keep an archived pack only if its demand repays its repair traffic.
+    Demand,
 }
 
 impl Default for Storage {
@@ -140,11 +162,17 @@ impl Default for Storage {
             stripe_data_count: None,
             stripe_parity_count: None,
             archive_mbit_s: None,
+            archive_count: None,
+            replication: Replication::Full,
         }
     }
 }
 
 impl Storage {
+    pub fn get_archive_count(&self) -> usize {
+        self.archive_mbit_s.map_or(0, |_| self.archive_count.unwrap_or(1))
+    }
+
     pub fn get_pack_length(&self) -> Option<u32> {
         self.pack_mib.map(|mib| convert_mib_to_bytes(mib) as u32)
     }
@@ -170,6 +198,11 @@ pub struct SeekLoad {
     pub zipf_exponent: f64,
     #[serde(default)]
     pub play_s: f64,
+    /// Each seek is made by a new viewer, which connects at the planned time.
+    #[serde(default)]
+    pub cold_start: bool,
+    /// How far viewers read ahead of the playhead.
+    pub buffer_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -189,6 +222,13 @@ pub struct PremiereLoad {
     pub announced: bool,
     #[serde(default)]
     pub sharing_ratio: f64,
+    /// Each seek is made by a new viewer, which connects at the planned time.
+    #[serde(default)]
+    pub cold_start: bool,
+    /// How far viewers read ahead of the playhead.
+    pub buffer_s: Option<f64>,
+    /// The longest time for which a viewer has the title open before its seek.
+    pub open_before_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -219,13 +259,26 @@ pub enum Fault {
     CloseTabs(TabFault),
     PauseTabs(TabFault),
     DamageStores(DamageFault),
+    SplitRouters(GroupFault),
+    KillArchive(GroupFault),
+}
+
+/// A fault of `count` routers or archive nodes that the scenario cannot choose.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GroupFault {
+    pub at_s: f64,
+    #[serde(default = "get_default_node_count")]
+    pub count: usize,
+    /// Without it, the fault lasts until the end of the measured period.
+    pub duration_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RouterFault {
     pub at_s: f64,
-    #[serde(default = "get_default_router_count")]
+    #[serde(default = "get_default_node_count")]
     pub count: usize,
     #[serde(default)]
     pub target: RouterTarget,
@@ -236,7 +289,7 @@ pub struct RouterFault {
     pub duration_s: Option<f64>,
 }
 
-fn get_default_router_count() -> usize {
+fn get_default_node_count() -> usize {
     1
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Distribution, Fault, Load, Scenario, ScenarioError};
+use super::{Distribution, Fault, Load, Replication, Scenario, ScenarioError};
 
 type Bounds = RangeInclusive<f64>;
 
@@ -11,6 +11,7 @@ const RATIO: Bounds = 0.0..=1.0;
 const TIME: Bounds = 0.0..=1e7;
 const POSITIVE_TIME: Bounds = 0.001..=1e7;
 const RATE_MBIT_S: Bounds = 0.001..=1e6;
+const DELAY_MS: Bounds = 0.0..=1e4;
 const POPULATION_SIZE: Bounds = 1.0..=1e7;
 /// Tab arrivals or seeks in one plan, each of which is held in memory.
 const PLANNED_COUNT: Bounds = 0.0..=1e8;
@@ -29,6 +30,13 @@ impl Section {
         }
         let (minimum, maximum) = bounds.into_inner();
         self.reject(key, format!("expected a value from {minimum} to {maximum}, actual {actual}"))
+    }
+
+    fn check_share_sum(&self, key: &str, sum: f64) -> Result<(), ScenarioError> {
+        if (sum - 1.0).abs() <= 1e-3 {
+            return Ok(());
+        }
+        self.reject(key, format!("expected shares that sum to 1, actual {sum}"))
     }
 
     fn check_distribution(&self, key: &str, value: Distribution) -> Result<(), ScenarioError> {
@@ -73,7 +81,7 @@ impl Scenario {
     pub fn validate(&self) -> Result<(), ScenarioError> {
         check_fields!(Section(String::new()), self, { duration_s: POSITIVE_TIME });
         check_fields!(Section("routers.".into()), self.routers, {
-            count: 1.0..=64.0, uplink_mbit_s: RATE_MBIT_S, rtt_ms: 0.0..=1e4,
+            count: 1.0..=64.0, uplink_mbit_s: RATE_MBIT_S, rtt_ms: DELAY_MS,
             wrong_proof_ratio: RATIO,
         });
         check_fields!(Section("catalog.".into()), self.catalog, {
@@ -81,14 +89,72 @@ impl Scenario {
             segment_duration_s: 0.1..=60.0, video_mbit_s: 0.001..=1e3, video_size_cv: 0.0..=4.0,
             audio_kbit_s: 0.0..=1e4, subtitle_track_count: 0.0..=100.0,
         });
-        check_fields!(Section("storage.".into()), self.storage, {
-            pack_mib: 0.01..=32.0, stripe_data_count: 1.0..=1024.0,
-            stripe_parity_count: 1.0..=16.0, archive_mbit_s: RATE_MBIT_S,
-        });
+        self.validate_storage()?;
         self.validate_tabs()?;
+        self.validate_network()?;
+        self.validate_regions()?;
         self.validate_links()?;
         self.validate_loads()?;
         self.validate_faults()
+    }
+
+    fn validate_storage(&self) -> Result<(), ScenarioError> {
+        let (section, storage) = (Section("storage.".into()), &self.storage);
+        check_fields!(section, storage, {
+            pack_mib: 0.01..=32.0, stripe_data_count: 1.0..=1024.0,
+            stripe_parity_count: 1.0..=16.0, archive_mbit_s: RATE_MBIT_S,
+            archive_count: 0.0..=32.0,
+        });
+        if storage.archive_count > Some(0) && storage.archive_mbit_s.is_none() {
+            return section
+                .reject("archive_mbit_s", "required when archive_count is above 0".into());
+        }
+        if storage.replication == Replication::Demand {
+            let reason = r#"routers do not implement "demand": expected "full""#;
+            return section.reject("replication", reason.into());
+        }
+        Ok(())
+    }
+
+    fn validate_network(&self) -> Result<(), ScenarioError> {
+        let (section, network) = (Section("network.".into()), &self.network);
+        let (nat, ratio) = (network.nat, network.peer_rtt_ratio);
+        check_fields!(section, network, { jitter_ms: DELAY_MS, ipv6_ratio: RATIO });
+        check_fields!(Section("network.peer_rtt_ratio.".into()), ratio, {
+            min: 0.0..=100.0, max: ratio.min..=100.0,
+        });
+        check_fields!(Section("network.nat.".into()), nat, {
+            open: RATIO, port_restricted: RATIO, symmetric: RATIO,
+        });
+        section.check_share_sum("nat", nat.open + nat.port_restricted + nat.symmetric)
+    }
+
+    fn validate_regions(&self) -> Result<(), ScenarioError> {
+        let (regions, expected) = (&self.regions, self.regions.len());
+        if regions.is_empty() {
+            return Ok(());
+        }
+        for (index, region) in regions.iter().enumerate() {
+            let (section, actual) = (Section(format!("regions[{index}].")), region.rtt_ms.len());
+            check_fields!(section, region, { share: RATIO, router_count: 0.0..=64.0 });
+            if actual != expected {
+                let reason = format!("expected {expected} values, one per region, actual {actual}");
+                return section.reject("rtt_ms", reason);
+            }
+            region
+                .rtt_ms
+                .iter()
+                .try_for_each(|rtt_ms| section.check("rtt_ms", *rtt_ms, DELAY_MS))?;
+        }
+        let (section, expected) = (Section(String::new()), self.routers.count);
+        let actual: usize = regions.iter().map(|region| region.router_count).sum();
+        if actual != expected {
+            let reason = format!(
+                "expected router_count to sum to routers.count, {expected}, actual {actual}"
+            );
+            return section.reject("regions", reason);
+        }
+        section.check_share_sum("regions", regions.iter().map(|region| region.share).sum())
     }
 
     fn validate_tabs(&self) -> Result<(), ScenarioError> {
@@ -100,7 +166,19 @@ impl Scenario {
         let dishonest_ratio = tabs.corrupt_ratio + tabs.stall_ratio + tabs.discard_ratio;
         section.check("corrupt_ratio + stall_ratio + discard_ratio", dishonest_ratio, RATIO)?;
         section.check_distribution("lifetime", tabs.lifetime)?;
-        let arrival_count = tabs.count as f64 * self.duration_s / tabs.lifetime.get_mean_s();
+        let (mut previous_s, mut max_ratio) = (0.0, 1.0_f64);
+        for (index, &(time_s, ratio)) in tabs.arrival_curve.iter().enumerate() {
+            section.check(
+                &format!("arrival_curve[{index}][0]"),
+                time_s,
+                previous_s..=*TIME.end(),
+            )?;
+            let bounds = 0.0..=POPULATION_SIZE.end() / tabs.count as f64;
+            section.check(&format!("arrival_curve[{index}][1]"), ratio, bounds)?;
+            (previous_s, max_ratio) = (time_s, max_ratio.max(ratio));
+        }
+        let arrival_count =
+            max_ratio * tabs.count as f64 * self.duration_s / tabs.lifetime.get_mean_s();
         section.check("count * duration_s / lifetime.mean_s", arrival_count, PLANNED_COUNT)?;
         match tabs.return_delay {
             Some(delay) => section.check_distribution("return_delay", delay),
@@ -115,15 +193,11 @@ impl Scenario {
         for (index, link) in self.links.iter().enumerate() {
             check_fields!(Section(format!("links[{index}].")), link, {
                 share: RATIO, uplink_mbit_s: RATE_MBIT_S, downlink_mbit_s: RATE_MBIT_S,
-                rtt_ms: 0.0..=1e4, loss_ratio: 0.0..=0.5,
+                rtt_ms: DELAY_MS, loss_ratio: 0.0..=0.5,
             });
         }
-        let share_sum: f64 = self.links.iter().map(|link| link.share).sum();
-        if (share_sum - 1.0).abs() > 1e-3 {
-            let reason = format!("expected shares that sum to 1, actual {share_sum}");
-            return Section(String::new()).reject("links", reason);
-        }
-        Ok(())
+        let share_sum = self.links.iter().map(|link| link.share).sum();
+        Section(String::new()).check_share_sum("links", share_sum)
     }
 
     fn validate_loads(&self) -> Result<(), ScenarioError> {
@@ -138,6 +212,7 @@ impl Scenario {
                     check_fields!(section, load, {
                         start_s: period(), duration_s: TIME, viewer_count: POPULATION_SIZE,
                         seeks_per_s: 0.0..=1e6, zipf_exponent: 0.0..=10.0, play_s: TIME,
+                        buffer_s: TIME,
                     });
                     let seek_count = load.seeks_per_s * load.duration_s.min(self.duration_s);
                     section.check("seeks_per_s * duration_s", seek_count, PLANNED_COUNT)?;
@@ -147,7 +222,7 @@ impl Scenario {
                         start_s: period(), window_s: 0.0..=self.duration_s - load.start_s,
                         viewer_count: POPULATION_SIZE, play_s: TIME, position_ratio: RATIO,
                         title_index: 0.0..=self.catalog.title_count as f64 - 1.0,
-                        sharing_ratio: RATIO,
+                        sharing_ratio: RATIO, buffer_s: TIME, open_before_s: 0.0..=1e5,
                     });
                 }
                 Load::Upload(load) => {
@@ -174,6 +249,18 @@ impl Scenario {
                     check_fields!(section, fault, {
                         at_s: 0.0..=self.duration_s, duration_s: TIME,
                         count: 1.0..=self.routers.count as f64,
+                    });
+                }
+                Fault::SplitRouters(group) | Fault::KillArchive(group) => {
+                    let (max_count, requirement) = match fault {
+                        Fault::SplitRouters(_) => (self.routers.count - 1, "two routers"),
+                        _ => (self.storage.get_archive_count(), "storage.archive_mbit_s"),
+                    };
+                    if max_count == 0 {
+                        return section.reject("kind", format!("this fault needs {requirement}"));
+                    }
+                    check_fields!(section, group, {
+                        at_s: 0.0..=self.duration_s, duration_s: TIME, count: 1.0..=max_count as f64,
                     });
                 }
                 Fault::DamageStores(fault) => {

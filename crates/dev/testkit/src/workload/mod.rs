@@ -2,6 +2,8 @@
 //! its events are the history.
 
 mod device;
+mod duplicates;
+mod playable;
 mod playback;
 mod requests;
 mod source;

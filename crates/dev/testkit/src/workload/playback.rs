@@ -5,14 +5,34 @@ use std::{ops::Range, time::Duration};
 use blindcast_format::SegmentIndex;
 use blindcast_protocol::Timestamp;
 
-/// The next segment is read once the buffer holds no more than this many.
+use crate::{TitleContent, plan::ViewerPlan};
+
+/// Without `buffer_s`, the next segment is read once the buffer holds no more than this many.
 const BUFFERED_SEGMENT_COUNT: u32 = 2;
 
-pub(super) struct Playback {
-    /// Segments that have not arrived.
-    remaining_segments: Range<u32>,
+#[derive(Clone, Copy)]
+pub(super) struct PlaybackConfig {
+    segment_count: u32,
     segment_duration: Duration,
     play_duration: Duration,
+    buffer_duration: Option<Duration>,
+}
+
+impl PlaybackConfig {
+    pub(super) fn new(plan: &ViewerPlan, content: &TitleContent) -> Self {
+        Self {
+            segment_count: content.get_segment_count(),
+            segment_duration: content.get_segment_duration(),
+            play_duration: plan.play_duration,
+            buffer_duration: plan.buffer_duration,
+        }
+    }
+}
+
+pub(super) struct Playback {
+    config: PlaybackConfig,
+    /// The segments to play that have not arrived. Reading ahead moves its start past its end.
+    remaining_segments: Range<u32>,
     started_at: Timestamp,
     /// When playback stalls unless another segment arrives.
     buffered_until: Timestamp,
@@ -21,46 +41,55 @@ pub(super) struct Playback {
 }
 
 impl Playback {
-    /// Starts playing `first`, which has just arrived, for `play_duration` or until the title ends.
-    pub(super) fn new(
-        now: Timestamp,
-        first: SegmentIndex,
-        segment_count: u32,
-        segment_duration: Duration,
-        play_duration: Duration,
-    ) -> Self {
-        let play_duration = play_duration.min(segment_duration * (segment_count - first.0));
+    /// Plays from `first`, which has arrived, for the play duration or until the title ends.
+    pub(super) fn new(started_at: Timestamp, first: SegmentIndex, config: PlaybackConfig) -> Self {
+        let PlaybackConfig { segment_count, segment_duration, .. } = config;
+        let play_duration = config.play_duration.min(segment_duration * (segment_count - first.0));
         let played_count = play_duration.as_micros().div_ceil(segment_duration.as_micros()) as u32;
         Self {
+            config: PlaybackConfig { play_duration, ..config },
             remaining_segments: first.0 + 1..first.0 + played_count,
-            segment_duration,
-            play_duration,
-            started_at: now,
-            buffered_until: now + segment_duration,
+            started_at,
+            buffered_until: started_at + segment_duration,
             stalled: Duration::ZERO,
             received_bytes: 0,
         }
     }
 
-    /// Returns the next segment and the time to read it, or `None` if all have arrived.
-    pub(super) fn get_next_read(&self) -> Option<(SegmentIndex, Timestamp)> {
-        let lead = self.segment_duration * BUFFERED_SEGMENT_COUNT;
+    /// Returns the next segment and the time to read it, or `None` and the time to stop.
+    pub(super) fn get_next_read(&self) -> (Option<SegmentIndex>, Timestamp) {
+        let PlaybackConfig { segment_count, segment_duration, buffer_duration, .. } = self.config;
+        let lead = buffer_duration.unwrap_or(segment_duration * BUFFERED_SEGMENT_COUNT);
         let time = Timestamp(self.buffered_until.0.saturating_sub(lead.as_micros() as u64));
-        self.remaining_segments.clone().next().map(|segment| (SegmentIndex(segment), time))
+        let segment = self.remaining_segments.start;
+        match self.get_end_time() {
+            Some(end) if end <= time || segment >= segment_count => (None, end),
+            _ => (Some(SegmentIndex(segment)), time),
+        }
+    }
+
+    /// Returns when the viewer stops reading, once all segments to play have arrived.
+    pub(super) fn get_end_time(&self) -> Option<Timestamp> {
+        self.remaining_segments.is_empty().then(|| match self.config.buffer_duration {
+            Some(_) => self.started_at + self.config.play_duration + self.stalled,
+            None => Timestamp::default(),
+        })
     }
 
     /// Ends the read of the next segment. A failed segment counts as stalled for its duration.
     pub(super) fn complete_read(&mut self, now: Timestamp, is_ok: bool) {
-        self.remaining_segments.next();
-        self.stalled += now - self.buffered_until;
-        self.stalled += if is_ok { Duration::ZERO } else { self.segment_duration };
-        self.buffered_until = self.buffered_until.max(now) + self.segment_duration;
+        if !self.remaining_segments.is_empty() {
+            self.stalled += now - self.buffered_until;
+            self.stalled += if is_ok { Duration::ZERO } else { self.config.segment_duration };
+        }
+        self.remaining_segments.start += 1;
+        self.buffered_until = self.buffered_until.max(now) + self.config.segment_duration;
     }
 
     /// Returns the played and the stalled time. Buffered segments count as played.
     pub(super) fn summarize(&self, now: Timestamp) -> (Duration, Duration) {
         if self.remaining_segments.is_empty() {
-            return (self.play_duration, self.stalled);
+            return (self.config.play_duration, self.stalled);
         }
         let stalled = self.stalled + (now - self.buffered_until);
         ((now - self.started_at).saturating_sub(stalled), stalled)
@@ -73,23 +102,42 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
+    /// Plays 7 s from segment `first` of 100. Returns the segments read and the summary.
+    fn play(
+        first: u32,
+        buffer_duration: Option<Duration>,
+        read_duration: Duration,
+    ) -> (Vec<u32>, (Duration, Duration)) {
+        let config = PlaybackConfig {
+            segment_count: 100,
+            segment_duration: 2 * SECOND,
+            play_duration: 7 * SECOND,
+            buffer_duration,
+        };
+        let (mut now, mut segments) = (Timestamp::default() + 100 * SECOND, Vec::new());
+        let mut playback = Playback::new(now, SegmentIndex(first), config);
+        while let (Some(segment), time) = playback.get_next_read() {
+            now = now.max(time) + read_duration;
+            segments.push(segment.0);
+            playback.complete_read(now, true);
+        }
+        (segments, playback.summarize(now))
+    }
+
     #[test]
-    fn reads_two_segments_ahead_and_counts_late_arrivals_as_stalls() {
-        let to_time = |seconds| Timestamp::from_seconds(100) + SECOND * seconds;
-        let mut playback = Playback::new(to_time(0), SegmentIndex(5), 100, 2 * SECOND, 7 * SECOND);
-        playback.complete_read(to_time(1), true);
-        assert_eq!(playback.get_next_read(), Some((SegmentIndex(7), to_time(0))));
-        playback.complete_read(to_time(1), true);
-        assert_eq!(playback.get_next_read(), Some((SegmentIndex(8), to_time(2))));
-        playback.complete_read(to_time(9), true);
-        assert_eq!(playback.get_next_read(), None);
-        assert_eq!(playback.summarize(to_time(9)), (7 * SECOND, 3 * SECOND));
+    fn counts_late_arrivals_as_stalls() {
+        assert_eq!(play(5, None, SECOND), (vec![6, 7, 8], (7 * SECOND, Duration::ZERO)));
+        assert_eq!(play(5, None, 3 * SECOND), (vec![6, 7, 8], (7 * SECOND, 3 * SECOND)));
+    }
+
+    #[test]
+    fn reads_ahead_by_the_buffer_duration_until_playback_ends() {
+        let actual = play(5, Some(10 * SECOND), SECOND / 10);
+        assert_eq!(actual, ((6..=13).collect(), (7 * SECOND, Duration::ZERO)));
     }
 
     #[test]
     fn stops_at_the_end_of_the_title() {
-        let playback = Playback::new(Timestamp(0), SegmentIndex(9), 10, 2 * SECOND, 60 * SECOND);
-        assert_eq!(playback.get_next_read(), None);
-        assert_eq!(playback.summarize(Timestamp(0)), (2 * SECOND, Duration::ZERO));
+        assert_eq!(play(98, Some(10 * SECOND), SECOND), (vec![99], (4 * SECOND, Duration::ZERO)));
     }
 }

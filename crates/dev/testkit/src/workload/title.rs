@@ -1,6 +1,9 @@
 //! A saved title, and the comparison of what was read with its source.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use blindcast_client_core::reader::{ChunkPosition, Denial, ReadError, ReaderEvent};
 use blindcast_format::{
@@ -45,6 +48,16 @@ impl SavedTitle {
             .expect("the title has the chunk")
     }
 
+    /// Returns the pack of a chunk, and the bytes of the chunk in it.
+    pub(super) fn get_extent(
+        &self,
+        position @ (track, segment): ChunkPosition,
+    ) -> (PackRef, Range<u32>) {
+        let (pack, offset) = self.locate(position);
+        let length = self.revision.manifest.get_track_segments(track)[segment.0 as usize].length;
+        (pack, offset..offset + length)
+    }
+
     /// Returns an event for each of the `requested` chunks that `chunks` does not reproduce.
     pub fn list_wrong_reads(
         &self,
@@ -78,10 +91,8 @@ impl SavedTitle {
         chunk: &VerifiedChunk,
     ) -> bool {
         if chunk.get_payload().as_bytes().is_none() {
-            let (pack, offset) = self.locate(position);
-            let length =
-                self.revision.manifest.get_track_segments(track)[segment.0 as usize].length;
-            return *chunk.get_payload() == Payload::model(&pack.id, offset..offset + length);
+            let (pack, bytes) = self.get_extent(position);
+            return *chunk.get_payload() == Payload::model(&pack.id, bytes);
         }
         let tracks = self.tracks.get_or_init(|| self.content.generate_tracks());
         let content = &tracks[usize::from(track.0)].segments[segment.0 as usize];

@@ -5,23 +5,40 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use blindcast_client_core::reader::{
     ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode, ReadReport, Reader, ReaderEvent,
 };
-use blindcast_format::{SegmentIndex, VerifiedChunk};
+use blindcast_format::{BlockRange, SegmentIndex, VerifiedChunk};
 use blindcast_protocol::{Input, Node, Output, Timestamp};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use super::{SavedTitle, configure_client, playback::Playback};
+use super::{
+    SavedTitle, configure_client,
+    duplicates::DuplicateCounter,
+    playable::PlayableTime,
+    playback::{Playback, PlaybackConfig},
+};
 use crate::{
-    Event, EventKind, history::SeekRecord, misbehavior::substitute_proofs, plan::ViewerPlan,
+    Event, EventKind, content::VIDEO_TRACK, history::SeekRecord, misbehavior::substitute_proofs,
+    plan::ViewerPlan,
 };
 
 /// Delay before a title that failed to open is opened again.
 const REOPEN_DELAY: Duration = Duration::from_secs(1);
 
-struct Seek {
-    read: ReadId,
+/// Time after the last read in which the viewer still counts the bytes that arrive.
+const LINGER_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+struct SegmentRead {
+    id: ReadId,
     segment: SegmentIndex,
+    /// The pack bytes that the viewer had received when the read started.
+    earlier_bytes: u64,
+}
+
+struct Seek {
+    read: SegmentRead,
     scheduled_at: Timestamp,
     started_at: Timestamp,
+    playable: PlayableTime,
 }
 
 /// Seeks are open loop: one starts on time even if an earlier one has not ended.
@@ -37,7 +54,11 @@ pub struct Viewer {
     next_seek_index: usize,
     seeks: Vec<Seek>,
     /// With the read in progress, if there is one.
-    playback: Option<(Playback, Option<ReadId>)>,
+    playback: Option<(Playback, Option<SegmentRead>)>,
+    duplicates: DuplicateCounter,
+    /// Set once the last read has ended.
+    finish_at: Option<Timestamp>,
+    is_finished: bool,
     events: VecDeque<Event>,
 }
 
@@ -66,6 +87,9 @@ impl Viewer {
             next_seek_index: 0,
             seeks: Vec::new(),
             playback: None,
+            duplicates: DuplicateCounter::default(),
+            finish_at: None,
+            is_finished: false,
             events: VecDeque::new(),
         }
     }
@@ -81,10 +105,7 @@ impl Viewer {
 
     /// Returns whether every seek and all playback has ended and has been reported.
     pub fn is_finished(&self) -> bool {
-        self.next_seek_index == self.plan.seeks.len()
-            && self.seeks.is_empty()
-            && self.playback.is_none()
-            && self.events.is_empty()
+        self.is_finished && self.events.is_empty()
     }
 
     fn get_next_seek(&self) -> Option<(Timestamp, SegmentIndex)> {
@@ -96,8 +117,46 @@ impl Viewer {
         self.title.content.get_played_tracks().iter().map(|track| (*track, segment)).collect()
     }
 
-    fn read_segment(&mut self, now: Timestamp, segment: SegmentIndex, mode: ReadMode) -> ReadId {
-        self.reader.read(now, self.title.link.get_root(), &self.list_positions(segment), mode)
+    fn read_segment(
+        &mut self,
+        now: Timestamp,
+        segment: SegmentIndex,
+        mode: ReadMode,
+    ) -> SegmentRead {
+        let positions = self.list_positions(segment);
+        let extents =
+            Vec::from_iter(positions.iter().map(|position| self.title.get_extent(*position)));
+        for extents in extents.chunk_by(|left, right| left.0 == right.0) {
+            let byte_count = extents.iter().map(|(_, bytes)| bytes.len() as u64).sum();
+            self.record(now, EventKind::ChunksRequested { pack: extents[0].0.serial, byte_count });
+        }
+        let id = self.reader.read(now, self.title.link.get_root(), &positions, mode);
+        SegmentRead { id, segment, earlier_bytes: self.duplicates.received_bytes }
+    }
+
+    fn start_seek(&mut self, now: Timestamp, scheduled_at: Timestamp, segment: SegmentIndex) {
+        self.next_seek_index += 1;
+        self.stop_playback(now);
+        self.duplicates.start_seek();
+        let positions = self.list_positions(segment).into_iter();
+        let lengths = positions.map(|position| self.title.get_extent(position).1.len() as u32);
+        let segments = self.title.revision.manifest.get_track_segments(VIDEO_TRACK);
+        let duration = Duration::from_millis(segments[segment.0 as usize].duration_ms.into());
+        let playable = PlayableTime::new(lengths, duration);
+        let read = self.read_segment(now, segment, ReadMode::Seek);
+        self.seeks.push(Seek { read, scheduled_at, started_at: now, playable });
+    }
+
+    fn count_needed_bytes(&mut self, read: SegmentRead, is_complete: bool) {
+        let extents = self
+            .list_positions(read.segment)
+            .into_iter()
+            .map(|position| self.title.get_extent(position));
+        let received_bytes = self.duplicates.received_bytes - read.earlier_bytes;
+        self.duplicates.finish_read(
+            extents.map(|(pack, bytes)| (pack, BlockRange::cover(bytes))),
+            if is_complete { u64::MAX } else { received_bytes },
+        );
     }
 
     fn record(&mut self, time: Timestamp, kind: EventKind) {
@@ -125,22 +184,32 @@ impl Viewer {
             if let Some((scheduled_at, segment)) =
                 self.get_next_seek().filter(|(time, _)| *time <= now)
             {
-                self.next_seek_index += 1;
-                self.stop_playback(now);
-                let read = self.read_segment(now, segment, ReadMode::Seek);
-                self.seeks.push(Seek { read, segment, scheduled_at, started_at: now });
-            } else if let Some((playback, None)) = &self.playback {
+                self.start_seek(now, scheduled_at, segment);
+            } else if let Some((playback, read)) = &self.playback {
                 match playback.get_next_read() {
-                    None => self.stop_playback(now),
-                    Some((_, time)) if time > now => return,
-                    Some((segment, _)) => {
+                    _ if playback.get_end_time().is_some_and(|end| end <= now) => {
+                        self.stop_playback(now)
+                    }
+                    (Some(segment), time) if read.is_none() && time <= now => {
                         let read = self.read_segment(now, segment, ReadMode::Playback);
                         self.playback.iter_mut().for_each(|(_, active)| *active = Some(read));
                     }
+                    _ => return,
                 }
             } else {
-                return;
+                return self.finish_if_idle(now);
             }
+        }
+    }
+
+    fn finish_if_idle(&mut self, now: Timestamp) {
+        let is_idle = self.next_seek_index == self.plan.seeks.len() && self.seeks.is_empty();
+        if is_idle
+            && !self.is_finished
+            && *self.finish_at.get_or_insert(now + LINGER_DURATION) <= now
+        {
+            (self.finish_at, self.is_finished) = (None, true);
+            self.record(now, self.duplicates.to_event());
         }
     }
 
@@ -151,32 +220,28 @@ impl Viewer {
         result: Result<(Vec<VerifiedChunk>, ReadReport), ReadError>,
     ) {
         let received_bytes = result.as_ref().map_or(0, |(_, report)| report.chunk_bytes);
-        let segment = if let Some(index) = self.seeks.iter().position(|seek| seek.read == read) {
+        let read = if let Some(index) = self.seeks.iter().position(|seek| seek.read.id == read) {
             let is_latest = index + 1 == self.seeks.len() && self.playback.is_none();
-            let seek = self.seeks.remove(index);
-            self.record_seek(now, &seek, result.as_ref().map(|(_, report)| report));
+            let mut seek = self.seeks.remove(index);
+            let playable_at = seek.playable.finish(now);
+            self.record_seek(now, &seek, playable_at, result.as_ref().map(|(_, report)| report));
             if is_latest && result.is_ok() {
-                let content = &self.title.content;
-                let (count, duration) =
-                    (content.get_segment_count(), content.get_segment_duration());
-                self.playback = Some((
-                    Playback::new(now, seek.segment, count, duration, self.plan.play_duration),
-                    None,
-                ));
+                let config = PlaybackConfig::new(&self.plan, &self.title.content);
+                self.playback = Some((Playback::new(playable_at, seek.read.segment, config), None));
             }
-            seek.segment
+            seek.read
         } else if let Some((playback, active)) = &mut self.playback
-            && active.take_if(|active| *active == read).is_some()
+            && let Some(read) = active.take_if(|active| active.id == read)
         {
-            let (segment, _) = playback.get_next_read().expect("the read was for the next segment");
             playback.complete_read(now, result.is_ok());
             playback.received_bytes += received_bytes;
-            segment
+            read
         } else {
             return;
         };
+        self.count_needed_bytes(read, result.is_ok());
         if let Ok((chunks, _)) = result {
-            for kind in self.title.list_wrong_reads(&self.list_positions(segment), &chunks) {
+            for kind in self.title.list_wrong_reads(&self.list_positions(read.segment), &chunks) {
                 self.record(now, kind);
             }
         }
@@ -186,6 +251,7 @@ impl Viewer {
         &mut self,
         now: Timestamp,
         seek: &Seek,
+        playable_at: Timestamp,
         result: Result<&ReadReport, &ReadError>,
     ) {
         let phases = result.iter().flat_map(|report| {
@@ -199,10 +265,11 @@ impl Viewer {
         });
         let record = SeekRecord {
             viewer: self.plan.viewer,
-            segment: seek.segment,
-            packs: self.title.list_packs(&self.list_positions(seek.segment)),
+            segment: seek.read.segment,
+            packs: self.title.list_packs(&self.list_positions(seek.read.segment)),
             scheduled_at: seek.scheduled_at,
             started_at: seek.started_at,
+            playable_ms: (playable_at - seek.scheduled_at).as_secs_f64() * 1e3,
             error: result.err().map(ToString::to_string),
             is_cache_hit: result.is_ok_and(|report| report.is_cached),
             received_bytes: result.map_or(0, |report| report.chunk_bytes),
@@ -216,7 +283,10 @@ impl Viewer {
 
     fn stop_playback(&mut self, now: Timestamp) {
         let Some((playback, read)) = self.playback.take() else { return };
-        read.into_iter().for_each(|read| self.reader.cancel(read));
+        if let Some(read) = read {
+            self.reader.cancel(read.id);
+            self.count_needed_bytes(read, false);
+        }
         let (played, stalled) = playback.summarize(now);
         self.record(
             now,
@@ -234,10 +304,11 @@ impl Node for Viewer {
     type Event = Event;
 
     fn handle_input(&mut self, now: Timestamp, mut input: Input) {
-        if let Input::Received { message, .. } = &mut input
-            && self.rng.random_bool(self.plan.wrong_proof_ratio)
-        {
-            substitute_proofs(&self.title.revision, message);
+        if let Input::Received { message, .. } = &mut input {
+            self.duplicates.received_bytes += message.get_payload_length().unwrap_or(0) as u64;
+            if self.rng.random_bool(self.plan.wrong_proof_ratio) {
+                substitute_proofs(&self.title.revision, message);
+            }
         }
         self.reader.handle_input(now, input);
         self.advance(now);
@@ -261,11 +332,12 @@ impl Node for Viewer {
 
     fn poll_timeout(&self) -> Option<Timestamp> {
         let next_playback_read = match &self.playback {
-            Some((playback, None)) => playback.get_next_read().map(|(_, time)| time),
-            _ => None,
+            Some((playback, None)) => Some(playback.get_next_read().1),
+            Some((playback, Some(_))) => playback.get_end_time(),
+            None => None,
         };
         let next_seek = self.get_next_seek().map(|(time, _)| time);
-        [self.reader.poll_timeout(), self.reopen_at, next_seek, next_playback_read]
+        [self.reader.poll_timeout(), self.reopen_at, self.finish_at, next_seek, next_playback_read]
             .into_iter()
             .flatten()
             .min()

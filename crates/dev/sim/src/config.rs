@@ -1,0 +1,42 @@
+//! The parameters of a simulated cluster.
+
+use std::{sync::Arc, time::Duration};
+
+use blindcast_testkit::network::{AccessLink, Internet};
+
+#[derive(Clone, Debug)]
+pub struct WorldConfig {
+    pub seed: u64,
+    pub router_count: usize,
+    pub router_link: AccessLink,
+    pub internet: Arc<Internet>,
+    /// It changes no result.
+    pub thread_count: usize,
+    /// With several threads, no path to a peer may have a shorter RTT. A higher value runs faster.
+    pub min_peer_rtt: Duration,
+}
+
+impl WorldConfig {
+    /// Returns the configuration of a single-threaded world with fast routers.
+    pub fn new(seed: u64, router_count: usize) -> Self {
+        let router_link = AccessLink::for_router(1000.0, 0.0);
+        Self {
+            seed,
+            router_count,
+            router_link,
+            internet: Arc::default(),
+            thread_count: 1,
+            min_peer_rtt: Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn get_router_link(&self, router: usize) -> AccessLink {
+        AccessLink { region: self.internet.get_router_region(router), ..self.router_link }
+    }
+
+    /// Routers exchange messages with a short latency, so they get threads of their own.
+    pub(crate) fn get_router_shard_count(&self) -> usize {
+        let max_count = (self.thread_count * 3 / 8).clamp(1, self.router_count);
+        self.router_count.div_ceil(self.router_count.div_ceil(max_count))
+    }
+}
