@@ -39,7 +39,9 @@ pub(crate) fn describe_revision(
         tracks.iter().flat_map(|track| 0..track.get_segment_count()).map(create_segment).collect();
     let description = RevisionDescription {
         title_id: TITLE_ID,
+        parent: None,
         epoch: Epoch(0),
+        key_salt: None,
         source_fingerprint: Fingerprint::default(),
         cut_fingerprint: Fingerprint::default(),
         tracks,

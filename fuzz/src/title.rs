@@ -52,7 +52,7 @@ fn create_metadata() -> Metadata {
 /// Signs a revision that has the layout of `metadata`.
 fn create_issuer(metadata: &Metadata) -> Option<LinkIssuer> {
     let owner = create_owner();
-    let title_key = owner.derive_title_key(TITLE_ID, Epoch(0));
+    let title_key = owner.derive_title_key(TITLE_ID, Epoch(0), None);
     let create_track = |track: &Track| TrackHeader {
         range_lengths: (0..metadata.chapters.len())
             .map(|index| metadata.get_track_segments(track, index).len() as u32)

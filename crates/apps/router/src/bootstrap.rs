@@ -8,7 +8,7 @@ use blindcast_catalog::{
     schema::Clusters, table::ReadTables,
 };
 use blindcast_format::{ClusterId, PublicKey, Revision};
-use blindcast_native::get_time;
+use blindcast_native::get_wall_time;
 use openraft::Membership;
 
 use crate::{
@@ -38,12 +38,12 @@ pub fn bootstrap_with_revisions(
 ) -> anyhow::Result<ClusterId> {
     start_history(config, |file| {
         let command = Command::SetCluster(Cluster { id: ClusterId(rand::random()), operator });
-        file.write(|tables| Ok(apply(tables, get_time(), &command)?.result?))?;
+        file.write(|tables| Ok(apply(tables, get_wall_time(), &command)?.result?))?;
         let mut revisions = revisions.peekable();
         while revisions.peek().is_some() {
             file.write(|tables| {
                 for revision in revisions.by_ref().take(PRELOAD_BATCH_COUNT) {
-                    preload_revision(tables, get_time(), &revision)?.result?;
+                    preload_revision(tables, get_wall_time(), &revision)?.result?;
                 }
                 Ok(())
             })?;
@@ -70,9 +70,9 @@ pub fn restore(
             tables.get_raw_table_mut(PROPOSAL_TABLE)?.retain(|_, _| false)?;
             if let Some((cluster, operator)) = tables.get::<Clusters>(&())?.zip(new_operator) {
                 let command = Command::SetCluster(Cluster { operator, ..cluster });
-                apply(tables, get_time(), &command)?.result?;
+                apply(tables, get_wall_time(), &command)?.result?;
             }
-            Ok(prepare_restored_catalog(tables, get_time())?)
+            Ok(prepare_restored_catalog(tables, get_wall_time())?)
         })
     })
 }
@@ -114,10 +114,10 @@ fn start_history(
     let membership = Membership::new_with_defaults(vec![BTreeSet::from([config.id.0])], []);
     let cluster = file.write(|tables| {
         let cluster = tables.get::<Clusters>(&())?.context("the catalog has no cluster ID")?.id;
-        apply(tables, get_time(), &Command::SetRouter(config.to_record()?))?.result?;
+        apply(tables, get_wall_time(), &Command::SetRouter(config.to_record()?))?.result?;
         tables.update_live_serials(tables.read_pack_set_version()?, &[])?;
         tables.write_meta(&CatalogMeta {
-            history: Some(History { cluster, created: get_time() }),
+            history: Some(History { cluster, created: get_wall_time() }),
             last_applied: log_id,
             membership: StoredMembership::new(log_id, membership),
         })?;

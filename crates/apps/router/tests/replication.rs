@@ -186,7 +186,7 @@ async fn access_change_returns_only_after_a_delayed_follower_has_applied_it() {
         Command::RemoveMember { key },
         Command::SetTakedown { title, is_taken_down: true },
         Command::Revoke { requester: key, title, target },
-        Command::DeleteTitle { requester: key, title },
+        Command::DeleteTitleVersion { requester: key, title, updated: Default::default() },
     ] {
         let (leader, started) = (cluster.find_leader().await, Instant::now());
         let (client, follower) = (cluster.create_client(leader), (leader + 1) % 3);

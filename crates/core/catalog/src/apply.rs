@@ -1,14 +1,15 @@
-//! Command dispatch, and the commands for the cluster, its members and its routers.
+//! Command dispatch, and the commands for the cluster, its members, routers and archives.
 
 use blindcast_format::{PackSerial, PublicKey};
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{WallTime, session::AccessDenial};
 
 use crate::{
-    Change, Cluster, Command, Member, Outcome, Rejection, RouterRecord, check_title_version,
+    Archive, CatalogTime, Change, Cluster, Command, Member, Outcome, Rejection, RouterRecord,
     schema::{
-        Clusters, CounterRow, Counters, Members, PackRow, Packs, RemovedRouters, Routers,
-        Takedowns, Titles, UnknownSerials,
+        Archives, Clock, Clusters, CounterRow, Counters, Members, PackRow, Packs, RemovedRouters,
+        Routers, Takedowns, Titles, UnknownSerials,
     },
+    serials::record_removal,
     table::{StorageError, StorageResult, WriteTables},
 };
 
@@ -21,13 +22,13 @@ pub struct Applied {
     pub changes: Vec<Change>,
 }
 
-/// Applies `command`. `now` is the time in the log entry, which is the same on every replica.
+/// Applies `command`. `wall_time` is in the log entry, so it is the same on every replica.
 pub fn apply(
     tables: &mut impl WriteTables,
-    now: Timestamp,
+    wall_time: WallTime,
     command: &Command,
 ) -> StorageResult<Applied> {
-    Transaction::run(tables, now, |transaction| transaction.dispatch(command))
+    Transaction::run(tables, wall_time, |transaction| transaction.dispatch(command))
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -43,7 +44,9 @@ pub(crate) type ApplyResult<T = ()> = Result<T, ApplyError>;
 /// One command in progress. Its methods finish every check before their first write.
 pub(crate) struct Transaction<'a, T> {
     pub(crate) tables: &'a mut T,
-    pub(crate) now: Timestamp,
+    pub(crate) wall_time: WallTime,
+    /// `None` until a version 1 catalog is migrated.
+    pub(crate) clock: Option<CatalogTime>,
     pub(crate) counters: CounterRow,
     pub(crate) changes: Vec<Change>,
 }
@@ -51,11 +54,12 @@ pub(crate) struct Transaction<'a, T> {
 impl<'a, T: WriteTables> Transaction<'a, T> {
     pub(crate) fn run(
         tables: &'a mut T,
-        now: Timestamp,
+        wall_time: WallTime,
         operation: impl FnOnce(&mut Self) -> ApplyResult<Outcome>,
     ) -> StorageResult<Applied> {
         let counters = tables.get::<Counters>(&())?.unwrap_or_default();
-        let mut transaction = Self { tables, now, counters, changes: Vec::new() };
+        let clock = tables.get::<Clock>(&())?;
+        let mut transaction = Self { tables, wall_time, clock, counters, changes: Vec::new() };
         let result = match operation(&mut transaction) {
             Ok(outcome) => {
                 transaction.tables.insert::<Counters>((), transaction.counters)?;
@@ -64,10 +68,23 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
             Err(ApplyError::Rejected(rejection)) => Err(rejection),
             Err(ApplyError::Storage(error)) => return Err(error),
         };
+        for change in transaction.changes.iter().filter(|_| transaction.clock.is_some()) {
+            if let Change::PackRemoved(PackSerial(serial)) = *change {
+                record_removal(transaction.tables, serial..serial + 1)?;
+            }
+        }
         Ok(Applied { result, changes: transaction.changes })
     }
 
     fn dispatch(&mut self, command: &Command) -> ApplyResult<Outcome> {
+        match command.get_schema_version() {
+            Some(1) if self.is_migrated() => {
+                let reason = "a version 1 command in a migrated catalog".into();
+                return Err(Rejection::Invalid { reason }.into());
+            }
+            Some(2) => self.migrate_schema()?,
+            _ => {}
+        }
         match *command {
             Command::SetCluster(cluster) => self.set_cluster(cluster)?,
             Command::SetMember { key, ref name, quota_bytes } => {
@@ -96,20 +113,24 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
                 return self.reserve(owner, lease, title, duration, packs);
             }
             Command::Release { owner, lease } => self.end_lease(owner, lease)?,
-            Command::Commit { owner, lease, expected_revision_count, ref revision } => {
-                return self.commit(owner, lease, expected_revision_count, revision);
+            Command::Commit { owner, lease, ref revision } => {
+                return self.commit(owner, lease, revision, |this| this.check_parent(revision));
             }
-            Command::DeleteTitle { requester, title } => self.delete_title(requester, title)?,
             Command::DeleteTitleVersion { requester, title, updated } => {
-                check_title_version(title, Some(self.authorize_title(requester, title)?), updated)?;
-                self.delete_title(requester, title)?;
+                self.delete_title(requester, title, updated)?;
+            }
+            Command::Undelete { owner, title, root, ref headers } => {
+                self.undelete_title((owner, title), root, headers)?;
             }
             Command::Revoke { requester, title, target } => {
                 self.revoke(requester, title, target)?;
             }
             Command::SetTakedown { title, is_taken_down: true } => {
                 self.tables.get::<Titles>(&title)?.ok_or(Rejection::TitleNotFound { title })?;
-                self.tables.insert::<Takedowns>(title, ())?;
+                if self.tables.get::<Takedowns>(&title)?.is_none() {
+                    self.tables.insert::<Takedowns>(title, ())?;
+                    self.record_denial(AccessDenial::Title(title))?;
+                }
             }
             Command::SetTakedown { title, is_taken_down: false } => {
                 // A takedown outlives its title.
@@ -118,10 +139,37 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
                 }
                 self.tables.remove::<Takedowns>(&title)?;
             }
-            Command::ExpireLeases => self.expire_leases()?,
+            Command::AdvanceClock { time } => self.advance_clock(time)?,
+            Command::EnrollArchive { key, ref name } => {
+                check_limit("archive name length", name.len(), MAX_TEXT_LENGTH)?;
+                if self.tables.get::<Archives>(&key)?.is_some_and(|archive| archive.is_retired) {
+                    return Err(Rejection::ArchiveRetired { key }.into());
+                }
+                self.set_archive(key, Archive { name: name.clone(), is_retired: false })?;
+            }
+            Command::RetireArchive { key } => {
+                self.set_archive(key, Archive { is_retired: true, ..self.read_archive(key)? })?;
+            }
+            Command::AllowArchive { key } => {
+                if self.read_archive(key)?.is_retired {
+                    self.tables.remove::<Archives>(&key)?;
+                }
+            }
+            Command::CommitV1 { owner, lease, expected_revision_count, ref revision } => {
+                return self.commit(owner, lease, revision, |this| {
+                    this.check_revision_count(revision, expected_revision_count)
+                });
+            }
+            Command::DeleteTitleV1 { requester, title } => {
+                self.delete_title_v1(requester, title)?
+            }
+            Command::ExpireLeasesV1 => self.expire_leases(CatalogTime(self.wall_time.0))?,
             Command::CollectUnknownPacks => {
-                for (start, _) in self.tables.list_all::<UnknownSerials>()? {
+                for (start, end) in self.tables.list_all::<UnknownSerials>()? {
                     self.tables.remove::<UnknownSerials>(&start)?;
+                    if self.is_migrated() {
+                        record_removal(self.tables, start.0..end.0)?;
+                    }
                 }
                 self.changes.push(Change::Reset);
             }
@@ -130,8 +178,10 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
     }
 
     fn set_cluster(&mut self, cluster: Cluster) -> ApplyResult {
-        if self.tables.get::<Clusters>(&())?.is_some_and(|current| current.id != cluster.id) {
-            return Err(Rejection::ClusterMismatch.into());
+        match self.tables.get::<Clusters>(&())? {
+            None => self.migrate_schema()?,
+            Some(current) if current.id == cluster.id => {}
+            Some(_) => return Err(Rejection::ClusterMismatch.into()),
         }
         Ok(self.tables.insert::<Clusters>((), cluster)?)
     }
@@ -145,6 +195,18 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
         if self.tables.get::<Routers>(&router.id)?.as_ref() != Some(router) {
             self.tables.insert::<Routers>(router.id, router.clone())?;
             self.changes.push(Change::RoutersChanged);
+        }
+        Ok(())
+    }
+
+    fn read_archive(&self, key: PublicKey) -> ApplyResult<Archive> {
+        Ok(self.tables.get::<Archives>(&key)?.ok_or(Rejection::ArchiveNotFound { key })?)
+    }
+
+    fn set_archive(&mut self, key: PublicKey, archive: Archive) -> StorageResult<()> {
+        if self.tables.get::<Archives>(&key)?.as_ref() != Some(&archive) {
+            self.tables.insert::<Archives>(key, archive)?;
+            self.changes.push(Change::ArchivesChanged);
         }
         Ok(())
     }
@@ -166,28 +228,42 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
 
     /// Inserts a pack under the next serial. The caller charges its owner.
     pub(crate) fn add_pack(&mut self, row: PackRow) -> StorageResult<PackSerial> {
-        let totals = &mut self.counters.totals;
-        let serial = PackSerial(totals.next_serial);
-        totals.next_serial += 1;
-        totals.pack_count += 1;
-        totals.pack_bytes += u64::from(row.length);
-        self.tables.insert::<Packs>(serial, row)?;
-        self.changes.push(Change::PackAdded(row.to_live_pack(serial)));
-        Ok(serial)
+        let serial = PackSerial(self.counters.totals.next_serial);
+        self.counters.totals.next_serial += 1;
+        self.insert_pack(serial, row).map(|()| serial)
     }
 
-    /// Removes a pack, if it is live, and credits its length to `owner`.
+    /// Makes a pack live. The caller charges its owner.
+    pub(crate) fn insert_pack(&mut self, serial: PackSerial, row: PackRow) -> StorageResult<()> {
+        self.counters.totals.pack_count += 1;
+        self.counters.totals.pack_bytes += u64::from(row.length);
+        self.changes.push(Change::PackAdded(row.to_live_pack(serial)));
+        self.tables.insert::<Packs>(serial, row)
+    }
+
+    /// Removes a pack for good, if it is live.
     pub(crate) fn remove_pack(
         &mut self,
         owner: PublicKey,
         serial: PackSerial,
     ) -> StorageResult<()> {
-        let Some(row) = self.tables.get::<Packs>(&serial)? else { return Ok(()) };
+        let row = self.take_pack(owner, serial)?;
+        self.changes.extend(row.map(|_| Change::PackRemoved(serial)));
+        Ok(())
+    }
+
+    /// Takes a pack out of the live ones, and credits its length to `owner`.
+    pub(crate) fn take_pack(
+        &mut self,
+        owner: PublicKey,
+        serial: PackSerial,
+    ) -> StorageResult<Option<PackRow>> {
+        let Some(row) = self.tables.get::<Packs>(&serial)? else { return Ok(None) };
         self.tables.remove::<Packs>(&serial)?;
         self.counters.totals.pack_count -= 1;
         self.counters.totals.pack_bytes -= u64::from(row.length);
-        self.changes.push(Change::PackRemoved(serial));
-        self.update_member(owner, |member| member.used_bytes -= u64::from(row.length))
+        self.update_member(owner, |member| member.used_bytes -= u64::from(row.length))?;
+        Ok(Some(row))
     }
 }
 

@@ -3,12 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use blindcast_format::{
-    MerkleRoot, PackId, PackRef, PackSerial, PublicKey, Revision, TicketId, TitleId,
+    MerkleRoot, PackId, PackRef, PackSerial, PublicKey, Revision, SignedHeader, TicketId, TitleId,
 };
-use blindcast_protocol::{RouterId, Timestamp};
+use blindcast_protocol::{RouterId, WallTime};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cluster, LivePack, RouterRecord};
+use crate::{CatalogTime, Cluster, LivePack, RouterRecord};
 
 /// Longer durations are reduced to this one, which bounds the life of an abandoned upload's packs.
 pub const MAX_LEASE_DURATION: Duration = Duration::from_secs(24 * 3600);
@@ -65,7 +65,7 @@ pub enum Command {
         name: String,
         quota_bytes: u64,
     },
-    /// Stops an owner's uploads. Its titles remain until they are deleted.
+    /// Freezes an owner's titles: they remain, and only the operator can change them.
     RemoveMember {
         key: PublicKey,
     },
@@ -94,17 +94,15 @@ pub enum Command {
         owner: PublicKey,
         lease: LeaseId,
     },
-    /// Saves `revision` and ends the lease.
-    ///
-    /// Succeeds if the title has `expected_revision_count` revisions or already has this root.
-    Commit {
+    /// Only in version 1 logs: `Commit` if the title has `expected_revision_count` revisions.
+    CommitV1 {
         owner: PublicKey,
         lease: LeaseId,
         expected_revision_count: u32,
         revision: Arc<Revision>,
     },
-    /// Removes every revision and saved pack of a title. `requester` is its owner or the operator.
-    DeleteTitle {
+    /// Only in version 1 logs: a deletion with no condition and no retention.
+    DeleteTitleV1 {
         requester: PublicKey,
         title: TitleId,
     },
@@ -114,21 +112,82 @@ pub enum Command {
         title: TitleId,
         target: RevocationTarget,
     },
-    /// Stops or resumes delivery and uploads of a title. Its packs are kept.
+    /// Stops or resumes delivery of a title, and all changes by its owner. Its packs are kept.
     SetTakedown {
         title: TitleId,
         is_taken_down: bool,
     },
-    /// Ends the leases that have expired. See `CatalogView::get_next_lease_expiry`.
-    ExpireLeases,
+    /// Only in version 1 logs: ends the leases that have expired by the entry's wall time.
+    ExpireLeasesV1,
     /// Declares the packs that a restored catalog does not know as removed.
     CollectUnknownPacks,
-    /// `DeleteTitle`, provided that `Title::updated` equals `updated`. It is not in any Raft log.
+    /// Deletes a title if `Title::updated` equals `updated`. `requester` is its owner or the
+    /// operator. Its roots are refused for ever, and archives keep it for `RETENTION_PERIOD`.
     DeleteTitleVersion {
         requester: PublicKey,
         title: TitleId,
-        updated: Timestamp,
+        updated: WallTime,
     },
+    /// Saves `revision` and ends the lease.
+    ///
+    /// Succeeds if its parent is the title's latest root, or if the title already has its root.
+    Commit {
+        owner: PublicKey,
+        lease: LeaseId,
+        revision: Arc<Revision>,
+    },
+    /// Restores the deleted title whose latest root was `root`. `headers` replace those of its
+    /// revisions, and continue the tombstone, so that all roots are new.
+    Undelete {
+        owner: PublicKey,
+        title: TitleId,
+        root: MerkleRoot,
+        headers: Vec<SignedHeader>,
+    },
+    /// Moves the clock forward to `time`, and ends the leases and retentions that are due.
+    AdvanceClock {
+        time: CatalogTime,
+    },
+    /// Enrolls an archive by the key that signs its receipts, or renames it.
+    EnrollArchive {
+        key: PublicKey,
+        name: String,
+    },
+    RetireArchive {
+        key: PublicKey,
+    },
+    /// Permits a retired archive to enroll again.
+    AllowArchive {
+        key: PublicKey,
+    },
+}
+
+impl Command {
+    /// Returns whether the command can withdraw access, so that every router must learn of it.
+    pub fn changes_access(&self) -> bool {
+        matches!(
+            self,
+            Self::Revoke { .. }
+                | Self::DeleteTitleVersion { .. }
+                | Self::SetTakedown { .. }
+                | Self::RemoveMember { .. }
+        )
+    }
+
+    /// Returns the one schema version whose logs can have the command, or `None` if all can.
+    pub(crate) fn get_schema_version(&self) -> Option<u32> {
+        match self {
+            Self::CommitV1 { .. } | Self::DeleteTitleV1 { .. } | Self::ExpireLeasesV1 => Some(1),
+            Self::DeleteTitleVersion { .. }
+            | Self::Commit { .. }
+            | Self::Undelete { .. }
+            | Self::AdvanceClock { .. }
+            | Self::EnrollArchive { .. }
+            | Self::RetireArchive { .. }
+            | Self::AllowArchive { .. } => Some(2),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,7 +195,7 @@ pub enum Outcome {
     /// The result of every command but `Reserve` and `Commit`, and of a read barrier.
     Done,
     /// `packs` is in the order of the command's reservations.
-    Reserved { packs: Vec<PackRef>, expires: Timestamp },
+    Reserved { packs: Vec<PackRef>, expires: CatalogTime },
     /// If `is_new` is false, the catalog keeps the pack layout of the earlier commit.
     Committed { root: MerkleRoot, is_new: bool },
 }
@@ -173,19 +232,32 @@ pub enum Rejection {
     Unavailable { reason: String },
     #[error("title {title} gained a revision during its deletion, and is kept")]
     TitleUpdated { title: TitleId },
+    #[error("title {title} was changed or deleted during the upload")]
+    ParentMismatch { title: TitleId },
+    #[error("title {title} was uploaded again after its deletion: delete that upload first")]
+    TitleExists { title: TitleId },
+    #[error("no archive is enrolled, and tabs do not keep deleted titles")]
+    NoArchive,
+    #[error("archive {key} is not enrolled")]
+    ArchiveNotFound { key: PublicKey },
+    #[error("the operator has retired archive {key}")]
+    ArchiveRetired { key: PublicKey },
 }
 
 /// An effect of a command that routers act on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
-    /// A lease reserved a new pack.
+    /// A lease reserved a new pack, or a retained pack was restored.
     PackAdded(LivePack),
     PackSaved(PackSerial),
-    /// Final: holders may delete the pack.
+    /// The pack is no longer live: tabs may delete it, and archives keep it.
+    PackRetained(PackSerial),
+    /// Final: every holder may delete the pack, which was live or retained.
     PackRemoved(PackSerial),
     RevisionAdded(MerkleRoot),
     RevisionRemoved(MerkleRoot),
     RoutersChanged,
+    ArchivesChanged,
     /// Anything may have changed, as after a snapshot installation. Compare with the view again.
     Reset,
 }

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 use blindcast_format::{PackId, PackRef, PublicKey, TitleId};
 
 use crate::{
-    LeaseId, MAX_LEASE_COUNT, MAX_LEASE_DURATION, MAX_RESERVATION_PACK_COUNT, Member, Outcome,
-    PackReservation, Rejection,
+    CatalogTime, LeaseId, MAX_LEASE_COUNT, MAX_LEASE_DURATION, MAX_RESERVATION_PACK_COUNT, Member,
+    Outcome, PackReservation, Rejection,
     apply::{ApplyResult, Transaction, check_limit},
     schema::{
         LeasePacks, LeaseRow, Leases, Members, PackRow, Packs, ReservationRow, Reservations,
@@ -14,6 +14,16 @@ use crate::{
     },
     table::{StorageResult, WriteTables},
 };
+
+impl Member {
+    pub(crate) fn check_quota(&self, requested_bytes: u64) -> Result<(), Rejection> {
+        let Self { used_bytes, quota_bytes, .. } = *self;
+        if requested_bytes > 0 && used_bytes + requested_bytes > quota_bytes {
+            return Err(Rejection::QuotaExceeded { used_bytes, requested_bytes, quota_bytes });
+        }
+        Ok(())
+    }
+}
 
 impl<T: WriteTables> Transaction<'_, T> {
     pub(crate) fn reserve(
@@ -33,14 +43,9 @@ impl<T: WriteTables> Transaction<'_, T> {
             self.list_saved_packs(title)?.into_iter().map(|pack| (pack.id, pack)).collect()
         };
         let requested_bytes = self.measure_new_packs(owner, title, reservations, &saved_packs)?;
-        let Member { used_bytes, quota_bytes, .. } = member;
-        if requested_bytes > 0 && used_bytes + requested_bytes > quota_bytes {
-            return Err(
-                Rejection::QuotaExceeded { used_bytes, requested_bytes, quota_bytes }.into()
-            );
-        }
+        member.check_quota(requested_bytes)?;
 
-        let expires = self.now + duration.min(MAX_LEASE_DURATION);
+        let expires = self.compute_deadline(duration.min(MAX_LEASE_DURATION));
         self.tables.insert::<Leases>((owner, lease), LeaseRow { title, expires })?;
         self.update_member(owner, |member| member.used_bytes += requested_bytes)?;
         let packs = reservations.iter().map(|reservation| match saved_packs.get(&reservation.id) {
@@ -147,9 +152,9 @@ impl<T: WriteTables> Transaction<'_, T> {
         Ok(())
     }
 
-    pub(crate) fn expire_leases(&mut self) -> StorageResult<()> {
+    pub(crate) fn expire_leases(&mut self, time: CatalogTime) -> StorageResult<()> {
         for ((owner, lease), row) in self.tables.list_all::<Leases>()? {
-            if row.expires <= self.now {
+            if row.expires <= time {
                 self.end_lease(owner, lease)?;
             }
         }

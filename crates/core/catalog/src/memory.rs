@@ -2,7 +2,7 @@
 
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::WallTime;
 
 use crate::{
     Applied, Command, TableSource, apply,
@@ -17,8 +17,8 @@ use crate::{
 pub struct MemoryCatalog(RwLock<MemoryTables>);
 
 impl MemoryCatalog {
-    pub fn apply(&self, now: Timestamp, command: &Command) -> Applied {
-        self.write(|tables| apply(tables, now, command))
+    pub fn apply(&self, wall_time: WallTime, command: &Command) -> Applied {
+        self.write(|tables| apply(tables, wall_time, command))
     }
 
     /// Runs a transaction, such as [`crate::preload_revision`].

@@ -1,8 +1,10 @@
 //! Rows of the catalog that are visible to its readers.
 
-use blindcast_format::{ClusterId, MerkleRoot, PackRef, PublicKey, TitleId};
-use blindcast_protocol::{RouterId, Timestamp};
+use blindcast_format::{ClusterId, Epoch, MerkleRoot, PackRef, PublicKey, TitleId};
+use blindcast_protocol::{RouterId, WallTime};
 use serde::{Deserialize, Serialize};
+
+use crate::{CatalogTime, schema::RevisionNumber};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cluster {
@@ -36,7 +38,32 @@ pub struct Title {
     pub revisions: Vec<MerkleRoot>,
     /// Total length of one replica of the title's saved packs, parity included.
     pub stored_bytes: u64,
-    pub updated: Timestamp,
+    pub updated: WallTime,
+}
+
+/// What a title's next revision continues. A deletion stores it for ever, as the tombstone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TitleHead {
+    /// The latest root, which is the next revision's parent.
+    pub root: MerkleRoot,
+    /// Above every epoch that the title has used.
+    pub next_epoch: Epoch,
+}
+
+/// A title that archives keep until `purge_time`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeletedTitle {
+    /// Its `updated` is the time of the deletion.
+    pub record: Title,
+    pub revision_numbers: Vec<RevisionNumber>,
+    pub purge_time: CatalogTime,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Archive {
+    pub name: String,
+    /// A retired archive counts for nothing, and cannot enroll itself again.
+    pub is_retired: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,8 +89,16 @@ pub struct LivePack {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PackStatus {
     Live(LivePack),
-    /// Final, even on a stale replica: holders may delete the pack.
+    /// Its title was deleted and can be restored: tabs may delete the pack, and archives keep it.
+    Retained,
+    /// A logged command removed it. Final, even on a stale replica: every holder may delete it.
     Removed,
-    /// This replica is behind, was restored from an older backup, or failed to read. Keep the pack.
+    /// This replica is behind, damaged or restored from an older backup. Keep the pack.
     Unknown,
+}
+
+impl PackStatus {
+    pub fn permits_deletion(self, is_archive: bool) -> bool {
+        self == Self::Removed || (self == Self::Retained && !is_archive)
+    }
 }

@@ -1,7 +1,7 @@
 //! Adjustments that make a backup safe to use as the current catalog.
 
 use blindcast_format::PackSerial;
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::WallTime;
 
 use crate::{
     Change, Outcome,
@@ -18,23 +18,21 @@ const SERIALS_PER_SECOND: u64 = 1 << 20;
 ///
 /// Serials that may have been assigned since the backup, and those of uploads that may have been
 /// saved since, become unknown instead of removed. The router list is cleared.
-pub fn prepare_restored_catalog(
-    tables: &mut impl WriteTables,
-    now: Timestamp,
-) -> StorageResult<()> {
+pub fn prepare_restored_catalog(tables: &mut impl WriteTables, now: WallTime) -> StorageResult<()> {
     Transaction::run(tables, now, |transaction| {
+        transaction.migrate_schema()?;
         for ((owner, lease), _) in transaction.tables.list_all::<Leases>()? {
             transaction.end_lease(owner, lease)?;
         }
         let Transaction { tables, counters, changes, .. } = transaction;
-        for change in changes {
-            if let Change::PackRemoved(serial) = *change {
+        for change in changes.drain(..) {
+            if let Change::PackRemoved(serial) = change {
                 tables.insert::<UnknownSerials>(serial, PackSerial(serial.0 + 1))?;
             }
         }
         let start = counters.totals.next_serial;
         // The second term covers a clock that is behind.
-        let end = ((now.to_seconds() + 1) * SERIALS_PER_SECOND).max(start + (1 << 32));
+        let end = ((now.to_unix_seconds() + 1) * SERIALS_PER_SECOND).max(start + (1 << 32));
         tables.insert::<UnknownSerials>(PackSerial(start), PackSerial(end))?;
         counters.totals.next_serial = end;
         for (id, _) in tables.list_all::<Routers>()? {

@@ -1,18 +1,23 @@
 //! The tables and their stored rows.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use blindcast_format::{MerkleRoot, PackId, PackRef, PackSerial, PublicKey, Revision, TitleId};
-use blindcast_protocol::{RouterId, Timestamp};
+use blindcast_protocol::{RouterId, session::AccessDenial};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cluster, LeaseId, LivePack, Member, RouterRecord, Title, Totals, table::Table};
+use crate::{
+    Archive, CatalogTime, Cluster, DeletedTitle, LeaseId, LivePack, Member, RouterRecord, Title,
+    TitleHead, Totals, table::Table,
+};
 
 /// Version of the table set and of the encoding of its rows and of `Command`.
-pub const SCHEMA_VERSION: u32 = 1;
+pub const SCHEMA_VERSION: u32 = 2;
 
-/// Number of a commit. Unlike a root, it is not repeated when a deleted title is uploaded again,
-/// so a cache keyed by it needs no invalidation.
+/// Versions that are read. Each has only added tables and commands to the one before it.
+pub const READABLE_SCHEMA_VERSIONS: RangeInclusive<u32> = 1..=SCHEMA_VERSION;
+
+/// Number of a commit. It is never repeated, so a cache keyed by it needs no invalidation.
 pub type RevisionNumber = u64;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -45,7 +50,7 @@ impl PackRow {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LeaseRow {
     pub title: TitleId,
-    pub expires: Timestamp,
+    pub expires: CatalogTime,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -101,10 +106,23 @@ define_tables! {
     LeasePacks, lease_packs: ((PublicKey, LeaseId), PackSerial) => ();
     /// Every unsaved pack.
     Reservations, reservations: ((PublicKey, TitleId), PackId) => ReservationRow;
-    /// Outlives the title, as does the denylist: a new upload has the same root and tickets.
+    /// Outlives the title, as does the denylist.
     Takedowns, takedowns: TitleId => ();
     /// Keyed by `RevocationTarget::to_key`.
     Revocations, revocations: (TitleId, [u8; 33]) => ();
     /// Start and exclusive end of serial ranges whose history a restore lost.
     UnknownSerials, unknown_serials: PackSerial => PackSerial;
+    /// Exclusive end and start of the maximal serial ranges that logged commands removed.
+    RemovedSerials, removed_serials: PackSerial => PackSerial;
+    /// Empty until a version 1 catalog is migrated.
+    Clock, clock: () => CatalogTime;
+    Tombstones, tombstones: (PublicKey, TitleId) => TitleHead;
+    /// Keyed by owner, title and latest root. Their revisions stay in `Revisions`.
+    DeletedTitles, deleted_titles: ((PublicKey, TitleId), MerkleRoot) => DeletedTitle;
+    /// The packs of `DeletedTitles`.
+    RetainedPacks, retained_packs: PackSerial => PackRow;
+    Archives, archives: PublicKey => Archive;
+    /// Every withdrawal of access since the migration, numbered from 0 in log order.
+    Denials, denials: u64 => AccessDenial;
+    DenialCount, denial_count: () => u64;
 }

@@ -38,6 +38,12 @@ pub trait ReadTables {
     /// Passes every key to `visit`, in key order, and decodes no value.
     fn visit_keys<T: Table>(&self, visit: impl FnMut(T::Key)) -> StorageResult<()>;
 
+    /// Returns the first row from `start` on.
+    fn find_first<T: Table>(&self, start: &T::Key) -> StorageResult<Option<(T::Key, T::Value)>> {
+        let mut is_first = true;
+        Ok(self.list_while::<T>(start, |_| std::mem::take(&mut is_first))?.pop())
+    }
+
     fn list_all<T: Table>(&self) -> StorageResult<Vec<(T::Key, T::Value)>> {
         self.list_while::<T>(&T::Key::MIN, |_| true)
     }

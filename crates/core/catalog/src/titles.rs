@@ -1,16 +1,16 @@
-//! Saving revisions, deleting titles and revoking access to them.
+//! Saving revisions and revoking access to them.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use blindcast_format::{PackRef, PublicKey, Revision, TitleId};
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{WallTime, session::AccessDenial};
 
 use crate::{
-    Applied, Change, LeaseId, Outcome, Rejection, RevocationTarget, Title,
+    Applied, Change, LeaseId, Outcome, Rejection, RevocationTarget, Title, TitleHead,
     apply::{ApplyResult, Transaction, check_limit},
     schema::{
-        Clusters, OwnerTitles, PackRow, Packs, Reservations, RevisionNumbers, Revisions,
-        Revocations, Titles,
+        Clusters, DenialCount, Denials, OwnerTitles, PackRow, Packs, Reservations, RevisionNumber,
+        RevisionNumbers, Revisions, Revocations, Titles, Tombstones,
     },
     table::{ReadTables, StorageResult, WriteTables},
 };
@@ -23,7 +23,7 @@ const MAX_REVISION_COUNT: usize = 256;
 /// The serials of its new packs must be consecutive from `Totals::next_serial`, in any order.
 pub fn preload_revision(
     tables: &mut impl WriteTables,
-    now: Timestamp,
+    now: WallTime,
     revision: &Arc<Revision>,
 ) -> StorageResult<Applied> {
     Transaction::run(tables, now, |transaction| {
@@ -67,17 +67,25 @@ fn list_revisions(tables: &impl ReadTables, title: TitleId) -> StorageResult<Vec
     Ok(revisions)
 }
 
-/// The condition of `Command::DeleteTitleVersion`, for the title's current `row`.
-pub fn check_title_version(
-    title: TitleId,
-    row: Option<Title>,
-    updated: Timestamp,
-) -> Result<(), Rejection> {
-    match row {
-        None => Err(Rejection::TitleNotFound { title }),
-        Some(row) if row.updated != updated => Err(Rejection::TitleUpdated { title }),
-        Some(_) => Ok(()),
-    }
+/// Returns the head of a title from its latest revision, if it is live, and its tombstone.
+pub(crate) fn compute_head(
+    latest: Option<&Revision>,
+    tombstone: Option<TitleHead>,
+) -> Option<TitleHead> {
+    let Some(header) = latest.map(Revision::get_header) else { return tombstone };
+    let next_epoch = header.get_description().epoch.get_next();
+    let next_epoch = tombstone.map_or(next_epoch, |head| head.next_epoch.max(next_epoch));
+    Some(TitleHead { root: header.get_root(), next_epoch })
+}
+
+/// Returns the number of the latest revision of `title`, if `owner` has that title.
+pub(crate) fn find_latest_number(
+    tables: &impl ReadTables,
+    (owner, title): (PublicKey, TitleId),
+) -> StorageResult<Option<RevisionNumber>> {
+    let record = tables.get::<Titles>(&title)?.filter(|record| record.owner == owner);
+    let root = record.and_then(|mut record| record.revisions.pop());
+    root.map_or(Ok(None), |root| tables.get::<RevisionNumbers>(&root))
 }
 
 impl<T: WriteTables> Transaction<'_, T> {
@@ -90,8 +98,8 @@ impl<T: WriteTables> Transaction<'_, T> {
         &mut self,
         owner: PublicKey,
         lease: LeaseId,
-        expected: u32,
         revision: &Arc<Revision>,
+        check_condition: impl FnOnce(&Self) -> ApplyResult,
     ) -> ApplyResult<Outcome> {
         let (root, title) = (revision.get_root(), revision.get_header().get_title_id());
         if revision.get_header().get_owner() != owner {
@@ -100,11 +108,8 @@ impl<T: WriteTables> Transaction<'_, T> {
         self.authorize_upload(owner, title)?;
         let is_new = self.tables.get::<RevisionNumbers>(&root)?.is_none();
         if is_new {
-            let actual = self.tables.get::<Titles>(&title)?.map_or(0, |row| row.revisions.len());
-            if actual != expected as usize {
-                return Err(Rejection::RevisionConflict { expected, actual: actual as u32 }.into());
-            }
-            check_limit("revision count", actual + 1, MAX_REVISION_COUNT)?;
+            check_condition(self)?;
+            check_limit("revision count", self.count_revisions(title)? + 1, MAX_REVISION_COUNT)?;
             let number = Some(self.counters.next_revision_number);
             let mut added_bytes = 0;
             for (pack, row) in self.list_unsaved_packs(revision)? {
@@ -117,6 +122,53 @@ impl<T: WriteTables> Transaction<'_, T> {
         }
         self.end_lease(owner, lease)?;
         Ok(Outcome::Committed { root, is_new })
+    }
+
+    fn read_latest_revision(
+        &self,
+        scope: (PublicKey, TitleId),
+    ) -> StorageResult<Option<Arc<Revision>>> {
+        let number = find_latest_number(self.tables, scope)?;
+        number.map_or(Ok(None), |number| self.tables.get::<Revisions>(&number))
+    }
+
+    pub(crate) fn read_head(
+        &self,
+        scope: (PublicKey, TitleId),
+    ) -> StorageResult<Option<TitleHead>> {
+        let latest = self.read_latest_revision(scope)?;
+        Ok(compute_head(latest.as_deref(), self.tables.get::<Tombstones>(&scope)?))
+    }
+
+    /// Checks that `revision` continues the title's head, in its current epoch or an unused one.
+    pub(crate) fn check_parent(&self, revision: &Revision) -> ApplyResult {
+        let description = revision.get_header().get_description();
+        let (title, epoch) = (description.title_id, description.epoch);
+        let scope = (revision.get_header().get_owner(), title);
+        let latest = self.read_latest_revision(scope)?;
+        let head = compute_head(latest.as_deref(), self.tables.get::<Tombstones>(&scope)?);
+        if description.parent != head.map(|head| head.root) {
+            return Err(Rejection::ParentMismatch { title }.into());
+        }
+        if head.is_some_and(|head| epoch < head.next_epoch)
+            && latest.is_none_or(|latest| latest.get_header().get_description().epoch != epoch)
+        {
+            let reason = format!("epoch {} of title {title} is retired", epoch.0);
+            return Err(Rejection::Invalid { reason }.into());
+        }
+        Ok(())
+    }
+
+    fn count_revisions(&self, title: TitleId) -> StorageResult<usize> {
+        Ok(self.tables.get::<Titles>(&title)?.map_or(0, |row| row.revisions.len()))
+    }
+
+    pub(crate) fn check_revision_count(&self, revision: &Revision, expected: u32) -> ApplyResult {
+        let actual = self.count_revisions(revision.get_header().get_title_id())? as u32;
+        if actual != expected {
+            return Err(Rejection::RevisionConflict { expected, actual }.into());
+        }
+        Ok(())
     }
 
     /// Checks that every pack of `revision` is live in its title, and returns the unsaved ones.
@@ -142,7 +194,11 @@ impl<T: WriteTables> Transaction<'_, T> {
         Ok(unsaved_packs)
     }
 
-    fn insert_revision(&mut self, revision: &Arc<Revision>, added_bytes: u64) -> StorageResult<()> {
+    pub(crate) fn insert_revision(
+        &mut self,
+        revision: &Arc<Revision>,
+        added_bytes: u64,
+    ) -> StorageResult<()> {
         let header = revision.get_header();
         let (root, owner, title) = (header.get_root(), header.get_owner(), header.get_title_id());
         let number = self.counters.next_revision_number;
@@ -151,46 +207,35 @@ impl<T: WriteTables> Transaction<'_, T> {
         self.tables.insert::<Revisions>(number, revision.clone())?;
         let mut row = self.tables.get::<Titles>(&title)?.unwrap_or_else(|| {
             self.counters.totals.title_count += 1;
-            Title { owner, revisions: Vec::new(), stored_bytes: 0, updated: self.now }
+            Title { owner, revisions: Vec::new(), stored_bytes: 0, updated: self.wall_time }
         });
         row.revisions.push(root);
         row.stored_bytes += added_bytes;
-        row.updated = self.now;
+        row.updated = self.wall_time;
         self.tables.insert::<Titles>(title, row)?;
         self.changes.push(Change::RevisionAdded(root));
         self.tables.insert::<OwnerTitles>((owner, title), ())
     }
 
-    /// Returns the title if `requester` is its owner or the operator.
-    pub(crate) fn authorize_title(
+    /// Returns the title if `requester` is the operator, or its owner while it is not frozen.
+    pub(crate) fn authorize_change(
         &self,
         requester: PublicKey,
         title: TitleId,
     ) -> ApplyResult<Title> {
         let row = self.tables.get::<Titles>(&title)?.ok_or(Rejection::TitleNotFound { title })?;
         let operator = self.tables.get::<Clusters>(&())?.map(|cluster| cluster.operator);
-        if requester != row.owner && Some(requester) != operator {
+        if Some(requester) == operator {
+            return Ok(row);
+        }
+        if requester != row.owner {
             return Err(Rejection::NotAuthorized { requester, title }.into());
         }
+        // Version 1 froze no title.
+        if self.is_migrated() {
+            self.authorize_upload(requester, title)?;
+        }
         Ok(row)
-    }
-
-    pub(crate) fn delete_title(&mut self, requester: PublicKey, title: TitleId) -> ApplyResult {
-        let row = self.authorize_title(requester, title)?;
-        for pack in self.list_saved_packs(title)? {
-            self.remove_pack(row.owner, pack.serial)?;
-        }
-        for root in row.revisions {
-            if let Some(number) = self.tables.get::<RevisionNumbers>(&root)? {
-                self.tables.remove::<Revisions>(&number)?;
-            }
-            self.tables.remove::<RevisionNumbers>(&root)?;
-            self.changes.push(Change::RevisionRemoved(root));
-        }
-        self.tables.remove::<Titles>(&title)?;
-        self.tables.remove::<OwnerTitles>(&(row.owner, title))?;
-        self.counters.totals.title_count -= 1;
-        Ok(())
     }
 
     pub(crate) fn revoke(
@@ -199,8 +244,23 @@ impl<T: WriteTables> Transaction<'_, T> {
         title: TitleId,
         target: RevocationTarget,
     ) -> ApplyResult {
-        self.authorize_title(requester, title)?;
-        self.tables.insert::<Revocations>((title, target.to_key()), ())?;
+        self.authorize_change(requester, title)?;
+        if self.tables.get::<Revocations>(&(title, target.to_key()))?.is_none() {
+            self.tables.insert::<Revocations>((title, target.to_key()), ())?;
+            self.record_denial(match target {
+                RevocationTarget::Ticket(ticket) => AccessDenial::Ticket(title, ticket),
+                RevocationTarget::Delegate(delegate) => AccessDenial::Delegate(title, delegate),
+            })?;
+        }
         Ok(())
+    }
+
+    pub(crate) fn record_denial(&mut self, denial: AccessDenial) -> StorageResult<()> {
+        if !self.is_migrated() {
+            return Ok(());
+        }
+        let number = self.tables.get::<DenialCount>(&())?.unwrap_or(0);
+        self.tables.insert::<DenialCount>((), number + 1)?;
+        self.tables.insert::<Denials>(number, denial)
     }
 }

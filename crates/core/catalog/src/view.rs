@@ -6,16 +6,19 @@ use blindcast_format::{
     MerkleRoot, PackSerial, PublicKey, Revision, Stripe, Ticket, TicketError, TitleId,
     VerifiedTicket,
 };
-use blindcast_protocol::{Timestamp, time::WallTime};
+use blindcast_protocol::{WallTime, session::AccessDenial};
 
 use crate::{
-    Cluster, LivePack, LiveSerials, Member, PackStatus, RevocationTarget, RouterRecord, SerialSet,
-    Title, Totals, scan_live_serials,
+    Archive, CatalogTime, Cluster, DeletedTitle, LivePack, LiveSerials, Member, PackStatus,
+    RevocationTarget, RouterRecord, SerialSet, Title, TitleHead, Totals, scan_live_serials,
     schema::{
-        Clusters, Counters, Leases, Members, OwnerTitles, Packs, Reservations, RevisionNumber,
-        RevisionNumbers, Revisions, Revocations, Routers, Takedowns, Titles, UnknownSerials,
+        Archives, Clock, Clusters, Counters, DeletedTitles, DenialCount, Denials, Leases, Members,
+        OwnerTitles, Packs, Reservations, RetainedPacks, RevisionNumber, RevisionNumbers,
+        Revisions, Revocations, Routers, Takedowns, Titles, Tombstones,
     },
-    table::{ReadTables, StorageResult},
+    serials::find_removal,
+    table::{ReadTables, StorageResult, TableKey},
+    titles::{compute_head, find_latest_number},
 };
 
 /// Packs per read of [`iterate_packs`].
@@ -61,9 +64,24 @@ pub trait CatalogView: Send + Sync {
     fn get_live_serials(&self) -> LiveSerials;
     /// Returns the stripe of a saved data or parity pack. Costs one `get_revision`.
     fn get_stripe(&self, serial: PackSerial) -> Option<Stripe>;
-    /// Returns the time from which `Command::ExpireLeases` has an effect. The replication layer
-    /// proposes that command.
-    fn get_next_lease_expiry(&self) -> Option<Timestamp>;
+    /// Returns `None` until a version 1 catalog is migrated.
+    fn get_time(&self) -> Option<CatalogTime>;
+    /// Returns whether a lease or a deleted title waits for the clock.
+    fn has_deadline(&self) -> bool;
+    fn count_denials(&self) -> u64;
+    /// Returns up to `limit` withdrawals of access, from number `start` on.
+    fn list_denials(&self, start: u64, limit: usize) -> Vec<AccessDenial>;
+    /// Returns the archives in key order, retired ones included.
+    fn list_archives(&self) -> Vec<(PublicKey, Archive)>;
+    fn get_archive(&self, key: PublicKey) -> Option<Archive>;
+    /// Returns whether an archive is enrolled and not retired, and true after a storage failure.
+    fn has_archive(&self) -> bool;
+    /// Returns `Ok(None)` if `owner` never had the title. Costs one `get_revision`.
+    fn get_head(&self, owner: PublicKey, title: TitleId) -> Result<Option<TitleHead>, AccessError>;
+    /// Returns the retained titles of `owner`, or all. A title can be among them more than once.
+    fn list_deleted_titles(&self, owner: Option<PublicKey>) -> Vec<(TitleId, DeletedTitle)>;
+    /// Returns a revision of a [`DeletedTitle`].
+    fn get_deleted_revision(&self, number: RevisionNumber) -> Option<Arc<Revision>>;
 
     /// Checks that the revision of a verified ticket exists, and its expiry, the denylist and
     /// the takedown list. Verifies no signature, so it is cheap enough for every request.
@@ -210,9 +228,59 @@ impl<S: TableSource> CatalogView for S {
         stripes.find(|stripe| stripe.list_packs().any(|pack| pack.serial == serial)).cloned()
     }
 
-    fn get_next_lease_expiry(&self) -> Option<Timestamp> {
-        let leases = self.read(|tables| tables.list_all::<Leases>())?;
-        leases.into_iter().map(|(_, lease)| lease.expires).min()
+    fn get_time(&self) -> Option<CatalogTime> {
+        self.read(|tables| tables.get::<Clock>(&()))?
+    }
+
+    fn has_deadline(&self) -> bool {
+        let has_deadline = self.read(|tables| {
+            Ok(tables.find_first::<Leases>(&TableKey::MIN)?.is_some()
+                || tables.find_first::<DeletedTitles>(&TableKey::MIN)?.is_some())
+        });
+        has_deadline == Some(true)
+    }
+
+    fn count_denials(&self) -> u64 {
+        self.read(|tables| tables.get::<DenialCount>(&())).flatten().unwrap_or(0)
+    }
+
+    fn list_denials(&self, start: u64, limit: usize) -> Vec<AccessDenial> {
+        let is_included = |number: &u64| number - start < limit as u64;
+        let rows = self.read(|tables| tables.list_while::<Denials>(&start, is_included));
+        rows.into_iter().flatten().map(|(_, denial)| denial).collect()
+    }
+
+    fn list_archives(&self) -> Vec<(PublicKey, Archive)> {
+        self.read(|tables| tables.list_all::<Archives>()).unwrap_or_default()
+    }
+
+    fn get_archive(&self, key: PublicKey) -> Option<Archive> {
+        self.read(|tables| tables.get::<Archives>(&key))?
+    }
+
+    fn has_archive(&self) -> bool {
+        let archives = self.read(|tables| tables.list_all::<Archives>());
+        archives.is_none_or(|archives| archives.iter().any(|(_, archive)| !archive.is_retired))
+    }
+
+    fn get_head(&self, owner: PublicKey, title: TitleId) -> Result<Option<TitleHead>, AccessError> {
+        let head = self.read(|tables| {
+            let number = find_latest_number(tables, (owner, title))?;
+            let latest = number.map_or(Ok(None), |number| self.load_revision(tables, number))?;
+            Ok(compute_head(latest.as_deref(), tables.get::<Tombstones>(&(owner, title))?))
+        });
+        head.ok_or(AccessError::Unavailable)
+    }
+
+    fn list_deleted_titles(&self, owner: Option<PublicKey>) -> Vec<(TitleId, DeletedTitle)> {
+        let rows = self.read(|tables| tables.list_all::<DeletedTitles>()).into_iter().flatten();
+        rows.filter(|(_, deleted)| owner.is_none_or(|owner| deleted.record.owner == owner))
+            .map(|(((_, title), _), deleted)| (title, deleted))
+            .collect()
+    }
+
+    fn get_deleted_revision(&self, number: RevisionNumber) -> Option<Arc<Revision>> {
+        self.read(|tables| self.load_revision(tables, number))?
     }
 
     fn check_access(
@@ -256,10 +324,10 @@ fn read_pack_status(tables: &impl ReadTables, serial: PackSerial) -> StorageResu
     if let Some(row) = tables.get::<Packs>(&serial)? {
         return Ok(PackStatus::Live(row.to_live_pack(serial)));
     }
-    let next_serial = tables.get::<Counters>(&())?.unwrap_or_default().totals.next_serial;
-    let ranges = tables.list_while::<UnknownSerials>(&PackSerial(0), |start| *start <= serial)?;
-    let is_unknown = serial.0 >= next_serial || ranges.iter().any(|(_, end)| serial < *end);
-    Ok(if is_unknown { PackStatus::Unknown } else { PackStatus::Removed })
+    if tables.get::<RetainedPacks>(&serial)?.is_some() {
+        return Ok(PackStatus::Retained);
+    }
+    Ok(find_removal(tables, serial.0)?.map_or(PackStatus::Unknown, |_| PackStatus::Removed))
 }
 
 fn find_denial(

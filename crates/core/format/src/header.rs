@@ -4,12 +4,11 @@
 
 use std::{ops::Range, sync::Arc};
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Leaf, MerkleRoot, Proof, PublicKey, SegmentIndex, Signable, SignatureError, Signed, TitleId,
-    TrackIndex, VerifiedLeaf, merkle,
+    Leaf, MerkleRoot, Proof, PublicKey, RevisionDescription, SegmentIndex, Signable,
+    SignatureError, Signed, TitleId, TrackHeader, TrackIndex, VerifiedLeaf, merkle,
 };
 
 /// Leaves per revision: 1 TiB of raw data, or days of a film with many tracks.
@@ -17,58 +16,6 @@ pub const MAX_LEAF_COUNT: u32 = 1 << 20;
 pub const MAX_TRACK_COUNT: usize = 256;
 /// Bytes of an encoded header. A feature film needs a few thousand.
 pub const MAX_HEADER_LENGTH: usize = 1 << 20;
-
-/// Generation of a title's keys. A recut or a key rotation increments it.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Epoch(pub u32);
-
-/// Hash under an owner's secret key. Equal values of one owner mean equal inputs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Fingerprint(pub [u8; 16]);
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TrackHeader {
-    /// Segment count of each key range (chapter), in order. A count may be 0.
-    pub range_lengths: Vec<u32>,
-    /// Encrypted codec initialization data.
-    pub initialization: Bytes,
-}
-
-impl TrackHeader {
-    pub fn get_segment_count(&self) -> u32 {
-        self.range_lengths.iter().fold(0, |sum, length| sum.saturating_add(*length))
-    }
-
-    /// Returns the segment indices of each range.
-    pub fn list_ranges(&self) -> impl Iterator<Item = Range<u32>> + '_ {
-        self.range_lengths.iter().scan(0u32, |start, length| {
-            let range = *start..start.saturating_add(*length);
-            *start = range.end;
-            Some(range)
-        })
-    }
-
-    /// Returns the range that contains `segment`.
-    pub fn find_range(&self, segment: SegmentIndex) -> Option<Range<u32>> {
-        self.list_ranges().find(|range| range.contains(&segment.0))
-    }
-}
-
-/// The part of a header that the uploader chooses.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RevisionDescription {
-    pub title_id: TitleId,
-    pub epoch: Epoch,
-    /// Identifies the input files and options, so that a saved source is not packaged again.
-    pub source_fingerprint: Fingerprint,
-    /// Identifies the duration and chapter times. Revisions of one epoch have the same value.
-    pub cut_fingerprint: Fingerprint,
-    pub tracks: Vec<TrackHeader>,
-    /// Encrypted track names and title metadata.
-    pub metadata: Bytes,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RevisionHeader {

@@ -1,6 +1,7 @@
 //! Data formats that need no decryption key. Routers, tabs and clients all depend on this crate.
 
 mod code;
+mod description;
 mod field;
 mod header;
 mod ids;
@@ -19,9 +20,10 @@ mod stripe;
 mod ticket;
 
 pub use code::ParityCode;
+pub use description::{Epoch, Fingerprint, RevisionDescription, TrackHeader};
 pub use header::{
-    Epoch, Fingerprint, HeaderError, MAX_HEADER_LENGTH, MAX_LEAF_COUNT, MAX_TRACK_COUNT,
-    ProofError, RevisionDescription, RevisionHeader, SignedHeader, TrackHeader, VerifiedHeader,
+    HeaderError, MAX_HEADER_LENGTH, MAX_LEAF_COUNT, MAX_TRACK_COUNT, ProofError, RevisionHeader,
+    SignedHeader, VerifiedHeader,
 };
 pub use ids::{
     ChunkId, ClusterId, MerkleRoot, PackId, PackRef, PackSerial, ParseIdError, PeerId,

@@ -109,7 +109,7 @@ impl DelegatedTitle {
         let title_id = header.get_title_id();
         Self {
             header: header.get_signed().clone(),
-            title_key: owner.derive_title_key(title_id, header.get_description().epoch),
+            title_key: owner.derive_revision_key(header.get_description()),
             delegation: owner.derive_signing_key().sign(Delegation {
                 delegate,
                 title_id,
@@ -143,8 +143,7 @@ pub struct LinkIssuer {
 
 impl LinkIssuer {
     pub fn for_owner(owner: &RootSecret, header: VerifiedHeader) -> Self {
-        let title_key =
-            owner.derive_title_key(header.get_title_id(), header.get_description().epoch);
+        let title_key = owner.derive_revision_key(header.get_description());
         Self { header, title_key, signing_key: owner.derive_signing_key(), delegation: None }
     }
 

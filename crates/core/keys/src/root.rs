@@ -2,7 +2,7 @@
 
 use std::io;
 
-use blindcast_format::{Epoch, Fingerprint, SigningKey, TitleId};
+use blindcast_format::{Epoch, Fingerprint, RevisionDescription, SigningKey, TitleId};
 use data_encoding::{Encoding, Specification};
 use zeroize::Zeroizing;
 
@@ -41,8 +41,23 @@ impl RootSecret {
         SigningKey::from_seed(&self.0.derive("blindcast v1 owner signing key", &[]).0)
     }
 
-    pub fn derive_title_key(&self, title_id: TitleId, epoch: Epoch) -> TitleKey {
-        TitleKey(self.0.derive("blindcast v1 title key", &[&title_id.0, &epoch.0.to_le_bytes()]))
+    /// See [`RevisionDescription::key_salt`] for `salt`.
+    pub fn derive_title_key(
+        &self,
+        title_id: TitleId,
+        epoch: Epoch,
+        salt: Option<Fingerprint>,
+    ) -> TitleKey {
+        let epoch = epoch.0.to_le_bytes();
+        TitleKey(match salt {
+            None => self.0.derive("blindcast v1 title key", &[&title_id.0, &epoch]),
+            Some(salt) => self.0.derive("blindcast v2 title key", &[&title_id.0, &epoch, &salt.0]),
+        })
+    }
+
+    /// Returns the title key of the revision that `description` belongs to.
+    pub fn derive_revision_key(&self, description: &RevisionDescription) -> TitleKey {
+        self.derive_title_key(description.title_id, description.epoch, description.key_salt)
     }
 
     pub fn create_source_hasher(&self) -> SourceHasher {

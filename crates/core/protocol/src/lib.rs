@@ -15,4 +15,4 @@ pub mod transfer;
 pub use message::{Message, Priority, RequestId};
 pub use node::{EgressRate, Input, LinkId, Node, Outbox, Output};
 pub use session::{PeerAddress, RouterId};
-pub use time::Timestamp;
+pub use time::{Timestamp, WallTime};

@@ -6,13 +6,13 @@
 use std::{sync::Arc, time::Duration};
 
 use blindcast_format::{
-    ClusterId, Delegation, PackId, PackRef, PeerId, PublicKey, Revision, Signable, Signed,
-    SignedHeader, StripeGeometry, TicketId, TitleId,
+    ClusterId, Delegation, Epoch, MerkleRoot, PackId, PackRef, PeerId, PublicKey, Revision,
+    Signable, Signed, SignedHeader, StripeGeometry, TicketId, TitleId,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{PeerAddress, Priority, RequestId, Timestamp, storage::Receipt};
+use crate::{PeerAddress, Priority, RequestId, WallTime, storage::Receipt};
 
 /// Bytes per part, which bounds the time for which a long request delays other messages.
 pub const MAX_PART_LENGTH: usize = 128 << 10;
@@ -66,11 +66,10 @@ pub enum Request {
         nonce: Option<[u8; 16]>,
         source: Option<PeerAddress>,
     },
-    /// Saves `revision` if the title has `expected_revision_count` revisions, and ends the lease.
+    /// Saves `revision` if its parent is the title's latest root, and ends the lease.
     /// Answered by `Committed`.
     Commit {
         lease: u128,
-        expected_revision_count: u32,
         revision: Arc<Revision>,
     },
     /// Ends a lease, which removes the unsaved packs that no other lease holds.
@@ -86,10 +85,6 @@ pub enum Request {
     /// Answered by `Status`.
     GetStatus {
         title: Option<TitleId>,
-    },
-    /// Sent by clients that predate `DeleteTitleVersion`.
-    DeleteTitle {
-        title: TitleId,
     },
     /// Prepares the routers for a premiere of the title's latest revision.
     Announce {
@@ -109,8 +104,19 @@ pub enum Request {
     /// paused may execute a copy of the request after the title has been uploaded again.
     DeleteTitleVersion {
         title: TitleId,
-        updated: Timestamp,
+        updated: WallTime,
     },
+}
+
+/// Whose receipts confirm a pack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holders {
+    /// `REPLICA_COUNT` distinct tabs.
+    Tabs,
+    /// One enrolled archive.
+    Archive,
+    /// Either, for a pack that an earlier revision saved.
+    TabsOrArchive,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,6 +147,10 @@ pub enum Response {
 pub struct UploadContext {
     /// The title's saved revisions, oldest first.
     pub revisions: Vec<Arc<Revision>>,
+    /// The title's latest root, even if it was deleted.
+    pub parent: Option<MerkleRoot>,
+    /// Above every epoch that the title has used, before a deletion too.
+    pub next_epoch: Epoch,
     pub target_pack_length: u32,
     pub geometry: StripeGeometry,
     /// The owner's quota less its saved titles.
@@ -151,10 +161,11 @@ pub struct UploadContext {
 pub struct TitleSummary {
     /// Of the latest revision.
     pub header: SignedHeader,
-    pub revision_count: u32,
+    /// Of all revisions, oldest first.
+    pub roots: Vec<MerkleRoot>,
     /// One replica of all revisions, parity included.
     pub stored_bytes: u64,
-    pub updated: Timestamp,
+    pub updated: WallTime,
     pub is_taken_down: bool,
 }
 

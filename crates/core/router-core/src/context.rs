@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use blindcast_catalog::{CatalogView, Command};
 use blindcast_format::{PackRef, PackSerial, PeerId};
-use blindcast_protocol::{Timestamp, signal::Source, time::WallTime};
+use blindcast_protocol::{Timestamp, owner::Holders, signal::Source, time::WallTime};
 
 use crate::{
     Job,
@@ -95,7 +95,7 @@ impl Context<'_> {
         self.storage.report_source(peer, serial);
     }
 
-    /// Obtains receipts for `nonce` from three distinct counted holders that pass a challenge.
+    /// Obtains receipts for `nonce` from `holders` that pass a challenge.
     ///
     /// Without a nonce it succeeds, with no receipts, as soon as the pack has one holder.
     /// While the pack has no holder, tabs copy it from `uploader`. The result goes to
@@ -105,10 +105,11 @@ impl Context<'_> {
         pack: PackRef,
         uploader: Option<Source>,
         nonce: Option<[u8; 16]>,
+        holders: Holders,
     ) -> ConfirmationId {
         let environment =
             &mut Environment { now: self.now, network: self.network, catalog: self.catalog };
-        self.storage.confirm_pack(environment, pack, uploader, nonce)
+        self.storage.confirm_pack(environment, pack, uploader, nonce, holders)
     }
 
     fn allocate_token(&mut self) -> CatalogToken {

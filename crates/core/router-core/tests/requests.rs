@@ -22,7 +22,7 @@ use blindcast_format::{
     TicketId, TitleId, TrackHeader, TrackIndex,
 };
 use blindcast_protocol::{
-    Input, LinkId, Message, Node, PeerAddress, RequestId, RouterId,
+    Input, LinkId, Message, Node, PeerAddress, RequestId, RouterId, WallTime,
     locate::{Locate, LocateMessage, ReadMode},
     owner::{Authorization, OwnerMessage, Part, Request, RequestResult, Response, decode_value},
     session::SessionMessage,
@@ -67,7 +67,9 @@ impl TableSource for ColdCatalog {
 fn create_revision(owner: &SigningKey) -> Arc<Revision> {
     let description = RevisionDescription {
         title_id: TitleId([1; 16]),
+        parent: None,
         epoch: Default::default(),
+        key_salt: None,
         source_fingerprint: Default::default(),
         cut_fingerprint: Default::default(),
         tracks: vec![TrackHeader {
@@ -102,8 +104,11 @@ impl Fixture {
             name: String::new(),
             quota_bytes: 1,
         };
-        tables.apply(START, &member).result.unwrap();
-        tables.write(|tables| preload_revision(tables, START, &revision)).result.unwrap();
+        tables.apply(WallTime(START.0), &member).result.unwrap();
+        tables
+            .write(|tables| preload_revision(tables, WallTime(START.0), &revision))
+            .result
+            .unwrap();
         let catalog = Arc::new(ColdCatalog { tables, is_loaded: false.into() });
         let mut router = Router::new(create_config(0), catalog.clone(), START);
         open_session(&mut router, START, SESSION, [192, 0, 2, 1].into());
@@ -186,11 +191,14 @@ fn viewer_requests_wait_in_order_for_the_job_that_loads_their_revision() {
 fn repeated_deletion_is_proposed_again() {
     let mut fixture = Fixture::start();
     for _ in 0..2 {
-        fixture.send_request(&Request::DeleteTitle { title: TitleId([1; 16]) });
+        fixture.send_request(&Request::DeleteTitleVersion {
+            title: TitleId([1; 16]),
+            updated: Default::default(),
+        });
         let Some(RouterEvent::Propose { token, command }) = fixture.router.poll_event() else {
             panic!("no proposal")
         };
-        let result = fixture.catalog.tables.apply(START, &command).result;
+        let result = fixture.catalog.tables.apply(WallTime(START.0), &command).result;
         fixture.router.handle_catalog_result(START, token, result);
     }
 }
@@ -217,7 +225,7 @@ fn title_list_is_read_in_a_job() {
 fn long_commit_is_verified_in_a_job() {
     let mut fixture = Fixture::start();
     let revision = fixture.revision.clone();
-    fixture.send_request(&Request::Commit { lease: 1, expected_revision_count: 0, revision });
+    fixture.send_request(&Request::Commit { lease: 1, revision });
     fixture.run_job();
     assert!(matches!(fixture.router.poll_event(), Some(RouterEvent::Propose { .. })));
 }

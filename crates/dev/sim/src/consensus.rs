@@ -6,8 +6,8 @@
 
 use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
-use blindcast_catalog::{CatalogView, Command, MemoryCatalog, Outcome, Rejection};
-use blindcast_protocol::Timestamp;
+use blindcast_catalog::{ClockTicker, Command, MemoryCatalog, Outcome, Rejection};
+use blindcast_protocol::{Timestamp, WallTime};
 use blindcast_testkit::plan::{RouterFaultKind, RouterFaultPlan};
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use rustc_hash::FxHashMap;
@@ -49,7 +49,7 @@ pub(crate) struct Proposal {
 
 #[derive(Clone)]
 pub(crate) struct Entry {
-    pub(crate) time: Timestamp,
+    pub(crate) time: WallTime,
     pub(crate) command: Arc<Command>,
 }
 
@@ -77,7 +77,7 @@ pub(crate) enum ConsensusSignal {
         router: usize,
         control: Control,
     },
-    /// Runs elections, commits and lease expiry that are due.
+    /// Runs elections, commits and clock steps that are due.
     Wake,
     /// To a router: the log from `first_index` on.
     Append {
@@ -127,6 +127,8 @@ impl Replica {
 pub(crate) struct Consensus {
     pub(crate) catalog: MemoryCatalog,
     pub(crate) leader: Option<usize>,
+    /// The leader's.
+    ticker: Option<ClockTicker>,
     log: Vec<Entry>,
     replicas: Vec<Replica>,
     latency: Duration,
@@ -168,6 +170,7 @@ impl Consensus {
         Self {
             catalog,
             leader: Some(0),
+            ticker: None,
             log: Vec::new(),
             replicas: hosts.iter().enumerate().map(create_replica).collect(),
             latency,
@@ -188,7 +191,7 @@ impl Consensus {
         command: Command,
         proposer: Option<usize>,
     ) -> Result<Outcome, Rejection> {
-        let entry = Entry { time: context.now, command: Arc::new(command) };
+        let entry = Entry { time: WallTime(context.now.0), command: Arc::new(command) };
         let result = self.catalog.apply(entry.time, &entry.command).result;
         for router in 0..self.replicas.len() {
             let lag_ms =
@@ -324,6 +327,7 @@ impl Consensus {
         let candidates: Vec<usize> = self.list_voters(context.now).filter(is_electable).collect();
         let has_quorum = !candidates.is_empty();
         if self.leader.take_if(|leader| !candidates.contains(leader)).is_some() {
+            self.ticker = None;
             // The next leader may or may not have each entry in flight. No proposer gets a result.
             for (_, proposal) in std::mem::take(&mut self.proposals) {
                 if let Some(command) = proposal.command.filter(|_| has_quorum && self.rng.random())
@@ -377,11 +381,12 @@ impl Consensus {
                 self.send(context, router, Duration::ZERO, ConsensusSignal::Result { id, result });
             }
         }
-        if self.catalog.get_next_lease_expiry().is_some_and(|time| time <= now) {
-            self.commit(context, Command::ExpireLeases, None).ok();
+        let ticker = self.ticker.get_or_insert_with(|| ClockTicker::new(now));
+        let (command, next_step) = (ticker.poll_command(now, &self.catalog), ticker.poll_timeout());
+        if let Some(command) = command {
+            self.commit(context, command, None).ok();
         }
-        let next_commit = self.proposals.front().map(|(time, _)| *time);
-        next_commit.into_iter().chain(self.catalog.get_next_lease_expiry()).min()
+        self.proposals.front().map(|(time, _)| *time).into_iter().chain([next_step]).min()
     }
 }
 

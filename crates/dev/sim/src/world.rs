@@ -5,7 +5,7 @@ use std::{marker::PhantomData, sync::Arc, time::Duration};
 use blindcast_catalog::{Cluster, Command, MemoryCatalog, Outcome, Rejection, RouterRecord};
 use blindcast_format::{ClusterId, PackRef, PackSerial, PublicKey, SigningKey};
 use blindcast_holder_core::Tab;
-use blindcast_protocol::{Message, Node, RouterId, Timestamp};
+use blindcast_protocol::{Message, Node, RouterId, Timestamp, WallTime};
 use blindcast_router_core::{Router, RouterConfig, derive_archive_token};
 use blindcast_testkit::{Event, plan::Behavior, random::derive_seed, workload::derive_identity};
 
@@ -78,7 +78,10 @@ impl World {
             })
         });
         for command in records.chain([Command::SetCluster(Cluster { id, operator })]) {
-            catalog.apply(START_TIME, &command).result.expect("the catalog has no cluster yet");
+            catalog
+                .apply(WallTime(START_TIME.0), &command)
+                .result
+                .expect("the catalog has no cluster yet");
         }
         let consensus = ActorId(config.router_count as u32);
         for (index, &host) in routers.iter().enumerate() {

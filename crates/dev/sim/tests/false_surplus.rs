@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use blindcast_catalog::{MemoryCatalog, preload_revision};
 use blindcast_format::StripeGeometry;
+use blindcast_protocol::WallTime;
 use blindcast_sim::{
     AccessLink, Control, START_TIME, TabSpecification, World, WorldConfig, model_revision,
 };
@@ -27,7 +28,10 @@ fn no_honest_replica_is_deleted_in_favor_of_discarded_ones() {
         model_revision(&plan.catalog[0], PACK_LENGTH, StripeGeometry::DISABLED, 0).unwrap(),
     );
     let catalog = MemoryCatalog::default();
-    catalog.write(|tables| preload_revision(tables, START_TIME, &revision)).result.unwrap();
+    catalog
+        .write(|tables| preload_revision(tables, WallTime(START_TIME.0), &revision))
+        .result
+        .unwrap();
     let mut world = World::with_catalog(WorldConfig::new(1, 3), catalog);
 
     // Even packs have 2 honest and 2 discarding holders, and odd packs have 5 honest ones.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_format::{SegmentIndex, TitleId, TrackIndex};
+use blindcast_format::{Fingerprint, SegmentIndex, TitleId, TrackIndex};
 use blindcast_keys::{RootSecret, SourceDigest};
 use rand::RngExt;
 use rand_distr::{Distribution, LogNormal};
@@ -109,6 +109,13 @@ impl TitleContent {
 
     pub fn get_title_id(&self) -> TitleId {
         SourceDigest(self.get_source_hash()).to_title_id()
+    }
+
+    /// Differs between copies of a title that have different segments.
+    pub fn compute_source_fingerprint(&self) -> Fingerprint {
+        let segments = self.generate_tracks().swap_remove(0).segments.into_iter();
+        let versions: Vec<_> = segments.flat_map(|segment| segment.version.to_le_bytes()).collect();
+        self.get_owner().compute_fingerprint(self.get_title_id(), &versions)
     }
 
     pub fn get_owner(&self) -> RootSecret {

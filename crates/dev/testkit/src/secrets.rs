@@ -28,7 +28,9 @@ impl SecretScanner {
                 patterns.push(key.to_vec());
                 descriptions.push(format!("a {name} of title {}", content.title));
             };
-            let title_key = content.get_owner().derive_title_key(content.get_title_id(), Epoch(0));
+            let salt = Some(content.compute_source_fingerprint());
+            let title_key =
+                content.get_owner().derive_title_key(content.get_title_id(), Epoch(0), salt);
             add_key("root secret", content.get_owner().expose_bytes());
             add_key("title key", title_key.expose_bytes());
             add_key("metadata key", title_key.derive_metadata_key().expose_bytes());

@@ -357,7 +357,11 @@ fn scanner_finds_plaintext_and_keys_at_any_offset() {
     let title = &plan.catalog[1];
     let track_key = title
         .get_owner()
-        .derive_title_key(title.get_title_id(), Default::default())
+        .derive_title_key(
+            title.get_title_id(),
+            Default::default(),
+            Some(title.compute_source_fingerprint()),
+        )
         .derive_track_key("audio");
     let chunk_key = track_key.derive_range_key(0..30).derive_chunk_key(SegmentIndex(29));
     for offset in 0..40 {

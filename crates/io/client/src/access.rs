@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::bail;
-use blindcast_format::{Epoch, PublicKey, TicketId, TitleId};
-use blindcast_keys::{Grant, Link, LinkIssuer};
+use anyhow::ensure;
+use blindcast_format::{PublicKey, TicketId, TitleId};
+use blindcast_keys::{Link, LinkIssuer};
 use blindcast_protocol::owner::Request;
 use blindcast_title::Metadata;
 use serde_json::json;
 
 use crate::{
     ClientConfig, Report,
-    request::{execute_request, fetch_title},
+    request::{execute_request, fetch_summary, fetch_title},
 };
 
 #[derive(clap::Args)]
@@ -107,15 +107,9 @@ pub(crate) fn revoke_access(
 
 /// A revocation applies to one title, so it would have no effect on a link to another.
 fn check_link_title(config: &ClientConfig, link: &Link, title: TitleId) -> anyhow::Result<()> {
-    // A link does not name its title, but its metadata key derives from the title and an epoch.
-    let header = fetch_title(config, title)?.header;
-    for epoch in (0..=header.get_description().epoch.0).map(Epoch) {
-        let title_key = config.get_owner()?.derive_title_key(title, epoch);
-        let mut expected = Grant::derive(&title_key, &header, &[])?;
-        expected.merge(link.grant.clone());
-        if expected == link.grant {
-            return Ok(());
-        }
-    }
-    bail!("--link is not a link to title {title}: nothing was revoked")
+    ensure!(
+        fetch_summary(config, title)?.roots.contains(&link.get_root()),
+        "--link is not a link to title {title}: nothing was revoked"
+    );
+    Ok(())
 }

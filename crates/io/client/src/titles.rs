@@ -34,7 +34,7 @@ pub(crate) fn list_titles(config: &ClientConfig) -> anyhow::Result<Report> {
         // A name comes from a file's tags, which must not control the terminal.
         let name = metadata.name.replace(char::is_control, " ");
         let suffix = if summary.is_taken_down { " (taken down)" } else { "" };
-        let revision_count = summary.revision_count;
+        let revision_count = summary.roots.len();
         write!(
             text,
             "\n{title_id}  {duration:>8}  {stored:>10}  {revision_count:>9}  {name}{suffix}"
@@ -49,7 +49,7 @@ pub(crate) fn list_titles(config: &ClientConfig) -> anyhow::Result<Report> {
             "tracks": metadata.tracks.iter().map(|track| &track.name).collect::<Vec<_>>(),
             "revision_count": revision_count,
             "stored_bytes": summary.stored_bytes,
-            "updated_at": summary.updated.to_seconds(),
+            "updated_at": summary.updated.to_unix_seconds(),
             "is_taken_down": summary.is_taken_down,
         }));
     }

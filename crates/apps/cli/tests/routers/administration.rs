@@ -3,7 +3,7 @@
 use std::{fs, thread};
 
 use blindcast_catalog::Command;
-use blindcast_protocol::{RouterId, Timestamp};
+use blindcast_protocol::{RouterId, WallTime};
 use blindcast_router::{OperatorClient, RouterConfig, create_runtime};
 use rustix::process::Signal;
 
@@ -43,7 +43,7 @@ fn deletion_of_an_earlier_version_keeps_the_title() {
     let command = Command::DeleteTitleVersion {
         requester: client.get_public_key(),
         title: fixture.files[0].0.title_id.parse().unwrap(),
-        updated: Timestamp(1),
+        updated: WallTime(1),
     };
     let error = create_runtime().unwrap().block_on(client.execute(&command)).unwrap_err();
     assert!(error.to_string().contains("is kept"), "{error}");

@@ -103,7 +103,9 @@ fn generate_manifest(
         TrackHeader { range_lengths: vec![segment_count], initialization: vec![0; 800].into() };
     let description = RevisionDescription {
         title_id: TitleId(random.random()),
+        parent: None,
         epoch: Default::default(),
+        key_salt: None,
         source_fingerprint: Default::default(),
         cut_fingerprint: Default::default(),
         tracks: vec![track; TRACK_COUNT as usize],

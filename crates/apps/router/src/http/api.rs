@@ -16,7 +16,7 @@ use axum::{
 use blindcast_catalog::{CatalogView, Command, Outcome, Rejection, RouterRecord};
 use blindcast_format::TitleId;
 use blindcast_native::get_wall_time;
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::WallTime;
 use bytes::Bytes;
 use tokio::sync::mpsc;
 
@@ -143,7 +143,7 @@ async fn list_members(Administrator(server): Administrator) -> ApiResult<Json<Ve
 async fn get_title_version(
     Administrator(server): Administrator,
     Path(title): Path<TitleId>,
-) -> ApiResult<Json<Timestamp>> {
+) -> ApiResult<Json<WallTime>> {
     server.replica.wait_for_barrier().await.map_err(to_api_error)?;
     let row = server.replica.store.catalog.get_title(title);
     Ok(Json(row.ok_or(Rejection::TitleNotFound { title }).map_err(to_api_error)?.updated))

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use blindcast_catalog::{CatalogView, Command};
+use blindcast_catalog::{CatalogView, ClockTicker};
 use blindcast_native::get_time;
 use openraft::{ChangeMembers, EmptyNode, Instant as _};
 use tokio::time::{Instant, sleep, timeout};
@@ -27,8 +27,6 @@ const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Entries by which a responsive router may trail the leader.
 const MAX_LAG_ENTRY_COUNT: u64 = 64;
 
-/// Time for which a new leader expires no lease, since uploaders could not renew without a leader.
-const LEASE_GRACE_PERIOD: Duration = Duration::from_secs(15);
 /// Time for a draining leader's successor to win its election.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -67,30 +65,28 @@ fn list_responsive(metrics: &Metrics) -> BTreeSet<NodeId> {
 }
 
 impl Replica {
-    /// Maintains the membership and the leases whenever this router leads. Never returns.
+    /// Maintains the membership and the catalog's clock whenever this router leads. Never returns.
     pub(crate) async fn run_leader_maintenance(&self) {
+        let mut ticker = ClockTicker::new(get_time());
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
             if self.get_live_leader() != Some(self.get_id()) {
                 *self.lock_leadership_start() = None;
                 continue;
             }
-            let started = *self.lock_leadership_start().get_or_insert_with(|| {
+            self.lock_leadership_start().get_or_insert_with(|| {
+                ticker = ClockTicker::new(get_time());
                 tracing::info!(term = self.get_metrics().current_term, "leading the catalog");
                 Instant::now()
             });
             let maintenance = async {
-                self.update_membership().await?;
-                let expiry = self.store.catalog.get_next_lease_expiry();
-                if started.elapsed() >= LEASE_GRACE_PERIOD
-                    && expiry.is_some_and(|time| time <= get_time())
-                {
-                    self.propose(Command::ExpireLeases).await?;
+                if let Some(command) = ticker.poll_command(get_time(), &*self.store.catalog) {
+                    self.propose(command).await?;
                 }
-                anyhow::Ok(())
+                self.update_membership().await
             };
             if let Ok(Err(error)) = timeout(MAINTENANCE_TIMEOUT, maintenance).await {
-                tracing::warn!(%error, "a membership change or lease expiry failed");
+                tracing::warn!(%error, "a membership change or a step of the catalog's clock failed");
             }
         }
     }

@@ -7,7 +7,7 @@
 use std::{sync::atomic::Ordering, time::Duration};
 
 use anyhow::ensure;
-use blindcast_catalog::{Command, Rejection};
+use blindcast_catalog::Rejection;
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
@@ -20,18 +20,6 @@ use super::{
 
 /// Time for a connected router to apply an entry. The proposer waits longer.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Returns whether `command` changes what routers permit without consulting the leader.
-pub(super) fn changes_access(command: &Command) -> bool {
-    matches!(
-        command,
-        Command::Revoke { .. }
-            | Command::DeleteTitle { .. }
-            | Command::DeleteTitleVersion { .. }
-            | Command::SetTakedown { .. }
-            | Command::RemoveMember { .. }
-    )
-}
 
 impl Replica {
     /// Waits until each other router has applied entry `index` or is disconnected. The rejection
@@ -101,7 +89,7 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
-    use blindcast_catalog::Outcome;
+    use blindcast_catalog::{Command, Outcome};
     use blindcast_format::PublicKey;
     use blindcast_process::ports::find_free_ports;
     use blindcast_protocol::RouterId;

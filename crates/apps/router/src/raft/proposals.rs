@@ -3,16 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use blindcast_catalog::{
-    CatalogView, Command, Outcome, Rejection, RouterRecord, check_title_version,
-};
-use blindcast_native::get_time;
+use blindcast_catalog::{Command, Outcome, Rejection, RouterRecord};
+use blindcast_native::get_wall_time;
 use openraft::{ReadPolicy, async_runtime::WatchReceiver};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
     CatalogResult, NodeId, Replica,
-    propagation::changes_access,
     replica::POLL_INTERVAL,
     rpc::{Request, Response},
     state_machine::{Proposal, ProposalId},
@@ -131,7 +128,7 @@ impl Replica {
             }
             _ => return self.confirm_leadership().await,
         };
-        let needs_propagation = changes_access(&command);
+        let needs_propagation = command.changes_access();
         let (index, mut result) = self.append_command(id, command).await?;
         // A rejected command waits too, because it may repeat one whose result was lost.
         if needs_propagation {
@@ -144,20 +141,10 @@ impl Replica {
     async fn append_command(
         &self,
         id: ProposalId,
-        mut command: Command,
+        command: Command,
     ) -> anyhow::Result<(u64, CatalogResult)> {
-        // A follower of 0.1.0 would stop at this command, so the leader evaluates its condition.
-        // An upload that commits between the evaluation and the entry is concurrent with the deletion.
-        if let Command::DeleteTitleVersion { requester, title, updated } = command {
-            let index = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await?.index();
-            if let Err(rejection) =
-                check_title_version(title, self.store.catalog.get_title(title), updated)
-            {
-                return Ok((index, Err(rejection)));
-            }
-            command = Command::DeleteTitle { requester, title };
-        }
-        let response = self.raft.client_write(Proposal { id, time: get_time(), command }).await?;
+        let response =
+            self.raft.client_write(Proposal { id, time: get_wall_time(), command }).await?;
         Ok((response.log_id.index, response.data))
     }
 

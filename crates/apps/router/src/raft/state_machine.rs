@@ -6,7 +6,7 @@ use std::{
 };
 
 use blindcast_catalog::{CatalogView, Change, Command, Outcome, Rejection, apply};
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::WallTime;
 use futures_util::{Stream, StreamExt};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder,
@@ -41,7 +41,7 @@ pub(crate) struct ProposalId {
 pub(crate) struct Proposal {
     pub(crate) id: ProposalId,
     /// The leader's clock.
-    pub(crate) time: Timestamp,
+    pub(crate) time: WallTime,
     pub(crate) command: Command,
 }
 

@@ -84,7 +84,7 @@ mod tests {
 
     use blindcast_catalog::{CatalogView, Command, LeaseId, PackReservation, apply, iterate_packs};
     use blindcast_format::{PackId, PublicKey, TitleId};
-    use blindcast_protocol::Timestamp;
+    use blindcast_protocol::WallTime;
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     use crate::store::catalog::DiskCatalog;
@@ -111,7 +111,7 @@ mod tests {
             let is_skipped = random.random_bool(0.25);
             let result = catalog.write(|tables| {
                 let previous = tables.read_pack_set_version()?;
-                let applied = apply(tables, Timestamp(0), &command)?;
+                let applied = apply(tables, WallTime(0), &command)?;
                 if !is_skipped {
                     tables.update_live_serials(previous, &applied.changes)?;
                     assert!(tables.has_summary(tables.read_pack_set_version()?)?);

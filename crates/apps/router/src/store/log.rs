@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use blindcast_catalog::schema::SCHEMA_VERSION;
+use blindcast_catalog::schema::{READABLE_SCHEMA_VERSIONS, SCHEMA_VERSION};
 use openraft::{
     LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
@@ -78,10 +78,10 @@ impl LogStore {
         let version = read_state(&transaction.open_table(STATE)?, VERSION_KEY)?;
         let version = version.unwrap_or(SCHEMA_VERSION);
         ensure!(
-            version == SCHEMA_VERSION,
-            "unsupported log version {version}: expected {SCHEMA_VERSION}"
+            READABLE_SCHEMA_VERSIONS.contains(&version),
+            "unsupported log version {version}: expected at most {SCHEMA_VERSION}"
         );
-        write_state(&transaction, VERSION_KEY, &version)?;
+        write_state(&transaction, VERSION_KEY, &SCHEMA_VERSION)?;
         transaction.commit()?;
         let (operations, receiver) = mpsc::channel();
         let weak = Arc::downgrade(&shared);

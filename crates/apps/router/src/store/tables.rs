@@ -6,11 +6,11 @@ use std::{error::Error, sync::Arc};
 
 use anyhow::ensure;
 use blindcast_catalog::{
-    schema::{SCHEMA_VERSION, TABLE_NAMES},
+    schema::{READABLE_SCHEMA_VERSIONS, SCHEMA_VERSION, TABLE_NAMES},
     table::{ReadTables, StorageError, StorageResult, Table, TableKey, WriteTables},
 };
 use blindcast_format::ClusterId;
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::WallTime;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -30,7 +30,7 @@ pub(super) type Raw = &'static [u8];
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct History {
     pub(crate) cluster: ClusterId,
-    pub(crate) created: Timestamp,
+    pub(crate) created: WallTime,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -107,8 +107,8 @@ impl<T: ReadableTable<Raw, Raw>> Tables<T> {
     pub(crate) fn read_meta(&self) -> anyhow::Result<CatalogMeta> {
         let version = self.read_value(META_TABLE, VERSION_KEY)?.unwrap_or(SCHEMA_VERSION);
         ensure!(
-            version == SCHEMA_VERSION,
-            "unsupported catalog schema version {version}: expected {SCHEMA_VERSION}"
+            READABLE_SCHEMA_VERSIONS.contains(&version),
+            "unsupported catalog schema version {version}: expected at most {SCHEMA_VERSION}"
         );
         Ok(self.read_value(META_TABLE, META_KEY)?.unwrap_or_default())
     }

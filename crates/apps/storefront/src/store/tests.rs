@@ -45,14 +45,16 @@ fn create_title(delegate: &SigningKey) -> DelegatedTitle {
         tracks: tracks.into(),
     };
     let owner = RootSecret::from_bytes([4; 32]);
-    let title_key = owner.derive_title_key(TITLE_ID, Epoch(0));
+    let title_key = owner.derive_title_key(TITLE_ID, Epoch(0), None);
     let create_track_header = |track: &Track| {
         let key = title_key.derive_track_key(&track.name).derive_initialization_key();
         TrackHeader { range_lengths: vec![1, 1], initialization: key.encrypt(&[]).into() }
     };
     let description = RevisionDescription {
         title_id: TITLE_ID,
+        parent: None,
         epoch: Epoch(0),
+        key_salt: None,
         source_fingerprint: Fingerprint::default(),
         cut_fingerprint: Fingerprint::default(),
         tracks: metadata.tracks.iter().map(create_track_header).collect(),

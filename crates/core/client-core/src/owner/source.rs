@@ -4,7 +4,7 @@ use std::{io, ops::Range, sync::Arc};
 
 use blindcast_format::{
     ChunkId, ChunkShape, Epoch, Fingerprint, MAX_CHUNK_LENGTH, MAX_LEAF_COUNT, MAX_TRACK_COUNT,
-    RevisionDescription, SegmentIndex, TitleId, TrackHeader, TrackIndex,
+    MerkleRoot, RevisionDescription, SegmentIndex, TitleId, TrackHeader, TrackIndex,
 };
 use blindcast_keys::{CIPHERTEXT_OVERHEAD, RangeKey, RootSecret};
 
@@ -117,6 +117,19 @@ pub(crate) struct SourceChunk {
     range_key_index: u32,
 }
 
+/// The inputs of a title key besides the title ID.
+#[derive(Clone, Copy)]
+pub(crate) struct KeyVersion {
+    pub(crate) epoch: Epoch,
+    pub(crate) salt: Option<Fingerprint>,
+}
+
+impl From<&RevisionDescription> for KeyVersion {
+    fn from(description: &RevisionDescription) -> Self {
+        Self { epoch: description.epoch, salt: description.key_salt }
+    }
+}
+
 /// A source with the keys of one epoch. Chunks are numbered by leaf index.
 pub(crate) struct EncryptedSource {
     pub(crate) description: RevisionDescription,
@@ -131,10 +144,11 @@ impl EncryptedSource {
         source: &Source,
         owner: &RootSecret,
         title_id: TitleId,
-        epoch: Epoch,
+        parent: Option<MerkleRoot>,
+        KeyVersion { epoch, salt }: KeyVersion,
         source_fingerprint: Fingerprint,
     ) -> Self {
-        let title_key = owner.derive_title_key(title_id, epoch);
+        let title_key = owner.derive_title_key(title_id, epoch, salt);
         let (mut tracks, mut chunks, mut range_keys) = (Vec::new(), Vec::new(), Vec::new());
         for (track, source_track) in (0..).map(TrackIndex).zip(&source.tracks) {
             let track_key = title_key.derive_track_key(&source_track.name);
@@ -164,7 +178,9 @@ impl EncryptedSource {
         }
         let description = RevisionDescription {
             title_id,
+            parent,
             epoch,
+            key_salt: salt,
             source_fingerprint,
             cut_fingerprint: owner.compute_fingerprint(title_id, &source.cut),
             tracks,

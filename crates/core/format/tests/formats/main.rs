@@ -38,7 +38,9 @@ fn create_manifest(segment_counts: &[u32]) -> Manifest {
     };
     let description = RevisionDescription {
         title_id: TITLE_ID,
+        parent: None,
         epoch: Epoch(0),
+        key_salt: None,
         source_fingerprint: Fingerprint([3; 16]),
         cut_fingerprint: Fingerprint([4; 16]),
         tracks: segment_counts.iter().map(create_track).collect(),

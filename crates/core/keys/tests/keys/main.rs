@@ -40,7 +40,7 @@ fn create_plaintext(name: &str, segment: u32) -> Vec<u8> {
 impl Film {
     fn encrypt(owner: &RootSecret, epoch: Epoch) -> Self {
         let title_id = get_title_id(owner);
-        let title_key = owner.derive_title_key(title_id, epoch);
+        let title_key = owner.derive_title_key(title_id, epoch, None);
         let (mut tracks, mut segments, mut ciphertexts) = (Vec::new(), Vec::new(), Vec::new());
         for (name, range_lengths) in TRACKS {
             let track_key = title_key.derive_track_key(name);
@@ -67,7 +67,9 @@ impl Film {
         }
         let description = RevisionDescription {
             title_id,
+            parent: None,
             epoch,
+            key_salt: None,
             source_fingerprint: owner.compute_fingerprint(title_id, b"source"),
             cut_fingerprint: owner.compute_fingerprint(title_id, b"cut"),
             tracks,

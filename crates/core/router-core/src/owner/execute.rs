@@ -63,18 +63,14 @@ pub(super) fn plan_action(
             let packs = packs.iter().map(convert_pack).collect::<Result<_, _>>()?;
             Command::Reserve { owner: key, lease: LeaseId(lease), title, duration, packs }
         }
-        Request::Commit { lease, expected_revision_count, ref revision } => {
+        Request::Commit { lease, ref revision } => {
             authorize_member(context, key)?;
             let (lease, revision) = (LeaseId(lease), revision.clone());
-            Command::Commit { owner: key, lease, expected_revision_count, revision }
+            Command::Commit { owner: key, lease, revision }
         }
         Request::Release { lease } => {
             authorize_reader(context, key)?;
             Command::Release { owner: key, lease: LeaseId(lease) }
-        }
-        Request::DeleteTitle { title } => {
-            authorize_deletion(context, key, title)?;
-            Command::DeleteTitle { requester: key, title }
         }
         Request::DeleteTitleVersion { title, updated } => {
             authorize_deletion(context, key, title)?;
@@ -208,7 +204,7 @@ pub(super) fn convert_outcome(result: Result<Outcome, Rejection>) -> RequestResu
 pub(super) fn convert_rejection(rejection: Rejection) -> RequestError {
     match rejection {
         Rejection::Unavailable { .. } => RequestError::Unavailable(rejection.to_string()),
-        Rejection::RevisionConflict { .. } => RequestError::RevisionConflict,
+        Rejection::ParentMismatch { .. } => RequestError::RevisionConflict,
         Rejection::PackNotReserved { .. } => RequestError::PackRemoved,
         Rejection::TitleNotFound { title } => RequestError::TitleNotFound(title),
         _ => RequestError::Refused(rejection.to_string()),

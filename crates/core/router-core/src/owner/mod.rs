@@ -172,7 +172,15 @@ impl Owner {
                 self.catalog_waits.insert(context.propose(command), (caller, None));
             }
             Ok(Action::Confirm { pack, uploader, nonce }) => {
-                self.confirmations.insert(context.confirm_pack(pack, uploader, nonce), caller);
+                self.confirmations.insert(
+                    context.confirm_pack(
+                        pack,
+                        uploader,
+                        nonce,
+                        blindcast_protocol::owner::Holders::Tabs,
+                    ),
+                    caller,
+                );
             }
             Ok(Action::Announce(root)) => {
                 self.announcements.push(root);

@@ -90,9 +90,18 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
     let target_pack_length = capacity.recommended_pack_length;
     let free_quota_bytes = member.quota_bytes.saturating_sub(sum_saved_bytes(context, key));
     plan_query(move |catalog| {
+        let head = catalog.get_head(key, title);
+        let head = head.map_err(|error| RequestError::Unavailable(error.to_string()))?;
+        // The head may be newer than `roots`, and the parent must not be.
+        let parent = roots.last().copied().or(head.map(|head| head.root));
+        if roots.is_empty() && catalog.get_title(title).is_some() {
+            return Err(RequestError::Unavailable(format!("title {title} has just been saved")));
+        }
         let revisions = roots.into_iter().map(|root| load_revision(catalog, root));
         Ok(Response::UploadContext(UploadContext {
             revisions: revisions.collect::<Result<_, _>>()?,
+            parent,
+            next_epoch: head.map(|head| head.next_epoch).unwrap_or_default(),
             target_pack_length,
             geometry: StripeGeometry::default(),
             free_quota_bytes,
@@ -167,7 +176,7 @@ fn summarize_title(
     let root = record.revisions.last().ok_or(RequestError::TitleNotFound(title))?;
     Ok(TitleSummary {
         header: load_revision(catalog, *root)?.get_header().get_signed().clone(),
-        revision_count: record.revisions.len() as u32,
+        roots: record.revisions.clone(),
         stored_bytes: record.stored_bytes,
         updated: record.updated,
         is_taken_down: catalog.is_taken_down(title),

@@ -27,6 +27,7 @@ use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     LinkId, PeerAddress, RouterId, Timestamp,
     mesh::{Batch, DirectoryUpdate, GatewayLoad, RouterRequest},
+    owner::Holders,
     signal::Source,
     storage::TabMessage,
     transfer::TransferMessage,
@@ -229,6 +230,7 @@ impl Storage {
         pack: PackRef,
         uploader: Option<Source>,
         nonce: Option<[u8; 16]>,
+        _holders: Holders,
     ) -> ConfirmationId {
         let scope = &mut self.shared.create_scope(environment);
         self.confirmations.start(scope, &self.coordinator, pack, uploader, nonce)
@@ -340,7 +342,7 @@ impl Storage {
                 scope.directory.set_pack_state(serial, state);
             }
             Change::PackSaved(serial) => scope.directory.set_pack_state(serial, PackState::Saved),
-            Change::PackRemoved(serial) => {
+            Change::PackRemoved(serial) | Change::PackRetained(serial) => {
                 scope.directory.set_pack_state(serial, PackState::Absent)
             }
             Change::Reset => {

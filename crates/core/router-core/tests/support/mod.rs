@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use blindcast_catalog::{Cluster, Command, MemoryCatalog, RouterRecord};
 use blindcast_format::{ClusterId, PublicKey, SigningKey};
 use blindcast_protocol::{
-    Input, LinkId, Message, Node, Output, RouterId, Timestamp,
+    Input, LinkId, Message, Node, Output, RouterId, Timestamp, WallTime,
     session::{Hello, Role, SessionMessage},
 };
 use blindcast_router_core::{Router, RouterConfig};
@@ -27,7 +27,7 @@ pub(crate) fn create_catalog(router_count: u16, operator: PublicKey) -> MemoryCa
     for command in
         routers.chain([Command::SetCluster(Cluster { id: ClusterId([0; 16]), operator })])
     {
-        catalog.apply(START, &command).result.unwrap();
+        catalog.apply(WallTime(START.0), &command).result.unwrap();
     }
     catalog
 }

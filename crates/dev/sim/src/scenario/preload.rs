@@ -10,7 +10,7 @@ use blindcast_format::{
     TrackHeader, TrackIndex, get_parity_pack_length, limit_pack_length, plan_packs,
 };
 use blindcast_keys::CIPHERTEXT_OVERHEAD;
-use blindcast_protocol::storage::REPLICA_COUNT;
+use blindcast_protocol::{WallTime, storage::REPLICA_COUNT};
 use blindcast_router_core::{PlannedTab, plan_placement, recommend_pack_length};
 use blindcast_testkit::{
     Plan, Scenario, TitleContent,
@@ -78,7 +78,9 @@ pub(super) fn preload_catalog(
         || {
             titles.iter().try_for_each(|title| {
                 catalog
-                    .write(|tables| preload_revision(tables, START_TIME, &title.revision))
+                    .write(|tables| {
+                        preload_revision(tables, WallTime(START_TIME.0), &title.revision)
+                    })
                     .result
                     .map(drop)
             })
@@ -180,7 +182,8 @@ pub fn model_revision(
         })
         .collect();
     let (owner, title_id) = (content.get_owner(), content.get_title_id());
-    let title_key = owner.derive_title_key(title_id, Epoch(0));
+    let key_salt = Some(content.compute_source_fingerprint());
+    let title_key = owner.derive_title_key(title_id, Epoch(0), key_salt);
     let describe_track = |track: &TrackContent| TrackHeader {
         range_lengths: track.list_range_lengths(),
         initialization: title_key
@@ -191,7 +194,9 @@ pub fn model_revision(
     };
     let description = RevisionDescription {
         title_id,
+        parent: None,
         epoch: Epoch(0),
+        key_salt,
         source_fingerprint: Fingerprint::default(),
         cut_fingerprint: Fingerprint::default(),
         tracks: tracks.iter().map(describe_track).collect(),

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::anyhow;
 use blindcast_catalog::MemoryCatalog;
-use blindcast_protocol::{Timestamp, owner::Request};
+use blindcast_protocol::{Timestamp, WallTime, owner::Request};
 use blindcast_testkit::{
     EventKind, Plan, Scenario,
     network::{Internet, PeerKind},
@@ -56,7 +56,7 @@ impl<'a> Run<'a> {
         for content in plan.list_contents().filter(|content| owners.insert(content.owner)) {
             catalog
                 .apply(
-                    START_TIME,
+                    WallTime(START_TIME.0),
                     &create_enrollment(content.get_owner().derive_signing_key().get_public_key()),
                 )
                 .result?;

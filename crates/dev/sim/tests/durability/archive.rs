@@ -1,5 +1,6 @@
 //! Archive nodes.
 
+use blindcast_catalog::{CatalogView, Command, RETENTION_PERIOD};
 use blindcast_sim::{ActorId, Control, TabSpecification};
 use blindcast_testkit::plan::Behavior;
 
@@ -37,12 +38,16 @@ fn restores_the_catalog_after_the_loss_of_every_tab() {
 }
 
 #[test]
-fn collects_deleted_packs_from_the_archive() {
+fn collects_deleted_packs_from_the_archive_after_the_retention_period() {
     let mut cluster = Cluster::start_with_title(3, 6);
     let archive = start_archive(&mut cluster);
     cluster.world.run_for(seconds(10));
     assert_eq!(cluster.get_statistics(0).tabs.archived_pack_count, 22);
     cluster.delete_title(1);
+    cluster.world.run_for(seconds(60));
+    assert_eq!(cluster.world.list_stored_packs(archive).len(), 22);
+    let time = cluster.world.get_catalog().get_time().unwrap() + RETENTION_PERIOD;
+    cluster.world.commit(Command::AdvanceClock { time }).unwrap();
     cluster.world.run_for(seconds(2));
     assert_eq!(cluster.world.list_stored_packs(archive), []);
 }

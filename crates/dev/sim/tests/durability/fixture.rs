@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use blindcast_catalog::Command;
+use blindcast_catalog::{CatalogView, Command};
 use blindcast_client_core::owner::{
     OwnerClientConfig, Source, SourceSegment, SourceTrack, UploadConfig, UploadError, UploadEvent,
     Uploader,
@@ -128,7 +128,9 @@ impl Cluster {
     /// Deletes the only title.
     pub(crate) fn delete_title(&mut self, title: u8) {
         let requester = get_owner().derive_signing_key().get_public_key();
-        self.world.commit(Command::DeleteTitle { requester, title: TitleId([title; 16]) }).unwrap();
+        let title = TitleId([title; 16]);
+        let updated = self.world.get_catalog().get_title(title).unwrap().updated;
+        self.world.commit(Command::DeleteTitleVersion { requester, title, updated }).unwrap();
         self.serials.clear();
     }
 

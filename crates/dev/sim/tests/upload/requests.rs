@@ -48,7 +48,6 @@ fn only_the_owner_and_the_operator_see_or_delete_a_title() {
             Request::ConfirmPack { pack, nonce: None, source: None },
             Request::Announce { title: TITLE },
             Request::RevokeDelegate { title: TITLE, delegate: member.get_public_key() },
-            Request::DeleteTitle { title: TITLE },
             Request::DeleteTitleVersion { title: TITLE, updated },
         ] {
             let result = cluster.send_request(key, request);
@@ -60,7 +59,7 @@ fn only_the_owner_and_the_operator_see_or_delete_a_title() {
         let result = cluster.send_request(key, Request::ListTitles);
         assert!(matches!(result, Ok(Response::Titles(titles)) if titles.len() == expected_count));
     }
-    cluster.send_request(&operator, Request::DeleteTitle { title: TITLE }).unwrap();
+    cluster.send_request(&operator, Request::DeleteTitleVersion { title: TITLE, updated }).unwrap();
     let result = cluster.send_request(&owner, Request::GetTitle { title: TITLE });
     assert_eq!(result.unwrap_err(), RequestError::TitleNotFound(TITLE));
     assert_eq!(cluster.assert_no_orphans(), [].into());

@@ -41,16 +41,7 @@ impl Device {
         now: Timestamp,
     ) -> Self {
         let (owner, title_id) = (content.get_owner(), content.get_title_id());
-        let versions = content
-            .generate_tracks()
-            .swap_remove(0)
-            .segments
-            .into_iter()
-            .map(|segment| segment.version);
-        let source_fingerprint = owner.compute_fingerprint(
-            title_id,
-            &versions.flat_map(u32::to_le_bytes).collect::<Vec<_>>(),
-        );
+        let source_fingerprint = content.compute_source_fingerprint();
         let config = UploadConfig {
             lease_duration: LEASE_DURATION,
             geometry: get_geometry(storage),

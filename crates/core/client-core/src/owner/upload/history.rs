@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use blindcast_format::{Epoch, Fingerprint, PublicKey, Revision, TitleId};
+use blindcast_format::{Epoch, Fingerprint, MerkleRoot, PublicKey, Revision, TitleId};
 use blindcast_protocol::owner::UploadContext;
 
 use super::{UploadConfig, UploadError};
+use crate::owner::source::KeyVersion;
 
 /// Limits the saved revisions that can be the result of an upload.
 #[derive(Clone, Copy, Default)]
@@ -31,17 +32,20 @@ impl History {
         if is_valid { Ok(Self(context)) } else { Err(UploadError::InvalidResponse) }
     }
 
-    /// Returns the lowest epoch above those of all revisions.
+    /// Returns the lowest epoch above those of all revisions, deleted ones included.
     pub(super) fn get_unused_epoch(&self) -> Epoch {
-        let epochs = self.0.revisions.iter().map(|revision| get_epoch(revision));
-        epochs.max().map_or(Epoch(0), |epoch| Epoch(epoch.0.saturating_add(1)))
+        let epochs = self.0.revisions.iter().map(|revision| get_epoch(revision).get_next());
+        epochs.fold(self.0.next_epoch, Epoch::max)
+    }
+
+    pub(super) fn get_parent(&self) -> Option<MerkleRoot> {
+        self.0.revisions.last().map(|revision| revision.get_root()).or(self.0.parent)
     }
 
     pub(super) fn compute_reuse_bounds(&self, config: &UploadConfig) -> ReuseBounds {
         let mut bounds = ReuseBounds::default();
         if config.is_rotating_keys {
-            // A deleted title may have used epoch 0, so a rotation never chooses it.
-            bounds.min_epoch = self.get_unused_epoch().max(Epoch(1));
+            bounds.min_epoch = self.get_unused_epoch();
         }
         if config.is_revision {
             bounds.min_revision_index = self.0.revisions.len().saturating_sub(1);
@@ -55,33 +59,26 @@ impl History {
         config: &UploadConfig,
         bounds: ReuseBounds,
     ) -> Option<&Arc<Revision>> {
-        let mut revisions = self.0.revisions.iter().enumerate().skip(bounds.min_revision_index);
-        let saved = revisions.rfind(|(index, revision)| {
-            let fingerprint = get_source_fingerprint(revision);
-            get_epoch(revision) >= bounds.min_epoch
-                && (fingerprint == config.source_fingerprint
-                    || fingerprint == compute_rollback_fingerprint(config, *index))
-        });
-        saved.map(|(_, revision)| revision)
+        self.0.revisions.iter().skip(bounds.min_revision_index).rfind(|revision| {
+            let description = revision.get_header().get_description();
+            description.epoch >= bounds.min_epoch
+                && description.source_fingerprint == config.source_fingerprint
+        })
     }
 
-    /// Returns the source fingerprint of a new revision of `epoch`.
-    pub(super) fn choose_fingerprint(&self, config: &UploadConfig, epoch: Epoch) -> Fingerprint {
-        let mut fingerprints = self.list_revisions(epoch).map(get_source_fingerprint);
-        if fingerprints.any(|fingerprint| fingerprint == config.source_fingerprint) {
-            compute_rollback_fingerprint(config, self.0.revisions.len())
-        } else {
-            config.source_fingerprint
-        }
-    }
-
-    /// Keeps the latest revision's epoch unless the film was recut or `min_epoch` excludes it.
-    pub(super) fn choose_epoch(&self, cut: Fingerprint, min_epoch: Epoch) -> Epoch {
+    /// Keeps the latest revision's keys unless the film was recut or `min_epoch` excludes them.
+    /// Otherwise `source` opens an epoch, with keys that no other source can have had.
+    pub(super) fn choose_keys(
+        &self,
+        source: Fingerprint,
+        cut: Fingerprint,
+        min_epoch: Epoch,
+    ) -> KeyVersion {
         match self.0.revisions.last().map(|revision| revision.get_header().get_description()) {
             Some(latest) if latest.cut_fingerprint == cut && latest.epoch >= min_epoch => {
-                latest.epoch
+                latest.into()
             }
-            _ => self.get_unused_epoch().max(min_epoch),
+            _ => KeyVersion { epoch: self.get_unused_epoch().max(min_epoch), salt: Some(source) },
         }
     }
 
@@ -94,15 +91,4 @@ impl History {
 
 pub(super) fn get_epoch(revision: &Revision) -> Epoch {
     revision.get_header().get_description().epoch
-}
-
-fn get_source_fingerprint(revision: &Revision) -> Fingerprint {
-    revision.get_header().get_description().source_fingerprint
-}
-
-/// A revision that repeats an earlier one needs its own fingerprint, or both would have one root.
-fn compute_rollback_fingerprint(config: &UploadConfig, revision_index: usize) -> Fingerprint {
-    let index_bytes = (revision_index as u64).to_le_bytes();
-    let content = [&b"rollback"[..], &config.source_fingerprint.0, &index_bytes].concat();
-    config.owner.compute_fingerprint(config.title_id, &content)
 }

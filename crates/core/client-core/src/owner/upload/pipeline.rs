@@ -273,7 +273,7 @@ mod tests {
     use crate::owner::{
         Job, MemorySpool, Source, SourceSegment, SourceTrack,
         job::TaskOutput,
-        source::EncryptedSource,
+        source::{EncryptedSource, KeyVersion},
         upload::{history::History, losses::Losses},
     };
 
@@ -293,13 +293,16 @@ mod tests {
             &source,
             owner,
             TitleId([1; 16]),
-            Epoch(0),
+            None,
+            KeyVersion { epoch: Epoch(0), salt: None },
             Fingerprint::default(),
         );
         let geometry =
             StripeGeometry { max_data_count: 200, parity_per_mille: 0, min_parity_count: 7 };
         let context = UploadContext {
             revisions: Vec::new(),
+            parent: None,
+            next_epoch: Epoch(0),
             target_pack_length: 1,
             geometry,
             free_quota_bytes: 0,

@@ -28,8 +28,7 @@ pub(super) enum Stage {
 
 pub(super) struct Confirmation {
     pub(super) upload: SavedUpload,
-    /// `None` for a revision that is already saved.
-    pub(super) expected_revision_count: Option<u32>,
+    pub(super) is_committed: bool,
     pub(super) unrequested: Vec<PackRef>,
     pub(super) pending_count: usize,
     pub(super) confirmed_bytes: u64,

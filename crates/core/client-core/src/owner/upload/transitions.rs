@@ -11,7 +11,7 @@ use blindcast_protocol::{
 use super::{
     SavedUpload, UploadError, UploadEvent, Uploader,
     hashing::HashPass,
-    history::{History, get_epoch},
+    history::History,
     pipeline::Pipeline,
     plan::Plan,
     requests::Purpose,
@@ -32,7 +32,7 @@ impl Uploader {
         self.reuse_bounds.get_or_insert(history.compute_reuse_bounds(&self.config));
         match self.find_saved(&history) {
             Some(saved) if self.losses.count_lost_packs(&saved) == 0 => {
-                self.start_confirmation(saved, 0, None);
+                self.start_confirmation(saved, 0, true);
             }
             _ => {
                 self.stage = Stage::AwaitingSource(history);
@@ -49,16 +49,22 @@ impl Uploader {
     fn start_encryption(&mut self, history: History) -> Result<(), UploadError> {
         let source = self.source.as_ref().expect("the source was provided");
         let (owner, title_id) = (&self.config.owner, self.config.title_id);
-        let epoch = self.find_saved(&history).map_or_else(
+        let fingerprint = self.config.source_fingerprint;
+        let keys = self.find_saved(&history).map_or_else(
             || {
                 let cut = owner.compute_fingerprint(title_id, &source.cut);
-                history.choose_epoch(cut, self.reuse_bounds.unwrap_or_default().min_epoch)
+                history.choose_keys(
+                    fingerprint,
+                    cut,
+                    self.reuse_bounds.unwrap_or_default().min_epoch,
+                )
             },
-            |saved| get_epoch(&saved),
+            |saved| saved.get_header().get_description().into(),
         );
-        let fingerprint = history.choose_fingerprint(&self.config, epoch);
-        let source = Arc::new(EncryptedSource::new(source, owner, title_id, epoch, fingerprint));
-        if history.list_revisions(epoch).next().is_none() {
+        let parent = history.get_parent();
+        let source =
+            Arc::new(EncryptedSource::new(source, owner, title_id, parent, keys, fingerprint));
+        if history.list_revisions(keys.epoch).next().is_none() {
             let chunk_ids = vec![None; source.chunks.len()];
             return self.start_sending(history, source, chunk_ids);
         }
@@ -102,15 +108,10 @@ impl Uploader {
     ) -> Result<(), UploadError> {
         self.healed_pack_count += plan.healed_packs.len();
         if let Some(saved) = self.find_saved(history) {
-            self.start_confirmation(saved, 0, None);
+            self.start_confirmation(saved, 0, true);
         } else {
             let revision = plan.create_revision(&self.config.owner.derive_signing_key(), packs)?;
-            let revision_count = history.0.revisions.len() as u32;
-            self.start_confirmation(
-                revision.into(),
-                plan.list_new_leaves().count(),
-                Some(revision_count),
-            );
+            self.start_confirmation(revision.into(), plan.list_new_leaves().count(), false);
         }
         Ok(())
     }
@@ -119,7 +120,7 @@ impl Uploader {
         &mut self,
         revision: Arc<Revision>,
         new_chunk_count: usize,
-        expected_revision_count: Option<u32>,
+        is_committed: bool,
     ) {
         let unrequested = revision.list_all_packs().copied().collect();
         self.losses.log_awaited_packs(&revision);
@@ -127,7 +128,7 @@ impl Uploader {
             SavedUpload { revision, new_chunk_count, healed_pack_count: self.healed_pack_count };
         self.stage = Stage::Confirming(Confirmation {
             upload,
-            expected_revision_count,
+            is_committed,
             unrequested,
             pending_count: 0,
             confirmed_bytes: 0,
@@ -139,13 +140,13 @@ impl Uploader {
         now: Timestamp,
         confirmation: Confirmation,
     ) -> Result<(), UploadError> {
-        let Confirmation { upload, expected_revision_count, .. } = confirmation;
+        let Confirmation { upload, is_committed, .. } = confirmation;
         if self.losses.count_lost_packs(&upload.revision) > 0 {
             return self.restart_attempt(now, "a pack lost all of its replicas");
         }
-        if let Some(expected_revision_count) = expected_revision_count {
+        if !is_committed {
             let (lease, revision) = (self.lease, upload.revision.clone());
-            let request = Request::Commit { lease, expected_revision_count, revision };
+            let request = Request::Commit { lease, revision };
             self.send_request(now, Purpose::Commit, request);
             self.stage = Stage::Committing(upload);
         } else {

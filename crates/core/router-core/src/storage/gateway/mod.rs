@@ -224,9 +224,14 @@ impl Gateway {
 
     pub(super) fn handle_catalog_change(&mut self, scope: &mut Scope, change: &Change) {
         match *change {
-            Change::PackRemoved(serial) => {
+            Change::PackRemoved(serial) | Change::PackRetained(serial) => {
+                let is_removed = matches!(change, Change::PackRemoved(_));
                 let excluded = scope.directory.list_excluded(serial).map(|(holder, _)| holder);
-                let holders = scope.directory.list_holders(serial).chain(excluded);
+                let holders = scope
+                    .directory
+                    .list_holders(serial)
+                    .chain(excluded)
+                    .filter(|holder| is_removed || !holder.is_archive);
                 let holders: Vec<_> = holders.map(|holder| holder.address.id).collect();
                 for peer in holders {
                     scope.statistics.collected_replica_count +=

@@ -224,7 +224,7 @@ impl Gateway {
             return self.finish_order(scope, peer, serial, PlacementOutcome::Failed);
         }
         if scope.directory.get_pack(serial).state == PackState::Absent
-            && scope.catalog.get_pack(serial) == PackStatus::Removed
+            && scope.catalog.get_pack(serial).permits_deletion(self.archives.contains_key(&peer))
         {
             self.discard_replica(scope, peer, serial);
         } else {

@@ -64,7 +64,8 @@ impl Gateway {
         }
         self.release_tab(scope, peer);
 
-        let (serials, unknown_serials) = classify_inventory(scope, link, inventory);
+        let (serials, unknown_serials) =
+            classify_inventory(scope, link, archive_token.is_some(), inventory);
         let is_new_claim = |serial: &&PackSerial| !scope.directory.is_holder(peer, **serial);
         let new_claims: Vec<_> = serials.iter().filter(is_new_claim).copied().collect();
         let is_archive = archive_token.is_some();
@@ -181,7 +182,8 @@ impl Gateway {
         };
         let is_within_limit =
             entry.packs.contains(&serial) || entry.excluded_packs.len() < MAX_INVENTORY_LENGTH;
-        let (live_serials, unknown_serials) = classify_inventory(scope, tab.link, vec![serial]);
+        let (live_serials, unknown_serials) =
+            classify_inventory(scope, tab.link, tab.record.is_archive, vec![serial]);
         if is_within_limit && !(live_serials.is_empty() && unknown_serials.is_empty()) {
             scope.publish_update(DirectoryUpdate::Exclude { tab: peer, serial, reason });
             self.requeue_archive_pack(peer, serial);
@@ -235,7 +237,8 @@ impl Gateway {
     /// Publishes those of `serials` that are live, and has the tab delete those that were removed.
     pub(super) fn add_claims(&mut self, scope: &mut Scope, peer: PeerId, serials: Vec<PackSerial>) {
         let Some(tab) = self.tabs.get_mut(&peer) else { return };
-        let (live_serials, unknown_serials) = classify_inventory(scope, tab.link, serials);
+        let (live_serials, unknown_serials) =
+            classify_inventory(scope, tab.link, tab.record.is_archive, serials);
         tab.unknown_serials.extend(unknown_serials);
         tab.unknown_serials.truncate(MAX_INVENTORY_LENGTH);
         for &serial in &live_serials {
@@ -255,7 +258,7 @@ impl Gateway {
             .filter(|(_, serial)| scope.directory.get_pack(*serial).state == PackState::Absent)
             .collect();
         for (peer, serial) in absent {
-            if scope.catalog.get_pack(serial) == PackStatus::Removed {
+            if scope.catalog.get_pack(serial).permits_deletion(self.archives.contains_key(&peer)) {
                 self.discard_replica(scope, peer, serial);
             }
         }
@@ -278,6 +281,7 @@ impl Gateway {
 fn classify_inventory(
     scope: &mut Scope,
     link: LinkId,
+    is_archive: bool,
     mut serials: Vec<PackSerial>,
 ) -> (Vec<PackSerial>, Vec<PackSerial>) {
     let mut unknown_serials = Vec::new();
@@ -288,7 +292,8 @@ fn classify_inventory(
         match scope.catalog.get_pack(serial) {
             PackStatus::Live(_) => return true,
             PackStatus::Unknown => unknown_serials.push(serial),
-            PackStatus::Removed => {
+            PackStatus::Retained if is_archive => return true,
+            PackStatus::Retained | PackStatus::Removed => {
                 scope.statistics.collected_replica_count += 1;
                 scope.network.send_control(link, GatewayMessage::Discard { serial });
             }

@@ -1,10 +1,13 @@
 //! The state machine through its public interface, on the in-memory backend.
 
+mod deletion;
+mod migration;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use blindcast_catalog::{
-    AccessError, CatalogView, Change, Cluster, Command, LeaseId, MemoryCatalog, Outcome,
-    PackReservation, PackStatus, Rejection, RevocationTarget, TableSource, iterate_packs,
+    AccessError, CLOCK_STEP, CatalogView, Change, Cluster, Command, LeaseId, MemoryCatalog,
+    Outcome, PackReservation, PackStatus, Rejection, RevocationTarget, TableSource, iterate_packs,
     prepare_restored_catalog,
     schema::{MemoryTables, RevisionNumber},
     table::{StorageError, StorageResult},
@@ -14,7 +17,7 @@ use blindcast_format::{
     PublicKey, Revision, RevisionDescription, Segment, SigningKey, Stripe, Ticket, TicketClaims,
     TicketId, TitleId, TrackHeader, get_parity_pack_length,
 };
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::WallTime;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 const TITLE: TitleId = TitleId([7; 16]);
@@ -27,7 +30,7 @@ struct Fixture {
     catalog: MemoryCatalog,
     key: SigningKey,
     owner: PublicKey,
-    now: Timestamp,
+    now: WallTime,
 }
 
 fn create_reservation(number: u8) -> PackReservation {
@@ -37,7 +40,7 @@ fn create_reservation(number: u8) -> PackReservation {
 impl Fixture {
     fn new() -> Self {
         let key = SigningKey::from_seed(&[1; 32]);
-        let (owner, now) = (key.get_public_key(), Timestamp::from_seconds(1_000_000_000));
+        let (owner, now) = (key.get_public_key(), WallTime::from_unix_seconds(1_000_000_000));
         let fixture = Self { catalog: MemoryCatalog::default(), key, owner, now };
         let cluster = Cluster { id: ClusterId([0; 16]), operator: OPERATOR };
         fixture.apply(Command::SetCluster(cluster)).unwrap();
@@ -74,12 +77,25 @@ impl Fixture {
         self.reserve_packs(lease, numbers.iter().copied().map(create_reservation).collect())
     }
 
-    /// Returns a revision with one chunk in each of `packs`.
+    fn advance_clock(&self, duration: Duration) {
+        self.apply(Command::AdvanceClock { time: self.catalog.get_time().unwrap() + duration })
+            .unwrap();
+    }
+
+    fn create_deletion(&self, requester: PublicKey) -> Command {
+        let updated = self.catalog.get_title(TITLE).map(|title| title.updated).unwrap_or_default();
+        Command::DeleteTitleVersion { requester, title: TITLE, updated }
+    }
+
+    /// Returns the title's next revision, in a new epoch, with one chunk in each of `packs`.
     fn create_revision(&self, packs: &[PackRef]) -> Revision {
+        let head = self.catalog.get_head(self.owner, TITLE).unwrap();
         let track = TrackHeader { range_lengths: vec![packs.len() as u32], ..Default::default() };
         let description = RevisionDescription {
             title_id: TITLE,
-            epoch: Default::default(),
+            parent: head.map(|head| head.root),
+            epoch: head.map(|head| head.next_epoch).unwrap_or_default(),
+            key_salt: None,
             source_fingerprint: Default::default(),
             cut_fingerprint: Default::default(),
             tracks: vec![track],
@@ -101,18 +117,12 @@ impl Fixture {
         }
     }
 
-    fn create_commit(
-        &self,
-        lease: u128,
-        expected_revision_count: u32,
-        revision: Revision,
-    ) -> Command {
-        let (owner, lease, revision) = (self.owner, LeaseId(lease), Arc::new(revision));
-        Command::Commit { owner, lease, expected_revision_count, revision }
+    fn create_commit(&self, lease: u128, revision: Revision) -> Command {
+        Command::Commit { owner: self.owner, lease: LeaseId(lease), revision: Arc::new(revision) }
     }
 
-    fn commit(&self, lease: u128, expected: u32, packs: &[PackRef]) -> Result<Outcome, Rejection> {
-        self.apply(self.create_commit(lease, expected, self.create_revision(packs)))
+    fn commit(&self, lease: u128, packs: &[PackRef]) -> Result<Outcome, Rejection> {
+        self.apply(self.create_commit(lease, self.create_revision(packs)))
     }
 
     fn release(&self, lease: u128) {
@@ -135,13 +145,14 @@ fn concurrent_uploads_share_packs_and_survive_each_other() {
     assert_eq!(fixture.reserve(2, &[1, 2]).unwrap(), packs);
     assert_eq!(fixture.reserve(3, &[1, 2]).unwrap(), packs);
     fixture.release(1);
-    assert!(matches!(fixture.commit(2, 0, &packs), Ok(Outcome::Committed { is_new: true, .. })));
-    assert!(matches!(fixture.commit(3, 0, &packs), Ok(Outcome::Committed { is_new: false, .. })));
+    let racing_commit = fixture.create_commit(3, fixture.create_revision(&packs));
+    assert!(matches!(fixture.commit(2, &packs), Ok(Outcome::Committed { is_new: true, .. })));
+    assert!(matches!(fixture.apply(racing_commit), Ok(Outcome::Committed { is_new: false, .. })));
     assert_eq!(fixture.reserve(4, &[1, 2]).unwrap(), packs);
     fixture.release(4);
     assert_eq!(fixture.list_live_packs(), packs);
     assert_eq!(fixture.get_used_bytes(), 2 * u64::from(PACK_LENGTH));
-    assert_eq!(fixture.catalog.get_next_lease_expiry(), None);
+    assert!(!fixture.catalog.has_deadline());
 }
 
 #[test]
@@ -149,13 +160,11 @@ fn loser_of_a_commit_replans_and_its_unused_packs_are_removed() {
     let fixture = Fixture::new();
     let winner = fixture.reserve(1, &[1, 2]).unwrap();
     let loser = fixture.reserve(2, &[1, 3]).unwrap();
-    fixture.commit(1, 0, &winner).unwrap();
-    assert_eq!(
-        fixture.commit(2, 0, &loser),
-        Err(Rejection::RevisionConflict { expected: 0, actual: 1 })
-    );
+    let losing_commit = fixture.create_commit(2, fixture.create_revision(&loser));
+    fixture.commit(1, &winner).unwrap();
+    assert_eq!(fixture.apply(losing_commit), Err(Rejection::ParentMismatch { title: TITLE }));
     let replanned = fixture.reserve(2, &[1, 4]).unwrap();
-    fixture.commit(2, 1, &replanned).unwrap();
+    fixture.commit(2, &replanned).unwrap();
     assert_eq!(fixture.list_live_packs(), [winner[0], winner[1], replanned[1]]);
     assert_eq!(fixture.catalog.get_pack(loser[1].serial), PackStatus::Removed);
 }
@@ -164,15 +173,18 @@ fn loser_of_a_commit_replans_and_its_unused_packs_are_removed() {
 fn expired_lease_cannot_commit_and_its_serials_are_not_reused() {
     let mut fixture = Fixture::new();
     let packs = fixture.reserve(1, &[1]).unwrap();
-    fixture.now += LEASE_DURATION / 2;
+    fixture.advance_clock(LEASE_DURATION / 2);
     fixture.reserve(1, &[]).unwrap();
-    fixture.now += LEASE_DURATION / 2;
-    fixture.apply(Command::ExpireLeases).unwrap();
-    assert_eq!(fixture.list_live_packs(), packs, "the renewal extends the lease");
-    fixture.now = fixture.catalog.get_next_lease_expiry().unwrap();
-    fixture.apply(Command::ExpireLeases).unwrap();
+    fixture.now += 1000 * LEASE_DURATION;
+    fixture.advance_clock(LEASE_DURATION);
+    assert_eq!(
+        fixture.list_live_packs(),
+        packs,
+        "the lease is renewed, and ignores the wall clock"
+    );
+    fixture.advance_clock(CLOCK_STEP);
     assert_ne!(fixture.reserve(1, &[1]).unwrap(), packs);
-    assert_eq!(fixture.commit(1, 0, &packs), Err(Rejection::PackNotReserved { pack: packs[0] }));
+    assert_eq!(fixture.commit(1, &packs), Err(Rejection::PackNotReserved { pack: packs[0] }));
 }
 
 #[test]
@@ -187,18 +199,18 @@ fn enforces_enrollment_quota_and_ownership() {
     let mut other = Fixture { key, owner: requester, ..fixture.clone() };
     assert_eq!(other.reserve(1, &[1]), Err(Rejection::NotEnrolled { owner: requester }));
     other.enroll(requester, 2);
-    assert_eq!(other.commit(1, 0, &packs[..2]), Err(Rejection::PackNotReserved { pack: packs[0] }));
+    assert_eq!(other.commit(1, &packs[..2]), Err(Rejection::PackNotReserved { pack: packs[0] }));
 
-    fixture.commit(1, 0, &packs[..2]).unwrap();
+    fixture.commit(1, &packs[..2]).unwrap();
     fixture.enroll(requester, 2);
     other.catalog = fixture.catalog.clone();
     let denied = Rejection::NotAuthorized { requester, title: TITLE };
     assert_eq!(other.reserve(1, &[5]), Err(denied.clone()));
-    assert_eq!(other.apply(Command::DeleteTitle { requester, title: TITLE }), Err(denied));
+    assert_eq!(other.apply(other.create_deletion(requester)), Err(denied));
 
     fixture.apply(Command::RemoveMember { key: owner }).unwrap();
     assert_eq!(fixture.reserve(2, &[]), Err(Rejection::NotEnrolled { owner }));
-    fixture.apply(Command::DeleteTitle { requester: OPERATOR, title: TITLE }).unwrap();
+    fixture.apply(fixture.create_deletion(OPERATOR)).unwrap();
     assert_eq!((fixture.list_live_packs(), fixture.catalog.get_member(owner)), (vec![], None));
     assert_eq!(other.list_live_packs().len(), 2, "a clone is independent");
 }
@@ -212,17 +224,16 @@ fn finds_the_stripe_of_data_and_parity_packs() {
     let parity = fixture.reserve_packs(1, vec![reservation]).unwrap();
     let stripe = Stripe { data: data.clone(), parity };
     let revision = Revision { stripes: vec![stripe.clone()], ..fixture.create_revision(&data) };
-    fixture.apply(fixture.create_commit(1, 0, revision)).unwrap();
+    fixture.apply(fixture.create_commit(1, revision)).unwrap();
     for pack in stripe.list_packs() {
         assert_eq!(fixture.catalog.get_stripe(pack.serial).as_ref(), Some(&stripe));
     }
 }
 
 #[test]
-fn denies_revoked_tickets_even_after_a_new_upload() {
+fn denies_revoked_tickets_and_those_of_a_title_that_is_taken_down() {
     let fixture = Fixture::new();
-    let Ok(Outcome::Committed { root, .. }) =
-        fixture.commit(1, 0, &fixture.reserve(1, &[1]).unwrap())
+    let Ok(Outcome::Committed { root, .. }) = fixture.commit(1, &fixture.reserve(1, &[1]).unwrap())
     else {
         panic!("the commit failed");
     };
@@ -249,9 +260,6 @@ fn denies_revoked_tickets_even_after_a_new_upload() {
     ] {
         fixture.apply(Command::Revoke { requester, title, target }).unwrap();
     }
-    fixture.apply(Command::DeleteTitle { requester, title }).unwrap();
-    assert_eq!(list_denials()[1], Some(AccessError::NotFound { root }));
-    fixture.commit(2, 0, &fixture.reserve(2, &[1]).unwrap()).unwrap();
     assert_eq!(list_denials(), [Some(AccessError::Revoked), None, Some(AccessError::Revoked)]);
     fixture.apply(Command::SetTakedown { title, is_taken_down: true }).unwrap();
     assert_eq!(list_denials()[1], Some(AccessError::TakenDown { title }));
@@ -281,8 +289,8 @@ impl TableSource for DamagedCatalog {
 fn reports_an_unreadable_revision_as_unavailable_and_not_as_deleted() {
     let fixture = Fixture::new();
     let packs = fixture.reserve(1, &[1]).unwrap();
-    fixture.commit(1, 0, &packs).unwrap();
     let root = fixture.create_revision(&packs).get_root();
+    fixture.commit(1, &packs).unwrap();
     let claims = TicketClaims { id: TicketId(1), root, ranges: Vec::new(), expiry_s: None };
     let ticket = Ticket::issue(&fixture.key, None, claims);
     let result = DamagedCatalog(fixture.catalog).check_ticket(Default::default(), &ticket);
@@ -295,9 +303,9 @@ fn lifts_the_takedown_of_a_deleted_title_but_not_of_an_unknown_one() {
     let set_takedown =
         |is_taken_down| fixture.apply(Command::SetTakedown { title: TITLE, is_taken_down });
     assert_eq!(set_takedown(false), Err(Rejection::TitleNotFound { title: TITLE }));
-    fixture.commit(1, 0, &fixture.reserve(1, &[1]).unwrap()).unwrap();
+    fixture.commit(1, &fixture.reserve(1, &[1]).unwrap()).unwrap();
     set_takedown(true).unwrap();
-    fixture.apply(Command::DeleteTitle { requester: OPERATOR, title: TITLE }).unwrap();
+    fixture.apply(fixture.create_deletion(OPERATOR)).unwrap();
     assert_eq!(set_takedown(false), Ok(Outcome::Done));
     assert!(!fixture.catalog.is_taken_down(TITLE));
 }
@@ -332,11 +340,11 @@ fn generate_command(fixture: &Fixture, random: &mut StdRng, plans: &mut [Vec<Pac
     let owner = fixture.owner;
     match random.random_range(0..10) {
         0 => Command::Release { owner, lease: LeaseId(lease as u128) },
-        1 => Command::ExpireLeases,
-        2 => Command::DeleteTitle { requester: owner, title: TITLE },
+        1 => Command::AdvanceClock { time: fixture.catalog.get_time().unwrap() + LEASE_DURATION },
+        2 => fixture.create_deletion(owner),
         3..6 if !plans[lease].is_empty() => {
             let revision = fixture.create_revision(&plans[lease]);
-            fixture.create_commit(lease as u128, random.random_range(0..3), revision)
+            fixture.create_commit(lease as u128, revision)
         }
         _ => {
             let packs: Vec<_> =
@@ -362,7 +370,9 @@ fn random_commands_keep_the_invariants() {
             for change in applied.changes {
                 match change {
                     Change::PackAdded(live) => assert!(expected.insert(live.pack.serial)),
-                    Change::PackRemoved(serial) => assert!(expected.remove(&serial)),
+                    Change::PackRemoved(serial) | Change::PackRetained(serial) => {
+                        assert!(expected.remove(&serial))
+                    }
                     _ => {}
                 }
             }
@@ -372,13 +382,15 @@ fn random_commands_keep_the_invariants() {
             let states =
                 iterate_packs(&fixture.catalog).map(|live| (live.pack.serial, live.is_saved));
             assert!(fixture.catalog.get_live_serials().into_states().eq(states), "seed {seed}");
+            let serials = (0..fixture.catalog.get_totals().next_serial).map(PackSerial);
+            let mut statuses = serials.map(|serial| fixture.catalog.get_pack(serial));
+            assert!(statuses.all(|status| status != PackStatus::Unknown), "seed {seed}");
             let ids: BTreeSet<_> = packs.iter().map(|pack| pack.id).collect();
             assert_eq!(ids.len(), packs.len(), "seed {seed}: a pack has two serials");
             assert_eq!(fixture.get_used_bytes(), packs.len() as u64 * u64::from(PACK_LENGTH));
             assert_eq!(fixture.catalog.get_totals().pack_bytes, fixture.get_used_bytes());
         }
-        fixture.now += LEASE_DURATION;
-        fixture.apply(Command::ExpireLeases).unwrap();
+        fixture.advance_clock(LEASE_DURATION + CLOCK_STEP);
         let roots = fixture.catalog.list_revision_roots();
         let revisions = roots.iter().map(|root| fixture.catalog.get_revision(*root).unwrap());
         let referenced: BTreeSet<_> =

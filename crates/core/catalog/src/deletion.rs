@@ -1,0 +1,171 @@
+//! Deletion of titles, their retention for archives, and their restoration.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use blindcast_format::{
+    Manifest, MerkleRoot, PublicKey, Revision, RevisionDescription, SignedHeader, TitleId,
+    VerifiedHeader,
+};
+use blindcast_protocol::{WallTime, session::AccessDenial};
+
+use crate::{
+    CatalogTime, Change, DeletedTitle, Rejection, Title,
+    apply::{ApplyResult, Transaction},
+    schema::{
+        Archives, DeletedTitles, OwnerTitles, PackRow, RetainedPacks, RevisionNumber,
+        RevisionNumbers, Revisions, Titles, Tombstones,
+    },
+    table::{StorageResult, WriteTables},
+};
+
+/// Time for which archives keep a deleted title.
+pub const RETENTION_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
+
+impl<T: WriteTables> Transaction<'_, T> {
+    pub(crate) fn delete_title(
+        &mut self,
+        requester: PublicKey,
+        title: TitleId,
+        updated: WallTime,
+    ) -> ApplyResult {
+        let record = self.authorize_change(requester, title)?;
+        if record.updated != updated {
+            return Err(Rejection::TitleUpdated { title }.into());
+        }
+        let scope = (record.owner, title);
+        let head = self.read_head(scope)?.ok_or(Rejection::TitleNotFound { title })?;
+        self.tables.insert::<Tombstones>(scope, head)?;
+        self.record_denial(AccessDenial::Title(title))?;
+        for pack in self.list_saved_packs(title)? {
+            if let Some(row) = self.take_pack(record.owner, pack.serial)? {
+                self.tables.insert::<RetainedPacks>(pack.serial, row)?;
+                self.changes.push(Change::PackRetained(pack.serial));
+            }
+        }
+        let deleted = DeletedTitle {
+            revision_numbers: self.unlist_title(title, &record)?,
+            record: Title { updated: self.wall_time, ..record },
+            purge_time: self.compute_deadline(RETENTION_PERIOD),
+        };
+        Ok(self.tables.insert::<DeletedTitles>((scope, head.root), deleted)?)
+    }
+
+    /// Replays a deletion of a version 1 log, which had no condition and no retention.
+    pub(crate) fn delete_title_v1(&mut self, requester: PublicKey, title: TitleId) -> ApplyResult {
+        let record = self.authorize_change(requester, title)?;
+        for pack in self.list_saved_packs(title)? {
+            self.remove_pack(record.owner, pack.serial)?;
+        }
+        for number in self.unlist_title(title, &record)? {
+            self.tables.remove::<Revisions>(&number)?;
+        }
+        Ok(())
+    }
+
+    /// Removes the title and its roots, and returns the numbers of its revisions.
+    fn unlist_title(
+        &mut self,
+        title: TitleId,
+        record: &Title,
+    ) -> StorageResult<Vec<RevisionNumber>> {
+        let mut numbers = Vec::new();
+        for root in &record.revisions {
+            numbers.extend(self.tables.get::<RevisionNumbers>(root)?);
+            self.tables.remove::<RevisionNumbers>(root)?;
+            self.changes.push(Change::RevisionRemoved(*root));
+        }
+        self.tables.remove::<Titles>(&title)?;
+        self.tables.remove::<OwnerTitles>(&(record.owner, title))?;
+        self.counters.totals.title_count -= 1;
+        Ok(numbers)
+    }
+
+    pub(crate) fn purge_deleted_titles(&mut self, time: CatalogTime) -> StorageResult<()> {
+        let rows = self.tables.list_all::<DeletedTitles>()?;
+        for (key, deleted) in rows.into_iter().filter(|(_, deleted)| deleted.purge_time <= time) {
+            for number in deleted.revision_numbers {
+                let revision = self.tables.get::<Revisions>(&number)?;
+                for pack in revision.iter().flat_map(|revision| revision.list_all_packs()) {
+                    if self.tables.get::<RetainedPacks>(&pack.serial)?.is_some() {
+                        self.tables.remove::<RetainedPacks>(&pack.serial)?;
+                        self.changes.push(Change::PackRemoved(pack.serial));
+                    }
+                }
+                self.tables.remove::<Revisions>(&number)?;
+            }
+            self.tables.remove::<DeletedTitles>(&key)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn undelete_title(
+        &mut self,
+        scope @ (owner, title): (PublicKey, TitleId),
+        root: MerkleRoot,
+        headers: &[SignedHeader],
+    ) -> ApplyResult {
+        let member = self.authorize_upload(owner, title)?;
+        if let Some(record) = self.tables.get::<Titles>(&title)? {
+            let first = headers.first().cloned().map(VerifiedHeader::verify_signature);
+            let is_repeated =
+                matches!(first, Some(Ok(header)) if record.revisions.contains(&header.get_root()));
+            return if is_repeated { Ok(()) } else { Err(Rejection::TitleExists { title }.into()) };
+        }
+        let deleted = self.tables.get::<DeletedTitles>(&(scope, root))?;
+        let deleted = deleted.ok_or(Rejection::TitleNotFound { title })?;
+        if self.tables.list_all::<Archives>()?.iter().all(|(_, archive)| archive.is_retired) {
+            return Err(Rejection::NoArchive.into());
+        }
+        member.check_quota(deleted.record.stored_bytes)?;
+        let revisions = self.replace_headers(scope, &deleted.revision_numbers, headers)?;
+
+        let mut new_numbers = BTreeMap::new();
+        for (old_number, revision) in deleted.revision_numbers.into_iter().zip(revisions) {
+            new_numbers.insert(old_number, self.counters.next_revision_number);
+            let mut added_bytes = 0;
+            for pack in revision.list_all_packs() {
+                let Some(row) = self.tables.get::<RetainedPacks>(&pack.serial)? else { continue };
+                let revision = row.revision.and_then(|number| new_numbers.get(&number).copied());
+                self.tables.remove::<RetainedPacks>(&pack.serial)?;
+                self.insert_pack(pack.serial, PackRow { revision, ..row })?;
+                added_bytes += u64::from(row.length);
+            }
+            self.update_member(owner, |member| member.used_bytes += added_bytes)?;
+            self.tables.remove::<Revisions>(&old_number)?;
+            self.insert_revision(&revision, added_bytes)?;
+        }
+        Ok(self.tables.remove::<DeletedTitles>(&(scope, root))?)
+    }
+
+    /// Returns the deleted revisions with `headers`, which must differ from theirs only in forming
+    /// a chain of parents from the tombstone.
+    fn replace_headers(
+        &self,
+        scope: (PublicKey, TitleId),
+        numbers: &[RevisionNumber],
+        headers: &[SignedHeader],
+    ) -> ApplyResult<Vec<Arc<Revision>>> {
+        let create_error = || Rejection::Invalid {
+            reason: "the headers do not match the deleted revisions".into(),
+        };
+        if headers.len() != numbers.len() {
+            return Err(create_error().into());
+        }
+        let mut parent = self.read_head(scope)?.map(|head| head.root);
+        let mut revisions = Vec::new();
+        for (number, header) in numbers.iter().zip(headers) {
+            let deleted = self.tables.get::<Revisions>(number)?.ok_or_else(create_error)?;
+            let manifest = Manifest::verify(header.clone(), deleted.manifest.get_segments().into());
+            let manifest = manifest.map_err(|_| create_error())?;
+            let expected =
+                RevisionDescription { parent, ..deleted.get_header().get_description().clone() };
+            let header = manifest.get_header();
+            if (header.get_owner(), header.get_description()) != (scope.0, &expected) {
+                return Err(create_error().into());
+            }
+            parent = Some(manifest.get_root());
+            revisions.push(Arc::new(Revision { manifest, ..Arc::unwrap_or_clone(deleted) }));
+        }
+        Ok(revisions)
+    }
+}

@@ -1,0 +1,165 @@
+//! Deletion, retention, restoration and freezing.
+
+use blindcast_catalog::{
+    AccessError, CLOCK_STEP, CatalogView, ClockTicker, Command, PackStatus, RETENTION_PERIOD,
+    Rejection, RevocationTarget, schema::Packs, table::WriteTables,
+};
+use blindcast_format::{
+    Epoch, Manifest, MerkleRoot, PublicKey, Revision, RevisionDescription, Ticket, TicketClaims,
+    TicketId,
+};
+use blindcast_protocol::Timestamp;
+
+use crate::{Fixture, OPERATOR, TITLE};
+
+const ARCHIVE: PublicKey = PublicKey([8; 32]);
+
+impl Fixture {
+    fn save_revision(&self, pack_numbers: &[u8]) -> Revision {
+        let revision = self.create_revision(&self.reserve(1, pack_numbers).unwrap());
+        self.apply(self.create_commit(1, revision.clone())).unwrap();
+        revision
+    }
+
+    fn sign_again(
+        &self,
+        revision: &Revision,
+        edit: impl FnOnce(&mut RevisionDescription),
+    ) -> Revision {
+        let mut description = revision.get_header().get_description().clone();
+        edit(&mut description);
+        let manifest =
+            Manifest::sign(&self.key, description, revision.manifest.get_segments().into());
+        Revision { manifest: manifest.unwrap(), ..revision.clone() }
+    }
+
+    fn check_root(&self, root: MerkleRoot) -> Result<(), AccessError> {
+        let claims = TicketClaims { id: TicketId(1), root, ranges: Vec::new(), expiry_s: None };
+        self.catalog.check_ticket(self.now, &Ticket::issue(&self.key, None, claims)).map(drop)
+    }
+}
+
+#[test]
+fn lost_row_is_unknown_and_not_removed() {
+    let fixture = Fixture::new();
+    let serial = fixture.save_revision(&[1, 2]).packs[0].serial;
+    fixture.catalog.write(|tables| tables.remove::<Packs>(&serial));
+    assert_eq!(fixture.catalog.get_pack(serial), PackStatus::Unknown);
+}
+
+#[test]
+fn retains_a_deleted_title_for_the_period_whatever_the_wall_clock_does() {
+    let mut fixture = Fixture::new();
+    let serial = fixture.save_revision(&[1]).packs[0].serial;
+    fixture.apply(fixture.create_deletion(fixture.owner)).unwrap();
+    fixture.now += 10 * RETENTION_PERIOD;
+    fixture.advance_clock(RETENTION_PERIOD);
+    assert_eq!(fixture.catalog.get_pack(serial), PackStatus::Retained);
+    fixture.advance_clock(CLOCK_STEP);
+    assert_eq!(fixture.catalog.get_pack(serial), PackStatus::Removed);
+    assert!(!fixture.catalog.has_deadline());
+}
+
+#[test]
+fn paused_leader_advances_the_clock_by_one_step() {
+    let (fixture, mut ticker) = (Fixture::new(), ClockTicker::new(Timestamp(0)));
+    fixture.reserve(1, &[1]).unwrap();
+    let expected = fixture.catalog.get_time().unwrap() + CLOCK_STEP;
+    while let Some(command) = ticker.poll_command(Timestamp(0) + RETENTION_PERIOD, &fixture.catalog)
+    {
+        fixture.apply(command).unwrap();
+    }
+    assert_eq!(fixture.catalog.get_time(), Some(expected));
+}
+
+#[test]
+fn deleted_roots_and_epochs_never_return() {
+    let fixture = Fixture::new();
+    let deleted = fixture.save_revision(&[1]);
+    fixture.apply(fixture.create_deletion(fixture.owner)).unwrap();
+    fixture.advance_clock(2 * RETENTION_PERIOD);
+
+    let next = fixture.create_revision(&fixture.reserve(1, &[1]).unwrap());
+    let repeated = Revision { packs: next.packs.clone(), ..deleted.clone() };
+    let commit = |revision| fixture.apply(fixture.create_commit(1, revision));
+    assert_eq!(commit(repeated), Err(Rejection::ParentMismatch { title: TITLE }));
+    let retired = fixture.sign_again(&next, |description| description.epoch = Epoch(0));
+    assert!(commit(retired).unwrap_err().to_string().contains("retired"));
+    commit(next).unwrap();
+    let root = deleted.get_root();
+    assert_eq!(fixture.check_root(root), Err(AccessError::NotFound { root }));
+}
+
+#[test]
+fn undelete_restores_every_revision_under_new_roots() {
+    let fixture = Fixture::new();
+    let revisions = [fixture.save_revision(&[1, 2]), fixture.save_revision(&[1, 3])];
+    let expected =
+        (fixture.list_live_packs(), fixture.get_used_bytes(), fixture.catalog.get_totals());
+    fixture.apply(fixture.create_deletion(fixture.owner)).unwrap();
+
+    let (owner, root) = (fixture.owner, revisions[1].get_root());
+    let undelete = |revisions: &[Revision]| {
+        let headers = revisions.iter().map(|revision| revision.get_header().get_signed().clone());
+        fixture.apply(Command::Undelete { owner, title: TITLE, root, headers: headers.collect() })
+    };
+    let mut parent = root;
+    let restored = revisions.each_ref().map(|revision| {
+        let revision =
+            fixture.sign_again(revision, |description| description.parent = Some(parent));
+        parent = revision.get_root();
+        revision
+    });
+    assert_eq!(undelete(&restored), Err(Rejection::NoArchive));
+    fixture.apply(Command::EnrollArchive { key: ARCHIVE, name: String::new() }).unwrap();
+    assert!(matches!(undelete(&revisions), Err(Rejection::Invalid { .. })));
+    undelete(&restored).unwrap();
+    undelete(&restored).expect("a repeated command succeeds");
+
+    fixture.advance_clock(2 * RETENTION_PERIOD);
+    assert_eq!(
+        (fixture.list_live_packs(), fixture.get_used_bytes(), fixture.catalog.get_totals()),
+        expected
+    );
+    for (old, new) in revisions.iter().zip(&restored) {
+        assert!(fixture.check_root(old.get_root()).is_err());
+        assert_eq!(fixture.check_root(new.get_root()), Ok(()));
+    }
+}
+
+#[test]
+fn removal_of_a_member_and_a_takedown_freeze_the_title() {
+    let owner = Fixture::new().owner;
+    for (command, expected) in [
+        (Command::RemoveMember { key: owner }, Rejection::NotEnrolled { owner }),
+        (
+            Command::SetTakedown { title: TITLE, is_taken_down: true },
+            Rejection::TakenDown { title: TITLE },
+        ),
+    ] {
+        let fixture = Fixture::new();
+        fixture.save_revision(&[1]);
+        fixture.apply(command).unwrap();
+        let target = RevocationTarget::Delegate(OPERATOR);
+        for change in [
+            fixture.create_deletion(owner),
+            Command::Revoke { requester: owner, title: TITLE, target },
+        ] {
+            assert_eq!(fixture.apply(change), Err(expected.clone()));
+        }
+        fixture.apply(fixture.create_deletion(OPERATOR)).unwrap();
+    }
+}
+
+#[test]
+fn retired_archive_enrolls_again_only_if_allowed() {
+    let (fixture, key) = (Fixture::new(), ARCHIVE);
+    let enroll = || fixture.apply(Command::EnrollArchive { key, name: "attic".into() });
+    enroll().unwrap();
+    fixture.apply(Command::RetireArchive { key }).unwrap();
+    assert_eq!(enroll(), Err(Rejection::ArchiveRetired { key }));
+    assert!(!fixture.catalog.has_archive());
+    fixture.apply(Command::AllowArchive { key }).unwrap();
+    enroll().unwrap();
+    assert!(fixture.catalog.has_archive());
+}
