@@ -34,7 +34,30 @@ about 40 lines each and were not committed.
   timeouts. It does not report unsent bytes apart from unacknowledged ones, so the adapter had to parse its packets for
   backpressure. It raised the p99 of `peak.toml` by 400 ms, almost all on the slow and lossy links.
 - **Own**: one reliable ordered stream needs no partial reliability, stream reset, interleaving or multihoming. It has about
-  950 lines. The cost is that we maintain a protocol implementation; `dcsctp` stays as the test oracle. This is the choice.
+  950 lines. The cost is that we maintain a protocol implementation; `dcsctp` stays as the test oracle. This was the first choice.
+
+### Replaced by `rtc-sctp`
+
+Our own SCTP copied Chromium's faults into archives and uploaders, and every change had to be made against an oracle. So the
+libraries were tried again. `dcsctp` 0.1.16 still formats each packet as hex before it tests the log level. `Send` could be
+worked around, but that call cannot without a fork. `rtc-sctp` 0.21, from the webrtc-rs project, had not been tried. It has
+RACK-TLP and configurable timeouts. The machine was busy, and the real-time rows are medians of 3.
+
+| | `dcsctp` | Own | `rtc-sctp` |
+| --- | --- | --- | --- |
+| CPU of both ends without DTLS or sockets, ns per byte (test profile) | 48 | | 6 |
+| `throughput` example, MB/s (one run) | | 245 | 227 |
+| To Chromium at 40 ms, fresh 16 / 64 / 256 / 1,024 KiB, ms | | 261 / 338 / 460 / 613 | 298 / 382 / 498 / 601 |
+| The same, warm | | 86 / 88 / 147 / 422 | 44 / 49 / 78 / 237 |
+| From Chromium, fresh | | 259 / 341 / 453 / 629 | 260 / 346 / 463 / 631 |
+| Virtual time, 0.5% loss, 300 KiB fresh / warm, mean of 30 | 491 / 493 | | 466 / 386 |
+| The same, 2% loss, 200 KiB | 791 / 870 | | 695 / 748 |
+| Virtual time, fresh 4 MiB that overruns a 50 ms buffer | 17,643 | 17,643 | 997 |
+
+`rtc-sctp` is the choice. Its first window of 4,380 bytes cannot be configured, which costs one round trip on a fresh channel.
+A native sender is now one or two round trips faster than Chromium on a warm channel, so `bench` no longer stands in for a
+browser there. The adapter covers three gaps: the library has no simultaneous open, starts a second association for a repeated
+INIT, and does not report unsent bytes. The next two sections describe the deleted implementation, and still hold for Chromium.
 
 ### The first version flattered us
 

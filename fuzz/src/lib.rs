@@ -3,13 +3,6 @@
 //! No mutation survives a signature or a hash, so a target for authenticated data also signs or
 //! hashes its input, as a malicious owner could, and then uses the result.
 
-#[allow(dead_code, unreachable_pub, reason = "`sctp` needs only a part of it")]
-#[path = "../../crates/io/native/src/clock.rs"]
-mod clock;
-#[path = "../../crates/io/native/src/sctp/mod.rs"]
-mod sctp;
-
-mod association;
 mod fixture;
 mod manifest;
 mod media;
@@ -25,12 +18,11 @@ pub struct Target {
     pub create_seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 15] = [
+pub const TARGETS: [Target; 14] = [
     wire::MESSAGE,
     wire::FRAME,
     wire::DESCRIPTION,
     wire::SDP,
-    association::SCTP,
     title::LINK,
     title::METADATA,
     manifest::MANIFEST,

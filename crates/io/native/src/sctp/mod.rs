@@ -1,151 +1,123 @@
-//! An SCTP association (RFC 9260) with one reliable ordered stream, as a data channel needs.
+//! The one reliable ordered stream of a data channel, on the `rtc-sctp` library.
 //!
-//! It sends and acknowledges as Chromium does, so that a native node is neither faster nor slower
-//! than a browser. The tests compare it with `dcsctp`, the port of Chromium's implementation,
-//! which is too slow to use here (journal/webrtc-stack.md).
-//!
-//! Polling order: after every other call, drain [`Association::poll_packet`].
+//! `journal/webrtc-stack.md` compares the libraries. After every other call, drain
+//! [`Association::poll_packet`].
 
-mod congestion;
-mod packet;
-mod receiver;
-mod sender;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::VecDeque,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 use blindcast_protocol::Timestamp;
 use blindcast_transport::MAX_FRAME_LENGTH;
-use bytes::{BufMut, Bytes, TryGetError};
-
-use self::{
-    congestion::MAX_BACKOFF,
-    packet::{
-        Init, chunk_type, find_cookie, finish_packet, list_chunks, start_packet, write_element,
-    },
-    receiver::{RECEIVE_WINDOW, Receiver},
-    sender::Sender,
+use bytes::{Buf, Bytes};
+use rtc_sctp::{
+    ClientConfig, DatagramEvent, Endpoint, Event, Payload, PayloadProtocolIdentifier::Binary,
+    RtoConfig, ServerConfig, Stream, TimerConfig, TransportConfig,
 };
-use crate::clock::find_earliest;
 
-/// Bytes. The unit of the congestion window.
-const MTU: usize = 1191;
-const MAX_PACKET_LENGTH: usize = MTU / 4 * 4;
+use crate::clock::{to_instant, to_timestamp};
 
-/// Packets that one sent message, acknowledgement or timeout may release.
-const MAX_BURST: usize = 4;
+const STREAM_ID: u16 = 0;
 
-/// The driver handles a batch of acknowledgements before it refills the send queue, so a burst
-/// that finds no data stays available for this long.
-const BURST_LIFETIME: Duration = Duration::from_millis(1);
+/// Bytes, as in Chromium. It allows 200 Mbit/s at an RTT of 200 ms.
+const RECEIVE_WINDOW: u32 = 5 << 20;
 
-const INITIAL_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Chromium's initial, minimum and maximum retransmission timeouts.
+const INITIAL_RTO: Duration = Duration::from_millis(500);
+const MIN_RTO: Duration = Duration::from_millis(400);
+const MAX_RTO: Duration = Duration::from_secs(3);
+
+/// The library requires addresses, but the DTLS session identifies the peer.
+const UNUSED_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 5000);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum SctpError {
     #[error("closed by the remote node")]
     Closed,
-    #[error("malformed SCTP chunk")]
-    Malformed,
-    #[error("message on stream {stream} with protocol {protocol}: expected binary on stream 0")]
-    UnexpectedMessage { stream: u16, protocol: u32 },
-    #[error("data channel message exceeds {MAX_FRAME_LENGTH} bytes")]
-    MessageTooLong,
+    #[error("expected a binary data channel message of at most {MAX_FRAME_LENGTH} bytes")]
+    InvalidMessage,
 }
 
-impl From<TryGetError> for SctpError {
-    fn from(_: TryGetError) -> Self {
-        Self::Malformed
-    }
-}
-
-#[derive(Debug)]
-enum State {
-    Connecting {
-        /// The INIT or COOKIE ECHO packet that awaits its reply.
-        request: Vec<u8>,
-        /// Known from the INIT ACK.
-        remote: Option<Init>,
-        timeout: Duration,
-        deadline: Timestamp,
-    },
-    Established {
-        remote_tag: u32,
-        sender: Box<Sender>,
-        receiver: Receiver,
-    },
-}
-
-#[derive(Debug)]
 pub(crate) struct Association {
-    local: Init,
-    state: State,
-    control_packets: VecDeque<Vec<u8>>,
-    burst: Burst,
-}
-
-/// Packets that may be sent now.
-#[derive(Debug, Default)]
-struct Burst {
-    packet_count: usize,
-    expiry: Timestamp,
-}
-
-impl Burst {
-    fn extend(&mut self, now: Timestamp) {
-        if self.packet_count == 0 || now >= self.expiry {
-            *self = Self { packet_count: 0, expiry: now + BURST_LIFETIME };
-        }
-        self.packet_count += MAX_BURST;
-    }
+    endpoint: Endpoint,
+    /// A server has none until the peer's INIT arrives.
+    inner: Option<Box<rtc_sctp::Association>>,
+    /// A server's answer to a repeated INIT, for which the library would start another association.
+    init_ack: Option<Bytes>,
+    packets: VecDeque<Bytes>,
+    unsent_length: usize,
+    highest_sent_tsn: Option<u32>,
 }
 
 impl Association {
-    /// Starts the handshake. In WebRTC both ends do so at once.
-    pub(crate) fn connect(now: Timestamp, verification_tag: u32, first_tsn: u32) -> Self {
-        let receive_window = RECEIVE_WINDOW as u32;
-        let local = Init { verification_tag: verification_tag.max(1), receive_window, first_tsn };
-        let request = create_packet(0, chunk_type::INIT, |packet| local.write(packet));
-        let control_packets = VecDeque::from([request.clone()]);
+    /// The library has no simultaneous open, so exactly one of two native ends must be the client.
+    /// A browser takes either role.
+    pub(crate) fn new(now: Timestamp, is_client: bool) -> Self {
+        let config = TransportConfig::default()
+            .with_max_receive_buffer_size(RECEIVE_WINDOW)
+            .with_max_message_size(MAX_FRAME_LENGTH as u32)
+            .with_max_num_inbound_streams(STREAM_ID + 1)
+            .with_rto(RtoConfig::new(INITIAL_RTO, MIN_RTO, MAX_RTO))
+            // The channel's own timeout ends a handshake.
+            .with_timer_config(TimerConfig {
+                max_t1_init_retrans: usize::MAX,
+                max_t1_cookie_retrans: usize::MAX,
+                ..TimerConfig::default()
+            })
+            .with_rack_tlp(true);
+        let server = (!is_client).then(|| Arc::new(ServerConfig::new(config.clone())));
+        let mut endpoint =
+            Endpoint::new(UNUSED_ADDRESS, Default::default(), Arc::default(), server);
+        let inner = is_client.then(|| {
+            let client =
+                endpoint.connect(to_instant(now), ClientConfig::new(config), UNUSED_ADDRESS);
+            Box::new(client.expect("a new endpoint accepts an address with a port").1)
+        });
         Self {
-            local,
-            state: create_connecting_state(now, request, None),
-            control_packets,
-            burst: Burst::default(),
+            endpoint,
+            inner,
+            init_ack: None,
+            packets: VecDeque::new(),
+            unsent_length: 0,
+            highest_sent_tsn: None,
         }
     }
 
     pub(crate) fn is_established(&self) -> bool {
-        matches!(self.state, State::Established { .. })
+        self.inner.as_ref().is_some_and(|inner| !inner.is_handshaking())
     }
 
     /// Returns the bytes that wait for the window, as a browser's `bufferedAmount` does.
     pub(crate) fn get_unsent_length(&self) -> usize {
-        self.get_sender().map_or(0, Sender::get_unsent_length)
+        self.unsent_length
     }
 
     /// Returns whether every message has been acknowledged.
-    pub(crate) fn is_idle(&self) -> bool {
-        self.get_sender().is_none_or(Sender::is_idle)
+    pub(crate) fn is_idle(&mut self) -> bool {
+        self.get_stream().is_none_or(|stream| stream.buffered_amount().unwrap_or(0) == 0)
     }
 
-    fn get_sender(&self) -> Option<&Sender> {
-        if let State::Established { sender, .. } = &self.state { Some(sender) } else { None }
+    fn get_stream(&mut self) -> Option<Stream<'_>> {
+        self.inner.as_mut()?.stream(STREAM_ID).ok()
     }
 
     /// Queues a non-empty message on an established association.
     pub(crate) fn send_message(&mut self, now: Timestamp, message: Bytes) {
-        if let State::Established { sender, .. } = &mut self.state {
-            sender.push_message(message);
-            self.burst.extend(now);
-        }
+        let write =
+            |mut stream: Stream<'_>| stream.write_sctp(to_instant(now), &message, Binary).ok();
+        self.unsent_length += self.get_stream().and_then(write).unwrap_or(0);
     }
 
     /// Tells the peer that the association has ended.
     pub(crate) fn abort(&mut self) {
-        if let State::Established { remote_tag, .. } = self.state {
-            self.control_packets.push_back(create_packet(remote_tag, chunk_type::ABORT, |_| ()));
+        if let Some(inner) = &mut self.inner {
+            inner.abort().ok();
         }
     }
 
@@ -156,155 +128,82 @@ impl Association {
         packet: &[u8],
         mut deliver: impl FnMut(&[u8]),
     ) -> Result<(), SctpError> {
-        let mut has_data = false;
-        for chunk in list_chunks(packet) {
-            match (chunk.tag, &mut self.state) {
-                ([chunk_type::DATA, flags], State::Established { receiver, .. }) => {
-                    receiver.handle_data(flags, chunk.value, &mut deliver)?;
-                    has_data = true;
+        let bytes = Bytes::copy_from_slice(packet);
+        match (self.endpoint.handle(to_instant(now), UNUSED_ADDRESS, None, bytes), &mut self.inner)
+        {
+            (Some((_, DatagramEvent::AssociationEvent(event))), Some(inner)) => {
+                inner.handle_event(event);
+            }
+            (Some((_, DatagramEvent::NewAssociation(inner))), _) => {
+                self.endpoint.reject_new_associations();
+                self.inner = Some(Box::new(inner));
+                self.init_ack = self.poll_packet(now);
+                self.packets.extend(self.init_ack.clone());
+            }
+            _ => self.packets.extend(self.init_ack.clone()),
+        }
+        let Some(inner) = &mut self.inner else { return Ok(()) };
+        while let Some(event) = inner.poll() {
+            match event {
+                Event::Connected => {
+                    self.init_ack = None;
+                    // It exists already if data arrived before the COOKIE ACK.
+                    inner.open_stream(STREAM_ID, Binary).ok();
                 }
-                ([chunk_type::SACK, _], State::Established { sender, .. }) => {
-                    sender.handle_sack(now, chunk.value)?;
-                    self.burst.extend(now);
-                }
-                ([chunk_type::HEARTBEAT, _], State::Established { remote_tag, .. }) => {
-                    let reply = create_packet(*remote_tag, chunk_type::HEARTBEAT_ACK, |packet| {
-                        packet.put_slice(chunk.value);
-                    });
-                    self.control_packets.push_back(reply);
-                }
-                ([chunk_type::ABORT | chunk_type::SHUTDOWN, _], _) => {
+                Event::HandshakeFailed { .. } | Event::AssociationLost { .. } => {
                     return Err(SctpError::Closed);
                 }
-                ([kind, _], _) => self.handle_handshake_chunk(now, kind, chunk.value)?,
+                _ => {}
             }
         }
-        if let (true, State::Established { receiver, .. }) = (has_data, &mut self.state) {
-            receiver.finish_packet(now);
-            if receiver.is_ack_due(now) {
-                self.burst.extend(now);
-            }
-        }
-        Ok(())
-    }
-
-    fn handle_handshake_chunk(
-        &mut self,
-        now: Timestamp,
-        kind: u8,
-        mut value: &[u8],
-    ) -> Result<(), SctpError> {
-        match (kind, &self.state) {
-            (chunk_type::INIT, _) => {
-                let remote = Init::read(&mut value)?;
-                let reply =
-                    create_packet(remote.verification_tag, chunk_type::INIT_ACK, |packet| {
-                        self.local.write(packet);
-                        remote.write_cookie(packet);
-                    });
-                self.control_packets.push_back(reply);
-            }
-            (chunk_type::INIT_ACK, State::Connecting { remote: None, .. }) => {
-                let remote = Init::read(&mut value)?;
-                let cookie = find_cookie(value).ok_or(SctpError::Malformed)?;
-                let tag = remote.verification_tag;
-                let request =
-                    create_packet(tag, chunk_type::COOKIE_ECHO, |packet| packet.put_slice(cookie));
-                self.control_packets.push_back(request.clone());
-                self.state = create_connecting_state(now, request, Some(remote));
-            }
-            (chunk_type::COOKIE_ECHO, _) => {
-                let remote = Init::read(&mut value)?;
-                let reply = create_packet(remote.verification_tag, chunk_type::COOKIE_ACK, |_| ());
-                self.control_packets.push_back(reply);
-                self.establish(remote);
-            }
-            (chunk_type::COOKIE_ACK, &State::Connecting { remote: Some(remote), .. }) => {
-                self.establish(remote);
-            }
-            _ => {}
+        while !inner.is_handshaking()
+            && let Ok(Some(chunks)) = inner.stream(STREAM_ID).and_then(|mut stream| stream.read())
+        {
+            let message = chunks.to_payload(MAX_FRAME_LENGTH).ok().filter(|_| chunks.ppi == Binary);
+            deliver(&message.ok_or(SctpError::InvalidMessage)?);
         }
         Ok(())
-    }
-
-    fn establish(&mut self, remote: Init) {
-        if !self.is_established() {
-            self.state = State::Established {
-                remote_tag: remote.verification_tag,
-                sender: Box::new(Sender::new(&self.local, &remote)),
-                receiver: Receiver::new(remote.first_tsn),
-            };
-        }
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Timestamp) {
-        match &mut self.state {
-            State::Connecting { request, timeout, deadline, .. } if *deadline <= now => {
-                self.control_packets.push_back(request.clone());
-                *timeout = (*timeout * 2).min(MAX_BACKOFF);
-                *deadline = now + *timeout;
-            }
-            State::Connecting { .. } => {}
-            State::Established { sender, receiver, .. } => {
-                if sender.handle_timeout(now) || receiver.is_ack_due(now) {
-                    self.burst.extend(now);
-                }
-            }
+        if let Some(inner) = &mut self.inner {
+            inner.handle_timeout(to_instant(now));
         }
     }
 
     pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
-        match &self.state {
-            State::Connecting { deadline, .. } => Some(*deadline),
-            State::Established { sender, receiver, .. } => {
-                find_earliest([sender.get_deadline(), receiver.get_deadline()])
+        self.inner.as_ref()?.poll_timeout().map(to_timestamp)
+    }
+
+    pub(crate) fn poll_packet(&mut self, now: Timestamp) -> Option<Bytes> {
+        if self.packets.is_empty()
+            && let Payload::RawEncode(packets) =
+                self.inner.as_mut()?.poll_transmit(to_instant(now))?.message
+        {
+            self.packets = packets.into();
+        }
+        let packet = self.packets.pop_front()?;
+        self.record_sent_data(&packet);
+        Some(packet)
+    }
+
+    /// Subtracts the new DATA chunks of `packet` (RFC 9260, 3.3.1) from `unsent_length`. The
+    /// library reports only the sum of the unsent and the unacknowledged bytes.
+    fn record_sent_data(&mut self, packet: &[u8]) {
+        const COMMON_HEADER_LENGTH: usize = 12;
+        const DATA_HEADER_LENGTH: usize = 16;
+        const DATA_TYPE: u8 = 0;
+        let mut offset = COMMON_HEADER_LENGTH;
+        while let Some(mut header) = packet.get(offset..offset + DATA_HEADER_LENGTH) {
+            let (chunk_type, _flags) = (header.get_u8(), header.get_u8());
+            let (length, tsn) = (usize::from(header.get_u16()), header.get_u32());
+            if chunk_type == DATA_TYPE
+                && self.highest_sent_tsn.is_none_or(|highest| tsn == highest.wrapping_add(1))
+            {
+                self.highest_sent_tsn = Some(tsn);
+                self.unsent_length = self.unsent_length.saturating_sub(length - DATA_HEADER_LENGTH);
             }
+            offset += length.next_multiple_of(4);
         }
     }
-
-    /// Replaces the content of `packet` with the next packet. Returns false if there is none.
-    pub(crate) fn poll_packet(&mut self, now: Timestamp, packet: &mut Vec<u8>) -> bool {
-        if let Some(control_packet) = self.control_packets.pop_front() {
-            packet.clone_from(&control_packet);
-            return true;
-        }
-        let State::Established { remote_tag, sender, receiver } = &mut self.state else {
-            return false;
-        };
-        if self.burst.packet_count == 0 {
-            return false;
-        }
-        start_packet(packet, *remote_tag);
-        if sender.is_fast_retransmit_due() {
-            // It has a packet of its own, in addition to the burst.
-            self.burst.packet_count += 1;
-        } else if receiver.is_ack_due(now) || sender.has_data_to_send() {
-            receiver.write_ack(packet);
-        }
-        sender.write_chunks(now, packet);
-        let has_chunks = finish_packet(packet);
-        if has_chunks {
-            self.burst.packet_count -= 1;
-        } else if sender.has_data_to_send() {
-            self.burst.packet_count = 0;
-        }
-        has_chunks
-    }
-}
-
-fn create_connecting_state(now: Timestamp, request: Vec<u8>, remote: Option<Init>) -> State {
-    let timeout = INITIAL_HANDSHAKE_TIMEOUT;
-    State::Connecting { request, remote, timeout, deadline: now + timeout }
-}
-
-fn create_packet(
-    verification_tag: u32,
-    kind: u8,
-    write_value: impl FnOnce(&mut Vec<u8>),
-) -> Vec<u8> {
-    let mut packet = Vec::new();
-    start_packet(&mut packet, verification_tag);
-    write_element(&mut packet, [kind, 0], write_value);
-    finish_packet(&mut packet);
-    packet
 }

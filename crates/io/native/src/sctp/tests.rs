@@ -1,6 +1,6 @@
 //! Interoperation and comparison with `dcsctp`, the port of Chromium's SCTP, in virtual time.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::LazyLock};
 
 use blindcast_transport::MAX_BUFFERED_LENGTH;
 use dcsctp::api::{
@@ -10,6 +10,8 @@ use dcsctp::api::{
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
+
+static START: LazyLock<Timestamp> = LazyLock::new(crate::clock::get_time);
 
 const RTT: Duration = Duration::from_millis(40);
 
@@ -25,15 +27,14 @@ enum Stack {
 }
 
 enum Endpoint {
-    Native(Association),
+    Native(Box<Association>),
     Reference(Box<dyn DcSctpSocket>),
 }
 
 impl Endpoint {
-    fn connect(stack: Stack) -> Self {
+    fn connect(stack: Stack, is_client: bool) -> Self {
         if stack == Stack::Native {
-            // The TSN wraps around during every transfer.
-            return Self::Native(Association::connect(Timestamp(0), 7, u32::MAX - 20));
+            return Self::Native(Box::new(Association::new(*START, is_client)));
         }
         // The defaults, but for the changes that Chromium's data channel transport makes.
         let options = Options {
@@ -70,7 +71,10 @@ impl Endpoint {
     fn handle_packet(&mut self, now: Timestamp, packet: &[u8], inbox: &mut Vec<Vec<u8>>) {
         match self {
             Self::Native(sctp) => {
-                sctp.handle_packet(now, packet, |message| inbox.push(message.to_vec())).unwrap();
+                sctp.handle_packet(now, packet, |message| inbox.push(message.to_vec()))
+                    .unwrap_or_else(|error| {
+                        panic!("{error} after {:?}", &packet[..packet.len().min(64)])
+                    });
             }
             Self::Reference(sctp) => {
                 sctp.handle_input(packet);
@@ -84,7 +88,7 @@ impl Endpoint {
     fn handle_timeout(&mut self, now: Timestamp) {
         match self {
             Self::Native(sctp) => sctp.handle_timeout(now),
-            Self::Reference(sctp) => sctp.advance_time(SocketTime::zero() + (now - Timestamp(0))),
+            Self::Reference(sctp) => sctp.advance_time(SocketTime::zero() + (now - *START)),
         }
     }
 
@@ -92,17 +96,14 @@ impl Endpoint {
         match self {
             Self::Native(sctp) => sctp.get_deadline(),
             Self::Reference(sctp) => {
-                Some(Timestamp(1) + (sctp.poll_timeout() - SocketTime::zero()))
+                Some(Timestamp(START.0 + 1) + (sctp.poll_timeout() - SocketTime::zero()))
             }
         }
     }
 
     fn poll_packet(&mut self, now: Timestamp) -> Option<Vec<u8>> {
         match self {
-            Self::Native(sctp) => {
-                let mut packet = Vec::new();
-                sctp.poll_packet(now, &mut packet).then_some(packet)
-            }
+            Self::Native(sctp) => sctp.poll_packet(now).map(Vec::from),
             Self::Reference(sctp) => {
                 std::iter::from_fn(|| sctp.poll_event()).find_map(|event| match event {
                     SocketEvent::SendPacket(packet) => Some(packet),
@@ -137,8 +138,8 @@ struct Simulation {
 impl Simulation {
     fn new(stacks: [Stack; 2], faults: Faults, seed: u64) -> Self {
         Self {
-            now: Timestamp(0),
-            endpoints: stacks.map(Endpoint::connect),
+            now: *START,
+            endpoints: [0, 1].map(|index| Endpoint::connect(stacks[index], index == 1)),
             paths: Default::default(),
             idle_times: Default::default(),
             faults,
@@ -204,7 +205,9 @@ impl Simulation {
 #[test]
 fn delivers_in_both_directions_despite_loss_reordering_and_duplicates() {
     use Stack::{Native, Reference};
-    for (stacks, seed_count) in [([Native, Native], 300), ([Native, Reference], 30)] {
+    for (stacks, seed_count) in
+        [([Native, Native], 300), ([Native, Reference], 30), ([Reference, Native], 30)]
+    {
         for seed in 0..seed_count {
             let faults = Faults { loss_ratio: [0.0, 0.02, 0.2][seed % 3], disorder_ratio: 0.05 };
             Simulation::new(stacks, faults, seed as u64).transfer([150_000, 70_001]);
@@ -213,11 +216,16 @@ fn delivers_in_both_directions_despite_loss_reordering_and_duplicates() {
 }
 
 /// Returns the mean times of a first and of a second transfer of `length` bytes.
-fn measure_mean_times(stack: Stack, length: usize, loss_ratio: f64, seed_count: u32) -> [f64; 2] {
+fn measure_mean_times(
+    stacks: [Stack; 2],
+    length: usize,
+    loss_ratio: f64,
+    seed_count: u32,
+) -> [f64; 2] {
     let mut means = [0.0; 2];
     for seed in 0..seed_count {
         let faults = Faults { loss_ratio, ..Faults::default() };
-        let mut simulation = Simulation::new([stack; 2], faults, seed.into());
+        let mut simulation = Simulation::new(stacks, faults, seed.into());
         for mean in &mut means {
             *mean +=
                 simulation.transfer([length, 0]).as_secs_f64() * 1000.0 / f64::from(seed_count);
@@ -227,27 +235,23 @@ fn measure_mean_times(stack: Stack, length: usize, loss_ratio: f64, seed_count: 
 }
 
 #[test]
-fn delivery_times_match_the_reference() {
-    let cases = [
-        (1, 0.0),
-        (32, 0.0),
-        (64, 0.0),
-        (200, 0.0),
-        (1024, 0.0),
-        (4096, 0.0),
-        (300, 0.005),
-        (200, 0.02),
-    ];
+fn delivery_times_are_close_to_the_reference() {
+    use Stack::{Native, Reference};
+    let cases =
+        [(16, 0.0), (64, 0.0), (200, 0.0), (1024, 0.0), (4096, 0.0), (300, 0.005), (200, 0.02)];
     for (length_kib, loss_ratio) in cases {
-        // With loss, the two stacks draw different random numbers once their packets differ.
-        let (seed_count, tolerance) = if loss_ratio == 0.0 { (1, 0.01) } else { (100, 0.05) };
-        let [actual, expected] = [Stack::Native, Stack::Reference]
-            .map(|stack| measure_mean_times(stack, length_kib * 1024, loss_ratio, seed_count));
-        println!("{length_kib} KiB, loss {loss_ratio}: {actual:.0?} ms, dcsctp {expected:.0?} ms");
-        for (actual, expected) in actual.into_iter().zip(expected) {
+        let seed_count = if loss_ratio == 0.0 { 1 } else { 30 };
+        let [expected, actual_times @ ..] = [[Reference; 2], [Native; 2], [Native, Reference]]
+            .map(|stacks| measure_mean_times(stacks, length_kib * 1024, loss_ratio, seed_count));
+        println!(
+            "{length_kib} KiB, loss {loss_ratio}: {actual_times:.0?} ms, dcsctp {expected:.0?} ms"
+        );
+        // The smaller initial window of a native sender costs a round trip.
+        let max_ms = 1.1 * expected.iter().sum::<f64>() + RTT.as_millis() as f64;
+        for actual in actual_times {
             assert!(
-                (actual / expected - 1.0).abs() < tolerance,
-                "expected {expected} ms, actual {actual}"
+                actual.iter().sum::<f64>() < max_ms,
+                "expected {expected:?} ms, actual {actual:?}"
             );
         }
     }
@@ -258,19 +262,15 @@ fn mutated_packets_cause_no_panic() {
     let mut error_count = 0;
     for seed in 0..2000 {
         let mut rng = StdRng::seed_from_u64(seed);
-        let mut ends = [1, 2].map(|tag| Association::connect(Timestamp(0), tag, u32::MAX - 20));
-        let (mut now, mut packet) = (Timestamp(0), Vec::new());
+        let mut ends = [false, true].map(|is_client| Association::new(*START, is_client));
+        let mut now = *START;
         for _ in 0..30 {
             now += RTT * rng.random_range(0..8);
             ends.swap(0, 1);
             let [sender, receiver] = &mut ends;
             sender.handle_timeout(now);
             sender.send_message(now, vec![0; rng.random_range(1..=MAX_FRAME_LENGTH)].into());
-            let mut replies = Vec::new();
-            while sender.poll_packet(now, &mut packet) {
-                replies.push(packet.clone());
-            }
-            for mut packet in replies {
+            while let Some(mut packet) = sender.poll_packet(now).map(Vec::from) {
                 if rng.random_bool(0.2) {
                     let index = rng.random_range(12..packet.len().min(48));
                     let values = [0, 1, 255, packet[index].wrapping_add(1), rng.random()];
@@ -278,6 +278,11 @@ fn mutated_packets_cause_no_panic() {
                 }
                 if rng.random_bool(0.05) {
                     packet.truncate(rng.random_range(0..packet.len()));
+                }
+                if packet.len() >= 12 {
+                    packet[8..12].fill(0);
+                    let checksum = crc32c::crc32c(&packet);
+                    packet[8..12].copy_from_slice(&checksum.to_le_bytes());
                 }
                 let check = |message: &[u8]| assert!(message.len() <= MAX_FRAME_LENGTH);
                 error_count += usize::from(receiver.handle_packet(now, &packet, check).is_err());

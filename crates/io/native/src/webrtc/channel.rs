@@ -60,7 +60,6 @@ pub(super) enum ChannelError {
 pub(super) struct Resources {
     identity: Option<Identity>,
     pub(super) outbound: DatagramQueue,
-    sctp_packet: Vec<u8>,
     dtls_buffer: Option<Box<[u8; BUFFER_LENGTH]>>,
 }
 
@@ -206,9 +205,9 @@ impl Channel {
     }
 
     /// Returns whether a closing channel has delivered everything or has run out of time.
-    pub(super) fn is_finished(&self, now: Timestamp) -> bool {
+    pub(super) fn is_finished(&mut self, now: Timestamp) -> bool {
         self.close_deadline.is_some_and(|deadline| deadline <= now)
-            || (self.is_sending_finished && self.sctp.as_ref().is_none_or(Association::is_idle))
+            || (self.is_sending_finished && self.sctp.as_mut().is_none_or(Association::is_idle))
     }
 
     /// Notifies the peer, which otherwise notices only the silence.
@@ -294,18 +293,20 @@ impl Channel {
         else {
             return Ok(());
         };
-        let Resources { outbound, sctp_packet, dtls_buffer, .. } = resources;
+        let Resources { outbound, dtls_buffer, .. } = resources;
         let buffer = dtls_buffer.get_or_insert_with(|| Box::new([0; BUFFER_LENGTH]));
         let (now, link) = (context.now, self.link);
+        // The DTLS client completes its handshake first, so its INIT is the earlier one.
+        let start_sctp = || Association::new(now, !remote.is_dtls_client);
         loop {
             match dtls.poll_event(buffer)? {
                 Some(DtlsEvent::Transmit(datagram)) => {
                     outbound.send(context, address, &remote.tag, datagram);
                 }
-                Some(DtlsEvent::Connected) => drop(start_sctp(&mut self.sctp, now)),
+                Some(DtlsEvent::Connected) => drop(self.sctp.get_or_insert_with(start_sctp)),
                 Some(DtlsEvent::Received(packet)) => {
                     self.last_receive_time = now;
-                    let sctp = start_sctp(&mut self.sctp, now);
+                    let sctp = self.sctp.get_or_insert_with(start_sctp);
                     let input_count = context.inputs.len();
                     sctp.handle_packet(now, packet, |frame| context.receive_frame(link, frame))?;
                     if sctp.is_established() && !std::mem::replace(&mut self.is_open, true) {
@@ -315,19 +316,11 @@ impl Channel {
                 }
                 Some(DtlsEvent::Progress) => {}
                 // One packet at a time, so that each has its own datagram, as in a browser.
-                None if self
-                    .sctp
-                    .as_mut()
-                    .is_some_and(|sctp| sctp.poll_packet(now, sctp_packet)) =>
-                {
-                    dtls.send(sctp_packet)?;
-                }
-                None => return Ok(()),
+                None => match self.sctp.as_mut().and_then(|sctp| sctp.poll_packet(now)) {
+                    Some(packet) => dtls.send(&packet)?,
+                    None => return Ok(()),
+                },
             }
         }
     }
-}
-
-fn start_sctp(sctp: &mut Option<Association>, now: Timestamp) -> &mut Association {
-    sctp.get_or_insert_with(|| Association::connect(now, rand::random(), rand::random()))
 }
