@@ -17,12 +17,19 @@ groups:
         annotations:
           summary: A majority of the voters is down. Uploads fail, and a router that restarts refuses viewers.
 
+      - alert: BlindcastTitlesLost
+        expr: min(blindcast_titles_lost_count and blindcast_network_is_degraded == 0) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} titles are lost unless offline nodes return. See `blindcast catalog titles`."
+
       - alert: BlindcastPacksUnavailable
         expr: min(blindcast_health_unavailable_pack_count and blindcast_network_is_degraded == 0) > 0
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $value }} packs have no holder. Only parity or the archive node has them."
+          summary: "{{ $value }} packs are on no tab."
 
       # Steady churn keeps 1 to 2% of all packs under repair.
       - alert: BlindcastRepairBacklog
@@ -63,3 +70,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The archive node lacks more than 1% of the saved packs.
+
+      - alert: BlindcastCatalogNotArchived
+        expr: min(blindcast_failed_archive_count) > 0
+        for: 30m
+        labels: { severity: critical }
+        annotations:
+          summary: An enrolled archive node does not follow the catalog. See `blindcast archives list`.

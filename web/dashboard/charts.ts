@@ -57,6 +57,14 @@ const CHARTS: ChartDefinition[] = [
     ],
   },
   {
+    title: "Router outages",
+    description: "Routers that did not answer or were not ready.",
+    formatValue: formatCount,
+    series: [
+      { label: "Not ready", color: "danger", getValue: (point) => point.unready_router_count },
+    ],
+  },
+  {
     title: "Seek latency",
     description: "Estimated from viewers' reports, in steps of 100 ms or more, up to 2 s.",
     formatValue: (value) => `${formatCount(value)} ms`,

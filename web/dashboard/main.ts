@@ -4,7 +4,7 @@ import { getElement, removeScriptError } from "../shared/dom";
 import { formatError } from "../shared/format";
 import { createCharts } from "./charts";
 import type { Overview } from "./overview";
-import { renderOverview } from "./view";
+import { renderDisconnection, renderOverview } from "./view";
 
 const POLL_INTERVAL_MS = 2500;
 const REQUEST_TIMEOUT_MS = 10_000;
@@ -59,7 +59,8 @@ async function pollOverview(token: string): Promise<void> {
       if (ownGeneration !== generation) {
         return;
       }
-      errorNotice.textContent = `This router does not answer, so the figures are not current: ${formatError(error)}`;
+      renderDisconnection();
+      errorNotice.textContent = `This router does not answer, so the cluster's state is unknown: ${formatError(error)}`;
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }

@@ -27,6 +27,7 @@ export interface Gauges {
 export interface Point {
   time_s: number;
   gauges: Gauges | null;
+  unready_router_count: number;
   repair_bytes_per_s: number;
   seek_p50_ms: number | null;
   seek_p99_ms: number | null;
@@ -55,7 +56,28 @@ export interface HotTitle {
   cache_count: number;
 }
 
+export type TitleState = "safe" | "degraded" | "archive_only" | "lost";
+
+export interface TitleHealth {
+  title_id: string;
+  state: TitleState;
+  pack_count: number;
+  degraded_pack_count: number;
+}
+
+export interface ArchiveStatus {
+  name: string;
+  is_retired: boolean;
+  is_online: boolean;
+  is_conflicting: boolean;
+}
+
 export interface Overview {
+  gauges: Gauges | null;
+  title_counts: Record<`${TitleState | "degraded_pack"}_count`, number> | null;
+  /** The worst titles. */
+  titles: TitleHealth[];
+  archives: ArchiveStatus[];
   routers: RouterEntry[];
   hot_titles: HotTitle[];
   points: Point[];

@@ -1,54 +1,16 @@
 // The alerts, headline figures and tables.
 
 import { createElement, getElement } from "../shared/dom";
+import { type Alert, listAlerts } from "./alerts";
 import { formatCount, formatDuration, formatSignedBytes } from "./format";
-import type { Gauges, HotTitle, Overview, RouterEntry } from "./overview";
+import type { Gauges, HotTitle, Overview, RouterEntry, TitleHealth, TitleState } from "./overview";
 
-/** Seconds to exhaustion below which the page warns. */
-const EXHAUSTION_WARNING_S = 6 * 3600;
-
-interface Alert {
-  severity: "warning" | "danger";
-  text: string;
-}
-
-function listAlerts(routers: RouterEntry[], gauges: Gauges | null): Alert[] {
-  const alerts: Alert[] = [];
-  const addAlert = (isActive: boolean, severity: Alert["severity"], text: string) => {
-    if (isActive) {
-      alerts.push({ severity, text });
-    }
-  };
-  const failedIds = routers.filter(({ status }) => status?.reason !== null).map(({ id }) => id);
-  const hasLeader = routers.some(({ status }) => status?.is_leader);
-  addAlert(!hasLeader, "danger", "The catalog has no leader, so uploads and deletions wait.");
-  addAlert(failedIds.length > 0, "warning", `Routers that are not ready: ${failedIds.join(", ")}.`);
-  if (gauges !== null) {
-    const { tabs, health, capacity } = gauges;
-    const unavailableCount = formatCount(health.unavailable_pack_count);
-    addAlert(
-      health.unavailable_pack_count > 0,
-      "danger",
-      `Packs without a holder: ${unavailableCount}. Parity or an archive node may restore them.`,
-    );
-    addAlert(
-      capacity.headroom_bytes <= 0,
-      "danger",
-      "The tabs offer too little space, so uploads are refused.",
-    );
-    addAlert(
-      capacity.headroom_bytes > 0 && (capacity.exhaustion_s ?? Infinity) < EXHAUSTION_WARNING_S,
-      "warning",
-      `At the recent rate, the headroom ends in ${formatDuration(capacity.exhaustion_s ?? 0)}.`,
-    );
-    addAlert(
-      tabs.archive_count === 0,
-      "warning",
-      "No archive node is online, so films are lost if most tabs close at once.",
-    );
-  }
-  return alerts;
-}
+const TITLE_BADGES: Record<TitleState, [style: string, text: string]> = {
+  safe: ["ok", "Safe"],
+  degraded: ["warning", "Degraded"],
+  archive_only: ["warning", "Archive only"],
+  lost: ["danger", "Lost"],
+};
 
 function renderAlerts(alerts: Alert[]): void {
   const isCritical = alerts.some(({ severity }) => severity === "danger");
@@ -115,9 +77,11 @@ function createTable(
   );
 }
 
+function createBadge(style: string, text: string, title = ""): HTMLElement {
+  return createElement("span", { className: `badge ${style}`, title }, text);
+}
+
 function listRouterCells({ id, url, status }: RouterEntry): (Node | string)[] {
-  const createBadge = (state: string, text: string, title = "") =>
-    createElement("span", { className: `badge ${state}`, title }, text);
   const address = createElement("code", {}, url);
   if (status === null) {
     return [String(id), createBadge("danger", "No answer"), "", address, "", "", "", ""];
@@ -136,7 +100,7 @@ function listRouterCells({ id, url, status }: RouterEntry): (Node | string)[] {
   ];
 }
 
-function createTitleTable(titles: HotTitle[]): HTMLElement {
+function createHotTitleTable(titles: HotTitle[]): HTMLElement {
   if (titles.length === 0) {
     return createElement(
       "p",
@@ -152,13 +116,34 @@ function createTitleTable(titles: HotTitle[]): HTMLElement {
   return createTable(["Title ID", "Viewers", "Caching tabs"], 1, rows);
 }
 
-export function renderOverview({ routers, hot_titles: titles, points }: Overview): void {
-  const gauges = points.at(-1)?.gauges ?? null;
-  renderAlerts(listAlerts(routers, gauges));
+function createTitleHealthTable(titles: TitleHealth[]): HTMLElement {
+  const rows = titles.map((title) => [
+    createElement("code", {}, title.title_id),
+    createBadge(...TITLE_BADGES[title.state]),
+    formatCount(title.pack_count),
+    formatCount(title.degraded_pack_count),
+  ]);
+  return createTable(["Title ID", "State", "Packs", "Degraded packs"], 2, rows);
+}
+
+export function renderOverview(overview: Overview): void {
+  const { routers, gauges, titles, hot_titles: hotTitles } = overview;
+  renderAlerts(listAlerts(overview));
   renderFigures(routers, gauges);
   const headings = ["ID", "State", "Role", "Address", "Version", "Tabs", "Connections", "Uptime"];
   getElement("routers", HTMLElement).replaceChildren(
     createTable(headings, 5, routers.map(listRouterCells)),
   );
-  getElement("titles", HTMLElement).replaceChildren(createTitleTable(titles));
+  getElement("title-health", HTMLElement).replaceChildren(createTitleHealthTable(titles));
+  getElement("titles", HTMLElement).replaceChildren(createHotTitleTable(hotTitles));
+}
+
+/** Removes everything that claims to be current. The charts have their own times. */
+export function renderDisconnection(): void {
+  const summary = getElement("summary", HTMLElement);
+  summary.className = "badge danger";
+  summary.textContent = "Unknown";
+  for (const id of ["alerts", "figures", "routers", "title-health", "titles"]) {
+    getElement(id, HTMLElement).replaceChildren();
+  }
 }

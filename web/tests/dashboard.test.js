@@ -31,5 +31,11 @@ test("the dashboard needs a token and follows the cluster", async (context) => {
   const [url, token] = cluster.urls.dashboard.split("#");
   const headers = { Authorization: `Bearer ${token}` };
   assert.equal((await fetch(new URL("/api/v1/backup", url), { headers })).status, 403);
+
+  process.kill(cluster.tabs[1].pid, "SIGKILL");
+  await page.getByText("Fewer than three tabs are online").waitFor();
+  process.kill(cluster.routers[0].pid, "SIGKILL");
+  await page.locator("#summary", { hasText: "Unknown" }).waitFor();
+  assert.equal(await page.getByText("Ready", { exact: true }).count(), 0);
   assert.deepEqual(browser.pageErrors, []);
 });

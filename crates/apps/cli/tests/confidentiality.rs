@@ -14,10 +14,7 @@ use blindcast_keys::Link;
 use blindcast_title::Metadata;
 use data_encoding::{BASE64_NOPAD, BASE64URL_NOPAD, HEXLOWER};
 use rustix::process::Signal;
-use support::{CANARY, Cluster, Upload, hash_frames, wait_until};
-
-/// Makes every node log each message that it receives, in hexadecimal.
-const LOG_FILTER: &str = "info,blindcast=debug,blindcast_messages=trace";
+use support::{CANARY, Cluster, Node, Upload, hash_frames, wait_until};
 
 /// Returns every key of the title's tree, from the root secret down to the chunk keys.
 fn list_keys(cluster: &Cluster, upload: &Upload) -> Vec<Vec<u8>> {
@@ -78,8 +75,12 @@ fn find_match(matcher: &AhoCorasick, paths: &[PathBuf]) -> Option<PathBuf> {
 
 #[test]
 fn no_disk_log_or_received_message_holds_a_key_or_plaintext() {
-    let cluster =
-        Cluster::start_with(&["--routers=3", "--tabs=6"], &[("BLINDCAST_LOG", LOG_FILTER)]);
+    let captures = tempfile::tempdir().unwrap();
+    let environment = [
+        ("BLINDCAST_LOG", "trace"),
+        ("BLINDCAST_CAPTURE_DIRECTORY", captures.path().to_str().unwrap()),
+    ];
+    let cluster = Cluster::start_with(&["--routers=3", "--tabs=6"], &environment);
     let (film, upload) = cluster.upload_film();
     let chapter_link = cluster.grant_link(&upload.title_id, &["--chapter", "2"]);
     cluster.run_command(&["publish", &upload.title_id, "--offer", "film=free"]);
@@ -102,6 +103,9 @@ fn no_disk_log_or_received_message_holds_a_key_or_plaintext() {
     let nodes = || cluster.routers.iter().chain(&cluster.tabs);
     let logs: Vec<_> = nodes().map(|node| node.log.clone()).collect();
     let stores: Vec<_> = nodes().flat_map(|node| list_files(&node.data_dir)).collect();
+    let get_capture_path = |node: &Node| captures.path().join(format!("{}.messages", node.pid));
+    let messages: Vec<_> = nodes().map(get_capture_path).collect();
+    assert_eq!(find_match(&matcher, &messages), None);
     assert_eq!(find_match(&matcher, &logs), None);
     assert_eq!(find_match(&matcher, &stores), None);
 
@@ -113,7 +117,7 @@ fn no_disk_log_or_received_message_holds_a_key_or_plaintext() {
     assert!(
         find_match(&create_matcher(&[CANARY.into()]), &[cluster.get_path("clip.mp4")]).is_some()
     );
-    // The logs do hold the messages: a holder and a relaying router both received the ciphertext.
+    // The captures are complete: a holder and a relaying router both received the ciphertext.
     // Only data packs are relayed, so the sample must not come from a parity pack.
     let status = cluster.run_command(&["status", &upload.title_id]);
     let data_pack =
@@ -127,6 +131,42 @@ fn no_disk_log_or_received_message_holds_a_key_or_plaintext() {
     let samples: Vec<_> =
         (1..9).map(|index| pack[index * pack.len() / 10..][..32].to_vec()).collect();
     let ciphertext_matcher = create_matcher(&samples);
-    assert!(find_match(&ciphertext_matcher, std::slice::from_ref(&holder.log)).is_some());
-    assert!(find_match(&ciphertext_matcher, &logs[..cluster.routers.len()]).is_some());
+    assert!(find_match(&ciphertext_matcher, &[get_capture_path(holder)]).is_some());
+    assert!(find_match(&ciphertext_matcher, &messages[..cluster.routers.len()]).is_some());
+}
+
+#[test]
+fn no_log_level_prints_a_credential() {
+    let arguments = ["--routers=2", "--tabs=3", "--archive=archive"];
+    let cluster = Cluster::start_with(&arguments, &[("BLINDCAST_LOG", "trace")]);
+    let run_traced = |arguments: &[&str]| {
+        let log = fs::File::create(cluster.get_path(&format!("{}.log", arguments[0]))).unwrap();
+        let output =
+            cluster.create_command(arguments).arg("--log=trace").stderr(log).output().unwrap();
+        assert!(output.status.success(), "{} failed", arguments[0]);
+        serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()
+    };
+    fs::write(cluster.get_path("file"), CANARY).unwrap();
+    let upload: Upload = serde_json::from_value(run_traced(&["upload", "--raw", "file"])).unwrap();
+    run_traced(&["download", &upload.link, "--output=copy"]);
+    let dashboard = run_traced(&["dashboard"]);
+    run_traced(&["archives", "list"]);
+
+    let config_path = Path::new(cluster.routers[0].command.last().unwrap());
+    let cluster_secret = blindcast_router::RouterConfig::load(config_path).unwrap().cluster_secret;
+    let archive =
+        run_traced(&["catalog", "archive-token", "--config-file", config_path.to_str().unwrap()]);
+    let link: Link = upload.link.parse().unwrap();
+    let mut secrets =
+        vec![cluster_secret.as_bytes().to_vec(), postcard::to_vec(&link.ticket).unwrap()];
+    secrets.extend(link.grant.expose_keys().iter().map(|key| key.to_vec()));
+    secrets.extend(
+        [archive, dashboard]
+            .map(|reply| HEXLOWER.decode(reply["token"].as_str().unwrap().as_bytes()).unwrap()),
+    );
+    let mut logs = list_files(&cluster.get_path(""));
+    logs.retain(|path| path.extension().is_some_and(|extension| extension == "log"));
+    assert!(logs.contains(&cluster.routers[0].log));
+    assert!(find_match(&create_matcher(&[b"session started".into()]), &logs).is_some());
+    assert_eq!(find_match(&create_matcher(&secrets), &logs), None);
 }

@@ -9,7 +9,11 @@ use anyhow::Context;
 use blindcast_holder_core::{ArchiveConfig, TabConfig, TabLimits};
 use blindcast_native::{DriverConfig, parse_router_url};
 
-use crate::{Inventory, InventoryCheck, Location, PackStore, create_runtime, process::run_node};
+use crate::{
+    CatalogFollower, Inventory, InventoryCheck, Location, PackStore, create_runtime,
+    process::run_node,
+    store_verification::{VerificationArguments, verify_store},
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -17,6 +21,8 @@ pub enum Command {
     Tab(TabArguments),
     /// Keep one copy of every saved pack and manifest in a directory or S3 bucket
     Archive(ArchiveArguments),
+    /// Read every pack of a store, and print the intact ones for `catalog verify`
+    VerifyStore(VerificationArguments),
 }
 
 #[derive(clap::Args)]
@@ -74,6 +80,7 @@ struct NetworkArguments {
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Tab(arguments) => run_tab(arguments),
+        Command::VerifyStore(arguments) => create_runtime()?.block_on(verify_store(arguments)),
         Command::Archive(arguments) => create_runtime()?.block_on(serve_archive(arguments)),
     }
 }
@@ -106,6 +113,7 @@ async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
     } else {
         Location::open_directory(Path::new(&arguments.store))?
     };
+    let objects = location.objects.clone();
     let (store, mut inventory) =
         PackStore::open(location, InventoryCheck::Length, rand::random()).await?;
     let manifests = std::mem::take(&mut inventory.manifests);
@@ -114,6 +122,8 @@ async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
     // A bucket checks its own objects, and charges for reads.
     config.is_scrubbing = !is_bucket;
     config.archive = Some(ArchiveConfig { token, manifests });
+    let follower = CatalogFollower::new(objects, arguments.store, &config, &driver_config)?;
+    tokio::spawn(follower.follow_catalog());
     run_node(config, driver_config, store).await
 }
 

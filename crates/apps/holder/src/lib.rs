@@ -1,11 +1,15 @@
 //! The native tab and archive processes: a tab state machine, the native driver and a store.
 
+mod catalog_files;
+mod catalog_follower;
 mod command;
 mod location;
 mod pack_store;
 mod process;
 mod store;
+mod store_verification;
 
+pub use catalog_follower::CatalogFollower;
 pub use command::{Command, TabArguments, run};
 pub use location::Location;
 pub use pack_store::{Inventory, InventoryCheck, PackStore};

@@ -83,6 +83,7 @@ fn is_staging_name(name: &str) -> bool {
         number.parse::<u32>().is_ok()
             && (parse_record_name(target).is_some()
                 || parse_manifest_name(target).is_some()
+                || target.starts_with(crate::catalog_files::CATALOG_FILE_PREFIX)
                 || [IDENTITY_NAME, CLUSTER_NAME].contains(&target))
     })
 }

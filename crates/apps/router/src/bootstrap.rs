@@ -1,14 +1,14 @@
 //! Commands that prepare the data directory of a stopped router.
 
-use std::{collections::BTreeSet, fs::File, io::BufReader, path::Path, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, ensure};
 use blindcast_catalog::{
-    CatalogView, Cluster, Command, apply, preload_revision, prepare_restored_catalog,
-    schema::Clusters, table::ReadTables,
+    CatalogView, Cluster, Command, apply, preload_revision, schema::Clusters, table::ReadTables,
 };
 use blindcast_format::{ClusterId, PublicKey, Revision};
 use blindcast_native::get_wall_time;
+use blindcast_protocol::WallTime;
 use openraft::Membership;
 
 use crate::{
@@ -16,9 +16,8 @@ use crate::{
     raft::{LogId, StoredMembership, Vote},
     store::{
         Store,
-        backup::read_backup,
         snapshot::SnapshotFile,
-        tables::{CatalogMeta, History, PROPOSAL_TABLE},
+        tables::{CatalogMeta, History},
     },
 };
 
@@ -36,7 +35,10 @@ pub fn bootstrap_with_revisions(
     operator: PublicKey,
     revisions: impl Iterator<Item = Arc<Revision>>,
 ) -> anyhow::Result<ClusterId> {
-    start_history(config, |file| {
+    config.validate()?;
+    let store = Store::open(config)?;
+    check_store_is_empty(&store)?;
+    start_history(config, &store, |file| {
         let command = Command::SetCluster(Cluster { id: ClusterId(rand::random()), operator });
         file.write(|tables| Ok(apply(tables, get_wall_time(), &command)?.result?))?;
         let mut revisions = revisions.peekable();
@@ -49,31 +51,6 @@ pub fn bootstrap_with_revisions(
             })?;
         }
         Ok(())
-    })
-}
-
-/// Like [`bootstrap`], with the cluster ID and the content of a backup.
-///
-/// `new_operator` replaces the backup's operator key.
-pub fn restore(
-    config: &RouterConfig,
-    backup_path: &Path,
-    new_operator: Option<PublicKey>,
-) -> anyhow::Result<ClusterId> {
-    start_history(config, |file| {
-        File::open(backup_path)
-            .map_err(anyhow::Error::from)
-            .and_then(|input| read_backup(BufReader::new(input), |batch| file.append(&batch)))
-            .with_context(|| format!("cannot restore {}", backup_path.display()))?;
-        file.write(|tables| {
-            tables.read_meta()?;
-            tables.get_raw_table_mut(PROPOSAL_TABLE)?.retain(|_, _| false)?;
-            if let Some((cluster, operator)) = tables.get::<Clusters>(&())?.zip(new_operator) {
-                let command = Command::SetCluster(Cluster { operator, ..cluster });
-                apply(tables, get_wall_time(), &command)?.result?;
-            }
-            Ok(prepare_restored_catalog(tables, get_wall_time())?)
-        })
     })
 }
 
@@ -94,18 +71,21 @@ pub(crate) fn open_existing_store(config: &RouterConfig) -> anyhow::Result<Store
     Ok(store)
 }
 
-/// Installs the catalog that `write_content` writes, as the first entry of a new Raft history.
-fn start_history(
-    config: &RouterConfig,
-    write_content: impl FnOnce(&mut SnapshotFile) -> anyhow::Result<()>,
-) -> anyhow::Result<ClusterId> {
-    config.validate()?;
-    let store = Store::open(config)?;
+pub(crate) fn check_store_is_empty(store: &Store) -> anyhow::Result<()> {
     ensure!(
         store.catalog.get_version().read_meta()?.history.is_none(),
         "data directory {} already has a catalog: move it away to replace it",
-        config.data_directory.display()
+        store.catalog.get_directory().display()
     );
+    Ok(())
+}
+
+/// Installs the catalog that `write_content` writes, as the first entry of a new Raft history.
+pub(crate) fn start_history(
+    config: &RouterConfig,
+    store: &Store,
+    write_content: impl FnOnce(&mut SnapshotFile) -> anyhow::Result<()>,
+) -> anyhow::Result<ClusterId> {
     let mut file = SnapshotFile::create(&config.data_directory)?;
     write_content(&mut file)?;
     // Not committed, so that the first start is an ordinary election.
@@ -116,8 +96,11 @@ fn start_history(
         let cluster = tables.get::<Clusters>(&())?.context("the catalog has no cluster ID")?.id;
         apply(tables, get_wall_time(), &Command::SetRouter(config.to_record()?))?.result?;
         tables.update_live_serials(tables.read_pack_set_version()?, &[])?;
+        // A router recognizes a restored cluster by its later time, also if the clock is behind.
+        let min_created = tables.read_ancestors()?.last().map_or(0, |parent| parent.history + 1);
+        let created = get_wall_time().max(WallTime(min_created));
         tables.write_meta(&CatalogMeta {
-            history: Some(History { cluster, created: get_wall_time() }),
+            history: Some(History { cluster, created }),
             last_applied: log_id,
             membership: StoredMembership::new(log_id, membership),
         })?;

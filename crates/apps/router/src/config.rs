@@ -8,8 +8,8 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use blindcast_catalog::RouterRecord;
+use blindcast_process::http::to_http_url;
 use blindcast_protocol::RouterId;
-use reqwest::Url;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::Secret;
@@ -144,20 +144,6 @@ impl RouterConfig {
         let stun_address = http_url.host_str().map(|host| format!("{host}:{port}"));
         Ok(RouterRecord { id: self.id, url, stun_address })
     }
-}
-
-/// Returns the HTTP URL of the absolute `path` on the router whose WebSocket URL is `router_url`.
-pub(crate) fn to_http_url(router_url: &str, path: &str) -> anyhow::Result<Url> {
-    let create_error =
-        || anyhow!("invalid router URL {router_url:?}: expected ws:// or wss://HOST");
-    let mut url = Url::parse(router_url).map_err(|_| create_error())?;
-    let scheme = match url.scheme() {
-        "ws" => "http",
-        "wss" => "https",
-        _ => return Err(create_error()),
-    };
-    url.set_scheme(scheme).map_err(|()| create_error())?;
-    Ok(url.join(path)?)
 }
 
 pub(crate) fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {

@@ -110,9 +110,8 @@ async fn answer_event(
 ) -> anyhow::Result<()> {
     let (token, result) = match event {
         RouterEvent::Propose { token, command } => (token, replica.propose(command).await),
-        RouterEvent::ReadBarrier { token } | RouterEvent::ArchiveBarrier { token } => {
-            (token, replica.wait_for_barrier().await)
-        }
+        RouterEvent::ReadBarrier { token } => (token, replica.wait_for_barrier().await),
+        RouterEvent::ArchiveBarrier { token } => (token, replica.wait_for_archive().await),
         RouterEvent::RunJob(job) => {
             let _permit = job_permits.acquire().await?;
             let run_job = move || {

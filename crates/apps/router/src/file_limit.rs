@@ -12,7 +12,7 @@ pub(crate) fn apply_file_limit(limits: &mut Limits) {
     }
 }
 
-/// Keeps clients from taking every file descriptor: a router that cannot open a file exits.
+/// Keeps clients from taking every file descriptor, which would stop replication.
 fn cap_connection_count(limits: &mut Limits, max_file_count: u64) {
     let max_file_count = usize::try_from(max_file_count).unwrap_or(usize::MAX);
     let max_connection_count = max_file_count - RESERVED_FILE_COUNT.min(max_file_count / 2);

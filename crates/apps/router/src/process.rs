@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, anyhow, bail};
 use blindcast_catalog::{CatalogView, Rejection};
-use blindcast_native::{DriverConfig, Handle, bind_listener, serve_stun};
+use blindcast_native::{DriverConfig, Handle, serve_stun};
 use blindcast_router_core::{CatalogFreshness, Router};
 use tokio::{
     net::UdpSocket,
@@ -20,11 +20,13 @@ use crate::{
     RouterConfig, RouterStatus,
     config::read_file,
     core_thread::CoreThread,
+    faults::Faults,
     file_limit::apply_file_limit,
-    http::{self, ConnectionLimiter},
+    http::{ConnectionLimiter, Listener, create_routes},
     monitor::Monitor,
     raft::{Replica, recovery::PHASE_TIMEOUT},
-    store::{DiskState, Store, run_blocking},
+    startup::{StartMode, prepare_store},
+    store::DiskState,
 };
 
 /// Workers do socket I/O, TLS and replication. The router core has a thread of its own.
@@ -68,8 +70,16 @@ pub async fn start_router(config: RouterConfig) -> anyhow::Result<RouterHandle> 
 
 /// Like [`start_router`], for benchmarks that shape or record the router's traffic.
 pub async fn start_router_with(
+    config: RouterConfig,
+    driver_config: DriverConfig,
+) -> anyhow::Result<RouterHandle> {
+    start_router_in_mode(config, driver_config, StartMode::Initial).await
+}
+
+pub(crate) async fn start_router_in_mode(
     mut config: RouterConfig,
     mut driver_config: DriverConfig,
+    mode: StartMode,
 ) -> anyhow::Result<RouterHandle> {
     config.validate()?;
     apply_file_limit(&mut config.limits);
@@ -77,19 +87,20 @@ pub async fn start_router_with(
         driver_config.trusted_certificates_pem = Some(read_file(path)?);
     }
     let started = Instant::now();
-    let store_config = config.clone();
-    let store = run_blocking(move || Store::open(&store_config)).await?;
+    let (connections, faults) =
+        (Arc::new(ConnectionLimiter::new(&config.limits)), Faults::default());
+    let mut listener = Listener::bind(&config, connections.clone(), faults.clone())?;
+    let store = prepare_store(&config, mode, &mut listener, &faults).await?;
     let address = config.listen_address;
-    let listener = bind_listener(address).with_context(|| format!("cannot bind TCP {address}"))?;
     let stun_socket =
         UdpSocket::bind(address).await.with_context(|| format!("cannot bind UDP {address}"))?;
     tracing::info!(id = config.id.0, %address, disk = ?store.initial_state, "starting the router");
-    let connections = Arc::new(ConnectionLimiter::new(&config.limits));
-    let replica = Replica::start(config, store).await?;
+    let replica = Replica::start(config, store, faults).await?;
     let (core, monitor) = (OnceLock::new(), Monitor::default());
     let server = Arc::new(Server { replica, core, connections, monitor, started });
     let mut tasks = JoinSet::new();
-    tasks.spawn(http::serve(server.clone(), listener)?);
+    let routes = create_routes(server.clone());
+    tasks.spawn(async move { listener.serve_until(routes, std::future::pending()).await });
     tasks.spawn(server.clone().run(stun_socket));
     tasks.spawn(server.clone().serve_peers(driver_config));
     Ok(RouterHandle { server, tasks })
@@ -131,6 +142,7 @@ impl RouterHandle {
                 sleep(POLL_INTERVAL).await;
             }
         };
+        replica.stop_campaigning();
         let _ = tokio::join!(replica.transfer_leadership(), timeout(DRAIN_TIMEOUT, drain_sessions));
         self.tasks.shutdown().await;
         replica.shutdown().await;
@@ -145,7 +157,10 @@ impl Server {
             result = self.maintain_registration() => result,
             error = replica.wait_for_failure() => Err(error),
             () = replica.run_leader_maintenance() => Err(anyhow!("the leader's maintenance task stopped")),
-            () = self.run_monitor() => Err(anyhow!("the monitor stopped")),
+            Err(error) = self.run_monitor() => Err(error),
+            never = self.run_title_scans() => match never {},
+            Err(error) = self.scrub_catalog() => Err(error),
+            Err(error) = self.react_to_faults() => Err(error),
             _ = serve_stun(stun_socket) => Err(anyhow!("the STUN server stopped")),
         }
     }
@@ -163,6 +178,9 @@ impl Server {
             let is_current = replica.get_live_leader().is_some() && self.is_registered()?;
             if !is_current && replica.discover_leader().await? {
                 let result = replica.register(replica.config.to_record()?).await;
+                if let Err(Rejection::Invalid { reason }) = result {
+                    bail!(reason);
+                }
                 if let Err(rejection @ Rejection::RouterRemoved { id }) = result {
                     if self.core.get().is_none() {
                         bail!("{rejection}; to readmit it, run `blindcast routers add {}`", id.0);

@@ -3,24 +3,28 @@
 use std::sync::Arc;
 
 use blindcast_catalog::{CatalogView, Totals};
-use blindcast_native::Traffic;
+use blindcast_native::{Traffic, get_wall_time};
 use blindcast_protocol::RouterId;
 use blindcast_router_core::RouterStatistics;
 use serde::{Deserialize, Serialize};
 
-use crate::process::Server;
+use crate::{
+    process::Server,
+    title_scan::{TitleCounts, count_titles},
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RouterStatus {
     pub id: RouterId,
     pub version: String,
     pub uptime_s: u64,
+    /// Unix time on the router's clock.
+    pub wall_time_s: u64,
     /// The router accepts all sessions and has a synchronized directory.
     pub is_ready: bool,
     /// Why the router is not ready.
     pub reason: Option<String>,
     /// What the router waits for before it votes. It may repair meanwhile.
-    #[serde(default)]
     pub recovery: Option<String>,
     pub is_leader: bool,
     /// False while uploads cannot proceed through this router.
@@ -28,21 +32,25 @@ pub struct RouterStatus {
     pub leader: Option<RouterId>,
     pub voters: Vec<RouterId>,
     /// `voters` is the union of an old and a new set, and a quorum needs a majority of each.
-    #[serde(default)]
     pub is_changing_voters: bool,
     pub learners: Vec<RouterId>,
     pub connection_count: usize,
     pub refused_connection_count: u64,
     pub catalog: CatalogStatistics,
-    /// `None` until the router has a catalog to serve, as is `traffic`.
+    /// `None` until the router has a catalog to serve, as are `traffic` and `titles`.
     pub statistics: Option<RouterStatistics>,
     pub traffic: Option<Traffic>,
+    pub titles: Option<TitleCounts>,
+    /// Enrolled archive nodes that are offline or refuse to follow the log.
+    pub failed_archive_count: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CatalogStatistics {
     pub term: u64,
     pub applied_index: Option<u64>,
+    /// Hash of all rows at `applied_index`, which is equal on all routers.
+    pub digest: Option<String>,
     pub totals: Totals,
     pub revision_cache_hit_count: u64,
     pub revision_cache_miss_count: u64,
@@ -62,6 +70,9 @@ impl Server {
 
     /// Returns why the router is not ready, if it is not.
     pub(crate) fn describe_unreadiness(&self) -> Option<String> {
+        if let Some(causes) = self.replica.faults.describe() {
+            return Some(causes);
+        }
         let Some(core) = self.core.get() else {
             return self.replica.describe_recovery().or(Some("joining the cluster".to_owned()));
         };
@@ -76,10 +87,14 @@ impl Server {
         let reason = self.describe_unreadiness();
         let (hit_count, miss_count) = replica.store.catalog.get_cache_counts();
         let (connection_count, refused_connection_count) = self.connections.get_counts();
+        let version = replica.store.catalog.get_version();
+        let last_applied = version.read_meta().ok().and_then(|meta| meta.last_applied);
+        let digest = version.tables.read_digest().ok().flatten();
         RouterStatus {
             id: replica.config.id,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             uptime_s: self.started.elapsed().as_secs(),
+            wall_time_s: get_wall_time().to_unix_seconds(),
             is_ready: reason.is_none(),
             reason,
             recovery: replica.describe_recovery(),
@@ -93,11 +108,18 @@ impl Server {
             refused_connection_count,
             catalog: CatalogStatistics {
                 term: metrics.current_term,
-                applied_index: metrics.last_applied.map(|log_id| log_id.index),
+                applied_index: last_applied.map(|log_id| log_id.index),
+                digest: digest.map(|digest| format!("{digest:032x}")),
                 totals: replica.store.catalog.get_totals(),
                 revision_cache_hit_count: hit_count,
                 revision_cache_miss_count: miss_count,
             },
+            titles: self.monitor.get_titles().as_deref().map(count_titles),
+            failed_archive_count: (replica.archives.list_statuses(&*replica.store.catalog).iter())
+                .filter(|archive| {
+                    !archive.is_retired && (archive.is_conflicting || !archive.is_online)
+                })
+                .count(),
             statistics: core.map(|core| core.call(|router, _| router.get_statistics())),
             traffic: core.map(|core| core.get_traffic()),
         }

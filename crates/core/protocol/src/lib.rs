@@ -1,6 +1,8 @@
 //! Wire messages, their limits, and the contract between state machines and drivers.
 
+pub mod archive;
 pub mod capability;
+pub mod health;
 pub mod locate;
 pub mod mesh;
 pub mod message;

@@ -106,6 +106,11 @@ pub struct RouterHeartbeat {
     pub stamp: HeartbeatStamp,
     /// The latest stamp from each of those routers.
     pub echoes: Vec<HeartbeatStamp>,
+    /// The number of the first of the catalog's denials that the sender lacks.
+    pub denial_count: u64,
+    pub first_denial_number: u64,
+    /// Consecutive denials that another router lacks.
+    pub denials: Vec<AccessDenial>,
 }
 
 impl Signable for RouterHeartbeat {
@@ -124,7 +129,6 @@ pub struct HeartbeatStamp {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AccessDenial {
     Title(TitleId),
-    Owner(PublicKey),
     Ticket(TitleId, TicketId),
     Delegate(TitleId, PublicKey),
 }

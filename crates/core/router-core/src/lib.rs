@@ -20,6 +20,7 @@ mod rebalancing;
 mod router;
 mod statistics;
 mod storage;
+mod title_health;
 
 pub use allowance::Allowance;
 pub use config::{RouterConfig, derive_archive_token};
@@ -33,3 +34,4 @@ pub use statistics::{
     TabCounts,
 };
 pub use storage::{PackHealth, PlannedTab, plan_placement, recommend_pack_length};
+pub use title_health::{classify_pack, classify_stripe};

@@ -143,6 +143,12 @@ impl Router {
         self.process_pending(now);
     }
 
+    /// While `has_fault`, the router keeps serving, but peers prefer any router without a fault.
+    pub fn set_machine_fault(&mut self, now: Timestamp, has_fault: bool) {
+        self.shared.network.set_machine_fault(now, has_fault);
+        self.process_pending(now);
+    }
+
     /// Returns why peers should use other routers, unless this one is ready.
     pub fn describe_unreadiness(&self) -> Option<&'static str> {
         let network = &self.shared.network;

@@ -17,9 +17,7 @@ use blindcast_catalog::{
     table::StorageResult,
 };
 use blindcast_format::{
-    ChunkId, ChunkLocation, ClusterId, Manifest, PackId, PackRef, PackSerial, Revision,
-    RevisionDescription, Segment, SegmentIndex, SegmentRange, SigningKey, Ticket, TicketClaims,
-    TicketId, TitleId, TrackHeader, TrackIndex,
+    ClusterId, Revision, SegmentIndex, SigningKey, TicketId, TitleId, TrackIndex,
 };
 use blindcast_protocol::{
     Input, LinkId, Message, Node, PeerAddress, RequestId, RouterId, WallTime,
@@ -30,7 +28,8 @@ use blindcast_protocol::{
 };
 use blindcast_router_core::{Router, RouterEvent};
 use support::{
-    START, create_catalog, create_config, derive_session_key, open_session, take_messages,
+    START, create_catalog, create_config, create_revision, create_ticket, derive_session_key,
+    open_session, take_messages,
 };
 
 /// Its encoding is longer than one part of a request.
@@ -64,29 +63,6 @@ impl TableSource for ColdCatalog {
     }
 }
 
-fn create_revision(owner: &SigningKey) -> Arc<Revision> {
-    let description = RevisionDescription {
-        title_id: TitleId([1; 16]),
-        parent: None,
-        epoch: Default::default(),
-        key_salt: None,
-        source_fingerprint: Default::default(),
-        cut_fingerprint: Default::default(),
-        tracks: vec![TrackHeader {
-            range_lengths: vec![LEAF_COUNT],
-            initialization: Default::default(),
-        }],
-        metadata: Default::default(),
-    };
-    let segment = Segment { start_ms: 0, duration_ms: 1, length: 1, chunk_id: ChunkId([1; 32]) };
-    Arc::new(Revision {
-        manifest: Manifest::sign(owner, description, vec![segment; LEAF_COUNT as usize]).unwrap(),
-        packs: vec![PackRef { serial: PackSerial(0), id: PackId([1; 32]), length: 1 }],
-        locations: vec![ChunkLocation::default(); LEAF_COUNT as usize],
-        stripes: Vec::new(),
-    })
-}
-
 struct Fixture {
     router: Router,
     catalog: Arc<ColdCatalog>,
@@ -98,7 +74,7 @@ impl Fixture {
     fn start() -> Self {
         let owner = SigningKey::from_seed(&[2; 32]);
         let (tables, revision) =
-            (create_catalog(1, owner.get_public_key()), create_revision(&owner));
+            (create_catalog(1, owner.get_public_key()), create_revision(&owner, LEAF_COUNT));
         let member = blindcast_catalog::Command::SetMember {
             key: owner.get_public_key(),
             name: String::new(),
@@ -165,9 +141,7 @@ impl Fixture {
 fn viewer_requests_wait_in_order_for_the_job_that_loads_their_revision() {
     let mut fixture = Fixture::start();
     let (root, track) = (fixture.revision.get_root(), TrackIndex(0));
-    let ranges = vec![SegmentRange { track, start: 0, end: 1 }];
-    let claims = TicketClaims { id: TicketId(1), root, ranges, expiry_s: None };
-    let ticket = Box::new(Ticket::issue(&fixture.owner, None, claims));
+    let ticket = Box::new(create_ticket(&fixture.owner, &fixture.revision, TicketId(1)));
     fixture
         .send(SESSION, LocateMessage::Open { request: RequestId(1), ticket, needs_header: false });
     let (offers, excluded_peers, lanes) = Default::default();

@@ -1,6 +1,13 @@
 //! Driver settings.
 
-use std::{net::IpAddr, sync::Arc};
+use std::{
+    fs::File,
+    io::Write,
+    net::IpAddr,
+    os::unix::fs::OpenOptionsExt,
+    path::PathBuf,
+    sync::{Arc, LazyLock},
+};
 
 use blindcast_transport::{Limits, Tap};
 
@@ -20,7 +27,7 @@ pub struct DriverConfig {
     pub udp_port: u16,
     /// Root certificates for `wss` URLs, in addition to the system's.
     pub trusted_certificates_pem: Option<Vec<u8>>,
-    /// Without a tap, the `blindcast_messages` log target at trace level gets each message as hex.
+    /// Without a tap, a file in `BLINDCAST_CAPTURE_DIRECTORY`, if that is set, gets each message.
     pub tap: Option<Tap>,
     /// Bytes. A longer received message closes its link.
     pub max_websocket_message_length: usize,
@@ -28,11 +35,21 @@ pub struct DriverConfig {
 
 impl DriverConfig {
     pub(crate) fn create_tap(&self) -> Option<Tap> {
-        const TARGET: &str = "blindcast_messages";
-        let log_message = |bytes: &[u8]| tracing::trace!(target: TARGET, "{}", hex::encode(bytes));
-        let is_logged = tracing::enabled!(target: TARGET, tracing::Level::TRACE);
-        self.tap.clone().or(is_logged.then(|| Arc::new(log_message) as Tap))
+        static CAPTURE: LazyLock<Option<Tap>> = LazyLock::new(create_capture_tap);
+        self.tap.clone().or_else(|| CAPTURE.clone())
     }
+}
+
+/// Messages hold tokens and tickets, so they go to a private file and never to the log.
+fn create_capture_tap() -> Option<Tap> {
+    let directory = PathBuf::from(std::env::var_os("BLINDCAST_CAPTURE_DIRECTORY")?);
+    let path = directory.join(format!("{}.messages", std::process::id()));
+    let file = File::options().append(true).create_new(true).mode(0o600).open(&path);
+    let file =
+        file.inspect_err(|error| tracing::error!(?path, %error, "cannot capture messages")).ok()?;
+    Some(Arc::new(move |bytes: &[u8]| {
+        _ = (&file).write_all((hex::encode(bytes) + "\n").as_bytes())
+    }))
 }
 
 impl Default for DriverConfig {

@@ -4,7 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use blindcast_native::exit_process;
-use tracing_subscriber::{Layer, filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
+use tracing_subscriber::{
+    Layer,
+    filter::{LevelFilter, Targets, filter_fn},
+    layer::SubscriberExt,
+    util::SubscriberInitExt,
+};
 
 pub const DEFAULT_LOG_FILTER: &str = "warn,blindcast=info";
 
@@ -51,7 +56,11 @@ impl GlobalOptions {
             LogFormat::Text => layer.boxed(),
             LogFormat::Json => layer.json().boxed(),
         };
-        tracing_subscriber::registry().with(layer).with(targets).init();
+        // Below this level, libraries print headers and payloads, which hold tokens and tickets.
+        let is_free_of_secrets = filter_fn(|metadata| {
+            metadata.target().starts_with("blindcast") || *metadata.level() <= LevelFilter::INFO
+        });
+        tracing_subscriber::registry().with(layer).with(targets).with(is_free_of_secrets).init();
         Ok(())
     }
 }

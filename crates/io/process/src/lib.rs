@@ -2,5 +2,6 @@
 
 pub mod files;
 pub mod global;
+pub mod http;
 pub mod ports;
 pub mod process_group;

@@ -226,7 +226,7 @@ async fn enroll_owner(operator: &OperatorClient, owner: PublicKey) -> anyhow::Re
     .await
 }
 
-/// Waits until every router counts every tab and the archive node.
+/// Waits until every router counts every tab and the archive node, and that node is enrolled.
 async fn wait_for_tabs(
     operator: &OperatorClient,
     directory: &ClusterDirectory,
@@ -244,6 +244,10 @@ async fn wait_for_tabs(
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+    let has_enrollment = async || operator.list_archives().await.is_ok_and(|list| !list.is_empty());
+    while state.archive.is_some() && !has_enrollment().await {
+        sleep(POLL_INTERVAL).await;
     }
     Ok(())
 }

@@ -1,8 +1,8 @@
-//! Routers whose disk is empty, old, copied or full.
+//! Routers whose disk is empty, old or copied.
 
-use std::{process::Stdio, thread::sleep};
+use std::thread::sleep;
 
-use rustix::process::{Resource, Rlimit, Signal, prlimit};
+use rustix::process::Signal;
 
 use crate::{
     fixture::{Fixture, OBSERVATION_TIME},
@@ -89,29 +89,6 @@ fn rebooted_router_with_a_rolled_back_volume_does_not_elect_a_lagging_leader() {
         router.roll_back_volume(old_disk);
         router.clear_shared_memory();
     });
-}
-
-#[test]
-fn leader_that_cannot_write_exits_and_loses_nothing() {
-    let mut fixture = Fixture::start(3);
-    // With SIGXFSZ ignored, a write beyond the file size limit fails as one to a full disk does.
-    for router in &mut fixture.routers {
-        router.stop(Signal::TERM);
-        router.start_after("trap '' XFSZ", Stdio::piped());
-    }
-    fixture.assert_recovery(3);
-    let [leader, ..] = fixture.list_roles();
-    let limit = Rlimit { current: Some(0), maximum: Some(0) };
-    prlimit(Some(fixture.routers[leader].pid), Resource::Fsize, limit).unwrap();
-    fixture.save_file();
-
-    fixture.routers[leader].wait_for_exit();
-    let child = &mut fixture.routers[leader].child.as_mut().unwrap().0;
-    let log = std::io::read_to_string(child.stderr.take().unwrap()).unwrap();
-    assert_eq!(child.wait().unwrap().code(), Some(1));
-    assert!(log.lines().last().unwrap().contains("File too large"), "{log}");
-    fixture.routers[leader].start();
-    fixture.assert_recovery(3);
 }
 
 #[test]

@@ -26,7 +26,10 @@ pub(crate) struct Fixture {
 
 impl Fixture {
     pub(crate) fn start(router_count: usize) -> Self {
-        let cluster = Cluster::start(router_count, TAB_COUNT);
+        Self::with_cluster(Cluster::start(router_count, TAB_COUNT))
+    }
+
+    pub(crate) fn with_cluster(cluster: Cluster) -> Self {
         let routers = cluster.routers.iter().map(|node| {
             let config_path = PathBuf::from(node.command.last().unwrap());
             let config = RouterConfig::load(&config_path).unwrap();

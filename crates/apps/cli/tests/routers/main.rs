@@ -1,9 +1,11 @@
 //! Router failures and administration, on real processes. Every saved file must stay readable.
 
 mod administration;
+mod archived_catalog;
 mod damaged_disks;
 mod failover;
 mod fixture;
+mod machine_faults;
 mod restore;
 mod router;
 mod stale_catalog;

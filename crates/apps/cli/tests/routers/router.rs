@@ -2,9 +2,12 @@
 
 use std::{
     fs,
+    io::{self, Write},
+    net::TcpStream,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
+    time::Duration,
 };
 
 use blindcast_router::RouterConfig;
@@ -61,6 +64,20 @@ impl Router {
         let child = command.spawn().unwrap();
         self.pid = Pid::from_child(&child);
         self.child = Some(ChildGuard(child));
+    }
+
+    /// Waits until the response to `GET path` contains `expected`.
+    #[track_caller]
+    pub(crate) fn wait_for_response(&self, path: &str, expected: &str) {
+        let fetch_response = || {
+            let mut stream = TcpStream::connect(self.config.listen_address)?;
+            stream.set_read_timeout(Some(Duration::from_secs(10)))?;
+            stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+            io::read_to_string(stream)
+        };
+        wait_until(&format!("{path} says {expected:?}"), || {
+            fetch_response().is_ok_and(|response| response.contains(expected))
+        });
     }
 
     pub(crate) fn wipe(&self) {

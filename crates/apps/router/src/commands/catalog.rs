@@ -10,11 +10,14 @@ use blindcast_format::{ClusterId, PublicKey, TitleId};
 use bytesize::ByteSize;
 use serde_json::json;
 
-use super::{Report, RouterOptions, load_client};
+use super::{
+    Report, RouterOptions, join_lines, load_client,
+    pack_verification::{VerificationArguments, verify_packs},
+};
 use crate::{
-    OperatorConfig, RouterConfig, Secret, bootstrap,
+    OperatorConfig, RouterConfig, Secret, TitleHealth, bootstrap,
     bootstrap::{confirm_directory, open_existing_store},
-    restore,
+    restore::{PendingRestore, restore},
     store::backup::{write_atomically, write_backup},
 };
 
@@ -30,9 +33,13 @@ pub enum CatalogCommand {
         #[arg(long, value_name = "FILE")]
         config_file: Option<PathBuf>,
     },
-    /// Recreate the cluster from a backup, on one stopped router with an empty data directory
+    /// Recreate the cluster, on one stopped router with an empty data directory
     Restore {
-        backup: PathBuf,
+        /// Without it, the archive nodes supply the whole catalog
+        backup: Option<PathBuf>,
+        /// Retire this archive node instead of waiting for its newer commands; repeat it for several
+        #[arg(long = "without-archive", value_name = "KEY")]
+        skipped_archives: Vec<PublicKey>,
         /// Make the key in --operator-file, which is created if it is missing, the operator's
         #[arg(long)]
         replace_operator: bool,
@@ -43,6 +50,10 @@ pub enum CatalogCommand {
     ConfirmDirectory(RouterOptions),
     /// Let tabs delete the packs that were uploaded after the restored backup was taken
     CollectUnknown,
+    /// Check that archive nodes or native tabs hold an intact copy of every pack in a backup
+    Verify(VerificationArguments),
+    /// List every title as safe, degraded, archive-only or lost
+    Titles,
     /// Stop delivery and uploads of a title, and keep its packs
     Takedown {
         title_id: TitleId,
@@ -84,6 +95,11 @@ fn report_cluster(action: &str, cluster: ClusterId) -> Report {
     Report { text, json: json!({ "cluster_id": cluster }) }
 }
 
+fn format_title(title: &TitleHealth) -> String {
+    let TitleHealth { title_id, state, pack_count, degraded_pack_count } = title;
+    format!("{title_id}  {state:12}  {degraded_pack_count} of {pack_count} packs degraded")
+}
+
 impl CatalogCommand {
     pub(super) async fn execute(self, operator_path: &Path) -> anyhow::Result<Report> {
         match self {
@@ -111,15 +127,28 @@ impl CatalogCommand {
                     format!("Saved {} to {}.", ByteSize(length).display().si(), output.display());
                 Ok(Report { text, json: json!({ "length": length }) })
             }
-            Self::Restore { backup, replace_operator, router } => {
+            Self::Restore { backup, skipped_archives, replace_operator, router } => {
                 let config = RouterConfig::load(&router.config_file)?;
-                let operator = if replace_operator {
+                let new_operator = if replace_operator {
                     Some(load_or_create_operator(operator_path, &config).await?)
                 } else {
                     None
                 };
-                let cluster = restore(&config, &backup, operator)?;
-                Ok(report_cluster("Restored", cluster))
+                let choices = PendingRestore { new_operator, skipped_archives };
+                Ok(match restore(&config, backup.as_deref(), &choices)? {
+                    Some(cluster) => report_cluster("Restored", cluster),
+                    None => Report {
+                        text: "Start this router and the archive nodes; the others join it."
+                            .to_owned(),
+                        json: json!({ "cluster_id": null }),
+                    },
+                })
+            }
+            Self::Verify(arguments) => verify_packs(&arguments),
+            Self::Titles => {
+                let titles = load_client(operator_path)?.list_titles().await?;
+                let text = join_lines(titles.iter().map(format_title), "No titles.");
+                Ok(Report { text, json: json!({ "titles": titles }) })
             }
             Self::ConfirmDirectory(router) => {
                 let config = RouterConfig::load(&router.config_file)?;
@@ -136,19 +165,21 @@ impl CatalogCommand {
             }
             Self::Takedown { title_id, lift } => {
                 let command = Command::SetTakedown { title: title_id, is_taken_down: !lift };
-                load_client(operator_path)?.execute(&command).await?;
+                let receipt = load_client(operator_path)?.execute(&command).await?;
                 let text = format!(
                     "Title {title_id} is {}.",
                     if lift { "available" } else { "taken down" }
                 );
-                Ok(Report { text, json: json!({ "title_id": title_id, "is_taken_down": !lift }) })
+                Ok(Report { text, json: json!({ "title_id": title_id, "is_taken_down": !lift }) }
+                    .add_receipt(receipt))
             }
             Self::Delete { title_id } => {
-                load_client(operator_path)?.delete_title(title_id).await?;
+                let receipt = load_client(operator_path)?.delete_title(title_id).await?;
                 Ok(Report {
                     text: format!("Deleted title {title_id}."),
                     json: json!({ "title_id": title_id }),
-                })
+                }
+                .add_receipt(receipt))
             }
             Self::ArchiveToken(router) => {
                 let secret = RouterConfig::load(&router.config_file)?.cluster_secret;

@@ -6,7 +6,7 @@ use blindcast_format::PublicKey;
 use bytesize::ByteSize;
 use serde_json::json;
 
-use super::Report;
+use super::{Report, join_lines};
 use crate::{OperatorClient, operator::MemberEntry};
 
 /// About 100 feature films.
@@ -24,7 +24,7 @@ pub enum MemberCommand {
         #[arg(long, value_name = "SIZE")]
         quota: Option<ByteSize>,
     },
-    /// Stop a member's uploads; its titles remain until they are deleted
+    /// Freeze a member's titles: they remain, and only the operator can change them
     Remove { key: PublicKey },
     /// List the members with their usage
     List,
@@ -54,19 +54,18 @@ impl MemberCommand {
                     .or(current.map(|member| member.quota_bytes))
                     .unwrap_or(DEFAULT_QUOTA.0);
                 member.is_enrolled = true;
-                client.set_member(key, &member.name, member.quota_bytes).await?;
+                let receipt = client.set_member(key, &member.name, member.quota_bytes).await?;
                 let entry = MemberEntry { key, member };
-                Ok(Report { text: format_member(&entry), json: json!(entry) })
+                Ok(Report { text: format_member(&entry), json: json!(entry) }.add_receipt(receipt))
             }
             Self::Remove { key } => {
                 find_member(key).with_context(|| format!("{key} is not a member"))?;
-                client.execute(&Command::RemoveMember { key }).await?;
-                Ok(Report { text: format!("Removed member {key}."), json: json!({ "key": key }) })
+                let receipt = client.execute(&Command::RemoveMember { key }).await?;
+                Ok(Report { text: format!("Removed member {key}."), json: json!({ "key": key }) }
+                    .add_receipt(receipt))
             }
             Self::List => {
-                let lines: Vec<_> = members.iter().map(format_member).collect();
-                let text =
-                    if lines.is_empty() { "No members.".to_owned() } else { lines.join("\n") };
+                let text = join_lines(members.iter().map(format_member), "No members.");
                 Ok(Report { text, json: json!({ "members": members }) })
             }
         }

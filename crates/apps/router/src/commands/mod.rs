@@ -1,25 +1,38 @@
 //! The command line of routers and of the operator.
 
+mod archives;
 mod catalog;
 mod members;
+mod pack_verification;
 mod routers;
 
 use std::{
+    env,
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::Context;
+use blindcast_native::{DriverConfig, listen_for_termination};
 use serde_json::{Value, json};
-use tokio::signal::unix::{SignalKind, signal};
 
-use self::{catalog::CatalogCommand, members::MemberCommand, routers::RoutersCommand};
+use self::{
+    archives::ArchivesCommand, catalog::CatalogCommand, members::MemberCommand,
+    routers::RoutersCommand,
+};
 use crate::{
-    OperatorClient, OperatorConfig, RouterConfig, config::load_toml, create_runtime, start_router,
+    CommandReceipt, OperatorClient, OperatorConfig, RouterConfig, config::load_toml,
+    create_runtime, process::start_router_in_mode, startup::StartMode, store::StoreFailure,
 };
 
 const OPERATOR_FILE_NAME: &str = "operator.toml";
 const SYSTEM_OPERATOR_FILE: &str = "/etc/blindcast/operator.toml";
+
+/// Set in the environment of a router that has replaced its process after a storage failure.
+const REOPENING_VARIABLE: &str = "BLINDCAST_ROUTER_IS_REOPENING";
+/// Limits the rate at which a router with a failing disk drops its sessions.
+const REOPENING_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -38,6 +51,13 @@ pub enum Command {
         operator: OperatorOptions,
         #[command(subcommand)]
         command: RoutersCommand,
+    },
+    /// List, retire and readmit the cluster's archive nodes (operator)
+    Archives {
+        #[command(flatten)]
+        operator: OperatorOptions,
+        #[command(subcommand)]
+        command: ArchivesCommand,
     },
     /// Create, back up, restore and moderate the catalog (operator)
     Catalog {
@@ -93,6 +113,21 @@ struct Report {
     json: Value,
 }
 
+impl Report {
+    fn add_receipt(mut self, receipt: CommandReceipt) -> Self {
+        if receipt.is_archive_pending {
+            self.text +=
+                "\nThe change is in effect but not archived yet: no archive node has stored it.";
+        }
+        self.json["is_archive_pending"] = receipt.is_archive_pending.into();
+        self
+    }
+}
+
+fn join_lines(lines: impl Iterator<Item = String>, empty_text: &str) -> String {
+    lines.reduce(|text, line| text + "\n" + &line).unwrap_or(empty_text.to_owned())
+}
+
 /// Runs `command`. `client_config_path` only locates the operator's credentials.
 pub fn run(
     command: Command,
@@ -114,6 +149,7 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
         Command::Router(options) => run_router(&options.config_file).await,
         Command::Member { operator, command } => command.execute(&connect(operator)?).await,
         Command::Routers { operator, command } => command.execute(&connect(operator)?).await,
+        Command::Archives { operator, command } => command.execute(&connect(operator)?).await,
         Command::Catalog { operator, command } => {
             command.execute(&operator.resolve_path(client_config_path)).await
         }
@@ -128,14 +164,40 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
 async fn run_router(config_path: &Path) -> anyhow::Result<Report> {
     let config = RouterConfig::load(config_path)?;
     let id = config.id.0;
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut router = start_router(config).await?;
-    tokio::select! {
-        result = router.wait() => result?,
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
+    let report = Report { text: format!("Router {id} has stopped."), json: json!({ "id": id }) };
+    let mut termination = std::pin::pin!(listen_for_termination()?);
+    let mode = env::var_os(REOPENING_VARIABLE).map_or(StartMode::Initial, |_| StartMode::Reopening);
+    let mut router = tokio::select! {
+        router = start_router_in_mode(config, DriverConfig::default(), mode) => router?,
+        () = &mut termination => return Ok(report),
+    };
+    let result = tokio::select! {
+        result = router.wait() => result,
+        () = &mut termination => Ok(()),
+    };
+    if let Err(error) = &result
+        && error.is::<StoreFailure>()
+    {
+        tracing::error!("reopening the data directory, because {error:#}");
+        drop(router);
+        return match tokio::time::timeout(REOPENING_DELAY, termination).await {
+            Ok(()) => Ok(report),
+            Err(_) => Err(reopen_process()).context("cannot reopen the data directory"),
+        };
     }
+    result?;
     router.drain().await;
-    Ok(Report { text: format!("Router {id} has stopped."), json: json!({ "id": id }) })
+    Ok(report)
+}
+
+/// Runs the program again under the same process ID. Unlike a new router in this process, that
+/// also releases the files of threads that a failed disk has blocked.
+fn reopen_process() -> std::io::Error {
+    let execute = |path| {
+        std::process::Command::new(path)
+            .args(env::args_os().skip(1))
+            .env(REOPENING_VARIABLE, "1")
+            .exec()
+    };
+    env::current_exe().map_or_else(|error| error, execute)
 }

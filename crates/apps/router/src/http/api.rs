@@ -1,9 +1,6 @@
 //! The endpoints that need an operator token.
 
-use std::{
-    io::{self, BufWriter, Write},
-    sync::Arc,
-};
+use std::sync::Arc;
 
 use axum::{
     Json, Router,
@@ -13,18 +10,19 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use blindcast_catalog::{CatalogView, Command, Outcome, Rejection, RouterRecord};
+use blindcast_catalog::{CatalogView, Command, Rejection, RouterRecord};
 use blindcast_format::TitleId;
 use blindcast_native::get_wall_time;
 use blindcast_protocol::WallTime;
-use bytes::Bytes;
-use tokio::sync::mpsc;
 
-use super::{metrics::format_metrics, routes::get_bearer_token};
+use super::{
+    message::{get_bearer_token, stream_body},
+    metrics::format_metrics,
+};
 use crate::{
-    RouterStatus,
+    ArchiveStatus, RouterStatus, TitleHealth,
     monitor::{Overview, Span},
-    operator::{MemberEntry, Scope, verify_token},
+    operator::{CommandReceipt, MemberEntry, Scope, verify_token},
     process::Server,
     store::backup::write_backup,
 };
@@ -45,6 +43,8 @@ pub(super) fn create_routes() -> Router<Arc<Server>> {
         .route("/api/v1/status", get(get_status))
         .route("/api/v1/overview", get(get_overview))
         .route("/api/v1/routers", get(list_routers))
+        .route("/api/v1/archives", get(list_archives))
+        .route("/api/v1/titles", get(list_titles))
         .route("/api/v1/members", get(list_members))
         .route("/api/v1/titles/{id}/updated", get(get_title_version))
         .route("/api/v1/commands", post(execute_command))
@@ -114,7 +114,7 @@ async fn get_overview(
     Observer(server, _): Observer,
     Query(query): Query<OverviewQuery>,
 ) -> Json<Overview> {
-    Json(server.monitor.get_overview(query.span))
+    Json(server.get_overview(query.span))
 }
 
 #[derive(serde::Deserialize)]
@@ -132,6 +132,18 @@ async fn list_routers(
         server.replica.wait_for_barrier().await.map_err(to_api_error)?;
     }
     Ok(Json(server.replica.store.catalog.list_routers()))
+}
+
+async fn list_archives(Observer(server, _): Observer) -> ApiResult<Json<Vec<ArchiveStatus>>> {
+    let replica = &server.replica;
+    replica.wait_for_barrier().await.map_err(to_api_error)?;
+    Ok(Json(replica.archives.list_statuses(&*replica.store.catalog)))
+}
+
+async fn list_titles(Observer(server, _): Observer) -> ApiResult<Json<Vec<TitleHealth>>> {
+    let create_error =
+        || ApiError(StatusCode::SERVICE_UNAVAILABLE, "the router is starting".to_owned());
+    Ok(Json(server.monitor.get_titles().ok_or_else(create_error)?.to_vec()))
 }
 
 async fn list_members(Administrator(server): Administrator) -> ApiResult<Json<Vec<MemberEntry>>> {
@@ -152,10 +164,12 @@ async fn get_title_version(
 async fn execute_command(
     Administrator(server): Administrator,
     Json(command): Json<Command>,
-) -> ApiResult<Json<Outcome>> {
-    let outcome = server.replica.propose(command.clone()).await.map_err(to_api_error)?;
+) -> ApiResult<Json<CommandReceipt>> {
+    server.replica.propose(command.clone()).await.map_err(to_api_error)?;
     tracing::info!(?command, "executed an operator command");
-    Ok(Json(outcome))
+    Ok(Json(CommandReceipt {
+        is_archive_pending: server.replica.wait_for_archive().await.is_err(),
+    }))
 }
 
 async fn confirm_log(Administrator(server): Administrator) -> ApiResult<()> {
@@ -169,25 +183,5 @@ async fn confirm_log(Administrator(server): Administrator) -> ApiResult<()> {
 async fn get_backup(Administrator(server): Administrator) -> ApiResult<Body> {
     server.replica.wait_for_barrier().await.map_err(to_api_error)?;
     let version = server.replica.store.catalog.get_version();
-    let (sender, mut receiver) = mpsc::channel(2);
-    tokio::task::spawn_blocking(move || {
-        // The client detects the missing last frame.
-        if let Err(error) = write_backup(&version, BufWriter::new(ChannelWriter(sender))) {
-            tracing::warn!(%error, "a backup was interrupted");
-        }
-    });
-    Ok(Body::from_stream(futures_util::stream::poll_fn(move |context| receiver.poll_recv(context))))
-}
-
-struct ChannelWriter(mpsc::Sender<io::Result<Bytes>>);
-
-impl Write for ChannelWriter {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.blocking_send(Ok(Bytes::copy_from_slice(bytes))).map_err(io::Error::other)?;
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
+    Ok(stream_body(move |output| write_backup(&version, output)))
 }

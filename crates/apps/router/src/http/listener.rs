@@ -1,15 +1,19 @@
 //! The accept loop.
 
 use std::{
+    convert::Infallible,
     io::{self, IoSlice},
     net::IpAddr,
+    os::fd::{AsFd, OwnedFd},
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
     time::{Duration, Instant},
 };
 
-use blindcast_native::get_time;
+use anyhow::Context as _;
+use blindcast_native::{bind_listener, get_time};
+use blindcast_process::http::ROUTER_IDLE_TIMEOUT;
 use hyper::{
     Request,
     server::conn::http1,
@@ -26,11 +30,17 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{limiter::ConnectionPermit, routes::create_routes, tls::ReloadingAcceptor};
-use crate::process::Server;
+use super::{
+    ConnectionLimiter, health::create_fault_routes, limiter::ConnectionPermit,
+    tls::ReloadingAcceptor,
+};
+use crate::{
+    RouterConfig,
+    faults::{FaultKind, Faults},
+};
 
-/// Time for a TLS handshake, and for a request's headers to arrive on an idle connection.
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// Time for one request while no file descriptor is free.
+const FAULT_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Pause after a failed accept, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -42,44 +52,89 @@ const MAX_HEADER_LENGTH: usize = 64 << 10;
 #[derive(Clone, Copy)]
 pub(super) struct RemoteIp(pub(super) IpAddr);
 
-/// Loads the certificate, and returns the loop that serves `listener`.
-pub(crate) fn serve(
-    server: Arc<Server>,
+pub(crate) struct Listener {
     listener: TcpListener,
-) -> anyhow::Result<impl Future<Output = anyhow::Result<()>>> {
-    let mut tls = server.replica.config.tls.clone().map(ReloadingAcceptor::new).transpose()?;
-    let routes = create_routes(server.clone());
-    Ok(async move {
+    tls: Option<ReloadingAcceptor>,
+    limiter: Arc<ConnectionLimiter>,
+    faults: Faults,
+    /// Closed to accept one connection when no other file descriptor is free.
+    spare_descriptor: Option<OwnedFd>,
+}
+
+impl Listener {
+    /// Binds the port and loads the certificate.
+    pub(crate) fn bind(
+        config: &RouterConfig,
+        limiter: Arc<ConnectionLimiter>,
+        faults: Faults,
+    ) -> anyhow::Result<Self> {
+        let address = config.listen_address;
+        let listener =
+            bind_listener(address).with_context(|| format!("cannot bind TCP {address}"))?;
+        let tls = config.tls.clone().map(ReloadingAcceptor::new).transpose()?;
+        Ok(Self { listener, tls, limiter, faults, spare_descriptor: None })
+    }
+
+    /// Serves `routes` until `task` ends, and then closes their connections.
+    pub(crate) async fn serve_until<T>(
+        &mut self,
+        routes: axum::Router,
+        task: impl Future<Output = T>,
+    ) -> T {
+        tokio::select! {
+            output = task => output,
+            never = self.accept_connections(routes) => match never {},
+        }
+    }
+
+    async fn accept_connections(&mut self, routes: axum::Router) -> Infallible {
         let mut connections = JoinSet::new();
         loop {
-            let (stream, address) = match listener.accept().await {
-                Ok(accepted) => accepted,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                    continue;
-                }
-            };
+            if self.spare_descriptor.is_none() {
+                self.spare_descriptor = self.listener.as_fd().try_clone_to_owned().ok();
+            }
+            match self.accept_connection(routes.clone()).await {
+                Ok(connection) => _ = connections.spawn(connection),
+                Err(error) => self.report_accept_error(error).await,
+            }
             while connections.try_join_next().is_some() {}
-            let ip = address.ip().to_canonical();
-            let Some(permit) = server.connections.acquire_permit(get_time(), ip) else { continue };
-            let stream = CountedStream { stream, _permit: permit };
-            let (routes, acceptor) =
-                (routes.clone(), tls.as_mut().map(|tls| tls.get_acceptor(Instant::now())));
-            connections.spawn(async move {
-                match acceptor {
-                    None => serve_connection(stream, routes, ip).await,
-                    Some(acceptor) => {
-                        if let Ok(Ok(stream)) =
-                            timeout(REQUEST_TIMEOUT, acceptor.accept(stream)).await
-                        {
-                            serve_connection(stream, routes, ip).await;
-                        }
-                    }
-                }
-            });
         }
-    })
+    }
+
+    /// Tells the next client, which may be a health check, of `error`.
+    async fn report_accept_error(&mut self, error: io::Error) {
+        self.faults.record(FaultKind::Listener, format!("cannot accept a connection: {error}"));
+        self.spare_descriptor = None;
+        let routes = create_fault_routes(&self.faults);
+        match timeout(Duration::ZERO, self.accept_connection(routes)).await {
+            Ok(Ok(connection)) => _ = timeout(FAULT_REPORT_TIMEOUT, connection).await,
+            Ok(Err(_)) => sleep(ACCEPT_RETRY_DELAY).await,
+            Err(_) => {}
+        }
+    }
+
+    /// Returns the task that serves the next connection within the limits.
+    async fn accept_connection(
+        &mut self,
+        routes: axum::Router,
+    ) -> io::Result<impl Future<Output = ()> + use<>> {
+        let (stream, ip) = loop {
+            let (stream, address) = self.listener.accept().await?;
+            let ip = address.ip().to_canonical();
+            if let Some(permit) = self.limiter.acquire_permit(get_time(), ip) {
+                break (CountedStream { stream, _permit: permit }, ip);
+            }
+        };
+        let acceptor = self.tls.as_mut().map(|tls| tls.get_acceptor(Instant::now()));
+        Ok(async move {
+            let Some(acceptor) = acceptor else {
+                return serve_connection(stream, routes, ip).await;
+            };
+            if let Ok(Ok(stream)) = timeout(ROUTER_IDLE_TIMEOUT, acceptor.accept(stream)).await {
+                serve_connection(stream, routes, ip).await;
+            }
+        })
+    }
 }
 
 async fn serve_connection(
@@ -94,7 +149,7 @@ async fn serve_connection(
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(REQUEST_TIMEOUT)
+        .header_read_timeout(ROUTER_IDLE_TIMEOUT)
         .max_buf_size(MAX_HEADER_LENGTH)
         .serve_connection(TokioIo::new(stream), service);
     if let Err(error) = connection.with_upgrades().await {

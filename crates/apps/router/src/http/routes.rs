@@ -15,7 +15,13 @@ use blindcast_catalog::CatalogView;
 use blindcast_native::get_time;
 use tower_http::services::ServeDir;
 
-use super::{api, listener::RemoteIp};
+use super::{
+    api,
+    archive::create_feed_routes,
+    health::{create_health_route, format_unreadiness},
+    listener::RemoteIp,
+    message::get_bearer_token,
+};
 use crate::{
     process::Server,
     raft::rpc::{self, MAX_REQUEST_LENGTH, RPC_PATH},
@@ -25,12 +31,13 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self' 'wa
     style-src 'self'; img-src 'self' data:; worker-src 'self'; connect-src 'self' ws: wss:; \
     base-uri 'none'; form-action 'self'";
 
-pub(super) fn create_routes(server: Arc<Server>) -> Router {
+pub(crate) fn create_routes(server: Arc<Server>) -> Router {
     let mut routes = Router::new()
-        .route("/health", get(async || "ok\n"))
+        .route("/health", create_health_route(&server.replica.faults))
         .route("/ready", get(get_readiness))
         .route("/config.json", get(get_page_config))
         .route(RPC_PATH, post(handle_replication))
+        .merge(create_feed_routes(server.replica.clone()))
         .merge(api::create_routes());
     // The player is never served here: a router that served its script could read its keys.
     if let Some(directory) = &server.replica.config.web_directory {
@@ -94,7 +101,7 @@ async fn add_security_headers(request: Request, next: Next) -> Response {
 async fn get_readiness(State(server): State<Arc<Server>>) -> (StatusCode, String) {
     match server.run_query(Server::describe_unreadiness).await {
         None => (StatusCode::OK, "ready\n".to_owned()),
-        Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
+        Some(reason) => format_unreadiness(&reason),
     }
 }
 
@@ -105,10 +112,6 @@ async fn get_page_config(State(server): State<Arc<Server>>) -> Json<serde_json::
         urls.clone_from(&server.replica.config.router_urls);
     }
     Json(serde_json::json!({ "router_urls": urls }))
-}
-
-pub(super) fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
-    headers.get(header::AUTHORIZATION)?.to_str().ok()?.strip_prefix("Bearer ")
 }
 
 async fn handle_replication(

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::Context;
+use blindcast_process::http::configure_client;
 use tokio_rustls::{
     TlsAcceptor,
     rustls::{
@@ -16,13 +17,10 @@ use tokio_rustls::{
     },
 };
 
-use super::listener::REQUEST_TIMEOUT;
 use crate::{TlsConfig, config::read_file};
 
 /// A renewed certificate is in use after at most this time, without a restart.
 const RELOAD_INTERVAL: Duration = Duration::from_secs(60);
-
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct ReloadingAcceptor {
     config: TlsConfig,
@@ -66,18 +64,9 @@ fn load_acceptor(config: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
 
 /// Returns a client that trusts the system's certificate authorities and those in the given file.
 pub(crate) fn create_client(certificates_file: Option<&Path>) -> anyhow::Result<reqwest::Client> {
-    let mut builder = reqwest::Client::builder()
-        .no_proxy()
-        .redirect(reqwest::redirect::Policy::none())
-        .connect_timeout(CONNECT_TIMEOUT)
-        // A connection that the server is about to close is not reused.
-        .pool_idle_timeout(REQUEST_TIMEOUT / 2);
-    if let Some(path) = certificates_file {
-        let certificates = reqwest::Certificate::from_pem_bundle(&read_file(path)?)
-            .with_context(|| format!("invalid certificate file {}", path.display()))?;
-        builder = builder.tls_certs_merge(certificates);
-    }
-    Ok(builder.build()?)
+    let certificates = certificates_file.map(read_file).transpose()?;
+    let builder = configure_client(certificates.as_deref());
+    Ok(builder.context("invalid trusted_certificates_file")?.build()?)
 }
 
 #[cfg(test)]

@@ -7,18 +7,18 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use blindcast_catalog::{Command, Rejection, RouterRecord};
+use blindcast_catalog::{Command, RouterRecord};
 use blindcast_format::{PublicKey, SigningKey, TitleId};
 use blindcast_native::get_wall_time;
+use blindcast_process::http::to_http_url;
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{MemberEntry, OperatorConfig, Scope, token::create_token};
+use super::{CommandReceipt, MemberEntry, OperatorConfig, Scope, token::create_token};
 use crate::{
-    MAX_VOTER_COUNT, RouterStatus,
-    config::to_http_url,
+    ArchiveStatus, MAX_VOTER_COUNT, RouterStatus, TitleHealth,
     http::create_client,
     store::backup::{read_backup, write_atomically},
 };
@@ -29,6 +29,9 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Exceeds the time for which a router waits for a leader.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(25);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+const INTERRUPTION_MESSAGE: &str =
+    "the router stopped the backup; its log says whether its catalog is damaged";
 
 pub struct OperatorClient {
     router_urls: Vec<String>,
@@ -42,8 +45,10 @@ async fn send_request(request: RequestBuilder) -> anyhow::Result<Response> {
         StatusCode::OK => Ok(response),
         StatusCode::NOT_FOUND => bail!("HTTP status 404: not a router, or an earlier version"),
         status => {
-            let body: serde_json::Value = response.json().await.unwrap_or_default();
-            bail!("{}", body["error"].as_str().unwrap_or(&format!("HTTP status {status}")))
+            let text = response.text().await.unwrap_or_default();
+            let body: serde_json::Value = serde_json::from_str(&text).unwrap_or_default();
+            let cause = body["error"].as_str().or(text.trim_end().strip_prefix("not ready: "));
+            bail!("{}", cause.unwrap_or(&format!("HTTP status {status}")))
         }
     }
 }
@@ -106,7 +111,7 @@ impl OperatorClient {
         status.unwrap_or_else(|_| Err(anyhow!("no response within {STATUS_TIMEOUT:?}")))
     }
 
-    /// Returns the first router that answers and has a leader, or else any that answers.
+    /// Returns the first router that is ready and has a leader, or else the best that answers.
     async fn find_router(&self) -> anyhow::Result<&str> {
         let mut statuses: FuturesUnordered<_> = self
             .router_urls
@@ -116,12 +121,14 @@ impl OperatorClient {
         let (mut fallback, mut errors) = (None, Vec::new());
         while let Some((url, status)) = statuses.next().await {
             match status {
-                Ok(status) if status.has_leader => return Ok(url),
-                Ok(_) => fallback = Some(url.as_str()),
+                Ok(status) if status.has_leader && status.is_ready => return Ok(url),
+                Ok(status) => fallback = fallback.max(Some((status.has_leader, url.as_str()))),
                 Err(error) => errors.push(format!("{url}: {}", error.root_cause())),
             }
         }
-        fallback.with_context(|| format!("no router accepted the request ({})", errors.join("; ")))
+        fallback
+            .map(|(_, url)| url)
+            .with_context(|| format!("no router accepted the request ({})", errors.join("; ")))
     }
 
     async fn check_readiness(&self, url: &str) -> anyhow::Result<()> {
@@ -170,11 +177,10 @@ impl OperatorClient {
     }
 
     /// Commits `command` to the catalog.
-    pub async fn execute(&self, command: &Command) -> anyhow::Result<()> {
+    pub async fn execute(&self, command: &Command) -> anyhow::Result<CommandReceipt> {
         let url = self.find_router().await?;
-        send_request(self.create_request(Method::POST, url, "/api/v1/commands")?.json(command))
-            .await?;
-        Ok(())
+        let request = self.create_request(Method::POST, url, "/api/v1/commands")?.json(command);
+        Ok(send_request(request).await?.json().await?)
     }
 
     /// Tells the router at `url` that its volume was not rolled back. It needs no leader.
@@ -189,23 +195,26 @@ impl OperatorClient {
         key: PublicKey,
         name: &str,
         quota_bytes: u64,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<CommandReceipt> {
         self.execute(&Command::SetMember { key, name: name.to_owned(), quota_bytes }).await
     }
 
     /// A request that arrives late does not delete a later upload of `title`.
-    pub async fn delete_title(&self, title: TitleId) -> anyhow::Result<()> {
+    pub async fn delete_title(&self, title: TitleId) -> anyhow::Result<CommandReceipt> {
         let path = format!("/api/v1/titles/{title}/updated");
         let updated = self.get_json(self.find_router().await?, &path).await?;
         let command =
             Command::DeleteTitleVersion { requester: self.get_public_key(), title, updated };
-        match self.execute(&command).await {
-            // A router repeats the command if the leader fails after committing it.
-            Err(error) if error.to_string() == Rejection::TitleNotFound { title }.to_string() => {
-                Ok(())
-            }
-            result => result,
-        }
+        self.execute(&command).await
+    }
+
+    pub async fn list_archives(&self) -> anyhow::Result<Vec<ArchiveStatus>> {
+        self.get_json(self.find_router().await?, "/api/v1/archives").await
+    }
+
+    /// Returns all titles, worst first.
+    pub async fn list_titles(&self) -> anyhow::Result<Vec<TitleHealth>> {
+        self.get_json(self.find_router().await?, "/api/v1/titles").await
     }
 
     pub async fn list_members(&self) -> anyhow::Result<Vec<MemberEntry>> {
@@ -228,7 +237,9 @@ impl OperatorClient {
         let mut response =
             send_request(self.create_request(Method::GET, url, "/api/v1/backup")?).await?;
         write_atomically(path, async |file| {
-            while let Some(bytes) = timeout(RESPONSE_TIMEOUT, response.chunk()).await?? {
+            while let Some(bytes) =
+                timeout(RESPONSE_TIMEOUT, response.chunk()).await?.context(INTERRUPTION_MESSAGE)?
+            {
                 file.write_all(&bytes)?;
             }
             read_backup(BufReader::new(file.reopen()?), |_| Ok(()))

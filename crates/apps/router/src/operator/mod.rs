@@ -29,3 +29,10 @@ pub struct MemberEntry {
     #[serde(flatten)]
     pub member: Member,
 }
+
+/// The answer to a command that has taken effect.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CommandReceipt {
+    /// An archive is enrolled, but none has stored the command, so a restore would undo it.
+    pub is_archive_pending: bool,
+}

@@ -64,6 +64,10 @@ impl Replica {
             Request::Propose { .. } | Request::Register(_) | Request::ReadIndex => {
                 self.answer_as_leader(&request).await?
             }
+            Request::ArchiveProgress(report) => {
+                self.archives.record_report(report);
+                Response::ArchiveProgress
+            }
             Request::Status => bail!("a status request is not for the replica"),
         })
     }
@@ -71,6 +75,7 @@ impl Replica {
     /// Keeps a deposed leader from interrupting the current leader's transfer.
     fn admit_snapshot(&self, vote: &Vote) -> anyhow::Result<()> {
         self.admit_leader(vote)?;
+        self.store.check_directory()?;
         let own_vote = self.get_metrics().vote;
         ensure!(vote.leader_id >= own_vote.leader_id, "vote {vote} is below {own_vote}");
         Ok(())

@@ -140,9 +140,12 @@ impl Replica {
         Ok(())
     }
 
-    /// Stops campaigning and, if this router leads, transfers the leadership to another voter.
-    pub(crate) async fn transfer_leadership(&self) {
+    pub(crate) fn stop_campaigning(&self) {
         self.raft.runtime_config().elect(false);
+    }
+
+    /// If this router leads, transfers the leadership to another voter.
+    pub(crate) async fn transfer_leadership(&self) {
         let metrics = self.get_metrics();
         let responsive = list_responsive(&metrics);
         let successor = (metrics.membership_config.voter_ids())

@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::ensure;
+use blindcast_catalog::{CatalogView, RouterRecord};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 pub(crate) struct Probe {
     pub(super) id: NodeId,
     url: String,
+    /// The routers in its catalog.
+    routers: Vec<RouterRecord>,
     pub(super) history: Option<History>,
     pub(super) disk: DiskState,
     pub(super) vote: Vote,
@@ -45,6 +48,7 @@ impl Replica {
         Ok(Probe {
             id: self.get_id(),
             url: self.config.to_record()?.url,
+            routers: self.store.catalog.list_routers(),
             history: self.rpc.get_history()?,
             disk: if self.is_admitted() { DiskState::Original } else { self.store.initial_state },
             vote: metrics.vote,
@@ -102,8 +106,31 @@ impl Replica {
                 probes.insert(probe.id, probe);
             }
         }
+        if !self.is_admitted() {
+            // Another router may have taken this ID while this one was down.
+            let newest = probes.values().max_by_key(|probe| probe.last_log_id);
+            let routers = newest.map_or(&[][..], |probe| &probe.routers);
+            self.check_id_is_free(&self.config.to_record()?, routers).await?;
+        }
         *self.probed_leader.lock().expect("no thread panics with the lock") = leader;
         Ok(probes)
+    }
+
+    /// Fails if `routers` has the ID of `router` at another URL, and a router with that ID runs there.
+    pub(super) async fn check_id_is_free(
+        &self,
+        router: &RouterRecord,
+        routers: &[RouterRecord],
+    ) -> anyhow::Result<()> {
+        let id = router.id.0;
+        for other in routers.iter().filter(|other| other.id.0 == id && other.url != router.url) {
+            let response = self.rpc.call_url(&other.url, Some(id), &Request::Probe, PROBE_TIMEOUT);
+            if let Ok(Response::Probe(probe)) = response.await {
+                // Both URLs may lead to the same router.
+                ensure!(probe.url == router.url, "router {} also has id {id}", probe.url);
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn lock_probe_error(&self) -> std::sync::MutexGuard<'_, Option<String>> {

@@ -15,7 +15,7 @@ use super::{
     NodeId, Replica,
     leader::RESPONSE_TIMEOUT,
     replica::POLL_INTERVAL,
-    rpc::{RemoteError, Request, Response},
+    rpc::{Request, Response},
 };
 
 /// Time for a connected router to apply an entry. The proposer waits longer.
@@ -54,10 +54,6 @@ impl Replica {
         loop {
             match self.rpc.call(id, &Request::WaitForEntry { index }, RESPONSE_TIMEOUT).await {
                 Ok(Response::WaitForEntry { is_effective: true }) => return,
-                // Version 0.1.0 cannot decode the request.
-                Err(error) if error.is::<RemoteError>() => {
-                    return tracing::warn!(router = id, index, "unconfirmed entry: {error:#}");
-                }
                 _ => sleep(POLL_INTERVAL).await,
             }
         }
@@ -79,10 +75,8 @@ impl Replica {
     /// Answers the leader, which has committed entry `index`.
     pub(super) async fn wait_for_entry(&self, index: u64) -> Response {
         // A later assessment requires the entry before this router serves.
-        let is_effective = !self.has_started_assessment.load(Ordering::SeqCst) || {
-            let wait = self.raft.wait(Some(RESPONSE_TIMEOUT));
-            wait.applied_index_at_least(Some(index), "propagation").await.is_ok()
-        };
+        let is_effective = !self.has_started_assessment.load(Ordering::SeqCst)
+            || self.wait_for_applied_index(index, RESPONSE_TIMEOUT).await;
         Response::WaitForEntry { is_effective }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use blindcast_catalog::{Command, Outcome, Rejection, RouterRecord};
+use blindcast_catalog::{CatalogView, Command, Outcome, Rejection, RouterRecord};
 use blindcast_native::get_wall_time;
 use openraft::{ReadPolicy, async_runtime::WatchReceiver};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -60,6 +60,14 @@ impl Replica {
         result
     }
 
+    /// Waits until an archive node has stored what the local catalog shows, if one is enrolled.
+    pub(crate) async fn wait_for_archive(&self) -> CatalogResult {
+        let meta = self.store.catalog.get_version().read_meta();
+        let meta = meta.map_err(|error| Rejection::Unavailable { reason: format!("{error:#}") })?;
+        let index = meta.last_applied.map_or(0, |log_id| log_id.index);
+        self.archives.wait_for_index(&*self.store.catalog, index).await
+    }
+
     async fn execute(&self, request: &Request, timeout: Duration) -> CatalogResult {
         let deadline = Instant::now() + timeout;
         let mut last_error = anyhow!("no leader answered within {timeout:?}");
@@ -77,13 +85,13 @@ impl Replica {
             return Err(Rejection::Unavailable { reason });
         };
         // A rejected router is never replicated to.
-        if matches!(result, Err(Rejection::RouterRemoved { .. })) {
+        if matches!(request, Request::Register(_)) && result.is_err() {
             return result;
         }
-        let wait = self.raft.wait(Some(timeout));
-        wait.applied_index_at_least(Some(index), "forwarded request").await.map_err(|_| {
-            Rejection::Unavailable { reason: format!("this router has not reached entry {index}") }
-        })?;
+        if !self.wait_for_applied_index(index, timeout).await {
+            let reason = format!("this router has not reached entry {index}");
+            return Err(Rejection::Unavailable { reason });
+        }
         result
     }
 
@@ -124,6 +132,11 @@ impl Replica {
         let (id, command) = match request {
             Request::Propose { id, command } => (*id, command.clone()),
             Request::Register(router) => {
+                let routers = self.store.catalog.list_routers();
+                if let Err(error) = self.check_id_is_free(router, &routers).await {
+                    let result = Err(Rejection::Invalid { reason: error.to_string() });
+                    return Ok(Response::Committed { index: 0, result });
+                }
                 (self.create_proposal_id(), Command::SetRouter(router.clone()))
             }
             _ => return self.confirm_leadership().await,

@@ -11,7 +11,7 @@
 //! 3. `Open`: its log has reached the bound, and it is an ordinary node.
 //!
 //! Without a bound, a router opens only if its log is known not to be rolled back: from the store's
-//! witness, which does not survive a reboot, or from the operator. `journal/router-recovery.md`
+//! stamp file, which does not survive a reboot, or from the operator. `journal/router-recovery.md`
 //! has the alternatives.
 
 use std::{
@@ -21,12 +21,15 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use openraft::{raft::VoteRequest, storage::RaftLogStorage};
 use tokio::time::{Instant, sleep};
 
 use super::{LogId, NodeId, Replica, TypeConfig, Vote, probe::Probe, replica::POLL_INTERVAL};
-use crate::store::{DiskState, Store, run_blocking};
+use crate::{
+    faults::FaultKind,
+    store::{DiskState, Store, run_blocking},
+};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -65,7 +68,8 @@ fn compute_bound(own: &Probe, others: &BTreeMap<NodeId, Probe>) -> Result<Bound,
     let newest = probes().max_by_key(|probe| probe.last_log_id).unwrap_or(own);
     if newest.history.is_none() {
         return Err("the data directory is empty and no router in router_urls has a catalog; \
-                    for a new cluster, run `blindcast catalog bootstrap` on one router"
+                    on one router, run `blindcast catalog bootstrap` for a new cluster, or else \
+                    `blindcast catalog restore`"
             .to_owned());
     }
     let voters = newest.membership.voter_ids();
@@ -159,21 +163,22 @@ impl Replica {
             sleep(MARKER_INTERVAL).await;
             let state = Some((self.get_metrics().vote, self.get_last_log_id()));
             if std::mem::replace(&mut marked_state, state) != state {
-                self.mark_store(Store::mark_original).await?;
+                self.mark_store(Store::mark_original).await;
             }
         }
     }
 
-    async fn mark_store(
-        self: &Arc<Self>,
-        mark: fn(&Store) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
-        let replica = self.clone();
-        let result = run_blocking(move || mark(&replica.store)).await;
-        result.context("cannot write to the data directory")
+    /// Repeats `mark` until it succeeds.
+    async fn mark_store(self: &Arc<Self>, mark: fn(&Store) -> anyhow::Result<()>) {
+        loop {
+            let replica = self.clone();
+            let Err(error) = run_blocking(move || mark(&replica.store)).await else { return };
+            let cause = format!("cannot write a marker file: {error}");
+            self.faults.record(FaultKind::Marker, cause);
+            sleep(MARKER_INTERVAL).await;
+        }
     }
 
-    /// Returns when this router may vote and campaign.
     async fn recover(self: &Arc<Self>) -> anyhow::Result<()> {
         while let Some(bound) = self.find_bound().await? {
             self.admission.send_replace(Admission::CatchingUp(bound));
@@ -182,7 +187,7 @@ impl Replica {
             }
             self.admission.send_replace(Admission::Closed { reason: "no leader".to_owned() });
         }
-        self.mark_store(Store::mark_current).await?;
+        self.mark_store(Store::mark_current).await;
         self.admission.send_replace(Admission::Open);
         self.raft.runtime_config().elect(true);
         if self.get_metrics().membership_config.voter_ids().eq([self.get_id()]) {
@@ -206,6 +211,11 @@ impl Replica {
             };
             if let Some(error) = self.lock_probe_error().take() {
                 reason = format!("{reason} ({error})");
+            }
+            if let Some(quarantine) = self.store.describe_quarantine()
+                && self.store.initial_state == DiskState::Unverified
+            {
+                reason = format!("{quarantine}; {reason}");
             }
             if Instant::now() >= next_warning {
                 tracing::warn!(reason, "waiting to vote");

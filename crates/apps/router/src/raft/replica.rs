@@ -17,7 +17,12 @@ use super::{
     rpc::Rpc,
     state_machine::{ChangeListener, StateMachine},
 };
-use crate::{RouterConfig, store::Store};
+use crate::{
+    RouterConfig,
+    archive::progress::ArchiveProgress,
+    faults::Faults,
+    store::{Store, StoreFailure},
+};
 
 /// A follower campaigns after the maximum (the leader's lease) plus a random time in the range.
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 450..750;
@@ -32,11 +37,13 @@ pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) struct Replica {
     pub(crate) config: RouterConfig,
     pub(crate) store: Store,
+    pub(crate) faults: Faults,
+    pub(crate) archives: ArchiveProgress,
     pub(crate) rpc: Arc<Rpc>,
     pub(crate) listener: Arc<ChangeListener>,
     pub(super) raft: Raft,
     pub(super) admission: watch::Sender<Admission>,
-    /// A witness or the operator has established that the log was not rolled back.
+    /// A stamp file or the operator has established that the log was not rolled back.
     pub(super) is_log_current: AtomicBool,
     /// False until the first [`Self::assess_catalog`], before which the router serves nothing.
     pub(super) has_started_assessment: AtomicBool,
@@ -51,7 +58,11 @@ pub(crate) struct Replica {
 
 impl Replica {
     /// Starts a node that neither votes nor campaigns until [`Self::run_recovery`] admits it.
-    pub(crate) async fn start(config: RouterConfig, store: Store) -> anyhow::Result<Arc<Self>> {
+    pub(crate) async fn start(
+        config: RouterConfig,
+        store: Store,
+        faults: Faults,
+    ) -> anyhow::Result<Arc<Self>> {
         let raft_config = openraft::Config {
             cluster_name: "blindcast".to_owned(),
             heartbeat_interval: HEARTBEAT_INTERVAL_MS,
@@ -82,8 +93,11 @@ impl Replica {
         // Until Raft answers a request, its metrics show no voters and no log. A probe with that
         // state would admit any disk.
         raft.with_raft_state(|_| ()).await?;
+        store.enable_write_retries(&faults);
         Ok(Arc::new(Self {
             config,
+            faults,
+            archives: ArchiveProgress::default(),
             is_log_current: store.is_proven_current.into(),
             store,
             rpc,
@@ -122,13 +136,19 @@ impl Replica {
         (is_sole_voter || last_contact?.elapsed() < timeout).then_some(leader)
     }
 
-    /// Returns when Raft stops, which it does after any storage error.
+    /// Returns whether entry `index` was applied within `timeout`.
+    pub(crate) async fn wait_for_applied_index(&self, index: u64, timeout: Duration) -> bool {
+        self.raft.wait(Some(timeout)).applied_index_at_least(Some(index), "").await.is_ok()
+    }
+
+    /// Returns when Raft stops, which it does after any storage error but a lack of space.
     pub(crate) async fn wait_for_failure(&self) -> anyhow::Error {
         let mut metrics = self.raft.metrics();
         loop {
             let is_closed = metrics.changed().await.is_err();
             if let Err(error) = &metrics.borrow_watched().running_state {
-                return anyhow::anyhow!("catalog replication stopped: {error}");
+                return anyhow::anyhow!("catalog replication stopped: {error}")
+                    .context(StoreFailure);
             }
             if is_closed {
                 return anyhow::anyhow!("catalog replication stopped");
@@ -157,7 +177,7 @@ mod tests {
         let config = RouterConfig::new(RouterId(7), directory.path().into(), address, secret);
         bootstrap(&config, operator).unwrap();
         let store = Store::open(&config).unwrap();
-        let replica = Replica::start(config, store).await.unwrap();
+        let replica = Replica::start(config, store, Faults::default()).await.unwrap();
         let probe = replica.create_probe().await.unwrap();
         assert_eq!(probe.membership.voter_ids().collect::<Vec<_>>(), [7]);
         assert!(probe.last_log_id.is_some());

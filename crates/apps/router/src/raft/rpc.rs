@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use blindcast_catalog::{CatalogView, Command, RouterRecord};
+use blindcast_process::http::to_http_url;
 use bytes::Bytes;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
@@ -26,13 +27,13 @@ use super::{
 };
 use crate::{
     RouterConfig,
-    config::to_http_url,
+    archive::progress::ProgressReport,
     http::create_client,
     store::{catalog::DiskCatalog, snapshot::RowBatch, tables::History},
 };
 
 /// The number is the version of the messages below.
-pub(crate) const RPC_PATH: &str = "/replication/v1";
+pub(crate) const RPC_PATH: &str = "/replication/v2";
 
 /// Bytes of a request: a batch limit plus the largest revision.
 pub(crate) const MAX_REQUEST_LENGTH: usize = 128 << 20;
@@ -74,6 +75,8 @@ pub(crate) enum Request {
     WaitForEntry {
         index: u64,
     },
+    /// From the router that an archive node has polled.
+    ArchiveProgress(ProgressReport),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,12 +99,8 @@ pub(crate) enum Response {
     WaitForEntry {
         is_effective: bool,
     },
+    ArchiveProgress,
 }
-
-/// The error that another router returned, as opposed to a failure to reach it.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub(super) struct RemoteError(String);
 
 /// openraft's `AppendResult`, which has no encoding of its own.
 #[derive(Serialize, Deserialize)]
@@ -263,7 +262,7 @@ impl Rpc {
         self.wait_for_inbound().await;
         let (actual, body) = bytes.split_first_chunk::<32>().context("truncated response")?;
         ensure!(self.compute_response_mac(mac, body) == *actual, "invalid response MAC");
-        Ok(postcard::from_bytes::<Result<Response, String>>(body)?.map_err(RemoteError)?)
+        postcard::from_bytes::<Result<Response, String>>(body)?.map_err(anyhow::Error::msg)
     }
 
     /// Returns the envelope in a bearer token and its MAC, if the MAC is valid.

@@ -83,27 +83,7 @@ impl StateMachine {
 
     fn apply_entries(&self, entries: Vec<Entry>) -> anyhow::Result<Vec<CatalogResult>> {
         let mut changes = Vec::new();
-        let results = self.catalog.write(|tables| {
-            let mut meta = tables.read_meta()?;
-            let pack_set_version = tables.read_pack_set_version()?;
-            let mut results = Vec::new();
-            for Entry { log_id, payload } in entries {
-                meta.last_applied = Some(log_id);
-                results.push(match payload {
-                    EntryPayload::Normal(proposal) => {
-                        apply_proposal(tables, log_id.index, &proposal, &mut changes)?
-                    }
-                    EntryPayload::Membership(membership) => {
-                        meta.membership = StoredMembership::new(Some(log_id), membership);
-                        Ok(Outcome::Done)
-                    }
-                    EntryPayload::Blank => Ok(Outcome::Done),
-                });
-            }
-            tables.update_live_serials(pack_set_version, &changes)?;
-            tables.write_meta(&meta)?;
-            Ok(results)
-        })?;
+        let results = self.catalog.write(|tables| apply_entries(tables, entries, &mut changes))?;
         // The core may read a new revision at once, and must find it in the cache.
         for change in &changes {
             if let Change::RevisionAdded(root) = change {
@@ -113,6 +93,32 @@ impl StateMachine {
         self.notify(changes);
         Ok(results)
     }
+}
+
+pub(crate) fn apply_entries(
+    tables: &mut WritableTables<'_>,
+    entries: Vec<Entry>,
+    changes: &mut Vec<Change>,
+) -> anyhow::Result<Vec<CatalogResult>> {
+    let mut meta = tables.read_meta()?;
+    let pack_set_version = tables.read_pack_set_version()?;
+    let mut results = Vec::new();
+    for Entry { log_id, payload } in entries {
+        meta.last_applied = Some(log_id);
+        results.push(match payload {
+            EntryPayload::Normal(proposal) => {
+                apply_proposal(tables, log_id.index, &proposal, changes)?
+            }
+            EntryPayload::Membership(membership) => {
+                meta.membership = StoredMembership::new(Some(log_id), membership);
+                Ok(Outcome::Done)
+            }
+            EntryPayload::Blank => Ok(Outcome::Done),
+        });
+    }
+    tables.update_live_serials(pack_set_version, changes)?;
+    tables.write_meta(&meta)?;
+    Ok(results)
 }
 
 fn apply_proposal(

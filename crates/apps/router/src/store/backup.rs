@@ -9,37 +9,63 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
 use super::{
     snapshot::{RowBatch, read_batches},
     sync_directory,
-    tables::CatalogVersion,
+    tables::{CatalogVersion, RowDigest},
 };
 
-const HEADER: &[u8; 28] = b"blindcast catalog backup v1\n";
+const HEADER: &str = "blindcast catalog backup v1\n";
 
-/// Writes `version` to `output`. Blocks.
-pub(crate) fn write_backup(version: &CatalogVersion, mut output: impl Write) -> anyhow::Result<()> {
-    output.write_all(HEADER)?;
+/// Verifies `version` and writes it to `output`. Blocks.
+pub(crate) fn write_backup(version: &CatalogVersion, output: impl Write) -> anyhow::Result<()> {
+    write_frames(HEADER, output, |write_frame| {
+        let mut digest: RowDigest = 0;
+        read_batches(version, |batch| {
+            digest = digest.wrapping_add(batch.compute_digest());
+            write_frame(&postcard::to_vec(&batch)?)
+        })?;
+        version.tables.verify_digest(digest)
+    })
+}
+
+/// Calls `consume` for each verified batch. Fails unless the backup is complete. Blocks.
+pub(crate) fn read_backup(
+    input: impl Read,
+    consume: impl FnMut(RowBatch) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    read_frames(HEADER, input, consume)
+}
+
+/// Writes `header`, the frames that `produce` passes to its argument, and the empty frame.
+pub(crate) fn write_frames(
+    header: &str,
+    mut output: impl Write,
+    produce: impl FnOnce(&mut dyn FnMut(&[u8]) -> anyhow::Result<()>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    output.write_all(header.as_bytes())?;
     let mut hasher = blake3::Hasher::new();
     let mut write_frame = |body: &[u8]| {
         output.write_all(&u32::try_from(body.len())?.to_le_bytes())?;
         output.write_all(body)?;
         Ok(output.write_all(hasher.update(body).finalize().as_bytes())?)
     };
-    read_batches(version, |batch| write_frame(&postcard::to_vec(&batch)?))?;
+    produce(&mut write_frame)?;
     write_frame(&[])?;
     Ok(output.flush()?)
 }
 
-/// Calls `consume` for each verified batch. Fails unless the backup is complete. Blocks.
-pub(crate) fn read_backup(
+pub(crate) fn read_frames<T: DeserializeOwned>(
+    header: &str,
     mut input: impl Read,
-    mut consume: impl FnMut(RowBatch) -> anyhow::Result<()>,
+    mut consume: impl FnMut(T) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let header = read_array(&mut input).ok();
-    ensure!(header.as_ref() == Some(HEADER), "the file is not a version 1 catalog backup");
+    let mut actual_header = Vec::new();
+    input.by_ref().take(header.len() as u64).read_to_end(&mut actual_header)?;
+    ensure!(actual_header == header.as_bytes(), "the file is not a {}", header.trim_end());
     let mut hasher = blake3::Hasher::new();
     for frame_index in 0.. {
         let length = u32::from_le_bytes(read_array(&mut input)?);

@@ -12,10 +12,10 @@ use blindcast_catalog::{
 };
 use blindcast_format::Revision;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::Cache};
-use redb::Database;
 
 use super::{
     CATALOG_FILE_NAME,
+    database::Database,
     snapshot::SnapshotFile,
     sync_directory,
     tables::{CatalogVersion, ReadOnlyTables, WritableTables, write_durably},
@@ -40,8 +40,8 @@ pub(crate) struct DiskCatalog {
     revisions: Cache<RevisionNumber, Arc<Revision>, RevisionWeighter>,
 }
 
-pub(crate) fn open_database(path: &Path) -> Result<Database, redb::DatabaseError> {
-    Database::builder().set_cache_size(PAGE_CACHE_LENGTH).create(path)
+pub(crate) fn open_database(path: &Path) -> anyhow::Result<Database> {
+    Database::open(path, PAGE_CACHE_LENGTH)
 }
 
 impl DiskCatalog {
@@ -52,6 +52,7 @@ impl DiskCatalog {
             write_durably(&database, |_| Ok(()))?;
             CatalogVersion::open(database)
         })?;
+        version.tables.verify_rows()?;
         // One shard, so that a revision may be as large as the whole cache.
         let options = OptionsBuilder::new()
             .shards(1)
@@ -88,6 +89,7 @@ impl DiskCatalog {
     /// Atomically replaces the catalog file. `snapshot` is of the same history or the first.
     pub(crate) fn install(&self, snapshot: SnapshotFile) -> anyhow::Result<()> {
         let database = snapshot.persist(&self.directory.join(CATALOG_FILE_NAME))?;
+        database.inherit_write_retries(&self.get_version().database);
         sync_directory(&self.directory)?;
         self.publish(Arc::new(database))
     }

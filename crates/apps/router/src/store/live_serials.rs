@@ -1,7 +1,7 @@
 //! A summary of the pack table: the ranges of its serials.
 //!
 //! A starting router reads it instead of millions of rows (journal/router-load.md). It is derived
-//! data, which version 0.1.0 neither writes nor updates, so it names the state that it describes.
+//! data, which a bootstrap or restore does not update with each write, so it names the state that it describes.
 
 use std::ops::Range;
 

@@ -18,14 +18,15 @@ use openraft::{
     LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use redb::{ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::oneshot;
 
 use super::{
+    database::Database,
     marker::Marker,
+    rollback_stamp::{StampFile, Stamps},
     run_blocking,
-    witness::{Stamps, Witness},
 };
 use crate::raft::{Entry, LogId, TypeConfig, Vote};
 
@@ -59,7 +60,7 @@ struct Shared {
     /// Encoded entries that the writer has not committed yet.
     unwritten: Mutex<BTreeMap<u64, Arc<[u8]>>>,
     /// Set only while the log is known to have everything that the router acknowledged.
-    witness: Mutex<Option<Witness>>,
+    stamp_file: Mutex<Option<StampFile>>,
 }
 
 #[derive(Clone)]
@@ -70,9 +71,12 @@ pub(crate) struct LogStore {
 
 impl LogStore {
     pub(crate) fn open(path: &Path) -> anyhow::Result<Self> {
-        let database = Database::builder().set_cache_size(PAGE_CACHE_LENGTH).create(path)?;
-        let shared =
-            Arc::new(Shared { database, unwritten: Mutex::default(), witness: Mutex::default() });
+        let database = Database::open(path, PAGE_CACHE_LENGTH)?;
+        let shared = Arc::new(Shared {
+            database,
+            unwritten: Mutex::default(),
+            stamp_file: Mutex::default(),
+        });
         let transaction = shared.database.begin_write()?;
         transaction.open_table(ENTRIES)?;
         let version = read_state(&transaction.open_table(STATE)?, VERSION_KEY)?;
@@ -89,6 +93,10 @@ impl LogStore {
             .name("raft-log".to_owned())
             .spawn(move || run_writer(&weak, &receiver))?;
         Ok(Self { shared, operations })
+    }
+
+    pub(super) fn get_database(&self) -> &Database {
+        &self.shared.database
     }
 
     pub(super) fn read_marker(&self) -> anyhow::Result<Option<Marker>> {
@@ -112,8 +120,8 @@ impl LogStore {
     }
 
     /// Stamps the log now and in every later transaction. Blocks.
-    pub(super) fn attach_witness(&self, witness: Witness) -> anyhow::Result<()> {
-        *self.shared.lock_witness() = Some(witness);
+    pub(super) fn attach_stamp_file(&self, stamp_file: StampFile) -> anyhow::Result<()> {
+        *self.shared.lock_stamp_file() = Some(stamp_file);
         self.shared.write([])
     }
 
@@ -129,6 +137,11 @@ impl LogStore {
     /// Waits until every earlier operation is on disk.
     pub(crate) async fn flush(&self) -> io::Result<()> {
         self.execute(Operation::Append(Vec::new())).await
+    }
+
+    /// Returns the first of the entries in `range` that the log has, up to a few megabytes.
+    pub(crate) async fn read_batch(&self, range: impl RangeBounds<u64>) -> io::Result<Vec<Entry>> {
+        self.read_entries(range, MAX_REPLICATION_LENGTH).await
     }
 
     fn submit(&self, operation: Operation, completion: Completion) -> io::Result<()> {
@@ -175,8 +188,8 @@ impl Shared {
         self.unwritten.lock().expect("no thread panics with the entry lock")
     }
 
-    fn lock_witness(&self) -> MutexGuard<'_, Option<Witness>> {
-        self.witness.lock().expect("no thread panics with the witness lock")
+    fn lock_stamp_file(&self) -> MutexGuard<'_, Option<StampFile>> {
+        self.stamp_file.lock().expect("no thread panics with the stamp file lock")
     }
 
     fn read_state<T: DeserializeOwned>(&self, key: &str) -> anyhow::Result<Option<T>> {
@@ -184,7 +197,7 @@ impl Shared {
     }
 
     fn write<'a>(&self, operations: impl IntoIterator<Item = &'a Operation>) -> anyhow::Result<()> {
-        let mut witness = self.lock_witness();
+        let mut stamp_file = self.lock_stamp_file();
         let transaction = self.database.begin_write()?;
         let mut table = transaction.open_table(ENTRIES)?;
         for operation in operations {
@@ -203,11 +216,11 @@ impl Shared {
             }
         }
         drop(table);
-        let Some(witness) = &mut *witness else { return Ok(transaction.commit()?) };
-        let stamps = witness.generate_stamps();
+        let Some(stamp_file) = &mut *stamp_file else { return Ok(transaction.commit()?) };
+        let stamps = stamp_file.generate_stamps();
         write_state(&transaction, STAMPS_KEY, &stamps)?;
         transaction.commit()?;
-        Ok(witness.record_commit(stamps)?)
+        Ok(stamp_file.record_commit(stamps)?)
     }
 
     /// Returns at least one entry of `range`, if there is one, and stops after `max_length` bytes.
@@ -271,7 +284,7 @@ impl RaftLogReader<TypeConfig> for LogStore {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
-        self.read_entries(start..end, MAX_REPLICATION_LENGTH).await
+        self.read_batch(start..end).await
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

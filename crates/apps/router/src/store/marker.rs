@@ -2,7 +2,7 @@
 //!
 //! The log names an empty marker file by its inode and creation time, which no copy preserves. A
 //! running router keeps replacing the marker, so an old log that is written over the current one
-//! names a file that no longer exists. The rollback of a whole volume is left to `witness`.
+//! names a file that no longer exists. The rollback of a whole volume is left to `rollback_stamp`.
 
 use std::{fs, io, os::unix::fs::MetadataExt, path::Path, time::SystemTime};
 

@@ -2,14 +2,22 @@
 
 pub(crate) mod backup;
 pub(crate) mod catalog;
+mod database;
+mod lineage;
 mod live_serials;
 pub(crate) mod log;
 mod marker;
+mod rollback_stamp;
 pub(crate) mod snapshot;
 pub(crate) mod tables;
-mod witness;
+mod verification;
 
-use std::{fs, io, os::unix::fs::DirBuilderExt, path::Path, sync::Arc};
+use std::{
+    fs, io,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::Path,
+    sync::Arc,
+};
 
 use anyhow::{Context, ensure};
 use blindcast_protocol::RouterId;
@@ -17,14 +25,21 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     catalog::DiskCatalog,
+    database::CorruptionError,
     log::LogStore,
     marker::{MARKER_PREFIX, Marker},
-    witness::{Evidence, Witness},
+    rollback_stamp::{Evidence, StampFile},
 };
-use crate::RouterConfig;
+use crate::{RouterConfig, faults::Faults};
 
 pub(crate) const CATALOG_FILE_NAME: &str = "catalog.redb";
 const LOG_FILE_NAME: &str = "raft.redb";
+const QUARANTINE_PREFIX: &str = "damaged-";
+
+/// Marks an error after which the router recovers by opening its data directory again.
+#[derive(Debug, thiserror::Error)]
+#[error("the catalog's storage failed")]
+pub(crate) struct StoreFailure;
 
 /// What a router can tell about its Raft state without asking the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,9 +54,11 @@ pub(crate) struct Store {
     pub(crate) catalog: Arc<DiskCatalog>,
     pub(crate) log: LogStore,
     pub(crate) initial_state: DiskState,
-    /// At the start, a witness proved that the log has everything that the router acknowledged.
+    /// At the start, a stamp file proved that the log has everything that the router acknowledged.
     pub(crate) is_proven_current: bool,
     router: RouterId,
+    /// The device and inode of the directory when it was opened.
+    directory_id: (u64, u64),
 }
 
 impl Store {
@@ -51,9 +68,54 @@ impl Store {
         })
     }
 
+    /// Like [`Self::open`], but moves damaged files aside and then opens an empty store, so that
+    /// the router copies the catalog from the leader.
+    pub(crate) fn open_or_quarantine(config: &RouterConfig) -> anyhow::Result<Self> {
+        match Self::open(config) {
+            Err(error) if error.is::<CorruptionError>() => {
+                tracing::error!("{error:#}");
+                let is_catalog_intact = DiskCatalog::open(&config.data_directory, 1).is_ok();
+                let names = [LOG_FILE_NAME, CATALOG_FILE_NAME];
+                let names = if is_catalog_intact { &names[..1] } else { &names[..] };
+                quarantine_files(&config.data_directory, names)?;
+                Self::open(config)
+            }
+            result => result,
+        }
+    }
+
+    /// Moves the files aside. The store stays usable until it is opened again.
+    pub(crate) fn quarantine(&self) -> io::Result<()> {
+        quarantine_files(self.catalog.get_directory(), &[LOG_FILE_NAME, CATALOG_FILE_NAME])
+    }
+
+    /// Names the file that was last moved aside, if there is one.
+    pub(crate) fn describe_quarantine(&self) -> Option<String> {
+        let paths = [CATALOG_FILE_NAME, LOG_FILE_NAME]
+            .map(|name| self.catalog.get_directory().join(format!("{QUARANTINE_PREFIX}{name}")));
+        let path = paths.iter().find(|path| path.exists())?;
+        Some(format!("a damaged file was moved to {}", path.display()))
+    }
+
+    /// From now on, a write that finds no space records that in `faults` and waits.
+    pub(crate) fn enable_write_retries(&self, faults: &Faults) {
+        self.catalog.get_version().database.enable_write_retries(faults);
+        self.log.get_database().enable_write_retries(faults);
+    }
+
+    /// Fails while the directory's path does not lead to the open files. Blocks.
+    pub(crate) fn check_directory(&self) -> anyhow::Result<()> {
+        let directory = self.catalog.get_directory();
+        ensure!(
+            read_directory_id(directory).is_ok_and(|id| id == self.directory_id),
+            "data directory {} is unmounted, moved or replaced",
+            directory.display()
+        );
+        Ok(())
+    }
+
     fn open_files(config: &RouterConfig) -> anyhow::Result<Self> {
         let directory = &config.data_directory;
-        // Pack IDs are read capabilities.
         fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
         // Opening the catalog locks the directory against a second process.
         let catalog = DiskCatalog::open(directory, config.limits.revision_cache_mib << 20)?;
@@ -73,17 +135,18 @@ impl Store {
         }
         sync_directory(directory)?;
         let is_original = log.read_marker()?.is_some_and(|marker| marker.is_present(directory));
-        let (initial_state, is_proven_current) = match Witness::open(directory, log.read_stamps()?)
-        {
-            Evidence::Current(witness) if is_original => {
-                log.attach_witness(witness)?;
-                (DiskState::Original, true)
-            }
-            Evidence::Absent if is_original => (DiskState::Original, false),
-            _ => (DiskState::Unverified, false),
-        };
+        let (initial_state, is_proven_current) =
+            match StampFile::open(directory, log.read_stamps()?) {
+                Evidence::Current(stamp_file) if is_original => {
+                    log.attach_stamp_file(stamp_file)?;
+                    (DiskState::Original, true)
+                }
+                Evidence::Absent if is_original => (DiskState::Original, false),
+                _ => (DiskState::Unverified, false),
+            };
         let catalog = Arc::new(catalog);
-        Ok(Self { catalog, log, initial_state, is_proven_current, router: config.id })
+        let (router, directory_id) = (config.id, read_directory_id(directory)?);
+        Ok(Self { catalog, log, initial_state, is_proven_current, router, directory_id })
     }
 
     /// Like [`Self::mark_original`], and lets later starts in this boot prove it. Blocks.
@@ -92,10 +155,10 @@ impl Store {
         if self.is_proven_current {
             return Ok(());
         }
-        match Witness::create(self.catalog.get_directory()) {
-            Ok(witness) => self.log.attach_witness(witness),
+        match StampFile::create(self.catalog.get_directory()) {
+            Ok(stamp_file) => self.log.attach_stamp_file(stamp_file),
             Err(error) => {
-                tracing::warn!(%error, "cannot create a witness file: restarts count as reboots");
+                tracing::warn!(%error, "cannot create a stamp file: restarts count as reboots");
                 self.log.remove_stamps()
             }
         }
@@ -110,6 +173,7 @@ impl Store {
     /// Records that the log contains everything that this router has acknowledged, and that
     /// earlier copies of it may not. Blocks.
     pub(crate) fn mark_original(&self) -> anyhow::Result<()> {
+        self.check_directory()?;
         let directory = self.catalog.get_directory();
         let marker = Marker::create(directory, self.router)?;
         self.log.write_marker(&marker)?;
@@ -117,6 +181,18 @@ impl Store {
             name.starts_with(MARKER_PREFIX) && name != marker.file_name
         })?)
     }
+}
+
+fn read_directory_id(directory: &Path) -> io::Result<(u64, u64)> {
+    fs::metadata(directory).map(|metadata| (metadata.dev(), metadata.ino()))
+}
+
+/// Replaces the files of an earlier quarantine, which bounds the space that they take.
+fn quarantine_files(directory: &Path, names: &[&str]) -> io::Result<()> {
+    for name in names.iter().filter(|name| directory.join(name).exists()) {
+        fs::rename(directory.join(name), directory.join(format!("{QUARANTINE_PREFIX}{name}")))?;
+    }
+    sync_directory(directory)
 }
 
 fn remove_files(directory: &Path, is_obsolete: impl Fn(&str) -> bool) -> io::Result<()> {

@@ -4,14 +4,19 @@
 
 use std::{path::Path, sync::Arc};
 
+use blindcast_catalog::table::Table;
 use bytes::Bytes;
-use redb::{Database, Durability, ReadableTable};
+use redb::{Durability, ReadableTable};
 use serde::{Deserialize, Serialize};
 use tempfile::TempPath;
 
 use super::{
     catalog::open_database,
-    tables::{CatalogMeta, CatalogVersion, WritableTables, list_table_names, write_durably},
+    database::Database,
+    tables::{
+        CatalogMeta, CatalogVersion, RowDigest, WritableTables, decode_key, hash_row,
+        list_table_names, write_durably,
+    },
 };
 
 /// Bytes after which a batch ends. At an RTT of 80 ms, one batch per round trip is 50 MB/s.
@@ -26,6 +31,19 @@ pub(super) const PARTIAL_FILE_PREFIX: &str = "partial-snapshot-";
 pub(crate) struct RowBatch {
     table: String,
     rows: Vec<(Bytes, Bytes)>,
+}
+
+impl RowBatch {
+    /// Returns no row if the batch is of another table.
+    pub(crate) fn decode_rows<T: Table>(&self) -> anyhow::Result<Vec<(T::Key, T::Value)>> {
+        let rows = self.rows.iter().take_while(|_| self.table == T::NAME);
+        rows.map(|(key, value)| Ok((decode_key::<T>(key)?, postcard::from_bytes(value)?))).collect()
+    }
+
+    pub(super) fn compute_digest(&self) -> RowDigest {
+        let hashes = self.rows.iter().map(|(key, value)| hash_row(&self.table, key, value));
+        hashes.fold(0, RowDigest::wrapping_add)
+    }
 }
 
 /// Calls `consume` for every batch of `version`. Blocks.
@@ -106,9 +124,9 @@ impl SnapshotFile {
         write_durably(&self.database, operation)
     }
 
-    /// Flushes the file and returns the replication state that it contains.
+    /// Verifies and flushes the file, and returns the replication state that it contains.
     pub(crate) fn finish(&self) -> anyhow::Result<CatalogMeta> {
-        self.write(|tables| tables.read_meta())
+        self.write(|tables| tables.verify_rows().and_then(|()| tables.read_meta()))
     }
 
     pub(super) fn persist(self, path: &Path) -> anyhow::Result<Database> {

@@ -11,16 +11,19 @@ use blindcast_catalog::{
 };
 use blindcast_format::ClusterId;
 use blindcast_protocol::WallTime;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use redb::{ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
+use super::database::Database;
 use crate::raft::{LogId, StoredMembership};
 
-/// Holds `SCHEMA_VERSION`, [`CatalogMeta`] and the summary of `live_serials`.
+/// Holds `SCHEMA_VERSION`, [`CatalogMeta`], the row digest and the summary of `live_serials`.
 pub(super) const META_TABLE: &str = "meta";
 const VERSION_KEY: &[u8] = b"version";
 const META_KEY: &[u8] = b"meta";
+const DIGEST_KEY: &[u8] = b"digest";
 /// Results of recent proposals, by `ProposalId`.
 pub(crate) const PROPOSAL_TABLE: &str = "proposals";
 
@@ -46,7 +49,22 @@ pub(crate) fn list_table_names() -> impl Iterator<Item = &'static str> {
 }
 
 /// All tables, opened in one transaction.
-pub(crate) struct Tables<T>(FxHashMap<&'static str, T>);
+pub(crate) struct Tables<T> {
+    tables: FxHashMap<&'static str, T>,
+    /// What this transaction's writes add to the stored digest.
+    digest_change: RowDigest,
+}
+
+/// The wrapping sum of the hashes of all catalog rows, so a write updates it in constant time.
+/// It omits the tables that are not part of the replicated state.
+pub(crate) type RowDigest = u128;
+
+pub(super) fn hash_row(table_name: &str, key: &[u8], value: &[u8]) -> RowDigest {
+    if [META_TABLE, PROPOSAL_TABLE].contains(&table_name) {
+        return 0;
+    }
+    xxh3_128_with_seed(value, xxh3_64_with_seed(key, xxh3_64(table_name.as_bytes())))
+}
 
 pub(crate) type WritableTables<'a> = Tables<redb::Table<'a, Raw, Raw>>;
 pub(crate) type ReadOnlyTables = Tables<redb::ReadOnlyTable<Raw, Raw>>;
@@ -78,7 +96,9 @@ pub(crate) fn write_durably<R>(
     let mut transaction = database.begin_write()?;
     // Without it, the first start after a crash reads the whole file.
     transaction.set_quick_repair(true);
-    let result = operation(&mut WritableTables::open_for_write(&transaction)?)?;
+    let mut tables = WritableTables::open_for_write(&transaction)?;
+    let result = operation(&mut tables)?;
+    tables.update_digest()?;
     transaction.commit()?;
     Ok(result)
 }
@@ -86,13 +106,13 @@ pub(crate) fn write_durably<R>(
 impl<T> Tables<T> {
     fn open(open_table: impl Fn(&str) -> Result<T, redb::TableError>) -> anyhow::Result<Self> {
         let tables = list_table_names().map(|name| Ok((name, open_table(name)?)));
-        tables.collect::<anyhow::Result<_>>().map(Self)
+        Ok(Self { tables: tables.collect::<anyhow::Result<_>>()?, digest_change: 0 })
     }
 }
 
 impl<T: ReadableTable<Raw, Raw>> Tables<T> {
     pub(crate) fn get_raw_table(&self, name: &str) -> &T {
-        &self.0[name]
+        &self.tables[name]
     }
 
     pub(crate) fn read_value<V: DeserializeOwned>(
@@ -100,8 +120,25 @@ impl<T: ReadableTable<Raw, Raw>> Tables<T> {
         name: &str,
         key: &[u8],
     ) -> StorageResult<Option<V>> {
-        let value = self.0[name].get(key).map_err(to_storage_error)?;
+        let value = self.tables[name].get(key).map_err(to_storage_error)?;
         value.map(|value| postcard::from_bytes(value.value()).map_err(to_storage_error)).transpose()
+    }
+
+    /// Returns `None` until `write_meta` has run under a schema version above 1.
+    pub(crate) fn read_digest(&self) -> StorageResult<Option<RowDigest>> {
+        let stored: Option<RowDigest> = self.read_value(META_TABLE, DIGEST_KEY)?;
+        Ok(stored.map(|digest| digest.wrapping_add(self.digest_change)))
+    }
+
+    pub(super) fn compute_digest(&self) -> StorageResult<RowDigest> {
+        let mut digest: RowDigest = 0;
+        for (name, table) in &self.tables {
+            for row in table.iter().map_err(to_storage_error)? {
+                let (key, value) = row.map_err(to_storage_error)?;
+                digest = digest.wrapping_add(hash_row(name, key.value(), value.value()));
+            }
+        }
+        Ok(digest)
     }
 
     pub(crate) fn read_meta(&self) -> anyhow::Result<CatalogMeta> {
@@ -119,11 +156,19 @@ impl<'a> WritableTables<'a> {
         Self::open(|name| transaction.open_table(TableDefinition::new(name)))
     }
 
+    fn update_digest(mut self) -> StorageResult<()> {
+        let digest = self.read_digest()?;
+        digest.map_or(Ok(()), |digest| self.write_value(META_TABLE, DIGEST_KEY, &digest))
+    }
+
+    /// Writes to the returned table bypass the digest.
     pub(crate) fn get_raw_table_mut(
         &mut self,
         name: &str,
     ) -> StorageResult<&mut redb::Table<'a, Raw, Raw>> {
-        self.0.get_mut(name).ok_or_else(|| StorageError(format!("unknown table {name:?}").into()))
+        self.tables
+            .get_mut(name)
+            .ok_or_else(|| StorageError(format!("unknown table {name:?}").into()))
     }
 
     pub(crate) fn write_value(
@@ -133,10 +178,28 @@ impl<'a> WritableTables<'a> {
         value: &impl Serialize,
     ) -> StorageResult<()> {
         let value = postcard::to_vec(value).map_err(to_storage_error)?;
-        self.get_raw_table_mut(name)?.insert(key, &*value).map(drop).map_err(to_storage_error)
+        self.replace_row(name, key, Some(&value))
+    }
+
+    /// Removes the row if `value` is `None`.
+    fn replace_row(&mut self, name: &str, key: &[u8], value: Option<&[u8]>) -> StorageResult<()> {
+        let table = self.get_raw_table_mut(name)?;
+        let previous = match value {
+            Some(value) => table.insert(key, value),
+            None => table.remove(key),
+        };
+        let removed =
+            previous.map_err(to_storage_error)?.map_or(0, |row| hash_row(name, key, row.value()));
+        let added = value.map_or(0, |value| hash_row(name, key, value));
+        self.digest_change = self.digest_change.wrapping_add(added).wrapping_sub(removed);
+        Ok(())
     }
 
     pub(crate) fn write_meta(&mut self, meta: &CatalogMeta) -> StorageResult<()> {
+        if self.read_digest()?.is_none() {
+            self.digest_change = 0;
+            self.write_value(META_TABLE, DIGEST_KEY, &self.compute_digest()?)?;
+        }
         self.write_value(META_TABLE, VERSION_KEY, &SCHEMA_VERSION)?;
         self.write_value(META_TABLE, META_KEY, meta)
     }
@@ -154,7 +217,7 @@ impl<R: ReadableTable<Raw, Raw>> ReadTables for Tables<R> {
     ) -> StorageResult<Vec<(T::Key, T::Value)>> {
         let start = encode_key(start);
         let mut rows = Vec::new();
-        for row in self.0[T::NAME].range(&*start..).map_err(to_storage_error)? {
+        for row in self.tables[T::NAME].range(&*start..).map_err(to_storage_error)? {
             let (key, value) = row.map_err(to_storage_error)?;
             let key = decode_key::<T>(key.value())?;
             if !is_included(&key) {
@@ -166,7 +229,7 @@ impl<R: ReadableTable<Raw, Raw>> ReadTables for Tables<R> {
     }
 
     fn visit_keys<T: Table>(&self, mut visit: impl FnMut(T::Key)) -> StorageResult<()> {
-        for row in self.0[T::NAME].iter().map_err(to_storage_error)? {
+        for row in self.tables[T::NAME].iter().map_err(to_storage_error)? {
             visit(decode_key::<T>(row.map_err(to_storage_error)?.0.value())?);
         }
         Ok(())
@@ -179,8 +242,7 @@ impl WriteTables for WritableTables<'_> {
     }
 
     fn remove<T: Table>(&mut self, key: &T::Key) -> StorageResult<()> {
-        let table = self.get_raw_table_mut(T::NAME)?;
-        table.remove(&*encode_key(key)).map(drop).map_err(to_storage_error)
+        self.replace_row(T::NAME, &encode_key(key), None)
     }
 }
 
@@ -190,7 +252,7 @@ pub(crate) fn encode_key(key: &impl TableKey) -> Vec<u8> {
     bytes
 }
 
-fn decode_key<T: Table>(mut bytes: &[u8]) -> StorageResult<T::Key> {
+pub(super) fn decode_key<T: Table>(mut bytes: &[u8]) -> StorageResult<T::Key> {
     let create_error = || StorageError(format!("truncated key in {}", T::NAME).into());
     T::Key::decode(&mut bytes).ok_or_else(create_error)
 }

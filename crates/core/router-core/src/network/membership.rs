@@ -105,8 +105,12 @@ impl Network {
             && self.remotes.values().any(|other| other.is_live && other.reaches(router))
     }
 
+    /// Of two equal halves, the one with the first router has the majority. Peers then gather on one
+    /// side of a split, where every pair of them has a route.
     pub(crate) fn has_majority(&self) -> bool {
-        self.list_live_routers().count() * 2 > self.view.routers.len()
+        let has_first_router = self.view.routers.first().is_some_and(|router| router.is_live);
+        self.list_live_routers().count() * 2 + usize::from(has_first_router)
+            > self.view.routers.len()
     }
 
     pub(crate) fn is_degraded(&self) -> bool {
@@ -124,6 +128,11 @@ impl Network {
 
     pub(crate) fn start_drain(&mut self, now: Timestamp) {
         self.is_draining = true;
+        self.update_view(now);
+    }
+
+    pub(crate) fn set_machine_fault(&mut self, now: Timestamp, has_fault: bool) {
+        self.has_machine_fault = has_fault;
         self.update_view(now);
     }
 
@@ -258,6 +267,7 @@ impl Network {
         let is_degraded = self.is_partially_partitioned(now)
             || !is_listed
             || self.is_draining
+            || self.has_machine_fault
             || self.catalog_freshness == CatalogFreshness::Outdated
             || !self.is_synchronized
             || !self.has_majority();

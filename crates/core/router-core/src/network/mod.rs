@@ -1,6 +1,7 @@
 //! Authenticated links to peers and to other routers, and their liveness.
 
 mod capabilities;
+mod denials;
 mod membership;
 mod mesh;
 mod quotas;
@@ -28,7 +29,10 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::sessions::Session;
-use self::{membership::Remote, mesh::Dial, quotas::Quotas, relayed_heartbeats::RelayedHeartbeats};
+use self::{
+    denials::RelayedDenials, membership::Remote, mesh::Dial, quotas::Quotas,
+    relayed_heartbeats::RelayedHeartbeats,
+};
 use crate::{CatalogFreshness, NetworkStatistics, RouterConfig, deadlines::DeadlineQueue};
 
 /// Time in which a link must authenticate.
@@ -89,6 +93,7 @@ pub(crate) struct Network {
     issuer: capabilities::CapabilityIssuer,
     remotes: BTreeMap<RouterId, Remote>,
     relayed: RelayedHeartbeats,
+    pub(crate) denials: RelayedDenials,
     /// When another router was declared dead, and the number of sessions here at that time.
     recent_deaths: Vec<(Timestamp, usize)>,
     view: ClusterView,
@@ -96,6 +101,7 @@ pub(crate) struct Network {
     outdated_links: Vec<LinkId>,
     view_allowance: usize,
     is_draining: bool,
+    has_machine_fault: bool,
     is_synchronized: bool,
     catalog_freshness: CatalogFreshness,
     last_tick: Timestamp,
@@ -119,6 +125,7 @@ impl Network {
             config: config.clone(),
             cluster: None,
             relayed: RelayedHeartbeats::new(config, random.random()),
+            denials: RelayedDenials::default(),
             random,
             outbox,
             events: VecDeque::new(),
@@ -133,6 +140,7 @@ impl Network {
             outdated_links: Vec::new(),
             view_allowance: 0,
             is_draining: false,
+            has_machine_fault: false,
             is_synchronized: false,
             catalog_freshness: CatalogFreshness::Current,
             last_tick: now,
@@ -288,7 +296,7 @@ impl Network {
         self.view_allowance = sessions::VIEW_COUNT_PER_TICK;
         self.update_view(now);
         self.send_heartbeats();
-        self.send_relayed_heartbeats(now);
+        self.send_relayed_heartbeats(now, catalog);
         self.send_views();
     }
 
@@ -319,6 +327,9 @@ impl Network {
             }
             (&Link::Mesh(router), Message::Clocks(clocks)) => {
                 self.handle_clocks(now, router, &clocks)
+            }
+            (Link::Mesh(_), Message::Session(SessionMessage::Relay { heartbeat, .. })) => {
+                self.handle_relayed_heartbeat(now, link, &heartbeat);
             }
             (&Link::Mesh(router), message) => {
                 // A heartbeat may be waiting behind megabytes that this router has yet to apply.

@@ -1,15 +1,17 @@
-//! Heartbeats that tabs carry between routers that have no link to each other.
+//! Heartbeats that tabs carry between routers that have no link to each other, and the denials in them.
 //!
 //! A heartbeat proves that its sender runs only if it echoes a recent stamp of the receiver, so a
 //! tab gains nothing by delaying or replaying one. See `journal/relayed-heartbeats.md`.
 
 use std::{collections::BTreeMap, time::Duration};
 
+use blindcast_catalog::CatalogView;
 use blindcast_format::{Signed, SigningKey};
 use blindcast_protocol::{
     LinkId, RouterId, Timestamp,
     session::{HeartbeatStamp, Role, RouterHeartbeat, SessionMessage},
 };
+use rand::seq::IteratorRandom;
 
 use super::Network;
 use crate::RouterConfig;
@@ -26,6 +28,12 @@ const CYCLE_ROUND_COUNT: usize = 20;
 /// Tabs per round in a small cluster, so that the first round probably reaches every router.
 const MIN_CARRIER_COUNT: usize = 32;
 
+/// About 10 kB.
+const MAX_DENIAL_COUNT: usize = 256;
+
+/// Silence after which a router is sent no more denials. It spans several cycles.
+const SENDER_TIMEOUT: Duration = Duration::from_secs(60);
+
 pub(super) struct RelayedHeartbeats {
     key: SigningKey,
     incarnation: u64,
@@ -37,7 +45,9 @@ pub(super) struct RelayedHeartbeats {
 
 struct HeartbeatSender {
     stamp: HeartbeatStamp,
-    /// The session that delivered `stamp`, and so leads back to the sender.
+    received_at: Timestamp,
+    denial_count: u64,
+    /// The link that delivered `stamp`, and so leads back to the sender.
     link: LinkId,
     /// The latest time of this router that the sender has echoed.
     echoed_time: Option<Timestamp>,
@@ -78,25 +88,50 @@ impl Network {
             && self.relayed.senders.get(&router).is_some_and(|sender| sender.is_alive(now))
     }
 
-    pub(super) fn send_relayed_heartbeats(&mut self, now: Timestamp) {
-        let routers: Vec<_> =
-            self.remotes.keys().copied().filter(|router| !self.is_router_live(*router)).collect();
-        if now < self.relayed.next_round || routers.is_empty() {
+    /// Live routers get the heartbeat too, because one may be cut off from the leader alone.
+    pub(super) fn send_relayed_heartbeats(&mut self, now: Timestamp, catalog: &dyn CatalogView) {
+        self.denials.remove_applied(catalog);
+        if now < self.relayed.next_round {
             return;
         }
         self.relayed.next_round = now + HEARTBEAT_INTERVAL;
-        let mut links = self.select_carriers();
-        let senders = self.relayed.senders.iter().filter(|(router, _)| routers.contains(router));
-        links.extend(senders.clone().map(|(_, sender)| sender.link));
-        let heartbeat = Box::new(self.relayed.key.sign(RouterHeartbeat {
-            router: self.config.id,
-            stamp: HeartbeatStamp { incarnation: self.relayed.incarnation, time: now },
-            echoes: senders.map(|(_, sender)| sender.stamp).collect(),
+        let routers: Vec<_> =
+            self.remotes.keys().copied().filter(|router| !self.is_router_live(*router)).collect();
+        let mut links = if routers.is_empty() { Vec::new() } else { self.select_carriers() };
+        links.extend(self.remotes.keys().filter_map(|router| {
+            let sender = self.relayed.senders.get(router);
+            let carrier =
+                sender.map(|sender| sender.link).filter(|link| self.links.contains_key(link));
+            self.get_router_link(*router).or(carrier)
         }));
         links.sort_unstable();
         links.dedup();
+        let heartbeat = self.create_heartbeat(now, catalog);
+        let heartbeat = Box::new(self.relayed.key.sign(heartbeat));
         let message = SessionMessage::Relay { routers, heartbeat };
         links.into_iter().for_each(|link| self.send_control(link, message.clone()));
+    }
+
+    fn create_heartbeat(&mut self, now: Timestamp, catalog: &dyn CatalogView) -> RouterHeartbeat {
+        let (senders, applied_count) = (&self.relayed.senders, catalog.count_denials());
+        // A random choice, so that a router that receives nothing cannot hold up the others.
+        let first_denial_number = (senders.values())
+            .filter(|sender| now - sender.received_at < SENDER_TIMEOUT)
+            .map(|sender| sender.denial_count)
+            .filter(|count| *count < applied_count)
+            .choose(&mut self.random)
+            .unwrap_or(applied_count);
+        RouterHeartbeat {
+            router: self.config.id,
+            stamp: HeartbeatStamp { incarnation: self.relayed.incarnation, time: now },
+            echoes: (senders.iter())
+                .filter(|(router, _)| !self.is_router_live(**router))
+                .map(|(_, sender)| sender.stamp)
+                .collect(),
+            denial_count: self.denials.get_known_count(),
+            first_denial_number,
+            denials: catalog.list_denials(first_denial_number, MAX_DENIAL_COUNT),
+        }
     }
 
     /// Returns the sessions of this round's share of the tabs.
@@ -133,6 +168,9 @@ impl Network {
             heartbeat.echoes.iter().find(|echo| echo.incarnation == self.relayed.incarnation);
         let echoed_time =
             echo.map(|echo| echo.time).max(previous.and_then(|sender| sender.echoed_time));
-        self.relayed.senders.insert(router, HeartbeatSender { stamp, link, echoed_time });
+        let denial_count = heartbeat.denial_count;
+        let sender = HeartbeatSender { stamp, received_at: now, denial_count, link, echoed_time };
+        self.relayed.senders.insert(router, sender);
+        self.denials.extend(heartbeat.first_denial_number, &heartbeat.denials);
     }
 }

@@ -2,10 +2,14 @@
 
 #![allow(dead_code, reason = "each test binary uses a part of this module")]
 
-use std::net::IpAddr;
+use std::{net::IpAddr, sync::Arc};
 
 use blindcast_catalog::{Cluster, Command, MemoryCatalog, RouterRecord};
-use blindcast_format::{ClusterId, PublicKey, SigningKey};
+use blindcast_format::{
+    ChunkId, ChunkLocation, ClusterId, Manifest, PackId, PackRef, PackSerial, PublicKey, Revision,
+    RevisionDescription, Segment, SegmentRange, SigningKey, Ticket, TicketClaims, TicketId,
+    TitleId, TrackHeader, TrackIndex,
+};
 use blindcast_protocol::{
     Input, LinkId, Message, Node, Output, RouterId, Timestamp, WallTime,
     session::{Hello, Role, SessionMessage},
@@ -47,16 +51,59 @@ pub(crate) fn derive_session_key(link: LinkId) -> SigningKey {
 
 /// Opens a client's session, and discards the router's pending outputs.
 pub(crate) fn open_session(router: &mut Router, now: Timestamp, link: LinkId, remote_ip: IpAddr) {
+    open_session_as(Role::Client, router, now, link, remote_ip);
+}
+
+pub(crate) fn open_session_as(
+    role: Role,
+    router: &mut Router,
+    now: Timestamp,
+    link: LinkId,
+    remote_ip: IpAddr,
+) {
     router.handle_input(now, Input::Accepted { link, remote_ip });
     let Some((_, Message::Session(SessionMessage::Challenge { router: id, nonce, .. }))) =
         take_messages(router).pop()
     else {
         panic!("the router sent no challenge");
     };
-    let hello = derive_session_key(link).sign(Hello { router: id, nonce, role: Role::Client });
+    let hello = derive_session_key(link).sign(Hello { router: id, nonce, role });
     router.handle_input(
         now,
         Input::Received { link, message: SessionMessage::Hello(Box::new(hello)).into() },
     );
     take_messages(router);
+}
+
+pub(crate) fn create_revision(owner: &SigningKey, leaf_count: u32) -> Arc<Revision> {
+    let description = RevisionDescription {
+        title_id: TitleId([1; 16]),
+        parent: None,
+        epoch: Default::default(),
+        key_salt: None,
+        source_fingerprint: Default::default(),
+        cut_fingerprint: Default::default(),
+        tracks: vec![TrackHeader {
+            range_lengths: vec![leaf_count],
+            initialization: Default::default(),
+        }],
+        metadata: Default::default(),
+    };
+    let segment = Segment { start_ms: 0, duration_ms: 1, length: 1, chunk_id: ChunkId([1; 32]) };
+    Arc::new(Revision {
+        manifest: Manifest::sign(owner, description, vec![segment; leaf_count as usize]).unwrap(),
+        packs: vec![PackRef { serial: PackSerial(0), id: PackId([1; 32]), length: 1 }],
+        locations: vec![ChunkLocation::default(); leaf_count as usize],
+        stripes: Vec::new(),
+    })
+}
+
+/// Returns a ticket for the first segment.
+pub(crate) fn create_ticket(owner: &SigningKey, revision: &Revision, id: TicketId) -> Ticket {
+    let ranges = vec![SegmentRange { track: TrackIndex(0), start: 0, end: 1 }];
+    Ticket::issue(
+        owner,
+        None,
+        TicketClaims { id, root: revision.get_root(), ranges, expiry_s: None },
+    )
 }

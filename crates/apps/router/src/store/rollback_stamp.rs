@@ -14,12 +14,12 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-const WITNESS_DIRECTORY: &str = "/dev/shm";
-const WITNESS_PREFIX: &str = "blindcast-witness-";
+const STAMP_FILE_DIRECTORY: &str = "/dev/shm";
+const STAMP_FILE_PREFIX: &str = "blindcast-witness-";
 
 type Stamp = [u8; 16];
 
-/// The log's record. A process that ends after a commit leaves `previous` in the witness.
+/// The log's record. A process that ends after a commit leaves `previous` in the stamp file.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Stamps {
     previous: Stamp,
@@ -28,50 +28,50 @@ pub(super) struct Stamps {
 
 pub(super) enum Evidence {
     /// The log has every transaction that the router acknowledged.
-    Current(Witness),
+    Current(StampFile),
     RolledBack,
     /// The machine has restarted, or the log has no stamps.
     Absent,
 }
 
 /// A file that holds the latest stamp, then the path of its data directory.
-pub(super) struct Witness {
+pub(super) struct StampFile {
     file: File,
     stamp: Stamp,
 }
 
-fn get_witness_path(data_directory: &Path) -> PathBuf {
+fn get_stamp_file_path(data_directory: &Path) -> PathBuf {
     let hash = blake3::hash(data_directory.as_os_str().as_bytes()).to_hex();
-    Path::new(WITNESS_DIRECTORY).join(format!("{WITNESS_PREFIX}{}", &hash[..32]))
+    Path::new(STAMP_FILE_DIRECTORY).join(format!("{STAMP_FILE_PREFIX}{}", &hash[..32]))
 }
 
-impl Witness {
-    /// Compares the witness of `data_directory` with the `stamps` of its log.
+impl StampFile {
+    /// Compares the stamp file of `data_directory` with the `stamps` of its log.
     pub(super) fn open(data_directory: &Path, stamps: Option<Stamps>) -> Evidence {
-        let read_witness = || {
-            let path = get_witness_path(&data_directory.canonicalize()?);
+        let read_stamp_file = || {
+            let path = get_stamp_file_path(&data_directory.canonicalize()?);
             let (file, mut stamp) = (File::options().read(true).write(true).open(path)?, [0; 16]);
             file.read_exact_at(&mut stamp, 0)?;
             io::Result::Ok(Self { file, stamp })
         };
-        match stamps.zip(read_witness().ok()) {
+        match stamps.zip(read_stamp_file().ok()) {
             None => Evidence::Absent,
-            Some((stamps, witness))
-                if [stamps.previous, stamps.latest].contains(&witness.stamp) =>
+            Some((stamps, stamp_file))
+                if [stamps.previous, stamps.latest].contains(&stamp_file.stamp) =>
             {
-                Evidence::Current(witness)
+                Evidence::Current(stamp_file)
             }
             Some(_) => Evidence::RolledBack,
         }
     }
 
-    /// Replaces the witness of `data_directory` with one that matches no log.
+    /// Replaces the stamp file of `data_directory` with one that matches no log.
     pub(super) fn create(data_directory: &Path) -> io::Result<Self> {
         remove_orphans()?;
         let (data_directory, stamp) = (data_directory.canonicalize()?, rand::random::<Stamp>());
-        let mut file = tempfile::NamedTempFile::new_in(WITNESS_DIRECTORY)?;
+        let mut file = tempfile::NamedTempFile::new_in(STAMP_FILE_DIRECTORY)?;
         file.write_all(&[&stamp, data_directory.as_os_str().as_bytes()].concat())?;
-        Ok(Self { file: file.persist(get_witness_path(&data_directory))?, stamp })
+        Ok(Self { file: file.persist(get_stamp_file_path(&data_directory))?, stamp })
     }
 
     /// Returns the record for the log's next transaction.
@@ -86,13 +86,13 @@ impl Witness {
     }
 }
 
-/// Removes the witnesses of deleted data directories. Removing a witness is always safe.
+/// Removes the stamp files of deleted data directories. Removing a stamp file is always safe.
 fn remove_orphans() -> io::Result<()> {
-    for entry in fs::read_dir(WITNESS_DIRECTORY)?.flatten() {
-        let is_witness = entry.file_name().as_bytes().starts_with(WITNESS_PREFIX.as_bytes())
+    for entry in fs::read_dir(STAMP_FILE_DIRECTORY)?.flatten() {
+        let is_stamp_file = entry.file_name().as_bytes().starts_with(STAMP_FILE_PREFIX.as_bytes())
             && entry.file_type().is_ok_and(|kind| kind.is_file());
         // The files of other users can be neither read nor removed.
-        if is_witness
+        if is_stamp_file
             && let Ok(bytes) = fs::read(entry.path())
             && let Some(directory) = bytes.get(size_of::<Stamp>()..)
             && matches!(fs::exists(OsStr::from_bytes(directory)), Ok(false))
@@ -110,26 +110,26 @@ mod tests {
     #[test]
     fn accepts_only_a_log_with_every_recorded_commit() {
         let directory = tempfile::tempdir().unwrap();
-        let open = |stamps| Witness::open(directory.path(), stamps);
-        let mut witness = Witness::create(directory.path()).unwrap();
-        let first = witness.generate_stamps();
-        witness.record_commit(first).unwrap();
-        let second = witness.generate_stamps();
+        let open = |stamps| StampFile::open(directory.path(), stamps);
+        let mut stamp_file = StampFile::create(directory.path()).unwrap();
+        let first = stamp_file.generate_stamps();
+        stamp_file.record_commit(first).unwrap();
+        let second = stamp_file.generate_stamps();
         assert!(matches!(open(Some(first)), Evidence::Current(_)));
         assert!(matches!(open(Some(second)), Evidence::Current(_)));
-        witness.record_commit(second).unwrap();
+        stamp_file.record_commit(second).unwrap();
         assert!(matches!(open(Some(first)), Evidence::RolledBack));
         assert!(matches!(open(None), Evidence::Absent));
     }
 
     #[test]
-    fn removes_the_witness_of_a_deleted_directory() {
+    fn removes_the_stamp_file_of_a_deleted_directory() {
         let [deleted, kept] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let path = get_witness_path(&deleted.path().canonicalize().unwrap());
-        Witness::create(deleted.path()).unwrap();
+        let path = get_stamp_file_path(&deleted.path().canonicalize().unwrap());
+        StampFile::create(deleted.path()).unwrap();
         assert!(path.exists());
         drop(deleted);
-        Witness::create(kept.path()).unwrap();
+        StampFile::create(kept.path()).unwrap();
         assert!(!path.exists());
     }
 }

@@ -1,0 +1,166 @@
+//! Clusters whose archive node follows the catalog's log.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::{
+    fixture::Fixture,
+    router::Router,
+    support::{ChildGuard, Cluster, Node, wait_until},
+};
+
+fn start_with_archive(router_count: usize) -> (Fixture, Node) {
+    let routers = format!("--routers={router_count}");
+    let cluster = Cluster::start_with(&[&routers, "--tabs=6", "--archive=archive"], &[]);
+    let description = fs::read(cluster.get_path("cluster/cluster.json")).unwrap();
+    let mut description: Value = serde_json::from_slice(&description).unwrap();
+    (Fixture::with_cluster(cluster), serde_json::from_value(description["archive"].take()).unwrap())
+}
+
+fn restart_node(fixture: &Fixture, node: &Node) -> ChildGuard {
+    let mut command = node.create_restart_command();
+    ChildGuard(command.current_dir(fixture.cluster.get_path("")).spawn().unwrap())
+}
+
+fn get_archive_status(fixture: &Fixture) -> Value {
+    fixture.cluster.run_command(&["archives", "list"])["archives"][0].take()
+}
+
+fn lose_routers(fixture: &mut Fixture) {
+    fixture.routers.iter_mut().for_each(|router| router.stop(Signal::KILL));
+    fixture.routers.iter().for_each(Router::wipe);
+}
+
+fn wait_for_title_state(fixture: &Fixture, expected: &str) {
+    wait_until(&format!("the worst title is {expected}"), || {
+        let output = fixture.cluster.create_command(&["catalog", "titles"]).output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["titles"][0]["state"] == expected
+    });
+}
+
+fn check_total_loss(restore_arguments: &[&str]) {
+    let (mut fixture, archive) = start_with_archive(3);
+    fixture.cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
+    fixture.save_file();
+    let revoked_link = fixture.cluster.grant_link(&fixture.files[0].0.title_id, &[]);
+    fixture.cluster.run_command(&["revoke", &revoked_link]);
+    archive.send_signal(Signal::KILL);
+    fixture.cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::KILL));
+    lose_routers(&mut fixture);
+    fixture.cluster.tabs.iter().for_each(|tab| fs::remove_dir_all(&tab.data_dir).unwrap());
+
+    let argument = fixture.get_config_argument(1);
+    fixture.cluster.run_command(&[&["catalog", "restore", &argument], restore_arguments].concat());
+    fixture.routers.iter_mut().for_each(Router::start);
+    fixture.routers[1].wait_for_response("/ready", "the restore waits");
+    let _archive = restart_node(&fixture, &archive);
+    wait_for_title_state(&fixture, "archive_only");
+    let _tabs: Vec<_> =
+        fixture.cluster.tabs.iter().map(|tab| restart_node(&fixture, tab)).collect();
+    fixture.assert_recovery(3);
+    wait_for_title_state(&fixture, "safe");
+    fixture.cluster.assert_failure(&["download", &revoked_link, "--output=revoked"], "revoked");
+    fixture.save_file();
+}
+
+#[test]
+fn restore_of_an_old_backup_loses_no_title_and_no_revocation() {
+    check_total_loss(&["catalog.backup"]);
+}
+
+#[test]
+fn restore_needs_no_backup() {
+    check_total_loss(&[]);
+}
+
+#[test]
+fn takedown_applies_while_the_archive_is_down_and_retirement_ends_the_wait() {
+    let (mut fixture, archive) = start_with_archive(1);
+    let key = get_archive_status(&fixture)["key"].as_str().unwrap().to_owned();
+    let upload = fixture.files[0].0.clone();
+    let lift = ["catalog", "takedown", "--lift", &upload.title_id];
+    assert_eq!(fixture.cluster.run_command(&lift)["is_archive_pending"], false);
+    archive.send_signal(Signal::KILL);
+    let reply = fixture.cluster.run_command(&["catalog", "takedown", &upload.title_id]);
+    assert_eq!(reply["is_archive_pending"], true);
+    fixture.cluster.assert_failure(&["download", &upload.link, "--output=file"], "taken");
+
+    fixture.cluster.run_command(&["archives", "retire", &key]);
+    assert_eq!(get_archive_status(&fixture)["is_retired"], true);
+    assert_eq!(fixture.cluster.run_command(&lift)["is_archive_pending"], false);
+    fixture.save_file();
+    fixture.cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::KILL));
+    wait_for_title_state(&fixture, "lost");
+}
+
+#[test]
+fn archive_does_not_follow_a_cluster_that_was_rolled_back() {
+    let (mut fixture, _archive) = start_with_archive(1);
+    let argument = fixture.get_config_argument(0);
+    fixture.routers[0].stop(Signal::TERM);
+    let old_disk = fixture.routers[0].read_disk();
+    fixture.routers[0].start();
+    fixture.save_file();
+    fixture.routers[0].stop(Signal::KILL);
+    fixture.routers[0].write_disk(&old_disk);
+    fixture.cluster.run_command(&["catalog", "confirm-directory", &argument]);
+    fixture.routers[0].start();
+    fixture.cluster.run_command(&["routers", "wait"]);
+    wait_until("the conflict shows", || get_archive_status(&fixture)["is_conflicting"] == true);
+
+    lose_routers(&mut fixture);
+    fixture.cluster.run_command(&["catalog", "restore", &argument]);
+    fixture.routers[0].start();
+    fixture.assert_recovery(1);
+}
+
+#[test]
+fn restore_proceeds_without_a_lost_archive_only_on_request() {
+    let (mut fixture, archive) = start_with_archive(1);
+    let key = get_archive_status(&fixture)["key"].as_str().unwrap().to_owned();
+    fixture.cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
+    archive.send_signal(Signal::KILL);
+    lose_routers(&mut fixture);
+    let restore = ["catalog", "restore", "catalog.backup", &fixture.get_config_argument(0)];
+    fixture.cluster.run_command(&restore);
+    fixture.routers[0].start();
+    fixture.routers[0].wait_for_response("/ready", &format!("--without-archive {key}"));
+    fixture.routers[0].stop(Signal::TERM);
+    fixture.cluster.run_command(&[&restore[..], &["--without-archive", &key]].concat());
+    fixture.routers[0].start();
+    fixture.assert_recovery(1);
+    fixture.save_file();
+}
+
+#[test]
+fn verification_finds_a_pack_without_an_intact_copy() {
+    let (fixture, archive) = start_with_archive(1);
+    let cluster = &fixture.cluster;
+    cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
+    let verify = ["catalog", "verify", "catalog.backup", "--store=archive"];
+    wait_until("all packs are archived", || {
+        cluster.create_command(&verify).output().unwrap().status.success()
+    });
+
+    let title_id = &fixture.files[0].0.title_id;
+    let status = cluster.run_command(&["status", title_id]);
+    let pack_id = status["packs"][0]["id"].as_str().unwrap();
+    let mut paths =
+        fs::read_dir(cluster.get_path("archive")).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.to_str().unwrap().contains(pack_id)).unwrap();
+    // A running archive could repair the pack.
+    archive.send_signal(Signal::KILL);
+    let mut record = fs::read(&path).unwrap();
+    *record.last_mut().unwrap() ^= 1;
+    fs::write(path, record).unwrap();
+    cluster.assert_failure(&verify, &format!("title {title_id}: 1"));
+
+    let holder_id = status["packs"][0]["holders"][0].as_str();
+    let holder = cluster.tabs.iter().find(|tab| tab.id.as_deref() == holder_id).unwrap();
+    let inventory = cluster.run_command(&["verify-store", holder.data_dir.to_str().unwrap()]);
+    fs::write(cluster.get_path("tab.json"), inventory.to_string()).unwrap();
+    let reply = cluster.run_command(&[&verify[..], &["--inventory=tab.json"]].concat());
+    assert_eq!(reply["pack_count"], status["pack_count"]);
+}

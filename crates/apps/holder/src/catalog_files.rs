@@ -1,0 +1,225 @@
+//! An archive node's copy of the catalog: a snapshot, and the log segments after it.
+//!
+//! Files are immutable. Older ones are deleted only after a newer snapshot is durable.
+
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use blindcast_holder_core::store::IDENTITY_NAME;
+use blindcast_protocol::archive::{CHECKSUM_LENGTH, FileLabel, LogPosition, encode_text};
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use object_store::{ObjectStore, ObjectStoreExt, buffered::BufWriter, path::Path};
+use tokio::io::AsyncWriteExt;
+
+pub(crate) const CATALOG_FILE_PREFIX: &str = "catalog-";
+
+/// Followed by a position that a router has refused.
+const CONFLICT_FILE_PREFIX: &str = "catalog-conflict-";
+
+/// Bytes that each segment counts at least, which bounds the number of files.
+const MIN_SEGMENT_WEIGHT: u64 = 1 << 20;
+
+/// Weight of the segments below which a small snapshot is not replaced.
+const MIN_COMPACTION_WEIGHT: u64 = 256 << 20;
+
+struct CatalogFile {
+    number: u64,
+    label: FileLabel,
+    length: u64,
+}
+
+impl CatalogFile {
+    fn parse_name(name: &str, length: u64) -> Option<Self> {
+        let (number, label) = name.strip_prefix(CATALOG_FILE_PREFIX)?.split_once('-')?;
+        Some(Self { number: number.parse().ok()?, label: label.parse().ok()?, length })
+    }
+
+    fn get_path(&self) -> Path {
+        format!("{CATALOG_FILE_PREFIX}{:012}-{}", self.number, self.label).into()
+    }
+}
+
+pub(crate) struct CatalogFiles {
+    objects: Arc<dyn ObjectStore>,
+    /// By ascending number.
+    files: Vec<CatalogFile>,
+    has_conflicted: bool,
+}
+
+impl CatalogFiles {
+    pub(crate) async fn open(objects: Arc<dyn ObjectStore>) -> anyhow::Result<Self> {
+        let listing = objects.list(None).try_filter_map(async |file| {
+            Ok(CatalogFile::parse_name(file.location.as_ref(), file.size))
+        });
+        let mut files: Vec<_> = listing.try_collect().await?;
+        files.sort_by_key(|file| file.number);
+        check_store_is_mounted(&objects).await?;
+        let mut files = Self { objects, files, has_conflicted: false };
+        files.has_conflicted = match files.objects.head(&files.get_conflict_path()).await {
+            Err(object_store::Error::NotFound { .. }) => false,
+            result => result.map(|_| true)?,
+        };
+        Ok(files)
+    }
+
+    fn get_conflict_path(&self) -> Path {
+        format!("{CONFLICT_FILE_PREFIX}{}", encode_text(&self.get_position())).into()
+    }
+
+    pub(crate) fn has_conflicted(&self) -> bool {
+        self.has_conflicted
+    }
+
+    /// Records that a router lacks the last stored entry.
+    pub(crate) async fn record_conflict(&mut self) -> anyhow::Result<()> {
+        if !self.has_conflicted {
+            self.objects.put(&self.get_conflict_path(), "".into()).await?;
+            self.has_conflicted = true;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_position(&self) -> Option<LogPosition> {
+        Some(self.files.last()?.label.position)
+    }
+
+    /// Returns the last snapshot and the files after it.
+    fn list_current_files(&self) -> &[CatalogFile] {
+        &self.files[self.files.iter().rposition(|file| file.label.is_snapshot).unwrap_or(0)..]
+    }
+
+    /// Returns whether the snapshot is missing, or the segments outweigh it.
+    pub(crate) fn needs_snapshot(&self) -> bool {
+        let [first, segments @ ..] = self.list_current_files() else { return true };
+        let weight: u64 = segments.iter().map(|file| file.length.max(MIN_SEGMENT_WEIGHT)).sum();
+        !first.label.is_snapshot || weight > first.length.max(MIN_COMPACTION_WEIGHT)
+    }
+
+    /// Stores `content` durably, if it matches its checksum.
+    pub(crate) async fn append_file(
+        &mut self,
+        label: FileLabel,
+        mut content: impl Stream<Item = reqwest::Result<Bytes>> + Unpin,
+    ) -> anyhow::Result<()> {
+        check_store_is_mounted(&self.objects).await?;
+        let number = self.files.last().map_or(0, |file| file.number + 1);
+        let mut file = CatalogFile { number, label, length: 0 };
+        let mut writer = BufWriter::new(self.objects.clone(), file.get_path());
+        let write_content = async {
+            let mut verifier = ChecksumVerifier::default();
+            while let Some(bytes) = content.try_next().await? {
+                verifier.update(&bytes);
+                file.length += bytes.len() as u64;
+                writer.put(bytes).await?;
+            }
+            verifier.finish()
+        };
+        if let Err(error) = write_content.await {
+            writer.abort().await.ok();
+            return Err(error);
+        }
+        writer.shutdown().await?;
+        self.files.push(file);
+        self.has_conflicted = false;
+        while self.files.len() > self.list_current_files().len() {
+            self.objects.delete(&self.files.remove(0).get_path()).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if a file that a restore needs is missing, unreadable or damaged.
+    pub(crate) async fn verify_files(&self) -> anyhow::Result<()> {
+        let files = self.list_current_files();
+        let is_contiguous = files.is_sorted_by(|file, next| file.number + 1 == next.number);
+        ensure!(is_contiguous, "a log segment is missing");
+        for path in files.iter().map(CatalogFile::get_path) {
+            let mut content = self.objects.get(&path).await?.into_stream();
+            let mut verifier = ChecksumVerifier::default();
+            while let Some(bytes) = content.try_next().await? {
+                verifier.update(&bytes);
+            }
+            verifier.finish().with_context(|| format!("{path} is damaged"))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the concatenation of the snapshot and its segments.
+    pub(crate) fn stream_files(&self) -> impl Stream<Item = object_store::Result<Bytes>> + use<> {
+        let files = self.list_current_files().iter();
+        let reads: Vec<_> = files.map(|file| (self.objects.clone(), file.get_path())).collect();
+        stream::iter(reads)
+            .then(|(objects, path)| async move { objects.get(&path).await })
+            .map_ok(|file| file.into_stream())
+            .try_flatten()
+    }
+}
+
+/// An empty mount point must not pass for an archive without a catalog.
+async fn check_store_is_mounted(objects: &Arc<dyn ObjectStore>) -> anyhow::Result<()> {
+    let result = objects.head(&IDENTITY_NAME.into()).await;
+    result.map(drop).context("the store is unmounted or unreadable")
+}
+
+#[derive(Default)]
+struct ChecksumVerifier {
+    hasher: blake3::Hasher,
+    /// The last bytes, which may be the checksum.
+    tail: Vec<u8>,
+}
+
+impl ChecksumVerifier {
+    fn update(&mut self, bytes: &[u8]) {
+        self.tail.extend_from_slice(bytes);
+        let content_length = self.tail.len().saturating_sub(CHECKSUM_LENGTH);
+        self.hasher.update(self.tail.drain(..content_length).as_slice());
+    }
+
+    fn finish(self) -> anyhow::Result<()> {
+        ensure!(self.hasher.finalize() == *self.tail, "the file does not match its checksum");
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindcast_format::ClusterId;
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    async fn append_bytes(
+        files: &mut CatalogFiles,
+        index: u64,
+        bytes: &[u8],
+    ) -> anyhow::Result<()> {
+        let position =
+            LogPosition { cluster: ClusterId([1; 16]), history: 2, index, entry_hash: None };
+        let content = stream::iter(bytes.chunks(7).map(|part| Ok(Bytes::copy_from_slice(part))));
+        files
+            .append_file(FileLabel { is_snapshot: index.is_multiple_of(10), position }, content)
+            .await
+    }
+
+    #[tokio::test]
+    async fn replaces_files_only_with_a_complete_snapshot() {
+        let objects = Arc::new(InMemory::new());
+        assert!(CatalogFiles::open(objects.clone()).await.is_err(), "opened an unmounted store");
+        objects.put(&IDENTITY_NAME.into(), "".into()).await.unwrap();
+        let mut files = CatalogFiles::open(objects.clone()).await.unwrap();
+        let bytes = [&b"content"[..], blake3::hash(b"content").as_bytes()].concat();
+        append_bytes(&mut files, 10, &bytes).await.unwrap();
+        append_bytes(&mut files, 11, &bytes).await.unwrap();
+        append_bytes(&mut files, 20, &bytes[..bytes.len() - 1]).await.unwrap_err();
+
+        let mut files = CatalogFiles::open(objects.clone()).await.unwrap();
+        assert_eq!(files.get_position().unwrap().index, 11);
+        files.verify_files().await.unwrap();
+        objects.put(&files.files[1].get_path(), bytes[1..].to_vec().into()).await.unwrap();
+        files.verify_files().await.unwrap_err();
+
+        append_bytes(&mut files, 20, &bytes).await.unwrap();
+        files.verify_files().await.unwrap();
+        assert_eq!(CatalogFiles::open(objects).await.unwrap().files.len(), 1);
+    }
+}

@@ -1,0 +1,160 @@
+//! Keeps an archive node's copy of the catalog current, and returns it to a restored cluster.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use anyhow::{Context, bail};
+use blindcast_format::{ClusterId, SigningKey};
+use blindcast_holder_core::TabConfig;
+use blindcast_native::DriverConfig;
+use blindcast_process::http::{configure_client, to_http_url};
+use blindcast_protocol::archive::{
+    ArchivePoll, FileLabel, LABEL_HEADER, POLL_HEADER, POLL_PATH, REPLAY_PATH, encode_text,
+};
+use object_store::ObjectStore;
+use reqwest::{Body, Client, Response, StatusCode};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::catalog_files::CatalogFiles;
+
+/// Time in which every known router is tried once after errors.
+const RETRY_CYCLE_DURATION: Duration = Duration::from_secs(1);
+
+/// A router that has not answered a poll by then is paused or has no leader.
+const POLL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Silence after which the download of a file is abandoned.
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A bucket charges for each of these reads of the whole catalog.
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+
+/// Least interval between warnings while errors continue.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct CatalogFollower {
+    objects: Arc<dyn ObjectStore>,
+    name: String,
+    identity: SigningKey,
+    cluster: Option<ClusterId>,
+    token: String,
+    /// The first is the router in use.
+    router_urls: Vec<String>,
+    poll_client: Client,
+    /// Has no read timeout, because the answer follows an upload of any length.
+    replay_client: Client,
+    next_verification: Instant,
+    is_damaged: bool,
+}
+
+impl CatalogFollower {
+    /// `config` is an archive node's, and `objects` its store, which the operator knows as `name`.
+    pub fn new(
+        objects: Arc<dyn ObjectStore>,
+        name: String,
+        config: &TabConfig,
+        driver_config: &DriverConfig,
+    ) -> anyhow::Result<Self> {
+        let certificates = driver_config.trusted_certificates_pem.as_deref();
+        Ok(Self {
+            objects,
+            name,
+            identity: config.identity.clone(),
+            cluster: config.cluster,
+            token: hex::encode(config.archive.as_ref().context("the node is no archive")?.token),
+            router_urls: config.router_urls.clone(),
+            poll_client: configure_client(certificates)?.read_timeout(READ_TIMEOUT).build()?,
+            replay_client: configure_client(certificates)?.build()?,
+            next_verification: Instant::now(),
+            is_damaged: false,
+        })
+    }
+
+    /// Enrolls the archive and follows the log. Retries after every error.
+    pub async fn follow_catalog(mut self) -> Infallible {
+        let (mut files, mut next_warning) = (None, Instant::now());
+        loop {
+            let Err(error) = self.follow_router(&mut files).await;
+            if Instant::now() >= next_warning {
+                next_warning = Instant::now() + WARNING_INTERVAL;
+                tracing::warn!(url = self.router_urls[0], "cannot copy the catalog: {error:#}");
+            }
+            self.router_urls.rotate_left(1);
+            sleep(RETRY_CYCLE_DURATION / self.router_urls.len() as u32).await;
+        }
+    }
+
+    /// `slot` keeps the listing between calls, and is emptied by a write whose result is unknown.
+    async fn follow_router(
+        &mut self,
+        slot: &mut Option<CatalogFiles>,
+    ) -> anyhow::Result<Infallible> {
+        // A router that is being restored has no list.
+        timeout(RETRY_CYCLE_DURATION, self.discover_routers()).await.ok();
+        loop {
+            let files = match slot {
+                Some(files) => files,
+                None => slot.insert(CatalogFiles::open(self.objects.clone()).await?),
+            };
+            self.verify_when_due(files).await;
+            let Some(response) = self.poll_router(files).await? else { continue };
+            let label = response.headers().get(LABEL_HEADER).context("the file has no label")?;
+            let label: FileLabel = label.to_str()?.parse()?;
+            let result = files.append_file(label, response.bytes_stream()).await;
+            result.inspect_err(|_| *slot = None)?;
+            self.is_damaged &= !label.is_snapshot;
+        }
+    }
+
+    async fn discover_routers(&mut self) -> anyhow::Result<()> {
+        #[derive(serde::Deserialize)]
+        struct PageConfig {
+            router_urls: Vec<String>,
+        }
+        let request = self.poll_client.get(to_http_url(&self.router_urls[0], "/config.json")?);
+        let PageConfig { mut router_urls } = request.send().await?.json().await?;
+        router_urls.retain(|url| !self.router_urls.contains(url));
+        self.router_urls.extend(router_urls);
+        Ok(())
+    }
+
+    async fn verify_when_due(&mut self, files: &CatalogFiles) {
+        if Instant::now() >= self.next_verification {
+            self.next_verification = Instant::now() + VERIFICATION_INTERVAL;
+            if let Err(error) = files.verify_files().await {
+                tracing::warn!("requesting a new snapshot of the catalog, because {error:#}");
+                self.is_damaged = true;
+            }
+        }
+    }
+
+    /// Returns the response whose body is the next file, if the router has one.
+    async fn poll_router(&self, files: &mut CatalogFiles) -> anyhow::Result<Option<Response>> {
+        let poll = encode_text(&self.identity.sign(ArchivePoll {
+            name: self.name.clone(),
+            cluster: self.cluster,
+            position: files.get_position(),
+            needs_snapshot: self.is_damaged || files.needs_snapshot(),
+            has_conflicted: files.has_conflicted(),
+        }));
+        let create_request = |client: &Client, path| {
+            let url = to_http_url(&self.router_urls[0], path)?;
+            anyhow::Ok(client.post(url).bearer_auth(&self.token).header(POLL_HEADER, &poll))
+        };
+        let request = create_request(&self.poll_client, POLL_PATH)?;
+        let mut response = timeout(POLL_TIMEOUT, request.send()).await.context("no response")??;
+        if response.status() == StatusCode::PRECONDITION_REQUIRED {
+            tracing::info!("sending the catalog to a router that is being restored");
+            let body = Body::wrap_stream(files.stream_files());
+            response = create_request(&self.replay_client, REPLAY_PATH)?.body(body).send().await?;
+        }
+        let status = response.status();
+        if status == StatusCode::CONFLICT {
+            files.record_conflict().await?;
+        }
+        match status {
+            StatusCode::OK => Ok(Some(response)),
+            StatusCode::NO_CONTENT => Ok(None),
+            _ => bail!("HTTP status {status}: {}", response.text().await?.trim_end()),
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! The catalog's copy on archive nodes. See `journal/archived-catalog.md`.
+
+pub(crate) mod feed;
+pub(crate) mod files;
+pub(crate) mod progress;
+pub(crate) mod replay;

@@ -1,0 +1,83 @@
+//! How much of the log each archive node has stored. The router that it polls tells the others.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use blindcast_catalog::{CatalogView, Outcome, Rejection};
+use blindcast_format::PublicKey;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
+
+/// Covers a poll, a write to a bucket and the next poll.
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Silence after which an archive counts as offline. It spans several idle polls.
+const OFFLINE_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ProgressReport {
+    pub(crate) key: PublicKey,
+    /// `None` until the archive has a snapshot of the current history.
+    pub(crate) stored_index: Option<u64>,
+    pub(crate) is_conflicting: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    pub key: PublicKey,
+    pub name: String,
+    pub is_retired: bool,
+    pub is_online: bool,
+    /// The last log entry that the archive is known to have stored.
+    pub stored_index: Option<u64>,
+    /// The archive has confirmed commands that this cluster lacks, and follows it no further.
+    pub is_conflicting: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct ArchiveProgress(watch::Sender<BTreeMap<PublicKey, (Instant, ProgressReport)>>);
+
+impl ArchiveProgress {
+    pub(crate) fn record_report(&self, report: ProgressReport) {
+        self.0.send_modify(|reports| _ = reports.insert(report.key, (Instant::now(), report)));
+    }
+
+    pub(crate) fn list_statuses(&self, catalog: &dyn CatalogView) -> Vec<ArchiveStatus> {
+        let reports = self.0.borrow().clone();
+        let statuses = catalog.list_archives().into_iter().map(|(key, archive)| {
+            let (time, report) = reports.get(&key).copied().unzip();
+            ArchiveStatus {
+                key,
+                name: archive.name,
+                is_retired: archive.is_retired,
+                is_online: time.is_some_and(|time| time.elapsed() < OFFLINE_TIMEOUT),
+                stored_index: report.and_then(|report| report.stored_index),
+                is_conflicting: report.is_some_and(|report| report.is_conflicting),
+            }
+        });
+        statuses.collect()
+    }
+
+    /// Waits until an enrolled archive has stored entry `index`, unless none is enrolled.
+    pub(crate) async fn wait_for_index(
+        &self,
+        catalog: &dyn CatalogView,
+        index: u64,
+    ) -> Result<Outcome, Rejection> {
+        let mut archives = catalog.list_archives();
+        archives.retain(|(_, archive)| !archive.is_retired);
+        let mut receiver = self.0.subscribe();
+        let stored = receiver.wait_for(|reports| {
+            let mut reports = archives.iter().filter_map(|(key, _)| reports.get(key));
+            archives.is_empty() || reports.any(|(_, report)| report.stored_index >= Some(index))
+        });
+        if timeout(BARRIER_TIMEOUT, stored).await.is_ok() {
+            return Ok(Outcome::Done);
+        }
+        let names: Vec<_> = archives.iter().map(|(_, archive)| archive.name.as_str()).collect();
+        let reason = format!("archive nodes {names:?} are offline or cannot store the catalog");
+        Err(Rejection::Unavailable { reason })
+    }
+}

@@ -1,0 +1,92 @@
+//! Faults that show only when a router compares its status with those of the others.
+
+use anyhow::anyhow;
+
+use crate::{RouterStatus, faults::FaultKind, process::Server, store::StoreFailure};
+
+/// A router whose wall clock is further off accepts expired links, or refuses valid ones.
+const MAX_CLOCK_OFFSET_S: u64 = 60;
+
+#[derive(Debug, PartialEq)]
+enum CatalogComparison {
+    Equal,
+    /// Another router has other rows, and no majority of the voters agrees with either.
+    Undecided,
+    Outvoted,
+}
+
+/// `digests` are those of the routers at this router's log index, each with whether it votes.
+fn compare_digests(own: &str, digests: &[(&str, bool)], voter_count: usize) -> CatalogComparison {
+    let has_majority = |digest: &str| {
+        2 * digests.iter().filter(|other| **other == (digest, true)).count() > voter_count
+    };
+    let mut others = digests.iter().map(|(digest, _)| *digest).filter(|digest| *digest != own);
+    if has_majority(own) || others.clone().next().is_none() {
+        CatalogComparison::Equal
+    } else if others.any(has_majority) {
+        CatalogComparison::Outvoted
+    } else {
+        CatalogComparison::Undecided
+    }
+}
+
+/// Returns whether more than half of `times_s`, which include `own_s`, are near `own_s`.
+fn is_clock_confirmed(own_s: u64, times_s: &[u64]) -> bool {
+    let is_near = |time_s: &&u64| time_s.abs_diff(own_s) <= MAX_CLOCK_OFFSET_S;
+    2 * times_s.iter().filter(is_near).count() > times_s.len()
+}
+
+impl Server {
+    /// Fails, after moving the catalog aside, if most voters have other rows at the same log index.
+    pub(crate) fn compare_statuses(&self, statuses: &[&RouterStatus]) -> anyhow::Result<()> {
+        let replica = &self.replica;
+        let Some(own) = statuses.iter().find(|status| status.id == replica.config.id) else {
+            return Ok(());
+        };
+        let times_s: Vec<_> = statuses.iter().map(|status| status.wall_time_s).collect();
+        if !is_clock_confirmed(own.wall_time_s, &times_s) {
+            let cause = format!("the clock is over {MAX_CLOCK_OFFSET_S} s from other routers'");
+            replica.faults.record(FaultKind::Clock, cause);
+        }
+        let Some(digest) = &own.catalog.digest else { return Ok(()) };
+        let digests: Vec<_> = (statuses.iter())
+            .filter(|status| status.catalog.applied_index == own.catalog.applied_index)
+            .filter_map(|status| {
+                Some((status.catalog.digest.as_deref()?, own.voters.contains(&status.id)))
+            })
+            .collect();
+        match compare_digests(digest, &digests, own.voters.len()) {
+            CatalogComparison::Equal => {}
+            CatalogComparison::Undecided => {
+                let cause = "the catalog differs from another router's at the same log index";
+                replica.faults.record(FaultKind::Catalog, cause.to_owned());
+            }
+            CatalogComparison::Outvoted => {
+                replica.store.quarantine()?;
+                return Err(anyhow!("the catalog differs from most voters'").context(StoreFailure));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{CatalogComparison::*, *};
+
+    #[test]
+    fn only_a_majority_of_the_voters_outvotes_a_catalog() {
+        let digests = [("a", true), ("b", true), ("b", true), ("a", false), ("a", false)];
+        assert_eq!(compare_digests("a", &digests, 3), Outvoted);
+        assert_eq!(compare_digests("b", &digests, 3), Equal);
+        assert_eq!(compare_digests("a", &digests, 5), Undecided);
+        assert_eq!(compare_digests("a", &digests[..1], 5), Equal);
+    }
+
+    #[test]
+    fn only_the_router_with_the_wrong_clock_reports_it() {
+        let times_s = [1000, 1002, 260_000];
+        assert_eq!(times_s.map(|own_s| is_clock_confirmed(own_s, &times_s)), [true, true, false]);
+        assert!(is_clock_confirmed(5, &[5]));
+    }
+}

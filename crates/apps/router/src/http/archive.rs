@@ -1,0 +1,129 @@
+//! The endpoints of archive nodes.
+
+use std::{
+    io::{self, BufReader},
+    sync::Arc,
+    time::Duration,
+};
+
+use axum::{
+    Extension, Router,
+    body::Body,
+    extract::{FromRequestParts, State},
+    http::{StatusCode, request::Parts},
+    response::{IntoResponse, Response},
+    routing::post,
+};
+use blindcast_format::{PublicKey, Signed};
+use blindcast_protocol::archive::{
+    ArchivePoll, LABEL_HEADER, POLL_HEADER, POLL_PATH, REPLAY_PATH, decode_text,
+};
+use blindcast_router_core::derive_archive_token;
+use futures_util::TryStreamExt;
+use tokio_util::io::{StreamReader, SyncIoBridge};
+use tower_http::timeout::TimeoutBody;
+
+use super::message::{get_bearer_token, stream_body};
+use crate::{
+    Secret,
+    archive::{
+        feed::{PollAnswer, answer_poll},
+        replay::Replay,
+    },
+    raft::Replica,
+    store::run_blocking,
+};
+
+const CONFLICT_MESSAGE: &str = "this archive has confirmed commands that the cluster lacks; \
+    restore the cluster while this archive runs, or move the archive's catalog-* files away";
+
+/// Silence after which the router gives up an archive's files, so that another may send its own.
+const REPLAY_READ_TIMEOUT: Duration = Duration::from_secs(60);
+
+type Failure = (StatusCode, String);
+
+/// A `blake3::Hash`, because its comparison takes constant time.
+#[derive(Clone)]
+struct ExpectedToken(blake3::Hash);
+
+/// Proof that a request has the archive token, and a poll that the key has signed.
+struct ArchiveRequest(PublicKey, ArchivePoll);
+
+impl<S: Sync> FromRequestParts<S> for ArchiveRequest {
+    type Rejection = (StatusCode, &'static str);
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Self::Rejection> {
+        let token = get_bearer_token(&parts.headers).and_then(|token| token.parse().ok());
+        let expected = parts.extensions.get::<ExpectedToken>();
+        if expected.is_none_or(|expected| token != Some(expected.0)) {
+            return Err((StatusCode::UNAUTHORIZED, "invalid archive token"));
+        }
+        let decode_poll = || {
+            let signed: Signed<ArchivePoll> =
+                decode_text(parts.headers.get(POLL_HEADER)?.to_str().ok()?)?;
+            Some(Self(signed.get_signer(), signed.verify().ok()?.clone()))
+        };
+        decode_poll().ok_or((StatusCode::BAD_REQUEST, "missing or invalid poll header"))
+    }
+}
+
+fn expect_token(secret: &Secret) -> Extension<ExpectedToken> {
+    Extension(ExpectedToken(derive_archive_token(secret.as_bytes()).into()))
+}
+
+fn to_failure(error: impl Into<anyhow::Error>) -> Failure {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{:#}", error.into()))
+}
+
+pub(super) fn create_feed_routes<S>(replica: Arc<Replica>) -> Router<S> {
+    let token = expect_token(&replica.config.cluster_secret);
+    Router::new().route(POLL_PATH, post(feed_archive)).route_layer(token).with_state(replica)
+}
+
+pub(crate) fn create_replay_routes(replay: Arc<Replay>, secret: &Secret) -> Router {
+    Router::new()
+        .route(POLL_PATH, post(request_files))
+        .route(REPLAY_PATH, post(receive_files))
+        .route_layer(expect_token(secret))
+        .with_state(replay)
+}
+
+async fn feed_archive(
+    State(replica): State<Arc<Replica>>,
+    ArchiveRequest(key, poll): ArchiveRequest,
+) -> Result<Response, Failure> {
+    match answer_poll(&replica, key, poll).await.map_err(to_failure)? {
+        PollAnswer::Idle => Ok(StatusCode::NO_CONTENT.into_response()),
+        PollAnswer::File(label, content) => {
+            let body = stream_body(move |output| content.write_file(output));
+            Ok(([(LABEL_HEADER, label.to_string())], body).into_response())
+        }
+        PollAnswer::Conflict => Err((StatusCode::CONFLICT, CONFLICT_MESSAGE.to_owned())),
+    }
+}
+
+async fn request_files(
+    State(replay): State<Arc<Replay>>,
+    ArchiveRequest(key, poll): ArchiveRequest,
+) -> Failure {
+    match replay.needs_files(key, &poll) {
+        Ok(true) => (StatusCode::PRECONDITION_REQUIRED, String::new()),
+        Ok(false) => to_failure(io::Error::other("the router is being restored")),
+        Err(error) => to_failure(error),
+    }
+}
+
+async fn receive_files(
+    State(replay): State<Arc<Replay>>,
+    ArchiveRequest(key, _): ArchiveRequest,
+    body: Body,
+) -> Result<StatusCode, Failure> {
+    let stream = TimeoutBody::new(REPLAY_READ_TIMEOUT, body);
+    let stream = Body::new(stream).into_data_stream().map_err(io::Error::other);
+    let input = BufReader::new(SyncIoBridge::new(StreamReader::new(stream)));
+    let result = run_blocking(move || replay.receive_files(input)).await;
+    (result
+        .inspect_err(|error| tracing::error!(%key, %error, "cannot replay an archive's catalog")))
+    .map(|()| StatusCode::NO_CONTENT)
+    .map_err(to_failure)
+}

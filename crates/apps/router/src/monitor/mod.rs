@@ -1,0 +1,206 @@
+//! The dashboard's data: the status of every router, and time series of the whole cluster.
+//!
+//! Each router polls the others and keeps its own series in memory, from its start.
+
+mod series;
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use blindcast_catalog::{CatalogView, RouterRecord};
+use blindcast_format::TitleId;
+use blindcast_native::get_wall_time;
+use blindcast_protocol::RouterId;
+use blindcast_router_core::{HotTitle, RouterStatistics};
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, MissedTickBehavior, sleep};
+
+use self::series::{Counters, Gauges, Point, Series};
+use crate::{
+    ArchiveStatus, RouterStatus,
+    process::Server,
+    raft::rpc::{Request, Response},
+    title_scan::{TitleCounts, TitleHealth, count_titles, scan_titles},
+};
+
+/// The resolution of the shortest series.
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
+const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+const HOT_TITLE_COUNT: usize = 10;
+const LISTED_TITLE_COUNT: usize = 100;
+
+const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(60);
+/// Idle time per unit of time that a scan of the titles takes, within those limits.
+const SCAN_IDLE_FACTOR: u32 = 30;
+
+/// The time that a series spans.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+pub(crate) enum Span {
+    #[default]
+    #[serde(rename = "30m")]
+    HalfHour,
+    #[serde(rename = "6h")]
+    SixHours,
+    #[serde(rename = "7d")]
+    Week,
+}
+
+/// Polls per point of each [`Span`].
+const POLLS_PER_POINT: [u64; 3] = [1, 12, 336];
+
+#[derive(Clone, Serialize)]
+pub(crate) struct RouterEntry {
+    #[serde(flatten)]
+    router: RouterRecord,
+    /// `None` if the router did not answer.
+    status: Option<RouterStatus>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Overview {
+    routers: Vec<RouterEntry>,
+    /// Of the latest poll. `None` while no router is ready.
+    gauges: Option<Gauges>,
+    title_counts: Option<TitleCounts>,
+    /// The worst titles.
+    titles: Vec<TitleHealth>,
+    archives: Vec<ArchiveStatus>,
+    hot_titles: Vec<HotTitle>,
+    /// Oldest first.
+    points: Vec<Point>,
+}
+
+#[derive(Default)]
+struct State {
+    routers: Vec<RouterEntry>,
+    gauges: Option<Gauges>,
+    last_poll_s: u64,
+    last_counters: BTreeMap<RouterId, Counters>,
+    series: [Series; POLLS_PER_POINT.len()],
+    /// `None` until the first scan.
+    titles: Option<Arc<[TitleHealth]>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Monitor(Mutex<State>);
+
+fn list_statistics(routers: &[RouterEntry]) -> impl Iterator<Item = (RouterId, &RouterStatistics)> {
+    let statuses = routers.iter().filter_map(|entry| entry.status.as_ref());
+    statuses.filter_map(|status| Some((status.id, status.statistics.as_ref()?)))
+}
+
+fn list_hot_titles(routers: &[RouterEntry]) -> Vec<HotTitle> {
+    let mut titles = BTreeMap::<TitleId, HotTitle>::new();
+    for title in list_statistics(routers).flat_map(|(_, router)| &router.delivery.hot_titles) {
+        let empty = HotTitle { title_id: title.title_id, viewer_count: 0, cache_count: 0 };
+        let total = titles.entry(title.title_id).or_insert(empty);
+        total.viewer_count += title.viewer_count;
+        total.cache_count += title.cache_count;
+    }
+    let mut titles: Vec<_> = titles.into_values().collect();
+    titles.sort_by_key(|title| std::cmp::Reverse(title.viewer_count));
+    titles.truncate(HOT_TITLE_COUNT);
+    titles
+}
+
+impl Monitor {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("no thread panics with the monitor lock")
+    }
+
+    pub(crate) fn get_titles(&self) -> Option<Arc<[TitleHealth]>> {
+        self.lock().titles.clone()
+    }
+
+    fn record_poll(&self, uptime_s: u64, routers: Vec<RouterEntry>) {
+        let mut state = self.lock();
+        let mut total_increase = Counters::default();
+        for (id, statistics) in list_statistics(&routers) {
+            let current = Counters::new(statistics);
+            let previous = state.last_counters.insert(id, current).unwrap_or(current);
+            // A counter that decreased belongs to a router that restarted.
+            let increase =
+                current.combine(previous, |new, old| new.checked_sub(old).unwrap_or(new));
+            total_increase = total_increase.combine(increase, u64::saturating_add);
+        }
+        let ready = list_statistics(&routers).find(|(_, router)| !router.network.is_degraded);
+        state.gauges = ready.map(|(_, statistics)| Gauges::new(statistics));
+        let is_unready =
+            |entry: &&RouterEntry| entry.status.as_ref().is_none_or(|status| !status.is_ready);
+        let unready_count = routers.iter().filter(is_unready).count();
+        let elapsed_s = uptime_s - std::mem::replace(&mut state.last_poll_s, uptime_s);
+        let point = Point::new(uptime_s, elapsed_s, total_increase, state.gauges, unready_count);
+        for (series, polls_per_point) in state.series.iter_mut().zip(POLLS_PER_POINT) {
+            series.record_poll(point, polls_per_point);
+        }
+        state.routers = routers;
+    }
+}
+
+impl Server {
+    pub(crate) fn get_overview(&self, span: Span) -> Overview {
+        let state = self.monitor.lock();
+        let start_s =
+            get_wall_time().to_unix_seconds().saturating_sub(self.started.elapsed().as_secs());
+        let mut points = Vec::from(state.series[span as usize].points.clone());
+        points.iter_mut().for_each(|point| point.time_s += start_s);
+        let titles = state.titles.as_deref();
+        Overview {
+            routers: state.routers.clone(),
+            gauges: state.gauges,
+            title_counts: titles.map(count_titles),
+            titles: titles.into_iter().flatten().take(LISTED_TITLE_COUNT).copied().collect(),
+            archives: self.replica.archives.list_statuses(&*self.replica.store.catalog),
+            hot_titles: list_hot_titles(&state.routers),
+            points,
+        }
+    }
+
+    /// Keeps the titles' states current. Never returns.
+    pub(crate) async fn run_title_scans(self: &Arc<Self>) -> Infallible {
+        loop {
+            let started = Instant::now();
+            let scan = |server: &Self| {
+                Some(scan_titles(&*server.replica.store.catalog, server.core.get()?).into())
+            };
+            let titles = self.run_query(scan).await;
+            self.monitor.lock().titles = titles;
+            sleep(
+                MIN_SCAN_INTERVAL.max(started.elapsed() * SCAN_IDLE_FACTOR).min(MAX_SCAN_INTERVAL),
+            )
+            .await;
+        }
+    }
+
+    /// Polls all routers. Returns only if the local catalog differs from theirs.
+    pub(crate) async fn run_monitor(self: &Arc<Self>) -> anyhow::Result<Infallible> {
+        let mut interval = tokio::time::interval(POLL_INTERVAL);
+        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            interval.tick().await;
+            let routers = self.replica.store.catalog.list_routers().into_iter();
+            let entries = routers.map(|router| async move {
+                RouterEntry { status: self.poll_router(router.id).await, router }
+            });
+            let entries = join_all(entries).await;
+            self.compare_statuses(&Vec::from_iter(entries.iter().flat_map(|entry| &entry.status)))?;
+            self.monitor.record_poll(self.started.elapsed().as_secs(), entries);
+        }
+    }
+
+    async fn poll_router(self: &Arc<Self>, id: RouterId) -> Option<RouterStatus> {
+        if id == self.replica.config.id {
+            return Some(self.run_query(Self::get_status).await);
+        }
+        match self.replica.rpc.call(id.0, &Request::Status, POLL_TIMEOUT).await {
+            Ok(Response::Status(json)) => serde_json::from_str(&json).ok(),
+            _ => None,
+        }
+    }
+}

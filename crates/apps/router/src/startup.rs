@@ -1,0 +1,80 @@
+//! Opens the data directory and completes a restore, while the port says what the router awaits.
+
+use std::{fs, sync::Arc, time::Duration};
+
+use anyhow::ensure;
+use tokio::time::sleep;
+
+use crate::{
+    RouterConfig,
+    archive::replay::Replay,
+    faults::{FaultKind, Faults},
+    http::{Listener, create_fault_routes, create_replay_routes},
+    restore::PendingRestore,
+    store::{Store, run_blocking},
+};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StartMode {
+    /// A data directory that does not open is an error.
+    Initial,
+    /// The router has run on this directory until its storage failed, and waits for it to return.
+    Reopening,
+}
+
+pub(crate) async fn prepare_store(
+    config: &RouterConfig,
+    mode: StartMode,
+    listener: &mut Listener,
+    faults: &Faults,
+) -> anyhow::Result<Store> {
+    let open = async {
+        match mode {
+            StartMode::Initial => open_store(config.clone(), mode).await,
+            StartMode::Reopening => {
+                Ok(retry_step(faults, || open_store(config.clone(), mode)).await)
+            }
+        }
+    };
+    let store = listener.serve_until(create_fault_routes(faults), open).await?;
+    let Some(restore) = PendingRestore::read(&config.data_directory)? else { return Ok(store) };
+    let replay = Arc::new(Replay::new(config.clone(), restore, store));
+    let routes = create_replay_routes(replay.clone(), &config.cluster_secret);
+    let finish = retry_step(faults, || std::future::ready(replay.finish()));
+    listener.serve_until(routes.merge(create_fault_routes(faults)), finish).await;
+    // Opened anew, because an adopted catalog changes the state of the disk.
+    listener.serve_until(create_fault_routes(faults), open_store(config.clone(), mode)).await
+}
+
+async fn open_store(config: RouterConfig, mode: StartMode) -> anyhow::Result<Store> {
+    let open = move || {
+        let directory = &config.data_directory;
+        ensure!(
+            mode == StartMode::Initial
+                || fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some()),
+            "data directory {} is unreadable or unmounted",
+            directory.display()
+        );
+        Store::open_or_quarantine(&config)
+    };
+    Ok(run_blocking(open).await?)
+}
+
+/// Repeats `step` until it succeeds, and reports its errors in `faults` until then.
+async fn retry_step<T, F: Future<Output = anyhow::Result<T>>>(
+    faults: &Faults,
+    step: impl Fn() -> F,
+) -> T {
+    loop {
+        match step().await {
+            Ok(output) => {
+                faults.clear(FaultKind::Startup);
+                return output;
+            }
+            Err(error) => faults.record(FaultKind::Startup, format!("{error:#}")),
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}

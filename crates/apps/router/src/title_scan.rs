@@ -1,0 +1,77 @@
+//! Finds the state of every title, a page of packs at a time so that the core keeps serving.
+
+use std::collections::BTreeMap;
+
+use blindcast_catalog::CatalogView;
+use blindcast_format::{PackSerial, TitleId};
+use blindcast_native::Handle;
+use blindcast_protocol::health::TitleState;
+use blindcast_router_core::{Router, classify_pack, classify_stripe};
+use serde::{Deserialize, Serialize};
+
+const PAGE_LENGTH: usize = 4096;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TitleHealth {
+    pub title_id: TitleId,
+    pub state: TitleState,
+    pub pack_count: u64,
+    /// Packs that tabs in fewer than three failure domains hold.
+    pub degraded_pack_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct TitleCounts {
+    pub safe_count: u64,
+    pub degraded_count: u64,
+    pub archive_only_count: u64,
+    pub lost_count: u64,
+    pub degraded_pack_count: u64,
+}
+
+pub(crate) fn count_titles(titles: &[TitleHealth]) -> TitleCounts {
+    let count_state = |state| titles.iter().filter(|title| title.state == state).count() as u64;
+    TitleCounts {
+        safe_count: count_state(TitleState::Safe),
+        degraded_count: count_state(TitleState::Degraded),
+        archive_only_count: count_state(TitleState::ArchiveOnly),
+        lost_count: count_state(TitleState::Lost),
+        degraded_pack_count: titles.iter().map(|title| title.degraded_pack_count).sum(),
+    }
+}
+
+/// Returns the titles, worst first. Blocks.
+pub(crate) fn scan_titles(catalog: &dyn CatalogView, core: &Handle<Router>) -> Vec<TitleHealth> {
+    let (mut titles, mut start) = (BTreeMap::new(), PackSerial(0));
+    while let page = catalog.list_packs(start, PAGE_LENGTH)
+        && let Some(last) = page.last()
+    {
+        start = PackSerial(last.pack.serial.0 + 1);
+        let healths: Vec<_> = core.call(|router, _| {
+            page.iter().map(|live| router.get_pack_health(live.pack.serial)).collect()
+        });
+        for (live, health) in page.iter().zip(healths).filter(|(live, _)| live.is_saved) {
+            let title = titles.entry(live.title).or_insert(TitleHealth {
+                title_id: live.title,
+                state: TitleState::Safe,
+                pack_count: 0,
+                degraded_pack_count: 0,
+            });
+            let mut state = classify_pack(health, live.is_parity);
+            if state == TitleState::Lost
+                && title.state != TitleState::Lost
+                && let Some(stripe) = catalog.get_stripe(live.pack.serial)
+            {
+                state = core.call(|router, _| {
+                    classify_stripe(&stripe, |serial| router.get_pack_health(serial))
+                });
+            }
+            title.state = title.state.max(state);
+            title.pack_count += 1;
+            title.degraded_pack_count += u64::from(state != TitleState::Safe);
+        }
+    }
+    let mut titles: Vec<_> = titles.into_values().collect();
+    titles.sort_by_key(|title| std::cmp::Reverse((title.state, title.degraded_pack_count)));
+    titles
+}

@@ -1,0 +1,100 @@
+//! The HTTP requests with which an archive node follows the catalog's committed log.
+//!
+//! The archive node does not decode the catalog. It stores a snapshot and the log segments after
+//! it as files, and returns them to a router that is being restored. Each file ends with the
+//! BLAKE3 hash of its other bytes. Both requests carry the archive token as their bearer token.
+
+use std::{fmt, str::FromStr};
+
+use blindcast_format::{ClusterId, Signable};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// Answered with the next file, with 204 if there is none for a few seconds, with 409 if the
+/// archive has entries that the cluster lacks, or with 428 to request [`REPLAY_PATH`].
+pub const POLL_PATH: &str = "/archive/v1/poll";
+
+/// The body is the archive's snapshot, followed by its later segments.
+pub const REPLAY_PATH: &str = "/archive/v1/replay";
+
+/// The request header with the signed [`ArchivePoll`].
+pub const POLL_HEADER: &str = "blindcast-poll";
+
+/// The response header with the [`FileLabel`].
+pub const LABEL_HEADER: &str = "blindcast-label";
+
+/// Bytes of the hash at the end of a file.
+pub const CHECKSUM_LENGTH: usize = 32;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArchivePoll {
+    /// Names the archive to the operator.
+    pub name: String,
+    /// The cluster whose packs the store holds, if it holds any.
+    pub cluster: Option<ClusterId>,
+    /// The last entry that the archive has stored durably.
+    pub position: Option<LogPosition>,
+    pub needs_snapshot: bool,
+    /// A router has answered this position with 409. It stays refused once its entry is purged.
+    pub has_conflicted: bool,
+}
+
+impl Signable for ArchivePoll {
+    const DOMAIN: &'static str = "blindcast v2 archive poll";
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub cluster: ClusterId,
+    /// Identifies the log of one bootstrap or restore.
+    pub history: u64,
+    pub index: u64,
+    /// Tells apart the entries that a rolled-back cluster gave one index. `None` if it is purged.
+    pub entry_hash: Option<u64>,
+}
+
+impl LogPosition {
+    pub fn has_same_history(&self, other: &Self) -> bool {
+        (self.cluster, self.history) == (other.cluster, other.history)
+    }
+}
+
+/// What a file contains. Its text form is part of the file's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileLabel {
+    pub is_snapshot: bool,
+    /// The file's last entry.
+    pub position: LogPosition,
+}
+
+impl fmt::Display for FileLabel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let extension = if self.is_snapshot { "backup" } else { "log" };
+        write!(formatter, "{}.{extension}", encode_text(&self.position))
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("malformed catalog file label")]
+pub struct LabelError;
+
+impl FromStr for FileLabel {
+    type Err = LabelError;
+
+    fn from_str(text: &str) -> Result<Self, LabelError> {
+        let (position, is_snapshot) = match text.split_once('.') {
+            Some((position, "backup")) => (position, true),
+            Some((position, "log")) => (position, false),
+            _ => return Err(LabelError),
+        };
+        Ok(Self { is_snapshot, position: decode_text(position).ok_or(LabelError)? })
+    }
+}
+
+/// Returns the postcard encoding of `value` in hexadecimal.
+pub fn encode_text(value: &impl Serialize) -> String {
+    hex::encode(postcard::to_vec(value).expect("header values have an encoding"))
+}
+
+pub fn decode_text<T: DeserializeOwned>(text: &str) -> Option<T> {
+    postcard::from_bytes(&hex::decode(text).ok()?).ok()
+}

@@ -1,0 +1,54 @@
+//! Withdrawals of access that another router has applied and this one has not.
+//!
+//! They are kept only in memory: a restarted router serves no viewer until its catalog has every
+//! command that was committed before its start.
+
+use blindcast_catalog::CatalogView;
+use blindcast_format::{TitleId, VerifiedTicket};
+use blindcast_protocol::{locate::Denial, session::AccessDenial};
+use rustc_hash::FxHashMap;
+
+#[derive(Default)]
+pub(crate) struct RelayedDenials {
+    /// Every denial with a lower number is in the catalog or in `numbers`.
+    known_count: u64,
+    /// The latest number of each denial that the catalog lacks.
+    numbers: FxHashMap<AccessDenial, u64>,
+}
+
+impl RelayedDenials {
+    pub(super) fn get_known_count(&self) -> u64 {
+        self.known_count
+    }
+
+    /// Forgets the denials that `catalog` has applied, so that it decides about later changes.
+    pub(super) fn remove_applied(&mut self, catalog: &dyn CatalogView) {
+        let applied_count = catalog.count_denials();
+        self.known_count = self.known_count.max(applied_count);
+        self.numbers.retain(|_, number| *number >= applied_count);
+    }
+
+    /// Adds consecutive denials, unless they leave a gap after the known ones.
+    pub(super) fn extend(&mut self, first_number: u64, denials: &[AccessDenial]) {
+        for (number, denial) in (first_number..).zip(denials) {
+            if number == self.known_count {
+                self.numbers.insert(*denial, number);
+                self.known_count += 1;
+            }
+        }
+    }
+
+    pub(crate) fn check_ticket(
+        &self,
+        title: TitleId,
+        ticket: &VerifiedTicket,
+    ) -> Result<(), Denial> {
+        let delegate = ticket.get_delegate().map(|key| AccessDenial::Delegate(title, key));
+        let is_denied =
+            [AccessDenial::Title(title), AccessDenial::Ticket(title, ticket.get_claims().id)]
+                .into_iter()
+                .chain(delegate)
+                .any(|denial| self.numbers.contains_key(&denial));
+        if is_denied { Err(Denial::Revoked) } else { Ok(()) }
+    }
+}

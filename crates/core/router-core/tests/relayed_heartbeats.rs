@@ -1,0 +1,143 @@
+//! Two routers with no link to each other, and one tab that has a session with each.
+
+mod support;
+
+use std::{net::Ipv4Addr, sync::Arc, time::Duration};
+
+use blindcast_catalog::{Command, MemoryCatalog, RevocationTarget, preload_revision};
+use blindcast_format::{Revision, SigningKey, TicketId};
+use blindcast_protocol::{
+    Input, LinkId, Message, Node, RequestId, Timestamp, WallTime,
+    locate::{Denial, LocateMessage},
+    session::{Role, SessionMessage},
+};
+use blindcast_router_core::Router;
+use support::{
+    START, create_catalog, create_config, create_revision, create_ticket, open_session_as,
+    take_messages,
+};
+
+const VIEWER: LinkId = LinkId::FIRST_ACCEPTED;
+const CARRIER: LinkId = LinkId(VIEWER.0 + 1);
+
+struct Split {
+    now: Timestamp,
+    routers: [Router; 2],
+    catalogs: [Arc<MemoryCatalog>; 2],
+    owner: SigningKey,
+    revision: Arc<Revision>,
+    /// While it is set, the carrier keeps the heartbeats of router 0 instead of forwarding them.
+    withheld: Option<Vec<Message>>,
+}
+
+impl Split {
+    /// Only the first of each router's `tab_count` tabs forwards anything.
+    fn start(tab_count: u64) -> Self {
+        let owner = SigningKey::from_seed(&[2; 32]);
+        let (catalog, revision) =
+            (create_catalog(2, owner.get_public_key()), create_revision(&owner, 1));
+        catalog.write(|tables| preload_revision(tables, WallTime(0), &revision)).result.unwrap();
+        let catalogs = [catalog.clone(), catalog].map(Arc::new);
+        let routers = [0, 1].map(|id| {
+            let mut router =
+                Router::new(create_config(id), catalogs[usize::from(id)].clone(), START);
+            for link in (VIEWER.0..CARRIER.0 + tab_count).map(LinkId) {
+                let role = if link == VIEWER { Role::Client } else { Role::Tab };
+                open_session_as(role, &mut router, START, link, Ipv4Addr::LOCALHOST.into());
+            }
+            router
+        });
+        Self { now: START, routers, catalogs, owner, revision, withheld: None }
+    }
+
+    fn send_message(&mut self, router: usize, link: LinkId, message: impl Into<Message>) {
+        self.routers[router]
+            .handle_input(self.now, Input::Received { link, message: message.into() });
+    }
+
+    fn run_for(&mut self, duration_s: u64) {
+        for router in [0, 1].repeat(duration_s as usize * 10) {
+            self.now += Duration::from_millis(50);
+            self.routers[router].handle_timeout(self.now);
+            for (link, message) in take_messages(&mut self.routers[router]) {
+                match (&message, self.withheld.as_mut().filter(|_| router == 0)) {
+                    (&Message::Session(SessionMessage::Ping { sequence }), _) => {
+                        self.send_message(router, link, SessionMessage::Pong { sequence });
+                    }
+                    (Message::Session(SessionMessage::Relay { .. }), withheld)
+                        if link == CARRIER =>
+                    {
+                        match withheld {
+                            Some(messages) => messages.push(message),
+                            None => self.send_message(1 - router, link, message),
+                        }
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn count_relayed_routers(&self) -> [u32; 2] {
+        self.routers.each_ref().map(|router| router.get_statistics().network.relayed_router_count)
+    }
+
+    /// Presents the ticket to router 1.
+    fn open_ticket(&mut self, id: u64) -> Result<(), Denial> {
+        let ticket = create_ticket(&self.owner, &self.revision, TicketId(id)).into();
+        self.send_message(
+            1,
+            VIEWER,
+            LocateMessage::Open { request: RequestId(1), ticket, needs_header: false },
+        );
+        let mut messages = take_messages(&mut self.routers[1]).into_iter();
+        let result = messages.find_map(|(_, message)| match message {
+            Message::Locate(LocateMessage::Opened { .. }) => Some(Ok(())),
+            Message::Locate(LocateMessage::OpenRefused { denial, .. }) => Some(Err(denial)),
+            _ => None,
+        });
+        result.expect("the router answers at once")
+    }
+}
+
+#[test]
+fn delayed_heartbeats_do_not_keep_a_router_alive() {
+    let mut split = Split::start(1);
+    split.run_for(2);
+    assert_eq!(split.count_relayed_routers(), [1, 1]);
+    split.withheld = Some(Vec::new());
+    split.run_for(10);
+    assert_eq!(split.count_relayed_routers(), [0, 0]);
+    for message in split.withheld.take().unwrap().drain(..8) {
+        split.send_message(1, CARRIER, message);
+    }
+    assert_eq!(split.count_relayed_routers(), [0, 0]);
+    split.run_for(2);
+    assert_eq!(split.count_relayed_routers(), [1, 1]);
+}
+
+#[test]
+fn one_honest_tab_among_thousands_delivers_denials_within_25_seconds() {
+    let mut split = Split::start(3000);
+    let (requester, title) =
+        (split.owner.get_public_key(), split.revision.get_header().get_title_id());
+    let target = |id| RevocationTarget::Ticket(TicketId(id));
+    let mut commands: Vec<_> =
+        (0..600).map(|id| Command::Revoke { requester, title, target: target(id) }).collect();
+    commands
+        .extend([true, false].map(|is_taken_down| Command::SetTakedown { title, is_taken_down }));
+    let apply_commands = |catalog: &MemoryCatalog, commands: &[Command]| {
+        commands.iter().for_each(|command| _ = catalog.apply(WallTime(0), command).result.unwrap());
+    };
+    apply_commands(&split.catalogs[0], &commands[..600]);
+    assert_eq!(split.open_ticket(599), Ok(()));
+    split.run_for(25);
+    assert_eq!([599, 600].map(|id| split.open_ticket(id)), [Err(Denial::Revoked), Ok(())]);
+
+    apply_commands(&split.catalogs[0], &commands[600..601]);
+    split.run_for(1);
+    assert_eq!(split.open_ticket(600), Err(Denial::Revoked));
+    apply_commands(&split.catalogs[1], &commands);
+    split.run_for(1);
+    assert_eq!([599, 600].map(|id| split.open_ticket(id)), [Err(Denial::Revoked), Ok(())]);
+}

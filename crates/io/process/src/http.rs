@@ -1,0 +1,37 @@
+//! HTTP requests to routers.
+
+use std::time::Duration;
+
+use anyhow::anyhow;
+use reqwest::{Certificate, ClientBuilder, Url, redirect::Policy};
+
+/// Time after which a router closes an idle HTTP connection.
+pub const ROUTER_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Prepares a client that trusts the system's certificate authorities and `certificates_pem`.
+pub fn configure_client(certificates_pem: Option<&[u8]>) -> reqwest::Result<ClientBuilder> {
+    let certificates = certificates_pem.map(Certificate::from_pem_bundle).transpose()?;
+    Ok(ClientBuilder::new()
+        .no_proxy()
+        .redirect(Policy::none())
+        .connect_timeout(CONNECT_TIMEOUT)
+        // A connection that the router is about to close is not reused.
+        .pool_idle_timeout(ROUTER_IDLE_TIMEOUT / 2)
+        .tls_certs_merge(certificates.unwrap_or_default()))
+}
+
+/// Returns the HTTP URL of the absolute `path` on the router whose WebSocket URL is `router_url`.
+pub fn to_http_url(router_url: &str, path: &str) -> anyhow::Result<Url> {
+    let create_error =
+        || anyhow!("invalid router URL {router_url:?}: expected ws:// or wss://HOST");
+    let mut url = Url::parse(router_url).map_err(|_| create_error())?;
+    let scheme = match url.scheme() {
+        "ws" => "http",
+        "wss" => "https",
+        _ => return Err(create_error()),
+    };
+    url.set_scheme(scheme).map_err(|()| create_error())?;
+    Ok(url.join(path)?)
+}

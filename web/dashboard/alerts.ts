@@ -1,0 +1,78 @@
+// The conditions under which the cluster is not healthy.
+
+import { formatCount, formatDuration } from "./format";
+import type { Overview } from "./overview";
+
+/** Share of degraded packs above which the page warns. Steady churn keeps 1 to 2% under repair. */
+const DEGRADED_WARNING_RATIO = 0.05;
+const REPLICA_COUNT = 3;
+/** Seconds to exhaustion below which the page warns. */
+const EXHAUSTION_WARNING_S = 6 * 3600;
+
+export interface Alert {
+  severity: "warning" | "danger";
+  text: string;
+}
+
+export function listAlerts({ routers, gauges, archives, title_counts: titles }: Overview): Alert[] {
+  const alerts: Alert[] = [];
+  const addAlert = (isActive: boolean, severity: Alert["severity"], text: string) => {
+    if (isActive) {
+      alerts.push({ severity, text });
+    }
+  };
+  const failedIds = routers.filter(({ status }) => status?.reason !== null).map(({ id }) => id);
+  const hasLeader = routers.some(({ status }) => status?.is_leader);
+  addAlert(!hasLeader, "danger", "The catalog has no leader, so uploads and deletions wait.");
+  addAlert(failedIds.length > 0, "warning", `Routers that are not ready: ${failedIds.join(", ")}.`);
+  for (const archive of archives.filter((archive) => !archive.is_retired)) {
+    addAlert(!archive.is_online, "warning", `Archive node ${archive.name} is offline.`);
+    addAlert(
+      archive.is_conflicting,
+      "danger",
+      `Archive node ${archive.name} has confirmed commands that the catalog lacks.`,
+    );
+  }
+  if (titles !== null) {
+    addAlert(
+      titles.lost_count > 0,
+      "danger",
+      `Titles that are lost unless offline nodes return: ${formatCount(titles.lost_count)}.`,
+    );
+    addAlert(
+      titles.archive_only_count > 0,
+      "warning",
+      `Titles that need an archive node: ${formatCount(titles.archive_only_count)}.`,
+    );
+    addAlert(
+      titles.degraded_pack_count > DEGRADED_WARNING_RATIO * (gauges?.health.pack_count ?? 0),
+      "warning",
+      `Packs in fewer than three households: ${formatCount(titles.degraded_pack_count)}.`,
+    );
+  }
+  addAlert(gauges === null, "danger", "No router is ready, so the cluster's figures are unknown.");
+  if (gauges !== null) {
+    const { tabs, capacity } = gauges;
+    addAlert(
+      tabs.counted_count < REPLICA_COUNT,
+      "danger",
+      "Fewer than three tabs are online, so uploads are refused.",
+    );
+    addAlert(
+      capacity.headroom_bytes <= 0,
+      "danger",
+      "The tabs offer too little space, so uploads are refused.",
+    );
+    addAlert(
+      capacity.headroom_bytes > 0 && (capacity.exhaustion_s ?? Infinity) < EXHAUSTION_WARNING_S,
+      "warning",
+      `At the recent rate, the headroom ends in ${formatDuration(capacity.exhaustion_s ?? 0)}.`,
+    );
+    addAlert(
+      tabs.archive_count === 0,
+      "warning",
+      "No archive node is online, so films are lost if most tabs close at once.",
+    );
+  }
+  return alerts;
+}
