@@ -7,6 +7,7 @@ mod header;
 mod ids;
 mod leaf;
 mod manifest;
+mod member_key;
 mod merkle;
 mod pack;
 mod parity;
@@ -31,6 +32,7 @@ pub use ids::{
 };
 pub use leaf::{ChunkIdMismatch, Leaf, MAX_CHUNK_LENGTH, Segment, VerifiedChunk, VerifiedLeaf};
 pub use manifest::{Manifest, ManifestError};
+pub use member_key::MemberKeyError;
 pub use merkle::Proof;
 pub use pack::{
     EncodedPack, MAX_PACK_LENGTH, PackBuilder, PackEntry, PackError, decode_pack_header,

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use blindcast_format::{
-    SegmentIndex, SegmentRange, TrackHeader, TrackIndex, VerifiedChunk, VerifiedHeader,
+    MAX_TICKET_RANGE_COUNT, SegmentIndex, SegmentRange, TrackHeader, TrackIndex, VerifiedChunk,
+    VerifiedHeader,
 };
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,10 @@ pub enum GrantError {
     TrackLocked(TrackIndex),
     #[error("the link does not grant segment {} of track {}", .1.0, .0.0)]
     SegmentLocked(TrackIndex, SegmentIndex),
+    #[error(
+        "the link would have {0} separate ranges, and routers accept {MAX_TICKET_RANGE_COUNT}: grant fewer tracks, or adjacent chapters"
+    )]
+    RangeCount(usize),
     #[error(transparent)]
     Decrypt(#[from] DecryptError),
 }

@@ -3,8 +3,8 @@
 use std::str::FromStr;
 
 use blindcast_format::{
-    Delegation, MerkleRoot, PublicKey, Signed, SignedHeader, SigningKey, Ticket, TicketClaims,
-    TicketId, TitleId, VerifiedHeader,
+    Delegation, MAX_TICKET_RANGE_COUNT, MerkleRoot, PublicKey, Signed, SignedHeader, SigningKey,
+    Ticket, TicketClaims, TicketId, TitleId, VerifiedHeader,
 };
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -160,6 +160,9 @@ impl LinkIssuer {
     ) -> Result<Link, GrantError> {
         let grant = Grant::derive(&self.title_key, &self.header, selections)?;
         let ranges = grant.list_ranges(&self.header);
+        if ranges.len() > MAX_TICKET_RANGE_COUNT {
+            return Err(GrantError::RangeCount(ranges.len()));
+        }
         let claims = TicketClaims { id, root: self.header.get_root(), ranges, expiry_s };
         Ok(Link {
             ticket: Ticket::issue(&self.signing_key, self.delegation.clone(), claims),

@@ -32,15 +32,17 @@ pub enum OwnerMessage {
     Response { id: RequestId, part: Part },
 }
 
-/// The signer's statement that the session of `peer` acts for it.
+/// The signer's statement that the session of `peer` with one router acts for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Authorization {
     pub cluster: ClusterId,
+    /// The URL that the client connected to, so that no router can pass the statement to another.
+    pub router_url: String,
     pub peer: PeerId,
 }
 
 impl Signable for Authorization {
-    const DOMAIN: &'static str = "blindcast v1 owner authorization";
+    const DOMAIN: &'static str = "blindcast v2 owner authorization";
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,14 +60,17 @@ pub enum Request {
         /// All that the upload will add, so that a lack of space shows at once. 0 skips that check.
         planned_bytes: u64,
     },
-    /// Answered by `Receipts` once the pack has all of its replicas. If it has none, a tab
+    /// Answered by `Receipts` once `holders` have the pack. If it has no replica, a tab
     /// copies it from `source`.
     ConfirmPack {
         pack: PackRef,
         /// `None` asks for an answer without receipts once the pack has its first replica.
         nonce: Option<[u8; 16]>,
         source: Option<PeerAddress>,
+        holders: Holders,
     },
+    /// Succeeds once an archive, if any is enrolled, has stored every earlier catalog command.
+    ConfirmCatalog,
     /// Saves `revision` if its parent is the title's latest root, and ends the lease.
     /// Answered by `Committed`.
     Commit {
@@ -106,6 +111,15 @@ pub enum Request {
         title: TitleId,
         updated: WallTime,
     },
+    /// Answered by `DeletedTitles`: those of the owner that archives retain.
+    ListDeletedTitles,
+    /// Restores the deleted title whose latest root was `root`. Its `headers` are signed again,
+    /// each with the previous one as its parent, and the first with [`DeletedTitleSummary::parent`].
+    Undelete {
+        title: TitleId,
+        root: MerkleRoot,
+        headers: Vec<SignedHeader>,
+    },
 }
 
 /// Whose receipts confirm a pack.
@@ -141,6 +155,11 @@ pub enum Response {
     Titles(Vec<TitleSummary>),
     Title(Box<TitleSummary>),
     Status(Status),
+    /// The answer to a revocation or a deletion, which is in effect whether it is archived or not.
+    Withdrawn {
+        is_archived: bool,
+    },
+    DeletedTitles(Vec<DeletedTitleSummary>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -151,6 +170,8 @@ pub struct UploadContext {
     pub parent: Option<MerkleRoot>,
     /// Above every epoch that the title has used, before a deletion too.
     pub next_epoch: Epoch,
+    /// The enrolled archives.
+    pub archives: Vec<PublicKey>,
     pub target_pack_length: u32,
     pub geometry: StripeGeometry,
     /// The owner's quota less its saved titles.
@@ -167,6 +188,18 @@ pub struct TitleSummary {
     pub stored_bytes: u64,
     pub updated: WallTime,
     pub is_taken_down: bool,
+    /// The router's clock, by which links expire.
+    pub router_time: WallTime,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeletedTitleSummary {
+    /// Of all revisions, oldest first.
+    pub headers: Vec<SignedHeader>,
+    /// The latest root of the title ID, which may be that of a later upload.
+    pub parent: Option<MerkleRoot>,
+    pub deleted: WallTime,
+    pub remaining_retention: Duration,
 }
 
 /// Replica health of the cluster or of one title, as one router sees it.
@@ -210,12 +243,26 @@ pub enum RequestError {
     TitleNotFound(TitleId),
     #[error("{0}")]
     Refused(String),
+    #[error("not archived: {0}")]
+    NotArchived(String),
+    /// Reported by the client, which then signs nothing.
+    #[error("the router names cluster {actual}: expected cluster {expected}")]
+    ClusterMismatch { expected: ClusterId, actual: ClusterId },
+    #[error("the router accepts owners' requests only at {expected}, not at {actual}")]
+    UrlMismatch { expected: String, actual: String },
 }
 
 impl RequestError {
     /// Returns whether the same request may succeed later.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unavailable(_) | Self::TooFewTabs { .. } | Self::NoSpace)
+        matches!(
+            self,
+            Self::Unavailable(_)
+                | Self::TooFewTabs { .. }
+                | Self::NoSpace
+                | Self::NotArchived(_)
+                | Self::UrlMismatch { .. }
+        )
     }
 }
 

@@ -12,7 +12,7 @@ use std::{
 };
 
 use blindcast_catalog::{
-    MemoryCatalog, Outcome, TableSource, preload_revision,
+    CatalogView, MemoryCatalog, Outcome, TableSource, preload_revision,
     schema::{MemoryTables, RevisionNumber},
     table::StorageResult,
 };
@@ -22,7 +22,10 @@ use blindcast_format::{
 use blindcast_protocol::{
     Input, LinkId, Message, Node, PeerAddress, RequestId, RouterId, WallTime,
     locate::{Locate, LocateMessage, ReadMode},
-    owner::{Authorization, OwnerMessage, Part, Request, RequestResult, Response, decode_value},
+    owner::{
+        Authorization, OwnerMessage, Part, Request, RequestError, RequestResult, Response,
+        decode_value,
+    },
     session::SessionMessage,
     signal::{OfferId, SessionDescription, SignalBody, SignalMessage},
 };
@@ -96,9 +99,16 @@ impl Fixture {
     }
 
     fn send_request(&mut self, request: &Request) {
+        self.send_request_to(self.catalog.list_routers().remove(0).url, request);
+    }
+
+    fn send_request_to(&mut self, router_url: String, request: &Request) {
         let peer = derive_session_key(SESSION).get_public_key().to_peer_id();
-        let authorization =
-            Box::new(self.owner.sign(Authorization { cluster: ClusterId([0; 16]), peer }));
+        let authorization = Box::new(self.owner.sign(Authorization {
+            cluster: ClusterId([0; 16]),
+            router_url,
+            peer,
+        }));
         for part in Part::split(request) {
             self.send(
                 SESSION,
@@ -175,6 +185,22 @@ fn repeated_deletion_is_proposed_again() {
         let result = fixture.catalog.tables.apply(WallTime(START.0), &command).result;
         fixture.router.handle_catalog_result(START, token, result);
     }
+}
+
+#[test]
+fn refuses_an_authorization_that_the_owner_gave_to_another_router() {
+    let mut fixture = Fixture::start();
+    fixture.send_request_to("wss://other.example".into(), &Request::ListTitles);
+    assert!(fixture.router.poll_event().is_none());
+    let [(_, Message::Owner(OwnerMessage::Response { part, .. }))] =
+        &take_messages(&mut fixture.router)[..]
+    else {
+        panic!("no response")
+    };
+    assert!(matches!(
+        decode_value::<RequestResult>(&part.bytes),
+        Ok(Err(RequestError::UrlMismatch { .. }))
+    ));
 }
 
 #[test]

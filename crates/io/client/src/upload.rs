@@ -46,7 +46,7 @@ pub(crate) fn upload_file(config: &ClientConfig, options: UploadOptions) -> anyh
     let display = ProgressDisplay::new();
     let result = save_file(config, options, &display);
     display.clear();
-    let SavedUpload { revision, new_chunk_count, healed_pack_count } = result?;
+    let SavedUpload { revision, new_chunk_count, healed_pack_count, .. } = result?;
     let header = revision.get_header();
     let issuer = LinkIssuer::for_owner(config.get_owner()?, header.clone());
     let link = config.format_link(&issue_link(&issuer, &LinkScope::default())?);

@@ -74,6 +74,8 @@ struct PendingRequest {
 pub struct OwnerClient {
     endpoint: Endpoint,
     signing_key: SigningKey,
+    /// The only cluster that `signing_key` signs for. Unless it is set, the first that answers.
+    cluster: Option<ClusterId>,
     authorization: Option<Signed<Authorization>>,
     gateway: Option<RouterId>,
     assembler: PartAssembler,
@@ -91,6 +93,7 @@ impl OwnerClient {
         Self {
             endpoint: Endpoint::new(config.to_endpoint_config(), now),
             signing_key,
+            cluster: None,
             authorization: None,
             gateway: None,
             assembler: PartAssembler::default(),
@@ -127,8 +130,13 @@ impl OwnerClient {
         self.endpoint.complete_read(token, slice);
     }
 
+    /// Call it before the first request.
+    pub fn set_cluster_id(&mut self, cluster: Option<ClusterId>) {
+        self.cluster = cluster;
+    }
+
     pub fn get_cluster_id(&self) -> Option<ClusterId> {
-        self.endpoint.get_cluster_id()
+        self.cluster
     }
 
     pub(crate) fn get_address(&self) -> Option<PeerAddress> {
@@ -149,11 +157,26 @@ impl OwnerClient {
     }
 
     fn send_due_requests(&mut self, now: Timestamp) {
-        let (Some(address), Some(cluster)) = (self.get_address(), self.get_cluster_id()) else {
+        let (Some(address), Some(cluster), Some(url)) =
+            (self.get_address(), self.endpoint.get_cluster_id(), self.endpoint.get_gateway_url())
+        else {
             return;
         };
+        let expected = *self.cluster.get_or_insert(cluster);
+        if cluster != expected {
+            let error = RequestError::ClusterMismatch { expected, actual: cluster };
+            let ids = std::mem::take(&mut self.pending).into_keys();
+            return self
+                .events
+                .extend(ids.map(|id| ClientEvent::Response { id, result: Err(error.clone()) }));
+        }
+        self.authorization.take_if(|signed| signed.get_unverified().router_url != url);
         let authorization = (self.authorization).get_or_insert_with(|| {
-            self.signing_key.sign(Authorization { cluster, peer: address.id })
+            self.signing_key.sign(Authorization {
+                cluster,
+                router_url: url.into(),
+                peer: address.id,
+            })
         });
         for (&id, pending) in
             self.pending.iter_mut().filter(|(_, pending)| pending.next_send <= now)
@@ -184,6 +207,10 @@ impl OwnerClient {
                     && self.get_address().is_some_and(|address| address.standby.is_some())
                 {
                     self.endpoint.replace_gateway(now, cause);
+                } else if let RequestError::UrlMismatch { actual, .. } = &error
+                    && self.endpoint.get_gateway_url() == Some(actual)
+                {
+                    self.endpoint.replace_gateway(now, &error.to_string());
                 }
                 self.last_error = Some(error.clone());
                 self.events.push_back(ClientEvent::Retrying { error });

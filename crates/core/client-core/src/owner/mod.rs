@@ -4,15 +4,18 @@
 //! [`Source`] through it, and leaves hashing, encryption and spooling to the driver as [`Job`]s.
 
 mod client;
+mod epochs;
 mod job;
 mod source;
 mod spool;
 mod upload;
 
 pub use client::{ClientEvent, OwnerClient, OwnerClientConfig};
+pub use epochs::KnownEpochs;
 pub use job::{Job, JobResult};
 pub use source::{SegmentReader, Source, SourceError, SourceSegment, SourceTrack};
 pub use spool::{MemorySpool, Spool, SpooledBytes, SpooledPack};
 pub use upload::{
-    SavedUpload, UploadConfig, UploadError, UploadEvent, UploadProgress, UploadStage, Uploader,
+    BaseRevision, SavedUpload, UploadConfig, UploadError, UploadEvent, UploadProgress, UploadStage,
+    Uploader,
 };

@@ -1,10 +1,10 @@
 //! The plaintext of one revision, and its encryption.
 
-use std::{io, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use blindcast_format::{
     ChunkId, ChunkShape, Epoch, Fingerprint, MAX_CHUNK_LENGTH, MAX_LEAF_COUNT, MAX_TRACK_COUNT,
-    MerkleRoot, RevisionDescription, SegmentIndex, TitleId, TrackHeader, TrackIndex,
+    MerkleRoot, RevisionDescription, Segment, SegmentIndex, TitleId, TrackHeader, TrackIndex,
 };
 use blindcast_keys::{CIPHERTEXT_OVERHEAD, RangeKey, RootSecret};
 
@@ -54,6 +54,17 @@ pub struct SourceTrack {
     pub segments: Vec<SourceSegment>,
 }
 
+impl SourceTrack {
+    /// Returns a track that has the chunks of the base revision's track `name`. It is never read.
+    pub fn inherit(name: String) -> Self {
+        Self { name, initialization: Vec::new(), range_lengths: Vec::new(), segments: Vec::new() }
+    }
+
+    pub(crate) fn is_inherited(&self) -> bool {
+        self.range_lengths.is_empty()
+    }
+}
+
 #[derive(Clone)]
 pub struct Source {
     /// Opaque title metadata.
@@ -88,7 +99,8 @@ impl Source {
             return Err(SourceError::TrackCount(self.tracks.len()));
         }
         let segment_count: usize = self.tracks.iter().map(|track| track.segments.len()).sum();
-        if !(1..=MAX_LEAF_COUNT as usize).contains(&segment_count) {
+        let min_count = usize::from(!self.tracks.iter().any(SourceTrack::is_inherited));
+        if !(min_count..=MAX_LEAF_COUNT as usize).contains(&segment_count) {
             return Err(SourceError::SegmentCount(segment_count));
         }
         for (index, SourceTrack { name, range_lengths, segments, .. }) in
@@ -113,9 +125,23 @@ impl Source {
 pub(crate) struct SourceChunk {
     pub(crate) shape: ChunkShape,
     pub(crate) duration_ms: u32,
-    segment: SegmentIndex,
-    range_key_index: u32,
+    content: ChunkContent,
 }
+
+#[derive(Clone, Copy)]
+enum ChunkContent {
+    Plaintext { segment: SegmentIndex, range_key_index: u32 },
+    Inherited(ChunkId),
+}
+
+impl SourceChunk {
+    pub(crate) fn is_inherited(&self) -> bool {
+        matches!(self.content, ChunkContent::Inherited(_))
+    }
+}
+
+/// The header and the segments of each inherited track, by name.
+pub(crate) type InheritedTracks<'a> = BTreeMap<&'a str, (&'a TrackHeader, &'a [Segment])>;
 
 /// The inputs of a title key besides the title ID.
 #[derive(Clone, Copy)]
@@ -142,6 +168,7 @@ impl EncryptedSource {
     /// `source` must be valid.
     pub(crate) fn new(
         source: &Source,
+        inherited_tracks: &InheritedTracks<'_>,
         owner: &RootSecret,
         title_id: TitleId,
         parent: Option<MerkleRoot>,
@@ -151,6 +178,15 @@ impl EncryptedSource {
         let title_key = owner.derive_title_key(title_id, epoch, salt);
         let (mut tracks, mut chunks, mut range_keys) = (Vec::new(), Vec::new(), Vec::new());
         for (track, source_track) in (0..).map(TrackIndex).zip(&source.tracks) {
+            if let Some(&(header, segments)) = inherited_tracks.get(&*source_track.name) {
+                chunks.extend(segments.iter().map(|segment| SourceChunk {
+                    shape: ChunkShape { track, start_ms: segment.start_ms, length: segment.length },
+                    duration_ms: segment.duration_ms,
+                    content: ChunkContent::Inherited(segment.chunk_id),
+                }));
+                tracks.push(header.clone());
+                continue;
+            }
             let track_key = title_key.derive_track_key(&source_track.name);
             let initialization =
                 track_key.derive_initialization_key().encrypt(&source_track.initialization);
@@ -165,12 +201,9 @@ impl EncryptedSource {
                         source_track.segments[index as usize];
                     let length = length + CIPHERTEXT_OVERHEAD as u32;
                     let shape = ChunkShape { track, start_ms, length };
-                    SourceChunk {
-                        shape,
-                        duration_ms,
-                        segment: SegmentIndex(index),
-                        range_key_index,
-                    }
+                    let content =
+                        ChunkContent::Plaintext { segment: SegmentIndex(index), range_key_index };
+                    SourceChunk { shape, duration_ms, content }
                 }));
                 range_keys.push(track_key.derive_range_key(range));
             }
@@ -197,13 +230,17 @@ impl EncryptedSource {
         leaf_indices.map(|leaf_index| u64::from(self.get_length(leaf_index))).sum()
     }
 
-    /// Replaces the content of `buffer` with the ciphertext of a leaf, and returns its ID.
+    /// Returns the ID of a leaf. Unless it is inherited, `buffer` then holds its ciphertext.
     pub(crate) fn read_chunk(
         &self,
         leaf_index: usize,
         buffer: &mut Vec<u8>,
     ) -> io::Result<ChunkId> {
-        let SourceChunk { shape, segment, range_key_index, .. } = self.chunks[leaf_index];
+        let SourceChunk { shape, content, .. } = self.chunks[leaf_index];
+        let (segment, range_key_index) = match content {
+            ChunkContent::Plaintext { segment, range_key_index } => (segment, range_key_index),
+            ChunkContent::Inherited(chunk_id) => return Ok(chunk_id),
+        };
         buffer.resize(shape.length as usize, 0);
         self.reader.read_segment(shape.track, segment, &mut buffer[CIPHERTEXT_OVERHEAD..])?;
         let key = self.range_keys[range_key_index as usize].derive_chunk_key(segment);

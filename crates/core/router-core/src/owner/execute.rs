@@ -9,7 +9,7 @@ use blindcast_format::{
 };
 use blindcast_protocol::{
     PeerAddress,
-    owner::{NewPack, Request, RequestError, RequestResult, Response},
+    owner::{Holders, NewPack, Request, RequestError, RequestResult, Response},
     signal::Source,
 };
 
@@ -20,7 +20,8 @@ pub(super) enum Action {
     Respond(Response),
     Query(query::Query),
     Propose(Command),
-    Confirm { pack: PackRef, uploader: Option<Source>, nonce: Option<[u8; 16]> },
+    Confirm { pack: PackRef, uploader: Option<Source>, nonce: Option<[u8; 16]>, holders: Holders },
+    WaitForArchive { is_withdrawal: bool },
     Announce(MerkleRoot),
 }
 
@@ -37,7 +38,18 @@ pub(super) fn plan_action(
         Request::ListTitles => return query::list_titles(context, key),
         Request::GetTitle { title } => return query::get_title(context, key, title),
         Request::GetStatus { title } => return query::get_status(context, key, title),
-        Request::ConfirmPack { pack, nonce, source } => {
+        Request::ListDeletedTitles => return query::list_deleted_titles(context, key),
+        Request::ConfirmCatalog => {
+            authorize_member(context, key)?;
+            return Ok(Action::WaitForArchive { is_withdrawal: false });
+        }
+        // The last archive was retired, so the upload plans again.
+        Request::ConfirmPack { holders: Holders::Archive, .. }
+            if !context.catalog.has_archive() =>
+        {
+            return Err(RequestError::NoReplica);
+        }
+        Request::ConfirmPack { pack, nonce, source, holders } => {
             let is_saved = authorize_pack(context, key, pack)?.is_saved;
             let is_placement = source.is_some()
                 && !is_saved
@@ -47,7 +59,7 @@ pub(super) fn plan_action(
                 return Err(RequestError::NoSpace);
             }
             let uploader = source.map(|address| describe_uploader(context, caller, address));
-            return Ok(Action::Confirm { pack, uploader, nonce });
+            return Ok(Action::Confirm { pack, uploader, nonce, holders });
         }
         Request::Announce { title } => {
             let root = authorize_title(context, key, title)?.revisions.pop();
@@ -76,6 +88,10 @@ pub(super) fn plan_action(
             authorize_deletion(context, key, title)?;
             Command::DeleteTitleVersion { requester: key, title, updated }
         }
+        Request::Undelete { title, root, ref headers } => {
+            authorize_member(context, key)?;
+            Command::Undelete { owner: key, title, root, headers: headers.clone() }
+        }
         Request::RevokeTicket { title, ticket, ref delegation } => {
             let requester = match delegation {
                 Some(delegation) => authorize_delegate(context, key, title, delegation)?,
@@ -101,15 +117,12 @@ pub(super) fn authorize_member(context: &Context, key: PublicKey) -> Result<Memb
     member.ok_or_else(|| convert_rejection(Rejection::NotEnrolled { owner: key }))
 }
 
-/// Accepts the operator, members, and former members that still have titles.
+/// Accepts the operator and enrolled members.
 pub(super) fn authorize_reader(context: &Context, key: PublicKey) -> Result<(), RequestError> {
-    if is_operator(context, key) || context.catalog.get_member(key).is_some() {
-        return Ok(());
-    }
-    Err(convert_rejection(Rejection::NotEnrolled { owner: key }))
+    if is_operator(context, key) { Ok(()) } else { authorize_member(context, key).map(drop) }
 }
 
-/// Accepts the title's owner and the operator.
+/// Accepts the operator, and the title's owner while it is enrolled.
 pub(super) fn authorize_title(
     context: &Context,
     key: PublicKey,
@@ -119,7 +132,7 @@ pub(super) fn authorize_title(
     if record.owner != key && !is_operator(context, key) {
         return Err(convert_rejection(Rejection::NotAuthorized { requester: key, title }));
     }
-    Ok(record)
+    authorize_reader(context, key).map(|()| record)
 }
 
 /// Accepts a missing title, because the request may repeat a deletion that other routers have yet

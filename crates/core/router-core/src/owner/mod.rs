@@ -20,7 +20,9 @@ use blindcast_protocol::{
 };
 
 use self::{
-    execute::{Action, convert_confirmation_error, convert_outcome, plan_action},
+    execute::{
+        Action, convert_confirmation_error, convert_outcome, convert_rejection, plan_action,
+    },
     query::{Answer, TitlePacks},
 };
 use crate::{
@@ -52,11 +54,23 @@ struct OwnerSession {
     pending: BTreeSet<RequestId>,
 }
 
+/// What a request waits for in the catalog.
+enum CatalogWait {
+    /// The request is planned afterwards.
+    ReadBarrier(Request),
+    Proposal {
+        is_withdrawal: bool,
+    },
+    /// A withdrawal succeeds even if the barrier fails.
+    ArchiveBarrier {
+        is_withdrawal: bool,
+    },
+}
+
 #[derive(Default)]
 pub(crate) struct Owner {
     sessions: BTreeMap<LinkId, OwnerSession>,
-    /// A read barrier has the request that follows it; a proposal has none.
-    catalog_waits: BTreeMap<CatalogToken, (Caller, Option<Request>)>,
+    catalog_waits: BTreeMap<CatalogToken, (Caller, CatalogWait)>,
     confirmations: BTreeMap<ConfirmationId, Caller>,
     announcements: Vec<MerkleRoot>,
 }
@@ -72,6 +86,11 @@ impl Owner {
             return context.network.refuse_link(link, "a router accepts no owner response");
         };
         let caller = Caller { link, request: id, key: authorization.get_signer() };
+        if !self.sessions.contains_key(&link)
+            && let Err(error) = check_router_url(context, authorization.get_unverified())
+        {
+            return send_parts(context, caller, Part::split(&RequestResult::Err(error)));
+        }
         let Some(session) = self.authenticate_session(context, link, *authorization) else {
             return context.network.refuse_link(link, "invalid owner authorization");
         };
@@ -145,7 +164,9 @@ impl Owner {
         if !self.sessions.contains_key(&link) {
             let cluster = context.network.get_cluster_id()?;
             let peer = context.network.get_session(link)?.peer;
-            if authorization.verify() != Ok(&Authorization { cluster, peer }) {
+            if authorization.verify().map(|value| (value.cluster, value.peer))
+                != Ok((cluster, peer))
+            {
                 return None;
             }
         }
@@ -158,7 +179,8 @@ impl Owner {
     }
 
     fn wait_for_read_barrier(&mut self, context: &mut Context, caller: Caller, request: Request) {
-        self.catalog_waits.insert(context.request_read_barrier(), (caller, Some(request)));
+        self.catalog_waits
+            .insert(context.request_read_barrier(), (caller, CatalogWait::ReadBarrier(request)));
     }
 
     fn perform_action(
@@ -169,18 +191,16 @@ impl Owner {
     ) {
         match action {
             Ok(Action::Propose(command)) => {
-                self.catalog_waits.insert(context.propose(command), (caller, None));
+                let wait = CatalogWait::Proposal { is_withdrawal: command.changes_access() };
+                self.catalog_waits.insert(context.propose(command), (caller, wait));
             }
-            Ok(Action::Confirm { pack, uploader, nonce }) => {
-                self.confirmations.insert(
-                    context.confirm_pack(
-                        pack,
-                        uploader,
-                        nonce,
-                        blindcast_protocol::owner::Holders::Tabs,
-                    ),
-                    caller,
-                );
+            Ok(Action::WaitForArchive { is_withdrawal }) => {
+                let wait = CatalogWait::ArchiveBarrier { is_withdrawal };
+                self.catalog_waits.insert(context.request_archive_barrier(), (caller, wait));
+            }
+            Ok(Action::Confirm { pack, uploader, nonce, holders }) => {
+                self.confirmations
+                    .insert(context.confirm_pack(pack, uploader, nonce, holders), caller);
             }
             Ok(Action::Announce(root)) => {
                 self.announcements.push(root);
@@ -214,14 +234,7 @@ impl Owner {
     fn send_response(&mut self, context: &mut Context, caller: Caller, parts: Vec<Part>) {
         let Some(session) = self.sessions.get_mut(&caller.link) else { return };
         session.pending.remove(&caller.request);
-        for part in parts {
-            let priority = part.get_priority();
-            context.network.send(
-                caller.link,
-                priority,
-                OwnerMessage::Response { id: caller.request, part },
-            );
-        }
+        send_parts(context, caller, parts);
     }
 
     pub(crate) fn handle_catalog_result(
@@ -230,14 +243,23 @@ impl Owner {
         token: CatalogToken,
         result: Result<Outcome, Rejection>,
     ) {
-        let Some((caller, request)) = self.catalog_waits.remove(&token) else { return };
-        let action = match (request, convert_outcome(result)) {
-            (Some(request), Ok(_)) => plan_action(context, caller, &request),
+        let Some((caller, wait)) = self.catalog_waits.remove(&token) else { return };
+        let action = match (wait, result) {
+            (CatalogWait::ReadBarrier(request), Ok(_)) => plan_action(context, caller, &request),
             // Replica health is soft state, and matters most when the catalog has no leader.
-            (Some(request @ Request::GetStatus { .. }), Err(error)) => {
-                plan_action(context, caller, &request).map_err(|_| error)
+            (CatalogWait::ReadBarrier(request @ Request::GetStatus { .. }), Err(rejection)) => {
+                plan_action(context, caller, &request).map_err(|_| convert_rejection(rejection))
             }
-            (_, result) => result.map(Action::Respond),
+            (CatalogWait::Proposal { is_withdrawal: true }, Ok(_)) => {
+                Ok(Action::WaitForArchive { is_withdrawal: true })
+            }
+            (CatalogWait::ArchiveBarrier { is_withdrawal: true }, result) => {
+                Ok(Action::Respond(Response::Withdrawn { is_archived: result.is_ok() }))
+            }
+            (CatalogWait::ArchiveBarrier { .. }, Err(Rejection::Unavailable { reason })) => {
+                Err(RequestError::NotArchived(reason))
+            }
+            (_, result) => convert_outcome(result).map(Action::Respond),
         };
         self.perform_action(context, caller, action);
     }
@@ -262,6 +284,29 @@ impl Owner {
         for (id, _) in self.confirmations.extract_if(.., |_, caller| caller.link == link) {
             context.storage.cancel_confirmation(id);
         }
+    }
+}
+
+/// A client that connected through another URL tries again at the router's own.
+fn check_router_url(context: &Context, authorization: &Authorization) -> Result<(), RequestError> {
+    let id = context.network.get_router_id();
+    let record = context.catalog.list_routers().into_iter().find(|record| record.id == id);
+    let create_error = || RequestError::Unavailable("the router is not in the catalog".into());
+    let (expected, actual) = (record.ok_or_else(create_error)?.url, &authorization.router_url);
+    if expected != *actual {
+        return Err(RequestError::UrlMismatch { expected, actual: actual.clone() });
+    }
+    Ok(())
+}
+
+fn send_parts(context: &mut Context, caller: Caller, parts: Vec<Part>) {
+    for part in parts {
+        let priority = part.get_priority();
+        context.network.send(
+            caller.link,
+            priority,
+            OwnerMessage::Response { id: caller.request, part },
+        );
     }
 }
 

@@ -1,11 +1,15 @@
 //! Requests that only read. Those that need revisions finish in a job.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use blindcast_catalog::{CatalogView, Member, Rejection, Title};
 use blindcast_format::{MerkleRoot, PackRef, PublicKey, Revision, StripeGeometry, TitleId};
 use blindcast_protocol::{
-    owner::{PackHolders, Request, RequestError, Response, Status, TitleSummary, UploadContext},
+    WallTime,
+    owner::{
+        DeletedTitleSummary, PackHolders, Request, RequestError, Response, Status, TitleSummary,
+        UploadContext,
+    },
     storage::REPLICA_COUNT,
 };
 
@@ -39,6 +43,8 @@ pub(super) fn is_catalog_query(request: &Request) -> bool {
         request,
         Request::PrepareUpload { .. }
             | Request::ListTitles
+            | Request::ListDeletedTitles
+            | Request::ConfirmCatalog
             | Request::GetTitle { .. }
             | Request::GetStatus { title: Some(_) }
             | Request::Announce { .. }
@@ -97,11 +103,16 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
         if roots.is_empty() && catalog.get_title(title).is_some() {
             return Err(RequestError::Unavailable(format!("title {title} has just been saved")));
         }
+        let archives = catalog.list_archives().into_iter();
         let revisions = roots.into_iter().map(|root| load_revision(catalog, root));
         Ok(Response::UploadContext(UploadContext {
             revisions: revisions.collect::<Result<_, _>>()?,
             parent,
             next_epoch: head.map(|head| head.next_epoch).unwrap_or_default(),
+            archives: archives
+                .filter(|(_, archive)| !archive.is_retired)
+                .map(|(key, _)| key)
+                .collect(),
             target_pack_length,
             geometry: StripeGeometry::default(),
             free_quota_bytes,
@@ -112,17 +123,42 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
 pub(super) fn list_titles(context: &Context, key: PublicKey) -> Plan {
     authorize_reader(context, key)?;
     let owner = (!is_operator(context, key)).then_some(key);
+    let time = context.wall_time;
     plan_query(move |catalog| {
         let titles = catalog.list_titles(owner);
         let summaries =
-            titles.iter().map(|(title, record)| summarize_title(catalog, *title, record));
+            titles.iter().map(|(title, record)| summarize_title(catalog, *title, record, time));
         summaries.collect::<Result<_, _>>().map(Response::Titles)
     })
 }
 
 pub(super) fn get_title(context: &Context, key: PublicKey, title: TitleId) -> Plan {
-    let record = authorize_title(context, key, title)?;
-    plan_query(move |catalog| Ok(Response::Title(summarize_title(catalog, title, &record)?.into())))
+    let (record, time) = (authorize_title(context, key, title)?, context.wall_time);
+    plan_query(move |catalog| {
+        Ok(Response::Title(summarize_title(catalog, title, &record, time)?.into()))
+    })
+}
+
+pub(super) fn list_deleted_titles(context: &Context, key: PublicKey) -> Plan {
+    authorize_member(context, key)?;
+    plan_query(move |catalog| {
+        let summaries =
+            catalog.list_deleted_titles(Some(key)).into_iter().map(|(title, deleted)| {
+                let headers = deleted.revision_numbers.iter().map(|number| {
+                    Some(catalog.get_deleted_revision(*number)?.get_header().get_signed().clone())
+                });
+                let remaining_us = deleted.purge_time.0.saturating_sub(catalog.get_time()?.0);
+                Some(DeletedTitleSummary {
+                    headers: headers.collect::<Option<_>>()?,
+                    parent: catalog.get_head(key, title).ok()?.map(|head| head.root),
+                    deleted: deleted.record.updated,
+                    remaining_retention: Duration::from_micros(remaining_us),
+                })
+            });
+        let create_error =
+            || RequestError::Unavailable("the router cannot read a deleted title".into());
+        summaries.collect::<Option<_>>().map(Response::DeletedTitles).ok_or_else(create_error)
+    })
 }
 
 pub(super) fn get_status(context: &Context, key: PublicKey, title: Option<TitleId>) -> Plan {
@@ -172,6 +208,7 @@ fn summarize_title(
     catalog: &dyn CatalogView,
     title: TitleId,
     record: &Title,
+    router_time: WallTime,
 ) -> Result<TitleSummary, RequestError> {
     let root = record.revisions.last().ok_or(RequestError::TitleNotFound(title))?;
     Ok(TitleSummary {
@@ -180,6 +217,7 @@ fn summarize_title(
         stored_bytes: record.stored_bytes,
         updated: record.updated,
         is_taken_down: catalog.is_taken_down(title),
+        router_time,
     })
 }
 

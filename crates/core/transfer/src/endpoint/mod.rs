@@ -205,6 +205,11 @@ impl Endpoint {
         self.sessions.cluster_id
     }
 
+    /// Returns the URL at which this endpoint connected to its gateway.
+    pub fn get_gateway_url(&self) -> Option<&str> {
+        self.sessions.list().first().map(|session| session.url.as_str())
+    }
+
     pub fn get_gateway_rtt(&self) -> Option<Duration> {
         self.sessions.list().first().map(|session| session.rtt)
     }

@@ -54,7 +54,7 @@ pub(crate) struct Session {
     pub(crate) link: LinkId,
     pub(crate) router: RouterId,
     pub(crate) rtt: Duration,
-    pub(super) url: String,
+    pub(crate) url: String,
     started_at: Timestamp,
     received_at: Timestamp,
     /// Send time of the unanswered ping.

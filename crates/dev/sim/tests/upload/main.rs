@@ -1,6 +1,7 @@
 //! The owner protocol from end to end, with real bytes in virtual time.
 
 mod faults;
+mod keys;
 mod requests;
 mod revisions;
 
@@ -12,8 +13,8 @@ use std::{
 
 use blindcast_catalog::{CatalogView, iterate_packs};
 use blindcast_client_core::owner::{
-    OwnerClientConfig, SavedUpload, Source, SourceSegment, SourceTrack, UploadConfig, UploadError,
-    UploadEvent, Uploader,
+    KnownEpochs, OwnerClientConfig, SavedUpload, Source, SourceSegment, SourceTrack, UploadConfig,
+    UploadError, UploadEvent, Uploader,
 };
 use blindcast_client_core::reader::{Reader, ReaderEvent};
 use blindcast_format::{PackRef, Revision, SegmentIndex, TicketId, TitleId, TrackIndex};
@@ -95,6 +96,7 @@ struct Cluster {
 struct Outcome {
     result: Result<SavedUpload, UploadError>,
     is_source_required: bool,
+    known_epochs: KnownEpochs,
 }
 
 impl Cluster {
@@ -186,12 +188,13 @@ impl Cluster {
             None
         });
         let result = result.expect("the upload ends");
+        let known_epochs = self.world.call(uploader, |uploader, _| uploader.get_known_epochs());
         self.world.control(uploader.host, Control::Stop { is_silent: false });
         let replica_counts = self.count_replicas();
         for pack in result.iter().flat_map(|saved| saved.revision.list_all_packs()) {
             assert!(acknowledged.contains(pack) && replica_counts[pack] >= 3, "{pack:?}");
         }
-        Outcome { result, is_source_required }
+        Outcome { result, is_source_required, known_epochs }
     }
 
     fn upload_film(&mut self, film: &Film) -> SavedUpload {

@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use blindcast_catalog::CatalogView;
+use blindcast_catalog::{CatalogView, Command};
 use blindcast_client_core::owner::{ClientEvent, OwnerClient};
 use blindcast_client_core::reader::ReaderEvent;
 use blindcast_format::{SigningKey, TitleId};
 use blindcast_keys::{DelegatedTitle, Link, LinkIssuer, RootSecret};
-use blindcast_protocol::owner::{NewPack, Request, RequestError, RequestResult, Response};
+use blindcast_protocol::owner::{Holders, NewPack, Request, RequestError, RequestResult, Response};
 use blindcast_sim::{AccessLink, Control};
 
 use crate::{Cluster, Film, TIMEOUT, TITLE};
 
 impl Cluster {
-    fn send_request(&mut self, key: &SigningKey, request: Request) -> RequestResult {
+    pub(crate) fn send_request(&mut self, key: &SigningKey, request: Request) -> RequestResult {
         let (config, key) = (self.create_client_config(), key.clone());
         let create_client = move |now| OwnerClient::new(&config, key.clone(), now);
         let client =
@@ -27,7 +27,7 @@ impl Cluster {
         result.expect("the request has a result")
     }
 
-    fn is_delivered(&mut self, link: &Link) -> bool {
+    pub(crate) fn is_delivered(&mut self, link: &Link) -> bool {
         matches!(self.open_link(link).1, ReaderEvent::TitleOpened { .. })
     }
 }
@@ -45,7 +45,7 @@ fn only_the_owner_and_the_operator_see_or_delete_a_title() {
             Request::PrepareUpload { title: TITLE },
             Request::GetTitle { title: TITLE },
             Request::GetStatus { title: Some(TITLE) },
-            Request::ConfirmPack { pack, nonce: None, source: None },
+            Request::ConfirmPack { pack, nonce: None, source: None, holders: Holders::Tabs },
             Request::Announce { title: TITLE },
             Request::RevokeDelegate { title: TITLE, delegate: member.get_public_key() },
             Request::DeleteTitleVersion { title: TITLE, updated },
@@ -161,4 +161,23 @@ fn long_requests_and_responses_pass_for_members_only() {
     let result = cluster.send_request(&cluster.owner.derive_signing_key(), request);
     let Ok(Response::Reserved(packs)) = result else { panic!("{result:?}") };
     assert!(packs.iter().map(|pack| pack.id).eq((0..10_000).map(|index| create_pack(index).id)));
+}
+
+#[test]
+fn removed_member_can_neither_see_nor_change_its_title() {
+    let mut cluster = Cluster::start(6);
+    cluster.upload_film(&Film::default());
+    let owner = cluster.owner.derive_signing_key();
+    let updated = cluster.world.get_catalog().get_title(TITLE).unwrap().updated;
+    cluster.world.commit(Command::RemoveMember { key: owner.get_public_key() }).unwrap();
+    for request in [
+        Request::ListTitles,
+        Request::GetTitle { title: TITLE },
+        Request::Announce { title: TITLE },
+        Request::RevokeDelegate { title: TITLE, delegate: owner.get_public_key() },
+        Request::DeleteTitleVersion { title: TITLE, updated },
+    ] {
+        let error = cluster.send_request(&owner, request).unwrap_err();
+        assert!(error.to_string().contains("not an enrolled member"), "{error}");
+    }
 }

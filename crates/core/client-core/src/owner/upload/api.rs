@@ -3,20 +3,37 @@
 use std::{io, sync::Arc, time::Duration};
 
 use blindcast_format::{
-    Fingerprint, ManifestError, PackId, PackRef, PeerId, Revision, StripeGeometry, TitleId,
+    ClusterId, Fingerprint, ManifestError, MerkleRoot, PackId, PackRef, PeerId, Revision,
+    StripeGeometry, TitleId,
 };
 use blindcast_keys::RootSecret;
 use blindcast_protocol::owner::RequestError;
 
-use crate::owner::{Job, MemorySpool, OwnerClientConfig, SourceError, Spool};
+use crate::owner::{Job, KnownEpochs, MemorySpool, OwnerClientConfig, SourceError, Spool};
+
+/// The latest revision of a title, from which a source was derived.
+#[derive(Clone, Default)]
+pub struct BaseRevision {
+    /// `None` if the title did not exist.
+    pub root: Option<MerkleRoot>,
+    /// By track index.
+    pub track_names: Vec<String>,
+}
 
 #[derive(Clone)]
 pub struct UploadConfig {
     pub client: OwnerClientConfig,
+    /// See [`crate::owner::OwnerClient::set_cluster_id`].
+    pub cluster: Option<ClusterId>,
     pub owner: RootSecret,
     pub title_id: TitleId,
     /// Identifies the input. If a revision of the title has it, that revision is the result.
     pub source_fingerprint: Fingerprint,
+    /// Fingerprints that version 1 headers may have for the same input.
+    pub equivalent_fingerprints: Vec<Fingerprint>,
+    /// If set, a new revision is saved only on top of this one, and may inherit its tracks.
+    pub base: Option<BaseRevision>,
+    pub known_epochs: KnownEpochs,
     /// Fails instead of creating the title, and makes the source its latest revision even if an
     /// earlier revision has the same fingerprint.
     pub is_revision: bool,
@@ -47,6 +64,10 @@ impl UploadConfig {
             owner,
             title_id,
             source_fingerprint,
+            cluster: None,
+            equivalent_fingerprints: Vec::new(),
+            base: None,
+            known_epochs: KnownEpochs::default(),
             is_revision: false,
             is_rotating_keys: false,
             lease_duration: Duration::from_secs(3600),
@@ -81,6 +102,8 @@ pub struct SavedUpload {
     pub new_chunk_count: usize,
     /// Saved packs that had no replica and were uploaded again.
     pub healed_pack_count: usize,
+    /// Whether an archive confirmed every pack and the catalog. False only if none is enrolled.
+    pub is_archived: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -95,6 +118,12 @@ pub enum UploadError {
     InvalidSource(SourceError),
     #[error("the source changed during the upload")]
     SourceChanged,
+    #[error("the title changed during the upload")]
+    BaseChanged,
+    #[error("track {0:?} cannot be kept, because its keys are retired: upload it again")]
+    RetiredTrack(String),
+    #[error("a track that the revision keeps has lost packs: upload its source to heal it")]
+    LostTrack,
     #[error("cannot read the source or use the spool: {0}")]
     Io(#[from] io::Error),
     #[error(transparent)]
@@ -116,6 +145,8 @@ pub enum UploadStage {
     Sending,
     /// Collecting fresh receipts for every pack, and committing.
     Confirming,
+    /// Waiting until an archive has every pack and the commit.
+    Archiving,
 }
 
 /// Progress within a stage.

@@ -82,6 +82,9 @@ impl Uploader {
         self.end_attempt(now);
         self.stage = Stage::Finished;
         self.next_renewal = None;
+        if result.is_ok() && self.config.is_rotating_keys {
+            self.known_epochs.pending_rotation = None;
+        }
         self.events.push_back(UploadEvent::Finished(result));
     }
 

@@ -1,12 +1,17 @@
 //! Decisions that depend on a title's saved revisions.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use blindcast_format::{Epoch, Fingerprint, MerkleRoot, PublicKey, Revision, TitleId};
+use blindcast_format::{
+    Epoch, Fingerprint, MerkleRoot, PackRef, PublicKey, Revision, TitleId, TrackIndex,
+};
 use blindcast_protocol::owner::UploadContext;
 
 use super::{UploadConfig, UploadError};
-use crate::owner::source::KeyVersion;
+use crate::owner::{
+    KnownEpochs, Source,
+    source::{InheritedTracks, KeyVersion},
+};
 
 /// Limits the saved revisions that can be the result of an upload.
 #[derive(Clone, Copy, Default)]
@@ -45,7 +50,13 @@ impl History {
     pub(super) fn compute_reuse_bounds(&self, config: &UploadConfig) -> ReuseBounds {
         let mut bounds = ReuseBounds::default();
         if config.is_rotating_keys {
-            bounds.min_epoch = self.get_unused_epoch();
+            let unused = self.get_unused_epoch().max(config.known_epochs.unused);
+            bounds.min_epoch = config
+                .known_epochs
+                .pending_rotation
+                // A later epoch supersedes an unconfirmed rotation.
+                .filter(|epoch| epoch.get_next() >= unused)
+                .unwrap_or(unused);
         }
         if config.is_revision {
             bounds.min_revision_index = self.0.revisions.len().saturating_sub(1);
@@ -60,26 +71,69 @@ impl History {
         bounds: ReuseBounds,
     ) -> Option<&Arc<Revision>> {
         self.0.revisions.iter().skip(bounds.min_revision_index).rfind(|revision| {
-            let description = revision.get_header().get_description();
-            description.epoch >= bounds.min_epoch
-                && description.source_fingerprint == config.source_fingerprint
+            let fingerprint = revision.get_header().get_description().source_fingerprint;
+            get_epoch(revision) >= bounds.min_epoch
+                && (fingerprint == config.source_fingerprint
+                    || config.equivalent_fingerprints.contains(&fingerprint))
         })
     }
 
-    /// Keeps the latest revision's keys unless the film was recut or `min_epoch` excludes them.
+    /// Keeps the latest revision's keys unless the film was recut or they are retired.
     /// Otherwise `source` opens an epoch, with keys that no other source can have had.
     pub(super) fn choose_keys(
         &self,
         source: Fingerprint,
         cut: Fingerprint,
-        min_epoch: Epoch,
+        known: KnownEpochs,
     ) -> KeyVersion {
         match self.0.revisions.last().map(|revision| revision.get_header().get_description()) {
-            Some(latest) if latest.cut_fingerprint == cut && latest.epoch >= min_epoch => {
+            Some(latest) if latest.cut_fingerprint == cut && latest.epoch >= known.current => {
                 latest.into()
             }
-            _ => KeyVersion { epoch: self.get_unused_epoch().max(min_epoch), salt: Some(source) },
+            _ => {
+                let epoch = self.get_unused_epoch().max(known.unused).max(known.current);
+                KeyVersion { epoch, salt: Some(source) }
+            }
         }
+    }
+
+    /// Fails if the configured base is not the latest revision.
+    pub(super) fn check_base(&self, config: &UploadConfig) -> Result<(), UploadError> {
+        let latest = self.0.revisions.last().map(|revision| revision.get_root());
+        let is_current = config.base.as_ref().is_none_or(|base| base.root == latest);
+        if is_current { Ok(()) } else { Err(UploadError::BaseChanged) }
+    }
+
+    /// Looks up the tracks that `source` inherits. Their chunks must be encrypted in `epoch`.
+    pub(super) fn find_inherited_tracks<'a>(
+        &'a self,
+        config: &UploadConfig,
+        source: &'a Source,
+        epoch: Epoch,
+    ) -> Result<InheritedTracks<'a>, UploadError> {
+        let find_track = |name: &'a str| {
+            let base = config.base.as_ref()?;
+            let revision = self
+                .list_revisions(epoch)
+                .find(|revision| Some(revision.get_root()) == base.root)?;
+            let track = TrackIndex(base.track_names.iter().position(|other| other == name)? as u16);
+            Some((
+                name,
+                (
+                    revision.get_header().get_track(track)?,
+                    revision.manifest.get_track_segments(track),
+                ),
+            ))
+        };
+        let names =
+            source.tracks.iter().filter(|track| track.is_inherited()).map(|track| &track.name);
+        names
+            .map(|name| find_track(name).ok_or_else(|| UploadError::RetiredTrack(name.clone())))
+            .collect()
+    }
+
+    pub(super) fn list_saved_packs(&self) -> BTreeSet<PackRef> {
+        self.0.revisions.iter().flat_map(|revision| revision.list_all_packs()).copied().collect()
     }
 
     /// Returns the revisions whose chunks a revision of `epoch` can share, oldest first.

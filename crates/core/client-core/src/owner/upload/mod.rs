@@ -1,8 +1,10 @@
 //! The uploader.
 //!
 //! One attempt looks the title up, plans against its saved revisions, sends the missing packs,
-//! collects fresh receipts for every pack of the revision, and commits. A lost race, lease or pack
-//! starts another attempt. Packs are deterministic and keep their serials, so a later attempt, a
+//! collects fresh receipts for every pack of the revision, commits, and waits for an archive.
+//! A lost race, lease or pack starts another attempt.
+//!
+//! Packs are deterministic and keep their serials, so a later attempt, a
 //! later process or a concurrent device transfers only what no tab holds.
 
 mod api;
@@ -23,7 +25,7 @@ use std::{
     time::Duration,
 };
 
-use blindcast_format::{BlockRange, PackRef};
+use blindcast_format::{BlockRange, PackRef, PublicKey};
 use blindcast_protocol::{
     Input, Node, Output, PeerAddress, RequestId, Timestamp,
     owner::{Request, RequestError},
@@ -31,11 +33,11 @@ use blindcast_protocol::{
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 pub use self::api::{
-    SavedUpload, UploadConfig, UploadError, UploadEvent, UploadProgress, UploadStage,
+    BaseRevision, SavedUpload, UploadConfig, UploadError, UploadEvent, UploadProgress, UploadStage,
 };
 use self::{history::ReuseBounds, losses::Losses, requests::Purpose, stage::Stage};
 use crate::owner::{
-    ClientEvent, Job, JobResult, OwnerClient, OwnerClientConfig, Source, SpooledPack,
+    ClientEvent, Job, JobResult, KnownEpochs, OwnerClient, OwnerClientConfig, Source, SpooledPack,
     job::{Task, TaskOutput},
 };
 
@@ -44,6 +46,9 @@ const CAPACITY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Limits the stall timeout until a router first answers, and for the release of a lease.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A timer that is later than this shows that the process did not run.
+const MAX_TIMER_DELAY: Duration = Duration::from_secs(5);
 
 /// Lets a lease survive several delayed renewals.
 const RENEWALS_PER_LEASE_DURATION: u32 = 4;
@@ -64,6 +69,9 @@ pub struct Uploader {
     next_renewal: Option<Timestamp>,
     /// `None` until the first lookup of the title.
     reuse_bounds: Option<ReuseBounds>,
+    known_epochs: KnownEpochs,
+    /// The enrolled archives at the latest lookup.
+    archives: Vec<PublicKey>,
     losses: Losses,
     healed_pack_count: usize,
     /// Whether any router has answered, even with a transient error.
@@ -80,6 +88,8 @@ impl Uploader {
         let client_config = OwnerClientConfig { seed: rng.random(), ..config.client.clone() };
         let mut uploader = Self {
             client: OwnerClient::new(&client_config, config.owner.derive_signing_key(), now),
+            known_epochs: config.known_epochs,
+            archives: Vec::new(),
             config,
             lease: rng.random(),
             rng,
@@ -97,6 +107,7 @@ impl Uploader {
             shortage_start: None,
             events: VecDeque::new(),
         };
+        uploader.client.set_cluster_id(uploader.config.cluster);
         uploader.start_attempt(now);
         uploader
     }
@@ -146,6 +157,11 @@ impl Uploader {
 
     pub fn get_progress(&self) -> UploadProgress {
         self.stage.get_progress()
+    }
+
+    /// Returns the next value of [`UploadConfig::known_epochs`], which the driver stores.
+    pub fn get_known_epochs(&self) -> KnownEpochs {
+        self.known_epochs
     }
 
     fn find_offered_pack(
@@ -202,7 +218,12 @@ impl Uploader {
                     return self.handle_response(now, purpose, result);
                 }
             }
-            ClientEvent::Retrying { error: RequestError::Unavailable(_) } => {}
+            ClientEvent::Retrying {
+                error:
+                    RequestError::Unavailable(_)
+                    | RequestError::NotArchived(_)
+                    | RequestError::UrlMismatch { .. },
+            } => {}
             ClientEvent::Retrying { error } => {
                 if now - *self.shortage_start.get_or_insert(now) >= CAPACITY_TIMEOUT {
                     return Err(error.into());
@@ -229,11 +250,24 @@ impl Uploader {
         Some(self.config.stall_timeout.min(limit))
     }
 
+    /// Restarts the timeouts if the process was stopped, because that is no fault of the cluster.
+    fn detect_suspension(&mut self, now: Timestamp) {
+        if self
+            .poll_timeout()
+            .is_some_and(|timeout| now - timeout.max(self.last_progress) >= MAX_TIMER_DELAY)
+        {
+            self.record_progress(now);
+        }
+    }
+
     fn check_deadlines(&mut self, now: Timestamp) -> Result<(), UploadError> {
         if let Some(timeout) = self.get_stall_timeout()
             && self.last_progress + timeout <= now
         {
             let default_cause = match self.stage {
+                _ if self.get_progress().stage == UploadStage::Archiving => {
+                    "no archive has confirmed the upload"
+                }
                 Stage::Sending { .. } | Stage::Confirming(_) => "a pack has not reached 3 tabs",
                 _ => "the router has not answered",
             };
@@ -251,11 +285,13 @@ impl Node for Uploader {
     type Event = UploadEvent;
 
     fn handle_input(&mut self, now: Timestamp, input: Input) {
+        self.detect_suspension(now);
         self.client.handle_input(now, input);
         self.advance_upload(now, Ok(()));
     }
 
     fn handle_timeout(&mut self, now: Timestamp) {
+        self.detect_suspension(now);
         self.client.handle_timeout(now);
         let step = self.check_deadlines(now);
         self.advance_upload(now, step);

@@ -291,6 +291,7 @@ mod tests {
         let source = Source { metadata: Vec::new(), cut: Vec::new(), tracks: vec![track], reader };
         let source = EncryptedSource::new(
             &source,
+            &BTreeMap::new(),
             owner,
             TitleId([1; 16]),
             None,
@@ -303,6 +304,7 @@ mod tests {
             revisions: Vec::new(),
             parent: None,
             next_epoch: Epoch(0),
+            archives: Vec::new(),
             target_pack_length: 1,
             geometry,
             free_quota_bytes: 0,

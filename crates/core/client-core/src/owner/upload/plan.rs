@@ -106,7 +106,9 @@ impl Plan {
     ) {
         let mut contents: BTreeMap<PackRef, BTreeMap<u32, usize>> = BTreeMap::new();
         for &(leaf_index, (pack, offset)) in shared_chunks {
-            contents.entry(pack).or_default().insert(offset, leaf_index);
+            if !self.source.chunks[leaf_index].is_inherited() {
+                contents.entry(pack).or_default().insert(offset, leaf_index);
+            }
         }
         let reproduce_pack = |pack: &PackRef| {
             let leaf_indices = contents.get(pack)?.values().copied().collect();

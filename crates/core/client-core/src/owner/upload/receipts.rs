@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindcast_format::{PeerId, Signed};
+use blindcast_format::{PeerId, PublicKey, Signed};
 use blindcast_protocol::storage::{REPLICA_COUNT, Receipt};
 
 use super::UploadError;
@@ -20,6 +20,17 @@ pub(super) fn verify_receipts(
         return Err(UploadError::InvalidReceipts(expected.pack.id));
     }
     Ok(holders.into_iter().collect())
+}
+
+/// Returns whether one of `archives` signed `expected`.
+pub(super) fn has_archive_receipt(
+    expected: &Receipt,
+    receipts: &[Signed<Receipt>],
+    archives: &[PublicKey],
+) -> bool {
+    receipts
+        .iter()
+        .any(|receipt| archives.contains(&receipt.get_signer()) && receipt.verify() == Ok(expected))
 }
 
 #[cfg(test)]

@@ -3,12 +3,16 @@
 use blindcast_format::PackRef;
 use blindcast_protocol::{
     Timestamp,
-    owner::{NewPack, Request, RequestError, RequestResult, Response},
+    owner::{Holders, NewPack, Request, RequestError, RequestResult, Response},
     storage::Receipt,
 };
 use rand::RngExt;
 
-use super::{UploadError, UploadEvent, Uploader, receipts::verify_receipts, stage::Stage};
+use super::{
+    UploadError, UploadEvent, Uploader,
+    receipts::{has_archive_receipt, verify_receipts},
+    stage::Stage,
+};
 
 /// What a pending request is for.
 pub(super) enum Purpose {
@@ -16,7 +20,8 @@ pub(super) enum Purpose {
     Reservation,
     Renewal,
     Placement { pack: PackRef },
-    Confirmation { pack: PackRef, nonce: [u8; 16] },
+    Confirmation { pack: PackRef, nonce: [u8; 16], holders: Holders },
+    CatalogConfirmation,
     Commit,
     Release,
 }
@@ -38,16 +43,22 @@ impl Uploader {
     }
 
     pub(super) fn place_pack(&mut self, now: Timestamp, pack: PackRef) {
-        let request = Request::ConfirmPack { pack, nonce: None, source: self.client.get_address() };
+        let request = Request::ConfirmPack {
+            pack,
+            nonce: None,
+            source: self.client.get_address(),
+            holders: Holders::Tabs,
+        };
         self.send_request(now, Purpose::Placement { pack }, request);
     }
 
     /// An offered pack is sent again if it loses its replicas before the receipts.
-    pub(super) fn confirm_pack(&mut self, now: Timestamp, pack: PackRef, is_offered: bool) {
+    pub(super) fn confirm_pack(&mut self, now: Timestamp, pack: PackRef, holders: Holders) {
+        let is_offered = matches!(self.stage, Stage::Sending { .. });
         let nonce = self.rng.random();
         let source = self.client.get_address().filter(|_| is_offered);
-        let request = Request::ConfirmPack { pack, nonce: Some(nonce), source };
-        self.send_request(now, Purpose::Confirmation { pack, nonce }, request);
+        let request = Request::ConfirmPack { pack, nonce: Some(nonce), source, holders };
+        self.send_request(now, Purpose::Confirmation { pack, nonce, holders }, request);
     }
 
     pub(super) fn handle_response(
@@ -78,12 +89,26 @@ impl Uploader {
                 Stage::Sending { pipeline, .. },
             ) => {
                 pipeline.record_placement(now, pack.serial);
-                self.confirm_pack(now, pack, true);
+                self.confirm_pack(now, pack, Holders::Tabs);
             }
-            (Purpose::Confirmation { pack, nonce }, Ok(Response::Receipts(receipts)), stage) => {
+            (
+                Purpose::Confirmation { pack, nonce, holders },
+                Ok(Response::Receipts(receipts)),
+                stage,
+            ) => {
                 let cluster = self.client.get_cluster_id().ok_or(UploadError::InvalidResponse)?;
-                let holders = verify_receipts(&Receipt { cluster, pack, nonce }, &receipts)?;
-                self.events.push_back(UploadEvent::PackAcknowledged { pack, holders });
+                let expected = Receipt { cluster, pack, nonce };
+                match (holders, has_archive_receipt(&expected, &receipts, &self.archives)) {
+                    (Holders::Archive | Holders::TabsOrArchive, true) => {}
+                    (Holders::Archive, false) => {
+                        return self
+                            .restart_attempt(now, "a receipt is not of an enrolled archive");
+                    }
+                    _ => {
+                        let holders = verify_receipts(&expected, &receipts)?;
+                        self.events.push_back(UploadEvent::PackAcknowledged { pack, holders });
+                    }
+                }
                 self.losses.record_presence(pack.serial);
                 if let Stage::Sending { pipeline, .. } = stage {
                     pipeline.acknowledge_pack(pack.serial);
@@ -93,12 +118,16 @@ impl Uploader {
                 }
             }
             (
-                Purpose::Confirmation { pack, .. },
+                Purpose::Confirmation {
+                    pack,
+                    holders: holders @ (Holders::Tabs | Holders::TabsOrArchive),
+                    ..
+                },
                 Err(RequestError::NoReplica),
                 Stage::Confirming(confirmation),
             ) => {
                 if self.losses.record_absence(now, pack.serial) {
-                    self.confirm_pack(now, pack, false);
+                    self.confirm_pack(now, pack, holders);
                 } else {
                     confirmation.pending_count -= 1;
                 }
@@ -109,7 +138,12 @@ impl Uploader {
                 Stage::Committing(upload),
             ) => {
                 let upload = upload.clone();
-                self.finish_upload(now, Ok(upload));
+                // The commit ended the lease.
+                self.next_renewal = None;
+                self.start_archiving(now, upload);
+            }
+            (Purpose::CatalogConfirmation, Ok(Response::Done), Stage::Confirming(confirmation)) => {
+                confirmation.pending_count -= 1;
             }
             // The saved revision may use other packs than those that this attempt confirmed.
             (Purpose::Commit, Ok(Response::Committed { is_new: false }), _) => {

@@ -1,6 +1,7 @@
 //! The stages of one attempt.
 
 use blindcast_format::PackRef;
+use blindcast_protocol::owner::Holders;
 
 use super::{
     SavedUpload, UploadError, UploadProgress, UploadStage, hashing::HashPass, history::History,
@@ -26,12 +27,30 @@ pub(super) enum Stage {
     Finished,
 }
 
+/// What a round of receipts confirms.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ConfirmationKind {
+    BeforeCommit,
+    AlreadySaved,
+    Archive,
+}
+
 pub(super) struct Confirmation {
     pub(super) upload: SavedUpload,
-    pub(super) is_committed: bool,
-    pub(super) unrequested: Vec<PackRef>,
+    pub(super) kind: ConfirmationKind,
+    pub(super) unrequested: Vec<(PackRef, Holders)>,
     pub(super) pending_count: usize,
     pub(super) confirmed_bytes: u64,
+}
+
+impl Confirmation {
+    pub(super) fn new(
+        upload: SavedUpload,
+        kind: ConfirmationKind,
+        unrequested: Vec<(PackRef, Holders)>,
+    ) -> Self {
+        Self { upload, kind, unrequested, pending_count: 0, confirmed_bytes: 0 }
+    }
 }
 
 impl Stage {
@@ -57,9 +76,13 @@ impl Stage {
             Self::Sending { pipeline, .. } => {
                 (UploadStage::Sending, pipeline.get_sent_bytes(), pipeline.total_bytes)
             }
-            Self::Confirming(Confirmation { upload, confirmed_bytes, .. }) => {
+            Self::Confirming(Confirmation { upload, kind, confirmed_bytes, .. }) => {
+                let stage = match kind {
+                    ConfirmationKind::Archive => UploadStage::Archiving,
+                    _ => UploadStage::Confirming,
+                };
                 let lengths = upload.revision.list_all_packs().map(|pack| u64::from(pack.length));
-                (UploadStage::Confirming, *confirmed_bytes, lengths.sum())
+                (stage, *confirmed_bytes, lengths.sum())
             }
             _ => (UploadStage::Confirming, 0, 0),
         };

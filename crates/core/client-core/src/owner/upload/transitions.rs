@@ -5,19 +5,19 @@ use std::{mem, sync::Arc};
 use blindcast_format::{ChunkId, PackRef, Revision};
 use blindcast_protocol::{
     Timestamp,
-    owner::{Request, RequestError, UploadContext},
+    owner::{Holders, Request, RequestError, UploadContext},
 };
 
 use super::{
     SavedUpload, UploadError, UploadEvent, Uploader,
     hashing::HashPass,
-    history::History,
+    history::{History, get_epoch},
     pipeline::Pipeline,
     plan::Plan,
     requests::Purpose,
-    stage::{Confirmation, Stage},
+    stage::{Confirmation, ConfirmationKind, Stage},
 };
-use crate::owner::source::EncryptedSource;
+use crate::owner::{KnownEpochs, source::EncryptedSource};
 
 /// Concurrent requests of the final confirmation.
 const MAX_CONFIRMING_COUNT: usize = 128;
@@ -29,12 +29,22 @@ impl Uploader {
         if self.config.is_revision && history.0.revisions.is_empty() {
             return Err(RequestError::TitleNotFound(self.config.title_id).into());
         }
-        self.reuse_bounds.get_or_insert(history.compute_reuse_bounds(&self.config));
+        let bounds = self.reuse_bounds.get_or_insert(history.compute_reuse_bounds(&self.config));
+        if self.config.is_rotating_keys {
+            self.known_epochs.pending_rotation = Some(bounds.min_epoch);
+        }
+        if let Some(latest) = history.0.revisions.last() {
+            self.known_epochs.record_revision(get_epoch(latest));
+        }
+        self.archives.clone_from(&history.0.archives);
         match self.find_saved(&history) {
             Some(saved) if self.losses.count_lost_packs(&saved) == 0 => {
-                self.start_confirmation(saved, 0, true);
+                self.start_confirmation(&history, saved, None);
             }
-            _ => {
+            saved => {
+                if saved.is_none() {
+                    history.check_base(&self.config)?;
+                }
                 self.stage = Stage::AwaitingSource(history);
                 self.events.extend(self.source.is_none().then_some(UploadEvent::SourceRequired));
             }
@@ -53,17 +63,23 @@ impl Uploader {
         let keys = self.find_saved(&history).map_or_else(
             || {
                 let cut = owner.compute_fingerprint(title_id, &source.cut);
-                history.choose_keys(
-                    fingerprint,
-                    cut,
-                    self.reuse_bounds.unwrap_or_default().min_epoch,
-                )
+                let current =
+                    self.known_epochs.current.max(self.reuse_bounds.unwrap_or_default().min_epoch);
+                history.choose_keys(fingerprint, cut, KnownEpochs { current, ..self.known_epochs })
             },
             |saved| saved.get_header().get_description().into(),
         );
+        let inherited = history.find_inherited_tracks(&self.config, source, keys.epoch)?;
         let parent = history.get_parent();
-        let source =
-            Arc::new(EncryptedSource::new(source, owner, title_id, parent, keys, fingerprint));
+        let source = Arc::new(EncryptedSource::new(
+            source,
+            &inherited,
+            owner,
+            title_id,
+            parent,
+            keys,
+            fingerprint,
+        ));
         if history.list_revisions(keys.epoch).next().is_none() {
             let chunk_ids = vec![None; source.chunks.len()];
             return self.start_sending(history, source, chunk_ids);
@@ -87,6 +103,9 @@ impl Uploader {
                 return self.start_encryption(history);
             }
         } else {
+            if plan.list_new_leaves().any(|index| plan.source.chunks[index].is_inherited()) {
+                return Err(UploadError::LostTrack);
+            }
             let geometry = self.config.geometry.unwrap_or(history.0.geometry);
             let length = self.config.target_pack_length.unwrap_or(history.0.target_pack_length);
             plan.add_new_groups(length, geometry);
@@ -108,31 +127,37 @@ impl Uploader {
     ) -> Result<(), UploadError> {
         self.healed_pack_count += plan.healed_packs.len();
         if let Some(saved) = self.find_saved(history) {
-            self.start_confirmation(saved, 0, true);
+            self.start_confirmation(history, saved, None);
         } else {
             let revision = plan.create_revision(&self.config.owner.derive_signing_key(), packs)?;
-            self.start_confirmation(revision.into(), plan.list_new_leaves().count(), false);
+            self.start_confirmation(history, revision.into(), Some(plan.list_new_leaves().count()));
         }
         Ok(())
     }
 
+    /// `new_chunk_count` is `None` for a revision that is already saved.
     fn start_confirmation(
         &mut self,
+        history: &History,
         revision: Arc<Revision>,
-        new_chunk_count: usize,
-        is_committed: bool,
+        new_chunk_count: Option<usize>,
     ) {
-        let unrequested = revision.list_all_packs().copied().collect();
+        let saved_packs = history.list_saved_packs();
+        let choose_holders = |pack: &PackRef| {
+            let may_be_archived = saved_packs.contains(pack) && !self.archives.is_empty();
+            (*pack, if may_be_archived { Holders::TabsOrArchive } else { Holders::Tabs })
+        };
+        let unrequested = revision.list_all_packs().map(choose_holders).collect();
         self.losses.log_awaited_packs(&revision);
-        let upload =
-            SavedUpload { revision, new_chunk_count, healed_pack_count: self.healed_pack_count };
-        self.stage = Stage::Confirming(Confirmation {
-            upload,
-            is_committed,
-            unrequested,
-            pending_count: 0,
-            confirmed_bytes: 0,
-        });
+        let upload = SavedUpload {
+            revision,
+            new_chunk_count: new_chunk_count.unwrap_or(0),
+            healed_pack_count: self.healed_pack_count,
+            is_archived: false,
+        };
+        let kind = new_chunk_count
+            .map_or(ConfirmationKind::AlreadySaved, |_| ConfirmationKind::BeforeCommit);
+        self.stage = Stage::Confirming(Confirmation::new(upload, kind, unrequested));
     }
 
     fn finish_confirmation(
@@ -140,19 +165,37 @@ impl Uploader {
         now: Timestamp,
         confirmation: Confirmation,
     ) -> Result<(), UploadError> {
-        let Confirmation { upload, is_committed, .. } = confirmation;
+        let Confirmation { upload, kind, .. } = confirmation;
         if self.losses.count_lost_packs(&upload.revision) > 0 {
             return self.restart_attempt(now, "a pack lost all of its replicas");
         }
-        if !is_committed {
-            let (lease, revision) = (self.lease, upload.revision.clone());
-            let request = Request::Commit { lease, revision };
-            self.send_request(now, Purpose::Commit, request);
-            self.stage = Stage::Committing(upload);
-        } else {
-            self.release_lease(now, Some(Ok(upload)));
+        match kind {
+            ConfirmationKind::BeforeCommit => {
+                let (lease, revision) = (self.lease, upload.revision.clone());
+                self.send_request(now, Purpose::Commit, Request::Commit { lease, revision });
+                self.stage = Stage::Committing(upload);
+            }
+            ConfirmationKind::AlreadySaved => self.start_archiving(now, upload),
+            ConfirmationKind::Archive => {
+                self.release_lease(now, Some(Ok(SavedUpload { is_archived: true, ..upload })));
+            }
         }
         Ok(())
+    }
+
+    /// Continues after the commit: where an archive is enrolled, success includes its receipts.
+    pub(super) fn start_archiving(&mut self, now: Timestamp, upload: SavedUpload) {
+        self.known_epochs.record_revision(get_epoch(&upload.revision));
+        if self.archives.is_empty() {
+            return self.release_lease(now, Some(Ok(upload)));
+        }
+        let mut packs: Vec<_> =
+            upload.revision.list_all_packs().map(|pack| (*pack, Holders::Archive)).collect();
+        // Requests start from the end of the list, and an archive copies in the revision's order.
+        packs.reverse();
+        let confirmation = Confirmation::new(upload, ConfirmationKind::Archive, packs);
+        self.stage = Stage::Confirming(Confirmation { pending_count: 1, ..confirmation });
+        self.send_request(now, Purpose::CatalogConfirmation, Request::ConfirmCatalog);
     }
 
     /// Starts the jobs and requests that the windows permit, and passes through completed stages.
@@ -206,10 +249,10 @@ impl Uploader {
         }
         while let Stage::Confirming(confirmation) = &mut self.stage
             && confirmation.pending_count < MAX_CONFIRMING_COUNT
-            && let Some(pack) = confirmation.unrequested.pop()
+            && let Some((pack, holders)) = confirmation.unrequested.pop()
         {
             confirmation.pending_count += 1;
-            self.confirm_pack(now, pack, false);
+            self.confirm_pack(now, pack, holders);
         }
     }
 }

@@ -1,0 +1,63 @@
+//! The text in which an owner gives its public key to the operator.
+
+use ed25519_dalek::VerifyingKey;
+
+use crate::{ParseIdError, PublicKey};
+
+#[derive(Debug, thiserror::Error)]
+pub enum MemberKeyError {
+    #[error(transparent)]
+    Malformed(#[from] ParseIdError),
+    #[error("no owner has this public key: a character is mistyped")]
+    Mistyped,
+}
+
+impl PublicKey {
+    /// Returns the hexadecimal key, a hyphen and a checksum.
+    pub fn to_checked_text(&self) -> String {
+        let checksum = blake3::derive_key("blindcast v1 public key checksum", &self.0);
+        format!("{self}-{}", hex::encode(&checksum[..4]))
+    }
+
+    /// Parses a key, and verifies its checksum if it has one.
+    pub fn from_checked_text(text: &str) -> Result<Self, MemberKeyError> {
+        let Some((digits, _)) = text.split_once('-') else { return Ok(text.parse()?) };
+        let key: Self = digits.parse()?;
+        key.to_checked_text()
+            .eq_ignore_ascii_case(text)
+            .then_some(key)
+            .ok_or(MemberKeyError::Mistyped)
+    }
+
+    /// Like [`Self::from_checked_text`], and requires a key that some private key yields. That
+    /// detects 15 of 16 typing errors in a key without a checksum.
+    pub fn from_owner_text(text: &str) -> Result<Self, MemberKeyError> {
+        let key = Self::from_checked_text(text)?;
+        let is_valid = VerifyingKey::from_bytes(&key.0)
+            .is_ok_and(|point| !point.is_weak() && point.to_edwards().is_torsion_free());
+        is_valid.then_some(key).ok_or(MemberKeyError::Mistyped)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{PublicKey, SigningKey};
+
+    fn count_accepted_typing_errors(text: &str) -> usize {
+        let variants = (0..text.len()).flat_map(|index| {
+            (0..16).map(move |digit| format!("{}{digit:x}{}", &text[..index], &text[index + 1..]))
+        });
+        variants
+            .filter(|variant| variant != text && PublicKey::from_owner_text(variant).is_ok())
+            .count()
+    }
+
+    #[test]
+    fn detects_mistyped_keys() {
+        let key = SigningKey::from_seed(&[1; 32]).get_public_key();
+        for (text, max_count) in [(key.to_checked_text(), 0), (key.to_string(), 64 * 15 / 10)] {
+            assert_eq!(PublicKey::from_owner_text(&text.to_uppercase()).unwrap(), key);
+            assert!(count_accepted_typing_errors(&text) <= max_count);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Retired keys and deleted links never return, and an owner signs for one cluster.
+
+use std::time::Duration;
+
+use blindcast_catalog::CatalogView;
+use blindcast_client_core::owner::{KnownEpochs, SavedUpload, UploadConfig, UploadError};
+use blindcast_format::ClusterId;
+use blindcast_keys::{Link, LinkIssuer};
+use blindcast_protocol::owner::{Request, RequestError};
+use blindcast_sim::Control;
+
+use crate::{Cluster, Film, TITLE};
+
+impl Cluster {
+    fn delete_title(&mut self) {
+        let updated = self.world.get_catalog().get_title(TITLE).unwrap().updated;
+        let request = Request::DeleteTitleVersion { title: TITLE, updated };
+        self.send_request(&self.owner.derive_signing_key(), request).unwrap();
+    }
+
+    fn rotate_keys(&mut self, known_epochs: &mut KnownEpochs) -> SavedUpload {
+        let film = Film::default();
+        let config = UploadConfig {
+            is_rotating_keys: true,
+            known_epochs: *known_epochs,
+            ..self.create_upload_config(&film)
+        };
+        let uploader = self.start_configured_upload(&film, config);
+        let outcome = self.finish_upload(uploader);
+        *known_epochs = outcome.known_epochs;
+        outcome.result.unwrap()
+    }
+
+    fn create_link(&self, saved: &SavedUpload) -> Link {
+        self.issue_link(
+            &LinkIssuer::for_owner(&self.owner, saved.revision.get_header().clone()),
+            &Film::default(),
+        )
+    }
+
+    #[track_caller]
+    fn assert_distinct_keys(&self, uploads: &[SavedUpload]) {
+        for (index, saved) in uploads.iter().enumerate() {
+            let grant = self.create_link(saved).grant;
+            for later in &uploads[index + 1..] {
+                assert!(
+                    grant.decrypt_metadata(later.revision.get_header()).is_err(),
+                    "upload {index}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn no_link_or_key_returns_after_a_deletion() {
+    let mut cluster = Cluster::start(6);
+    // Each rotation is by a device that remembers nothing.
+    let save_twice = |cluster: &mut Cluster| {
+        [cluster.upload_film(&Film::default()), cluster.rotate_keys(&mut KnownEpochs::default())]
+    };
+    let deleted = save_twice(&mut cluster);
+    cluster.delete_title();
+    let uploads = [deleted, save_twice(&mut cluster)].concat();
+    cluster.assert_distinct_keys(&uploads);
+    for (saved, expected) in uploads.iter().zip([false, false, true, true]) {
+        assert_eq!(cluster.is_delivered(&cluster.create_link(saved)), expected);
+    }
+}
+
+#[test]
+fn upload_that_sleeps_through_a_deletion_and_a_rotation_finishes_under_current_keys() {
+    let mut cluster = Cluster::start(6);
+    let deleted = cluster.upload_film(&Film::default());
+    let corrected = Film::change_segments(&Vec::from_iter(0..20));
+    let uploader = cluster.start_upload(&corrected);
+    cluster.world.run_for(Duration::from_secs(3));
+    cluster.world.control(uploader.host, Control::Pause);
+    cluster.delete_title();
+    cluster.rotate_keys(&mut KnownEpochs::default());
+    cluster.world.run_for(Duration::from_secs(190));
+    cluster.world.control(uploader.host, Control::Resume);
+    let saved = cluster.finish_upload(uploader).result.unwrap();
+    cluster.assert_readable(&saved.revision, &corrected);
+    cluster.assert_distinct_keys(&[deleted, saved]);
+}
+
+/// A second cluster, which has only the first upload, stands for routers that hide the rest.
+#[test]
+fn recut_and_rotation_get_fresh_keys_although_routers_hide_earlier_ones() {
+    let mut clusters = [(); 2].map(|()| Cluster::start(6));
+    let (mut uploads, mut known_epochs) = (Vec::new(), KnownEpochs::default());
+    for (cluster, first_chapter_length) in clusters.iter_mut().zip([12, 14]) {
+        cluster.upload_film(&Film::default());
+        uploads.push(cluster.upload_film(&Film { first_chapter_length, ..Film::default() }));
+        uploads.push(cluster.rotate_keys(&mut known_epochs));
+    }
+    clusters[0].assert_distinct_keys(&uploads);
+}
+
+#[test]
+fn owner_signs_nothing_for_another_cluster() {
+    let (mut cluster, film) = (Cluster::start(6), Film::default());
+    let config =
+        UploadConfig { cluster: Some(ClusterId([99; 16])), ..cluster.create_upload_config(&film) };
+    let uploader = cluster.start_configured_upload(&film, config);
+    let result = cluster.finish_upload(uploader).result;
+    assert!(matches!(result, Err(UploadError::Request(RequestError::ClusterMismatch { .. }))));
+    assert_eq!(cluster.world.get_catalog().get_totals().pack_count, 0);
+}
