@@ -7,26 +7,13 @@ use blindcast_protocol::{
     signal::BYTES_PER_KBIT,
     storage::{MAX_PADDING_LENGTH, PADDING_MESSAGE_COUNT, TabMessage},
 };
+use blindcast_transfer::RateLimits;
 use bytes::Bytes;
 
-use crate::{Tab, TabState};
+use crate::{Tab, TabLimits, TabState};
 
 /// The period of `TabLimits::daily_volume_bytes`.
 const VOLUME_PERIOD: Duration = Duration::from_secs(24 * 3600);
-
-/// Share of the measured uplink at which playback and repair are sent. The rest keeps the queue of
-/// the volunteer's modem empty, which would otherwise delay the handshakes of seeks.
-const PACED_UPLINK_PERCENT: u64 = 92;
-
-/// How far seeks run ahead of the paced rate. That fits in a modem's queue, whose overflow would cost
-/// a seek a retransmission timeout (journal/uplink-pacing.md).
-const SEEK_LEAD: Duration = Duration::from_millis(25);
-
-/// A measurement above this rate says more about the two processes than about the link.
-const MAX_PACED_UPLINK_KBIT_S: u32 = 400_000;
-
-/// Stands for no pacing.
-const UNLIMITED_BYTES_PER_S: u64 = 1 << 40;
 
 static PADDING: [u8; (MAX_PADDING_LENGTH / PADDING_MESSAGE_COUNT) as usize] = [0; _];
 
@@ -97,12 +84,9 @@ impl Tab {
     }
 
     pub(crate) fn apply_rates(&mut self) {
-        let measured =
-            self.statistics.uplink_kbit_s.filter(|kbit_s| *kbit_s <= MAX_PACED_UPLINK_KBIT_S);
-        let paced =
-            measured.map(|kbit_s| u64::from(kbit_s) * BYTES_PER_KBIT * PACED_UPLINK_PERCENT / 100);
-        self.set_egress_rate(paced.unwrap_or(UNLIMITED_BYTES_PER_S), SEEK_LEAD);
-        self.endpoint.set_bulk_fetch_rate(self.limits.download_bytes_per_s);
+        let TabLimits { upload_bytes_per_s, download_bytes_per_s, .. } = self.limits;
+        self.endpoint.set_rate_limits(RateLimits { upload_bytes_per_s, download_bytes_per_s });
+        let measured = self.statistics.uplink_kbit_s;
         // The downlink of an access link is rarely slower than its uplink. Copies do not quite reach a
         // download limit, so only half of it counts.
         let uplink_bytes_per_s = u64::from(measured.unwrap_or(0)) * BYTES_PER_KBIT;
@@ -114,7 +98,11 @@ impl Tab {
         let Some(gateway) = self.gateway else { return };
         if self.limits.upload_bytes_per_s.is_none() {
             // Until the result arrives, other transfers would share the uplink with the burst.
-            self.set_egress_rate(1, EgressRate::UNLIMITED_LEAD);
+            self.endpoint.push_output(Output::SetEgressRate(EgressRate {
+                first_paced_priority: Priority::Playback,
+                max_lead: EgressRate::UNLIMITED_LEAD,
+                ..EgressRate::limit_all(1)
+            }));
         }
         let bytes = Bytes::from_static(
             &PADDING[..PADDING.len().min((length / PADDING_MESSAGE_COUNT) as usize)],
@@ -128,16 +116,16 @@ impl Tab {
         }
     }
 
-    /// The volunteer's limit applies to every priority but control messages.
-    fn set_egress_rate(&mut self, paced_bytes_per_s: u64, max_lead: Duration) {
-        let rate = match self.limits.upload_bytes_per_s {
-            Some(limit) => EgressRate::limit_all(limit.min(paced_bytes_per_s)),
-            None => EgressRate {
-                wire_bytes_per_s: paced_bytes_per_s,
-                first_paced_priority: Priority::Playback,
-                max_lead,
-            },
-        };
-        self.endpoint.push_output(Output::SetEgressRate(rate));
+    /// Takes the gateway's measurement as the first estimate, which the endpoint then updates.
+    pub(crate) fn start_pacing(&mut self, kbit_s: u32) {
+        self.statistics.uplink_kbit_s = Some(kbit_s);
+        self.endpoint.start_pacing(u64::from(kbit_s) * BYTES_PER_KBIT);
+        self.apply_rates();
+    }
+
+    pub(crate) fn report_uplink(&mut self, bytes_per_s: u64) {
+        let kbit_s = (bytes_per_s / BYTES_PER_KBIT).try_into().unwrap_or(u32::MAX);
+        self.statistics.uplink_kbit_s = Some(kbit_s);
+        self.send_to_gateway(TabMessage::UplinkEstimated { kbit_s });
     }
 }

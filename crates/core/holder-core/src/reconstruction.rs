@@ -95,7 +95,7 @@ impl RowFetches {
         let is_last_stage = matches!(self.decoder, Decoder::Sum(..)) && !self.is_partial();
         let is_urgent = is_last_stage || now - *self.started.get_or_insert(now) >= YIELD_DURATION;
         if is_urgent && self.priority == Priority::Bulk {
-            self.priority = Priority::Playback;
+            self.priority = Priority::UrgentRepair;
             self.fetches
                 .keys()
                 .for_each(|fetch| endpoint.set_fetch_priority(*fetch, self.priority));

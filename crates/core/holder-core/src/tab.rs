@@ -95,6 +95,7 @@ impl Tab {
             events: VecDeque::new(),
         };
         faults.for_each(|(pack, error)| tab.report_fault(now, pack.serial, error));
+        config.uplink_kbit_s.into_iter().for_each(|kbit_s| tab.start_pacing(kbit_s));
         tab.set_limits(now, config.limits);
         tab
     }
@@ -235,6 +236,7 @@ impl Tab {
                 EndpointEvent::SessionRefused { reason } => {
                     self.events.push_back(TabEvent::Refused { reason })
                 }
+                EndpointEvent::UplinkChanged { bytes_per_s } => self.report_uplink(bytes_per_s),
                 EndpointEvent::ReachabilityChanged { .. } => self.report_status(),
                 EndpointEvent::Message {
                     router,
@@ -267,10 +269,7 @@ impl Tab {
                 self.handle_stale_registration(now, counter);
             }
             GatewayMessage::MeasureUplink { length } => self.send_padding(length),
-            GatewayMessage::UplinkMeasured { kbit_s } => {
-                self.statistics.uplink_kbit_s = Some(kbit_s);
-                self.apply_rates();
-            }
+            GatewayMessage::UplinkMeasured { kbit_s } => self.start_pacing(kbit_s),
             GatewayMessage::Authorize(capability) => self.endpoint.add_capability(now, capability),
             GatewayMessage::Copy(order) => self.start_copy(now, *order),
             GatewayMessage::Reconstruct(order) => {
@@ -338,6 +337,10 @@ impl Node for Tab {
             self.events.extend(scrub.handle_timeout(now, &self.inventory));
         }
         self.process_events(now);
+    }
+
+    fn set_sent_bytes(&mut self, wire_byte_count: u64) {
+        self.endpoint.set_sent_bytes(wire_byte_count);
     }
 
     fn poll_output(&mut self) -> Option<Output> {

@@ -104,7 +104,7 @@ pub enum LocateMessage {
     SetParent(Option<Source>),
     /// Asks for tabs with which to test whether data channels work.
     FindProbeTargets,
-    ProbeTargets(Vec<PeerAddress>),
+    ProbeTargets(Vec<Source>),
     /// Between routers: viewers of the sender requested a pack.
     Demand(Demand),
     /// Between routers: the owner or operator announced a premiere of this revision.

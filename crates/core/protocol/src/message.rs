@@ -21,15 +21,29 @@ pub enum Priority {
     Seek,
     /// Blocks that a cache fetches for the playback of many viewers.
     Prefill,
-    /// Playback, downloads, and repair of a pack's last replica.
+    /// Playback and downloads.
     Playback,
-    /// Other repair, uploads and probes.
+    /// Repair of a pack that has at most one replica.
+    UrgentRepair,
+    /// Other repair, and uploads.
     Bulk,
 }
 
 impl Priority {
-    pub const ALL: [Self; 6] =
-        [Self::Control, Self::Fill, Self::Seek, Self::Prefill, Self::Playback, Self::Bulk];
+    pub const ALL: [Self; 7] = [
+        Self::Control,
+        Self::Fill,
+        Self::Seek,
+        Self::Prefill,
+        Self::Playback,
+        Self::UrgentRepair,
+        Self::Bulk,
+    ];
+
+    /// Returns whether no viewer waits, so that the traffic yields to a volunteer's household.
+    pub fn is_repair(self) -> bool {
+        self >= Self::UrgentRepair
+    }
 
     /// Returns the priority at which a cache fetches the blocks for a reader of this priority.
     ///

@@ -34,6 +34,10 @@ pub trait Node {
     /// Passes a fresh reading of the wall clock. It precedes every call that has a new `now`.
     fn set_wall_time(&mut self, _wall_time: WallTime) {}
 
+    /// Passes the total that has been charged to the egress rate, whether or not one is set. It
+    /// precedes the inputs of each step.
+    fn set_sent_bytes(&mut self, _wire_byte_count: u64) {}
+
     /// Returns whether an accepted link is exempt, from now on, from the native driver's limits
     /// on the time and the memory that one client may use.
     fn is_link_trusted(&self, _link: LinkId) -> bool {
@@ -118,9 +122,11 @@ pub enum Output {
 }
 
 /// All messages, and the acknowledgements of received data channel frames, are charged to the rate.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EgressRate {
     pub wire_bytes_per_s: u64,
+    /// Repair also waits for this rate, so it gets only what the other messages leave of it.
+    pub repair_bytes_per_s: u64,
     /// Messages of this priority and lower wait for the rate. Control messages never wait.
     pub first_paced_priority: Priority,
     /// How far the priorities between those two may run ahead of the rate.
@@ -128,6 +134,13 @@ pub struct EgressRate {
 }
 
 impl EgressRate {
+    /// Stands for no pacing.
+    pub const UNLIMITED_BYTES_PER_S: u64 = 1 << 40;
+
+    /// A data channel acknowledges every second packet, with about 95 bytes on the wire. At a
+    /// downlink of ten times the uplink, acknowledgements are more than a third of the uplink.
+    pub const BYTES_PER_ACKNOWLEDGEMENT_BYTE: usize = 24;
+
     /// A `max_lead` with which messages never wait. It also bounds how long they delay paced ones.
     pub const UNLIMITED_LEAD: Duration = Duration::from_millis(500);
 
@@ -137,7 +150,12 @@ impl EgressRate {
 
     /// Returns a rate that every priority but `Priority::Control` waits for.
     pub fn limit_all(wire_bytes_per_s: u64) -> Self {
-        Self { wire_bytes_per_s, first_paced_priority: Priority::Fill, max_lead: Duration::ZERO }
+        Self {
+            wire_bytes_per_s,
+            repair_bytes_per_s: wire_bytes_per_s,
+            first_paced_priority: Priority::Fill,
+            max_lead: Duration::ZERO,
+        }
     }
 
     /// Returns how far messages of `priority` may run ahead of the rate.

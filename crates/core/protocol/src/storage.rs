@@ -65,6 +65,10 @@ pub enum TabMessage {
         serial: PackSerial,
     },
     Padding(Bytes),
+    /// The tab's own estimate of its uplink has changed.
+    UplinkEstimated {
+        kbit_s: u32,
+    },
     /// `None` if the tab does not hold the pack.
     Receipt {
         request: RequestId,

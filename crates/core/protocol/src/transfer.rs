@@ -3,7 +3,7 @@
 use blindcast_format::{BlockRange, PackRef, Slice};
 use serde::{Deserialize, Serialize};
 
-use crate::{PeerAddress, Priority, RequestId, capability::SignedCapability};
+use crate::{PeerAddress, Priority, RequestId, Timestamp, capability::SignedCapability};
 
 /// Blocks per slice, which bounds the length of a data message.
 pub const MAX_SLICE_BLOCK_COUNT: u32 = 128;
@@ -30,6 +30,21 @@ pub enum TransferMessage {
     },
     /// From a router to a caching peer: fill the cache, because a reader is about to connect.
     Prefetch(Box<Read>),
+    /// Measures the delay of a link. The receiver replies at once.
+    Echo {
+        sent_at: Timestamp,
+    },
+    EchoReply(EchoReply),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EchoReply {
+    /// Copied from the echo.
+    pub sent_at: Timestamp,
+    /// On the clock of the node that replies.
+    pub remote_time: Timestamp,
+    /// The node could send more over further data channels.
+    pub has_spare_capacity: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

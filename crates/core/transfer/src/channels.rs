@@ -34,7 +34,7 @@ enum Kind {
     },
     Outgoing {
         peer: PeerAddress,
-        is_answered: bool,
+        answered_at: Option<Timestamp>,
         resend_at: Option<Timestamp>,
     },
     /// `reply_link` is the session on which the offer arrived last.
@@ -101,11 +101,24 @@ impl Channels {
         }
     }
 
+    /// Returns when the answer to an outgoing channel's offer arrived.
+    pub(crate) fn get_answer_time(&self, link: LinkId) -> Option<Timestamp> {
+        match self.channels.get(&link)?.kind {
+            Kind::Outgoing { answered_at, .. } => answered_at,
+            Kind::Prepared { .. } | Kind::Incoming { .. } => None,
+        }
+    }
+
+    /// Returns whether copies may open parallel channels. Half of the limit is kept for other peers.
+    pub(crate) fn has_spare_incoming(&self) -> bool {
+        self.list_incoming().len() < MAX_INCOMING_COUNT / 2
+    }
+
     pub(crate) fn count_open(&self) -> usize {
         self.channels.values().filter(|channel| channel.is_open).count()
     }
 
-    pub(crate) fn list_outgoing(&self) -> impl Iterator<Item = (PeerId, ChannelStatus)> {
+    pub(crate) fn list_outgoing(&self) -> impl DoubleEndedIterator<Item = (PeerId, ChannelStatus)> {
         self.channels.iter().filter_map(|(&link, channel)| match channel.kind {
             Kind::Outgoing { peer, .. } => Some((
                 peer.id,
@@ -181,34 +194,46 @@ impl Channels {
             && matches!(channel.kind, Kind::Prepared { .. })
         {
             channel.kind =
-                Kind::Outgoing { peer, is_answered: false, resend_at: Some(now + RESEND_DELAY) };
+                Kind::Outgoing { peer, answered_at: None, resend_at: Some(now + RESEND_DELAY) };
             channel.active_at = now;
             self.schedule_check(now + RESEND_DELAY);
         }
     }
 
-    /// Returns the channels to `peer`, and starts one if there is none.
+    /// Returns the channels to `peer`, and starts those that are missing from `channel_count`.
     pub(crate) fn connect(
+        &mut self,
+        now: Timestamp,
+        peer: PeerAddress,
+        channel_count: usize,
+        sessions: &Sessions,
+        outbox: &mut Outbox,
+    ) -> Vec<ChannelStatus> {
+        let mut channels = self.find_outgoing(peer.id);
+        for channel in channels.iter().filter(|channel| channel.connecting_since.is_none()) {
+            self.record_traffic(now, channel.link);
+        }
+        while channels.len() < channel_count {
+            let link = self.start_channel(now, peer, sessions, outbox);
+            channels.push(ChannelStatus { link, connecting_since: Some(now) });
+        }
+        channels
+    }
+
+    fn start_channel(
         &mut self,
         now: Timestamp,
         peer: PeerAddress,
         sessions: &Sessions,
         outbox: &mut Outbox,
-    ) -> Vec<ChannelStatus> {
-        let channels = self.find_outgoing(peer.id);
-        for channel in channels.iter().filter(|channel| channel.connecting_since.is_none()) {
-            self.record_traffic(now, channel.link);
-        }
-        if !channels.is_empty() {
-            return channels;
-        }
+    ) -> LinkId {
         let is_available = |channel: &Channel| matches!(channel.kind, Kind::Prepared { lent_until } if lent_until <= now);
         let prepared =
             self.channels.iter().find(|(_, channel)| is_available(channel)).map(|(&link, _)| link);
         let link = prepared.unwrap_or_else(|| self.create_offer(now, outbox));
         self.bind_offer(now, OfferId(link.0), peer);
         self.send_description(link, None, sessions, outbox);
-        vec![ChannelStatus { link, connecting_since: Some(now) }]
+        link
     }
 
     /// Sends an offer on `session_link` if there is one, and an answer on the offer's session.
@@ -289,7 +314,7 @@ impl Channels {
         // The reply may overtake the router's message that names the offer's addressee.
         self.bind_offer(now, offer, from);
         let link = LinkId(offer.0);
-        let Kind::Outgoing { peer, is_answered, resend_at } =
+        let Kind::Outgoing { peer, answered_at, resend_at } =
             &mut self.channels.get_mut(&link)?.kind
         else {
             return None;
@@ -297,8 +322,8 @@ impl Channels {
         if peer.id != from.id {
             return None;
         }
-        let Some(answer) = answer else { return (!*is_answered).then_some(link) };
-        (*is_answered, *resend_at) = (true, None);
+        let Some(answer) = answer else { return answered_at.is_none().then_some(link) };
+        (*answered_at, *resend_at) = (answered_at.or(Some(now)), None);
         outbox.push(Output::AcceptAnswer { link, answer });
         None
     }
@@ -363,8 +388,8 @@ impl Channels {
 
     pub(crate) fn remove(&mut self, link: LinkId) -> Option<ConnectFailure> {
         match self.channels.remove(&link)? {
-            Channel { kind: Kind::Outgoing { peer, is_answered, .. }, is_open: false, .. } => {
-                Some(ConnectFailure { peer: peer.id, is_answered })
+            Channel { kind: Kind::Outgoing { peer, answered_at, .. }, is_open: false, .. } => {
+                Some(ConnectFailure { peer: peer.id, is_answered: answered_at.is_some() })
             }
             _ => None,
         }

@@ -3,22 +3,26 @@
 //! [`Endpoint`] is the network core of tabs, readers and uploaders. Routers use its [`Fetcher`] and
 //! [`Proxy`] for relay and hot content.
 
+mod access_link;
 mod authorization;
 mod cache;
 mod channels;
+mod dialer;
 mod endpoint;
+mod failures;
 mod fetch;
 mod paths;
 mod proxy;
 mod reachability;
 mod sessions;
 
+pub use access_link::{DownloadStatus, RateLimits};
 pub use authorization::{Issuers, ReadAuthorizer};
 pub use endpoint::{
     Endpoint, EndpointConfig, EndpointEvent, FetchError, FetchRequest, ReadToken, TransferTotals,
 };
 pub use fetch::{
-    Affinity, FetchEvent, FetchId, FetchReport, FetchSpec, Fetcher, Path, ProbedRate, SourceFault,
+    Affinity, FetchEvent, FetchId, FetchReport, FetchSpec, Fetcher, Path, SourceFault,
     UNIT_BLOCK_COUNT,
 };
 pub use paths::SourceSet;

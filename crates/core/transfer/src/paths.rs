@@ -3,52 +3,22 @@
 //! Router egress is scarce, so relayed paths are reserved until the fetch's deadline: they carry
 //! only the bytes that data channels are predicted to deliver late.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
-use blindcast_format::PeerId;
 use blindcast_protocol::{Outbox, Timestamp, signal::Source, transfer::ReadOrigin};
 
 use crate::{
     Affinity, Path,
-    channels::{ChannelStatus, Channels},
+    dialer::{DialedChannel, Dialer},
+    failures::RecentFailures,
     sessions::{Session, Sessions},
 };
-
-/// Round trips from sending an offer until the channel opens: signaling, ICE, DTLS and SCTP.
-const HANDSHAKE_RTT_COUNT: f64 = 5.0;
-
-/// Expected payload rate of a router's reply to `ReadOrigin::Upstream`.
-const ROUTER_BYTES_PER_S: u64 = 6_000_000;
 
 /// A relay through the second-best router is reserved for this much longer.
 const SECOND_ROUTER_DELAY: Duration = Duration::from_millis(100);
 
 /// Deadline of a fetch that has none. Relay then starts only when every data channel has failed.
 const UNLIMITED_DURATION: Duration = Duration::from_secs(86_400);
-
-const FAILURE_MEMORY_DURATION: Duration = Duration::from_secs(30);
-const MAX_FAILURE_COUNT: usize = 32;
-
-/// Peers that failed recently.
-#[derive(Debug, Default)]
-pub(crate) struct RecentFailures(VecDeque<(PeerId, Timestamp)>);
-
-impl RecentFailures {
-    pub(crate) fn insert(&mut self, now: Timestamp, peer: PeerId) {
-        if self.0.len() == MAX_FAILURE_COUNT {
-            self.0.pop_front();
-        }
-        self.0.push_back((peer, now + FAILURE_MEMORY_DURATION));
-    }
-
-    pub(crate) fn list(&self, now: Timestamp) -> impl Iterator<Item = PeerId> {
-        self.0.iter().filter(move |(_, until)| *until > now).map(|(peer, _)| *peer)
-    }
-
-    pub(crate) fn contains(&self, now: Timestamp, peer: PeerId) -> bool {
-        self.list(now).any(|failed| failed == peer)
-    }
-}
 
 /// Where the blocks of one fetch come from.
 #[derive(Clone, Debug, Default)]
@@ -64,10 +34,8 @@ pub struct SourceSet {
 pub(crate) struct PathBuilder<'a> {
     pub(crate) now: Timestamp,
     pub(crate) sessions: &'a Sessions,
-    pub(crate) channels: &'a mut Channels,
+    pub(crate) dialer: &'a mut Dialer,
     pub(crate) outbox: &'a mut Outbox,
-    pub(crate) is_direct: bool,
-    pub(crate) unreachable_peers: &'a RecentFailures,
     pub(crate) faulty_peers: &'a RecentFailures,
 }
 
@@ -138,24 +106,18 @@ impl PathBuilder<'_> {
         origin: ReadOrigin,
         affinity: Option<Affinity>,
     ) -> Vec<Path> {
-        let is_reachable = self.is_direct
-            && source.is_direct
-            && !self.unreachable_peers.contains(self.now, source.get_id());
-        let Some(gateway) = self.sessions.list().first().filter(|_| is_reachable) else {
+        if !self.dialer.can_connect(self.now, source) {
             return Vec::new();
-        };
-        let rtt = (gateway.rtt + source.get_rtt()) / 2;
-        let channels = self.channels.connect(self.now, source.address, self.sessions, self.outbox);
-        let create_path = |channel: &ChannelStatus| Path {
+        }
+        let channels = self.dialer.connect(self.now, source, 1, self.sessions, self.outbox);
+        let create_path = |channel: &DialedChannel| Path {
             link: channel.link,
             origin,
             peer: Some(source.get_id()),
             is_through_router: false,
-            rtt,
+            rtt: channel.rtt,
             bytes_per_s: source.get_payload_bytes_per_s() / channels.len() as u64,
-            expected_open_at: channel
-                .connecting_since
-                .map(|since| since + rtt.mul_f64(HANDSHAKE_RTT_COUNT)),
+            expected_open_at: channel.expected_open_at,
             reserved_until: Timestamp::default(),
             affinity: affinity.clone(),
             shared_uplink: None,
@@ -176,7 +138,7 @@ fn build_router_path(
         peer: None,
         is_through_router: true,
         rtt: session.rtt + source.map_or(Duration::ZERO, Source::get_rtt),
-        bytes_per_s: source.map_or(ROUTER_BYTES_PER_S, Source::get_payload_bytes_per_s),
+        bytes_per_s: source.map_or(u64::MAX, Source::get_payload_bytes_per_s),
         expected_open_at: None,
         reserved_until,
         affinity: None,

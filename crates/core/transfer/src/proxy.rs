@@ -55,7 +55,7 @@ impl UpstreamRead {
             pack: self.pack,
             units: self.units.clone(),
             priority: self.priority,
-            is_interactive: self.priority < Priority::Bulk,
+            is_interactive: !self.priority.is_repair(),
             capability: self.capability.clone(),
         }
     }
@@ -148,7 +148,7 @@ impl Proxy {
         flight.waiters.retain(|waiter| !waiter.missing.is_empty());
         for fill in &mut flight.fills {
             subtract_blocks(&mut fill.missing, slice.get_blocks(), |_| {});
-            if fill.fetch == fetch && fill.priority < Priority::Bulk {
+            if fill.fetch == fetch && !fill.priority.is_repair() {
                 self.cache.insert(key.0, slice);
             }
         }

@@ -31,10 +31,6 @@ const PRIORITY_COUNT: usize = Priority::ALL.len();
 /// Bytes. A data channel is writable while less than this waits for its congestion window.
 pub const MAX_BUFFERED_LENGTH: usize = 64 * 1024;
 
-/// A data channel acknowledges every second packet, with about 95 bytes on the wire. At a downlink
-/// of ten times the uplink, acknowledgements are more than a third of the uplink.
-const BYTES_PER_ACKNOWLEDGEMENT_BYTE: usize = 24;
-
 /// Observes the encoding of each received message.
 pub type Tap = Arc<dyn Fn(&[u8]) + Send + Sync>;
 
@@ -107,6 +103,7 @@ pub struct Multiplexer {
     closed_links: VecDeque<LinkId>,
     failures: VecDeque<(LinkId, LinkError)>,
     traffic: Traffic,
+    sent_wire_bytes: u64,
     tap: Option<Tap>,
 }
 
@@ -121,6 +118,11 @@ impl Multiplexer {
 
     pub fn get_traffic(&self) -> Traffic {
         self.traffic
+    }
+
+    /// Returns the argument of `Node::set_sent_bytes`.
+    pub fn get_sent_wire_bytes(&self) -> u64 {
+        self.sent_wire_bytes
     }
 
     /// Adds a link that is not writable yet.
@@ -313,8 +315,10 @@ impl Multiplexer {
             LinkKind::DataChannel => &mut self.traffic.channel_sent,
         };
         let frame = fragmenter.create_frame(priority, MAX_FRAME_LENGTH, counters);
+        let wire_length = state.kind.estimate_wire_length(frame.len());
+        self.sent_wire_bytes += wire_length as u64;
         if let Some(pacer) = &mut self.pacer {
-            pacer.charge(priority, state.kind.estimate_wire_length(frame.len()));
+            pacer.charge(priority, wire_length);
         }
         if state.kind == LinkKind::DataChannel {
             self.saturation.record_channel_frame(now, priority);
@@ -346,8 +350,10 @@ impl Multiplexer {
             LinkKind::WebSocket => &mut self.traffic.websocket_received,
             LinkKind::DataChannel => &mut self.traffic.channel_received,
         };
-        if let (Some(pacer), LinkKind::DataChannel) = (&mut self.pacer, state.kind) {
-            pacer.charge(Priority::Control, frame.len() / BYTES_PER_ACKNOWLEDGEMENT_BYTE);
+        if state.kind == LinkKind::DataChannel {
+            let wire_length = frame.len() / EgressRate::BYTES_PER_ACKNOWLEDGEMENT_BYTE;
+            self.sent_wire_bytes += wire_length as u64;
+            self.pacer.iter_mut().for_each(|pacer| pacer.charge(Priority::Control, wire_length));
         }
         let (priority, mut stream) = parse_frame(frame)?;
         let reassembler = &mut state.reassemblers[priority as usize];

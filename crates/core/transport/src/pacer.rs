@@ -1,4 +1,4 @@
-//! A token bucket for a node's whole egress.
+//! Token buckets for a node's whole egress, and for the part of it that repair may fill.
 
 use std::time::Duration;
 
@@ -13,33 +13,48 @@ pub(crate) struct Pacer {
     bytes_per_s: f64,
     /// Bytes at `update_time`. A frame may start whenever the debt is within its priority's lead.
     credit: f64,
+    /// The same at the rate of repair, whose debt is limited to `EgressRate::UNLIMITED_LEAD`.
+    repair_credit: f64,
     update_time: Timestamp,
 }
 
 impl Pacer {
     pub(crate) fn new(now: Timestamp, rate: EgressRate) -> Self {
         let bytes_per_s = rate.wire_bytes_per_s.max(1) as f64;
-        Self { rate, bytes_per_s, credit: 0.0, update_time: now }
+        Self { rate, bytes_per_s, credit: 0.0, repair_credit: 0.0, update_time: now }
     }
 
     /// Carries the credit or debt of `previous` over, so that a rate change grants no burst.
     pub(crate) fn inherit_credit(&mut self, mut previous: Self) {
         previous.refill(self.update_time);
         self.credit = previous.credit.min(self.bytes_per_s * MAX_CREDIT_S);
+        self.repair_credit = previous.repair_credit.min(self.get_repair_rate() * MAX_CREDIT_S);
+    }
+
+    fn get_repair_rate(&self) -> f64 {
+        self.rate.repair_bytes_per_s.max(1) as f64
     }
 
     pub(crate) fn refill(&mut self, now: Timestamp) {
-        let earned = (now - self.update_time).as_secs_f64() * self.bytes_per_s;
+        let (elapsed_s, repair_rate) =
+            ((now - self.update_time).as_secs_f64(), self.get_repair_rate());
+        self.repair_credit =
+            (self.repair_credit + elapsed_s * repair_rate).min(repair_rate * MAX_CREDIT_S);
+        let earned = elapsed_s * self.bytes_per_s;
         self.credit = (self.credit + earned).min(self.bytes_per_s * MAX_CREDIT_S);
         self.update_time = now;
     }
 
     pub(crate) fn allows(&self, priority: Priority) -> bool {
-        self.get_excess_debt(priority) <= 0.0
+        self.get_delay_s(priority) <= 0.0
     }
 
     pub(crate) fn charge(&mut self, priority: Priority, wire_length: usize) {
         let cost = wire_length as f64;
+        let max_debt = self.get_repair_rate() * EgressRate::UNLIMITED_LEAD.as_secs_f64();
+        if priority.is_repair() || self.repair_credit > -max_debt {
+            self.repair_credit -= cost;
+        }
         self.credit = match self.rate.get_lead(priority) {
             Duration::ZERO => self.credit - cost,
             lead @ EgressRate::UNLIMITED_LEAD => {
@@ -51,8 +66,17 @@ impl Pacer {
 
     /// Returns the time from which a frame of `priority` is allowed.
     pub(crate) fn get_ready_time(&self, priority: Priority) -> Timestamp {
-        let delay_us = self.get_excess_debt(priority).max(0.0) / self.bytes_per_s * 1e6;
+        let delay_us = self.get_delay_s(priority).max(0.0) * 1e6;
         self.update_time + Duration::from_micros(delay_us as u64 + 1)
+    }
+
+    fn get_delay_s(&self, priority: Priority) -> f64 {
+        let delay_s = self.get_excess_debt(priority) / self.bytes_per_s;
+        if priority.is_repair() {
+            delay_s.max(-self.repair_credit / self.get_repair_rate())
+        } else {
+            delay_s
+        }
     }
 
     /// Returns the bytes to repay before a frame of `priority` may start.

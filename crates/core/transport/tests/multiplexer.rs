@@ -139,7 +139,25 @@ fn pacing_keeps_the_rate_and_charges_unpaced_traffic() {
 }
 
 fn create_rate(max_lead: Duration) -> EgressRate {
-    EgressRate { wire_bytes_per_s: 1_000_000, first_paced_priority: Priority::Playback, max_lead }
+    EgressRate {
+        first_paced_priority: Priority::Playback,
+        max_lead,
+        ..EgressRate::limit_all(1_000_000)
+    }
+}
+
+#[test]
+fn only_repair_waits_for_the_rate_of_repair() {
+    let frame_counts =
+        [Priority::Playback, Priority::UrgentRepair, Priority::Bulk].map(|priority| {
+            let mut sender = create_multiplexer(Limits::default());
+            let rate = EgressRate { repair_bytes_per_s: 200_000, ..create_rate(Duration::ZERO) };
+            sender.set_egress_rate(START, rate);
+            sender.send(LINKS[0], priority, create_data(1, 2_000_000));
+            let times = (0..1000).map(|elapsed_ms| START + Duration::from_millis(elapsed_ms));
+            times.map(|now| drain_frames(&mut sender, now).len()).sum::<usize>()
+        });
+    assert_eq!(frame_counts, [57, 12, 12]);
 }
 
 #[test]

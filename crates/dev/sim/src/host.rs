@@ -306,6 +306,7 @@ impl<A: Application> Host<A> {
             _ => true,
         };
         if is_delivered {
+            process.node.set_sent_bytes(process.interface.get_sent_bytes(context));
             process.node.handle_input(now, input);
         }
         self.drive_node(context);

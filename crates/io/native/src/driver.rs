@@ -148,6 +148,7 @@ impl<N: Node> Driver<N> {
         let now = get_time();
         self.network.context.now = now;
         node.set_wall_time(get_wall_time());
+        node.set_sent_bytes(self.network.context.multiplexer.get_sent_wire_bytes());
         let mut has_handled_timeout = false;
         let mut last_turn = None;
         loop {

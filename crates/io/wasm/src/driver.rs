@@ -46,6 +46,8 @@ impl<N: Node + 'static> Driver<N> {
         let mut state = self.state.borrow_mut();
         let now = state.host.get_time();
         state.node.set_wall_time(get_wall_time());
+        let sent_bytes = state.multiplexer.get_sent_wire_bytes();
+        state.node.set_sent_bytes(sent_bytes);
         let result = operation(&mut state, now);
         let events = state.drain(now);
         drop(state);

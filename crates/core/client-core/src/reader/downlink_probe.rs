@@ -1,5 +1,4 @@
-//! Measures the downlink before the first seek. Its channels would otherwise overflow a slow link,
-//! and packet loss would make a fast one look slow.
+//! Measures the downlink before the first seek. Its channels would otherwise overflow a slow link.
 //!
 //! The gateway sends a marker and then padding that fits into its congestion window. The time between
 //! their arrivals is the padding's time on the slowest link. Only a pair of probes that agree counts:
@@ -12,7 +11,6 @@ use blindcast_protocol::{
     Priority, Timestamp,
     locate::{LocateMessage, MAX_PROBED_BYTES_PER_S, PROBE_LENGTH},
 };
-use blindcast_transfer::ProbedRate;
 
 use crate::reader::Reader;
 
@@ -32,6 +30,15 @@ const MAX_PAIR_COUNT: u32 = 4;
 
 /// The most by which the rates of a pair may differ.
 const MAX_RATE_RATIO: f64 = 1.4;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum ProbedRate {
+    Exact {
+        bytes_per_s: f64,
+    },
+    /// The link is too fast for the probe's resolution, or for the router.
+    Unresolved,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
@@ -54,9 +61,7 @@ fn evaluate_pair(mut durations: [Duration; 2], is_router_slow: bool) -> Option<P
     let [max_rate, min_rate] =
         durations.map(|duration| get_rate(duration.saturating_sub(TIMER_RESOLUTION)));
     if is_router_slow || min_rate * MAX_RATE_RATIO > MAX_PROBED_BYTES_PER_S as f64 {
-        return Some(ProbedRate::LowerBound {
-            bytes_per_s: get_rate(durations[1] + TIMER_RESOLUTION),
-        });
+        return Some(ProbedRate::Unresolved);
     }
     (max_rate <= min_rate * MAX_RATE_RATIO).then_some(ProbedRate::Exact { bytes_per_s: max_rate })
 }
@@ -137,7 +142,9 @@ impl Reader {
             }
             Some(Step::Measured(rate)) => {
                 tracing::debug!(?rate, "probed the downlink");
-                self.endpoint.set_probed_downlink(rate);
+                if let ProbedRate::Exact { bytes_per_s } = rate {
+                    self.endpoint.set_probed_downlink(bytes_per_s);
+                }
             }
             None => {}
         }
@@ -177,16 +184,16 @@ mod tests {
     }
 
     #[test]
-    fn fast_link_is_probed_once_and_gets_a_lower_bound() {
+    fn fast_link_is_probed_once() {
         let mut probe = start_probe();
-        let expected = ProbedRate::LowerBound { bytes_per_s: PROBE_LENGTH as f64 / 0.002 };
+        let expected = ProbedRate::Unresolved;
         assert_eq!(run_pair(&mut probe, [0, 1_000]), Some(Step::Measured(expected)));
         assert_eq!(probe.request_at, None);
     }
 
     #[test]
     fn slow_router_is_not_taken_for_a_slow_link() {
-        let expected = ProbedRate::LowerBound { bytes_per_s: PROBE_LENGTH as f64 / 0.02 };
+        let expected = ProbedRate::Unresolved;
         assert_eq!(evaluate_pair([Duration::from_millis(19); 2], true), Some(expected));
     }
 

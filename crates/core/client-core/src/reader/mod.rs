@@ -191,7 +191,9 @@ impl Reader {
                 EndpointEvent::ReadRequested { token, .. } => {
                     self.endpoint.complete_read(token, None)
                 }
-                EndpointEvent::SessionRefused { .. } | EndpointEvent::Message { .. } => {}
+                EndpointEvent::SessionRefused { .. }
+                | EndpointEvent::UplinkChanged { .. }
+                | EndpointEvent::Message { .. } => {}
             }
         }
     }

@@ -3,8 +3,7 @@
 use blindcast_format::BLOCK_LENGTH;
 use blindcast_protocol::{
     LinkId, Priority,
-    session::Role,
-    transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
+    transfer::{EchoReply, Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 
 use super::Delivery;
@@ -31,6 +30,10 @@ impl Delivery {
         link: LinkId,
         mut message: TransferMessage,
     ) {
+        if let TransferMessage::Echo { sent_at } = message {
+            let reply = EchoReply { sent_at, remote_time: context.now, has_spare_capacity: false };
+            return context.network.send_control(link, TransferMessage::EchoReply(reply));
+        }
         if let TransferMessage::Read(read) = &mut message
             && let Err(reason) = self.admit_read(context, link, read)
         {
@@ -57,7 +60,7 @@ impl Delivery {
             return Err(RefusalReason::Denied);
         }
         match (context.network.get_session(link), read.origin) {
-            (Some(&Session { peer, role, .. }), _) => {
+            (Some(&Session { peer, .. }), _) => {
                 self.authorizer.authorize_read(
                     context.now,
                     &*context.network,
@@ -66,14 +69,14 @@ impl Delivery {
                 )?;
                 // The router reads upstream in its own name, for all readers together.
                 read.capability = None;
-                self.admit_session_read(context, link, role, read)?;
+                self.admit_session_read(context, link, read)?;
             }
             // A read passes through at most two routers, so it cannot loop.
             (None, ReadOrigin::Relay(peer)) if context.network.get_peer_link(peer.id).is_some() => {
             }
             (None, _) => return Err(RefusalReason::Missing),
         }
-        if read.priority != Priority::Bulk {
+        if !read.priority.is_repair() {
             self.relay.budget.reserve_egress(context.now, read.get_block_count() * BLOCK_LENGTH);
         }
         Ok(())
@@ -84,7 +87,6 @@ impl Delivery {
         &mut self,
         context: &mut Context,
         link: LinkId,
-        role: Role,
         read: &mut Read,
     ) -> Result<(), RefusalReason> {
         let Context { now, network, .. } = context;
@@ -111,10 +113,6 @@ impl Delivery {
         // A block for another router serves all of that router's caches, so it must not share the
         // uplink equally with each cache here.
         read.priority = read.priority.max(Priority::Seek);
-        // A tab that reads one holder is repairing, which must not delay viewers.
-        if role == Role::Tab && read.origin != ReadOrigin::Upstream {
-            read.priority = Priority::Bulk;
-        }
         Ok(())
     }
 }

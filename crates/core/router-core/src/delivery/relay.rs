@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindcast_protocol::{
-    LinkId, Message, Outbox, Output, Priority, Timestamp,
+    LinkId, Message, Outbox, Output, Timestamp,
     transfer::{Read, RefusalReason, TransferMessage},
 };
 use blindcast_transfer::{FetchEvent, FetchId, Fetcher, Proxy};
@@ -123,7 +123,7 @@ impl Relay {
                     if let Output::Send { priority, message, .. } = &output
                         && let Some(byte_count) = message.get_payload_length()
                     {
-                        if *priority == Priority::Bulk {
+                        if priority.is_repair() {
                             self.repair_bytes += byte_count as u64;
                         } else {
                             self.viewer_bytes += byte_count as u64;

@@ -7,7 +7,7 @@ use blindcast_protocol::{
     LinkId, PeerAddress,
     locate::LocateMessage,
     session::Role,
-    signal::{SessionDescription, SignalBody, SignalMessage},
+    signal::{SessionDescription, SignalBody, SignalMessage, Source},
 };
 
 use super::Delivery;
@@ -73,23 +73,25 @@ impl ProbeTargets {
                 ^ u128::from_le_bytes(peer.0)
                 ^ u128::from(context.now.0) << 112
         };
-        let mut targets: Vec<PeerAddress> = Vec::new();
-        for address in context
-            .storage
-            .list_cache_tabs()
-            .map(|source| source.address)
-            .filter(|address| address.id != peer)
-        {
-            let index = targets
-                .partition_point(|target| get_distance(target.id) < get_distance(address.id));
-            targets.insert(index, address);
+        let mut targets: Vec<Source> = Vec::new();
+        for source in context.storage.list_cache_tabs().filter(|source| source.get_id() != peer) {
+            let index = targets.partition_point(|target| {
+                get_distance(target.get_id()) < get_distance(source.get_id())
+            });
+            targets.insert(index, source);
             targets.truncate(PROBE_TARGET_COUNT);
         }
         let gateway = context.network.get_router_id();
         self.unverified_tabs
             .retain(|id| *id != peer && context.network.get_peer_link(*id).is_some());
         let unverified = self.unverified_tabs.iter().take(PROBE_TARGET_COUNT - targets.len());
-        targets.extend(unverified.map(|&id| PeerAddress { id, gateway, standby: None }));
+        targets.extend(unverified.map(|&id| Source {
+            address: PeerAddress { id, gateway, standby: None },
+            uplink_kbit_s: 0,
+            rtt_ms: 0,
+            is_direct: true,
+            is_fallback: false,
+        }));
         if context.network.get_session(link).is_some_and(|session| session.role == Role::Tab) {
             self.unverified_tabs.push_front(peer);
             self.unverified_tabs.truncate(2 * PROBE_TARGET_COUNT);

@@ -10,9 +10,9 @@ use blindcast_protocol::{
     transfer::{RefusalReason, SourceFault},
 };
 
-use super::{Endpoint, EndpointEvent};
+use super::{Endpoint, EndpointEvent, bulk::Checkpoint};
 use crate::{
-    FetchEvent, FetchId, FetchSpec, Path, ProbedRate, SourceSet, UNIT_BLOCK_COUNT, UpstreamRead,
+    FetchEvent, FetchId, FetchSpec, Path, SourceSet, UNIT_BLOCK_COUNT, UpstreamRead,
     paths::PathBuilder,
 };
 
@@ -27,6 +27,9 @@ const FILL_HEDGE_DELAY: Duration = Duration::from_millis(700);
 /// Units per fetch other than a seek: enough to balance the sources, few enough to be cheap.
 const TARGET_UNIT_COUNT: u32 = 12;
 const UNIT_BLOCK_COUNT_RANGE: (u32, u32) = (4, 64);
+
+/// A paced unit takes about this long on the downlink, which bounds the queue that it causes there.
+const PACED_UNIT_DURATION: Duration = Duration::from_millis(15);
 
 #[derive(Clone, Debug)]
 pub struct FetchRequest {
@@ -50,8 +53,11 @@ pub enum FetchError {
 #[derive(Debug)]
 pub(super) struct ActiveFetch {
     pack: PackRef,
-    sources: SourceSet,
-    deadline: Option<Timestamp>,
+    pub(super) sources: SourceSet,
+    pub(super) deadline: Option<Timestamp>,
+    pub(super) total_bytes: u64,
+    pub(super) verified_bytes: u64,
+    pub(super) checkpoint: Option<Checkpoint>,
     is_starved: bool,
     corrupt_count: usize,
     slices: Vec<VerifiedSlice>,
@@ -64,7 +70,8 @@ impl Endpoint {
         self.capabilities.insert(now, capability);
     }
 
-    /// Starts a fetch that relays through a router only if no data channel works.
+    /// Starts a fetch that relays through a router only if no data channel works. It resumes
+    /// from the verified blocks of a recent fetch that failed or was canceled.
     pub fn start_fetch(&mut self, now: Timestamp, request: FetchRequest) -> FetchId {
         let sources = SourceSet { holders: request.sources, ..SourceSet::default() };
         self.start_fetch_with_deadline(
@@ -90,16 +97,19 @@ impl Endpoint {
         let unit_length = if priority <= Priority::Seek || sources.is_hot {
             UNIT_BLOCK_COUNT
         } else {
+            let limit = self.access_link.get_repair_download_limit().unwrap_or(u64::MAX) as f64;
             (blocks.len() / TARGET_UNIT_COUNT)
+                .min((limit * PACED_UNIT_DURATION.as_secs_f64()) as u32 / BLOCK_LENGTH)
                 .next_power_of_two()
                 .clamp(UNIT_BLOCK_COUNT_RANGE.0, UNIT_BLOCK_COUNT_RANGE.1)
         };
+        let (slices, gaps) = self.retained_blocks.read(pack, blocks);
         // Aligned units are the same for every reader, so caches never split them.
-        let units = blocks.split_aligned(unit_length).collect();
+        let units = gaps.iter().flat_map(|gap| gap.split_aligned(unit_length)).collect();
         let capability = self.capabilities.find(pack.serial, blocks);
         let spec =
             FetchSpec { pack, units, priority, is_interactive: deadline.is_some(), capability };
-        let fetch = self.register_fetch(now, spec, sources, deadline);
+        let fetch = self.register_fetch(now, spec, sources, deadline, slices);
         self.process_changes(now);
         fetch
     }
@@ -136,18 +146,21 @@ impl Endpoint {
         self.fetcher.set_priority(fetch, priority, &mut self.outbox);
     }
 
-    /// Limits the total rate of the fetches that have no deadline.
-    pub fn set_bulk_fetch_rate(&mut self, bytes_per_s: Option<u64>) {
-        self.fetcher.set_bulk_rate(bytes_per_s);
+    /// Returns the verified bytes of a running fetch, resumed ones included.
+    pub fn get_fetch_progress(&self, fetch: FetchId) -> u64 {
+        self.fetches.get(&fetch).map_or(0, |active| active.verified_bytes)
     }
 
-    /// `rate` sets how many bytes a fetch with a deadline may have in flight.
-    pub fn set_probed_downlink(&mut self, rate: ProbedRate) {
-        self.fetcher.set_probed_downlink(rate);
+    /// Sizes the receive window for a downlink that a probe has shown to be slow.
+    pub fn set_probed_downlink(&mut self, bytes_per_s: f64) {
+        self.fetcher.set_probed_downlink(bytes_per_s);
     }
 
     pub fn cancel_fetch(&mut self, fetch: FetchId) {
-        self.fetches.remove(&fetch);
+        if let Some(active) = self.fetches.remove(&fetch).filter(|active| active.deadline.is_none())
+        {
+            self.retained_blocks.insert(active.pack, &active.slices);
+        }
         self.fetcher.cancel(fetch, &mut self.outbox);
     }
 
@@ -157,7 +170,8 @@ impl Endpoint {
         let deadline = if is_racing { now } else { now + FILL_HEDGE_DELAY };
         let lanes = self.parent.map(Some).into_iter().collect();
         let sources = SourceSet { holders: Vec::new(), lanes, is_hot: true };
-        let fetch = self.register_fetch(now, read.to_fetch_spec(), sources, Some(deadline));
+        let fetch =
+            self.register_fetch(now, read.to_fetch_spec(), sources, Some(deadline), Vec::new());
         self.proxy.register_fill(fetch, read);
     }
 
@@ -167,8 +181,12 @@ impl Endpoint {
         spec: FetchSpec,
         sources: SourceSet,
         deadline: Option<Timestamp>,
+        slices: Vec<VerifiedSlice>,
     ) -> FetchId {
         let pack = spec.pack;
+        let verified_bytes = slices.iter().map(|slice| slice.get_payload().len() as u64).sum();
+        let missing_bytes: u64 =
+            spec.units.iter().map(|unit| u64::from(unit.len() * BLOCK_LENGTH)).sum();
         let paths = self.build_paths(now, &sources, deadline, false);
         let fetch = self.fetcher.start(now, spec, paths, &mut self.outbox);
         self.fetches.insert(
@@ -179,7 +197,10 @@ impl Endpoint {
                 deadline,
                 is_starved: false,
                 corrupt_count: 0,
-                slices: Vec::new(),
+                total_bytes: verified_bytes + missing_bytes,
+                verified_bytes,
+                checkpoint: None,
+                slices,
             },
         );
         fetch
@@ -194,17 +215,15 @@ impl Endpoint {
     ) -> Vec<Path> {
         let mut builder = PathBuilder {
             now,
-            is_direct: self.is_direct(),
             sessions: &self.sessions,
-            channels: &mut self.channels,
+            dialer: &mut self.dialer,
             outbox: &mut self.outbox,
-            unreachable_peers: &self.unreachable_peers,
             faulty_peers: &self.faulty_peers,
         };
         builder.build_paths(sources, deadline, is_starved)
     }
 
-    fn add_missing_paths(&mut self, now: Timestamp, fetch: FetchId) {
+    pub(super) fn add_missing_paths(&mut self, now: Timestamp, fetch: FetchId) {
         let Some(active) = self.fetches.remove(&fetch) else { return };
         let paths = self.build_paths(now, &active.sources, active.deadline, active.is_starved);
         self.fetcher.add_paths(now, fetch, paths, &mut self.outbox);
@@ -220,7 +239,10 @@ impl Endpoint {
     pub(super) fn process_fetch_events(&mut self, now: Timestamp) {
         while let Some(event) = self.fetcher.poll_event() {
             match event {
-                FetchEvent::Slice { fetch, slice } => self.collect_slice(fetch, slice),
+                FetchEvent::Slice { fetch, slice } => {
+                    self.collect_slice(fetch, slice);
+                    self.add_parallel_channels(now, fetch);
+                }
                 FetchEvent::Completed { fetch, report } => {
                     if let Some(active) = self.fetches.remove(&fetch) {
                         let payload = join_slices(active.slices);
@@ -257,6 +279,7 @@ impl Endpoint {
             if self.is_caching && active.sources.is_hot {
                 self.proxy.insert(active.pack, &slice);
             }
+            active.verified_bytes += slice.get_payload().len() as u64;
             active.slices.push(slice);
         }
     }

@@ -1,6 +1,8 @@
 //! The network core of a tab, reader or uploader.
 
+mod bulk;
 mod fetching;
+mod pacing;
 mod serving;
 
 use std::{
@@ -10,7 +12,8 @@ use std::{
 
 use blindcast_format::{BlockRange, ClusterId, PackRef, Payload, PeerId, SigningKey};
 use blindcast_protocol::{
-    Input, LinkId, Message, Node, Outbox, Output, PeerAddress, Priority, RouterId, Timestamp,
+    EgressRate, Input, LinkId, Message, Node, Outbox, Output, PeerAddress, Priority, RouterId,
+    Timestamp,
     locate::LocateMessage,
     message::VersionMismatch,
     session::Role,
@@ -20,17 +23,17 @@ use blindcast_protocol::{
 use rand::{SeedableRng, rngs::StdRng};
 use serde::Serialize;
 
-use self::fetching::ActiveFetch;
+use self::{bulk::RetainedBlocks, fetching::ActiveFetch};
 pub use self::{
     fetching::{FetchError, FetchRequest},
     serving::ReadToken,
 };
 use crate::{
     FetchId, FetchReport, Fetcher, Proxy, ReadAuthorizer,
+    access_link::AccessLink,
     authorization::{CapabilityStore, ReportedClocks},
-    channels::Channels,
-    paths::RecentFailures,
-    reachability::Reachability,
+    dialer::Dialer,
+    failures::RecentFailures,
     sessions::Sessions,
 };
 
@@ -79,6 +82,10 @@ pub enum EndpointEvent {
     /// A probe, or a later handshake, showed whether data channels work.
     ReachabilityChanged {
         is_direct: bool,
+    },
+    /// The estimate of the uplink's capacity differs from the one that was last reported or set.
+    UplinkChanged {
+        bytes_per_s: u64,
     },
     /// A storage, owner or locate message.
     Message {
@@ -131,8 +138,13 @@ pub struct Endpoint {
     is_serving: bool,
     prepared_offer_count: usize,
     sessions: Sessions,
-    channels: Channels,
-    reachability: Reachability,
+    dialer: Dialer,
+    is_tab: bool,
+    access_link: AccessLink,
+    /// The latest rate that the driver was given.
+    egress_rate: Option<EgressRate>,
+    sent_wire_bytes: u64,
+    retained_blocks: RetainedBlocks,
     fetcher: Fetcher,
     proxy: Proxy,
     authorizer: ReadAuthorizer,
@@ -143,11 +155,11 @@ pub struct Endpoint {
     /// The cache from which this one is filled, if not from a router.
     parent: Option<Source>,
     fetches: BTreeMap<FetchId, ActiveFetch>,
-    unreachable_peers: RecentFailures,
     faulty_peers: RecentFailures,
     /// The values in the latest events.
     reported_address: Option<PeerAddress>,
     reported_reachability: Option<bool>,
+    reported_uplink_bytes_per_s: Option<u64>,
     totals: TransferTotals,
     outbox: Outbox,
     events: VecDeque<EndpointEvent>,
@@ -156,17 +168,22 @@ pub struct Endpoint {
 impl Endpoint {
     pub fn new(config: EndpointConfig, now: Timestamp) -> Self {
         let rng = StdRng::seed_from_u64(config.seed);
+        let idle_timeout = match config.role {
+            Role::Tab => TAB_CHANNEL_IDLE_TIMEOUT,
+            Role::Client => CLIENT_CHANNEL_IDLE_TIMEOUT,
+        };
         let mut endpoint = Self {
             is_relay_only: config.is_relay_only,
             is_caching: config.is_caching,
             is_serving: true,
             prepared_offer_count: 0,
             sessions: Sessions::new(config.router_urls, config.identity, config.role, rng),
-            channels: Channels::new(match config.role {
-                Role::Tab => TAB_CHANNEL_IDLE_TIMEOUT,
-                Role::Client => CLIENT_CHANNEL_IDLE_TIMEOUT,
-            }),
-            reachability: Reachability::new(config.is_relay_only),
+            dialer: Dialer::new(idle_timeout, config.is_relay_only),
+            is_tab: config.role == Role::Tab,
+            access_link: AccessLink::default(),
+            egress_rate: None,
+            sent_wire_bytes: 0,
+            retained_blocks: RetainedBlocks::default(),
             fetcher: Fetcher::default(),
             proxy: Proxy::new(CACHE_CAPACITY),
             authorizer: ReadAuthorizer::default(),
@@ -175,10 +192,10 @@ impl Endpoint {
             pending_block_count: 0,
             parent: None,
             fetches: BTreeMap::new(),
-            unreachable_peers: RecentFailures::default(),
             faulty_peers: RecentFailures::default(),
             reported_address: None,
             reported_reachability: None,
+            reported_uplink_bytes_per_s: None,
             totals: TransferTotals::default(),
             outbox: Outbox::default(),
             events: VecDeque::new(),
@@ -226,7 +243,7 @@ impl Endpoint {
 
     /// Returns whether data channels work, or `None` until that is known.
     pub fn get_reachability(&self) -> Option<bool> {
-        self.reachability.is_direct
+        self.dialer.reachability.is_direct
     }
 
     pub fn is_caching(&self) -> bool {
@@ -236,7 +253,7 @@ impl Endpoint {
     pub fn get_totals(&self) -> TransferTotals {
         TransferTotals {
             cached_bytes: self.proxy.get_cached_bytes() as u64,
-            open_channel_count: self.channels.count_open(),
+            open_channel_count: self.dialer.channels.count_open(),
             ..self.totals
         }
     }
@@ -283,31 +300,31 @@ impl Endpoint {
 
     /// Returns prepared offers for a router to forward. Each is later bound or released.
     pub fn lend_offers(&mut self, now: Timestamp) -> Vec<PreparedOffer> {
-        if self.is_direct() { self.channels.lend_offers(now) } else { Vec::new() }
+        if self.is_direct() { self.dialer.channels.lend_offers(now) } else { Vec::new() }
     }
 
     /// Records that a router forwarded `offer` to `peer` at `sent_at`.
     pub fn bind_offer(&mut self, sent_at: Timestamp, offer: OfferId, peer: PeerAddress) {
-        self.channels.bind_offer(sent_at, offer, peer);
+        self.dialer.channels.bind_offer(sent_at, offer, peer);
     }
 
     pub fn release_offer(&mut self, offer: OfferId) {
-        self.channels.release_offer(offer);
+        self.dialer.channels.release_offer(offer);
     }
 
     /// Returns the peers to which this endpoint has, or is opening, a channel.
     pub fn list_connected_peers(&self) -> impl Iterator<Item = PeerId> {
-        self.channels.list_outgoing().map(|(peer, _)| peer)
+        self.dialer.channels.list_outgoing().map(|(peer, _)| peer)
     }
 
     /// Returns the peers that recently failed a handshake or a read.
     pub fn list_failed_peers(&self, now: Timestamp) -> impl Iterator<Item = PeerId> {
-        self.unreachable_peers.list(now).chain(self.faulty_peers.list(now))
+        self.dialer.unreachable_peers.list(now).chain(self.faulty_peers.list(now))
     }
 
     /// Returns false if data channels are disabled or known to fail.
     pub fn is_direct(&self) -> bool {
-        self.reachability.is_direct != Some(false)
+        self.dialer.is_direct()
     }
 
     fn handle_message(&mut self, now: Timestamp, link: LinkId, message: Message) {
@@ -325,7 +342,7 @@ impl Endpoint {
                 self.clocks.update(now, router, clocks, &self.list_routers());
             }
             (Message::Transfer(message), _)
-                if router.is_some() || self.channels.record_traffic(now, link) =>
+                if router.is_some() || self.dialer.channels.record_traffic(now, link) =>
             {
                 match message {
                     TransferMessage::Read(read) => self.handle_read(now, link, *read),
@@ -333,9 +350,12 @@ impl Endpoint {
                         self.handle_prefetch(now, *read)
                     }
                     TransferMessage::Cancel { request } => self.cancel_reads(link, Some(request)),
+                    TransferMessage::Echo { sent_at } => self.answer_echo(now, link, sent_at),
+                    TransferMessage::EchoReply(reply) => self.handle_echo_reply(now, link, reply),
                     reply => {
                         if let TransferMessage::Data { slice, .. } = &reply {
                             self.totals.received_bytes += slice.payload.len() as u64;
+                            self.record_transfer(now);
                         }
                         self.fetcher.handle_reply(now, link, reply, &mut self.outbox);
                     }
@@ -343,7 +363,7 @@ impl Endpoint {
             }
             (Message::Signal(signal), Some(_)) => {
                 let is_accepting = self.is_serving && !self.is_relay_only;
-                let rejected = self.channels.handle_signal(
+                let rejected = self.dialer.channels.handle_signal(
                     now,
                     link,
                     signal,
@@ -354,9 +374,9 @@ impl Endpoint {
                 rejected.into_iter().for_each(|link| self.close_channel(now, link));
             }
             (Message::Locate(LocateMessage::ProbeTargets(targets)), Some(_)) => {
-                if !targets.is_empty() && self.reachability.accept_targets(now) {
+                if !targets.is_empty() && self.dialer.reachability.accept_targets(now) {
                     for target in targets {
-                        self.channels.connect(now, target, &self.sessions, &mut self.outbox);
+                        self.dialer.connect(now, &target, 1, &self.sessions, &mut self.outbox);
                     }
                 }
             }
@@ -374,12 +394,7 @@ impl Endpoint {
     }
 
     fn remove_link(&mut self, now: Timestamp, link: LinkId) {
-        if let Some(failure) = self.channels.remove(link) {
-            self.unreachable_peers.insert(now, failure.peer);
-            if failure.is_answered {
-                self.reachability.handle_handshake_failed(now);
-            }
-        }
+        self.dialer.remove_link(now, link);
         self.authorizer.remove_link(link);
         self.cancel_reads(link, None);
         self.fetcher.handle_link_closed(now, link, &mut self.outbox);
@@ -394,17 +409,21 @@ impl Endpoint {
         if address != self.reported_address {
             self.reported_address = address;
             self.events.push_back(EndpointEvent::SessionsChanged { address });
-            self.reachability.handle_session_started(now);
+            self.dialer.reachability.handle_session_started(now);
+            if self.is_tab {
+                self.measure_new_sessions(now);
+            }
             self.refresh_paths(now);
         }
-        if let Some(is_direct) = self.reachability.is_direct
+        if let Some(is_direct) = self.dialer.reachability.is_direct
             && self.reported_reachability.replace(is_direct) != Some(is_direct)
         {
             self.events.push_back(EndpointEvent::ReachabilityChanged { is_direct });
         }
         self.process_fetch_events(now);
+        self.retained_blocks.remove_expired(now);
         if self.prepared_offer_count > 0 && address.is_some() && self.is_direct() {
-            self.channels.prepare_offers(now, self.prepared_offer_count, &mut self.outbox);
+            self.dialer.channels.prepare_offers(now, self.prepared_offer_count, &mut self.outbox);
         }
     }
 }
@@ -416,17 +435,21 @@ impl Node for Endpoint {
         match input {
             Input::Accepted { link, .. } => self.outbox.push(Output::Close { link }),
             Input::Described { link, description } => {
-                self.channels.handle_described(link, description, &self.sessions, &mut self.outbox);
+                self.dialer.channels.handle_described(
+                    link,
+                    description,
+                    &self.sessions,
+                    &mut self.outbox,
+                );
             }
             Input::Opened { link } => {
-                if self.channels.handle_opened(now, link) {
-                    self.reachability.handle_channel_opened();
+                if self.dialer.handle_opened(now, link, &mut self.outbox) {
                     self.fetcher.handle_link_opened(now, link, &mut self.outbox);
                 }
             }
             Input::Received { link, message } => self.handle_message(now, link, message),
             Input::Closed { link, reason } => {
-                self.channels.handle_driver_failure(now, link);
+                self.dialer.channels.handle_driver_failure(now, link);
                 self.sessions.handle_closed(now, link, &reason, &mut self.outbox);
                 self.remove_link(now, link);
             }
@@ -437,14 +460,23 @@ impl Node for Endpoint {
     fn handle_timeout(&mut self, now: Timestamp) {
         self.sessions.handle_timeout(now, &mut self.outbox);
         let is_used = |link| self.fetcher.is_link_used(link);
-        for link in self.channels.handle_timeout(now, is_used, &self.sessions, &mut self.outbox) {
+        for link in
+            self.dialer.channels.handle_timeout(now, is_used, &self.sessions, &mut self.outbox)
+        {
             self.close_channel(now, link);
         }
-        if self.reachability.handle_timeout(now) {
+        if self.dialer.reachability.handle_timeout(now) {
             self.send_to_gateway(Priority::Control, LocateMessage::FindProbeTargets);
+        }
+        if let Some(link) = self.access_link.handle_timeout(now) {
+            self.outbox.send_control(link, TransferMessage::Echo { sent_at: now });
         }
         self.fetcher.handle_timeout(now, &mut self.outbox);
         self.process_changes(now);
+    }
+
+    fn set_sent_bytes(&mut self, wire_byte_count: u64) {
+        self.sent_wire_bytes = wire_byte_count;
     }
 
     fn poll_output(&mut self) -> Option<Output> {
@@ -463,9 +495,11 @@ impl Node for Endpoint {
     fn poll_timeout(&self) -> Option<Timestamp> {
         let timeouts = [
             self.sessions.poll_timeout(),
-            self.channels.poll_timeout(),
-            self.reachability.poll_timeout(),
+            self.dialer.channels.poll_timeout(),
+            self.dialer.reachability.poll_timeout(),
             self.fetcher.poll_timeout(),
+            self.access_link.poll_timeout(),
+            self.retained_blocks.expires_at,
         ];
         timeouts.into_iter().flatten().min()
     }

@@ -47,7 +47,8 @@ impl Endpoint {
     pub fn set_serving(&mut self, now: Timestamp, is_serving: bool) {
         self.is_serving = is_serving;
         if !is_serving {
-            self.channels
+            self.dialer
+                .channels
                 .list_incoming()
                 .into_iter()
                 .for_each(|link| self.close_channel(now, link));
@@ -59,10 +60,11 @@ impl Endpoint {
         if let Err(reason) = self.authorize_read(now, link, &mut read) {
             return self.refuse_read(link, read.request, reason);
         }
+        self.record_transfer(now);
         match read.origin {
             ReadOrigin::Store
                 if self.pending_block_count >= MAX_PENDING_BLOCK_COUNT
-                    && self.channels.contains(link) =>
+                    && self.dialer.channels.contains(link) =>
             {
                 self.refuse_read(link, read.request, RefusalReason::Busy);
             }
@@ -103,10 +105,10 @@ impl Endpoint {
         if !self.is_serving || !read.is_valid() {
             return Err(RefusalReason::Denied);
         }
-        if !self.channels.contains(link) {
+        if !self.dialer.channels.contains(link) {
             return Ok(());
         }
-        let reader = self.channels.get_peer(link).ok_or(RefusalReason::Denied)?;
+        let reader = self.dialer.channels.get_peer(link).ok_or(RefusalReason::Denied)?;
         self.authorizer.authorize_read(now, &self.clocks, (link, reader), read)
     }
 

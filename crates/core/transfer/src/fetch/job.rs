@@ -12,13 +12,17 @@ use blindcast_protocol::{
 use super::{
     FetchEvent, FetchId, FetchReport, FetchSpec, PATH_INDEX_BIT_COUNT, SourceFault,
     create_request_id,
-    downlink::{Downlink, FlightLimit, Progress, Sample},
+    estimator::PathEstimator,
+    pacer::RequestPacer,
     path::{Path, PathState},
-    schedule::{Timing, Unit, add_starvation_requests, plan_requests},
+    schedule::{PlanInput, Unit, plan_requests},
+    window::ReceiveWindow,
 };
 
 struct Policy {
-    timing: Timing,
+    /// Delay that is not worth a duplicate request or a relay. It is also the interval between plans
+    /// when no slice arrives, and the margin of the probe timeout.
+    tolerance: Duration,
     /// Interval between `Starved` events.
     starvation_interval: Duration,
     /// A path that has requests and delivers nothing for this long has failed.
@@ -26,32 +30,20 @@ struct Policy {
 }
 
 const SEEK_POLICY: Policy = Policy {
-    timing: Timing {
-        tick_interval: Duration::from_millis(20),
-        min_gain: Duration::from_millis(25),
-        has_endgame: true,
-    },
+    tolerance: Duration::from_millis(25),
     starvation_interval: Duration::from_millis(500),
     stall_timeout: Duration::from_secs(4),
 };
 
 const PLAYBACK_POLICY: Policy = Policy {
-    timing: Timing {
-        tick_interval: Duration::from_millis(150),
-        min_gain: Duration::from_millis(250),
-        has_endgame: false,
-    },
+    tolerance: Duration::from_millis(200),
     starvation_interval: Duration::from_secs(1),
     stall_timeout: Duration::from_secs(6),
 };
 
 /// Bulk transfers yield to all other traffic at the sender, so long gaps are normal.
 const BULK_POLICY: Policy = Policy {
-    timing: Timing {
-        tick_interval: Duration::from_secs(1),
-        min_gain: Duration::from_millis(1500),
-        has_endgame: false,
-    },
+    tolerance: Duration::from_millis(1500),
     starvation_interval: Duration::from_secs(4),
     stall_timeout: Duration::from_secs(25),
 };
@@ -71,7 +63,7 @@ const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(900);
 pub(super) struct Job {
     id: FetchId,
     pack: PackRef,
-    priority: Priority,
+    pub(super) priority: Priority,
     capability: Option<SignedCapability>,
     pub(super) is_interactive: bool,
     units: Vec<Unit>,
@@ -81,6 +73,10 @@ pub(super) struct Job {
     progress_at: Timestamp,
     starved_at: Timestamp,
     first_direct_request_at: Option<Timestamp>,
+    /// This fetch's part of the receive window, and the priority under which it is counted.
+    flight: (Priority, u64),
+    /// Since when a request has waited for the pacer.
+    pub(super) paced_since: Option<Timestamp>,
     is_pathless: bool,
     pub(super) tick_at: Timestamp,
     report: FetchReport,
@@ -101,6 +97,8 @@ impl Job {
             progress_at: now,
             starved_at: now,
             first_direct_request_at: None,
+            flight: (spec.priority, 0),
+            paced_since: None,
             is_pathless: false,
             tick_at: now,
             report: FetchReport::default(),
@@ -118,7 +116,7 @@ impl Job {
     pub(super) fn set_priority(&mut self, priority: Priority, outbox: &mut Outbox) {
         if priority < std::mem::replace(&mut self.priority, priority) {
             self.cancel_requests(outbox);
-            self.paths.iter_mut().for_each(PathState::clear_requests);
+            self.paths.iter_mut().for_each(|state| state.queue.clear());
         }
     }
 
@@ -145,7 +143,12 @@ impl Job {
         self.paths.iter().any(|state| state.path.link == link && !state.is_failed)
     }
 
-    pub(super) fn add_path(&mut self, now: Timestamp, path: Path, link_bytes: u64) {
+    pub(super) fn add_path(
+        &mut self,
+        now: Timestamp,
+        path: Path,
+        estimator: Option<PathEstimator>,
+    ) {
         let is_known = self.paths.iter().any(|state| {
             !state.is_removed && (state.path.link, state.path.origin) == (path.link, path.origin)
         });
@@ -155,7 +158,7 @@ impl Job {
         if !path.is_through_router && path.expected_open_at.is_none() {
             self.report.first_channel_delay.get_or_insert(now - self.started_at);
         }
-        self.paths.push(PathState::new(now, path, link_bytes));
+        self.paths.push(PathState::new(now, path, estimator));
     }
 
     pub(super) fn open_link(&mut self, now: Timestamp, link: LinkId) {
@@ -163,6 +166,16 @@ impl Job {
         for state in self.paths.iter_mut().filter(|state| state.path.link == link) {
             state.path.expected_open_at = None;
         }
+    }
+
+    pub(super) fn record_rtt(&mut self, link: LinkId, rtt: Duration) {
+        for state in self.paths.iter_mut().filter(|state| state.path.link == link) {
+            state.estimator.record_rtt(rtt, state.path.bytes_per_s);
+        }
+    }
+
+    pub(super) fn get_estimator(&self, path_index: usize) -> PathEstimator {
+        self.paths[path_index].estimator
     }
 
     pub(super) fn close_link(&mut self, link: LinkId) {
@@ -218,7 +231,7 @@ impl Job {
         } else {
             self.report.direct_bytes += byte_count as u64;
         }
-        state.record_delivery(now, byte_count);
+        state.record_delivery(now, unit_index as u32, byte_count);
         let mask = unit.get_mask(blocks);
         if unit.missing_mask & mask != 0 {
             unit.missing_mask &= !mask;
@@ -227,25 +240,35 @@ impl Job {
             events.push_back(FetchEvent::Slice { fetch: self.id, slice });
         }
         if unit.missing_mask == 0 {
-            state.queue.retain(|&index| index as usize != unit_index);
+            state.queue.retain(|request| request.unit_index as usize != unit_index);
         }
     }
 
-    pub(super) fn sample_downlink(&self, now: Timestamp) -> Option<Sample> {
-        let elapsed = now - self.first_direct_request_at.filter(|_| self.is_interactive)?;
-        let channels = self
-            .paths
-            .iter()
-            .filter(|state| !state.path.is_through_router && state.delivered_bytes > 0);
-        Some(Sample {
-            byte_count: self.report.direct_bytes,
-            elapsed,
-            rtt: channels.clone().map(|state| state.path.rtt).min()?,
-            source_bytes_per_s: channels
-                .filter(|state| state.path.origin == ReadOrigin::Store)
-                .map(|state| state.path.bytes_per_s)
-                .sum(),
-        })
+    /// Returns whether a viewer reads over several channels, which can overflow its downlink together.
+    pub(super) fn uses_window(&self) -> bool {
+        self.is_interactive
+            && matches!(self.priority, Priority::Seek | Priority::Playback)
+            && self.paths.len() > 1
+            && self.paths.iter().any(|state| !state.path.is_through_router)
+    }
+
+    pub(super) fn record_progress(
+        &self,
+        now: Timestamp,
+        path_index: usize,
+        window: &mut ReceiveWindow,
+    ) {
+        if let Some(requested_at) = self.first_direct_request_at.filter(|_| self.uses_window()) {
+            window.record_progress(
+                self.report.direct_bytes,
+                now - requested_at,
+                self.paths[path_index].estimator.rtt_s,
+            );
+        }
+    }
+
+    pub(super) fn release_window(&mut self, window: &mut ReceiveWindow) {
+        window.replace_flight(self.flight.0, std::mem::take(&mut self.flight.1), 0);
     }
 
     pub(super) fn handle_refusal(
@@ -343,7 +366,8 @@ impl Job {
     pub(super) fn advance(
         &mut self,
         now: Timestamp,
-        downlink: &mut Downlink,
+        window: &mut ReceiveWindow,
+        pacer: &mut RequestPacer,
         outbox: &mut Outbox,
         events: &mut VecDeque<FetchEvent>,
     ) {
@@ -355,12 +379,13 @@ impl Job {
             }
         }
         if self.tick_at <= now {
-            self.tick_at = now + policy.timing.tick_interval;
+            self.tick_at = now + policy.tolerance;
         }
 
+        let requests = self.choose_requests(now, window, pacer);
+        self.send_requests(now, requests, outbox);
         let has_path = self.has_path();
         let is_idle = now - self.progress_at.max(self.starved_at) >= policy.starvation_interval;
-        self.send_requests(now, &policy.timing, is_idle, downlink, outbox);
         if is_idle || (!has_path && !self.is_pathless) {
             self.starved_at = now;
             events.push_back(FetchEvent::Starved {
@@ -371,52 +396,60 @@ impl Job {
         self.is_pathless = !has_path;
     }
 
-    fn create_flight_limit(&self, now: Timestamp, downlink: &Downlink) -> Option<FlightLimit> {
-        let has_channel = self.paths.iter().any(|state| !state.path.is_through_router);
-        if !(self.is_interactive && has_channel && self.paths.len() > 1) {
-            return None;
+    /// Returns the planned requests that the window and the pacer allow now.
+    fn choose_requests(
+        &mut self,
+        now: Timestamp,
+        window: &mut ReceiveWindow,
+        pacer: &mut RequestPacer,
+    ) -> Vec<(usize, u32)> {
+        if self.paced_since.is_some() {
+            if self.paths.iter().all(|state| state.queue.is_empty()) {
+                self.progress_at = now;
+            }
+            if pacer.get_ready_time(self.priority) > now {
+                return Vec::new();
+            }
         }
-        let sum_bytes = |is_received: bool| {
-            let units = self.units.iter().filter(|unit| (unit.missing_mask == 0) == is_received);
-            units.map(Unit::get_byte_count).sum()
-        };
-        downlink.create_limit(Progress {
-            elapsed: now - self.first_direct_request_at.unwrap_or(now),
-            received_bytes: sum_bytes(true),
-            missing_bytes: sum_bytes(false),
-        })
+        self.release_window(window);
+        let share = self.uses_window().then(|| {
+            let fetch_bytes: u32 = self.units.iter().map(Unit::get_byte_count).sum();
+            window.get_share(self.priority, fetch_bytes.into())
+        });
+        let (mut requests, flight_bytes) = plan_requests(PlanInput {
+            now,
+            units: &self.units,
+            paths: &self.paths,
+            is_interactive: self.is_interactive,
+            tolerance: self.get_policy().tolerance,
+            window: share.flatten(),
+        });
+        if share.is_some() {
+            self.flight = (self.priority, flight_bytes as u64);
+            window.replace_flight(self.priority, 0, self.flight.1);
+        }
+        let first_paced_index = requests.iter().position(|&(_, unit_index)| {
+            !pacer.admit_request(
+                now,
+                self.priority,
+                self.units[unit_index as usize].get_byte_count(),
+            )
+        });
+        self.paced_since = first_paced_index.map(|_| now);
+        requests.truncate(first_paced_index.unwrap_or(requests.len()));
+        requests
     }
 
     fn send_requests(
         &mut self,
         now: Timestamp,
-        timing: &Timing,
-        is_starved: bool,
-        downlink: &mut Downlink,
+        mut requests: Vec<(usize, u32)>,
         outbox: &mut Outbox,
     ) {
-        let limit = self.create_flight_limit(now, downlink);
-        let mut requests = plan_requests(now, &self.units, &self.paths, timing, limit);
-        if is_starved && self.is_interactive {
-            add_starvation_requests(now, &self.units, &self.paths, timing, &mut requests);
-        }
-        if !self.is_interactive {
-            let admitted_count = requests
-                .iter()
-                .take_while(|&&(_, unit_index)| {
-                    downlink.bulk_limit.admit(now, self.units[unit_index as usize].blocks)
-                })
-                .count();
-            if admitted_count < requests.len() {
-                requests.truncate(admitted_count);
-                self.tick_at = self.tick_at.min(downlink.bulk_limit.get_next_admission());
-                if self.paths.iter().all(|state| state.queue.is_empty()) {
-                    self.progress_at = now;
-                }
-            }
-        }
         requests.sort_unstable();
-        let max_unit_length = self.units.iter().map(|unit| unit.blocks.len()).max().unwrap_or(1);
+        let unit_lengths =
+            requests.iter().map(|&(_, unit_index)| self.units[unit_index as usize].blocks.len());
+        let max_unit_length = unit_lengths.max().unwrap_or(1);
         let path_requests = requests.chunk_by(|left, right| left.0 == right.0);
         for batch in path_requests
             .flat_map(|batch| batch.chunks((MAX_READ_BLOCK_COUNT / max_unit_length) as usize))

@@ -1,10 +1,11 @@
 //! Fetches block ranges over several paths at once and verifies every slice.
 
-mod downlink;
+mod estimator;
 mod job;
+mod pacer;
 mod path;
-mod rate_limit;
 mod schedule;
+mod window;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -13,24 +14,22 @@ use std::{
 
 use blindcast_format::{BlockRange, PackRef, PeerId, VerifiedSlice};
 use blindcast_protocol::{
-    LinkId, Outbox, Priority, RequestId, Timestamp, capability::SignedCapability,
-    transfer::TransferMessage,
+    LinkId, Outbox, Priority, RequestId, Timestamp,
+    capability::SignedCapability,
+    transfer::{ReadOrigin, TransferMessage},
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use self::{downlink::Downlink, job::Job};
-pub use self::{
-    downlink::ProbedRate,
-    path::{Affinity, Path},
-};
+pub use self::path::{Affinity, Path};
+use self::{estimator::PathEstimator, job::Job, pacer::RequestPacer, window::ReceiveWindow};
 pub use blindcast_protocol::transfer::SourceFault;
 
 /// Blocks per unit of a seek and of an [`Affinity`]. Small units show a path's progress early.
 pub const UNIT_BLOCK_COUNT: u32 = 2;
 
-/// Bytes requested at once when there is no choice of path. Bounds the server's queue.
-const MAX_SINGLE_PATH_BYTES: f64 = 4.0 * 1024.0 * 1024.0;
+/// Estimators that are kept for the paths of one link: those to the holders of a few packs.
+const MAX_LINK_PATH_COUNT: usize = 8;
 
 /// A request ID holds the fetch ID above these bits and the path index in them.
 const PATH_INDEX_BIT_COUNT: u32 = 12;
@@ -94,10 +93,13 @@ pub enum FetchEvent {
 pub struct Fetcher {
     jobs: FxHashMap<FetchId, Job>,
     timers: BTreeSet<(Timestamp, FetchId)>,
-    /// Payload bytes received on each data channel, which estimate the sender's window.
-    link_bytes: FxHashMap<LinkId, u64>,
+    /// The paths of each link that delivered last, the latest first.
+    estimators: FxHashMap<LinkId, Vec<(ReadOrigin, PathEstimator)>>,
     events: VecDeque<FetchEvent>,
-    downlink: Downlink,
+    window: ReceiveWindow,
+    pacer: RequestPacer,
+    /// The fetches that wait for the pacer.
+    paced: BTreeSet<FetchId>,
     last_fetch: u64,
 }
 
@@ -126,8 +128,9 @@ impl Fetcher {
     ) {
         let Some(job) = self.jobs.get_mut(&fetch) else { return };
         for path in paths {
-            let link_bytes = self.link_bytes.get(&path.link).copied().unwrap_or(0);
-            job.add_path(now, path, link_bytes);
+            let mut known = self.estimators.get(&path.link).into_iter().flatten();
+            let estimator = known.find(|(origin, _)| *origin == path.origin).map(|entry| entry.1);
+            job.add_path(now, path, estimator);
         }
         self.advance(now, fetch, outbox);
     }
@@ -151,17 +154,31 @@ impl Fetcher {
         }
     }
 
-    /// Limits the requests of all non-interactive fetches together.
-    pub fn set_bulk_rate(&mut self, bytes_per_s: Option<u64>) {
-        self.downlink.bulk_limit.bytes_per_s = bytes_per_s;
+    /// Limits the requests of all fetches together, and those of repair.
+    pub(crate) fn set_rate_limits(
+        &mut self,
+        total_bytes_per_s: Option<u64>,
+        repair_bytes_per_s: Option<u64>,
+    ) {
+        self.pacer.set_limits(total_bytes_per_s, repair_bytes_per_s);
     }
 
-    pub(crate) fn set_probed_downlink(&mut self, rate: ProbedRate) {
-        self.downlink.record_probe(rate);
+    pub(crate) fn get_requested_bytes(&self) -> u64 {
+        self.pacer.requested_bytes
+    }
+
+    pub(crate) fn set_probed_downlink(&mut self, bytes_per_s: f64) {
+        self.window.record_probe(bytes_per_s);
+    }
+
+    pub(crate) fn record_rtt(&mut self, link: LinkId, rtt: Duration) {
+        self.jobs.values_mut().for_each(|job| job.record_rtt(link, rtt));
     }
 
     pub fn cancel(&mut self, fetch: FetchId, outbox: &mut Outbox) {
-        if let Some(job) = self.jobs.remove(&fetch) {
+        if let Some(mut job) = self.jobs.remove(&fetch) {
+            job.release_window(&mut self.window);
+            self.paced.remove(&fetch);
             self.timers.remove(&(job.tick_at, fetch));
             job.cancel_requests(outbox);
         }
@@ -181,7 +198,7 @@ impl Fetcher {
     }
 
     pub fn handle_link_closed(&mut self, now: Timestamp, link: LinkId, outbox: &mut Outbox) {
-        self.link_bytes.remove(&link);
+        self.estimators.remove(&link);
         self.update_link_users(now, link, outbox, |job| job.close_link(link));
     }
 
@@ -204,21 +221,18 @@ impl Fetcher {
         let Some(path) = job.get_path(path_index).filter(|path| path.link == link) else { return };
         match reply {
             TransferMessage::Data { slice, .. } => {
-                // TCP, unlike SCTP in browsers, returns to slow start after an idle period.
-                if !path.is_through_router {
-                    *self.link_bytes.entry(link).or_default() += slice.payload.len() as u64;
-                }
+                let origin = path.origin;
                 job.handle_slice(now, path_index, slice, outbox, &mut self.events);
-                if let Some(sample) = job.sample_downlink(now) {
-                    self.downlink.record_sample(sample);
-                }
+                job.record_progress(now, path_index, &mut self.window);
+                let estimators = self.estimators.entry(link).or_default();
+                estimators.retain(|entry| entry.0 != origin);
+                estimators.truncate(MAX_LINK_PATH_COUNT - 1);
+                estimators.insert(0, (origin, job.get_estimator(path_index)));
             }
             TransferMessage::Refuse { reason, .. } => {
                 job.handle_refusal(now, path_index, reason, outbox, &mut self.events);
             }
-            TransferMessage::Read(_)
-            | TransferMessage::Prefetch(_)
-            | TransferMessage::Cancel { .. } => {}
+            _ => {}
         }
         self.advance(now, fetch, outbox);
     }
@@ -229,6 +243,18 @@ impl Fetcher {
         {
             self.advance(now, fetch, outbox);
         }
+        while let Some((ready_at, fetch)) = self.find_next_paced()
+            && ready_at <= now
+        {
+            self.advance(now, fetch, outbox);
+        }
+    }
+
+    /// Returns the fetch whose turn at the pacer is next, and the time of that turn.
+    fn find_next_paced(&self) -> Option<(Timestamp, FetchId)> {
+        let jobs = self.paced.iter().map(|fetch| (&self.jobs[fetch], *fetch));
+        let (job, fetch) = jobs.min_by_key(|(job, _)| (job.priority, job.paced_since))?;
+        Some((self.pacer.get_ready_time(job.priority), fetch))
     }
 
     pub fn poll_event(&mut self) -> Option<FetchEvent> {
@@ -236,7 +262,8 @@ impl Fetcher {
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        self.timers.first().map(|&(tick_at, _)| tick_at)
+        let timers = self.timers.first().copied().into_iter().chain(self.find_next_paced());
+        timers.map(|(time, _)| time).min()
     }
 
     fn update_link_users(
@@ -262,14 +289,19 @@ impl Fetcher {
     fn advance(&mut self, now: Timestamp, fetch: FetchId, outbox: &mut Outbox) {
         let job = self.jobs.get_mut(&fetch).expect("timers and callers name only active fetches");
         if job.is_complete() {
-            if job.is_interactive {
-                self.downlink.record_completion();
+            if job.uses_window() {
+                self.window.record_completion();
             }
             job.report_completion(now, &mut self.events);
             return self.cancel(fetch, outbox);
         }
         let previous_tick_at = job.tick_at;
-        job.advance(now, &mut self.downlink, outbox, &mut self.events);
+        job.advance(now, &mut self.window, &mut self.pacer, outbox, &mut self.events);
+        if job.paced_since.is_some() {
+            self.paced.insert(fetch);
+        } else {
+            self.paced.remove(&fetch);
+        }
         if job.tick_at != previous_tick_at {
             self.timers.remove(&(previous_tick_at, fetch));
             self.timers.insert((job.tick_at, fetch));

@@ -1,22 +1,11 @@
-//! One way to obtain blocks, and the model that predicts when its bytes arrive.
+//! One way to obtain blocks, and the prediction of when its bytes arrive.
 
 use std::{ops::Range, time::Duration};
 
 use blindcast_format::{BlockRange, PeerId};
 use blindcast_protocol::{LinkId, Timestamp, transfer::ReadOrigin};
 
-use super::UNIT_BLOCK_COUNT;
-
-/// Bytes that a new data channel or TCP connection sends in its first round trip.
-const INITIAL_WINDOW: f64 = 12_000.0;
-
-/// Window increase per acknowledged byte in slow start. Chromium's SCTP adds one packet for every
-/// acknowledgement, which covers two.
-const SCTP_WINDOW_GAIN: f64 = 0.5;
-const TCP_WINDOW_GAIN: f64 = 1.0;
-
-/// Least round trips over which a path's rate is measured.
-const CHECKPOINT_RTT_COUNT: f64 = 1.5;
+use super::{UNIT_BLOCK_COUNT, estimator::PathEstimator};
 
 /// Assigns to a path the units whose index modulo `period` is in `residues`.
 ///
@@ -48,9 +37,9 @@ pub struct Path {
     /// The peer that is responsible for the content, or `None` for a router's own reply.
     pub peer: Option<PeerId>,
     pub is_through_router: bool,
-    /// Time from a request to its first byte.
+    /// Measured, or derived from other measurements until the path has its own.
     pub rtt: Duration,
-    /// Expected payload rate after slow start.
+    /// The payload rate that the source advertises for this path.
     pub bytes_per_s: u64,
     /// When the link is expected to open, or `None` if it is open.
     pub expected_open_at: Option<Timestamp>,
@@ -59,6 +48,12 @@ pub struct Path {
     pub affinity: Option<Affinity>,
     /// The holder whose uplink this path shares with other paths of the fetch.
     pub shared_uplink: Option<PeerId>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct UnitRequest {
+    pub(super) unit_index: u32,
+    sent_at: Timestamp,
 }
 
 /// Progress of one path in one fetch.
@@ -70,32 +65,40 @@ pub(super) struct PathState {
     pub(super) is_removed: bool,
     /// A server that replied `Busy` gets no request before this time.
     pub(super) paused_until: Timestamp,
-    /// Indices of the requested units that the path has not delivered, in request order.
-    pub(super) queue: Vec<u32>,
+    /// The requested units that the path has not delivered, in request order.
+    pub(super) queue: Vec<UnitRequest>,
     pub(super) delivered_bytes: u64,
     /// Time of the latest delivery, or of the request that ended an idle period.
     pub(super) progress_at: Timestamp,
-    /// Bytes and first window of the current period in which `queue` was never empty.
-    period_bytes: f64,
-    period_window: f64,
-    /// Two earlier deliveries of the period, the older first: time and modeled duration.
-    checkpoints: [(Timestamp, f64); 2],
-    /// Observed over modeled transfer time since the older checkpoint. After a packet loss the
-    /// window stays small, so the recent rate predicts better than the period's mean.
-    slowdown: f64,
+    pub(super) estimator: PathEstimator,
 }
 
-impl Path {
-    fn get_window_gain(&self) -> f64 {
-        if self.is_through_router { TCP_WINDOW_GAIN } else { SCTP_WINDOW_GAIN }
+/// When the next bytes of a path arrive. Times are seconds from now.
+pub(super) struct Forecast {
+    start_s: f64,
+    bytes_per_s: f64,
+    /// The round trip in which the rate doubles, and the rate at which it stops.
+    slow_start: Option<(f64, f64)>,
+    /// The probe timeout: the next unit has taken twice its expected time, and the tolerance.
+    pub(super) is_timed_out: bool,
+}
+
+impl Forecast {
+    pub(super) fn predict_arrival_s(&self, byte_count: f64) -> f64 {
+        let duration_s = byte_count / self.bytes_per_s;
+        self.start_s
+            + self.slow_start.map_or(duration_s, |(rtt_s, max_bytes_per_s)| {
+                (rtt_s * (1.0 + duration_s / rtt_s).log2())
+                    .max(byte_count / max_bytes_per_s)
+                    .min(duration_s)
+            })
     }
 }
 
 impl PathState {
-    /// `link_bytes` is the payload that the link has carried so far, which opened its window.
-    pub(super) fn new(now: Timestamp, path: Path, link_bytes: u64) -> Self {
+    pub(super) fn new(now: Timestamp, path: Path, estimator: Option<PathEstimator>) -> Self {
         Self {
-            period_window: INITIAL_WINDOW + link_bytes as f64 * path.get_window_gain(),
+            estimator: estimator.unwrap_or_else(|| PathEstimator::new(path.rtt, path.bytes_per_s)),
             path,
             is_failed: false,
             is_removed: false,
@@ -103,9 +106,6 @@ impl PathState {
             queue: Vec::new(),
             delivered_bytes: 0,
             progress_at: now,
-            period_bytes: 0.0,
-            checkpoints: [(now, 0.0); 2],
-            slowdown: 1.0,
         }
     }
 
@@ -115,100 +115,54 @@ impl PathState {
 
     pub(super) fn record_request(&mut self, now: Timestamp, unit_index: u32) {
         if self.queue.is_empty() {
-            (self.checkpoints, self.progress_at) = ([(now, 0.0); 2], now);
-            self.period_window +=
-                std::mem::take(&mut self.period_bytes) * self.path.get_window_gain();
+            self.progress_at = now;
         }
-        self.queue.push(unit_index);
+        self.queue.push(UnitRequest { unit_index, sent_at: now });
     }
 
-    /// Also resets the measured rate, which was that of the requests' priority.
-    pub(super) fn clear_requests(&mut self) {
-        self.queue.clear();
-        self.slowdown = 1.0;
-    }
-
-    pub(super) fn record_delivery(&mut self, now: Timestamp, byte_count: usize) {
+    pub(super) fn record_delivery(&mut self, now: Timestamp, unit_index: u32, byte_count: usize) {
+        if let Some(request) = self.queue.iter().find(|request| request.unit_index == unit_index) {
+            self.estimator.record_delivery(
+                byte_count as f64,
+                now - request.sent_at,
+                now - self.progress_at,
+            );
+        }
         self.progress_at = now;
         self.delivered_bytes += byte_count as u64;
-        self.period_bytes += byte_count as f64;
-        let modeled = self.model_duration(self.period_window, self.period_bytes);
-        // Deliveries come in one burst per round trip, so a shorter interval would be noise.
-        if now - self.checkpoints[1].0 >= self.path.rtt.mul_f64(CHECKPOINT_RTT_COUNT) {
-            self.checkpoints = [self.checkpoints[1], (now, modeled)];
-        }
-        let (since, modeled_before) = self.checkpoints[0];
-        self.slowdown =
-            ((now - since).as_secs_f64() / (modeled - modeled_before).max(1e-6)).max(0.1);
     }
 
-    /// Returns the most bytes in flight at once while the path delivers `byte_count` bytes.
-    pub(super) fn estimate_flight(&self, byte_count: f64) -> f64 {
-        let gain = self.path.get_window_gain();
-        let window = self.period_window + self.period_bytes * gain;
-        byte_count.min(window.max((window + gain * byte_count) / (1.0 + gain)))
-    }
-
-    /// Seconds from a request until `byte_count` bytes have arrived, with slow start from `window`.
-    fn model_duration(&self, window: f64, byte_count: f64) -> f64 {
-        let rtt = self.path.rtt.as_secs_f64().max(0.0005);
-        let rate = self.path.bytes_per_s.max(1) as f64;
-        // Slow start ends when the window reaches the bandwidth-delay product.
-        let gain = self.path.get_window_gain();
-        let slow_start_bytes = byte_count.min((rate * rtt - window) / gain).max(0.0);
-        let round_count = if slow_start_bytes > 0.0 {
-            (1.0 + gain * slow_start_bytes / window).log(1.0 + gain)
-        } else {
-            0.0
-        };
-        rtt + ((round_count - 0.5).max(0.0) * rtt + (byte_count - slow_start_bytes) / rate)
-            .max(byte_count / rate)
-    }
-
-    /// Fixes the prediction for the time `now`. `next_unit_bytes` is the length of `queue[0]`.
-    pub(super) fn create_forecast(&self, now: Timestamp, next_unit_bytes: f64) -> Forecast {
-        if self.queue.is_empty() {
-            // The longer a handshake is overdue, the later it is expected to finish.
-            let open_delay = self.path.expected_open_at.map_or(Duration::ZERO, |expected| {
-                (expected - now).max(self.path.rtt / 2 + (now - expected))
+    /// `next_unit_bytes` is the length of `queue[0]`. The longer a handshake or a unit is overdue,
+    /// the later it is expected.
+    pub(super) fn create_forecast(
+        &self,
+        now: Timestamp,
+        next_unit_bytes: u32,
+        tolerance: Duration,
+    ) -> Forecast {
+        let (rtt_s, bytes_per_s) = (self.estimator.rtt_s, self.estimator.get_bytes_per_s());
+        let slow_start =
+            self.estimator.is_in_slow_start.then_some((rtt_s, self.path.bytes_per_s as f64));
+        let mut forecast = Forecast { start_s: 0.0, bytes_per_s, slow_start, is_timed_out: false };
+        let Some(next) = self.queue.first() else {
+            let open_s = self.path.expected_open_at.map_or(0.0, |expected| {
+                (expected - now).as_secs_f64().max(rtt_s / 2.0 + (now - expected).as_secs_f64())
             });
-            return Forecast {
-                offset: open_delay.as_secs_f64(),
-                window: self.period_window + self.period_bytes * self.path.get_window_gain(),
-                base_bytes: 0.0,
-                slowdown: self.slowdown,
-            };
+            return Forecast { start_s: open_s + rtt_s, ..forecast };
+        };
+        let (unit_bytes, silence_s) =
+            (f64::from(next_unit_bytes), (now - self.progress_at).as_secs_f64());
+        let first_byte_s = (rtt_s - (self.progress_at - next.sent_at).as_secs_f64()).max(0.0);
+        let expected_s = first_byte_s + forecast.predict_arrival_s(unit_bytes);
+        let overdue_s = silence_s - expected_s;
+        if overdue_s > 0.0 {
+            (forecast.bytes_per_s, forecast.slow_start) =
+                (unit_bytes / (silence_s - first_byte_s), None);
         }
-        let get_modeled = |byte_count| self.model_duration(self.period_window, byte_count);
-        let delivered_modeled =
-            if self.period_bytes > 0.0 { get_modeled(self.period_bytes) } else { 0.0 };
-        let next_modeled = get_modeled(self.period_bytes + next_unit_bytes);
-        let (since, modeled_before) = self.checkpoints[0];
-        let least_slowdown =
-            (now - since).as_secs_f64() / (next_modeled - modeled_before).max(1e-6);
-        let slowdown = self.slowdown.max(least_slowdown);
-        // The longer the next unit is overdue, the later it is expected.
-        let due_in = self.slowdown * (next_modeled - delivered_modeled)
-            - (now - self.progress_at).as_secs_f64();
         Forecast {
-            offset: due_in.abs() - slowdown * next_modeled,
-            window: self.period_window,
-            base_bytes: self.period_bytes,
-            slowdown,
+            start_s: overdue_s.abs() - forecast.predict_arrival_s(unit_bytes),
+            is_timed_out: overdue_s > expected_s.max(rtt_s) + tolerance.as_secs_f64(),
+            ..forecast
         }
     }
-
-    /// Seconds from the forecast's time until `byte_count` further bytes have arrived.
-    pub(super) fn predict_arrival(&self, forecast: &Forecast, byte_count: f64) -> f64 {
-        forecast.offset
-            + forecast.slowdown
-                * self.model_duration(forecast.window, forecast.base_bytes + byte_count)
-    }
-}
-
-pub(super) struct Forecast {
-    offset: f64,
-    window: f64,
-    base_bytes: f64,
-    slowdown: f64,
 }

@@ -3,34 +3,31 @@
 //! Every unit is planned on the path that is predicted to deliver it first. Only the start of each
 //! path's plan is requested, and the rest is planned again when a slice arrives or time passes, so
 //! a slow or silent path never holds many units. A requested unit is requested again on another
-//! path if that is predicted to be clearly faster.
+//! path if that is predicted to be clearly faster. Each time that all of a unit's paths pass their
+//! probe timeout, their number doubles.
 
 use std::time::Duration;
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange};
-use blindcast_protocol::{Timestamp, transfer::ReadOrigin};
+use blindcast_protocol::Timestamp;
 
 use super::{
-    downlink::FlightLimit,
     path::{Forecast, PathState},
+    window::WindowShare,
 };
 
-/// Paths that may have one unit outstanding at once.
-const MAX_COPY_COUNT: u8 = 3;
-
-/// A path that is silent for this many times the least gain no longer counts toward that limit.
-/// Otherwise several channels to one departed holder would block a unit until they time out.
-const SILENCE_GAIN_COUNT: u32 = 10;
-
-/// Once no more than the inverse of this share of the units is missing, affinities are not exclusive.
-/// A lost last packet is otherwise repaired only by a retransmission timeout.
-const ENDGAME_DIVISOR: usize = 6;
-
-/// Units that a starved seek asks of each idle path.
-const PROBE_UNIT_COUNT: usize = 2;
+/// Paths within their probe timeout that may have one unit outstanding at once.
+const MAX_COPY_COUNT: usize = 2;
 
 /// Units that a path may always have outstanding, so that it is never idle for a round trip.
 const MIN_QUEUE_LENGTH: usize = 2;
+
+/// Bytes that a viewer's fetch requests at once when there is no choice of path. Bounds the
+/// server's queue.
+const MAX_SINGLE_PATH_BYTES: f64 = 4.0 * 1024.0 * 1024.0;
+
+/// Share of a unit's remaining time that a duplicate or a reserved path must save.
+const MIN_GAIN_RATIO: f64 = 0.25;
 
 #[derive(Debug)]
 pub(super) struct Unit {
@@ -51,21 +48,22 @@ impl Unit {
         u128::MAX >> (128 - blocks.len()) << (blocks.start - self.blocks.start)
     }
 
-    pub(super) fn get_byte_count(&self) -> f64 {
-        f64::from(self.blocks.len() * BLOCK_LENGTH)
+    pub(super) fn get_byte_count(&self) -> u32 {
+        self.blocks.len() * BLOCK_LENGTH
     }
 }
 
-pub(super) struct Timing {
-    /// Interval between plans when no slice arrives.
-    pub(super) tick_interval: Duration,
-    /// The least predicted gain that justifies a duplicate request or a reserved path.
-    pub(super) min_gain: Duration,
-    /// Whether `ENDGAME_DIVISOR` and `PROBE_UNIT_COUNT` apply. During playback they would
-    /// cost routers too much.
-    pub(super) has_endgame: bool,
+pub(super) struct PlanInput<'a> {
+    pub(super) now: Timestamp,
+    pub(super) units: &'a [Unit],
+    pub(super) paths: &'a [PathState],
+    pub(super) is_interactive: bool,
+    /// See `Policy::tolerance`.
+    pub(super) tolerance: Duration,
+    pub(super) window: Option<WindowShare>,
 }
 
+/// Times are seconds from now.
 struct Candidate<'a> {
     path_index: usize,
     state: &'a PathState,
@@ -79,8 +77,9 @@ struct Candidate<'a> {
 }
 
 impl Candidate<'_> {
-    fn predict_arrival(&self, unit: &Unit) -> f64 {
-        self.state.predict_arrival(&self.forecast, self.planned_bytes + unit.get_byte_count())
+    fn predict_arrival_s(&self, unit: &Unit) -> f64 {
+        let byte_count = self.planned_bytes + f64::from(unit.get_byte_count());
+        self.forecast.predict_arrival_s(byte_count).max(self.state.estimator.rtt_s)
     }
 
     /// A server that is still busy with its own units is as likely to be late as the other.
@@ -104,156 +103,152 @@ struct Choice {
     candidate_index: Option<usize>,
 }
 
+/// The requests for one missing unit.
+#[derive(Clone, Copy)]
+struct Outstanding {
+    unit_index: u32,
+    best: Choice,
+    copy_count: usize,
+    timed_out_count: usize,
+}
+
 struct Planner<'a> {
-    /// Usable paths, ordered by `reserved_s`.
+    input: PlanInput<'a>,
+    /// Paths that may take units, ordered by `reserved_s`.
     candidates: Vec<Candidate<'a>>,
-    timing: &'a Timing,
-    limit: Option<FlightLimit>,
-    /// Requested from paths that are not silent.
+    /// Requested from paths within their probe timeout.
     outstanding_bytes: f64,
-    /// The part of that which the senders' windows allow in flight at once.
+    /// The part of that which can be in the network at once.
     flight_bytes: f64,
     requests: Vec<(usize, u32)>,
 }
 
-/// Returns the requests to send now, as pairs of path index and unit index.
-pub(super) fn plan_requests(
-    now: Timestamp,
-    units: &[Unit],
-    paths: &[PathState],
-    timing: &Timing,
-    limit: Option<FlightLimit>,
-) -> Vec<(usize, u32)> {
+/// Returns the requests to send now, as pairs of path index and unit index, and the bytes in flight
+/// after them.
+pub(super) fn plan_requests(input: PlanInput) -> (Vec<(usize, u32)>, f64) {
+    let (units, candidates) = (input.units, Vec::with_capacity(input.paths.len()));
     let mut planner = Planner {
-        candidates: Vec::with_capacity(paths.len()),
-        timing,
-        limit,
+        input,
+        candidates,
         outstanding_bytes: 0.0,
         flight_bytes: 0.0,
         requests: Vec::new(),
     };
-    let get_offset_s = |time: Timestamp| (time.0 as f64 - now.0 as f64) / 1e6;
-    let missing_count = units.iter().filter(|unit| unit.missing_mask != 0).count();
-    // Bytes that a slow downlink makes late would be as late through a router.
-    let min_relay_s = limit.and_then(|limit| limit.predict_completion());
-    let is_ending = timing.has_endgame && missing_count * ENDGAME_DIVISOR <= units.len();
-    let mut outstanding: Vec<Option<(Choice, u8)>> = vec![None; units.len()];
-    for (path_index, state) in paths.iter().enumerate().filter(|(_, state)| state.is_usable(now)) {
-        let next_unit_bytes =
-            state.queue.first().map_or(0.0, |&index| units[index as usize].get_byte_count());
-        let min_reserved_s =
-            min_relay_s.filter(|_| state.path.is_through_router).unwrap_or(f64::MIN);
-        let mut candidate = Candidate {
-            path_index,
-            state,
-            forecast: state.create_forecast(now, next_unit_bytes),
-            reserved_s: get_offset_s(state.path.reserved_until).max(min_reserved_s),
-            exclusive_s: state
-                .path
-                .affinity
-                .as_ref()
-                .filter(|_| !is_ending)
-                .map_or(0.0, |affinity| get_offset_s(affinity.exclusive_until)),
-            planned_bytes: 0.0,
-            queue_length: state.queue.len(),
-            can_request: state.path.expected_open_at.is_none(),
-        };
-        let is_silent = now - state.progress_at >= SILENCE_GAIN_COUNT * timing.min_gain;
-        for &unit_index in &state.queue {
-            let unit = &units[unit_index as usize];
-            let arrival_s = candidate.predict_arrival(unit);
-            candidate.planned_bytes += unit.get_byte_count();
-            let choice =
-                Choice { arrival_s, reserved_s: candidate.reserved_s, candidate_index: None };
-            let (best, copy_count) = outstanding[unit_index as usize].get_or_insert((choice, 0));
-            *copy_count += u8::from(!is_silent);
-            if arrival_s < best.arrival_s {
-                *best = choice;
+    let mut outstanding = planner.add_candidates();
+    for (unit_index, _) in (0..).zip(units).filter(|(_, unit)| unit.missing_mask != 0) {
+        if outstanding.binary_search_by_key(&unit_index, |unit| unit.unit_index).is_err() {
+            if !planner.candidates.iter().any(|candidate| candidate.can_request) {
+                return (planner.requests, planner.flight_bytes);
             }
-        }
-        if !is_silent {
-            planner.outstanding_bytes += candidate.planned_bytes;
-            planner.flight_bytes += state.estimate_flight(candidate.planned_bytes);
-        }
-        planner.candidates.push(candidate);
-    }
-    planner.candidates.sort_by(|left, right| left.reserved_s.total_cmp(&right.reserved_s));
-
-    let mut requested = Vec::new();
-    for (unit_index, unit) in (0..).zip(units).filter(|(_, unit)| unit.missing_mask != 0) {
-        match outstanding[unit_index as usize] {
-            None => planner.plan_unit(unit_index, unit, None),
-            Some((choice, copy_count)) if copy_count < MAX_COPY_COUNT => {
-                requested.push((unit_index, choice))
-            }
-            Some(_) => {}
+            planner.plan_unit(unit_index, None);
         }
     }
-    if planner.candidates.len() > 1 {
-        requested.retain(|(_, choice)| choice.arrival_s > timing.min_gain.as_secs_f64());
-        requested.sort_by(|left, right| right.1.arrival_s.total_cmp(&left.1.arrival_s));
-        for (unit_index, choice) in requested {
-            planner.plan_unit(unit_index, &units[unit_index as usize], Some(choice));
-        }
-    }
-    planner.requests
-}
-
-/// Replaces the `requests` of idle paths when a fetch has made no progress.
-///
-/// Predictions prefer each untried path in turn, so with many dead ones they are slow to find one
-/// that works. The path that delivered last gets all missing units, and a seek probes all others.
-pub(super) fn add_starvation_requests(
-    now: Timestamp,
-    units: &[Unit],
-    paths: &[PathState],
-    timing: &Timing,
-    requests: &mut Vec<(usize, u32)>,
-) {
-    let missing = (0..).zip(units).filter(|(_, unit)| unit.missing_mask != 0);
-    let idle = paths.iter().enumerate().filter(|(_, state)| {
-        state.is_usable(now) && state.queue.is_empty() && state.path.expected_open_at.is_none()
+    outstanding.retain(|unit| {
+        unit.copy_count - unit.timed_out_count < MAX_COPY_COUNT
+            && unit.best.arrival_s > planner.input.tolerance.as_secs_f64()
     });
-    let proven = idle.clone().filter(|(_, state)| state.delivered_bytes > 0);
-    let proven_index = proven.max_by_key(|(_, state)| state.progress_at).map(|(index, _)| index);
-    for (path_index, PathState { path, .. }) in idle {
-        let is_lane = path.affinity.is_some() && path.origin == ReadOrigin::Upstream;
-        let unit_count = match proven_index == Some(path_index) {
-            true => units.len(),
-            false if timing.has_endgame && !is_lane => PROBE_UNIT_COUNT,
-            false => continue,
-        };
-        requests.retain(|(index, _)| *index != path_index);
-        let unit_indices = missing.clone().take(unit_count).map(|(unit_index, _)| unit_index);
-        requests.extend(unit_indices.map(|unit_index| (path_index, unit_index)));
+    outstanding.sort_by(|left, right| right.best.arrival_s.total_cmp(&left.best.arrival_s));
+    for unit in outstanding {
+        let added_count = if unit.timed_out_count == unit.copy_count { unit.copy_count } else { 1 };
+        (0..added_count).for_each(|_| planner.plan_unit(unit.unit_index, Some(unit.best)));
     }
+    (planner.requests, planner.flight_bytes)
 }
 
 impl Planner<'_> {
-    fn plan_unit(&mut self, unit_index: u32, unit: &Unit, outstanding: Option<Choice>) {
-        let Some(Choice { arrival_s, candidate_index: Some(index), .. }) =
-            self.choose_path(unit_index, unit, outstanding)
-        else {
-            return;
-        };
-        let is_only_path = self.candidates.len() == 1;
-        let candidate = &mut self.candidates[index];
-        // A later request would leave the sender idle. The second round trip covers model errors.
-        let horizon = 2 * candidate.state.path.rtt
-            + self.timing.tick_interval.min(Duration::from_millis(100));
-        let previous_flight_bytes = candidate.state.estimate_flight(candidate.planned_bytes);
-        candidate.planned_bytes += unit.get_byte_count();
-        candidate.can_request &= arrival_s <= horizon.as_secs_f64()
-            || candidate.queue_length < MIN_QUEUE_LENGTH
-            || candidate.is_owner(unit)
-            || (is_only_path && candidate.planned_bytes < super::MAX_SINGLE_PATH_BYTES);
-        let added_bytes =
-            candidate.state.estimate_flight(candidate.planned_bytes) - previous_flight_bytes;
-        candidate.can_request &= self.limit.is_none_or(|limit| {
-            limit.has_room(self.flight_bytes, added_bytes, candidate.state.path.rtt)
+    /// Returns the outstanding units in ascending order.
+    fn add_candidates(&mut self) -> Vec<Outstanding> {
+        let PlanInput { now, units, paths, is_interactive, tolerance, window } = self.input;
+        let get_offset_s = |time: Timestamp| (time.0 as f64 - now.0 as f64) / 1e6;
+        // Bytes that a slow downlink makes late would be as late through a router.
+        let min_relay_s = window.map(|window| {
+            let missing = units.iter().filter(|unit| unit.missing_mask != 0);
+            f64::from(missing.map(Unit::get_byte_count).sum::<u32>()) / window.bytes_per_s
         });
+        let may_relay = is_interactive
+            || paths.iter().all(|state| state.is_failed || state.path.is_through_router);
+        let mut outstanding = Vec::new();
+        for (path_index, state) in paths.iter().enumerate() {
+            let path = &state.path;
+            if !state.is_usable(now)
+                || (path.is_through_router && !may_relay && state.queue.is_empty())
+            {
+                continue;
+            }
+            let min_reserved_s = min_relay_s.filter(|_| path.is_through_router).unwrap_or(f64::MIN);
+            let reserved_s = get_offset_s(path.reserved_until).max(min_reserved_s);
+            let next_unit = state.queue.first().map(|request| &units[request.unit_index as usize]);
+            let forecast =
+                state.create_forecast(now, next_unit.map_or(0, Unit::get_byte_count), tolerance);
+            let mut planned_bytes = 0.0;
+            for request in &state.queue {
+                let unit = &units[request.unit_index as usize];
+                planned_bytes += f64::from(unit.get_byte_count());
+                let arrival_s = forecast.predict_arrival_s(planned_bytes);
+                outstanding.extend((unit.missing_mask != 0).then_some(Outstanding {
+                    unit_index: request.unit_index,
+                    best: Choice { arrival_s, reserved_s, candidate_index: None },
+                    copy_count: 1,
+                    timed_out_count: forecast.is_timed_out.into(),
+                }));
+            }
+            if !forecast.is_timed_out {
+                self.outstanding_bytes += planned_bytes;
+                self.flight_bytes += state.estimator.bound_flight_bytes(planned_bytes);
+            }
+            self.candidates.push(Candidate {
+                path_index,
+                state,
+                reserved_s,
+                exclusive_s: path
+                    .affinity
+                    .as_ref()
+                    .map_or(0.0, |affinity| get_offset_s(affinity.exclusive_until)),
+                planned_bytes,
+                queue_length: state.queue.len(),
+                can_request: path.expected_open_at.is_none() && !forecast.is_timed_out,
+                forecast,
+            });
+        }
+        self.candidates.sort_by(|left, right| left.reserved_s.total_cmp(&right.reserved_s));
+        outstanding.sort_by_key(|unit| unit.unit_index);
+        outstanding.dedup_by(|copy, unit| {
+            let is_same = copy.unit_index == unit.unit_index;
+            if is_same {
+                unit.copy_count += 1;
+                unit.timed_out_count += copy.timed_out_count;
+                unit.best =
+                    if copy.best.arrival_s < unit.best.arrival_s { copy.best } else { unit.best };
+            }
+            is_same
+        });
+        outstanding
+    }
+
+    fn plan_unit(&mut self, unit_index: u32, outstanding: Option<Choice>) {
+        let unit = &self.input.units[unit_index as usize];
+        let choice = self.choose_path(unit_index, unit, outstanding);
+        let Some(index) = choice.and_then(|choice| choice.candidate_index) else { return };
+        let is_only_path = self.input.is_interactive && self.candidates.len() == 1;
+        let candidate = &mut self.candidates[index];
+        let (estimator, unit_bytes) =
+            (&candidate.state.estimator, f64::from(unit.get_byte_count()));
+        let pipeline_bytes =
+            if is_only_path { MAX_SINGLE_PATH_BYTES } else { estimator.get_pipeline_bytes() };
+        let added_bytes = estimator.bound_flight_bytes(candidate.planned_bytes + unit_bytes)
+            - estimator.bound_flight_bytes(candidate.planned_bytes);
+        // A unit is as long as the queue of a slow link, so the window is rounded to the nearest one.
+        let has_window = self.flight_bytes == 0.0
+            || self.input.window.is_none_or(|window| {
+                self.flight_bytes + added_bytes / 2.0 < window.get_byte_count(estimator.rtt_s)
+            });
+        candidate.can_request &= has_window
+            && (candidate.planned_bytes < pipeline_bytes
+                || candidate.queue_length < MIN_QUEUE_LENGTH
+                || candidate.is_owner(unit));
+        candidate.planned_bytes += unit_bytes;
         if candidate.can_request {
-            self.outstanding_bytes += unit.get_byte_count();
+            self.outstanding_bytes += unit_bytes;
             self.flight_bytes += added_bytes;
             candidate.queue_length += 1;
             self.requests.push((candidate.path_index, unit_index));
@@ -271,9 +266,9 @@ impl Planner<'_> {
             .candidates
             .iter()
             .filter(|other| other.state.path.shared_uplink == path.shared_uplink);
-        let byte_count =
-            sharing.map(|other| other.planned_bytes).sum::<f64>() + unit.get_byte_count();
-        path.rtt.as_secs_f64() + byte_count / path.bytes_per_s.max(1) as f64
+        let byte_count = sharing.map(|other| other.planned_bytes).sum::<f64>()
+            + f64::from(unit.get_byte_count());
+        relay.state.estimator.rtt_s + byte_count / path.bytes_per_s.max(1) as f64
     }
 
     fn choose_path(
@@ -283,15 +278,20 @@ impl Planner<'_> {
         outstanding: Option<Choice>,
     ) -> Option<Choice> {
         // A duplicate queues at the downlink behind everything that is already requested.
-        let downlink_rate = outstanding.and(self.limit).map(|limit| limit.bytes_per_s);
-        let min_arrival_s = downlink_rate.map_or(0.0, |rate| self.outstanding_bytes / rate);
+        let window = outstanding.and(self.input.window);
+        let min_arrival_s =
+            window.map_or(0.0, |window| self.outstanding_bytes / window.bytes_per_s);
         let create_choice = |index: usize, candidate: &Candidate| Choice {
             arrival_s: candidate
-                .predict_arrival(unit)
+                .predict_arrival_s(unit)
                 .max(min_arrival_s)
                 .max(self.bound_relay_arrival(candidate, unit)),
             reserved_s: candidate.reserved_s,
             candidate_index: Some(index),
+        };
+        let has_unit = |candidate: &Candidate| {
+            candidate.state.queue.iter().any(|request| request.unit_index == unit_index)
+                || self.requests.contains(&(candidate.path_index, unit_index))
         };
         let owner =
             self.candidates.iter().enumerate().find(|(_, candidate)| candidate.is_owner(unit));
@@ -301,7 +301,7 @@ impl Planner<'_> {
         for (index, candidate) in self.candidates.iter().enumerate() {
             let is_foreign = candidate.state.path.affinity.is_some() && !candidate.is_owner(unit);
             if (is_foreign && best.is_some_and(|current| !candidate.may_take_over(current)))
-                || (outstanding.is_some() && candidate.state.queue.contains(&unit_index))
+                || (outstanding.is_some() && (!candidate.can_request || has_unit(candidate)))
             {
                 continue;
             }
@@ -314,7 +314,7 @@ impl Planner<'_> {
                 break;
             }
             let min_gain_s = if is_committed || is_costlier {
-                self.timing.min_gain.as_secs_f64().max(current.arrival_s / 4.0)
+                self.input.tolerance.as_secs_f64().max(MIN_GAIN_RATIO * current.arrival_s)
             } else {
                 0.0
             };

@@ -39,7 +39,7 @@ impl Downlink {
         self.busy_until_s = self.busy_until_s.max(now_s - span_s.max(BULK_HORIZON_S)) + duration_s;
         match priority {
             Priority::Control => queue_delay_s,
-            Priority::Bulk => (self.busy_until_s - now_s).max(0.0),
+            Priority::UrgentRepair | Priority::Bulk => (self.busy_until_s - now_s).max(0.0),
             Priority::Fill | Priority::Seek | Priority::Prefill | Priority::Playback => {
                 self.foreground_busy_until_s =
                     self.foreground_busy_until_s.max(now_s - span_s) + duration_s;

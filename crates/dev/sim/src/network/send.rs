@@ -41,6 +41,10 @@ impl Interface {
         }
     }
 
+    pub(crate) fn get_sent_bytes(&self, context: &Context<'_>) -> u64 {
+        self.uplink.get_sent_length(to_seconds(context.now))
+    }
+
     pub(super) fn discard(&mut self, id: LinkId, request: RequestId) {
         let Some(link) = self.links.get_mut(&id) else { return };
         link.queue.retain(|queued| match &queued.message {

@@ -47,6 +47,7 @@ pub(super) struct Uplink {
     /// The mean rate of acknowledgements, and when it was computed.
     acknowledgements: (f64, f64),
     total_rate: f64,
+    sent_length: f64,
     saturated_since_s: Option<f64>,
     is_allocated: bool,
 }
@@ -62,9 +63,14 @@ impl Uplink {
             short_busy_until_s: 0.0,
             acknowledgements: (0.0, 0.0),
             total_rate: 0.0,
+            sent_length: 0.0,
             saturated_since_s: None,
             is_allocated: true,
         }
+    }
+
+    pub(super) fn get_sent_length(&self, now_s: f64) -> u64 {
+        (self.sent_length + self.total_rate * (now_s - self.updated_s)) as u64
     }
 
     pub(super) fn get_queue_delay_s(&self, now_s: f64) -> f64 {
@@ -88,6 +94,7 @@ impl Uplink {
 
     /// Charges the acknowledgements of `received_length` bytes.
     pub(super) fn acknowledge(&mut self, now_s: f64, received_length: f64) {
+        self.sent_length += received_length * ACKNOWLEDGEMENT_RATIO;
         let added_rate = received_length * ACKNOWLEDGEMENT_RATIO / ACKNOWLEDGEMENT_AVERAGING_S;
         self.acknowledgements = (self.get_acknowledgement_rate(now_s) + added_rate, now_s);
     }
@@ -100,7 +107,9 @@ impl Uplink {
     /// Returns the highest rate that the pacer allows for `priority`.
     pub(super) fn get_paced_rate(&self, priority: Priority) -> f64 {
         let Some(pacing) = self.pacing else { return f64::INFINITY };
-        let rate = pacing.wire_bytes_per_s.max(1) as f64;
+        let rate =
+            if priority.is_repair() { pacing.repair_bytes_per_s } else { pacing.wire_bytes_per_s };
+        let rate = rate.max(1) as f64;
         match pacing.get_lead(priority) {
             Duration::ZERO => rate,
             EgressRate::UNLIMITED_LEAD => f64::INFINITY,
@@ -194,6 +203,7 @@ impl Uplink {
         if elapsed_s <= 0.0 {
             return;
         }
+        self.sent_length += self.total_rate * elapsed_s;
         // Short messages use spare capacity first, and then displace the flows.
         let limit = self.capacity.min(self.get_paced_rate(Priority::Bulk).max(self.total_rate));
         let excess_length = self.short_length - (limit - self.total_rate) * elapsed_s;

@@ -19,7 +19,7 @@ pub(super) fn authorize_order(
     let capability = scope.network.issue_copy_capability(
         scope.now,
         peer,
-        Priority::Playback,
+        Priority::UrgentRepair,
         rows.chain([serial]),
     );
     scope.network.send_control(link, GatewayMessage::Authorize(capability));

@@ -1,4 +1,5 @@
-//! Measurement of a tab's uplink and round-trip time.
+//! Measurement of a tab's round-trip time, and the first one of its uplink. The tab reports later
+//! estimates itself.
 //!
 //! The tab sends bursts of padding, larger each time, until two have lasted long enough. A burst's
 //! rate is the lower of two estimates that overstate the uplink for different reasons: bytes over
@@ -13,7 +14,6 @@ use blindcast_protocol::{
     signal::BYTES_PER_KBIT,
     storage::{Connectivity, GatewayMessage, MAX_PADDING_LENGTH, PADDING_MESSAGE_COUNT},
 };
-use rand::RngExt;
 
 use super::Gateway;
 use crate::storage::Scope;
@@ -41,8 +41,8 @@ const MAX_MEASUREMENT_COUNT: usize = 128;
 const MAX_MEASURED_KBIT_S: u32 = 480_000;
 const ASSUMED_KBIT_S: u32 = 40_000;
 
-/// Mean time between measurements of one tab. A burst delays the seeks that the tab serves.
-const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(3600);
+/// Longest time between updates of a tab's round-trip time.
+const MAX_RTT_UPDATE_INTERVAL: Duration = Duration::from_secs(360);
 
 /// Time after its registration for which a tab that has not tested data channels gets no order.
 const CONNECTIVITY_TEST_TIMEOUT: Duration = Duration::from_secs(8);
@@ -72,7 +72,7 @@ pub(super) struct Measurement {
     pub(super) uplink_kbit_s: Option<u32>,
     pub(super) rtt_ms: u16,
     burst: Option<Burst>,
-    next_burst: Timestamp,
+    needs_burst: bool,
     next_rtt_update: Timestamp,
     test_deadline: Option<Timestamp>,
 }
@@ -83,7 +83,7 @@ impl Measurement {
             uplink_kbit_s,
             rtt_ms,
             burst: None,
-            next_burst: if uplink_kbit_s.is_some() { draw_burst_time(scope) } else { scope.now },
+            needs_burst: uplink_kbit_s.is_none(),
             next_rtt_update: scope.now,
             // The first tab has no peer to test against.
             test_deadline: (scope.directory.get_tab_count() > 0)
@@ -97,7 +97,8 @@ impl Measurement {
     }
 
     pub(super) fn is_due(&self, now: Timestamp) -> bool {
-        self.next_burst.min(self.next_rtt_update) <= now
+        self.needs_burst
+            || self.next_rtt_update <= now
             || self.test_deadline.is_some_and(|deadline| deadline <= now)
     }
 }
@@ -113,10 +114,9 @@ impl Gateway {
             }
             // Early samples include the queue that the first burst and the first copies cause.
             measurement.next_rtt_update =
-                now + (now - tab.registered_at).min(MEASUREMENT_INTERVAL / 10);
+                now + (now - tab.registered_at).min(MAX_RTT_UPDATE_INTERVAL);
         }
-        if measurement.next_burst <= now {
-            measurement.next_burst = draw_burst_time(scope);
+        if std::mem::take(&mut measurement.needs_burst) {
             self.measurement_queue.push_back(peer);
         }
         measurement.test_deadline.take_if(|deadline| *deadline <= now);
@@ -155,7 +155,7 @@ impl Gateway {
                 let length = if is_short { SHORT_FIRST_BURST_LENGTH } else { FIRST_BURST_LENGTH };
                 self.request_burst(scope, peer, Burst { length, ..Burst::default() });
             } else {
-                tab.measurement.next_burst = scope.now;
+                tab.measurement.needs_burst = true;
             }
         }
     }
@@ -217,18 +217,15 @@ impl Gateway {
     }
 
     fn finish_measurement(&mut self, scope: &mut Scope, peer: PeerId, kbit_s: u32) {
-        self.measured_tabs.retain(|measured| *measured != peer);
+        tracing::debug!(?peer, kbit_s, "measured an uplink");
+        self.send_to_tab(scope, peer, GatewayMessage::UplinkMeasured { kbit_s });
+        self.set_uplink(scope, peer, kbit_s);
+    }
+
+    pub(super) fn set_uplink(&mut self, scope: &mut Scope, peer: PeerId, kbit_s: u32) {
         let Some(tab) = self.tabs.get_mut(&peer) else { return };
-        tracing::debug!(
-            ?peer,
-            kbit_s,
-            previous = tab.measurement.uplink_kbit_s,
-            "measured an uplink"
-        );
-        // Other traffic lowers a sample, so one sample cannot reduce the estimate by much.
-        let kbit_s = kbit_s.max(tab.measurement.uplink_kbit_s.unwrap_or(0) / 4 * 3);
-        (tab.measurement.burst, tab.measurement.uplink_kbit_s) = (None, Some(kbit_s));
-        scope.network.send_control(tab.link, GatewayMessage::UplinkMeasured { kbit_s });
+        self.measured_tabs.retain(|measured| *measured != peer);
+        (tab.measurement.burst, tab.measurement.uplink_kbit_s) = (None, Some(kbit_s.max(1)));
         self.refresh_tab(scope, peer);
     }
 }
@@ -236,8 +233,4 @@ impl Gateway {
 /// Returns kbit/s, at least 1.
 fn compute_rate(byte_count: u32, duration: Duration) -> u32 {
     (u128::from(byte_count) * 8000 / duration.as_micros().max(1)).clamp(1, u32::MAX.into()) as u32
-}
-
-fn draw_burst_time(scope: &mut Scope) -> Timestamp {
-    scope.now + MEASUREMENT_INTERVAL.mul_f64(scope.random.random_range(0.5..1.5))
 }

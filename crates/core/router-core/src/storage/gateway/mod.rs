@@ -207,6 +207,7 @@ impl Gateway {
                 self.exclude_replica(scope, peer, serial, reason);
             }
             TabMessage::Available { serial } => self.restore_replica(scope, peer, serial),
+            TabMessage::UplinkEstimated { kbit_s } => self.set_uplink(scope, peer, kbit_s),
             TabMessage::Padding(bytes) => self.handle_padding(scope, peer, bytes.len()),
             TabMessage::Receipt { request, receipt } => {
                 self.handle_receipt(scope, peer, request, receipt)

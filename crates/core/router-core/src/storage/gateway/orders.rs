@@ -342,7 +342,7 @@ fn create_copy_message(
     let mut sources = scope.directory.get_sources(pack.serial);
     demote_slow_sources(&mut sources, profile.get_mean_kbit_s());
     sources.extend(uploaders);
-    let priority = if placement.is_urgent { Priority::Playback } else { Priority::Bulk };
+    let priority = if placement.is_urgent { Priority::UrgentRepair } else { Priority::Bulk };
     (!sources.is_empty())
         .then(|| GatewayMessage::Copy(Box::new(CopyOrder { pack, sources, priority, is_upload })))
 }

@@ -1,0 +1,153 @@
+//! Chooses the rate up to which repair may load one direction of an access link.
+//!
+//! The rate falls while the link has a queue. Otherwise it grows while it is in use: slowly near
+//! the rate at which the last queue formed, and faster with the distance from it, as in CUBIC.
+
+use std::time::Duration;
+
+use blindcast_format::BLOCK_LENGTH;
+
+use super::delay::QueueDelay;
+
+/// Seconds of queueing delay, beyond jitter and one frame, that show congestion.
+const TARGET_DELAY_S: f64 = 0.008;
+
+/// Share of that delay from which the rate stops growing, and is sampled more often.
+const WARNING_LEVEL: f64 = 0.4;
+
+/// Seconds of queue that one increase may build before the next sample.
+const MAX_OVERSHOOT_S: f64 = 0.015;
+
+/// Bounds of one increase, as a share of the rate.
+const INCREASE_RANGE: (f64, f64) = (0.015, 0.15);
+
+/// A decrease drains the queue in this many seconds, and is within these shares of the rate.
+const DRAIN_DURATION_S: f64 = 0.3;
+const DECREASE_RANGE: (f64, f64) = (0.05, 0.5);
+
+/// Share of the capacity that repair keeps beside other traffic.
+const MIN_SHARE: f64 = 0.15;
+
+/// The lowest estimate of a capacity, in bytes per second. Copies still make progress at it.
+const MIN_CAPACITY: f64 = 100_000.0;
+
+/// Use of the rate from which the rate is the limit.
+const SATURATION_RATIO: f64 = 0.85;
+
+/// Seconds in which the capacity follows a lower rate. A standing queue is probably other traffic,
+/// which rarely lasts as long as the second value.
+const TIME_CONSTANT_S: f64 = 30.0;
+const CONGESTED_TIME_CONSTANT_S: f64 = 300.0;
+
+/// Rates are bytes per second, and include the node's traffic of all priorities.
+#[derive(Debug)]
+pub(super) struct RateController {
+    pub(super) limit: f64,
+    pub(super) capacity: f64,
+    /// In the latest interval.
+    pub(super) rate: f64,
+    pub(super) is_saturated: bool,
+    /// The rate at which the latest congestion began.
+    congestion_rate: f64,
+    /// The previous sample, while the link is congested.
+    queue_s: Option<f64>,
+}
+
+impl RateController {
+    pub(super) fn new(capacity: f64) -> Self {
+        let capacity = capacity.max(MIN_CAPACITY);
+        let limit = SATURATION_RATIO * capacity;
+        Self {
+            limit,
+            capacity,
+            rate: 0.0,
+            is_saturated: false,
+            congestion_rate: capacity,
+            queue_s: None,
+        }
+    }
+
+    /// Returns a controller for a link whose capacity is probably far above `min_capacity`.
+    pub(super) fn with_lower_bound(min_capacity: f64) -> Self {
+        Self { congestion_rate: f64::INFINITY, ..Self::new(min_capacity) }
+    }
+
+    /// Returns whether the latest rate was as high as `limit` allows.
+    pub(super) fn reaches(&self, limit: f64) -> bool {
+        self.rate >= SATURATION_RATIO * limit
+    }
+
+    /// Handles an `interval` that carried `byte_count` bytes, and returns the time to the next sample.
+    ///
+    /// `queues` has the delay to each router, the latest first. A queue counts only if all of them
+    /// show it, because a busy router or a retransmission delays only one session.
+    pub(super) fn update(
+        &mut self,
+        byte_count: u64,
+        interval: Duration,
+        rtt: Duration,
+        queues: &[QueueDelay],
+    ) -> Duration {
+        let interval_s = interval.as_secs_f64();
+        let [short_s, long_s] =
+            [INCREASE_RANGE.1, INCREASE_RANGE.0].map(|ratio| MAX_OVERSHOOT_S / ratio);
+        self.rate = byte_count as f64 / interval_s.max(short_s / 2.0);
+        self.is_saturated = self.reaches(self.limit);
+        let frame_s = f64::from(BLOCK_LENGTH) / self.capacity;
+        let get_level = |queue: &QueueDelay| {
+            queue.delay_s / (TARGET_DELAY_S + frame_s.max(2.0 * queue.jitter_s))
+        };
+        let is_high = |queue: &QueueDelay| get_level(queue) > 1.0;
+        if self.is_saturated {
+            let time_constant_s =
+                if is_high(&queues[0]) { CONGESTED_TIME_CONSTANT_S } else { TIME_CONSTANT_S };
+            self.capacity += (self.rate - self.capacity) * (interval_s / time_constant_s).min(1.0);
+            self.capacity = self.capacity.max(MIN_CAPACITY);
+        }
+        let next_s = if queues.iter().all(is_high) {
+            let is_lowered = self.decrease_limit(queues[0].delay_s);
+            if is_lowered { DRAIN_DURATION_S } else { long_s }
+        } else if is_high(&queues[0]) {
+            short_s
+        } else if queues.iter().any(is_high) || !self.is_saturated {
+            self.queue_s.take().map_or(long_s, |_| short_s)
+        } else if queues.iter().all(|queue| get_level(queue) > WARNING_LEVEL) {
+            self.queue_s = None;
+            DRAIN_DURATION_S
+        } else {
+            self.queue_s = None;
+            MAX_OVERSHOOT_S / self.increase_limit(rtt)
+        };
+        let is_filling =
+            self.is_saturated && (WARNING_LEVEL..=1.0).contains(&get_level(&queues[0]));
+        Duration::from_secs_f64(if is_filling { next_s.min(DRAIN_DURATION_S) } else { next_s })
+    }
+
+    /// Returns whether the limit is still above its minimum.
+    fn decrease_limit(&mut self, queue_s: f64) -> bool {
+        let (previous_s, rate) = (self.queue_s.replace(queue_s), self.rate.min(self.limit));
+        if previous_s.is_none() {
+            self.congestion_rate = rate.max(1.0);
+        }
+        let min_limit = MIN_SHARE * self.capacity;
+        let is_draining =
+            previous_s.is_some_and(|previous_s| queue_s < previous_s - TARGET_DELAY_S);
+        if !is_draining {
+            let decrease = (queue_s / DRAIN_DURATION_S).clamp(DECREASE_RANGE.0, DECREASE_RANGE.1);
+            self.limit = (rate * (1.0 - decrease)).max(min_limit);
+        }
+        self.is_saturated = true;
+        self.limit > min_limit
+    }
+
+    /// Returns the increase as a share of the limit.
+    fn increase_limit(&mut self, rtt: Duration) -> f64 {
+        let distance = (self.limit / self.congestion_rate - 1.0).abs();
+        let max_increase = MAX_OVERSHOOT_S / rtt.as_secs_f64();
+        let increase = (distance / 2.0).min(max_increase).clamp(INCREASE_RANGE.0, INCREASE_RANGE.1);
+        // The queue of the latest increases may not have been sampled yet.
+        self.capacity = self.capacity.max(self.rate.min(self.limit) / (1.0 + 2.0 * increase));
+        self.limit *= 1.0 + increase;
+        increase
+    }
+}

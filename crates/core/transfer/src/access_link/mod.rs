@@ -1,0 +1,201 @@
+//! Keeps a tab's repair traffic from filling the queues of its household's access link.
+//!
+//! While the tab transfers data, it sends echoes to its routers in turn. Their delays drive one
+//! [`RateController`] for each direction (journal/household-yield.md).
+
+mod controller;
+mod delay;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use blindcast_protocol::{EgressRate, LinkId, Priority, Timestamp, transfer::EchoReply};
+
+use self::{controller::RateController, delay::DelayEstimator};
+
+/// Share of the uplink at which viewers are served. The rest keeps the modem's queue empty, which
+/// would otherwise delay the handshakes of seeks.
+const PACED_UPLINK_SHARE: f64 = 0.92;
+
+/// How far seeks run ahead of the paced rate. That fits in a modem's queue, whose overflow would
+/// cost a seek a retransmission timeout (journal/uplink-pacing.md).
+const SEEK_LEAD: Duration = Duration::from_millis(25);
+
+/// Share of repair's uplink rate that the acknowledgements of its downloads may take.
+const MAX_ACKNOWLEDGEMENT_SHARE: f64 = 0.5;
+
+/// Time after which an unanswered echo is followed by the next.
+const ECHO_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Time from the start of a transfer to the first echo.
+const FIRST_ECHO_DELAY: Duration = Duration::from_millis(200);
+
+/// A volunteer's limits in bytes per second, which apply to every priority but control messages.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RateLimits {
+    pub upload_bytes_per_s: Option<u64>,
+    pub download_bytes_per_s: Option<u64>,
+}
+
+/// Bytes that a node has sent, and that it has requested, since it started.
+pub(crate) type ByteCounts = [u64; 2];
+
+#[derive(Debug, Default)]
+pub(crate) struct AccessLink {
+    pub(crate) limits: RateLimits,
+    /// Of the uplink and of the downlink. `None` in a client, and until a tab's first measurement.
+    controllers: Option<[RateController; 2]>,
+    /// By session, the one with the latest reply first.
+    delays: Vec<(LinkId, DelayEstimator)>,
+    /// The start of the current interval, or `None` while the node is idle.
+    interval_start: Option<(Timestamp, ByteCounts)>,
+    has_transfer: bool,
+    echo_at: Option<Timestamp>,
+    /// The session and time of the latest echo.
+    last_echo: Option<(LinkId, Timestamp)>,
+}
+
+impl AccessLink {
+    /// The downlink of an access link is rarely slower than its uplink, so it starts there too.
+    pub(crate) fn start(&mut self, uplink_bytes_per_s: u64) {
+        let capacity = uplink_bytes_per_s as f64;
+        self.controllers =
+            Some([RateController::new(capacity), RateController::with_lower_bound(capacity)]);
+    }
+
+    pub(crate) fn get_uplink_bytes_per_s(&self) -> Option<u64> {
+        self.controllers.as_ref().map(|[uplink, _]| uplink.capacity as u64)
+    }
+
+    pub(crate) fn is_uplink_saturated(&self) -> bool {
+        self.interval_start.is_some()
+            && self.controllers.as_ref().is_some_and(|[uplink, _]| {
+                uplink.is_saturated
+                    || self
+                        .limits
+                        .upload_bytes_per_s
+                        .is_some_and(|limit| uplink.reaches(limit as f64))
+            })
+    }
+
+    pub(crate) fn get_download_status(&self) -> DownloadStatus {
+        let Some([_, downlink]) =
+            self.controllers.as_ref().filter(|_| self.interval_start.is_some())
+        else {
+            return DownloadStatus::default();
+        };
+        let limits = [self.get_repair_download_limit(), self.limits.download_bytes_per_s];
+        let is_limited = limits.into_iter().flatten().any(|limit| downlink.reaches(limit as f64));
+        DownloadStatus {
+            bytes_per_s: downlink.rate as u64,
+            is_saturated: downlink.is_saturated || is_limited,
+        }
+    }
+
+    pub(crate) fn get_egress_rate(&self) -> EgressRate {
+        let (paced, repair) = self.controllers.as_ref().map_or(
+            (EgressRate::UNLIMITED_BYTES_PER_S, EgressRate::UNLIMITED_BYTES_PER_S),
+            |[uplink, _]| {
+                (uplink.limit.max(PACED_UPLINK_SHARE * uplink.capacity) as u64, uplink.limit as u64)
+            },
+        );
+        let rate = match self.limits.upload_bytes_per_s {
+            Some(limit) => EgressRate::limit_all(limit.min(paced)),
+            None => EgressRate {
+                first_paced_priority: Priority::Playback,
+                max_lead: SEEK_LEAD,
+                ..EgressRate::limit_all(paced)
+            },
+        };
+        EgressRate { repair_bytes_per_s: repair.min(rate.wire_bytes_per_s), ..rate }
+    }
+
+    pub(crate) fn get_repair_download_limit(&self) -> Option<u64> {
+        let [uplink, downlink] = self.controllers.as_ref()?;
+        let acknowledged = MAX_ACKNOWLEDGEMENT_SHARE
+            * uplink.limit
+            * EgressRate::BYTES_PER_ACKNOWLEDGEMENT_BYTE as f64;
+        Some(downlink.limit.min(acknowledged) as u64)
+    }
+
+    /// Records that the node sends or receives blocks.
+    pub(crate) fn record_transfer(&mut self, now: Timestamp, byte_counts: ByteCounts) {
+        self.has_transfer = true;
+        if self.controllers.is_some() && self.interval_start.is_none() {
+            self.interval_start = Some((now, byte_counts));
+            self.echo_at = Some(now + FIRST_ECHO_DELAY);
+        }
+    }
+
+    /// Returns the new ones of `sessions`. An echo on each measures its delay before any transfer.
+    pub(crate) fn update_sessions(
+        &mut self,
+        now: Timestamp,
+        mut sessions: Vec<LinkId>,
+    ) -> Vec<LinkId> {
+        self.delays.retain(|(link, _)| sessions.contains(link));
+        sessions.retain(|session| self.delays.iter().all(|(link, _)| link != session));
+        self.delays.extend(sessions.iter().map(|link| (*link, DelayEstimator::new(now))));
+        sessions
+    }
+
+    /// Returns the session on which to send an echo.
+    pub(crate) fn handle_timeout(&mut self, now: Timestamp) -> Option<LinkId> {
+        self.echo_at.take_if(|echo_at| *echo_at <= now)?;
+        let links = self.delays.iter().map(|(link, _)| *link);
+        let link = links.min_by_key(|link| self.last_echo.is_some_and(|(last, _)| last == *link));
+        let is_active = std::mem::take(&mut self.has_transfer) || self.is_uplink_saturated();
+        let Some(link) = link.filter(|_| is_active) else {
+            self.interval_start = None;
+            return None;
+        };
+        (self.last_echo, self.echo_at) = (Some((link, now)), Some(now + ECHO_TIMEOUT));
+        Some(link)
+    }
+
+    /// Returns whether the rates may have changed.
+    pub(crate) fn handle_echo(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        reply: EchoReply,
+        byte_counts: ByteCounts,
+    ) -> bool {
+        let Some(index) = self.delays.iter().position(|(session, _)| *session == link) else {
+            return false;
+        };
+        self.delays.swap(0, index);
+        self.delays[0].1.record_echo(now, reply.sent_at, reply.remote_time);
+        let is_latest = self.last_echo == Some((link, reply.sent_at));
+        let (Some(controllers), Some(start), true) =
+            (&mut self.controllers, &mut self.interval_start, is_latest)
+        else {
+            return false;
+        };
+        let (started_at, start_counts) = std::mem::replace(start, (now, byte_counts));
+        let intervals = controllers.iter_mut().enumerate().map(|(index, controller)| {
+            let queues: Vec<_> = self.delays.iter().map(|(_, delay)| delay.queues[index]).collect();
+            controller.update(
+                byte_counts[index].saturating_sub(start_counts[index]),
+                now - started_at,
+                now - reply.sent_at,
+                &queues,
+            )
+        });
+        self.echo_at = intervals.min().map(|interval| now.max(reply.sent_at + interval));
+        true
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
+        self.echo_at
+    }
+}
+
+/// The use of a tab's downlink in about the last second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DownloadStatus {
+    pub bytes_per_s: u64,
+    /// The link or a limit, and not the sources, bounds the rate, so more copies would gain nothing.
+    pub is_saturated: bool,
+}

@@ -1,0 +1,131 @@
+//! The uplink's control loop against a modem queue and a competing upload.
+
+use std::{collections::VecDeque, ops::Range};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+const MBIT_S: f64 = 125_000.0;
+const PACKET_LENGTH: f64 = 1500.0;
+const SESSIONS: [LinkId; 2] = [LinkId(1), LinkId(2)];
+
+/// Times are milliseconds.
+#[derive(Clone, Debug)]
+struct Home {
+    uplink_mbit_s: f64,
+    first_estimate_mbit_s: f64,
+    rtt_ms: u64,
+    jitter_ms: u64,
+    buffer_ms: f64,
+    /// When a loss-based upload runs.
+    upload_ms: Range<u64>,
+    /// Added to every second echo of the first router.
+    router_delay_ms: u64,
+}
+
+const HOME: Home = Home {
+    uplink_mbit_s: 30.0,
+    first_estimate_mbit_s: 30.0,
+    rtt_ms: 40,
+    jitter_ms: 0,
+    buffer_ms: 500.0,
+    upload_ms: 0..0,
+    router_delay_ms: 0,
+};
+
+#[derive(Debug)]
+struct Outcome {
+    /// Shares of the uplink.
+    repair_share: f64,
+    estimate_share: f64,
+    p99_queue_ms: f64,
+}
+
+/// Runs a tab that always has repair data to send, and measures `period_ms`.
+fn run_home(home: &Home, period_ms: Range<u64>) -> Outcome {
+    let get_time = |milliseconds: u64| Timestamp(1000 * milliseconds);
+    let (mut link, mut rng) = (AccessLink::default(), StdRng::seed_from_u64(1));
+    link.start((home.first_estimate_mbit_s * MBIT_S) as u64);
+    let mut echo_links = link.update_sessions(get_time(0), SESSIONS.to_vec());
+    let bytes_per_ms = home.uplink_mbit_s * MBIT_S / 1000.0;
+    let (mut sent_bytes, mut queue_ms, mut upload_window) = (0.0, 0.0, 10.0 * PACKET_LENGTH);
+    let (mut replies, mut samples, mut recovered_ms) = (VecDeque::new(), Vec::new(), 0);
+    for now_ms in 0..period_ms.end {
+        let (now, counts) = (get_time(now_ms), [sent_bytes as u64, 0]);
+        link.record_transfer(now, counts);
+        for session in echo_links.drain(..).chain(link.handle_timeout(now)) {
+            let router_ms = u64::from(session == SESSIONS[0] && now_ms > 0 && rng.random())
+                * home.router_delay_ms;
+            let mut draw_delay_ms = || home.rtt_ms / 2 + rng.random_range(0..=home.jitter_ms);
+            let remote_ms = now_ms + queue_ms as u64 + router_ms + draw_delay_ms();
+            let reply = EchoReply {
+                sent_at: now,
+                remote_time: get_time(remote_ms),
+                has_spare_capacity: false,
+            };
+            replies.push_back((remote_ms + draw_delay_ms(), session, reply));
+        }
+        while let Some((_, session, reply)) = replies.pop_front_if(|reply| reply.0 <= now_ms) {
+            link.handle_echo(now, session, reply, counts);
+        }
+        let repair_bytes = link.get_egress_rate().repair_bytes_per_s as f64 / 1000.0;
+        sent_bytes += repair_bytes;
+        queue_ms += repair_bytes / bytes_per_ms - 1.0;
+        if home.upload_ms.contains(&now_ms) {
+            let rtt_ms = home.rtt_ms as f64 + queue_ms;
+            queue_ms += upload_window / rtt_ms / bytes_per_ms;
+            upload_window +=
+                if recovered_ms == 0 { upload_window / 2.0 } else { PACKET_LENGTH } / rtt_ms;
+            if queue_ms > home.buffer_ms && now_ms >= recovered_ms {
+                (upload_window, recovered_ms) = (0.7 * upload_window, now_ms + rtt_ms as u64);
+            }
+        }
+        queue_ms = queue_ms.clamp(0.0, home.buffer_ms);
+        samples
+            .extend(period_ms.contains(&now_ms).then_some((queue_ms, repair_bytes / bytes_per_ms)));
+    }
+    samples.sort_by(|left, right| left.0.total_cmp(&right.0));
+    Outcome {
+        repair_share: samples.iter().map(|sample| sample.1).sum::<f64>() / samples.len() as f64,
+        estimate_share: link.get_uplink_bytes_per_s().unwrap() as f64 / (1000.0 * bytes_per_ms),
+        p99_queue_ms: samples[samples.len() * 99 / 100].0,
+    }
+}
+
+#[test]
+fn uses_an_idle_uplink_with_a_short_queue() {
+    for (uplink_mbit_s, rtt_ms) in [(10.0, 40), (30.0, 20), (30.0, 200), (500.0, 75)] {
+        let home = Home { uplink_mbit_s, rtt_ms, jitter_ms: 4, ..HOME };
+        let outcome = run_home(&home, 20_000..300_000);
+        assert!(
+            outcome.repair_share > 0.85 && outcome.p99_queue_ms < 50.0,
+            "{home:?}: {outcome:?}"
+        );
+    }
+}
+
+#[test]
+fn leaves_the_uplink_to_a_household_upload() {
+    for (buffer_ms, start_ms) in [(50.0, 10_000), (500.0, 10_000), (500.0, 0)] {
+        let home = Home { buffer_ms, upload_ms: start_ms..u64::MAX, ..HOME };
+        let outcome = run_home(&home, start_ms..start_ms + 60_000);
+        assert!((0.1..0.25).contains(&outcome.repair_share), "{home:?}: {outcome:?}");
+    }
+}
+
+#[test]
+fn recovers_from_a_first_measurement_during_an_upload() {
+    let home = Home { first_estimate_mbit_s: 1.6, upload_ms: 0..60_000, ..HOME };
+    let outcome = run_home(&home, 80_000..90_000);
+    assert!(outcome.repair_share > 0.85, "{outcome:?}");
+    assert!((0.85..1.08).contains(&outcome.estimate_share), "{outcome:?}");
+}
+
+#[test]
+fn jitter_and_one_busy_router_are_not_congestion() {
+    for home in [Home { jitter_ms: 30, ..HOME }, Home { router_delay_ms: 400, ..HOME }] {
+        let outcome = run_home(&home, 0..300_000);
+        assert!(outcome.repair_share > 0.8, "{home:?}: {outcome:?}");
+    }
+}

@@ -1,0 +1,194 @@
+//! Decides to which peers data channels are opened, and measures what a channel costs.
+//!
+//! Before a channel opens, only the round trip through the routers is known. The dialer learns
+//! how the round trips and handshakes of this peer's channels relate to that.
+
+use std::time::Duration;
+
+use blindcast_format::PeerId;
+use blindcast_protocol::{
+    LinkId, Outbox, Timestamp,
+    signal::Source,
+    transfer::{EchoReply, TransferMessage},
+};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    channels::Channels, failures::RecentFailures, reachability::Reachability, sessions::Sessions,
+};
+
+/// Round trips from an answer to an open channel, until one is measured: ICE, DTLS and SCTP.
+const MIN_HANDSHAKE_RTT_COUNT: f64 = 3.0;
+
+/// Outgoing channels up to which copies open several to one source.
+const MAX_OUTGOING_COUNT: usize = 64;
+
+/// A duration as a multiple of the round trip through the routers.
+#[derive(Debug, Default)]
+struct RelayRttRatio(Option<f64>);
+
+impl RelayRttRatio {
+    /// A moving average in which a retransmission timeout has little weight.
+    fn record_sample(&mut self, duration: Duration, relay_rtt: Duration) {
+        let sample = duration.div_duration_f64(relay_rtt);
+        self.0 =
+            Some(self.0.map_or(sample, |mean| mean + (sample.min(2.0 * mean + 1.0) - mean) / 4.0));
+    }
+}
+
+#[derive(Debug)]
+struct ChannelMeasurement {
+    /// `None` if the peer's round trip to its router is unknown.
+    relay_rtt: Option<Duration>,
+    /// The lowest sample.
+    rtt: Option<Duration>,
+    has_spare_capacity: bool,
+}
+
+/// An outgoing channel, open or not.
+pub(crate) struct DialedChannel {
+    pub(crate) link: LinkId,
+    pub(crate) rtt: Duration,
+    pub(crate) expected_open_at: Option<Timestamp>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Dialer {
+    pub(crate) channels: Channels,
+    pub(crate) reachability: Reachability,
+    pub(crate) unreachable_peers: RecentFailures,
+    measurements: FxHashMap<LinkId, ChannelMeasurement>,
+    rtt_ratio: RelayRttRatio,
+    handshake_ratio: RelayRttRatio,
+}
+
+impl Dialer {
+    pub(crate) fn new(idle_timeout: Duration, is_relay_only: bool) -> Self {
+        Self {
+            channels: Channels::new(idle_timeout),
+            reachability: Reachability::new(is_relay_only),
+            unreachable_peers: RecentFailures::default(),
+            measurements: FxHashMap::default(),
+            rtt_ratio: RelayRttRatio::default(),
+            handshake_ratio: RelayRttRatio::default(),
+        }
+    }
+
+    /// Returns false if data channels are disabled or known to fail.
+    pub(crate) fn is_direct(&self) -> bool {
+        self.reachability.is_direct != Some(false)
+    }
+
+    /// Returns whether a channel between this peer and `source` is expected to open.
+    pub(crate) fn can_connect(&self, now: Timestamp, source: &Source) -> bool {
+        self.is_direct()
+            && source.is_direct
+            && !self.unreachable_peers.contains(now, source.get_id())
+    }
+
+    /// Returns the channels to `source`, and starts those that are missing from `channel_count`.
+    pub(crate) fn connect(
+        &mut self,
+        now: Timestamp,
+        source: &Source,
+        channel_count: usize,
+        sessions: &Sessions,
+        outbox: &mut Outbox,
+    ) -> Vec<DialedChannel> {
+        let Some(gateway) = sessions.list().first() else { return Vec::new() };
+        let relay_rtt = gateway.rtt + source.get_rtt();
+        let expected_rtt = relay_rtt.mul_f64(self.rtt_ratio.0.unwrap_or(1.0));
+        let open_delay =
+            relay_rtt.mul_f64(1.0 + self.handshake_ratio.0.unwrap_or(MIN_HANDSHAKE_RTT_COUNT));
+        let channels = self.channels.connect(now, source.address, channel_count, sessions, outbox);
+        let dialed = channels.into_iter().map(|channel| {
+            let measurement = self.measurements.entry(channel.link).or_insert(ChannelMeasurement {
+                relay_rtt: (source.rtt_ms > 0).then_some(relay_rtt),
+                rtt: None,
+                has_spare_capacity: false,
+            });
+            DialedChannel {
+                link: channel.link,
+                rtt: measurement.rtt.unwrap_or(expected_rtt),
+                expected_open_at: channel.connecting_since.map(|since| since + open_delay),
+            }
+        });
+        dialed.collect()
+    }
+
+    /// Returns how many further channels a copy may open to `peer`. If the peer was busy, asks it again.
+    pub(crate) fn count_spare_channels(
+        &self,
+        now: Timestamp,
+        peer: PeerId,
+        outbox: &mut Outbox,
+    ) -> usize {
+        let mut channels = self.channels.list_outgoing().filter(|(id, _)| *id == peer);
+        let Some((_, newest)) =
+            channels.next_back().filter(|(_, status)| status.connecting_since.is_none())
+        else {
+            return 0;
+        };
+        if self
+            .measurements
+            .get(&newest.link)
+            .is_some_and(|measurement| measurement.has_spare_capacity)
+        {
+            return MAX_OUTGOING_COUNT.saturating_sub(self.channels.list_outgoing().count());
+        }
+        outbox.send_control(newest.link, TransferMessage::Echo { sent_at: now });
+        0
+    }
+
+    /// Returns false if `link` is not a data channel.
+    pub(crate) fn handle_opened(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        outbox: &mut Outbox,
+    ) -> bool {
+        if !self.channels.handle_opened(now, link) {
+            return false;
+        }
+        self.reachability.handle_channel_opened();
+        if let Some(answered_at) = self.channels.get_answer_time(link) {
+            // It precedes the first read, so its reply waits behind no data.
+            outbox.send_control(link, TransferMessage::Echo { sent_at: now });
+            if let Some(relay_rtt) =
+                self.measurements.get(&link).and_then(|measurement| measurement.relay_rtt)
+            {
+                self.handshake_ratio.record_sample(now - answered_at, relay_rtt);
+            }
+        }
+        true
+    }
+
+    /// Returns the channel's round-trip time if `reply` has changed it.
+    pub(crate) fn handle_echo(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        reply: EchoReply,
+    ) -> Option<Duration> {
+        let measurement = self.measurements.get_mut(&link)?;
+        // The peer may have altered `sent_at`.
+        let sample = now - reply.sent_at.max(self.channels.get_answer_time(link)?);
+        measurement.has_spare_capacity = reply.has_spare_capacity;
+        if let (None, Some(relay_rtt)) = (measurement.rtt, measurement.relay_rtt) {
+            self.rtt_ratio.record_sample(sample, relay_rtt);
+        }
+        measurement.rtt.is_none_or(|rtt| sample < rtt).then(|| *measurement.rtt.insert(sample))
+    }
+
+    pub(crate) fn remove_link(&mut self, now: Timestamp, link: LinkId) {
+        self.measurements.remove(&link);
+        let Some(failure) = self.channels.remove(link) else { return };
+        let mut others = self.channels.list_outgoing();
+        if !others.any(|(peer, status)| peer == failure.peer && status.connecting_since.is_none()) {
+            self.unreachable_peers.insert(now, failure.peer);
+            if failure.is_answered {
+                self.reachability.handle_handshake_failed(now);
+            }
+        }
+    }
+}

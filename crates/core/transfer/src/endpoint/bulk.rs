@@ -1,0 +1,107 @@
+//! Fetches without a deadline: copies and downloads.
+//!
+//! They resume from the verified blocks of an earlier attempt, and open parallel channels to a
+//! source when packet loss or a long round trip limits each one (journal/parallel-channels.md).
+
+use std::time::Duration;
+
+use blindcast_format::{BlockRange, PackRef, VerifiedSlice};
+use blindcast_protocol::Timestamp;
+
+use super::Endpoint;
+use crate::{FetchId, cache::SliceCache};
+
+/// Bytes of failed and canceled fetches that are kept, and for how long after the latest one.
+const RETAINED_CAPACITY: usize = 128 << 20;
+const RETENTION_DURATION: Duration = Duration::from_secs(120);
+
+const MAX_SOURCE_CHANNEL_COUNT: usize = 6;
+
+/// Least time over which a fetch's rate is measured before it gets further channels.
+const MEASUREMENT_DURATION: Duration = Duration::from_millis(1500);
+
+/// A fetch that ends sooner than this would not repay a handshake and a slow start.
+const MIN_REMAINING_DURATION: Duration = Duration::from_secs(6);
+
+/// The verified blocks of fetches that did not complete.
+#[derive(Debug)]
+pub(super) struct RetainedBlocks {
+    cache: SliceCache,
+    pub(super) expires_at: Option<Timestamp>,
+}
+
+impl Default for RetainedBlocks {
+    fn default() -> Self {
+        Self { cache: SliceCache::new(RETAINED_CAPACITY), expires_at: None }
+    }
+}
+
+impl RetainedBlocks {
+    pub(super) fn insert(&mut self, pack: PackRef, slices: &[VerifiedSlice]) {
+        slices.iter().for_each(|slice| self.cache.insert(pack, slice));
+        self.expires_at.take_if(|_| !slices.is_empty());
+    }
+
+    /// Returns the retained parts of `blocks`, and the missing ranges.
+    pub(super) fn read(
+        &mut self,
+        pack: PackRef,
+        blocks: BlockRange,
+    ) -> (Vec<VerifiedSlice>, Vec<BlockRange>) {
+        let mut slices = Vec::new();
+        let gaps = self.cache.read(pack, blocks, |slice| slices.push(slice));
+        (slices, gaps)
+    }
+
+    pub(super) fn remove_expired(&mut self, now: Timestamp) {
+        if self.cache.get_byte_count() > 0
+            && *self.expires_at.get_or_insert(now + RETENTION_DURATION) <= now
+        {
+            *self = Self::default();
+        }
+    }
+}
+
+/// The verified bytes of a fetch at the start of a measurement.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Checkpoint {
+    pub(super) time: Timestamp,
+    pub(super) verified_bytes: u64,
+}
+
+impl Endpoint {
+    /// Doubles the channels to each source that has spare capacity, if `fetch` is slow although the
+    /// downlink is not saturated.
+    pub(super) fn add_parallel_channels(&mut self, now: Timestamp, fetch: FetchId) {
+        let is_saturated = self.get_download_status().is_saturated;
+        let Some(active) = self.fetches.get_mut(&fetch).filter(|active| active.deadline.is_none())
+        else {
+            return;
+        };
+        let current = Checkpoint { time: now, verified_bytes: active.verified_bytes };
+        let previous = *active.checkpoint.get_or_insert(current);
+        if now - previous.time < MEASUREMENT_DURATION {
+            return;
+        }
+        active.checkpoint = Some(current);
+        let bytes_per_s = (current.verified_bytes - previous.verified_bytes) as f64
+            / (now - previous.time).as_secs_f64();
+        let missing_bytes = active.total_bytes.saturating_sub(active.verified_bytes);
+        if is_saturated
+            || missing_bytes as f64 <= bytes_per_s * MIN_REMAINING_DURATION.as_secs_f64()
+        {
+            return;
+        }
+        for source in &active.sources.holders {
+            let peer = source.get_id();
+            let count = self.dialer.channels.list_outgoing().filter(|(id, _)| *id == peer).count();
+            if (1..MAX_SOURCE_CHANNEL_COUNT).contains(&count) {
+                let added_count =
+                    count.min(self.dialer.count_spare_channels(now, peer, &mut self.outbox));
+                let count = MAX_SOURCE_CHANNEL_COUNT.min(count + added_count);
+                self.dialer.connect(now, source, count, &self.sessions, &mut self.outbox);
+            }
+        }
+        self.add_missing_paths(now, fetch);
+    }
+}

@@ -1,0 +1,86 @@
+//! Connects the control of a tab's access link to its sessions, its fetcher and its driver.
+
+use blindcast_protocol::{
+    LinkId, Output, Timestamp,
+    transfer::{EchoReply, TransferMessage},
+};
+
+use super::{Endpoint, EndpointEvent};
+use crate::{DownloadStatus, RateLimits, access_link::ByteCounts};
+
+/// Factor by which the estimate of the uplink must change to be reported. All routers learn of it.
+const REPORTED_UPLINK_RATIO: f64 = 1.25;
+
+impl Endpoint {
+    pub fn set_rate_limits(&mut self, limits: RateLimits) {
+        self.access_link.limits = limits;
+        self.egress_rate = None;
+        self.apply_rates();
+    }
+
+    /// Starts to pace this endpoint as a volunteer's, from a first measurement of its uplink.
+    pub fn start_pacing(&mut self, uplink_bytes_per_s: u64) {
+        self.access_link.start(uplink_bytes_per_s);
+        self.reported_uplink_bytes_per_s = self.get_uplink_bytes_per_s();
+        self.egress_rate = None;
+        self.apply_rates();
+    }
+
+    /// Returns the current estimate of the uplink's capacity, once pacing has started.
+    pub fn get_uplink_bytes_per_s(&self) -> Option<u64> {
+        self.access_link.get_uplink_bytes_per_s()
+    }
+
+    pub fn get_download_status(&self) -> DownloadStatus {
+        self.access_link.get_download_status()
+    }
+
+    pub(super) fn record_transfer(&mut self, now: Timestamp) {
+        self.access_link.record_transfer(now, self.get_byte_counts());
+    }
+
+    pub(super) fn measure_new_sessions(&mut self, now: Timestamp) {
+        let links = self.sessions.list().iter().map(|session| session.link).collect();
+        for link in self.access_link.update_sessions(now, links) {
+            self.outbox.send_control(link, TransferMessage::Echo { sent_at: now });
+        }
+    }
+
+    pub(super) fn answer_echo(&mut self, now: Timestamp, link: LinkId, sent_at: Timestamp) {
+        let has_spare_capacity =
+            !self.access_link.is_uplink_saturated() && self.dialer.channels.has_spare_incoming();
+        let reply = EchoReply { sent_at, remote_time: now, has_spare_capacity };
+        self.outbox.send_control(link, TransferMessage::EchoReply(reply));
+    }
+
+    pub(super) fn handle_echo_reply(&mut self, now: Timestamp, link: LinkId, reply: EchoReply) {
+        if let Some(rtt) = self.dialer.handle_echo(now, link, reply) {
+            self.fetcher.record_rtt(link, rtt);
+        }
+        if !self.access_link.handle_echo(now, link, reply, self.get_byte_counts()) {
+            return;
+        }
+        self.apply_rates();
+        if let Some((reported, bytes_per_s)) =
+            self.reported_uplink_bytes_per_s.zip(self.get_uplink_bytes_per_s())
+            && reported.max(bytes_per_s) as f64
+                >= REPORTED_UPLINK_RATIO * reported.min(bytes_per_s) as f64
+        {
+            self.reported_uplink_bytes_per_s = Some(bytes_per_s);
+            self.events.push_back(EndpointEvent::UplinkChanged { bytes_per_s });
+        }
+    }
+
+    fn get_byte_counts(&self) -> ByteCounts {
+        [self.sent_wire_bytes, self.fetcher.get_requested_bytes()]
+    }
+
+    fn apply_rates(&mut self) {
+        let (link, rate) = (&self.access_link, self.access_link.get_egress_rate());
+        self.fetcher
+            .set_rate_limits(link.limits.download_bytes_per_s, link.get_repair_download_limit());
+        if self.egress_rate.replace(rate) != Some(rate) {
+            self.outbox.push(Output::SetEgressRate(rate));
+        }
+    }
+}

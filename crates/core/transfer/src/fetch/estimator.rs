@@ -1,0 +1,121 @@
+//! The measured round-trip time and delivery rate of one path.
+
+use std::time::Duration;
+
+/// Bytes that a sender may send in its first round trip (RFC 6928). It gives the rate of a path
+/// until the first delivery.
+const INITIAL_WINDOW: f64 = 14_600.0;
+
+/// Round trips over which the rate is averaged. Deliveries come in one burst per round trip.
+const AVERAGING_RTT_COUNT: f64 = 2.0;
+
+/// The least weight that earlier deliveries keep after a new one.
+const MIN_HISTORY_WEIGHT: f64 = 0.5;
+
+/// The most by which one sample raises the latency, so that it forgets an old route.
+const MAX_LATENCY_GROWTH: f64 = 1.25;
+
+/// Seconds by which timers and event loops delay a message.
+const SCHEDULING_DELAY_S: f64 = 0.025;
+
+/// Seconds. A shorter round trip is below the resolution of a browser's clock.
+const MIN_RTT_S: f64 = 0.001;
+
+/// Times are seconds. Successive fetches on a path continue one estimator.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PathEstimator {
+    pub(super) rtt_s: f64,
+    /// The lowest recent time from a request to its delivery. Unlike `rtt_s` it includes the server.
+    latency_s: Option<f64>,
+    /// Exponentially weighted sums over the deliveries.
+    recent_bytes: f64,
+    recent_duration_s: f64,
+    total_bytes: f64,
+    /// True until a delivery is slower than the earlier ones.
+    pub(super) is_in_slow_start: bool,
+}
+
+impl PathEstimator {
+    pub(super) fn new(rtt: Duration, max_bytes_per_s: u64) -> Self {
+        let rtt_s = rtt.as_secs_f64().max(MIN_RTT_S);
+        let recent_bytes = INITIAL_WINDOW.min(max_bytes_per_s.max(1) as f64 * rtt_s);
+        Self {
+            rtt_s,
+            latency_s: None,
+            recent_bytes,
+            recent_duration_s: rtt_s,
+            total_bytes: 0.0,
+            is_in_slow_start: true,
+        }
+    }
+
+    pub(super) fn record_rtt(&mut self, rtt: Duration, max_bytes_per_s: u64) {
+        let initial = Self::new(rtt, max_bytes_per_s);
+        *self =
+            if self.latency_s.is_none() { initial } else { Self { rtt_s: initial.rtt_s, ..*self } };
+    }
+
+    /// Records bytes that arrived `latency` after their request, and `gap` after the previous
+    /// delivery or, on an idle path, after that request.
+    pub(super) fn record_delivery(&mut self, byte_count: f64, latency: Duration, gap: Duration) {
+        let latency_s = latency.as_secs_f64().max(MIN_RTT_S);
+        let growth = if gap >= latency { MAX_LATENCY_GROWTH } else { 1.0 };
+        self.latency_s =
+            Some(self.latency_s.map_or(latency_s, |lowest_s| latency_s.min(growth * lowest_s)));
+        self.rtt_s = self.rtt_s.min(latency_s);
+        let duration_s = gap.as_secs_f64().min(latency_s - self.rtt_s);
+        let weight =
+            (1.0 - duration_s / (AVERAGING_RTT_COUNT * self.rtt_s)).max(MIN_HISTORY_WEIGHT);
+        self.is_in_slow_start &= byte_count >= duration_s * self.get_bytes_per_s();
+        self.recent_bytes = weight * self.recent_bytes + byte_count;
+        self.recent_duration_s = weight * self.recent_duration_s + duration_s;
+        self.total_bytes += byte_count;
+    }
+
+    pub(super) fn get_bytes_per_s(&self) -> f64 {
+        self.recent_bytes / self.recent_duration_s
+    }
+
+    /// Returns the requested bytes that keep the sender busy, even if its rate doubles.
+    pub(super) fn get_pipeline_bytes(&self) -> f64 {
+        self.get_bytes_per_s() * (2.0 * self.latency_s.unwrap_or(self.rtt_s) + SCHEDULING_DELAY_S)
+    }
+
+    /// Returns how many of `requested_bytes` can be in the network at once. A congestion window
+    /// grows by at most the bytes that it has delivered.
+    pub(super) fn bound_flight_bytes(&self, requested_bytes: f64) -> f64 {
+        requested_bytes.min(self.total_bytes.max(2.0 * INITIAL_WINDOW))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rate_follows_the_deliveries_whatever_the_source_advertised() {
+        for advertised_bytes_per_s in [10_000, 100_000_000] {
+            let mut estimator =
+                PathEstimator::new(Duration::from_millis(75), advertised_bytes_per_s);
+            for gap_ms in [10, 200] {
+                let gap = Duration::from_millis(gap_ms);
+                (0..80).for_each(|_| {
+                    estimator.record_delivery(32_768.0, Duration::from_millis(500), gap)
+                });
+                let ratio = estimator.get_bytes_per_s() * gap.as_secs_f64() / 32_768.0;
+                assert!(
+                    (0.95..1.05).contains(&ratio),
+                    "{advertised_bytes_per_s}, {gap_ms}: {ratio}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn pipeline_grows_although_the_rtt_is_understated() {
+        let mut estimator = PathEstimator::new(Duration::from_millis(20), 1_000_000);
+        let latency = Duration::from_millis(300);
+        (0..4).for_each(|_| estimator.record_delivery(100_000.0, latency, latency));
+        assert!(estimator.get_pipeline_bytes() > 200_000.0, "{estimator:?}");
+    }
+}
