@@ -15,6 +15,7 @@ mod store;
 use std::{io::Write, path::Path};
 
 use crate::owner::commands;
+pub use crate::owner::commands::count_running_paid_rentals;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -42,7 +42,8 @@ pub(super) async fn handle_request(
         match store.get_title(title_id) {
             Ok(StoredTitle { delegated, .. }) if delegated.header.get_signer() == signer => {}
             Ok(_) => return Err(ApiError::Forbidden("the title belongs to another owner".into())),
-            Err(ApiError::NotFound(_)) if matches!(action, Action::Publish(_)) => {}
+            Err(ApiError::NotFound(_))
+                if matches!(action, Action::Publish(_) | Action::CountPaidRentals) => {}
             Err(error) => return Err(error),
         }
         apply_action(&state, store, title_id, action)
@@ -98,6 +99,7 @@ fn apply_action(
                 (0..count).map(|_| store.create_voucher(&offer)).collect::<Result<_, _>>()?;
             json!({ "offer": offer.to_string(), "codes": codes })
         }
+        Action::CountPaidRentals => json!({ "count": store.count_paid_rentals(title_id)? }),
         Action::ListRentals => json!({ "rentals": store.list_title_rentals(title_id)? }),
         Action::RevokeRental { rental_id } => {
             store.revoke_rental(title_id, rental_id)?;

@@ -21,6 +21,8 @@ use super::{
 };
 use crate::listing::{Listing, MAX_POSTER_LENGTH, Scope, detect_poster_type};
 
+const URL_VARIABLE: &str = "BLINDCAST_STOREFRONT";
+
 pub(crate) struct Report {
     pub(crate) json: Value,
     pub(crate) text: String,
@@ -30,7 +32,7 @@ pub(crate) struct Report {
 pub struct TitleOptions {
     title_id: TitleId,
     /// URL of the storefront [default: storefront_url in the client configuration]
-    #[arg(long, value_name = "URL", env = "BLINDCAST_STOREFRONT")]
+    #[arg(long, value_name = "URL", env = URL_VARIABLE)]
     storefront: Option<Url>,
 }
 
@@ -171,4 +173,21 @@ pub(crate) fn manage_rentals(
         rows.push(format_row([&rental["id"].to_string(), scope, source, end]));
     }
     Ok(Report { text: rows.join("\n"), json })
+}
+
+/// Asks the configured storefront how many rentals by payment or voucher are active. Blocks.
+///
+/// Returns 0 if no storefront is configured, or if the title was never published there.
+pub fn count_running_paid_rentals(config: &ClientConfig, title_id: TitleId) -> anyhow::Result<u64> {
+    let url = std::env::var(URL_VARIABLE).ok().filter(|text| !text.is_empty());
+    let url = url
+        .map(|text| text.parse())
+        .transpose()
+        .with_context(|| format!("invalid {URL_VARIABLE}"))?;
+    if url.is_none() && config.storefront_url.is_none() {
+        return Ok(0);
+    }
+    let client = StorefrontClient::connect(config, url)?;
+    let reply = client.send_action(title_id, Action::CountPaidRentals)?;
+    reply["count"].as_u64().context("the storefront's reply has no count")
 }

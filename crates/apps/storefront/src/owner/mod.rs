@@ -36,6 +36,7 @@ pub(crate) enum Action {
     CreateVouchers { scope: Scope, count: u32 },
     ListRentals,
     RevokeRental { rental_id: u64 },
+    CountPaidRentals,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -81,6 +81,13 @@ impl Store<'_> {
         self.query_rows(sql, (title_id.to_string(), MAX_LISTED_RENTAL_COUNT), Rental::from_row)
     }
 
+    /// Counts the active rentals that a payment or a voucher started.
+    pub(crate) fn count_paid_rentals(&self, title_id: TitleId) -> ApiResult<u64> {
+        let sql = "SELECT count(*) FROM rentals
+            WHERE title_id = ? AND source != 'free' AND NOT is_revoked AND expires_at > ?";
+        Ok(self.transaction.query_row(sql, (title_id.to_string(), self.now_s), |row| row.get(0))?)
+    }
+
     /// Returns the viewer's active rentals of `offer`, each of which extends the next one.
     fn list_active_rentals(&self, viewer: ViewerId, offer: &OfferId) -> ApiResult<Vec<Rental>> {
         let mut rentals = self.list_viewer_rentals(viewer, Some(offer.title_id))?;

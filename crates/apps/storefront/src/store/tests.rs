@@ -230,3 +230,14 @@ fn prunes_only_unpaid_orders_and_free_rentals_and_refuses_a_repeated_nonce() {
     assert_eq!(rentals.iter().map(|rental| &*rental.source).collect::<Vec<_>>(), ["payment"]);
     assert!(fixture.database.transact_at(0, |store| store.settle_order(&unpaid)).is_err());
 }
+
+#[test]
+fn counts_only_active_rentals_that_were_paid_for() {
+    let fixture = Fixture::new();
+    let count_rentals =
+        |now_s| fixture.database.transact_at(now_s, |store| store.count_paid_rentals(TITLE_ID));
+    fixture.claim_offer(0, OTHER_VIEWER, "chapter:2", None).unwrap();
+    let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
+    fixture.claim_offer(0, VIEWER, "film", Some(&code)).unwrap();
+    assert_eq!([0, PERIOD_S + 1].map(count_rentals), [Ok(1), Ok(0)]);
+}
