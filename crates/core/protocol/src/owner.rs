@@ -12,7 +12,7 @@ use blindcast_format::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{PeerAddress, Priority, RequestId, WallTime, storage::Receipt};
+use crate::{PeerAddress, Priority, RequestId, WallTime, health::TitleState, storage::Receipt};
 
 /// Bytes per part, which bounds the time for which a long request delays other messages.
 pub const MAX_PART_LENGTH: usize = 128 << 10;
@@ -213,6 +213,8 @@ pub struct Status {
     pub unavailable_pack_count: u64,
     /// Unused quota of all tabs.
     pub free_bytes: u64,
+    /// `None` for the cluster.
+    pub state: Option<TitleState>,
     /// Empty for the cluster.
     pub packs: Vec<PackHolders>,
 }

@@ -76,7 +76,6 @@ impl Context<'_> {
         token
     }
 
-    #[allow(dead_code, reason = "owner requests do not wait for archives yet")]
     pub(crate) fn request_archive_barrier(&mut self) -> CatalogToken {
         let token = self.allocate_token();
         self.catalog_requests.events.push_back(RouterEvent::ArchiveBarrier { token });

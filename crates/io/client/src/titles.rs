@@ -92,6 +92,9 @@ pub(crate) fn get_status(config: &ClientConfig, title: Option<TitleId>) -> anyho
          {unavailable_pack_count} unavailable",
         DecimalBytes(status.free_bytes)
     );
+    if let Some(state) = status.state {
+        write!(text, "\nThe title is {state}.")?;
+    }
     for PackHolders { id, length, is_parity, holders } in status.packs {
         let kind = if is_parity { "parity" } else { "data" };
         let length = DecimalBytes(length.into()).to_string();

@@ -17,6 +17,7 @@ pub enum MemberCommand {
     /// Enroll an owner, or change a member's name or quota
     Add {
         /// The public key that the owner's `keygen` printed
+        #[arg(value_parser = PublicKey::from_owner_text)]
         key: PublicKey,
         #[arg(long)]
         name: Option<String>,
@@ -25,7 +26,10 @@ pub enum MemberCommand {
         quota: Option<ByteSize>,
     },
     /// Freeze a member's titles: they remain, and only the operator can change them
-    Remove { key: PublicKey },
+    Remove {
+        #[arg(value_parser = PublicKey::from_checked_text)]
+        key: PublicKey,
+    },
     /// List the members with their usage
     List,
 }

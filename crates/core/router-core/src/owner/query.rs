@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use blindcast_catalog::{CatalogView, Member, Rejection, Title};
-use blindcast_format::{MerkleRoot, PackRef, PublicKey, Revision, StripeGeometry, TitleId};
+use blindcast_format::{MerkleRoot, PackRef, PublicKey, Revision, Stripe, StripeGeometry, TitleId};
 use blindcast_protocol::{
     WallTime,
+    health::TitleState,
     owner::{
         DeletedTitleSummary, PackHolders, Request, RequestError, Response, Status, TitleSummary,
         UploadContext,
@@ -16,12 +17,19 @@ use blindcast_protocol::{
 use super::execute::{
     Action, authorize_member, authorize_reader, authorize_title, convert_rejection, is_operator,
 };
-use crate::context::Context;
+use crate::{
+    context::Context,
+    title_health::{classify_pack, classify_stripe},
+};
 
 pub(super) type Query = Box<dyn FnOnce(&dyn CatalogView) -> Result<Answer, RequestError> + Send>;
 
-/// Each pack of a title, and whether it is a parity pack.
-pub(super) type TitlePacks = BTreeMap<PackRef, bool>;
+#[derive(Default)]
+pub(super) struct TitlePacks {
+    /// Each pack of a title, and whether it is a parity pack.
+    packs: BTreeMap<PackRef, bool>,
+    stripes: Vec<Stripe>,
+}
 
 pub(super) enum Answer {
     Response(Response),
@@ -171,23 +179,26 @@ pub(super) fn get_status(context: &Context, key: PublicKey, title: Option<TitleI
             under_replicated_pack_count: health.under_replicated_pack_count,
             unavailable_pack_count: health.unavailable_pack_count,
             free_bytes: context.storage.get_capacity().free_bytes,
+            state: None,
             packs: Vec::new(),
         })));
     };
     let roots = authorize_title(context, key, title)?.revisions;
     Ok(Action::Query(Box::new(|catalog| {
-        let mut packs = TitlePacks::new();
+        let mut title = TitlePacks::default();
         for root in roots {
             let revision = load_revision(catalog, root)?;
-            packs.extend(revision.packs.iter().map(|pack| (*pack, false)));
-            packs.extend(revision.list_parity_packs().map(|pack| (*pack, true)));
+            title.packs.extend(revision.packs.iter().map(|pack| (*pack, false)));
+            title.packs.extend(revision.list_parity_packs().map(|pack| (*pack, true)));
+            title.stripes.extend_from_slice(&revision.stripes);
         }
-        Ok(Answer::TitlePacks(packs))
+        Ok(Answer::TitlePacks(title))
     })))
 }
 
-pub(super) fn describe_packs(context: &Context, packs: TitlePacks) -> Response {
-    let packs: Vec<_> = (packs.into_iter())
+pub(super) fn describe_packs(context: &Context, title: TitlePacks) -> Response {
+    let state = classify_title(context, &title);
+    let packs: Vec<_> = (title.packs.into_iter())
         .map(|(pack, is_parity)| {
             let holders = context.storage.get_holders(pack.serial);
             PackHolders { id: pack.id, length: pack.length, is_parity, holders }
@@ -200,8 +211,26 @@ pub(super) fn describe_packs(context: &Context, packs: TitlePacks) -> Response {
         under_replicated_pack_count: count_below(REPLICA_COUNT),
         unavailable_pack_count: count_below(1),
         free_bytes: context.storage.get_capacity().free_bytes,
+        state,
         packs,
     })
+}
+
+/// Returns the state of the title's worst pack.
+fn classify_title(context: &Context, title: &TitlePacks) -> Option<TitleState> {
+    let get_health = |serial| context.storage.get_pack_health(serial);
+    let mut states: BTreeMap<_, _> = (title.packs.iter())
+        .map(|(pack, is_parity)| (pack, classify_pack(get_health(pack.serial), *is_parity)))
+        .collect();
+    for stripe in &title.stripes {
+        let stripe_state = classify_stripe(stripe, get_health);
+        for pack in &stripe.data {
+            if let Some(state @ TitleState::Lost) = states.get_mut(pack) {
+                *state = stripe_state;
+            }
+        }
+    }
+    states.into_values().max()
 }
 
 fn summarize_title(

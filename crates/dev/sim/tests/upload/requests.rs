@@ -7,6 +7,7 @@ use blindcast_client_core::owner::{ClientEvent, OwnerClient};
 use blindcast_client_core::reader::ReaderEvent;
 use blindcast_format::{SigningKey, TitleId};
 use blindcast_keys::{DelegatedTitle, Link, LinkIssuer, RootSecret};
+use blindcast_protocol::health::TitleState;
 use blindcast_protocol::owner::{Holders, NewPack, Request, RequestError, RequestResult, Response};
 use blindcast_sim::{AccessLink, Control};
 
@@ -126,6 +127,7 @@ fn status_of_a_title_needs_no_leader() {
     let result = cluster.send_request(&owner, Request::GetStatus { title: Some(TITLE) });
     let Ok(Response::Status(status)) = result else { panic!("{result:?}") };
     assert_eq!((status.tab_count, status.packs.len()), (6, pack_count));
+    assert_eq!(status.state, Some(TitleState::Safe));
     assert!(status.packs.iter().all(|pack| pack.holders.len() == 3));
 }
 
