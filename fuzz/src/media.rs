@@ -3,9 +3,9 @@
 use std::process::Command;
 
 use blindcast_format::{SegmentIndex, TrackIndex};
-use blindcast_media::{
-    MuxTrack, PackageOptions, join_subtitle_segments, mux_clip, package_film, parse_initialization,
-    shift_media_segment,
+use blindcast_media::{PackageOptions, WorkDirectory, package_film};
+use blindcast_packaging::{
+    MuxTrack, join_subtitle_segments, mux_clip, parse_initialization, shift_media_segment,
 };
 
 use crate::{Target, fixture::encode_value};
@@ -17,7 +17,8 @@ pub(crate) const SUBTITLES: Target = Target {
         let srt =
             "1\r\n00:00:01,000 --> 00:00:02,500 X1:1\r\n{\\an8}<font color=red><i>A & B</i>\r\n";
         let vtt = "WEBVTT\n\nNOTE a\n\nid\n01:02.000 --> 01:03.000 line:0\n<v Ann>A &amp; B\n";
-        vec![srt.into(), vtt.into()]
+        let ass = "[Events]\nDialogue: 0,0:00:01.00,0:00:02.00,,,0,0,0,,{\\i1}A\\N{\\p1}m 0 0\n";
+        vec![srt.into(), vtt.into(), ass.into()]
     },
 };
 
@@ -35,6 +36,7 @@ fn check_subtitles(input: &[u8]) -> bool {
 fn check_segment(input: &[u8]) -> bool {
     postcard::from_bytes::<(Vec<u8>, Vec<u8>)>(input).is_ok_and(|(initialization, mut segment)| {
         let Ok(header) = parse_initialization(&initialization) else { return false };
+        let _ = header.find_seek_hazard(&segment, true);
         let _ = shift_media_segment(&header, &mut segment, 1);
         let track = MuxTrack { header: &header, first_segment: &segment, language: None };
         mux_clip(&[track], 0).is_ok()
@@ -47,7 +49,8 @@ fn package_sample_film() -> Vec<Vec<u8>> {
     let path = directory.path().join("film.mp4");
     let options = "-v error -f lavfi -i color=s=16x16:d=0.2 -f lavfi -i anullsrc=d=0.1";
     assert!(Command::new("ffmpeg").args(options.split(' ')).arg(&path).status().unwrap().success());
-    let film = package_film(&path, &PackageOptions::default(), &|_| ()).unwrap();
+    let work = WorkDirectory::create_temporary().unwrap();
+    let film = package_film(&path, &PackageOptions::default(), &work, &|_| ()).unwrap();
     let encode_track = |track| {
         let segment = film.read_segment(track, SegmentIndex(0)).unwrap();
         encode_value(&(film.get_initialization(track), segment))

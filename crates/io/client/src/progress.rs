@@ -3,10 +3,12 @@
 use std::{fs::File, io::Read};
 
 use blindcast_client_core::owner::{UploadProgress, UploadStage};
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use blindcast_media::PackagingProgress;
+use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 
 const BYTES_TEMPLATE: &str = "{msg:10} [{bar:30}] {decimal_bytes}/{decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left";
 const PERCENT_TEMPLATE: &str = "{msg:10} [{bar:30}] {percent}%, {eta} left";
+const PACKAGING_TEMPLATE: &str = "{msg:10} [{bar:30}] {percent}%{prefix}";
 const RATIO_STEP_COUNT: u64 = 1000;
 
 #[derive(Clone)]
@@ -33,9 +35,11 @@ impl ProgressDisplay {
         self.0.wrap_read(file)
     }
 
-    pub(crate) fn show_packaging(&self, ratio: f64) {
-        let position = (ratio * RATIO_STEP_COUNT as f64) as u64;
-        self.update_bar("Packaging", PERCENT_TEMPLATE, position, RATIO_STEP_COUNT);
+    pub(crate) fn show_packaging(&self, progress: PackagingProgress) {
+        let position = (progress.ratio * RATIO_STEP_COUNT as f64) as u64;
+        let remaining = progress.remaining.map(|time| format!(", {:#} left", HumanDuration(time)));
+        self.0.set_prefix(remaining.unwrap_or_default());
+        self.update_bar(progress.stage, PACKAGING_TEMPLATE, position, RATIO_STEP_COUNT);
     }
 
     pub(crate) fn show_upload(&self, progress: UploadProgress) {

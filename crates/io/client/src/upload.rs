@@ -1,11 +1,11 @@
 //! The `upload` command.
 
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use blindcast_client_core::owner::{SavedUpload, Source, UploadConfig, UploadError};
 use blindcast_format::{Fingerprint, TitleId};
 use blindcast_keys::{LinkIssuer, RootSecret};
-use blindcast_media::{PackageOptions, package_film};
+use blindcast_media::{PackageOptions, WorkDirectory, package_film};
 use blindcast_native::memory;
 use serde_json::json;
 
@@ -34,7 +34,7 @@ pub struct UploadOptions {
     #[arg(long, value_name = "TITLE_ID")]
     revision_of: Option<TitleId>,
     /// Store any file byte for byte, instead of packaging a film
-    #[arg(long, conflicts_with_all = ["subtitles", "renditions"])]
+    #[arg(long, conflicts_with = "media")]
     raw: bool,
     /// Encrypt under new keys, which no earlier link or storefront has
     #[arg(long)]
@@ -81,10 +81,11 @@ fn save_file(
 ) -> anyhow::Result<SavedUpload> {
     let owner = config.get_owner()?;
     let input = InputFile::open(&options.file)?;
-    let subtitle_paths = options.package.subtitles.iter().map(|subtitle| &subtitle.path);
-    let subtitles: Vec<_> =
-        subtitle_paths.map(|path| InputFile::open(path)).collect::<Result<_, _>>()?;
-    let (title_id, fingerprint) = identify_source(owner, &options, &input, &subtitles, display)?;
+    let track_paths =
+        options.package.subtitles.iter().chain(&options.package.audio).map(|file| &file.path);
+    let track_files: Vec<_> =
+        track_paths.map(|path| InputFile::open(path)).collect::<Result<_, _>>()?;
+    let (title_id, fingerprint) = identify_source(owner, &options, &input, &track_files, display)?;
     let upload_config = UploadConfig {
         is_revision: options.revision_of.is_some(),
         is_rotating_keys: options.rotate_keys,
@@ -106,11 +107,17 @@ fn save_file(
         .build()?;
     runtime.spawn(memory::release_free_memory_periodically(MEMORY_RELEASE_INTERVAL));
     let source_display = display.clone();
-    let create_source = move || create_source(options, input, &subtitles, &source_display);
+    let work = WorkDirectory::open(&fingerprint.0)?;
+    let source_work = work.clone();
+    let create_source =
+        move || create_source(options, input, &track_files, &source_work, &source_display);
     let result = runtime.block_on(run_upload(upload_config, runner, create_source, |progress| {
         display.show_upload(progress);
     }));
     runtime.shutdown_background();
+    if result.is_ok() {
+        work.remove();
+    }
     result.map_err(|error| match error.downcast_ref() {
         // A commit without an answer may still have taken effect.
         Some(UploadError::Stalled { .. }) => {
@@ -126,22 +133,22 @@ fn identify_source(
     owner: &RootSecret,
     options: &UploadOptions,
     input: &InputFile,
-    subtitles: &[InputFile],
+    track_files: &[InputFile],
     display: &ProgressDisplay,
 ) -> anyhow::Result<(TitleId, Fingerprint)> {
     // A master and the film that is packaged from it are two titles.
     let domain = if options.raw { b"raw\0" } else { b"film" };
     let digest =
         input.compute_digest(owner, domain, |file| display.wrap_file(file, input.get_length()))?;
-    let mut subtitle_digests = Vec::new();
-    for (subtitle, file) in options.package.subtitles.iter().zip(subtitles) {
-        subtitle_digests
-            .push((&subtitle.language, file.compute_digest(owner, b"subt", |file| file)?.0));
+    let mut track_digests = Vec::new();
+    let tracks = options.package.subtitles.iter().map(|track| (track, b"subt"));
+    let tracks = tracks.chain(options.package.audio.iter().map(|track| (track, b"audi")));
+    for ((track, domain), file) in tracks.zip(track_files) {
+        track_digests.push((&track.language, file.compute_digest(owner, domain, |file| file)?.0));
     }
-    subtitle_digests.sort_by_key(|(language, _)| *language);
-    let sizes: BTreeSet<_> =
-        options.package.renditions.iter().map(|size| size.short_side).collect();
-    let content = postcard::to_vec(&(digest.0, subtitle_digests, sizes, &options.package.name))?;
+    track_digests.sort_by_key(|(language, _)| *language);
+    let settings = options.package.describe_settings();
+    let content = postcard::to_vec(&(digest.0, track_digests, settings, &options.package.name))?;
     let title_id = options.revision_of.unwrap_or(digest.to_title_id());
     Ok((title_id, owner.compute_fingerprint(title_id, &content)))
 }
@@ -149,14 +156,17 @@ fn identify_source(
 fn create_source(
     options: UploadOptions,
     input: InputFile,
-    subtitles: &[InputFile],
+    track_files: &[InputFile],
+    work: &WorkDirectory,
     display: &ProgressDisplay,
 ) -> anyhow::Result<Source> {
     if options.raw {
         return Ok(create_raw_source(input, options.package.name));
     }
-    let film = package_film(&input.path, &options.package, &|ratio| display.show_packaging(ratio))?;
-    subtitles.iter().chain([&input]).try_for_each(InputFile::check_unchanged)?;
+    let film = package_film(&input.path, &options.package, work, &|progress| {
+        display.show_packaging(progress)
+    })?;
+    track_files.iter().chain([&input]).try_for_each(InputFile::check_unchanged)?;
     film.notes.iter().for_each(|note| display.print_note(note));
     create_film_source(film)
 }

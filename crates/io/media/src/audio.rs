@@ -1,36 +1,229 @@
 //! Whether audio can be copied, and how it is encoded otherwise.
+//!
+//! Each ffmpeg process opens and demuxes all streams of the source. One process therefore handles
+//! many tracks, which keeps the CPU time linear in their number.
 
-use std::path::Path;
+use blindcast_packaging::{
+    SECOND,
+    plan::{MIN_SEGMENT_DURATION, Plan},
+    rescale, to_seconds,
+};
+use rayon::prelude::*;
 
 use crate::{
-    SECOND,
-    ffmpeg::{FILM_FORMATS, Invocation},
-    plan::{MIN_SEGMENT_DURATION, Plan},
-    probe::Stream,
-    rescale,
-    scan::StreamScan,
-    to_seconds,
+    MediaError,
+    ffmpeg::{Invocation, run_pipeline},
+    input::Input,
+    progress::ProgressTracker,
+    source::AudioStream,
+    spool::{SpooledTrack, TrackPart},
 };
 
-pub(crate) const ENCODED_CODEC: &str = "mp4a.40.2";
+const ENCODED_CODEC: &str = "mp4a.40.2";
 
 const SAMPLE_RATE: i64 = 48_000;
 
-/// Samples that ffmpeg's AAC encoder emits before the first input sample.
-const PRIMING_SAMPLE_COUNT: i64 = 1024;
+/// Samples per AAC frame. ffmpeg's encoder emits one frame before the first input sample.
+const FRAME_SAMPLE_COUNT: i64 = 1024;
 
 const BIT_S_PER_CHANNEL: u32 = 80_000;
+
+/// Audio has no renditions, so it must fit beside the smallest video on the slowest link.
+const MAX_COPIED_BIT_S: u32 = 550_000;
 
 /// A longer silence without packets stalls a browser's playback.
 const MAX_GAP: i64 = MIN_SEGMENT_DURATION * 4 / 5;
 
-/// Returns the RFC 6381 codec string of a stream that can be copied, or why it cannot.
-pub(crate) fn check_copy(
-    stream: &Stream,
-    scan: &StreamScan,
+/// Browsers play samples back to back and ignore their timestamps. This much error is inaudible.
+const MAX_DRIFT: i64 = SECOND / 50;
+
+/// Processes among which the encoded tracks are divided.
+const MAX_BATCH_COUNT: usize = 4;
+
+/// Approximate CPU seconds to encode one second of one channel.
+const COST_PER_CHANNEL_SECOND: f64 = 0.005;
+
+pub(crate) struct AudioTrack {
+    pub(crate) codec: &'static str,
+    pub(crate) channel_count: u32,
+    pub(crate) samples: SpooledTrack,
+}
+
+/// Produces one track for each of `streams`.
+pub(crate) struct AudioPackager<'a> {
+    input: &'a Input,
+    streams: &'a [AudioStream<'a>],
+    /// Source time of the film's start.
     origin: i64,
-    plan: &Plan,
-) -> Result<&'static str, String> {
+    plan: &'a Plan,
+    /// For each stream, its copy or the reason why it must be encoded.
+    copies: Vec<Result<AudioTrack, String>>,
+}
+
+impl<'a> AudioPackager<'a> {
+    /// Copies the streams that are safe to copy.
+    pub(crate) fn copy_streams(
+        input: &'a Input,
+        streams: &'a [AudioStream<'a>],
+        origin: i64,
+        plan: &'a Plan,
+    ) -> Result<Self, MediaError> {
+        let codecs: Vec<_> = streams.iter().map(|audio| check_copy(audio, origin, plan)).collect();
+        let directory = input.work.create_scratch()?;
+        let mut invocation = input.add_to(Invocation::new_ffmpeg());
+        for (audio, _) in streams.iter().zip(&codecs).filter(|(_, codec)| codec.is_ok()) {
+            let index = audio.stream.index;
+            let filter = if audio.stream.codec_name == "aac" { "-bsf:a aac_adtstoasc" } else { "" };
+            invocation = invocation
+                .add_options(&format!("-map 0:{index} -c copy {filter}"))
+                .add_track_output(index);
+        }
+        let mut failure = None;
+        if codecs.iter().any(Result::is_ok) {
+            failure =
+                run_pipeline(vec![invocation], directory.path(), "copying it", &mut |_| ()).err();
+        }
+        let read_copy = |audio: &AudioStream, codec| -> Result<_, MediaError> {
+            let first_time = audio.scan.first_time - origin;
+            let mut part = TrackPart::read(directory.path(), audio.stream.index, first_time)?;
+            check_extent(&part, audio.scan.packet_count, audio.scan.last_time - origin)?;
+            part.header.normalize_opus_sample_rate();
+            let samples = SpooledTrack::join_parts(vec![part.keep_open()?], plan)?;
+            Ok(AudioTrack { codec, channel_count: audio.stream.channels, samples })
+        };
+        let copies = (streams.iter().zip(codecs))
+            .map(|(audio, codec)| match (codec?, &failure) {
+                (_, Some(error)) => Err(error.to_string()),
+                (codec, None) => read_copy(audio, codec).map_err(|error| error.to_string()),
+            })
+            .collect();
+        Ok(Self { input, streams, origin, plan, copies })
+    }
+
+    /// Says what happens to the stream at `index`, and why.
+    pub(crate) fn describe_stream(&self, index: usize) -> String {
+        match &self.copies[index] {
+            Ok(_) => format!("copied ({})", self.streams[index].stream.codec_name),
+            Err(reason) => format!("re-encoded as AAC, because {reason}"),
+        }
+    }
+
+    fn list_encoded_streams(&self) -> Vec<&AudioStream<'a>> {
+        let pairs = self.streams.iter().zip(&self.copies);
+        pairs.filter(|(_, copy)| copy.is_err()).map(|(audio, _)| audio).collect()
+    }
+
+    /// Returns the mean bit rate of the densest track.
+    pub(crate) fn get_max_bit_s(&self) -> u32 {
+        let rates = self.streams.iter().zip(&self.copies).map(|(audio, copy)| match copy {
+            Ok(_) => audio.scan.get_mean_bit_s(),
+            Err(_) => get_encoded_channel_count(audio) * BIT_S_PER_CHANNEL,
+        });
+        rates.max().unwrap_or(0)
+    }
+
+    pub(crate) fn estimate_cost(&self) -> f64 {
+        self.estimate_batch_cost(&self.list_encoded_streams())
+    }
+
+    fn estimate_batch_cost(&self, batch: &[&AudioStream]) -> f64 {
+        let channel_count: u32 = batch.iter().copied().map(get_encoded_channel_count).sum();
+        f64::from(channel_count) * to_seconds(self.plan.get_duration()) * COST_PER_CHANNEL_SECOND
+    }
+
+    /// Encodes the streams that were not copied, and returns all tracks.
+    pub(crate) fn finish(self, tracker: &ProgressTracker) -> Result<Vec<AudioTrack>, MediaError> {
+        let streams = self.list_encoded_streams();
+        let batches = streams.par_chunks(streams.len().div_ceil(MAX_BATCH_COUNT).max(1));
+        let encode_batch = |batch| {
+            tracker.track_step(self.estimate_batch_cost(batch), |report_ratio| {
+                self.encode_batch(batch, report_ratio)
+            })
+        };
+        let encoded: Vec<_> = batches.map(encode_batch).collect::<Result<_, _>>()?;
+        let mut encoded = encoded.into_iter().flatten();
+        Ok(self
+            .copies
+            .into_iter()
+            .filter_map(|copy| copy.ok().or_else(|| encoded.next()))
+            .collect())
+    }
+
+    /// ffmpeg resets its filters whenever the input's format changes. The first process therefore
+    /// has only stateless filters, and gives the second one timestamped PCM of a constant format.
+    fn encode_batch(
+        &self,
+        batch: &[&AudioStream],
+        report_ratio: &mut dyn FnMut(f64),
+    ) -> Result<Vec<AudioTrack>, MediaError> {
+        let duration = self.plan.get_duration();
+        let sample_count = rescale(duration, SAMPLE_RATE, SECOND);
+        let [origin_s, max_drift_s] = [self.origin, MAX_DRIFT].map(to_seconds);
+        let mut decoder =
+            self.input.add_to(Invocation::new_ffmpeg().add_options("-copyts -filter_threads 1"));
+        let mut encoder =
+            Invocation::new_ffmpeg().add_options("-copyts -filter_threads 1 -f nut -i pipe:0");
+        for (index, audio) in batch.iter().enumerate() {
+            let channel_count = get_encoded_channel_count(audio);
+            let conversion = format!(
+                "asetpts=PTS-({origin_s:.6})/TB,{}aresample={SAMPLE_RATE},\
+                 aformat=sample_fmts=s32:channel_layouts={channel_count}c,atrim=start=0",
+                create_downmix_filter(audio).unwrap_or_default(),
+            );
+            decoder = decoder
+                .add_options(&format!("-map 0:{}", audio.stream.index))
+                .add_argument(&format!("-filter:a:{index}"), conversion);
+            let alignment = format!(
+                "aresample=async=1:min_hard_comp={max_drift_s}:first_pts=0,apad,\
+                 atrim=end_sample={sample_count}"
+            );
+            let bit_s = channel_count * BIT_S_PER_CHANNEL;
+            encoder = encoder
+                .add_options(&format!("-map 0:{index} -af {alignment} -b:a {bit_s}"))
+                .add_options("-c:a aac -aac_coder fast -flags +bitexact")
+                .add_track_output(index);
+        }
+        // Packets wait in the muxing queue until every stream has started.
+        let decoder =
+            decoder.add_options("-c:a pcm_s32le -max_muxing_queue_size 1000000 -f nut pipe:1");
+        let mut report_time = |time| report_ratio(time as f64 / duration as f64);
+        let directory =
+            self.input.run_encoding(vec![decoder, encoder], "encoding audio", &mut report_time)?;
+
+        let to_time = |frame_index| rescale(frame_index * FRAME_SAMPLE_COUNT, SECOND, SAMPLE_RATE);
+        let last_frame_index = (sample_count - 1) / FRAME_SAMPLE_COUNT;
+        let read_track = |(index, audio): (usize, &&AudioStream)| {
+            let part = TrackPart::read(&directory, index, to_time(-1))?;
+            check_extent(&part, last_frame_index as u64 + 2, to_time(last_frame_index))?;
+            let samples = SpooledTrack::join_parts(vec![part], self.plan)?;
+            let channel_count = get_encoded_channel_count(audio);
+            Ok(AudioTrack { codec: ENCODED_CODEC, channel_count, samples })
+        };
+        batch.iter().enumerate().map(read_track).collect()
+    }
+}
+
+/// Fails unless `part` has `expected_count` frames, the last of which starts at `expected_time`.
+fn check_extent(
+    part: &TrackPart,
+    expected_count: u64,
+    expected_time: i64,
+) -> Result<(), MediaError> {
+    let count = part.samples.len();
+    let time = part.header.to_microseconds(part.samples[count - 1].get_presentation_time());
+    if count as u64 != expected_count || (time - expected_time).abs() > MAX_DRIFT {
+        let [time_s, expected_s] = [time, expected_time].map(to_seconds);
+        return Err(MediaError::Mismatch(format!(
+            "expected {expected_count} audio frames up to {expected_s:.3} s, actual {count} up to \
+             {time_s:.3} s"
+        )));
+    }
+    Ok(())
+}
+
+/// Returns the RFC 6381 codec string of a stream that can be copied, or why it cannot.
+fn check_copy(audio: &AudioStream, origin: i64, plan: &Plan) -> Result<&'static str, String> {
+    let AudioStream { stream, scan, decoded } = audio;
     let codec = match (&*stream.codec_name, &*stream.profile) {
         ("aac", "LC") => ENCODED_CODEC,
         ("aac", "HE-AAC") => "mp4a.40.5",
@@ -38,54 +231,60 @@ pub(crate) fn check_copy(
         ("opus", _) => "opus",
         (name, _) => return Err(format!("browsers do not all play {name} in MP4")),
     };
-    // Other AAC layouts need a program configuration element, which Chromium rejects.
-    if !matches!(&*stream.channel_layout, "mono" | "stereo" | "5.1") {
-        let Stream { channels, channel_layout, .. } = stream;
-        return Err(format!("browsers do not all play {channels} channels as {channel_layout:?}"));
-    }
     let last_start = plan.get_segment_starts().last().copied().unwrap_or(0);
+    let min_end = last_start + MAX_GAP.min((plan.get_duration() - last_start) / 2);
     let (start, end) = (scan.first_time - origin, scan.end_time - origin);
-    if start > MAX_GAP || end < last_start + MAX_GAP.min((plan.get_duration() - last_start) / 2) {
+    // Other AAC layouts need a program configuration element, which Chromium rejects.
+    let is_unusual = |(_, name): &&(u32, String)| !matches!(&**name, "mono" | "stereo" | "5.1");
+    Err(if decoded.layouts.len() > 1 || scan.changes_configuration {
+        "its channel layout or decoder configuration changes".into()
+    } else if let Some((channel_count, name)) = decoded.layouts.iter().find(is_unusual) {
+        format!("browsers do not all play {channel_count} channels as {name:?}")
+    } else if let Some(error) = &decoded.error {
+        format!("it is damaged ({error})")
+    } else if start > MAX_GAP || end < min_end {
         let [start_s, end_s] = [start.max(0), end].map(to_seconds);
-        return Err(format!("it covers only {start_s:.1} s to {end_s:.1} s of the film"));
-    }
-    if scan.max_gap > MAX_GAP {
-        return Err(format!("it has a gap of {:.1} s", to_seconds(scan.max_gap)));
-    }
-    Ok(codec)
+        format!("it covers only {start_s:.1} s to {end_s:.1} s of the film")
+    } else if end > plan.get_duration() + MAX_GAP {
+        format!("its last {:.1} s are past the film's end", to_seconds(end - plan.get_duration()))
+    } else if decoded.max_drift > MAX_DRIFT {
+        format!("gaps or overlaps would shift it by up to {} ms", decoded.max_drift / 1000)
+    } else if scan.get_mean_bit_s() > MAX_COPIED_BIT_S {
+        format!("its {} kbit/s are too much for slow links", scan.get_mean_bit_s() / 1000)
+    } else {
+        return Ok(codec);
+    })
 }
 
-pub(crate) fn get_encoded_channel_count(stream: &Stream) -> u32 {
-    match stream.channels {
-        0..=1 => 1,
-        2..=5 => 2,
-        _ => 6,
+fn get_encoded_channel_count(audio: &AudioStream) -> u32 {
+    match audio.decoded.layouts.last() {
+        _ if create_downmix_filter(audio).is_some() => 2,
+        Some((6.., _)) => 6,
+        Some((2.., _)) => 2,
+        _ => 1,
     }
 }
 
-/// Returns an invocation that covers the whole film, with the time of its first sample.
-pub(crate) fn create_encoding(
-    path: &Path,
-    stream: &Stream,
-    origin: i64,
-    duration: i64,
-) -> (Invocation, i64) {
-    let channel_count = get_encoded_channel_count(stream);
-    let filters = format!(
-        "asetpts=PTS-({:.6})/TB,aresample={SAMPLE_RATE}:async=1:first_pts=0,\
-         aformat=channel_layouts={channel_count}c,apad,atrim=end_sample={}",
-        to_seconds(origin),
-        rescale(duration, SAMPLE_RATE, SECOND),
-    );
-    let invocation = Invocation::new_ffmpeg()
-        .add_options("-copyts")
-        .add_input(path, FILM_FORMATS)
-        .add_options(&format!("-map 0:{}", stream.index))
-        .add_argument("-af", filters)
-        .add_options(&format!(
-            "-c:a aac -aac_coder fast -b:a {}",
-            channel_count * BIT_S_PER_CHANNEL
-        ))
-        .add_options("-flags +bitexact");
-    (invocation, -rescale(PRIMING_SAMPLE_COUNT, SECOND, SAMPLE_RATE))
+/// Returns a filter that sends channels left and right in turn, if ffmpeg has no downmix for them.
+fn create_downmix_filter(audio: &AudioStream) -> Option<String> {
+    let has_downmix = |(channel_count, name): &(u32, String)| match name.split_once(" channels (") {
+        _ if *channel_count == 1 => true,
+        Some((_, speakers)) => {
+            let has_speaker = |name| speakers.split(['+', ')']).any(|speaker| speaker == name);
+            let pairs = [["FL", "FR"], ["BL", "BR"], ["SL", "SR"], ["FLC", "FRC"]];
+            has_speaker("FL")
+                && pairs.into_iter().all(|[left, right]| has_speaker(left) == has_speaker(right))
+        }
+        None if name == "unknown" || name.ends_with(" channels") => *channel_count <= 8,
+        None => !name.starts_with("ambisonic"),
+    };
+    let layouts = &audio.decoded.layouts;
+    let (channel_count, _) = layouts.last().filter(|_| !layouts.iter().all(has_downmix))?;
+    // With gains of exactly 1, `pan` would use the downmix that ffmpeg lacks.
+    let gain = 0.99 * (2.0 / f64::from(*channel_count)).sqrt();
+    let [left, right] = [0, 1].map(|first| {
+        let terms = (first..*channel_count).step_by(2).map(|index| format!("{gain:.3}*c{index}"));
+        terms.collect::<Vec<_>>().join("+")
+    });
+    Some(format!("pan=stereo|c0={left}|c1={right},"))
 }

@@ -2,6 +2,8 @@
 
 use std::{io, path::PathBuf};
 
+use blindcast_packaging::PackagingError;
+
 #[derive(Debug, thiserror::Error)]
 pub enum MediaError {
     #[error("cannot read {path:?}: {cause}")]
@@ -15,18 +17,20 @@ pub enum MediaError {
     #[error("{path:?} is truncated or damaged: {cause}")]
     Truncated { path: PathBuf, cause: String },
     #[error(
-        "the timestamps of {path:?} restart after {time_s:.1} s, as in concatenated recordings; \
-         upload the result of `ffmpeg -fflags +genpts -i FILE -map 0:v -map '0:a?' -c copy film.mkv`"
+        "the timestamps of {path:?} restart after {time_s:.1} s, as in concatenated files; join \
+         the parts with ffmpeg's concat demuxer instead"
     )]
     TimestampRestart { path: PathBuf, time_s: f64 },
-    #[error("{subject} is {actual}, above the limit of {limit}")]
-    LimitExceeded { subject: String, actual: u64, limit: u64 },
-    #[error("invalid subtitles in {origin}: {cause}")]
-    InvalidSubtitles { origin: String, cause: String },
+    #[error("cannot convert {path:?}: {cause}")]
+    Unsupported { path: PathBuf, cause: String },
+    #[error("{path:?} changed during the upload")]
+    SourceChanged { path: PathBuf },
+    #[error("the packaged track differs from the source: {0}")]
+    Mismatch(String),
     #[error("track {name:?} is given more than once")]
     DuplicateTrack { name: String },
-    #[error("malformed MP4 data: {0}")]
-    MalformedMp4(String),
+    #[error(transparent)]
+    Packaging(PackagingError),
     #[error("I/O error on a temporary file or pipe: {0}")]
     Io(io::Error),
 }
@@ -37,15 +41,11 @@ impl From<io::Error> for MediaError {
     }
 }
 
-impl From<bytes::TryGetError> for MediaError {
-    fn from(error: bytes::TryGetError) -> Self {
-        Self::MalformedMp4(error.to_string())
+impl From<PackagingError> for MediaError {
+    fn from(error: PackagingError) -> Self {
+        match error {
+            PackagingError::Io(cause) => Self::Io(cause),
+            error => Self::Packaging(error),
+        }
     }
-}
-
-pub(crate) fn check_limit(subject: &str, actual: u64, limit: u64) -> Result<(), MediaError> {
-    if actual > limit {
-        return Err(MediaError::LimitExceeded { subject: subject.into(), actual, limit });
-    }
-    Ok(())
 }

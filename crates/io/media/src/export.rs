@@ -2,12 +2,12 @@
 
 use std::{fmt::Write, ops::Range, path::Path};
 
+use blindcast_packaging::{MuxTrack, Muxer, PackagingError, language::convert_to_container_code};
 use tempfile::TempDir;
 
 use crate::{
-    MediaError, MuxTrack, Muxer,
+    MediaError,
     ffmpeg::{Invocation, Process},
-    language::convert_to_container_code,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,23 +96,15 @@ impl Export {
     }
 
     /// Replaces a broken pipe with the reason why ffmpeg stopped, such as a full disk.
-    fn explain_failure(&mut self, result: Result<(), MediaError>) -> Result<(), MediaError> {
-        if let Err(MediaError::Io(_)) = result {
+    fn explain_failure(&mut self, result: Result<(), PackagingError>) -> Result<(), MediaError> {
+        if let Err(PackagingError::Io(_)) = result {
             self.process.wait()?;
         }
-        result
+        Ok(result?)
     }
 
     pub fn finish(mut self) -> Result<(), MediaError> {
-        // ffmpeg 5 logs a failure to write the trailer, but can still exit with status 0.
-        match self.process.wait()?.lines().find(|line| line.starts_with("Error")) {
-            Some(line) => Err(MediaError::ProgramFailed {
-                program: "ffmpeg",
-                action: "writing the output file".into(),
-                diagnostics: line.into(),
-            }),
-            None => Ok(()),
-        }
+        self.process.wait().map(drop)
     }
 }
 

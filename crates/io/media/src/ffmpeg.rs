@@ -3,15 +3,19 @@
 use std::{
     ffi::{OsStr, OsString},
     fs::File,
-    io::{BufReader, Read, Seek},
+    io::{BufRead, BufReader, Read, Seek},
+    os::fd::AsFd,
     path::Path,
     process::{Child, ChildStdin, ChildStdout, Command, Stdio},
+    sync::OnceLock,
 };
 
 use crate::MediaError;
 
-/// Demuxers for sources. Playlist formats are absent, because they would open other files.
-pub(crate) const FILM_FORMATS: &str = "mov,matroska,avi,mpegts,mpeg,mxf,flv,ogg,asf,dv";
+/// Makes ffmpeg write one track in fragments of bounded size.
+const FRAGMENT_OPTIONS: &str = "-map_metadata -1 -map_chapters -1 -fflags +bitexact -f mp4 \
+    -movflags empty_moov+delay_moov+default_base_moof+skip_trailer -frag_duration 1000000 \
+    -frag_size 4000000 -flush_packets 0";
 
 /// Bytes of pipe buffer. With the default, context switches limit a remux.
 #[cfg(target_os = "linux")]
@@ -66,6 +70,11 @@ impl Invocation {
         self.add_argument("-y", to_file_url(path))
     }
 
+    /// Adds an output for `TrackPart::read`, in the directory given to `run_pipeline`.
+    pub(crate) fn add_track_output(self, output_index: usize) -> Self {
+        self.add_options(FRAGMENT_OPTIONS).add_output(output_index.to_string().as_ref())
+    }
+
     pub(crate) fn set_stdin(mut self, file: File) -> Self {
         self.command.stdin(file);
         self
@@ -104,6 +113,63 @@ impl Invocation {
     }
 }
 
+/// Returns a name for the result of `pipeline`: a hash of the program versions and of all arguments
+/// but file names. The work directory identifies the input's content.
+pub(crate) fn compute_step_key<'a>(
+    pipeline: impl IntoIterator<Item = &'a Invocation>,
+) -> Result<String, MediaError> {
+    static FFMPEG_VERSION: OnceLock<Vec<u8>> = OnceLock::new();
+    let version = match FFMPEG_VERSION.get() {
+        Some(version) => version,
+        None => {
+            let text =
+                Invocation::new_ffmpeg().add_options("-version").run("printing its version")?;
+            FFMPEG_VERSION.get_or_init(|| text)
+        }
+    };
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(env!("CARGO_PKG_VERSION").as_bytes()).update(version);
+    let arguments = pipeline.into_iter().flat_map(|invocation| invocation.command.get_args());
+    for argument in arguments.map(OsStr::as_encoded_bytes) {
+        if !argument.starts_with(b"file:") {
+            hasher.update(argument).update(&[0]);
+        }
+    }
+    Ok(hasher.finalize().to_string())
+}
+
+/// Runs ffmpeg processes in `directory`, each reading the standard output of the previous one.
+/// `report_time` receives the microseconds that the last one has written, and at its end `i64::MAX`.
+pub(crate) fn run_pipeline(
+    mut pipeline: Vec<Invocation>,
+    directory: &Path,
+    action: &str,
+    report_time: &mut dyn FnMut(i64),
+) -> Result<(), MediaError> {
+    let last = pipeline.pop().expect("a pipeline has a process").add_options("-progress pipe:1");
+    let mut processes: Vec<Process> = Vec::new();
+    for mut invocation in pipeline.into_iter().chain([last]) {
+        if let Some(previous) = processes.last() {
+            invocation.command.stdin(previous.stdout.get_ref().as_fd().try_clone_to_owned()?);
+        }
+        invocation.command.current_dir(directory);
+        processes.push(invocation.spawn(action)?);
+    }
+    let last = processes.last_mut().expect("a pipeline has a process");
+    for line in (&mut last.stdout).lines() {
+        if let Some(Ok(time)) = line?.strip_prefix("out_time_us=").map(str::parse) {
+            report_time(time);
+        }
+    }
+    for process in &mut processes {
+        // Its reader may have finished early.
+        std::io::copy(&mut process.stdout, &mut std::io::sink())?;
+        process.wait()?;
+    }
+    report_time(i64::MAX);
+    Ok(())
+}
+
 /// A running child, which is killed on drop.
 pub(crate) struct Process {
     program: &'static str,
@@ -126,7 +192,13 @@ impl Process {
         let mut bytes = Vec::new();
         self.stderr.read_to_end(&mut bytes)?;
         let text = String::from_utf8_lossy(&bytes).into_owned();
-        if status.success() {
+        // ffmpeg 5 logs a failure to finish a file, but can still exit with status 0.
+        let is_write_error = |line: &str| {
+            ["Error writing trailer", "Error closing file"]
+                .iter()
+                .any(|text| line.starts_with(text))
+        };
+        if status.success() && !text.lines().any(is_write_error) {
             return Ok(text);
         }
         let lines: Vec<_> = text.lines().map(strip_log_prefix).collect();
@@ -144,6 +216,17 @@ impl Drop for Process {
         let _ = self.child.kill();
         let _ = self.child.wait();
     }
+}
+
+/// Returns a binary search, as an ffmpeg expression, for the last of the sorted `cases` whose
+/// threshold `variable` reaches. Its value is that case's expression.
+pub(crate) fn create_lookup(variable: &str, cases: &[(i64, String)]) -> String {
+    if let [(_, expression)] = cases {
+        return expression.clone();
+    }
+    let (earlier, later) = cases.split_at(cases.len() / 2);
+    let [below, above] = [earlier, later].map(|cases| create_lookup(variable, cases));
+    format!("if(lt({variable},{}),{below},{above})", later[0].0)
 }
 
 /// Removes a prefix such as `[matroska,webm @ 0x55d0] `.

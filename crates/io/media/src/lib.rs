@@ -1,52 +1,32 @@
-//! Packages a film into CMAF and WebVTT segments, and muxes segments back into files.
+//! Packages a film with ffmpeg, and exports segments as ordinary files.
 //!
-//! ffmpeg demuxes, encodes and writes the final containers. This crate chooses the segment
-//! boundaries and writes the CMAF boxes itself, so that every track is cut at the same times.
+//! A source is decoded from start to end first. A stream that this proves safe for browsers is
+//! copied, every other one is encoded, and each resulting track is compared with the source.
 
 mod audio;
-mod edit_list;
+mod decode;
 mod error;
 mod export;
 mod ffmpeg;
-mod idr;
-mod language;
-mod mp4;
-mod mux;
+mod input;
+mod join;
+mod mpegts;
 mod options;
 mod package;
-mod plan;
+mod picture;
 mod probe;
+mod progress;
 mod scan;
 mod source;
 mod spool;
 mod subtitles;
 mod video;
+mod work;
 
-pub use edit_list::EditListConverter;
 pub use error::MediaError;
 pub use export::{Container, Export, ExportChapter, ExportRequest, ExportSubtitle};
-pub use mp4::{TrackHeader, parse_initialization};
-pub use mux::{MuxTrack, Muxer, convert_to_mpegts, mux_clip, shift_media_segment};
-pub use options::{PackageOptions, Rendition, SubtitleFile};
-pub use package::{PackagedFilm, package_film};
-pub use subtitles::{add_mpegts_timestamp_map, join_subtitle_segments, shift_subtitle_segment};
-
-/// Changes when the same source and the same ffmpeg would give different playable segments. It is
-/// under every Merkle root, so after a change no upload can heal an earlier revision.
-pub const PACKAGING_VERSION: u32 = 1;
-
-/// Bytes. Three holders with slow uplinks deliver this much well within the seek deadline.
-pub const MAX_SEGMENT_LENGTH: u64 = 3 << 20;
-
-/// Microseconds per second. Times in this crate are microseconds unless their name says otherwise.
-const SECOND: i64 = 1_000_000;
-
-/// Returns `value * numerator / denominator`, rounded to the nearest integer.
-fn rescale(value: i64, numerator: i64, denominator: i64) -> i64 {
-    let denominator = i128::from(denominator.max(1));
-    (i128::from(value) * i128::from(numerator) + denominator / 2).div_euclid(denominator) as i64
-}
-
-fn to_seconds(time: i64) -> f64 {
-    time as f64 / SECOND as f64
-}
+pub use mpegts::{add_mpegts_timestamp_map, convert_to_mpegts};
+pub use options::{PackageOptions, Rendition, SubtitleEncoding, TrackFile};
+pub use package::{PackagedFilm, package_film, package_tracks};
+pub use progress::PackagingProgress;
+pub use work::WorkDirectory;

@@ -1,38 +1,106 @@
 //! What an uploader can add to a film.
 
-use std::{path::PathBuf, str::FromStr};
+use std::{
+    collections::BTreeSet,
+    ffi::{OsStr, OsString},
+    os::unix::ffi::OsStrExt,
+    path::PathBuf,
+    str::FromStr,
+};
 
-use crate::language::is_language_tag;
+use blindcast_packaging::language::is_language_tag;
+use clap::builder::{OsStringValueParser, TypedValueParser};
+use encoding_rs::Encoding;
 
+/// The argument group `media` holds every option but `--name`.
 #[derive(Clone, Debug, Default, clap::Args)]
+#[command(group = clap::ArgGroup::new("media").multiple(true))]
 pub struct PackageOptions {
     /// Add a subtitle track from an SRT, WebVTT or ASS file
-    #[arg(long = "subtitle", value_name = "LANG=FILE")]
-    pub subtitles: Vec<SubtitleFile>,
-    /// Add a smaller video track for adaptive playback, such as 480p
-    #[arg(long = "rendition", value_name = "SIZE")]
+    #[arg(long = "subtitle", value_name = "LANG=FILE", group = "media")]
+    #[arg(value_parser = TrackFile::create_parser())]
+    pub subtitles: Vec<TrackFile>,
+    /// Character encoding of the subtitles in one language, such as fr=windows-1252 [default: UTF-8]
+    #[arg(long = "subtitle-encoding", value_name = "LANG=NAME", group = "media")]
+    pub subtitle_encodings: Vec<SubtitleEncoding>,
+    /// Add an audio track from a file that starts with the film
+    #[arg(long, value_name = "LANG=FILE", group = "media")]
+    #[arg(value_parser = TrackFile::create_parser())]
+    pub audio: Vec<TrackFile>,
+    /// Add a smaller video track, such as 480p, in place of the default renditions
+    #[arg(long = "rendition", value_name = "SIZE", group = "media")]
     pub renditions: Vec<Rendition>,
+    /// Add no smaller video tracks, although slow links may then be unable to play the film
+    #[arg(long, conflicts_with = "renditions", group = "media")]
+    pub no_renditions: bool,
     /// Name of the title [default: the file's title tag, or else its name]
     #[arg(long)]
     pub name: Option<String>,
 }
 
+impl PackageOptions {
+    /// Returns a canonical form of the options that change segments, other than the track files.
+    /// It is empty by default.
+    pub fn describe_settings(&self) -> String {
+        let renditions = self.renditions.iter().map(|size| format!("{}p;", size.short_side));
+        let encodings =
+            self.subtitle_encodings.iter().filter_map(|SubtitleEncoding { language, .. }| {
+                Some(format!("{language}={};", self.find_subtitle_encoding(language)?.name()))
+            });
+        let flags = self.no_renditions.then(|| "no-renditions;".to_owned());
+        BTreeSet::from_iter(renditions.chain(encodings).chain(flags)).into_iter().collect()
+    }
+
+    pub(crate) fn find_subtitle_encoding(&self, language: &str) -> Option<&'static Encoding> {
+        let mut choices = self.subtitle_encodings.iter();
+        choices.rfind(|choice| choice.language == language).map(|choice| choice.encoding)
+    }
+}
+
+/// A subtitle or audio file.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SubtitleFile {
+pub struct TrackFile {
     pub language: String,
     pub path: PathBuf,
 }
 
-impl FromStr for SubtitleFile {
+impl TrackFile {
+    /// Returns a parser of `LANG=FILE` that accepts any path, also one that is not UTF-8.
+    pub fn create_parser() -> impl TypedValueParser<Value = Self> {
+        OsStringValueParser::new().try_map(|argument: OsString| {
+            let (language, path) = split_language(argument.as_bytes(), "FILE")?;
+            Ok::<_, String>(Self { language, path: OsStr::from_bytes(path).into() })
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SubtitleEncoding {
+    language: String,
+    encoding: &'static Encoding,
+}
+
+impl FromStr for SubtitleEncoding {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        match text.split_once('=') {
-            Some((language, path)) if is_language_tag(language) && !path.is_empty() => {
-                Ok(Self { language: language.into(), path: path.into() })
-            }
-            _ => Err("expected LANG=FILE, where LANG is a language tag such as en or pt-BR".into()),
+        let (language, label) = split_language(text.as_bytes(), "NAME")?;
+        let encoding = Encoding::for_label_no_replacement(label).ok_or(
+            "expected a name from the WHATWG Encoding Standard, such as windows-1252, big5 or utf-16le",
+        )?;
+        Ok(Self { language, encoding })
+    }
+}
+
+fn split_language<'a>(argument: &'a [u8], value_name: &str) -> Result<(String, &'a [u8]), String> {
+    let mut parts = argument.splitn(2, |byte| *byte == b'=');
+    match (parts.next().map(str::from_utf8), parts.next()) {
+        (Some(Ok(language)), Some(value @ [_, ..])) if is_language_tag(language) => {
+            Ok((language.into(), value))
         }
+        _ => Err(format!(
+            "expected LANG={value_name}, where LANG is a language tag such as en or pt-BR"
+        )),
     }
 }
 

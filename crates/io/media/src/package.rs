@@ -1,31 +1,30 @@
-//! Runs a source's jobs and describes the result.
+//! Packages a source's streams and an owner's track files, and describes the result.
 
-use std::{
-    collections::BTreeSet,
-    io,
-    path::Path,
-    sync::atomic::{AtomicI64, Ordering},
+use std::{collections::BTreeSet, io, path::Path};
+
+use blindcast_format::{SegmentIndex, TrackIndex};
+use blindcast_packaging::{
+    PACKAGING_VERSION,
+    language::{convert_to_bcp47, create_label},
+    number_duplicate_labels,
+    plan::{Plan, list_chapter_marks},
+    subtitles::create_segment,
+    to_seconds,
 };
-
-use blindcast_format::{MAX_TRACK_COUNT, SegmentIndex, TrackIndex};
-use blindcast_title::{Metadata, Timeline, Track, TrackKind};
-use rayon::prelude::*;
+use blindcast_title::{Metadata, Track, TrackKind};
 
 use crate::{
-    MAX_SEGMENT_LENGTH, MediaError, PACKAGING_VERSION, PackageOptions,
-    error::check_limit,
-    language::{convert_to_bcp47, get_language_name},
-    plan::Plan,
-    probe::Probe,
-    source::{Source, TrackFormat, TrackJob},
-    spool::{Spool, SpooledTrack},
-    subtitles::{
-        create_segment,
-        tracks::{SubtitleTracks, add_embedded_tracks, read_files},
-    },
+    MediaError, PackageOptions, PackagingProgress, TrackFile, WorkDirectory,
+    audio::{AudioPackager, AudioTrack},
+    input::Input,
+    progress::{ProgressCallback, ProgressTracker},
+    source::{Source, check_track_count},
+    spool::SpooledTrack,
+    subtitles::{SubtitleTracks, add_embedded_tracks, read_files},
+    video::{EncodingTarget, Ladder, VideoEncoder, copy_video},
 };
 
-/// Concurrent ffmpeg processes. An encoder of 1080p video takes about 300 MB.
+/// Concurrent encoder processes. One that encodes 1080p and its renditions takes about 500 MB.
 const MAX_PROCESS_COUNT: usize = 16;
 
 /// A film whose segments can be read in any order and from any thread.
@@ -33,8 +32,9 @@ pub struct PackagedFilm {
     pub metadata: Metadata,
     /// One line for the uploader about each stream: copied, re-encoded or left out, and why.
     pub notes: Vec<String>,
-    spool: Spool,
     tracks: Vec<TrackContent>,
+    /// Holds the encoded samples of `tracks`.
+    _work: WorkDirectory,
 }
 
 enum TrackContent {
@@ -42,131 +42,240 @@ enum TrackContent {
     Subtitles(Vec<Vec<u8>>),
 }
 
-/// Packages the film at `path`. `report_progress` receives the completed share, from 0 to 1.
+/// Packages the film at `path`, and repeats no step that an earlier run finished in `work`.
 ///
-/// The result depends only on the inputs and on the version of ffmpeg. It occupies about the
-/// film's size in the directory for temporary files until it is dropped.
+/// The result depends only on the inputs and on the version of ffmpeg.
 pub fn package_film(
     path: &Path,
     options: &PackageOptions,
-    report_progress: &(dyn Fn(f64) + Sync),
+    work: &WorkDirectory,
+    report_progress: &(dyn Fn(PackagingProgress) + Sync),
 ) -> Result<PackagedFilm, MediaError> {
-    let probe = Probe::read(path)?;
-    let mut subtitles = read_files(&options.subtitles)?;
-    let source = Source::scan(path, &probe)?;
-    let renditions: BTreeSet<_> = options.renditions.iter().copied().collect();
-    let renditions: Vec<_> = renditions.into_iter().rev().collect();
-    let mut notes = Vec::new();
-    let (plan, jobs) = source.plan_tracks(&renditions, &mut notes)?;
-    add_embedded_tracks(&mut subtitles, path, &probe, source.origin, &mut notes)?;
-    let track_count = jobs.len() + subtitles.len();
-    check_limit("the track count", track_count as u64, MAX_TRACK_COUNT as u64)?;
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(core_count.min(MAX_PROCESS_COUNT));
+    let pool = pool.build().map_err(io::Error::other)?;
+    let input = Input::open(path, work)?;
+    let mut files = TrackFiles::read(options, work)?;
+    let film = pool.install(|| package_source(input, options, &mut files, report_progress))?;
+    film.add_track_files(files, report_progress)
+}
 
-    let spool = Spool::create()?;
-    let (descriptions, tracks) = run_jobs(jobs, &plan, &spool, report_progress)?;
-    let name = options.name.as_deref().or(probe.format.tags.get_text("title"));
-    let file_stem = path.file_stem().unwrap_or_default().to_string_lossy();
+/// Packages the subtitle and audio files of `options` for the existing title that `metadata`
+/// describes. The result has that title's name, timeline and chapters, and only the new tracks.
+pub fn package_tracks(
+    metadata: &Metadata,
+    options: &PackageOptions,
+) -> Result<PackagedFilm, MediaError> {
+    let work = WorkDirectory::create_temporary()?;
+    let files = TrackFiles::read(options, &work)?;
+    let metadata = Metadata { tracks: Vec::new(), ..metadata.clone() };
+    PackagedFilm { metadata, notes: Vec::new(), tracks: Vec::new(), _work: work }
+        .add_track_files(files, &|_| ())
+}
+
+/// The owner's additional tracks. They are read first, so that a bad one wastes no encoding.
+struct TrackFiles<'a> {
+    subtitles: SubtitleTracks,
+    /// Each file with its language.
+    audio: Vec<(&'a str, Source)>,
+}
+
+impl<'a> TrackFiles<'a> {
+    fn read(options: &'a PackageOptions, work: &WorkDirectory) -> Result<Self, MediaError> {
+        check_track_count(options.subtitles.len() + options.audio.len())?;
+        let mut files = Self { subtitles: read_files(options)?, audio: Vec::new() };
+        for TrackFile { language, path } in &options.audio {
+            if files.audio.iter().any(|(other, _)| other == language) {
+                return Err(MediaError::DuplicateTrack { name: format!("audio:{language}") });
+            }
+            let source = Source::scan(Input::open(path, work)?, "audio", &mut Vec::new())?;
+            files.audio.push((language, source));
+        }
+        Ok(files)
+    }
+}
+
+/// Returns the video, audio and renditions of `input`, and adds its subtitles to `files`.
+fn package_source(
+    input: Input,
+    options: &PackageOptions,
+    files: &mut TrackFiles,
+    report_progress: ProgressCallback,
+) -> Result<PackagedFilm, MediaError> {
+    let file_stem = input.path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+    let mut notes = Vec::new();
+    let source = Source::scan(input, "video", &mut notes)?;
+    let film = source.decode_film(&mut notes, report_progress)?;
+    add_embedded_tracks(&mut files.subtitles, &source, film.origin, options, &mut notes)?;
+    let marks = list_chapter_marks(source.probe.list_chapters(), film.origin, film.duration);
+    if let dropped_count @ 1.. = source.probe.chapters.len() - marks.len() {
+        notes.push(format!("chapters: {dropped_count} left out as too short or past the end"));
+    }
+
+    let encoder = VideoEncoder::new(&film);
+    let (plan, copy) = match copy_video(&film, &marks) {
+        Ok((plan, track)) => (plan, Ok(track)),
+        Err(reason) => {
+            let plan = Plan::create(&encoder.list_cut_points(), &marks);
+            (plan.map_err(|cause| source.create_unsupported_error(cause))?, Err(reason))
+        }
+    };
+    let audio = AudioPackager::copy_streams(film.input, &film.audio, film.origin, &plan)?;
+    let ladder = Ladder::new(encoder.get_source_size(), &plan);
+    let main = match &copy {
+        Ok(track) => {
+            notes.push(format!("video: copied ({})", film.video.stream.codec_name));
+            let peak_bit_s = track.table.measure_peak_bit_s(&plan.to_timeline())?;
+            EncodingTarget { size: film.video.decoded.runs[0].1.size, peak_bit_s }
+        }
+        Err(reason) => {
+            let target @ EncodingTarget { size: [width, height], .. } = ladder.create_main_target();
+            notes.push(format!("video: re-encoded as H.264 at {width}x{height}, because {reason}"));
+            notes.extend(encoder.list_alterations().iter().map(|text| format!("video: {text}")));
+            target
+        }
+    };
+    for index in 0..film.audio.len() {
+        notes.push(format!("{}: {}", get_audio_name(index), audio.describe_stream(index)));
+    }
+    let default_sides = ladder.list_default_sides(main.peak_bit_s, audio.get_max_bit_s());
+    let renditions = choose_renditions(options, &ladder, default_sides, &mut notes);
+    let file_count = files.audio.len() + files.subtitles.len();
+    check_track_count(1 + film.audio.len() + renditions.len() + file_count)?;
+
+    let mut targets = Vec::from_iter(copy.is_err().then_some(main));
+    targets.extend(renditions.iter().map(|(_, target)| target));
+    let total_cost = encoder.estimate_cost(&targets) + audio.estimate_cost();
+    let tracker = ProgressTracker::new("Encoding", total_cost, report_progress);
+    let (audio_tracks, encoded_tracks) =
+        rayon::join(|| audio.finish(&tracker), || encoder.encode_tracks(&plan, &targets, &tracker));
+    let mut video_tracks = copy.into_iter().chain(encoded_tracks?);
+
+    let name = options.name.as_deref().or(source.probe.format.tags.get_text("title"));
     let metadata = Metadata {
         name: name.unwrap_or(&file_stem).into(),
         packaging_version: PACKAGING_VERSION,
         timeline: plan.to_timeline(),
         chapters: plan.chapters,
-        tracks: descriptions,
+        tracks: Vec::new(),
     };
-    let mut film = PackagedFilm { metadata, notes, spool, tracks };
-    film.add_subtitle_tracks(subtitles)?;
-    number_duplicate_labels(&mut film.metadata.tracks);
-    Ok(film)
-}
-
-fn run_jobs(
-    jobs: Vec<TrackJob>,
-    plan: &Plan,
-    spool: &Spool,
-    report_progress: &(dyn Fn(f64) + Sync),
-) -> Result<(Vec<Track>, Vec<TrackContent>), MediaError> {
-    let is_video = |job: &TrackJob| matches!(job.format, TrackFormat::Video { .. });
-    let total = plan.get_duration() * jobs.iter().filter(|job| is_video(job)).count() as i64;
-    let completed = AtomicI64::new(0);
-    let timeline = plan.to_timeline();
-    let run_job = |mut job: TrackJob| {
-        let action = format!("packaging stream {} as {}", job.stream.index, job.name);
-        let counts_as_progress = is_video(&job);
-        let add_progress = |duration| {
-            if counts_as_progress {
-                let completed = completed.fetch_add(duration, Ordering::Relaxed) + duration;
-                report_progress((completed as f64 / total as f64).min(1.0));
-            }
-        };
-        let runs = (std::mem::take(&mut job.parts).into_par_iter().with_max_len(1))
-            .map(|(invocation, time)| {
-                spool.capture_samples(invocation, &action, time, &add_progress)
-            })
-            .collect::<Result<_, _>>()?;
-        let track = SpooledTrack::cut_segments(runs, plan.get_segment_starts())?;
-        Ok((describe_track(job, &track, &timeline)?, TrackContent::Samples(track)))
-    };
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(core_count.min(MAX_PROCESS_COUNT));
-    let pool = pool.build().map_err(io::Error::other)?;
-    pool.install(|| jobs.into_par_iter().with_max_len(1).map(run_job).collect())
-}
-
-fn describe_track(
-    job: TrackJob,
-    track: &SpooledTrack,
-    timeline: &Timeline,
-) -> Result<Track, MediaError> {
-    let TrackJob { name, stream, format, .. } = job;
-    let mut peak_bit_s = 0;
-    for (segment, times_ms) in timeline.iter().enumerate() {
-        let length = track.get_segment_length(segment) as u64;
-        let subject = format!("the size in bytes of segment {segment} of {name}");
-        check_limit(&subject, length, MAX_SEGMENT_LENGTH)?;
-        // A short last segment that is mostly a keyframe does not represent the track.
-        let duration_ms = (times_ms.end - times_ms.start).max(1000);
-        peak_bit_s = peak_bit_s.max((length * 8000 / duration_ms) as u32);
+    let mut output =
+        PackagedFilm { metadata, notes, tracks: Vec::new(), _work: film.input.work.clone() };
+    let main_track = video_tracks.next().expect("the main track is copied or encoded");
+    output.add_video_track("video".into(), main.size, main_track)?;
+    for (index, (audio, track)) in film.audio.iter().zip(audio_tracks?).enumerate() {
+        let (language, title) = (audio.stream.get_language(), audio.stream.tags.get_text("title"));
+        output.add_audio_track(get_audio_name(index), language, title, track)?;
     }
-    Ok(match format {
-        TrackFormat::Video { size: [width, height] } => {
-            let codec = track.get_header().get_video_codec()?;
-            let kind = TrackKind::Video { codec, peak_bit_s, width, height };
-            Track { name, label: format!("{}p", width.min(height)), language: None, kind }
-        }
-        TrackFormat::Audio { codec, channel_count } => {
-            let channel_count = channel_count as u8;
-            let kind = TrackKind::Audio { codec: codec.into(), peak_bit_s, channel_count };
-            let language = stream.get_language();
-            let label = create_label(language, stream.tags.get_text("title"), "Audio");
-            Track { name, label, language: language.map(convert_to_bcp47), kind }
-        }
+    for ((name, target), track) in renditions.into_iter().zip(video_tracks) {
+        output.add_video_track(name, target.size, track)?;
+    }
+    output.notes.extend(describe_separate_channels(&output.metadata));
+    Ok(output)
+}
+
+fn get_audio_name(index: usize) -> String {
+    if index == 0 { "audio".into() } else { format!("audio:{}", index + 1) }
+}
+
+/// Returns the track name and the target of each rendition, largest first.
+fn choose_renditions(
+    options: &PackageOptions,
+    ladder: &Ladder,
+    default_sides: Vec<u32>,
+    notes: &mut Vec<String>,
+) -> Vec<(String, EncodingTarget)> {
+    let mut sides: BTreeSet<_> = options.renditions.iter().map(|size| size.short_side).collect();
+    if sides.is_empty() && !options.no_renditions {
+        sides.extend(default_sides);
+    }
+    let choose_target = |short_side| {
+        let name = format!("video:{short_side}p");
+        let target = ladder.create_rendition_target(short_side);
+        notes.push(match target.map(|target| target.size) {
+            Some([width, height]) => format!("{name}: encoded as H.264 at {width}x{height}"),
+            None => format!("{name}: left out, because the source is smaller"),
+        });
+        Some((name, target?))
+    };
+    sides.into_iter().rev().filter_map(choose_target).collect()
+}
+
+/// Warns about a master that stores each channel of one mix as a stream.
+fn describe_separate_channels(metadata: &Metadata) -> Option<String> {
+    let tracks: Vec<_> = metadata.tracks.iter().filter(|track| track.is_audio()).collect();
+    let is_unlabeled_mono = |track: &&Track| {
+        matches!(track.kind, TrackKind::Audio { channel_count: 1, .. }) && track.language.is_none()
+    };
+    (tracks.len() > 1 && tracks.iter().all(is_unlabeled_mono)).then(|| {
+        format!(
+            "audio: the {} mono streams are separate tracks, of which viewers hear one; if they \
+             are channels of one mix, merge them first with ffmpeg's amerge filter",
+            tracks.len()
+        )
     })
 }
 
-fn create_label(language: Option<&str>, title: Option<&str>, default_label: &str) -> String {
-    match (language.map(get_language_name), title) {
-        (Some(language), Some(title)) if !title.contains(&language) => {
-            format!("{language} ({title})")
-        }
-        (_, Some(title)) => title.into(),
-        (language, None) => language.unwrap_or_else(|| default_label.into()),
-    }
-}
-
-/// HLS requires distinct names within the tracks of one kind.
-fn number_duplicate_labels(tracks: &mut [Track]) {
-    let mut used_labels = BTreeSet::new();
-    for track in tracks {
-        let base = track.label.clone();
-        let mut number = 1;
-        while !used_labels.insert((track.is_subtitle(), track.label.clone())) {
-            number += 1;
-            track.label = format!("{base} {number}");
-        }
-    }
-}
-
 impl PackagedFilm {
+    fn add_video_track(
+        &mut self,
+        name: String,
+        [width, height]: [u32; 2],
+        samples: SpooledTrack,
+    ) -> Result<(), MediaError> {
+        let peak_bit_s = samples.table.measure_peak_bit_s(&self.metadata.timeline)?;
+        let codec = samples.table.get_header().get_video_codec()?;
+        let kind = TrackKind::Video { codec, peak_bit_s, width, height };
+        let label = format!("{}p", width.min(height));
+        self.metadata.tracks.push(Track { name, label, language: None, kind });
+        self.tracks.push(TrackContent::Samples(samples));
+        Ok(())
+    }
+
+    fn add_audio_track(
+        &mut self,
+        name: String,
+        language: Option<&str>,
+        title: Option<&str>,
+        AudioTrack { codec, channel_count, samples }: AudioTrack,
+    ) -> Result<(), MediaError> {
+        let peak_bit_s = samples.table.measure_peak_bit_s(&self.metadata.timeline)?;
+        let channel_count = channel_count as u8;
+        let kind = TrackKind::Audio { codec: codec.into(), peak_bit_s, channel_count };
+        let label = create_label(language, title, "Audio");
+        let language = language.map(convert_to_bcp47);
+        self.metadata.tracks.push(Track { name, label, language, kind });
+        self.tracks.push(TrackContent::Samples(samples));
+        Ok(())
+    }
+
+    fn add_track_files(
+        mut self,
+        files: TrackFiles,
+        report_progress: ProgressCallback,
+    ) -> Result<Self, MediaError> {
+        let plan = Plan::from_metadata(&self.metadata);
+        for (language, source) in &files.audio {
+            let name = format!("audio:{language}");
+            let streams = source.decode_audio(&mut self.notes, &mut |_| ())?;
+            let origin = streams[0].get_start();
+            let audio = AudioPackager::copy_streams(&source.input, &streams[..1], origin, &plan)?;
+            self.notes.push(format!("{name}: {}", audio.describe_stream(0)));
+            let [actual_s, expected_s] =
+                [streams[0].scan.end_time - origin, plan.get_duration()].map(to_seconds);
+            if (actual_s - expected_s).abs() > 1.0 {
+                self.notes.push(format!(
+                    "{name}: its {actual_s:.1} s were cut or padded to the film's {expected_s:.1} s"
+                ));
+            }
+            let tracker = ProgressTracker::new("Encoding", audio.estimate_cost(), report_progress);
+            self.add_audio_track(name, Some(language), None, audio.finish(&tracker)?.remove(0))?;
+        }
+        self.add_subtitle_tracks(files.subtitles)?;
+        number_duplicate_labels(&mut self.metadata.tracks);
+        Ok(self)
+    }
+
     fn add_subtitle_tracks(&mut self, subtitles: SubtitleTracks) -> Result<(), MediaError> {
         for (name, track) in subtitles {
             let segments = (0..self.metadata.chapters.len())
@@ -193,21 +302,21 @@ impl PackagedFilm {
     /// Like the other accessors, it panics on an index that `metadata` does not describe.
     pub fn get_initialization(&self, track: TrackIndex) -> Vec<u8> {
         match &self.tracks[usize::from(track.0)] {
-            TrackContent::Samples(samples) => samples.create_initialization(),
+            TrackContent::Samples(samples) => samples.table.create_initialization(),
             TrackContent::Subtitles(_) => Vec::new(),
         }
     }
 
     pub fn get_segment_length(&self, track: TrackIndex, segment: SegmentIndex) -> usize {
         match &self.tracks[usize::from(track.0)] {
-            TrackContent::Samples(samples) => samples.get_segment_length(segment.0 as usize),
+            TrackContent::Samples(samples) => samples.table.get_segment_length(segment.0 as usize),
             TrackContent::Subtitles(segments) => segments[segment.0 as usize].len(),
         }
     }
 
     pub fn read_segment(&self, track: TrackIndex, segment: SegmentIndex) -> io::Result<Vec<u8>> {
         match &self.tracks[usize::from(track.0)] {
-            TrackContent::Samples(samples) => samples.read_segment(&self.spool, segment.0 as usize),
+            TrackContent::Samples(samples) => samples.read_segment(segment.0 as usize),
             TrackContent::Subtitles(segments) => Ok(segments[segment.0 as usize].clone()),
         }
     }

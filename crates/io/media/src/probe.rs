@@ -1,36 +1,32 @@
 //! What a source's headers declare, according to ffprobe.
 
-use std::{
-    collections::BTreeMap,
-    fs::File,
-    io::{self, Read},
-    path::Path,
-};
+use std::{collections::BTreeMap, fs::File, io::Read};
 
+use blindcast_packaging::{SECOND, language::is_language_tag, plan::SourceChapter, rescale};
 use serde::Deserialize;
 
-use crate::{
-    MediaError, SECOND,
-    ffmpeg::{FILM_FORMATS, Invocation},
-    language::is_language_tag,
-};
+use crate::{MediaError, ffmpeg::Invocation, input::Input, picture::Orientation};
 
 #[derive(Deserialize)]
 pub(crate) struct Probe {
     pub(crate) streams: Vec<Stream>,
-    pub(crate) chapters: Vec<SourceChapter>,
+    pub(crate) chapters: Vec<Chapter>,
     pub(crate) format: Format,
 }
 
 #[derive(Deserialize)]
 pub(crate) struct Format {
+    pub(crate) format_name: String,
+    pub(crate) start_time: Option<Seconds>,
+    pub(crate) duration: Option<Seconds>,
     #[serde(default)]
     pub(crate) tags: Tags,
 }
 
 #[derive(Deserialize)]
-pub(crate) struct SourceChapter {
-    pub(crate) start_time: Seconds,
+pub(crate) struct Chapter {
+    start_time: Seconds,
+    end_time: Option<Seconds>,
     #[serde(default)]
     pub(crate) tags: Tags,
 }
@@ -42,17 +38,13 @@ pub(crate) struct Stream {
     pub(crate) codec_type: String,
     pub(crate) codec_name: String,
     pub(crate) profile: String,
-    pub(crate) time_base: Rational,
-    pub(crate) start_time: Option<Seconds>,
+    pub(crate) codec_tag_string: String,
+    time_base: Rational,
     pub(crate) duration: Option<Seconds>,
-    pub(crate) width: u32,
-    pub(crate) height: u32,
-    pub(crate) pix_fmt: String,
     pub(crate) field_order: String,
-    pub(crate) color_transfer: String,
     pub(crate) r_frame_rate: Rational,
     pub(crate) channels: u32,
-    pub(crate) channel_layout: String,
+    sample_rate: String,
     pub(crate) tags: Tags,
     disposition: BTreeMap<String, u8>,
     side_data_list: Vec<SideData>,
@@ -60,7 +52,9 @@ pub(crate) struct Stream {
 
 #[derive(Deserialize)]
 struct SideData {
-    rotation: Option<f64>,
+    /// Three rows, each a label and three numbers.
+    displaymatrix: Option<String>,
+    dv_bl_signal_compatibility_id: Option<u8>,
 }
 
 #[derive(Default, Deserialize)]
@@ -118,37 +112,67 @@ impl Stream {
         self.tags.get_text("language").filter(|tag| *tag != "und" && is_language_tag(tag))
     }
 
-    /// Returns the display rotation in degrees, from 0 to 359.
-    pub(crate) fn get_rotation(&self) -> i32 {
-        let rotation = self.side_data_list.iter().find_map(|side_data| side_data.rotation);
-        (rotation.unwrap_or(0.0).round() as i32).rem_euclid(360)
+    pub(crate) fn to_microseconds(&self, ticks: i64) -> i64 {
+        rescale(ticks, self.time_base.numerator * SECOND, self.time_base.denominator)
+    }
+
+    pub(crate) fn get_sample_rate(&self) -> i64 {
+        self.sample_rate.parse().unwrap_or(0)
+    }
+
+    /// Returns whether the container declares interlacing for a codec that does not flag each frame.
+    pub(crate) fn is_declared_interlaced(&self) -> bool {
+        matches!(&*self.field_order, "tt" | "bb" | "tb" | "bt")
+            && !matches!(&*self.codec_name, "h264" | "mpeg2video")
+    }
+
+    pub(crate) fn get_orientation(&self) -> Orientation {
+        let matrix = self.side_data_list.iter().find_map(|data| data.displaymatrix.as_deref());
+        let words = matrix.unwrap_or_default().split_whitespace();
+        match words.filter_map(|word| word.parse().ok()).collect::<Vec<f64>>()[..] {
+            [a, b, _, c, d, ..] => Orientation {
+                is_mirrored: a * d < b * c,
+                degrees: (b.atan2(a).to_degrees().round() as i32).rem_euclid(360),
+            },
+            _ => Orientation::default(),
+        }
+    }
+
+    /// Returns whether this is Dolby Vision whose frames are neither SDR, HDR10 nor HLG.
+    pub(crate) fn lacks_compatible_base_layer(&self) -> bool {
+        match self.side_data_list.iter().find_map(|data| data.dv_bl_signal_compatibility_id) {
+            Some(compatibility_id) => compatibility_id == 0,
+            None => matches!(&*self.codec_tag_string, "dvh1" | "dvhe"),
+        }
+    }
+}
+
+impl Format {
+    /// MPEG streams can be cut and concatenated anywhere, so they declare no duration either.
+    pub(crate) fn allows_clock_jumps(&self) -> bool {
+        matches!(&*self.format_name, "mpeg" | "mpegts")
     }
 }
 
 impl Probe {
-    pub(crate) fn read(path: &Path) -> Result<Self, MediaError> {
+    pub(crate) fn read(input: &Input) -> Result<Self, MediaError> {
+        let path = &input.path;
         let unreadable = |cause| MediaError::Unreadable { path: path.into(), cause };
-        let metadata = std::fs::metadata(path).map_err(unreadable)?;
-        if !metadata.is_file() {
-            return Err(unreadable(io::Error::other("not a regular file")));
-        }
         let mut prefix = Vec::new();
         File::open(path)
             .and_then(|file| file.take(8).read_to_end(&mut prefix))
             .map_err(unreadable)?;
         let not_media =
             |cause: &str| MediaError::NotMedia { path: path.into(), cause: cause.into() };
-        if metadata.len() == 0 {
+        if prefix.is_empty() {
             return Err(not_media("the file is empty"));
         }
-        let result = Invocation::new_ffprobe()
+        let result = (input.add_to(Invocation::new_ffprobe()))
             .add_options("-v error -show_format -show_streams -show_chapters -of json")
-            .add_input(path, FILM_FORMATS)
             .run("reading the headers");
         match result {
-            Ok(json) => {
-                serde_json::from_slice(&json).map_err(|error| not_media(&error.to_string()))
-            }
+            Ok(json) => serde_json::from_str(&String::from_utf8_lossy(&json))
+                .map_err(|error| not_media(&error.to_string())),
             Err(MediaError::ProgramFailed { diagnostics, .. }) => {
                 Err(if prefix.ends_with(b"ftyp") && diagnostics.contains("moov atom not found") {
                     let cause = "its MP4 index (moov atom) is missing".into();
@@ -161,6 +185,14 @@ impl Probe {
             }
             Err(error) => Err(error),
         }
+    }
+
+    pub(crate) fn list_chapters(&self) -> Vec<SourceChapter> {
+        let convert_chapter = |Chapter { start_time, end_time, tags }: &Chapter| SourceChapter {
+            times: start_time.0..end_time.map_or(i64::MAX, |end| end.0),
+            title: tags.get_text("title").map(Into::into),
+        };
+        self.chapters.iter().map(convert_chapter).collect()
     }
 
     /// Returns the streams of `codec_type`, the default one first. Cover images are left out.

@@ -1,14 +1,17 @@
 //! One pass over a source's packets, without decoding: real extents, keyframes and truncation.
 
-use std::{io::BufRead, path::Path};
+use std::{io::BufRead, ops::Range};
+
+use blindcast_packaging::{SECOND, check_limit, plan::Packet, to_seconds};
 
 use crate::{
-    MediaError, SECOND,
-    error::check_limit,
-    ffmpeg::{FILM_FORMATS, Invocation, strip_log_prefix},
-    probe::{Probe, Stream},
-    rescale, to_seconds,
+    MediaError,
+    ffmpeg::{Invocation, strip_log_prefix},
+    input::Input,
+    probe::{Probe, Seconds, Stream},
 };
+
+const MAX_DURATION_S: u64 = 24 * 3600;
 
 /// Bounds the memory of the frame index: 24 hours at 120 frames per second.
 const MAX_FRAME_COUNT: u64 = 24 * 3600 * 120;
@@ -16,15 +19,17 @@ const MAX_FRAME_COUNT: u64 = 24 * 3600 * 120;
 /// Demuxer messages that mean missing data. ffprobe exits with status 0 after them.
 const TRUNCATION_MESSAGES: [&str; 3] = ["partial file", "File ended prematurely", "Packet corrupt"];
 
-/// A larger backward step of the decode time is a restart of the clock, not jitter.
-const MAX_DECODE_TIME_DECREASE: i64 = SECOND;
+/// Larger steps of the decode time are jumps of the clock. A step forward is one only in MPEG streams.
+const MAX_DECODE_TIME_DECREASE: i64 = SECOND / 10;
+const MAX_DECODE_TIME_INCREASE: i64 = 10 * SECOND;
 
-#[derive(Clone, Copy)]
-pub(crate) struct Packet {
-    /// Presentation time on the source's clock.
-    pub(crate) time: i64,
-    pub(crate) length: u32,
-    pub(crate) is_key: bool,
+/// Consecutive packets of one stream between jumps of its clock.
+#[derive(Clone)]
+pub(crate) struct ClockRun {
+    pub(crate) first_packet_index: u64,
+    /// Positions in the sequence of all streams' packets.
+    pub(crate) positions: Range<u64>,
+    pub(crate) times: Range<i64>,
 }
 
 #[derive(Clone, Default)]
@@ -33,98 +38,142 @@ pub(crate) struct StreamScan {
     /// Earliest presentation time, including packets that an edit list hides.
     pub(crate) first_time: i64,
     pub(crate) end_time: i64,
-    /// Longest interval that no packet covers. Meaningful for audio, which is not reordered.
-    pub(crate) max_gap: i64,
+    /// Latest presentation time.
+    pub(crate) last_time: i64,
+    /// Whether the container has more than one decoder configuration.
+    pub(crate) changes_configuration: bool,
     pub(crate) has_hidden_packets: bool,
     pub(crate) lacks_timestamps: bool,
-    /// In decode order. Only the scanned video stream has them.
+    /// In decode order. Only the primary stream has them.
     pub(crate) packets: Vec<Packet>,
+    pub(crate) clock_runs: Vec<ClockRun>,
     last_decode_time: Option<i64>,
-    /// Duration of the stream before its clock first restarts.
-    restart_offset: Option<i64>,
+    /// Sum of the steps of the decode time, without jumps.
+    continuous_duration: i64,
+    byte_count: u64,
 }
 
 impl StreamScan {
+    pub(crate) fn get_mean_bit_s(&self) -> u32 {
+        (self.byte_count as f64 * 8.0 / to_seconds(self.end_time - self.first_time).max(1.0)) as u32
+    }
+
     /// `fields` are the pts, dts, duration, size and flags columns of ffprobe's CSV output.
-    fn add_packet(&mut self, stream: &Stream, fields: [&str; 5], keeps_packets: bool) {
+    fn add_packet(
+        &mut self,
+        stream: &Stream,
+        fields: [&str; 5],
+        position: u64,
+        allows_jumps: bool,
+    ) -> Packet {
         let [pts, dts, duration, size, flags] = fields;
-        let time_base = stream.time_base;
-        let parse_time = |text: &str| {
-            Some(rescale(text.parse().ok()?, time_base.numerator * SECOND, time_base.denominator))
-        };
+        let parse_time = |text: &str| Some(stream.to_microseconds(text.parse().ok()?));
         self.lacks_timestamps |= parse_time(pts).is_none();
         self.has_hidden_packets |= flags.contains('D');
         let time = parse_time(pts).or_else(|| parse_time(dts)).unwrap_or(self.end_time);
         if self.packet_count == 0 {
-            (self.first_time, self.end_time) = (time, time);
+            (self.first_time, self.last_time, self.end_time) = (time, time, time);
         }
+        let mut is_jump = false;
         if let Some(decode_time) = parse_time(dts)
             && let Some(previous) = self.last_decode_time.replace(decode_time)
-            && previous.saturating_sub(decode_time) > MAX_DECODE_TIME_DECREASE
         {
-            self.restart_offset.get_or_insert(self.end_time.saturating_sub(self.first_time));
+            let step = decode_time.saturating_sub(previous);
+            is_jump = step < -MAX_DECODE_TIME_DECREASE
+                || (allows_jumps && step > MAX_DECODE_TIME_INCREASE);
+            if !is_jump {
+                self.continuous_duration = self.continuous_duration.saturating_add(step);
+            }
+        }
+        let end_time = time.saturating_add(parse_time(duration).unwrap_or(0).max(1000));
+        match self.clock_runs.last_mut() {
+            Some(run) if !is_jump => {
+                run.positions.end = position + 1;
+                run.times = run.times.start.min(time)..run.times.end.max(end_time);
+            }
+            _ => self.clock_runs.push(ClockRun {
+                first_packet_index: self.packet_count,
+                positions: position..position + 1,
+                times: time..end_time,
+            }),
         }
         self.packet_count += 1;
         self.first_time = self.first_time.min(time);
-        self.max_gap = self.max_gap.max(time.saturating_sub(self.end_time));
+        self.last_time = self.last_time.max(time);
         if !flags.contains('D') {
-            let duration = parse_time(duration).unwrap_or(0).max(1000);
-            self.end_time = self.end_time.max(time.saturating_add(duration));
+            self.end_time = self.end_time.max(end_time);
         }
-        if keeps_packets {
-            let length = size.parse().unwrap_or(0);
-            self.packets.push(Packet { time, length, is_key: flags.contains('K') });
-        }
+        let length = size.parse().unwrap_or(0);
+        self.byte_count += u64::from(length);
+        Packet { time, length, is_key: flags.contains('K') }
     }
 }
 
-/// Returns one scan for each of `probe.streams`.
+pub(crate) fn check_duration(duration: i64) -> Result<(), MediaError> {
+    Ok(check_limit("the duration in seconds", (duration / SECOND).max(0) as u64, MAX_DURATION_S)?)
+}
+
+/// Returns one scan for each of `probe.streams`. Fails if `primary` is truncated.
 pub(crate) fn scan_packets(
-    path: &Path,
+    input: &Input,
     probe: &Probe,
-    video: &Stream,
+    primary: &Stream,
 ) -> Result<Vec<StreamScan>, MediaError> {
-    let mut process = Invocation::new_ffprobe()
-        .add_options("-show_entries packet=stream_index,pts,dts,duration,size,flags -of csv=p=0")
-        .add_input(path, FILM_FORMATS)
-        .spawn(format!("reading {path:?}"))?;
+    let entries = "packet=stream_index,pts,dts,duration,size,flags:packet_side_data=side_data_type";
+    let mut process = (input.add_to(Invocation::new_ffprobe()))
+        .add_options(&format!("-show_entries {entries} -of csv=p=0"))
+        .spawn(format!("reading {:?}", input.original_path))?;
+    let allows_jumps = probe.format.allows_clock_jumps();
     let mut scans = vec![StreamScan::default(); probe.streams.len()];
-    for line in (&mut process.stdout).lines() {
+    for (position, line) in (0..).zip((&mut process.stdout).lines()) {
         let line = line?;
         let fields: Vec<_> = line.split(',').collect();
         if let [index, pts, dts, duration, size, flags, ..] = fields[..]
             && let Some(stream) =
                 index.parse().ok().and_then(|index: usize| probe.streams.get(index))
         {
-            let fields = [pts, dts, duration, size, flags];
-            scans[stream.index].add_packet(stream, fields, stream.index == video.index);
-            check_limit("the frame count", scans[video.index].packet_count, MAX_FRAME_COUNT)?;
+            let scan = &mut scans[stream.index];
+            scan.changes_configuration |= scan.packet_count > 0 && line.contains("New Extradata");
+            let packet =
+                scan.add_packet(stream, [pts, dts, duration, size, flags], position, allows_jumps);
+            if stream.index == primary.index {
+                scan.packets.push(packet);
+                check_limit("the frame count", scan.packet_count, MAX_FRAME_COUNT)?;
+                check_duration(scan.continuous_duration)?;
+            }
         }
     }
-    let diagnostics = process.wait()?;
-    // Segments are cut by time, so all frames after a restart would be lost.
-    if let Some(offset) = scans[video.index].restart_offset {
-        return Err(MediaError::TimestampRestart { path: path.into(), time_s: to_seconds(offset) });
+    let mut diagnostics = process.wait()?;
+    // An MPEG stream has no end to miss. Its corrupt packets are damage, which decoding finds.
+    // A WAV file's short last packet is reported as corrupt too.
+    if allows_jumps || primary.codec_name.starts_with("pcm_") {
+        diagnostics.clear();
     }
-    match find_truncation(&diagnostics, video, &scans[video.index]) {
-        Some(cause) => Err(MediaError::Truncated { path: path.into(), cause }),
+    let declared = primary.duration.filter(|_| !allows_jumps && primary.codec_type == "video");
+    match find_truncation(&diagnostics, primary, &scans[primary.index], declared) {
+        Some(cause) => Err(MediaError::Truncated { path: input.original_path.clone(), cause }),
         None => Ok(scans),
     }
 }
 
-fn find_truncation(diagnostics: &str, video: &Stream, scan: &StreamScan) -> Option<String> {
+fn find_truncation(
+    diagnostics: &str,
+    stream: &Stream,
+    scan: &StreamScan,
+    declared: Option<Seconds>,
+) -> Option<String> {
     let duration = scan.end_time.saturating_sub(scan.first_time);
-    let end = format!("its video ends after {:.1} s", to_seconds(duration));
+    let end = format!("its {} ends after {:.1} s", stream.codec_type, to_seconds(duration));
     let is_truncation = |line: &&str| TRUNCATION_MESSAGES.iter().any(|text| line.contains(text));
     if let Some(line) = diagnostics.lines().find(is_truncation) {
         return Some(format!("{end} ({})", strip_log_prefix(line)));
     }
     if scan.packet_count == 0 {
-        return Some("its video stream has no frames".into());
+        return Some(format!("its {} stream has no frames", stream.codec_type));
     }
     // Some muxers count a delayed start in the duration, and some omit the last frame's duration.
     let tolerance = SECOND + 2 * duration / scan.packet_count as i64;
-    let declared = video.duration.filter(|_| scan.packet_count > 1)?.0;
+    let declared = declared.filter(|_| scan.packet_count > 1)?.0;
     (duration.max(scan.end_time) < declared.saturating_sub(tolerance))
         .then(|| format!("{end}, but its header declares {:.1} s", to_seconds(declared)))
 }

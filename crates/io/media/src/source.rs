@@ -1,218 +1,206 @@
-//! A source file, and the decision for each of its streams whether to copy or to encode it.
+//! Everything that is known about a source file before any of it is copied or encoded.
 
-use std::path::Path;
+use blindcast_format::MAX_TRACK_COUNT;
+use blindcast_packaging::{SECOND, check_limit, to_seconds};
+use tempfile::TempDir;
 
 use crate::{
-    MediaError, Rendition, SECOND, audio,
-    error::check_limit,
-    ffmpeg::{FILM_FORMATS, Invocation},
-    idr::list_idr_times,
-    plan::{ChapterMark, Plan, list_chapter_marks, list_keyframes},
+    MediaError,
+    decode::{DecodedAudio, DecodedVideo, decode_audio, decode_video},
+    input::Input,
+    join::join_recordings,
     probe::{Probe, Stream},
-    scan::{StreamScan, scan_packets},
-    to_seconds,
-    video::{self, VideoEncoder},
+    progress::{ProgressCallback, ProgressTracker},
+    scan::{StreamScan, check_duration, scan_packets},
 };
 
-const MAX_DURATION_S: u64 = 24 * 3600;
 const MAX_CHAPTER_COUNT: u64 = 1000;
 
 /// Audio that starts earlier than this before the video is part of the film, not encoder delay.
 const MAX_AUDIO_LEAD: i64 = SECOND / 4;
 
-/// How one video or audio track is produced.
-pub(crate) struct TrackJob<'a> {
-    pub(crate) name: String,
-    pub(crate) stream: &'a Stream,
-    pub(crate) format: TrackFormat,
-    /// Processes whose outputs form the track, each with the time of its earliest sample.
-    pub(crate) parts: Vec<(Invocation, i64)>,
-}
+/// Approximate CPU time to decode an audio packet, relative to a video frame.
+const AUDIO_PACKET_COST: f64 = 0.02;
 
-pub(crate) enum TrackFormat {
-    Video { size: [u32; 2] },
-    Audio { codec: &'static str, channel_count: u32 },
-}
-
-pub(crate) struct Source<'a> {
-    path: &'a Path,
-    probe: &'a Probe,
-    video: &'a Stream,
-    audio: Vec<&'a Stream>,
+/// A file whose packets have been read, and whose clock does not jump.
+pub(crate) struct Source {
+    pub(crate) input: Input,
+    pub(crate) probe: Probe,
+    /// Index of the default stream of the kind that was asked for.
+    primary_index: usize,
     scans: Vec<StreamScan>,
-    /// The only keyframes at which a copy may be cut. `None` if the video is not H.264.
-    idr_times: Option<Vec<i64>>,
+    /// Holds `input` if it is a remux of the original file.
+    _remux_directory: Option<TempDir>,
+}
+
+pub(crate) struct DecodedStream<'a, T> {
+    pub(crate) stream: &'a Stream,
+    pub(crate) scan: &'a StreamScan,
+    pub(crate) decoded: T,
+}
+
+pub(crate) type VideoStream<'a> = DecodedStream<'a, DecodedVideo>;
+pub(crate) type AudioStream<'a> = DecodedStream<'a, DecodedAudio>;
+
+/// A source with video, decoded from start to end.
+pub(crate) struct Film<'a> {
+    pub(crate) input: &'a Input,
+    pub(crate) video: VideoStream<'a>,
+    /// The default stream first.
+    pub(crate) audio: Vec<AudioStream<'a>>,
     /// Source time of the film's start.
     pub(crate) origin: i64,
-    duration: i64,
+    pub(crate) duration: i64,
 }
 
-impl<'a> Source<'a> {
-    pub(crate) fn scan(path: &'a Path, probe: &'a Probe) -> Result<Self, MediaError> {
-        let not_media = |cause: String| MediaError::NotMedia { path: path.into(), cause };
-        let video = *(probe.list_streams("video").first())
-            .ok_or_else(|| not_media("it has no video stream".into()))?;
+impl Source {
+    /// Reads the packets of `input`, which must have a stream of `codec_type`.
+    pub(crate) fn scan(
+        input: Input,
+        codec_type: &str,
+        notes: &mut Vec<String>,
+    ) -> Result<Self, MediaError> {
+        let source = Self::scan_packets(input, codec_type)?;
+        let Self { input, probe, scans, primary_index, .. } = &source;
+        let [first_run, _, ..] = &scans[*primary_index].clock_runs[..] else { return Ok(source) };
+        let time_s = to_seconds(first_run.times.end - first_run.times.start);
+        if !probe.format.allows_clock_jumps() {
+            return Err(MediaError::TimestampRestart { path: input.path.clone(), time_s });
+        }
+        let directory = input.work.create_scratch()?;
+        let path = directory.path().join("joined");
+        join_recordings(input, probe, scans, *primary_index, &path)?;
+        notes.push(format!("timestamps: made continuous, because they jump at {time_s:.1} s"));
+        let remux = Self::scan_packets(input.open_remux(path), codec_type)?;
+        Ok(Self { _remux_directory: Some(directory), ..remux })
+    }
+
+    fn scan_packets(input: Input, codec_type: &str) -> Result<Self, MediaError> {
+        let probe = Probe::read(&input)?;
+        let primary = *probe.list_streams(codec_type).first().ok_or_else(|| {
+            let cause = format!("it has no {codec_type} stream");
+            MediaError::NotMedia { path: input.path.clone(), cause }
+        })?;
+        if primary.lacks_compatible_base_layer() {
+            let cause = "its video is Dolby Vision profile 5, whose colors only a Dolby decoder can \
+                convert; export it as SDR, HDR10 or HLG";
+            return Err(MediaError::Unsupported { path: input.path, cause: cause.into() });
+        }
         check_limit("the chapter count", probe.chapters.len() as u64, MAX_CHAPTER_COUNT)?;
-        let (scans, idr_times) = std::thread::scope(|scope| {
-            let idr_scan =
-                (video.codec_name == "h264").then(|| scope.spawn(|| list_idr_times(path, video)));
-            let scans = scan_packets(path, probe, video);
-            (scans, idr_scan.map(|thread| thread.join().expect("the IDR scan does not panic")))
+        check_track_count(1 + probe.list_streams("audio").len())?;
+        if let Some(duration) = probe.format.duration.filter(|_| !probe.format.allows_clock_jumps())
+        {
+            let start = probe.format.start_time.map_or(0, |start| start.0.max(0));
+            check_duration(duration.0.saturating_sub(start))?;
+        }
+        let scans = scan_packets(&input, &probe, primary)?;
+        Ok(Self { primary_index: primary.index, input, probe, scans, _remux_directory: None })
+    }
+
+    pub(crate) fn decode_film(
+        &self,
+        notes: &mut Vec<String>,
+        report_progress: ProgressCallback,
+    ) -> Result<Film<'_>, MediaError> {
+        let count_packets = |index: usize| self.scans[index].packet_count as f64;
+        let frame_count = count_packets(self.primary_index);
+        let audio_streams = self.probe.list_streams("audio");
+        let packet_count: f64 =
+            audio_streams.iter().map(|stream| count_packets(stream.index)).sum();
+        let audio_cost = packet_count * AUDIO_PACKET_COST;
+        let tracker = ProgressTracker::new("Analyzing", frame_count + audio_cost, report_progress);
+        let (video, audio) = rayon::join(
+            || {
+                tracker.track_step(frame_count, |report_ratio| {
+                    self.decode_video(&mut |count| report_ratio(count as f64 / frame_count))
+                })
+            },
+            || {
+                tracker.track_step(audio_cost, |report_ratio| {
+                    self.decode_audio(notes, &mut |count| report_ratio(count as f64 / packet_count))
+                })
+            },
+        );
+        let (video, audio) = (video?, audio?);
+        let times = &video.decoded.times;
+        let audio_starts = audio.iter().map(AudioStream::get_start);
+        let early_start = audio_starts.filter(|start| *start < times[0] - MAX_AUDIO_LEAD).min();
+        let origin = early_start.unwrap_or(times[0]);
+        let video_end = match times[..] {
+            [.., previous, last] if video.scan.end_time <= last => 2 * last - previous,
+            _ => video.scan.end_time,
+        };
+        let end = audio.iter().map(|audio| audio.scan.end_time).fold(video_end, i64::max);
+        let duration = end.saturating_sub(origin).max(1000);
+        check_duration(duration)?;
+        Ok(Film { input: &self.input, video, audio, origin, duration })
+    }
+
+    pub(crate) fn create_unsupported_error(&self, cause: String) -> MediaError {
+        MediaError::Unsupported { path: self.input.original_path.clone(), cause }
+    }
+
+    fn decode_video(
+        &self,
+        report_count: &mut dyn FnMut(usize),
+    ) -> Result<VideoStream<'_>, MediaError> {
+        let stream = &self.probe.streams[self.primary_index];
+        let decoded = decode_video(&self.input, stream, report_count)?;
+        let mut formats = decoded.runs.iter().map(|(_, format)| format);
+        let cause = formats.find_map(|format| match format.size {
+            [width, height] if width < 2 || height < 2 => {
+                Some(format!("its video has size {width}x{height}"))
+            }
+            _ if !format.is_convertible() => {
+                Some(format!("ffmpeg cannot convert the color matrix {}", format.color.matrix))
+            }
+            _ => None,
         });
-        let scans = scans?;
-        // A stream whose units ffmpeg cannot split may still decode, so it is re-encoded.
-        let idr_times = idr_times.map(Result::unwrap_or_default);
-        let Stream { index, width, height, .. } = video;
-        if *width < 2 || *height < 2 {
-            return Err(not_media(format!("video stream {index} has size {width}x{height}")));
+        match cause.or_else(|| decoded.times.is_empty().then(|| describe_undecodable(stream))) {
+            Some(cause) => Err(self.create_unsupported_error(cause)),
+            None => Ok(VideoStream { stream, scan: &self.scans[stream.index], decoded }),
         }
-        let mut audio = probe.list_streams("audio");
-        audio.retain(|stream| scans[stream.index].packet_count > 0);
-        let get_start = |stream: &Stream| {
-            let scan = &scans[stream.index];
-            let visible_start = stream.start_time.filter(|_| scan.has_hidden_packets);
-            visible_start.map_or(scan.first_time, |start| start.0)
-        };
-        let audio_starts = audio.iter().map(|stream| get_start(stream));
-        let early_start =
-            audio_starts.filter(|start| *start < get_start(video) - MAX_AUDIO_LEAD).min();
-        let origin = early_start.unwrap_or(get_start(video));
-        let ends = audio.iter().chain([&video]).map(|stream| scans[stream.index].end_time);
-        let duration = ends.max().unwrap_or(origin).saturating_sub(origin).max(1000);
-        check_limit("the duration in seconds", (duration / SECOND) as u64, MAX_DURATION_S)?;
-        Ok(Self { path, probe, video, audio, scans, idr_times, origin, duration })
     }
 
-    /// Chooses the segments and returns the jobs for video, audio and renditions, in that order.
-    pub(crate) fn plan_tracks(
+    /// Returns the decodable audio streams. Fails if the source has audio, but none of it decodes.
+    pub(crate) fn decode_audio(
         &self,
-        renditions: &[Rendition],
         notes: &mut Vec<String>,
-    ) -> Result<(Plan, Vec<TrackJob<'a>>), MediaError> {
-        let encoder =
-            VideoEncoder::new(self.path, self.video, &self.scans[self.video.index], self.origin);
-        let (plan, video_job) = self.plan_video(&encoder, notes)?;
-        let mut jobs = vec![video_job];
-        for audio_index in 0..self.audio.len() {
-            jobs.push(self.plan_audio(audio_index, &plan, notes));
-        }
-        let is_unlabeled_mono =
-            |stream: &&Stream| stream.channels == 1 && stream.get_language().is_none();
-        if self.audio.len() > 1 && self.audio.iter().all(is_unlabeled_mono) {
-            notes.push(format!(
-                "audio: the {} mono streams are separate tracks, of which viewers hear one; if they \
-                 are channels of one mix, merge them first with ffmpeg's amerge filter",
-                self.audio.len()
-            ));
-        }
-        let upright_size = video::get_upright_size(self.video);
-        for Rendition { short_side } in renditions {
-            let name = format!("video:{short_side}p");
-            let size = video::fit_size(upright_size, *short_side);
-            let [width, height] = size;
-            if upright_size.iter().any(|side| side < short_side) {
-                notes.push(format!("{name}: left out, because the source is {width}x{height}"));
-                continue;
-            }
-            notes.push(format!("{name}: encoded as H.264 at {width}x{height}"));
-            let (format, parts) = (TrackFormat::Video { size }, encoder.list_spans(&plan, size));
-            jobs.push(TrackJob { name, stream: self.video, format, parts });
-        }
-        for stream in &self.probe.list_streams("video")[1..] {
-            notes.push(format!("stream {}: left out, because a title has one video", stream.index));
-        }
-        Ok((plan, jobs))
-    }
-
-    fn plan_video(
-        &self,
-        encoder: &VideoEncoder,
-        notes: &mut Vec<String>,
-    ) -> Result<(Plan, TrackJob<'a>), MediaError> {
-        let (stream, scan) = (self.video, &self.scans[self.video.index]);
-        let marks = list_chapter_marks(&self.probe.chapters, self.origin, self.duration);
-        if let dropped_count @ 1.. = self.probe.chapters.len() - marks.len() {
-            notes.push(format!("chapters: {dropped_count} left out as too short or past the end"));
-        }
-        let copy_plan = match video::find_encoding_reason(stream, scan) {
-            Some(reason) => Err(reason),
-            None if scan.first_time > self.origin => {
-                let delay_s = to_seconds(scan.first_time - self.origin);
-                Err(format!("it starts {delay_s:.1} s after the audio"))
-            }
-            None => self.plan_copy(&marks),
-        };
-        let (plan, size, parts) = match copy_plan {
-            Ok(plan) => {
-                notes.push(format!("video: copied ({})", stream.codec_name));
-                (plan, [stream.width, stream.height], vec![self.create_copy(stream)])
-            }
-            Err(reason) => {
-                let plan = Plan::create(&encoder.list_cut_points(self.duration), &marks)
-                    .map_err(|cause| MediaError::NotMedia { path: self.path.into(), cause })?;
-                let size = video::fit_size(video::get_upright_size(stream), video::MAX_SHORT_SIDE);
-                let [width, height] = size;
-                notes.push(format!(
-                    "video: re-encoded as H.264 at {width}x{height}, because {reason}"
-                ));
-                let parts = encoder.list_spans(&plan, size);
-                (plan, size, parts)
-            }
-        };
-        let format = TrackFormat::Video { size };
-        Ok((plan, TrackJob { name: "video".into(), stream, format, parts }))
-    }
-
-    /// Cuts the source's own video, or returns why that is impossible.
-    fn plan_copy(&self, marks: &[ChapterMark]) -> Result<Plan, String> {
-        let packets = &self.scans[self.video.index].packets;
-        let mut points = list_keyframes(packets, self.origin, self.duration);
-        let keyframe_count = points.len();
-        if let Some(times) = &self.idr_times {
-            points.retain(|point| {
-                point.time == self.duration
-                    || times.binary_search(&(point.time + self.origin)).is_ok()
-            });
-        }
-        let detail = if points.len() < keyframe_count {
-            " (only IDR frames count as keyframes)"
-        } else {
-            ""
-        };
-        Plan::create(&points, marks).map_err(|reason| reason + detail)
-    }
-
-    fn plan_audio(&self, audio_index: usize, plan: &Plan, notes: &mut Vec<String>) -> TrackJob<'a> {
-        let stream = self.audio[audio_index];
-        let name =
-            if audio_index == 0 { "audio".into() } else { format!("audio:{}", audio_index + 1) };
-        let (format, part) =
-            match audio::check_copy(stream, &self.scans[stream.index], self.origin, plan) {
-                Ok(codec) => {
-                    notes.push(format!("{name}: copied ({})", stream.codec_name));
-                    let format = TrackFormat::Audio { codec, channel_count: stream.channels };
-                    (format, self.create_copy(stream))
+        report_count: &mut dyn FnMut(usize),
+    ) -> Result<Vec<AudioStream<'_>>, MediaError> {
+        let mut decoded = decode_audio(&self.input, &self.probe.streams, report_count)?;
+        let (mut streams, mut failure) = (Vec::new(), None);
+        for stream in self.probe.list_streams("audio") {
+            let scan = &self.scans[stream.index];
+            match decoded.remove(&stream.index) {
+                Some(decoded) => streams.push(AudioStream { stream, scan, decoded }),
+                None if scan.packet_count == 0 => {}
+                None => {
+                    let cause = failure.insert(describe_undecodable(stream));
+                    notes.push(format!("stream {}: left out, because {cause}", stream.index));
                 }
-                Err(reason) => {
-                    notes.push(format!("{name}: re-encoded as AAC, because {reason}"));
-                    let channel_count = audio::get_encoded_channel_count(stream);
-                    let format = TrackFormat::Audio { codec: audio::ENCODED_CODEC, channel_count };
-                    let duration = plan.get_duration();
-                    (format, audio::create_encoding(self.path, stream, self.origin, duration))
-                }
-            };
-        TrackJob { name, stream, format, parts: vec![part] }
+            }
+        }
+        match failure {
+            Some(cause) if streams.is_empty() => Err(self.create_unsupported_error(cause)),
+            _ => Ok(streams),
+        }
     }
+}
 
-    fn create_copy(&self, stream: &Stream) -> (Invocation, i64) {
-        let codec_options = match &*stream.codec_name {
-            "h264" => "-tag:v avc1",
-            "aac" => "-bsf:a aac_adtstoasc",
-            _ => "",
-        };
-        let invocation = Invocation::new_ffmpeg()
-            .add_input(self.path, FILM_FORMATS)
-            .add_options(&format!("-map 0:{} -c copy {codec_options}", stream.index));
-        (invocation, self.scans[stream.index].first_time - self.origin)
+pub(crate) fn check_track_count(count: usize) -> Result<(), MediaError> {
+    Ok(check_limit("the track count", count as u64, MAX_TRACK_COUNT as u64)?)
+}
+
+fn describe_undecodable(stream: &Stream) -> String {
+    let Stream { codec_type, codec_name, codec_tag_string, .. } = stream;
+    let codec = if codec_name.is_empty() { codec_tag_string } else { codec_name };
+    format!("ffmpeg cannot decode its {codec_type} ({codec})")
+}
+
+impl AudioStream<'_> {
+    /// Returns the source time of the first decoded sample, which follows any encoder delay.
+    pub(crate) fn get_start(&self) -> i64 {
+        self.decoded.first_time.unwrap_or(self.scan.first_time)
     }
 }

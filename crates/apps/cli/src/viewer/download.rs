@@ -9,10 +9,8 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use blindcast_client_core::reader::ChunkPosition;
 use blindcast_format::TrackIndex;
-use blindcast_media::{
-    Container, Export, ExportChapter, ExportRequest, ExportSubtitle, MuxTrack,
-    join_subtitle_segments, shift_media_segment,
-};
+use blindcast_media::{Container, Export, ExportChapter, ExportRequest, ExportSubtitle};
+use blindcast_packaging::{MuxTrack, join_subtitle_segments, shift_media_segment};
 use blindcast_title::{OpenTitle, Track};
 use serde::Serialize;
 

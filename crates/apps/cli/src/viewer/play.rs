@@ -18,9 +18,9 @@ use axum::{
 };
 use blindcast_client_core::reader::ReadMode;
 use blindcast_format::{SegmentIndex, TrackIndex};
-use blindcast_media::{
-    EditListConverter, TrackHeader, add_mpegts_timestamp_map, convert_to_mpegts,
-    shift_media_segment, shift_subtitle_segment,
+use blindcast_media::{add_mpegts_timestamp_map, convert_to_mpegts};
+use blindcast_packaging::{
+    EditListConverter, TrackHeader, shift_media_segment, shift_subtitle_segment,
 };
 use blindcast_title::{ExcerptSegment, OpenTitle, Playlists, Resource, SegmentFormat, TrackKind};
 use serde::Serialize;

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Context;
 use blindcast_client_core::reader::ReadMode;
-use blindcast_media::{MuxTrack, mux_clip};
+use blindcast_packaging::{MuxTrack, mux_clip};
 use serde::Serialize;
 
 use super::{

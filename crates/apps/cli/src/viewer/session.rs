@@ -13,10 +13,10 @@ use blindcast_client_core::reader::{
 };
 use blindcast_format::{SigningKey, TrackIndex, VerifiedChunk};
 use blindcast_keys::Link;
-use blindcast_media::{
+use blindcast_native::{Driver, DriverConfig, Handle, get_time, parse_router_url};
+use blindcast_packaging::{
     TrackHeader, join_subtitle_segments, parse_initialization, shift_subtitle_segment,
 };
-use blindcast_native::{Driver, DriverConfig, Handle, get_time, parse_router_url};
 use blindcast_protocol::{locate::MAX_LOCATE_CHUNK_COUNT, session::Role};
 use blindcast_title::OpenTitle;
 use tokio::sync::oneshot;

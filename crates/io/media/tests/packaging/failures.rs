@@ -2,12 +2,12 @@
 
 use std::path::Path;
 
-use blindcast_media::{PackageOptions, SubtitleFile, package_film};
+use blindcast_media::{PackageOptions, TrackFile, WorkDirectory, package_film};
 
-use crate::support::{AUDIO, H264, VIDEO, Workspace};
+use crate::support::{AUDIO, H264, VIDEO, Workspace, package_once, patch_file};
 
 fn assert_refusal(path: &Path, options: &PackageOptions, expected: &str) {
-    let error = package_film(path, options, &|_| {}).err();
+    let error = package_once(path, options).err();
     let message = error.unwrap_or_else(|| panic!("{path:?} was accepted")).to_string();
     assert!(message.contains(expected), "{path:?}: {message}");
 }
@@ -32,15 +32,25 @@ fn refuses_truncated_files() {
 }
 
 #[test]
-fn refuses_concatenated_recordings_and_accepts_their_remux() {
+fn refuses_dolby_vision_without_a_compatible_base_layer() {
     let workspace = Workspace::new();
-    let part = workspace.generate_source("part.vob", &format!("{VIDEO} {AUDIO} -bf 2"));
-    let joined = workspace.write_file("joined.vob", std::fs::read(part).unwrap().repeat(2));
-    assert_refusal(&joined, &PackageOptions::default(), "restart after 7.0 s");
-    let arguments = "-fflags +genpts -i joined.vob -map 0:v -map 0:a? -c copy";
-    let remux = workspace.generate_source("film.mkv", arguments);
-    let film = package_film(&remux, &PackageOptions::default(), &|_| {}).unwrap();
-    assert!(film.metadata.timeline.get_duration_ms().abs_diff(14_000) <= 100);
+    let options = "-t 1 -c:v libx265 -preset ultrafast -x265-params log-level=none";
+    let source = workspace.generate_source("a.mp4", &format!("{VIDEO} {options}"));
+    // Version 1.0, profile 5, level 1, with metadata and a base layer of compatibility 0.
+    patch_file(&source, b"btrt", 0, b"dvcC\x01\x00\x0a\x0d\x00");
+    assert_refusal(&source, &PackageOptions::default(), "Dolby Vision profile 5");
+    // Profile 8, compatible with SDR.
+    patch_file(&source, b"dvcC", 6, b"\x10\x0d\x20");
+    workspace.package_checked(&source, &PackageOptions::default());
+}
+
+#[test]
+fn refuses_a_film_above_the_duration_limit_before_decoding_it() {
+    let workspace = Workspace::new();
+    let source = workspace.generate_source("a.mkv", "-f lavfi -i color=s=16x16:r=1/600:d=87000");
+    let (options, work) = (PackageOptions::default(), WorkDirectory::create_temporary().unwrap());
+    let error = package_film(&source, &options, &work, &|_| panic!("decoding started")).err();
+    assert!(error.unwrap().to_string().contains("above the limit of 86400"));
 }
 
 #[test]
@@ -66,11 +76,11 @@ fn refuses_invalid_subtitle_files() {
     let source = workspace.generate_source("film.mp4", VIDEO);
     for (content, count, expected) in [
         ("Only prose.", 1, "no cue"),
-        ("1\n00:00:03,000 --> 00:00:02,000\nText\n", 1, "line 2"),
+        ("1\n00:00:01,000 -> 00:00:02,000\nText\n", 1, "line 2"),
         ("1\n00:00:01,000 --> 00:00:02,000\nText\n", 2, "more than once"),
     ] {
         let file =
-            SubtitleFile { language: "en".into(), path: workspace.write_file("a.srt", content) };
+            TrackFile { language: "en".into(), path: workspace.write_file("a.srt", content) };
         let options = PackageOptions { subtitles: vec![file; count], ..Default::default() };
         assert_refusal(&source, &options, expected);
     }

@@ -1,11 +1,15 @@
 //! Subtitle formats, character encodings and embedded streams.
 
-use blindcast_format::SegmentIndex;
-use blindcast_media::{
-    PackageOptions, PackagedFilm, SubtitleFile, join_subtitle_segments, package_film,
-};
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
 
-use crate::support::{AUDIO, H264, VIDEO, Workspace, assert_note, create_chapter_file};
+use blindcast_format::SegmentIndex;
+use blindcast_media::{PackageOptions, PackagedFilm, TrackFile, package_tracks};
+use blindcast_packaging::join_subtitle_segments;
+use clap::builder::TypedValueParser;
+
+use crate::support::{
+    AUDIO, H264, VIDEO, Workspace, assert_note, create_chapter_file, package_once,
+};
 
 const SRT: &str = "1\n00:00:01,000 --> 00:00:02,000\nL’été à <i>Sète</i>\n\n\
     2\n00:00:05,000 --> 00:00:06,000\nÇa coûte 5 € de trop\n";
@@ -35,39 +39,69 @@ fn reads_files_in_every_format_and_encoding() {
             marked.clone().into_bytes(),
             marked.encode_utf16().flat_map(u16::to_le_bytes).collect(),
             marked.encode_utf16().flat_map(u16::to_be_bytes).collect(),
-            encoding_rs::WINDOWS_1252.encode(&text).0.into_owned(),
         ] {
             let language = format!("fr-{}", subtitles.len());
             let path = workspace.write_file(&format!("{language}.vtt"), bytes);
-            subtitles.push(SubtitleFile { language, path });
+            subtitles.push(TrackFile { language, path });
         }
     }
     let options = PackageOptions { subtitles, ..Default::default() };
-    let film = package_film(&source, &options, &|_| {}).unwrap();
-    for SubtitleFile { language, .. } in &options.subtitles {
+    let film = package_once(&source, &options).unwrap();
+    for TrackFile { language, .. } in &options.subtitles {
         let segments = read_segments(&film, &format!("subtitle:{language}"));
         assert_eq!(join_subtitle_segments(&segments).unwrap(), WEBVTT, "{language}");
     }
 }
 
 #[test]
-fn decodes_short_legacy_text_by_its_language() {
+fn decodes_other_encodings_only_if_they_are_named() {
     let workspace = Workspace::new();
     let source = workspace.generate_source("a.mp4", &format!("{VIDEO} {H264}"));
-    for (language, encoding, text) in [
-        ("en", encoding_rs::WINDOWS_1252, "naïve"),
-        ("en", encoding_rs::WINDOWS_1252, "£5"),
-        ("pol", encoding_rs::WINDOWS_1250, "Łódź"),
-        ("ru", encoding_rs::WINDOWS_1251, "Привет, море"),
+    let metadata = package_once(&source, &PackageOptions::default()).unwrap().metadata;
+    for (language, name, bytes, text) in [
+        ("eng", "latin1", &b"na\xefve"[..], "naïve"),
+        ("srp", "windows-1250", b"\xe6e\x9a", "ćeš"),
+        ("chi", "big5", b"\xa7\x41\xa6\x6e", "你好"),
+        ("fre", "utf-8", b"\xc3\xa9t\xe9", "ét\u{fffd}"),
     ] {
-        let document = format!("WEBVTT\n\n00:00:01.000 --> 00:00:02.000\n{text}\n");
-        let path = workspace.write_file("a.srt", encoding.encode(&document).0);
-        let subtitles = vec![SubtitleFile { language: language.into(), path }];
-        let options = PackageOptions { subtitles, ..Default::default() };
-        let film = package_film(&source, &options, &|_| {}).unwrap();
-        let segments = read_segments(&film, &format!("subtitle:{language}"));
-        assert_eq!(join_subtitle_segments(&segments).unwrap(), document);
+        let path =
+            workspace.write_file("a.srt", [b"1\n00:00:01,000 --> 00:00:02,000\n", bytes].concat());
+        let arguments = format!("-i a.mp4 -i a.srt -c copy -metadata:s:s language={language}");
+        let embedded = workspace.generate_source("a.mkv", &format!("-v fatal {arguments}"));
+        let package_both = |subtitle_encodings| {
+            let options = PackageOptions { subtitle_encodings, ..Default::default() };
+            let subtitles = vec![TrackFile { language: language.into(), path: path.clone() }];
+            [
+                package_once(&embedded, &options),
+                package_tracks(&metadata, &PackageOptions { subtitles, ..options }),
+            ]
+        };
+        for result in package_both(Vec::new()) {
+            let message = result.err().unwrap().to_string();
+            assert!(message.contains("line 3 is not valid UTF-8"), "{message}");
+        }
+        for result in package_both(vec![format!("{language}={name}").parse().unwrap()]) {
+            let segments = read_segments(&result.unwrap(), &format!("subtitle:{language}"));
+            assert!(join_subtitle_segments(&segments).unwrap().ends_with(&format!("0\n{text}\n")));
+        }
     }
+    let utf32: Vec<_> = format!("\u{feff}{SRT}")
+        .chars()
+        .flat_map(|letter| u32::from(letter).to_le_bytes())
+        .collect();
+    let subtitles =
+        vec![TrackFile { language: "fr".into(), path: workspace.write_file("a.srt", utf32) }];
+    let error =
+        package_tracks(&metadata, &PackageOptions { subtitles, ..Default::default() }).err();
+    assert!(error.unwrap().to_string().contains("UTF-32"));
+}
+
+#[test]
+fn accepts_a_path_that_is_not_utf8() {
+    let (command, argument) =
+        (clap::Command::new("upload"), OsStr::from_bytes(b"fr=\xe9t\xe9.srt"));
+    let file = TrackFile::create_parser().parse_ref(&command, None, argument).unwrap();
+    assert_eq!(file.path.as_os_str().as_bytes(), b"\xe9t\xe9.srt");
 }
 
 #[test]
@@ -76,7 +110,7 @@ fn extracts_embedded_streams_into_one_segment_per_chapter() {
     workspace.write_file("a.srt", SRT);
     workspace.write_file("chapters", create_chapter_file(&[0, 4000], 7000));
     let replacement = workspace.write_file("de.srt", "1\n00:00:01,000 --> 00:00:02,000\nHallo\n");
-    let subtitles = vec![SubtitleFile { language: "ger".into(), path: replacement }];
+    let subtitles = vec![TrackFile { language: "ger".into(), path: replacement }];
     let options = PackageOptions { subtitles, ..Default::default() };
     for (name, codec) in [("a.mkv", "srt"), ("b.mkv", "ass"), ("a.mp4", "mov_text")] {
         let arguments = format!(
@@ -84,7 +118,7 @@ fn extracts_embedded_streams_into_one_segment_per_chapter() {
              -c:a aac -c:s {codec} -metadata:s:s language=fre -metadata:s:s:2 language=ger"
         );
         let source = workspace.generate_source(name, &arguments);
-        let film = package_film(&source, &options, &|_| {}).unwrap();
+        let film = package_once(&source, &options).unwrap();
         assert_note(&film, "a file provides subtitle:ger");
         for track in ["subtitle:fre", "subtitle:fre:2"] {
             let segments = read_segments(&film, track);

@@ -7,8 +7,11 @@ use std::{
 
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_media::{
-    Container, Export, ExportRequest, MAX_SEGMENT_LENGTH, MuxTrack, PackageOptions, PackagedFilm,
-    TrackHeader, mux_clip, package_film, parse_initialization,
+    Container, Export, ExportRequest, MediaError, PackageOptions, PackagedFilm, WorkDirectory,
+    package_film,
+};
+use blindcast_packaging::{
+    MAX_SEGMENT_LENGTH, MuxTrack, TrackHeader, mux_clip, parse_initialization,
 };
 use tempfile::TempDir;
 
@@ -48,6 +51,12 @@ impl Workspace {
     pub(crate) fn generate_source(&self, name: &str, arguments: &str) -> PathBuf {
         self.run_program("ffmpeg", &format!("{arguments} -y {{}}"), &self.get_path(name));
         self.get_path(name)
+    }
+
+    /// Generates a file for each of `parts`, and concatenates their bytes.
+    pub(crate) fn concatenate_sources(&self, name: &str, parts: &[String]) -> PathBuf {
+        let read_part = |part: &String| std::fs::read(self.generate_source(name, part)).unwrap();
+        self.write_file(name, parts.iter().flat_map(read_part).collect::<Vec<_>>())
     }
 
     pub(crate) fn probe_entries(&self, path: &Path, options: &str) -> Vec<String> {
@@ -98,7 +107,7 @@ impl Workspace {
 
     /// Packages `path` and checks that each video segment decodes alone and starts on time.
     pub(crate) fn package_checked(&self, path: &Path, options: &PackageOptions) -> PackagedFilm {
-        let film = package_film(path, options, &|_| {}).unwrap();
+        let film = package_once(path, options).unwrap_or_else(|error| panic!("{path:?}: {error}"));
         for (index, _) in film.metadata.iter_tracks().filter(|(_, track)| track.is_video()) {
             for (segment, times_ms) in (0..).zip(film.metadata.timeline.iter()) {
                 let content = read_content(&film, index, segment);
@@ -113,6 +122,21 @@ impl Workspace {
         }
         film
     }
+}
+
+pub(crate) fn package_once(
+    path: &Path,
+    options: &PackageOptions,
+) -> Result<PackagedFilm, MediaError> {
+    package_film(path, options, &WorkDirectory::create_temporary()?, &|_| {})
+}
+
+/// Overwrites the bytes at `offset` from the last occurrence of `marker`.
+pub(crate) fn patch_file(path: &Path, marker: &[u8], offset: usize, replacement: &[u8]) {
+    let mut bytes = std::fs::read(path).unwrap();
+    let position = bytes.windows(marker.len()).rposition(|window| window == marker).unwrap();
+    bytes[position + offset..][..replacement.len()].copy_from_slice(replacement);
+    std::fs::write(path, bytes).unwrap();
 }
 
 fn read_content(film: &PackagedFilm, track: TrackIndex, segment: u32) -> (TrackHeader, Vec<u8>) {

@@ -3,7 +3,7 @@
 //! ffmpeg 5 delays a track that has negative offsets, which puts its video behind the audio.
 
 use crate::{
-    MediaError,
+    PackagingError,
     mp4::{TrackHeader, parse_fragment, write_fragment_header, write_initialization},
 };
 
@@ -26,7 +26,7 @@ impl<'a> EditListConverter<'a> {
         &self,
         sequence_number: u32,
         segment: &[u8],
-    ) -> Result<Vec<u8>, MediaError> {
+    ) -> Result<Vec<u8>, PackagingError> {
         let (mut samples, data) = parse_fragment(self.input, segment)?;
         samples
             .iter_mut()

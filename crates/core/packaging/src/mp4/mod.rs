@@ -1,11 +1,12 @@
 //! The subset of fragmented MP4 (ISO/IEC 14496-12) that ffmpeg emits and that segments use.
 
+mod codec;
 mod read;
 mod write;
 
-pub use read::parse_initialization;
-pub(crate) use read::{find_base_decode_time, parse_fragment, read_box};
-pub(crate) use write::{write_fragment_header, write_initialization};
+pub(crate) use read::find_base_decode_time;
+pub use read::{parse_fragment, parse_initialization, read_box};
+pub use write::{write_fragment_header, write_initialization};
 
 use crate::{SECOND, rescale};
 
@@ -15,47 +16,47 @@ const NON_SYNC_FLAG: u32 = 0x0001_0000;
 /// The content of a video or audio track's initialization segment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TrackHeader {
-    pub(crate) is_video: bool,
+    pub is_video: bool,
     /// Ticks per second.
-    pub(crate) timescale: u32,
+    pub timescale: u32,
     /// Display width and height in 16.16 fixed point.
-    pub(crate) display_size: [u32; 2],
+    pub display_size: [u32; 2],
     /// Body of the `stsd` box, which holds the decoder configuration.
-    pub(crate) sample_description: Vec<u8>,
+    pub sample_description: Vec<u8>,
     /// The edit list: ticks that are added to stored times to keep them non-negative.
-    pub(crate) media_time: i64,
+    pub media_time: i64,
     /// Ticks that, added to every composition offset, make them all non-negative.
-    pub(crate) composition_shift: i32,
+    pub composition_shift: i32,
 }
 
 /// Times are in ticks, with the edit list applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Sample {
-    pub(crate) decode_time: i64,
-    pub(crate) composition_offset: i32,
-    pub(crate) duration: u32,
-    pub(crate) length: u32,
-    pub(crate) is_sync: bool,
+pub struct Sample {
+    pub decode_time: i64,
+    pub composition_offset: i32,
+    pub duration: u32,
+    pub length: u32,
+    pub is_sync: bool,
 }
 
 impl Sample {
-    pub(crate) fn get_presentation_time(&self) -> i64 {
+    pub fn get_presentation_time(&self) -> i64 {
         self.decode_time.saturating_add(self.composition_offset.into())
     }
 
     /// Moves the decode time by `ticks` and keeps the presentation time.
-    pub(crate) fn shift_decode_time(&mut self, ticks: i32) {
+    pub fn shift_decode_time(&mut self, ticks: i32) {
         self.decode_time = self.decode_time.saturating_add(ticks.into());
         self.composition_offset = self.composition_offset.saturating_sub(ticks);
     }
 }
 
 impl TrackHeader {
-    pub(crate) fn to_ticks(&self, time: i64) -> i64 {
+    pub fn to_ticks(&self, time: i64) -> i64 {
         rescale(time, self.timescale.into(), SECOND)
     }
 
-    pub(crate) fn to_microseconds(&self, ticks: i64) -> i64 {
+    pub fn to_microseconds(&self, ticks: i64) -> i64 {
         rescale(ticks, SECOND, self.timescale.into())
     }
 }

@@ -28,7 +28,7 @@ fn split_words(value: i64) -> [u32; 2] {
 }
 
 /// Writes `ftyp` and `moov` for tracks with their ISO 639-2 languages. Track IDs count from 1.
-pub(crate) fn write_initialization(tracks: &[(&TrackHeader, &str)]) -> Vec<u8> {
+pub fn write_initialization(tracks: &[(&TrackHeader, &str)]) -> Vec<u8> {
     let mut output = Vec::new();
     put_box(&mut output, b"ftyp", |ftyp| ftyp.put_slice(b"iso6\0\0\0\0iso6mp41"));
     put_box(&mut output, b"moov", |moov| {
@@ -96,7 +96,7 @@ fn put_media_information(minf: &mut Vec<u8>, header: &TrackHeader) {
 }
 
 /// Writes `moof` and the header of `mdat`. The data of `samples`, which is not empty, follows.
-pub(crate) fn write_fragment_header(
+pub fn write_fragment_header(
     header: &TrackHeader,
     track_id: u32,
     sequence_number: u32,

@@ -1,17 +1,20 @@
 //! The choice of segment boundaries. Times count from the start of the film.
 
-use blindcast_format::SegmentIndex;
-use blindcast_title::{Chapter, Timeline};
+use std::ops::Range;
 
-use crate::{MAX_SEGMENT_LENGTH, SECOND, probe::SourceChapter, rescale, scan::Packet, to_seconds};
+use blindcast_format::SegmentIndex;
+use blindcast_title::{Chapter, Metadata, Timeline};
+
+use crate::{MAX_SEGMENT_LENGTH, SECOND, rescale, to_seconds};
 
 const TARGET_SEGMENT_DURATION: i64 = 2 * SECOND;
 
 /// Longer than two frames at the lowest encoded frame rate, so no track has an empty segment.
-pub(crate) const MIN_SEGMENT_DURATION: i64 = SECOND / 4;
+pub const MIN_SEGMENT_DURATION: i64 = SECOND / 4;
 
-/// Admits x264's default of 250 frames between keyframes at 23.976 frames per second.
-const MAX_SEGMENT_DURATION: i64 = 21 * SECOND / 2;
+/// A seek fetches and decodes a segment from its start, so its latency grows with this duration.
+/// It admits a keyframe interval of 3 s and a short remainder.
+const MAX_SEGMENT_DURATION: i64 = 7 * SECOND / 2;
 
 /// How far a chapter start may move to reach a keyframe.
 const CHAPTER_TOLERANCE: i64 = SECOND / 4;
@@ -28,49 +31,67 @@ const SEGMENT_OVERHEAD: u64 = 128;
 
 /// A frame at which a segment may start.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct CutPoint {
-    pub(crate) time: i64,
+pub struct CutPoint {
+    pub time: i64,
     /// Bytes of all earlier frames.
-    pub(crate) offset: u64,
+    pub offset: u64,
 }
 
-pub(crate) struct ChapterMark {
+/// An encoded video frame.
+#[derive(Clone, Copy)]
+pub struct Packet {
+    /// Presentation time on the source's clock.
+    pub time: i64,
+    pub length: u32,
+    pub is_key: bool,
+}
+
+/// A chapter as the source declares it.
+pub struct SourceChapter {
+    /// On the source's clock.
+    pub times: Range<i64>,
+    pub title: Option<String>,
+}
+
+pub struct ChapterMark {
     start: i64,
     title: Option<String>,
 }
 
 #[derive(Debug)]
-pub(crate) struct Plan {
+pub struct Plan {
     /// The start of every segment, then the end of the film.
-    pub(crate) boundaries: Vec<i64>,
-    pub(crate) chapters: Vec<Chapter>,
+    pub boundaries: Vec<i64>,
+    pub chapters: Vec<Chapter>,
 }
 
 /// Orders the source's chapters and drops those too short to hold a segment.
 ///
 /// The first chapter is extended to time 0, so chapter numbers match the source's.
-pub(crate) fn list_chapter_marks(
-    chapters: &[SourceChapter],
+pub fn list_chapter_marks(
+    mut chapters: Vec<SourceChapter>,
     origin: i64,
     duration: i64,
 ) -> Vec<ChapterMark> {
-    let mut marks: Vec<_> = (chapters.iter())
-        .map(|chapter| ChapterMark {
-            start: chapter.start_time.0.saturating_sub(origin).max(0),
-            title: chapter.tags.get_text("title").map(Into::into),
-        })
-        .filter(|mark| mark.start == 0 || mark.start <= duration - MIN_CHAPTER_DURATION)
-        .collect();
-    marks.sort_by_key(|mark| mark.start);
-    if let Some(first) = marks.first_mut() {
-        first.start = 0;
+    chapters.sort_by_key(|chapter| (chapter.times.start, chapter.times.end));
+    let mut marks: Vec<ChapterMark> = Vec::new();
+    for SourceChapter { times, title } in chapters {
+        let start = times.start.saturating_sub(origin).max(0);
+        match marks.last_mut() {
+            _ if start > (duration - MIN_CHAPTER_DURATION).max(0) => break,
+            // The previous chapter is the short one, so this one replaces it.
+            Some(previous) if start - previous.start < MIN_CHAPTER_DURATION => {
+                previous.title = title
+            }
+            Some(_) => marks.push(ChapterMark { start, title }),
+            None => marks.push(ChapterMark { start: 0, title }),
+        }
     }
-    marks.dedup_by(|next, previous| next.start - previous.start < MIN_CHAPTER_DURATION);
     marks
 }
 
 /// Returns the keyframes that no later frame precedes in presentation, then the end of the film.
-pub(crate) fn list_keyframes(packets: &[Packet], origin: i64, duration: i64) -> Vec<CutPoint> {
+pub fn list_keyframes(packets: &[Packet], origin: i64, duration: i64) -> Vec<CutPoint> {
     let get_length = |packet: &Packet| u64::from(packet.length) + SAMPLE_OVERHEAD;
     let mut offset = packets.iter().map(get_length).sum();
     let mut points = vec![CutPoint { time: duration, offset }];
@@ -88,7 +109,7 @@ pub(crate) fn list_keyframes(packets: &[Packet], origin: i64, duration: i64) -> 
 
 impl Plan {
     /// Cuts at `points`, the last of which is the end of the film, or says why that is impossible.
-    pub(crate) fn create(points: &[CutPoint], marks: &[ChapterMark]) -> Result<Self, String> {
+    pub fn create(points: &[CutPoint], marks: &[ChapterMark]) -> Result<Self, String> {
         if points.len() < 2 || points[0].offset != 0 {
             return Err("it does not start with a keyframe".into());
         }
@@ -122,6 +143,15 @@ impl Plan {
         Ok(plan)
     }
 
+    /// Returns the plan of a packaged title, to the millisecond.
+    pub fn from_metadata(metadata: &Metadata) -> Self {
+        let ends = metadata.timeline.iter().map(|times_ms| times_ms.end as i64 * 1000);
+        Self {
+            boundaries: [0].into_iter().chain(ends).collect(),
+            chapters: metadata.chapters.clone(),
+        }
+    }
+
     fn add_chapter(&mut self, title: String, first_segment: usize) {
         self.chapters.push(Chapter { title, first_segment: SegmentIndex(first_segment as u32) });
     }
@@ -136,15 +166,15 @@ impl Plan {
         }
     }
 
-    pub(crate) fn get_segment_starts(&self) -> &[i64] {
+    pub fn get_segment_starts(&self) -> &[i64] {
         &self.boundaries[..self.boundaries.len() - 1]
     }
 
-    pub(crate) fn get_duration(&self) -> i64 {
+    pub fn get_duration(&self) -> i64 {
         self.boundaries[self.boundaries.len() - 1]
     }
 
-    pub(crate) fn to_timeline(&self) -> Timeline {
+    pub fn to_timeline(&self) -> Timeline {
         let to_ms = |time| rescale(time, 1, 1000);
         let durations_ms = self.boundaries.windows(2).map(|pair| to_ms(pair[1]) - to_ms(pair[0]));
         durations_ms.map(|duration_ms| duration_ms as u32).collect::<Vec<_>>().into()
@@ -179,7 +209,7 @@ fn choose_segment_end(points: &[CutPoint]) -> Result<usize, String> {
 }
 
 /// Returns the index of the item nearest to `time`. `items` is sorted and not empty.
-pub(crate) fn find_nearest<T>(items: &[T], time: i64, get_time: impl Fn(&T) -> i64) -> usize {
+pub fn find_nearest<T>(items: &[T], time: i64, get_time: impl Fn(&T) -> i64) -> usize {
     let next = items.partition_point(|item| get_time(item) < time).min(items.len() - 1);
     let previous = next.saturating_sub(1);
     let get_distance = |index: usize| (get_time(&items[index]) - time).abs();
@@ -207,6 +237,20 @@ mod tests {
         let plan = Plan::create(&create_points(100, 9100, 1), &create_marks(&[0, 3040])).unwrap();
         assert_eq!(Vec::from(plan.to_timeline()), [2000, 1000, 2000, 2000, 2100]);
         assert_eq!(plan.chapters[1].first_segment, SegmentIndex(2));
+    }
+
+    #[test]
+    fn keeps_the_longer_of_two_chapters_with_one_start() {
+        for order in [[1, 2], [2, 1]] {
+            let chapters = [(0..4, "One"), (4..4, "Empty"), (4..8, "Two")];
+            let chapters = [0, order[0], order[1]].map(|index| {
+                let (Range { start, end }, title) = chapters[index];
+                SourceChapter { times: start * SECOND..end * SECOND, title: Some(title.into()) }
+            });
+            let marks = list_chapter_marks(chapters.into(), 0, 8 * SECOND);
+            let titles: Vec<_> = marks.into_iter().filter_map(|mark| mark.title).collect();
+            assert_eq!(titles, ["One", "Two"]);
+        }
     }
 
     #[test]

@@ -1,19 +1,15 @@
 //! Combines the segments of several tracks into one fragmented MP4 stream, without ffmpeg.
 
-use std::io::{Seek, Write};
+use std::io::Write;
 
 use crate::{
-    MediaError,
-    ffmpeg::Invocation,
+    PackagingError,
     language::convert_to_container_code,
     mp4::{
         TrackHeader, find_base_decode_time, parse_fragment, write_fragment_header,
         write_initialization,
     },
 };
-
-/// MPEG-TS time of the film's start. The format has no negative decode times.
-pub(crate) const MPEGTS_OFFSET_S: u64 = 10;
 
 /// Microseconds by which a frame's exact time can differ from its time on the timeline.
 const TIMELINE_PRECISION: i64 = 1000;
@@ -41,7 +37,7 @@ pub struct Muxer {
 
 impl Muxer {
     /// Prepares an output whose time 0 is film time `start_ms`. Video comes first in `tracks`.
-    pub fn new(tracks: &[MuxTrack], start_ms: u64) -> Result<Self, MediaError> {
+    pub fn new(tracks: &[MuxTrack], start_ms: u64) -> Result<Self, PackagingError> {
         let mut start = start_ms as i64 * 1000;
         let mut states = Vec::new();
         for track in tracks {
@@ -65,7 +61,7 @@ impl Muxer {
         Ok(Self { tracks: states, fragment_count: 0 })
     }
 
-    pub fn write_header(&self, output: &mut impl Write) -> Result<(), MediaError> {
+    pub fn write_header(&self, output: &mut impl Write) -> Result<(), PackagingError> {
         let tracks: Vec<_> =
             self.tracks.iter().map(|track| (&track.output, track.language)).collect();
         Ok(output.write_all(&write_initialization(&tracks))?)
@@ -77,7 +73,7 @@ impl Muxer {
         output: &mut impl Write,
         track_index: usize,
         segment: &[u8],
-    ) -> Result<(), MediaError> {
+    ) -> Result<(), PackagingError> {
         let track = &self.tracks[track_index];
         let (mut samples, data) = parse_fragment(&track.input, segment)?;
         for sample in &mut samples {
@@ -97,7 +93,7 @@ impl Muxer {
 }
 
 /// Returns a playable MP4 of each track's `first_segment`.
-pub fn mux_clip(tracks: &[MuxTrack], start_ms: u64) -> Result<Vec<u8>, MediaError> {
+pub fn mux_clip(tracks: &[MuxTrack], start_ms: u64) -> Result<Vec<u8>, PackagingError> {
     let mut muxer = Muxer::new(tracks, start_ms)?;
     let mut output = Vec::new();
     muxer.write_header(&mut output)?;
@@ -112,23 +108,9 @@ pub fn shift_media_segment(
     header: &TrackHeader,
     segment: &mut [u8],
     skipped_ms: u64,
-) -> Result<(), MediaError> {
+) -> Result<(), PackagingError> {
     let ticks = header.to_ticks(skipped_ms as i64 * 1000);
     let field = find_base_decode_time(segment)?;
     *field = u64::from_be_bytes(*field).saturating_sub(ticks as u64).to_be_bytes();
     Ok(())
-}
-
-/// Converts an H.264 or AAC segment for players that cannot seek in CMAF over HLS.
-pub fn convert_to_mpegts(header: &TrackHeader, segment: &[u8]) -> Result<Vec<u8>, MediaError> {
-    let mut input = tempfile::tempfile()?;
-    let track = MuxTrack { header, first_segment: segment, language: None };
-    input.write_all(&mux_clip(&[track], 0)?)?;
-    input.rewind()?;
-    Invocation::new_ffmpeg()
-        .add_options("-copyts -f mp4 -i pipe:0 -c copy -avoid_negative_ts disabled -muxdelay 0")
-        .add_options(&format!("-output_ts_offset {MPEGTS_OFFSET_S}"))
-        .add_options("-mpegts_flags initial_discontinuity -f mpegts pipe:1")
-        .set_stdin(input)
-        .run("converting a segment to MPEG-TS")
 }

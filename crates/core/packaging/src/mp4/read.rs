@@ -5,23 +5,20 @@ use std::io::{BufRead, Read};
 use bytes::Buf;
 
 use super::{NON_SYNC_FLAG, Sample, TrackHeader};
-use crate::MediaError;
+use crate::PackagingError;
 
 /// Bounds the memory of one fragment's sample table, whose entries may have no bytes at all.
 const MAX_FRAGMENT_SAMPLE_COUNT: u32 = 1 << 20;
 
-/// Bytes of a video sample entry before its child boxes.
-const VISUAL_SAMPLE_ENTRY_LENGTH: usize = 78;
-
-fn create_malformed_error(cause: impl Into<String>) -> MediaError {
-    MediaError::MalformedMp4(cause.into())
+pub(super) fn create_malformed_error(cause: impl Into<String>) -> PackagingError {
+    PackagingError::MalformedMp4(cause.into())
 }
 
 /// Appends the next box of `reader` to `buffer` and returns its type, or `None` at the end.
-pub(crate) fn read_box(
+pub fn read_box(
     reader: &mut impl BufRead,
     buffer: &mut Vec<u8>,
-) -> Result<Option<[u8; 4]>, MediaError> {
+) -> Result<Option<[u8; 4]>, PackagingError> {
     if reader.fill_buf()?.is_empty() {
         return Ok(None);
     }
@@ -35,7 +32,7 @@ pub(crate) fn read_box(
 }
 
 /// Returns the body of the first box at `path`, such as `moov/trak`.
-fn find_box<'a>(mut bytes: &'a [u8], path: &str) -> Result<&'a [u8], MediaError> {
+pub(super) fn find_box<'a>(mut bytes: &'a [u8], path: &str) -> Result<&'a [u8], PackagingError> {
     for name in path.split('/') {
         loop {
             let length = bytes.first_chunk().map_or(0, |word| u32::from_be_bytes(*word)) as usize;
@@ -53,23 +50,27 @@ fn find_box<'a>(mut bytes: &'a [u8], path: &str) -> Result<&'a [u8], MediaError>
     Ok(bytes)
 }
 
-fn skip_bytes(bytes: &[u8], count: usize) -> Result<&[u8], MediaError> {
+fn skip_bytes(bytes: &[u8], count: usize) -> Result<&[u8], PackagingError> {
     bytes
         .get(count..)
         .ok_or_else(|| create_malformed_error(format!("a box is shorter than {count} bytes")))
 }
 
 /// Reads a field that has 64 bits in version 1 of a box and 32 bits in version 0.
-fn get_versioned_field(body: &mut &[u8], version_and_flags: u32) -> Result<i64, MediaError> {
+fn get_versioned_field(body: &mut &[u8], version_and_flags: u32) -> Result<i64, PackagingError> {
     Ok(if version_and_flags >> 24 == 1 { body.try_get_i64()? } else { body.try_get_u32()?.into() })
 }
 
 /// Reads a 32-bit field that is present only if `flags` has `bit`.
-fn get_optional_field(body: &mut &[u8], flags: u32, bit: u32) -> Result<Option<u32>, MediaError> {
+fn get_optional_field(
+    body: &mut &[u8],
+    flags: u32,
+    bit: u32,
+) -> Result<Option<u32>, PackagingError> {
     Ok((flags & bit != 0).then(|| body.try_get_u32()).transpose()?)
 }
 
-pub fn parse_initialization(bytes: &[u8]) -> Result<TrackHeader, MediaError> {
+pub fn parse_initialization(bytes: &[u8]) -> Result<TrackHeader, PackagingError> {
     let track = find_box(bytes, "moov/trak")?;
     let tkhd = find_box(track, "tkhd")?;
     let mut size = &tkhd[tkhd.len().saturating_sub(8)..];
@@ -98,10 +99,10 @@ pub fn parse_initialization(bytes: &[u8]) -> Result<TrackHeader, MediaError> {
 }
 
 /// Returns the samples of a `moof` box and their data in the `mdat` box that follows it.
-pub(crate) fn parse_fragment<'a>(
+pub fn parse_fragment<'a>(
     header: &TrackHeader,
     bytes: &'a [u8],
-) -> Result<(Vec<Sample>, &'a [u8]), MediaError> {
+) -> Result<(Vec<Sample>, &'a [u8]), PackagingError> {
     let fragment = find_box(bytes, "moof/traf")?;
     let mut tfhd = find_box(fragment, "tfhd")?;
     let (flags, _track_id) = (tfhd.try_get_u32()?, tfhd.try_get_u32()?);
@@ -148,38 +149,13 @@ pub(crate) fn parse_fragment<'a>(
 }
 
 /// Returns the bytes of a fragment's 64-bit base decode time.
-pub(crate) fn find_base_decode_time(bytes: &mut [u8]) -> Result<&mut [u8; 8], MediaError> {
+pub(crate) fn find_base_decode_time(bytes: &mut [u8]) -> Result<&mut [u8; 8], PackagingError> {
     let [1, _, _, _, field @ ..] = find_box(bytes, "moof/traf/tfdt")? else {
         return Err(create_malformed_error("expected a tfdt box of version 1"));
     };
     let (offset, length) = (field.as_ptr().addr() - bytes.as_ptr().addr(), field.len());
     (bytes[offset..offset + length].first_chunk_mut())
         .ok_or_else(|| create_malformed_error("the tfdt box is truncated"))
-}
-
-impl TrackHeader {
-    /// Returns the RFC 6381 codec string of an H.264, VP9 or AV1 track.
-    pub(crate) fn get_video_codec(&self) -> Result<String, MediaError> {
-        let entries = skip_bytes(&self.sample_description, 8)?;
-        let find_configuration = |entry_name, name| {
-            let entry = find_box(entries, entry_name).ok()?;
-            find_box(entry.get(VISUAL_SAMPLE_ENTRY_LENGTH..)?, name).ok()
-        };
-        if let Some([_, profile, constraints, level, ..]) = find_configuration("avc1", "avcC") {
-            Ok(format!("avc1.{profile:02x}{constraints:02x}{level:02x}"))
-        } else if let Some([_, _, _, _, profile, level, depth, ..]) =
-            find_configuration("vp09", "vpcC")
-        {
-            // ffmpeg writes level 0, which browsers reject, when it cannot derive one.
-            Ok(format!("vp09.{profile:02}.{:02}.{:02}", level.max(&10), depth >> 4))
-        } else if let Some([_, sequence, flags, ..]) = find_configuration("av01", "av1C") {
-            let tier = if flags & 0x80 == 0 { 'M' } else { 'H' };
-            let depth = if flags & 0x40 == 0 { 8 } else { 10 };
-            Ok(format!("av01.{}.{:02}{tier}.{depth:02}", sequence >> 5, sequence & 0x1f))
-        } else {
-            Err(create_malformed_error("no H.264, VP9 or AV1 decoder configuration"))
-        }
-    }
 }
 
 #[cfg(test)]

@@ -1,0 +1,41 @@
+//! Cuts encoded samples and subtitles into CMAF and WebVTT segments, and joins segments again.
+//!
+//! This crate chooses the segment boundaries and writes the CMAF boxes itself, so that every track
+//! is cut at the same times. It runs no encoder and builds for `wasm32`.
+
+mod edit_list;
+mod error;
+pub mod language;
+pub mod mp4;
+mod mux;
+pub mod plan;
+pub mod subtitles;
+mod track;
+
+pub use edit_list::EditListConverter;
+pub use error::{PackagingError, check_limit};
+pub use language::number_duplicate_labels;
+pub use mp4::{TrackHeader, parse_initialization};
+pub use mux::{MuxTrack, Muxer, mux_clip, shift_media_segment};
+pub use subtitles::{join_subtitle_segments, shift_subtitle_segment};
+pub use track::SegmentedTrack;
+
+/// Version of the stored form of segments. It is under every Merkle root, so after a change no
+/// upload can heal an earlier revision.
+pub const PACKAGING_VERSION: u32 = 1;
+
+/// Bytes. Three holders with slow uplinks deliver this much well within the seek deadline.
+pub const MAX_SEGMENT_LENGTH: u64 = 3 << 20;
+
+/// Microseconds per second. Times in this crate are microseconds unless their name says otherwise.
+pub const SECOND: i64 = 1_000_000;
+
+/// Returns `value * numerator / denominator`, rounded to the nearest integer.
+pub fn rescale(value: i64, numerator: i64, denominator: i64) -> i64 {
+    let denominator = i128::from(denominator.max(1));
+    (i128::from(value) * i128::from(numerator) + denominator / 2).div_euclid(denominator) as i64
+}
+
+pub fn to_seconds(time: i64) -> f64 {
+    time as f64 / SECOND as f64
+}

@@ -1,0 +1,90 @@
+//! Decoder configurations, and the properties of samples that containers do not declare.
+
+use super::{
+    TrackHeader,
+    read::{create_malformed_error, find_box},
+};
+use crate::PackagingError;
+
+/// Bytes of a video sample entry before its child boxes.
+const VISUAL_SAMPLE_ENTRY_LENGTH: usize = 78;
+
+/// Bytes of an audio sample entry before its child boxes.
+const AUDIO_SAMPLE_ENTRY_LENGTH: usize = 28;
+
+const OPUS_SAMPLE_RATE: u32 = 48_000;
+
+/// H.264 NAL unit types: an instantaneous decoder refresh slice, and the two parameter sets.
+const IDR_UNIT_TYPE: u8 = 5;
+const PARAMETER_SET_UNIT_TYPES: [u8; 2] = [7, 8];
+
+impl TrackHeader {
+    /// Returns the body of the box `name` in the sample entry `entry_name`.
+    fn find_configuration(&self, entry_name: &str, name: &str) -> Option<&[u8]> {
+        let entry = find_box(self.sample_description.get(8..)?, entry_name).ok()?;
+        let offset =
+            if self.is_video { VISUAL_SAMPLE_ENTRY_LENGTH } else { AUDIO_SAMPLE_ENTRY_LENGTH };
+        find_box(entry.get(offset..)?, name).ok()
+    }
+
+    /// Sets the input sample rate of an Opus track to the rate at which Opus is decoded. The field
+    /// is informational, but Chromium rejects a track in which the two differ.
+    pub fn normalize_opus_sample_rate(&mut self) {
+        if let Some([_, _, _, _, field @ ..]) = self.find_configuration("Opus", "dOps")
+            && field.len() >= 4
+        {
+            let offset = field.as_ptr().addr() - self.sample_description.as_ptr().addr();
+            self.sample_description[offset..][..4].copy_from_slice(&OPUS_SAMPLE_RATE.to_be_bytes());
+        }
+    }
+
+    /// Returns why the H.264 sample `data` could break a seek, or `None` for other codecs.
+    ///
+    /// Containers also flag the recovery points of open GOPs as keyframes. The frames after those
+    /// refer to earlier ones, and Chromium stops with a decode error when it seeks there.
+    pub fn find_seek_hazard(&self, mut data: &[u8], is_sync: bool) -> Option<&'static str> {
+        let configuration = self.find_configuration("avc1", "avcC")?;
+        let prefix_length = usize::from(configuration.get(4)? & 3) + 1;
+        let mut is_idr = false;
+        while !data.is_empty() {
+            let split = data.split_at_checked(prefix_length).and_then(|(prefix, rest)| {
+                let length = prefix.iter().fold(0, |length, byte| length << 8 | usize::from(*byte));
+                rest.split_at_checked(length)
+            });
+            let Some((mut unit @ [unit_header, ..], rest)) = split else {
+                return Some("has a malformed NAL unit");
+            };
+            // Units from MPEG-TS keep the zeros that preceded the next start code.
+            while let [start @ .., 0] = unit {
+                unit = start;
+            }
+            if PARAMETER_SET_UNIT_TYPES.contains(&(unit_header & 0x1f))
+                && !configuration.windows(unit.len()).any(|declared| declared == unit)
+            {
+                return Some("changes the decoder configuration");
+            }
+            is_idr |= unit_header & 0x1f == IDR_UNIT_TYPE;
+            data = rest;
+        }
+        (is_sync && !is_idr).then_some("starts an open GOP")
+    }
+
+    /// Returns the RFC 6381 codec string of an H.264, VP9 or AV1 track.
+    pub fn get_video_codec(&self) -> Result<String, PackagingError> {
+        if let Some([_, profile, constraints, level, ..]) = self.find_configuration("avc1", "avcC")
+        {
+            Ok(format!("avc1.{profile:02x}{constraints:02x}{level:02x}"))
+        } else if let Some([_, _, _, _, profile, level, depth, ..]) =
+            self.find_configuration("vp09", "vpcC")
+        {
+            // ffmpeg writes level 0, which browsers reject, when it cannot derive one.
+            Ok(format!("vp09.{profile:02}.{:02}.{:02}", level.max(&10), depth >> 4))
+        } else if let Some([_, sequence, flags, ..]) = self.find_configuration("av01", "av1C") {
+            let tier = if flags & 0x80 == 0 { 'M' } else { 'H' };
+            let depth = if flags & 0x40 == 0 { 8 } else { 10 };
+            Ok(format!("av01.{}.{:02}{tier}.{depth:02}", sequence >> 5, sequence & 0x1f))
+        } else {
+            Err(create_malformed_error("no H.264, VP9 or AV1 decoder configuration"))
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! Reads subtitle text by its content, because files are often labeled as another format.
+
+use super::{
+    ass,
+    cue::{Cue, parse_timestamp},
+    markup::{Format, convert_markup},
+};
+
+/// Time on screen of a cue that ends before it starts, unless the next cue starts earlier.
+const INVERTED_CUE_DURATION_MS: i64 = 3000;
+
+const SETTING_NAMES: [&str; 5] = ["vertical", "line", "position", "size", "align"];
+
+#[derive(Debug)]
+pub struct ParsedSubtitles {
+    /// The cues that have text and a duration, ordered by start time.
+    pub cues: Vec<Cue>,
+    /// Line numbers of the cues whose end time was replaced, because it preceded the start time.
+    pub inverted_line_numbers: Vec<usize>,
+}
+
+/// Parses SRT, WebVTT or ASS. The error names the line of an invalid time.
+pub fn parse_subtitles(document: &str) -> Result<ParsedSubtitles, String> {
+    let document = document.replace("\r\n", "\n");
+    // Byte order marks remain inside concatenated files, and DOS editors append 0x1A.
+    let is_padding = |letter: char| letter.is_whitespace() || "\u{feff}\u{1a}\0".contains(letter);
+    let lines: Vec<_> =
+        document.split(['\n', '\r']).map(|line| line.trim_matches(is_padding)).collect();
+    let mut preamble = lines.iter().take_while(|line| !line.contains("-->"));
+    let is_ass = preamble.any(|line| ass::is_section_header(line));
+    let mut entries = if is_ass { ass::parse_events(&lines)? } else { parse_blocks(&lines)? };
+    entries.retain(|(_, cue)| cue.start_ms != cue.end_ms && !cue.text.is_empty());
+    entries.sort_by_key(|(_, cue)| cue.start_ms);
+    let (line_indices, mut cues): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
+    let mut inverted_line_numbers = Vec::new();
+    for (index, line_index) in line_indices.into_iter().enumerate() {
+        let Cue { start_ms, end_ms, .. } = cues[index];
+        if end_ms < start_ms {
+            let next = cues.get(cues.partition_point(|cue| cue.start_ms <= start_ms));
+            let next_start_ms = next.map_or(i64::MAX, |cue| cue.start_ms);
+            cues[index].end_ms = next_start_ms.min(start_ms + INVERTED_CUE_DURATION_MS);
+            inverted_line_numbers.push(line_index + 1);
+        }
+    }
+    Ok(ParsedSubtitles { cues, inverted_line_numbers })
+}
+
+/// Returns each cue of SRT or WebVTT with the index of its timing line.
+fn parse_blocks(lines: &[&str]) -> Result<Vec<(usize, Cue)>, String> {
+    let is_webvtt = lines.iter().any(|line| line.starts_with("WEBVTT"));
+    let timing_indices = find_timing_lines(lines);
+    let mut cues = Vec::new();
+    for (position, &index) in timing_indices.iter().enumerate() {
+        let mut cue = parse_timing(lines[index])
+            .map_err(|cause| format!("line {}, {:?}: {cause}", index + 1, lines[index]))?;
+        let body = match timing_indices.get(position + 1) {
+            Some(&next) => strip_identifier(&lines[index + 1..next], is_webvtt),
+            None => &lines[index + 1..],
+        };
+        cue.text = join_text_lines(body, is_webvtt);
+        cues.push((index, cue));
+    }
+    Ok(cues)
+}
+
+/// Also finds mistyped timing lines, so that they are reported instead of shown as text. A line
+/// that resembles one is text if it continues a cue.
+fn find_timing_lines(lines: &[&str]) -> Vec<usize> {
+    let (mut is_in_cue, mut follows_timing) = (false, false);
+    let is_timing_line = |index: &usize| {
+        let line = lines[*index];
+        let starts_with_digit = line.trim_start_matches('-').starts_with(char::is_numeric);
+        let colon_count = line.matches(':').count();
+        let resembles_timing = (line.contains("-->") && colon_count > 0)
+            || (colon_count >= 4 && !line.contains(char::is_alphabetic));
+        // Some files lack the blank line between cues. There, a cue number marks the next one.
+        let is_text = is_in_cue && !(line.contains("-->") && is_cue_number(lines[index - 1]));
+        let is_timing =
+            starts_with_digit && resembles_timing && (!is_text || parse_timing(line).is_ok());
+        follows_timing = is_timing || (follows_timing && line.is_empty());
+        is_in_cue = follows_timing || (is_in_cue && !line.is_empty());
+        is_timing
+    };
+    (0..lines.len()).filter(is_timing_line).collect()
+}
+
+fn is_cue_number(line: &str) -> bool {
+    !line.is_empty() && line.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+fn parse_timing(line: &str) -> Result<Cue, &'static str> {
+    const SYNTAX: &str = "expected times such as 00:01:02,500 --> 00:01:04,000";
+    let (start, rest) = line.split_once("-->").ok_or(SYNTAX)?;
+    let mut words = rest.split_whitespace();
+    let start_ms = parse_timestamp(start.trim()).ok_or(SYNTAX)?;
+    let end_ms = words.next().and_then(parse_timestamp).ok_or(SYNTAX)?;
+    let is_setting =
+        |word: &&str| word.split_once(':').is_some_and(|(name, _)| SETTING_NAMES.contains(&name));
+    let settings = words.filter(is_setting).flat_map(|word| [" ", word]).collect();
+    Ok(Cue { start_ms, end_ms, settings, text: String::new() })
+}
+
+/// Removes the next cue's number or identifier from the lines between two timing lines.
+fn strip_identifier<'a>(lines: &'a [&'a str], is_webvtt: bool) -> &'a [&'a str] {
+    match lines {
+        [text @ .., "", _] if is_webvtt => text,
+        [text @ .., last] if is_cue_number(last) => text,
+        // A second conversion to CRLF leaves a blank line after every line.
+        [text @ .., "", last, ""] if is_cue_number(last) && text.iter().any(|l| !l.is_empty()) => {
+            text
+        }
+        _ => lines,
+    }
+}
+
+fn join_text_lines(lines: &[&str], is_webvtt: bool) -> String {
+    let is_text_block = |(index, block): &(usize, &[&str])| {
+        let keyword = block.first().and_then(|line| line.split_whitespace().next());
+        *index == 0
+            || !is_webvtt
+            || !matches!(keyword, Some("NOTE" | "STYLE" | "REGION" | "WEBVTT"))
+    };
+    let blocks = lines.split(|line| line.is_empty()).enumerate().filter(is_text_block);
+    let lines: Vec<_> = blocks.flat_map(|(_, block)| block).copied().collect();
+    convert_markup(&lines.join("\n"), if is_webvtt { Format::WebVtt } else { Format::Srt })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::subtitles::cue::write_document;
+
+    fn convert(document: &str) -> String {
+        let converted = write_document(&parse_subtitles(document).unwrap().cues);
+        assert_eq!(
+            write_document(&parse_subtitles(&converted).unwrap().cues),
+            converted,
+            "not idempotent"
+        );
+        converted
+    }
+
+    #[test]
+    fn reads_srt_in_every_common_spelling() {
+        let srt =
+            "1\n00:00:01,000 --> 00:00:02,500\n1984\n\n2\n00:00:03,000 --> 00:00:04,000\nA\nB\n";
+        let expected = "WEBVTT\n\n00:00:01.000 --> 00:00:02.500\n1984\n\n00:00:03.000 --> 00:00:04.000\nA\nB\n";
+        for variant in [
+            srt.to_owned(),
+            srt.replace('\n', "\r\n"),
+            srt.replace('\n', "\r"),
+            srt.replace('\n', "\r\r\n"),
+            srt.replace("\n\n", "\n"),
+            srt.replace("\n2\n", "\n"),
+            srt.replace('\n', " \n").replace(" --> ", "-->"),
+            srt.replace("00:00:0", "0:00:").replace(",500", ".5"),
+            format!("WEBVTT\n\n{srt}"),
+        ] {
+            assert_eq!(convert(&variant), expected, "{variant:?}");
+        }
+    }
+
+    #[test]
+    fn drops_webvtt_identifiers_and_comments_and_keeps_settings() {
+        let webvtt = "WEBVTT - x\n\nintro\n00:01.000 --> 00:02.000 line:0 X1:5\n<v Ana>Hi\n\n\
+            NOTE a\ncomment\n\noutro\n00:03.000 --> 00:04.000\nNOTE this\n";
+        let expected = "WEBVTT\n\n00:00:01.000 --> 00:00:02.000 line:0\n<v Ana>Hi\n\n\
+            00:00:03.000 --> 00:00:04.000\nNOTE this\n";
+        assert_eq!(convert(webvtt), expected);
+    }
+
+    #[test]
+    fn keeps_text_that_resembles_a_timing_line() {
+        for text in
+            ["10:15:00 - 10:45:00", "Open\n10:15:00 - 10:45:00", "9:30 --> lunch", "[Events]"]
+        {
+            let srt = format!("1\n00:00:01,000 --> 00:00:02,000\n{text}\n");
+            assert!(convert(&srt).ends_with(&format!("02.000\n{}\n", text.replace('>', "&gt;"))));
+        }
+    }
+
+    #[test]
+    fn shows_an_inverted_cue_until_the_next_one() {
+        let srt = "1\n00:00:03,000 --> 00:00:02,000\nA\n\n2\n00:00:05,000 --> 00:00:06,000\nB\n";
+        assert_eq!(parse_subtitles(srt).unwrap().inverted_line_numbers, [2]);
+        assert!(convert(srt).contains("00:00:03.000 --> 00:00:05.000\nA\n"));
+    }
+
+    #[test]
+    fn reads_only_the_dialogue_of_ass() {
+        let ass = "[Script Info]\n[V4+ Styles]\nFormat: Name, Bold, Italic\nStyle: Off,0,-1\n\
+            [Events]\nFormat: Start, End, Style, Text\n\
+            Comment: 0:00:01.00,0:00:02.00,Off,Check this\n\
+            Dialogue: 0:00:01.00,0:00:02.00,Off,{\\p1}m 0 0 l 100 0\n\
+            Dialogue: 0:00:03.00,0:00:04.50,Off,Yes, {note}please\n";
+        assert_eq!(convert(ass), "WEBVTT\n\n00:00:03.000 --> 00:00:04.500\n<i>Yes, please</i>\n");
+    }
+
+    #[test]
+    fn names_the_line_of_an_invalid_time() {
+        for timing in ["00:00:01,000 -> 00:00:02,000", "00:00:61,000 --> 00:01:02,000"] {
+            let error = parse_subtitles(&format!("1\n{timing}\nText\n")).unwrap_err();
+            assert!(error.starts_with("line 2"), "{error}");
+        }
+    }
+}

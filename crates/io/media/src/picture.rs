@@ -1,0 +1,221 @@
+//! The geometry and color of decoded frames, and the filters that normalize them.
+
+use serde::{Deserialize, Serialize};
+
+/// Color properties that browsers display correctly, by their names in ffmpeg.
+const STANDARD_MATRICES: [&str; 3] = ["bt709", "smpte170m", "bt470bg"];
+const STANDARD_PRIMARIES: [&str; 3] = STANDARD_MATRICES;
+
+/// Transfer functions that differ visibly from a display's gamma.
+const HDR_TRANSFERS: [&str; 2] = ["smpte2084", "arib-std-b67"];
+const OTHER_TRANSFERS: [&str; 3] = ["linear", "log100", "log316"];
+
+/// Matrices that neither `scale` nor `zscale` converts.
+const UNSUPPORTED_MATRICES: [&str; 2] = ["smpte2085", "ipt-c2"];
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Color {
+    pub(crate) range: String,
+    pub(crate) matrix: String,
+    pub(crate) primaries: String,
+    pub(crate) transfer: String,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct PictureFormat {
+    pub(crate) size: [u32; 2],
+    pub(crate) sample_aspect_ratio: [u32; 2],
+    pub(crate) pixel_format: String,
+    /// As declared. Any property may be unknown.
+    pub(crate) color: Color,
+}
+
+/// A display matrix: an optional vertical flip, then a clockwise rotation.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Orientation {
+    pub(crate) is_mirrored: bool,
+    /// From 0 to 359.
+    pub(crate) degrees: i32,
+}
+
+impl Color {
+    fn create_limited(matrix: &str, primaries: &str, transfer: &str) -> Self {
+        let [range, matrix, primaries, transfer] =
+            ["tv", matrix, primaries, transfer].map(Into::into);
+        Self { range, matrix, primaries, transfer }
+    }
+
+    /// Returns what Chromium assumes for untagged video of any size.
+    pub(crate) fn create_bt709() -> Self {
+        Self::create_limited("bt709", "bt709", "bt709")
+    }
+
+    pub(crate) fn is_hdr(&self) -> bool {
+        HDR_TRANSFERS.contains(&&*self.transfer)
+    }
+
+    /// Returns whether a conversion has to pass through linear light.
+    fn needs_linear_conversion(&self) -> bool {
+        self.is_hdr()
+            || OTHER_TRANSFERS.contains(&&*self.transfer)
+            || !STANDARD_PRIMARIES.contains(&&*self.primaries)
+            || !(self.matrix == "gbr" || STANDARD_MATRICES.contains(&&*self.matrix))
+    }
+
+    /// Returns the nearest color space that browsers display correctly.
+    pub(crate) fn normalize(&self) -> Self {
+        if self.needs_linear_conversion() {
+            return Self::create_bt709();
+        }
+        let matrix = if self.matrix == "gbr" { "bt709" } else { &self.matrix };
+        Self::create_limited(matrix, &self.primaries, &self.transfer)
+    }
+
+    /// Returns the output options that declare this color space.
+    pub(crate) fn to_options(&self) -> String {
+        let Self { range, matrix, primaries, transfer } = self;
+        format!(
+            "-color_range {range} -colorspace {matrix} -color_primaries {primaries} \
+             -color_trc {transfer}"
+        )
+    }
+
+    /// Returns the filter that declares this color space for progressive frames.
+    fn to_filter(&self) -> String {
+        let Self { range, matrix, primaries, transfer } = self;
+        format!(
+            "setparams=field_mode=prog:range={range}:colorspace={matrix}:\
+             color_primaries={primaries}:color_trc={transfer}"
+        )
+    }
+
+    /// Returns the options of `scale` that convert from `self` to `output`.
+    fn create_scale_options(&self, output: &Self) -> String {
+        let describe = |side, color: &Self| match &*color.matrix {
+            matrix if STANDARD_MATRICES.contains(&matrix) => {
+                let matrix = if matrix == "bt709" { matrix } else { "bt601" };
+                format!("{side}_range={}:{side}_color_matrix={matrix}", color.range)
+            }
+            _ => format!("{side}_range={}", color.range),
+        };
+        let flags = "bicubic+accurate_rnd+full_chroma_int";
+        format!("flags={flags}:{}:{}", describe("in", self), describe("out", output))
+    }
+}
+
+impl Orientation {
+    fn get_quarter_turn_count(self) -> i32 {
+        (self.degrees + 45) / 90
+    }
+
+    fn list_filters(self) -> Vec<String> {
+        let quarter_turn_count = self.get_quarter_turn_count();
+        let turn = [None, Some("transpose=clock"), Some("hflip,vflip"), Some("transpose=cclock")];
+        let exact = [self.is_mirrored.then_some("vflip"), turn[quarter_turn_count as usize % 4]];
+        let remainder = self.degrees - 90 * quarter_turn_count;
+        let rotation = (remainder != 0).then(|| format!("rotate={remainder}*PI/180"));
+        exact.into_iter().flatten().map(Into::into).chain(rotation).collect()
+    }
+}
+
+impl PictureFormat {
+    /// Completes the declared color with the values that players assume.
+    pub(crate) fn resolve_color(&self) -> Color {
+        let Color { range, matrix, primaries, transfer } = &self.color;
+        let is_known = |value: &str| !matches!(value, "" | "unknown" | "unspecified" | "reserved");
+        let has_format = |name: &&str| self.pixel_format.contains(name);
+        let is_rgb = ["rgb", "bgr", "gbr", "pal8", "xyz", "bayer"].iter().any(has_format);
+        let is_wide = self.color.is_hdr() || primaries == "bt2020" || matrix.starts_with("bt2020");
+        let [width, height] = self.size;
+        let matrix = match matrix {
+            _ if is_rgb => "gbr",
+            matrix if is_known(matrix) && matrix != "gbr" => matrix,
+            _ if is_wide => "bt2020nc",
+            _ if width.max(height) < 1280 && width.min(height) <= 576 => "smpte170m",
+            _ => "bt709",
+        };
+        let primaries = match primaries {
+            // `scale` itself converts XYZ to BT.709 primaries.
+            primaries if is_known(primaries) && !has_format(&"xyz") => primaries,
+            _ if is_wide => "bt2020",
+            _ => "bt709",
+        };
+        let is_distinct = self.color.is_hdr()
+            || OTHER_TRANSFERS.contains(&&**transfer)
+            || transfer == "iec61966-2-1";
+        let mut color =
+            Color::create_limited(matrix, primaries, if is_distinct { transfer } else { "bt709" });
+        if is_rgb || range == "pc" || (range != "tv" && ["yuvj", "gray"].iter().any(has_format)) {
+            color.range = "pc".into();
+        }
+        color
+    }
+
+    pub(crate) fn is_convertible(&self) -> bool {
+        !UNSUPPORTED_MATRICES.contains(&&*self.color.matrix)
+    }
+
+    /// Returns the upright size in square pixels, without an odd last row or column.
+    pub(crate) fn get_display_size(&self, orientation: Orientation) -> [u32; 2] {
+        let [width, height] = self.size.map(|side| side / 2 * 2);
+        let [numerator, denominator] = self.sample_aspect_ratio.map(f64::from);
+        let width = round_to_even(f64::from(width) * numerator / denominator);
+        if orientation.get_quarter_turn_count() % 2 == 1 {
+            [height, width]
+        } else {
+            [width, height]
+        }
+    }
+
+    /// Returns filters that pass frames of this format, whatever format the graph was set up for.
+    pub(crate) fn create_input_filters(&self) -> String {
+        let ([width, height], color) = (self.size, self.resolve_color());
+        let options = color.create_scale_options(&color);
+        format!("scale={width}:{height}:{options},format={}", self.pixel_format)
+    }
+
+    /// Returns filters that make frames of this format upright, convert them to `output_color` and
+    /// center them, with their aspect ratio, in a picture of `output_size`.
+    pub(crate) fn create_conversion_filters(
+        &self,
+        orientation: Orientation,
+        output_size: [u32; 2],
+        output_color: &Color,
+    ) -> String {
+        let mut size = fit_size(self.get_display_size(orientation), output_size);
+        // Rounding of the output's sides must not leave a thin border.
+        if (0..2).all(|axis| output_size[axis] - size[axis] <= output_size[axis] / 100 + 2) {
+            size = output_size;
+        }
+        let ([width, height], [output_width, output_height]) = (size, output_size);
+        let mut filters = vec!["crop=trunc(iw/2)*2:trunc(ih/2)*2:0:0".to_owned()];
+        filters.extend(orientation.list_filters());
+        let mut color = self.resolve_color();
+        if color.needs_linear_conversion() {
+            let tone_mapping = if color.is_hdr() { "tonemap=hable:desat=0," } else { "" };
+            filters.push(format!(
+                "{},zscale={width}:{height}:t=linear:npl=100:m=gbr,format=gbrpf32le,zscale=p=bt709,\
+                 {tone_mapping}zscale=t=bt709:m=bt709:r=tv,format=yuv420p",
+                color.to_filter()
+            ));
+            color = Color::create_bt709();
+        }
+        filters.push(format!(
+            "scale={width}:{height}:{},format=yuv420p,pad={output_width}:{output_height}:-1:-1,\
+             sidedata=delete,{}",
+            color.create_scale_options(output_color),
+            output_color.to_filter(),
+        ));
+        filters.join(",")
+    }
+}
+
+fn round_to_even(side: f64) -> u32 {
+    ((side / 2.0).round() as u32).clamp(1, u32::MAX / 2) * 2
+}
+
+/// Returns the largest even size with the aspect ratio of `size` that fits within `bounds`.
+pub(crate) fn fit_size(size: [u32; 2], bounds: [u32; 2]) -> [u32; 2] {
+    let [horizontal, vertical] = [0, 1].map(|axis| f64::from(bounds[axis]) / f64::from(size[axis]));
+    size.map(|side| round_to_even(f64::from(side) * horizontal.min(vertical)))
+}

@@ -1,0 +1,118 @@
+//! Copies a video stream if browsers can play and seek every part of it.
+
+use blindcast_packaging::{
+    SECOND,
+    plan::{ChapterMark, Plan, list_keyframes},
+    to_seconds,
+};
+
+use super::timing::check_frame_times;
+use crate::{
+    MediaError,
+    ffmpeg::{Invocation, run_pipeline},
+    picture::{Color, Orientation},
+    source::{Film, VideoStream},
+    spool::{SpooledTrack, TrackPart},
+};
+
+/// Above this mean, segments of the target duration would exceed `MAX_SEGMENT_LENGTH`.
+const MAX_COPIED_BIT_S: u32 = 12_000_000;
+
+/// Browsers decode several frames past a seek's target, and stall if the next ones are far away.
+const MAX_FRAME_DURATION: i64 = 5 * SECOND / 4;
+
+/// Returns the source's own video cut into segments, or the reason why it must be encoded.
+pub(crate) fn copy_video(
+    film: &Film,
+    marks: &[ChapterMark],
+) -> Result<(Plan, SpooledTrack), String> {
+    check_picture(&film.video)?;
+    check_timing(film)?;
+    let keyframes = list_keyframes(&film.video.scan.packets, film.origin, film.duration);
+    let plan = Plan::create(&keyframes, marks)?;
+    let part = remux_stream(film).map_err(|error| error.to_string())?;
+    let mut data = Vec::new();
+    for (index, sample) in part.samples.iter().enumerate() {
+        part.read_sample(index, &mut data).map_err(|error| error.to_string())?;
+        if let Some(hazard) = part.header.find_seek_hazard(&data, sample.is_sync) {
+            let time_s = to_seconds(part.header.to_microseconds(sample.get_presentation_time()));
+            return Err(format!("the frame at {time_s:.1} s {hazard}"));
+        }
+    }
+    let track = SpooledTrack::join_parts(vec![part], &plan).map_err(|error| error.to_string())?;
+    track.table.measure_peak_bit_s(&plan.to_timeline()).map_err(|error| error.to_string())?;
+    Ok((plan, track))
+}
+
+fn check_picture(VideoStream { stream, scan, decoded }: &VideoStream) -> Result<(), String> {
+    let (codec, profile, format) = (&stream.codec_name, &stream.profile, &decoded.runs[0].1);
+    let ([width, height], color) = (format.size, format.resolve_color());
+    Err(if !matches!(&**codec, "h264" | "vp9" | "av1") {
+        format!("browsers do not all play {codec} in MP4")
+    } else if format.pixel_format != "yuv420p" || profile.contains("4:") || profile.contains("10") {
+        format!(
+            "browsers do not all play profile {profile} with pixel format {}",
+            format.pixel_format
+        )
+    } else if let Some((frames, _)) = decoded.runs.get(1) {
+        let time_s = to_seconds(decoded.times[frames.start] - decoded.times[0]);
+        format!("its size, aspect ratio or color space changes at {time_s:.1} s")
+    } else if scan.changes_configuration {
+        "its decoder configuration changes".into()
+    } else if color != color.normalize() {
+        let Color { range, matrix, primaries, transfer } = color;
+        format!("browsers do not all display its colors ({range}, {matrix}/{primaries}/{transfer})")
+    } else if width % 2 == 1 || height % 2 == 1 {
+        format!("its size {width}x{height} is odd")
+    } else if stream.get_orientation() != Orientation::default() {
+        "it is rotated or mirrored".into()
+    } else if decoded.has_interlaced_frames || stream.is_declared_interlaced() {
+        "it is interlaced".into()
+    } else if decoded.error.is_some() {
+        "it is damaged".into()
+    } else {
+        return Ok(());
+    })
+}
+
+fn check_timing(film: &Film) -> Result<(), String> {
+    let (scan, times) = (film.video.scan, &film.video.decoded.times);
+    let ends = times[1..].iter().copied().chain([film.origin + film.duration]);
+    let max_duration = ends.zip(times).map(|(end, start)| end - start).max().unwrap_or(0);
+    Err(if scan.has_hidden_packets {
+        "an edit list hides some of its frames".into()
+    } else if scan.lacks_timestamps {
+        "it lacks presentation timestamps".into()
+    } else if times[0] > film.origin {
+        format!("it starts {:.1} s after the audio", to_seconds(times[0] - film.origin))
+    } else if max_duration > MAX_FRAME_DURATION || times.len() == 1 {
+        format!("one of its frames lasts {:.1} s", to_seconds(max_duration))
+    } else if scan.get_mean_bit_s() > MAX_COPIED_BIT_S {
+        let [actual, limit] =
+            [scan.get_mean_bit_s(), MAX_COPIED_BIT_S].map(|bit_s| f64::from(bit_s) / 1e6);
+        format!("its bit rate is {actual:.1} Mbit/s, above the limit of {limit}")
+    } else {
+        return Ok(());
+    })
+}
+
+fn remux_stream(film: &Film) -> Result<TrackPart, MediaError> {
+    let VideoStream { stream, scan, decoded } = &film.video;
+    let mut invocation = (film.input.add_to(Invocation::new_ffmpeg()))
+        .add_options(&format!("-map 0:{} -c copy", stream.index))
+        .add_options(if stream.codec_name == "h264" { "-tag:v avc1" } else { "" });
+    let color = decoded.runs[0].1.resolve_color();
+    if color != Color::create_bt709() {
+        invocation = invocation.add_options(&color.to_options());
+    }
+    let directory = film.input.work.create_scratch()?;
+    run_pipeline(
+        vec![invocation.add_track_output(0)],
+        directory.path(),
+        "copying it",
+        &mut |_| (),
+    )?;
+    let part = TrackPart::read(directory.path(), 0, scan.first_time - film.origin)?;
+    check_frame_times(&part, decoded.times.iter().map(|time| time - film.origin))?;
+    Ok(part.keep_open()?)
+}

@@ -1,0 +1,301 @@
+//! Encodes video as H.264.
+//!
+//! x264 with a rate limit is deterministic only on one thread. Encoding therefore runs as
+//! independent single-threaded spans, which gives resumed and concurrent uploads the same chunks.
+//! A span has one source format, and is decoded once for all sizes.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use blindcast_packaging::{
+    SECOND,
+    plan::{CutPoint, Plan, find_nearest},
+    to_seconds,
+};
+use rayon::prelude::*;
+
+use super::{
+    ladder::EncodingTarget,
+    timing::{FrameSchedule, check_frame_times},
+};
+use crate::{
+    MediaError,
+    decode::DecodedVideo,
+    ffmpeg::Invocation,
+    picture::PictureFormat,
+    probe::Rational,
+    progress::ProgressTracker,
+    source::Film,
+    spool::{SpooledTrack, TrackPart},
+};
+
+/// Segments per encoder process. Each process also decodes and discards up to two keyframe intervals.
+const SPAN_SEGMENT_COUNT: usize = 10;
+
+/// Approximate CPU seconds to encode one pixel.
+const COST_PER_PIXEL: f64 = 3e-8;
+
+#[derive(Clone, Copy)]
+struct Seek {
+    /// On the source's clock.
+    time: i64,
+    /// A later source frame. It is recognized by its timestamp, and frames are counted from it.
+    anchor_index: usize,
+}
+
+pub(crate) struct VideoEncoder<'a> {
+    film: &'a Film<'a>,
+    schedule: FrameSchedule,
+    /// Frames per second, from which x264 derives the H.264 level.
+    peak_frame_rate: usize,
+    /// The format of most frames. It decides the size and the color space of the output.
+    main_format: &'a PictureFormat,
+    /// Sorted source times.
+    keyframe_times: Vec<i64>,
+}
+
+impl<'a> VideoEncoder<'a> {
+    pub(crate) fn new(film: &'a Film<'a>) -> Self {
+        let Film { video, origin, duration, .. } = film;
+        let keyframes = video.scan.packets.iter().filter(|packet| packet.is_key);
+        let mut keyframe_times: Vec<_> = keyframes.map(|packet| packet.time).collect();
+        keyframe_times.sort_unstable();
+        let mut frame_counts = BTreeMap::new();
+        for (frames, format) in &video.decoded.runs {
+            *frame_counts.entry(format).or_insert(0) += frames.len();
+        }
+        let (main_format, _) =
+            frame_counts.into_iter().max_by_key(|(_, count)| *count).expect("a film has a frame");
+        let declared_rate = video.stream.r_frame_rate;
+        let schedule =
+            FrameSchedule::create(&video.decoded.times, *origin, *duration, declared_rate);
+        let peak_frame_rate = schedule.measure_peak_rate();
+        Self { film, schedule, peak_frame_rate, main_format, keyframe_times }
+    }
+
+    /// Returns the upright size of the source in square pixels.
+    pub(crate) fn get_source_size(&self) -> [u32; 2] {
+        self.main_format.get_display_size(self.film.video.stream.get_orientation())
+    }
+
+    /// Returns every output frame, since the encoder can make any of them a keyframe.
+    pub(crate) fn list_cut_points(&self) -> Vec<CutPoint> {
+        let indices = 0..=self.schedule.frames.len();
+        indices
+            .map(|index| CutPoint { time: self.schedule.get_frame_time(index), offset: 0 })
+            .collect()
+    }
+
+    /// Describes how an encoding looks different from the source.
+    pub(crate) fn list_alterations(&self) -> Vec<String> {
+        let decoded = &self.film.video.decoded;
+        let mut alterations = Vec::new();
+        if decoded.runs.iter().any(|(_, format)| format.color.is_hdr()) {
+            alterations.push("tone-mapped from HDR to SDR".into());
+        }
+        if let Some(error) = &decoded.error {
+            alterations.push(format!("the decoder concealed damaged data ({error})"));
+        }
+        let shown =
+            self.schedule.frames.chunk_by(|frame, next| frame.source_index == next.source_index);
+        if let dropped_count @ 1.. = decoded.times.len() - shown.count() {
+            alterations.push(format!("{dropped_count} frames left out, to limit the frame rate"));
+        }
+        alterations
+    }
+
+    pub(crate) fn estimate_cost(&self, targets: &[EncodingTarget]) -> f64 {
+        let pixel_count: u32 = targets.iter().map(|target| target.size[0] * target.size[1]).sum();
+        self.schedule.frames.len() as f64 * f64::from(pixel_count) * COST_PER_PIXEL
+    }
+
+    /// Returns a track for each of `targets`, the first of which is the largest.
+    pub(crate) fn encode_tracks(
+        &self,
+        plan: &Plan,
+        targets: &[EncodingTarget],
+        tracker: &ProgressTracker,
+    ) -> Result<Vec<SpooledTrack>, MediaError> {
+        if targets.is_empty() {
+            return Ok(Vec::new());
+        }
+        let frames = &self.schedule.frames;
+        let segment_starts: Vec<_> = (plan.get_segment_starts().iter())
+            .map(|time| find_nearest(frames, *time, |frame| self.schedule.to_time(frame.tick)))
+            .collect();
+        let cost_per_frame = self.estimate_cost(targets) / frames.len() as f64;
+        let encode_span = |span: Range<usize>| {
+            let starts = segment_starts.iter().filter(|start| span.contains(start));
+            let keyframes: Vec<_> = starts.map(|start| start - span.start).collect();
+            tracker.track_step(cost_per_frame * span.len() as f64, |report_ratio| {
+                let mut encode_from =
+                    |seek| self.encode_span(&span, &keyframes, targets, seek, report_ratio);
+                let seek = self.plan_seek(&span);
+                match encode_from(seek) {
+                    // The container's index or keyframe flags are wrong, so the seek missed its anchor.
+                    Err(MediaError::Mismatch(_)) if seek.is_some() => encode_from(None),
+                    result => result,
+                }
+            })
+        };
+        let spans = self.list_spans(&segment_starts).into_par_iter().with_max_len(1);
+        let mut tracks: Vec<Vec<_>> = targets.iter().map(|_| Vec::new()).collect();
+        for parts in spans.map(encode_span).collect::<Result<Vec<_>, _>>()? {
+            tracks.iter_mut().zip(parts).for_each(|(track, part)| track.push(part));
+        }
+        tracks.into_iter().map(|parts| Ok(SpooledTrack::join_parts(parts, plan)?)).collect()
+    }
+
+    /// Returns the source frames that have the format of the output frame at `index`.
+    fn find_run(&self, index: usize) -> &(Range<usize>, PictureFormat) {
+        let (runs, frame) = (&self.film.video.decoded.runs, self.schedule.frames[index]);
+        &runs[runs.partition_point(|(frames, _)| frames.end <= frame.source_index)]
+    }
+
+    /// Divides the output frames at every few of `segment_starts`, and at each change of format.
+    fn list_spans(&self, segment_starts: &[usize]) -> Vec<Range<usize>> {
+        let (frame_count, segment_count) = (self.schedule.frames.len(), segment_starts.len());
+        let span_count = segment_count.div_ceil(SPAN_SEGMENT_COUNT);
+        let mut boundaries: Vec<_> = (0..span_count)
+            .map(|index| segment_starts[index * segment_count / span_count])
+            .chain(
+                (1..frame_count)
+                    .filter(|index| self.find_run(*index).0 != self.find_run(index - 1).0),
+            )
+            .chain([frame_count])
+            .collect();
+        boundaries.sort_unstable();
+        boundaries.dedup();
+        boundaries.windows(2).map(|pair| pair[0]..pair[1]).collect()
+    }
+
+    /// Returns the source frames of `span`, with one more on each side for the deinterlacer.
+    fn get_source_frames(&self, span: &Range<usize>) -> Range<usize> {
+        let (frames, (run, _)) = (&self.schedule.frames, self.find_run(span.start));
+        let start = frames[span.start].source_index.saturating_sub(1).max(run.start);
+        start..run.end.min(frames[span.end - 1].source_index + 2)
+    }
+
+    /// Returns `None` if `span` has to be decoded from the start of the source.
+    fn plan_seek(&self, span: &Range<usize>) -> Option<Seek> {
+        let DecodedVideo { timestamps, times, .. } = &self.film.video.decoded;
+        let anchor_index = (0..=self.get_source_frames(span).start)
+            .rfind(|index| timestamps[*index] == Some(times[*index]))?;
+        // One keyframe earlier than necessary, for open GOPs and for inexact container indexes.
+        let count_until = |end| self.keyframe_times.partition_point(|time| *time <= end);
+        let start = times[anchor_index];
+        let count = count_until(start).saturating_sub(1).min(count_until(start - SECOND / 2));
+        (count > 1).then(|| Seek { time: self.keyframe_times[count - 1], anchor_index })
+    }
+
+    /// Returns one part for each of `targets`. `keyframes` count from the start of `span`.
+    fn encode_span(
+        &self,
+        span: &Range<usize>,
+        keyframes: &[usize],
+        targets: &[EncodingTarget],
+        seek: Option<Seek>,
+        report_ratio: &mut dyn FnMut(f64),
+    ) -> Result<Vec<TrackPart>, MediaError> {
+        let [start, end] = [span.start, span.end].map(|index| self.schedule.get_frame_time(index));
+        let directory = self.film.input.run_encoding(
+            vec![self.create_invocation(span, keyframes, targets, seek)],
+            &format!("encoding the video from {:.1} s", to_seconds(start)),
+            &mut |time| report_ratio(time as f64 / (end - start) as f64),
+        )?;
+        let read_part = |output_index| {
+            let mut part = TrackPart::read(&directory, output_index, start)?;
+            check_frame_times(
+                &part,
+                span.clone().map(|index| self.schedule.get_frame_time(index)),
+            )?;
+            // x264's decode times start before the span, and could overlap the previous one.
+            let decode_times = part.list_presentation_ticks();
+            for (sample, decode_time) in part.samples.iter_mut().zip(decode_times) {
+                sample.shift_decode_time((decode_time - sample.decode_time) as i32);
+            }
+            let last = part.samples.last_mut().expect("a part has a sample");
+            last.duration = (part.header.to_ticks(end) - last.decode_time) as u32;
+            Ok(part)
+        };
+        (0..targets.len()).map(read_part).collect()
+    }
+
+    fn create_invocation(
+        &self,
+        span: &Range<usize>,
+        keyframes: &[usize],
+        targets: &[EncodingTarget],
+        seek: Option<Seek>,
+    ) -> Invocation {
+        let mut invocation = Invocation::new_ffmpeg()
+            .add_options("-copyts -filter_complex_threads 1 -threads 1")
+            .add_options("-noautorotate -reinit_filter 0");
+        if let Some(seek_s) = seek.map(|seek| to_seconds(seek.time)) {
+            invocation = invocation
+                .add_options(&format!("-noaccurate_seek -seek_timestamp 1 -ss {seek_s:.6}"));
+        }
+        invocation = (self.film.input.add_to(invocation))
+            .add_argument("-filter_complex", self.create_filter_graph(span, targets, seek));
+        let Rational { numerator, denominator } = self.schedule.tick_rate;
+        let conditions: String = keyframes.iter().map(|index| format!("+eq(n,{index})")).collect();
+        for (index, EncodingTarget { peak_bit_s, .. }) in targets.iter().enumerate() {
+            invocation = invocation
+                .add_options(&format!(
+                    "-map [output{index}] -fps_mode passthrough \
+                     -enc_time_base {denominator}/{numerator} -force_key_frames expr:0{conditions} \
+                     -c:v libx264 -threads 1 -preset faster -crf 20 -forced-idr 1 -g 1000 \
+                     -maxrate {peak_bit_s} -bufsize {peak_bit_s} -x264-params \
+                     scenecut=0:stitchable=1:cpu-independent=1:chromaloc=0:fps={}",
+                    self.peak_frame_rate,
+                ))
+                .add_options(&self.main_format.resolve_color().normalize().to_options())
+                .add_track_output(index);
+        }
+        invocation
+    }
+
+    fn create_filter_graph(
+        &self,
+        span: &Range<usize>,
+        targets: &[EncodingTarget],
+        seek: Option<Seek>,
+    ) -> String {
+        let (stream, decoded) = (self.film.video.stream, &self.film.video.decoded);
+        let (source_frames, (_, format)) =
+            (self.get_source_frames(span), self.find_run(span.start));
+        let anchor_index = seek.map_or(0, |seek| seek.anchor_index);
+        let mut filters = Vec::new();
+        if seek.is_some() {
+            let anchor_time = decoded.times[anchor_index];
+            filters.push(format!("settb=AVTB,select='st(0,max(ld(0),eq(pts,{anchor_time})))'"));
+        }
+        let [start, end] =
+            [source_frames.start, source_frames.end].map(|index| index - anchor_index);
+        filters.push(format!("trim=start_frame={start}:end_frame={end}"));
+        if decoded.runs.len() > 1 {
+            filters.push(format.create_input_filters());
+        }
+        if decoded.has_interlaced_frames {
+            filters.push("bwdif=mode=send_frame:deint=interlaced".into());
+        } else if stream.is_declared_interlaced() {
+            let parity = if stream.field_order.starts_with('t') { "tff" } else { "bff" };
+            filters.push(format!("bwdif=mode=send_frame:deint=all:parity={parity}"));
+        }
+        filters.push(
+            self.schedule.create_filters(&self.schedule.frames[span.clone()], source_frames.start),
+        );
+        let color = self.main_format.resolve_color().normalize();
+        filters.push(format.create_conversion_filters(
+            stream.get_orientation(),
+            targets[0].size,
+            &color,
+        ));
+        let mut graph =
+            format!("[0:{}]{},split={}", stream.index, filters.join(","), targets.len());
+        graph.extend((0..targets.len()).map(|index| format!("[full{index}]")));
+        for (index, EncodingTarget { size: [width, height], .. }) in targets.iter().enumerate() {
+            graph += &format!(";[full{index}]scale={width}:{height},setsar=1[output{index}]");
+        }
+        graph
+    }
+}

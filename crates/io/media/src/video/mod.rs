@@ -1,0 +1,10 @@
+//! A film's video tracks: a copy where that is safe, and encodings at one or more sizes.
+
+mod copy;
+mod encoder;
+mod ladder;
+mod timing;
+
+pub(crate) use copy::copy_video;
+pub(crate) use encoder::VideoEncoder;
+pub(crate) use ladder::{EncodingTarget, Ladder};

@@ -1,0 +1,131 @@
+//! The directory in which finished steps of packaging wait for the upload to be saved.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io,
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use tempfile::TempDir;
+
+use crate::MediaError;
+
+const NAME_PREFIX: &str = "blindcast-encoding-";
+const SCRATCH_PREFIX: &str = "scratch-";
+const OWNER_ONLY_MODE: u32 = 0o700;
+
+/// The directory of an upload that nobody resumes for this long is deleted by a later upload.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// Holds plaintext, so only its owner can read it.
+#[derive(Clone)]
+pub struct WorkDirectory(Arc<Location>);
+
+enum Location {
+    Temporary(TempDir),
+    Persistent { path: PathBuf, _lock: File },
+}
+
+impl Drop for Location {
+    fn drop(&mut self) {
+        if let Self::Persistent { path, .. } = self {
+            // This succeeds only if there is nothing to resume.
+            let _ = fs::remove_dir(path);
+        }
+    }
+}
+
+impl WorkDirectory {
+    /// Creates a directory that is deleted on drop.
+    pub fn create_temporary() -> io::Result<Self> {
+        let permissions = fs::Permissions::from_mode(OWNER_ONLY_MODE);
+        let directory = tempfile::Builder::new().permissions(permissions).tempdir()?;
+        Ok(Self(Arc::new(Location::Temporary(directory))))
+    }
+
+    /// Opens the directory for the inputs whose content `fingerprint` identifies, in `TMPDIR` or
+    /// else in `/var/tmp`, which survives a reboot.
+    pub fn open(fingerprint: &[u8]) -> io::Result<Self> {
+        let parent = std::env::var_os("TMPDIR").unwrap_or_else(|| "/var/tmp".into());
+        Self::open_in(parent.as_ref(), fingerprint)
+    }
+
+    /// Like `open`. Returns a temporary directory if the persistent one is unavailable, as it is
+    /// while another process uploads the same inputs.
+    pub fn open_in(parent: &Path, fingerprint: &[u8]) -> io::Result<Self> {
+        let open_persistent = || {
+            let name = format!("{NAME_PREFIX}{}", blake3::hash(fingerprint));
+            let path = std::path::absolute(parent)?.join(name);
+            DirBuilder::new().recursive(true).mode(OWNER_ONLY_MODE).create(&path)?;
+            let _lock = lock_directory(&path)?;
+            remove_children(&path, SCRATCH_PREFIX, |_| true);
+            remove_children(parent, NAME_PREFIX, is_abandoned);
+            io::Result::Ok(Self(Arc::new(Location::Persistent { path, _lock })))
+        };
+        open_persistent().or_else(|_| Self::create_temporary())
+    }
+
+    /// Deletes all results. Call it once the upload is saved, or if the inputs have changed.
+    pub fn remove(&self) {
+        let _ = fs::remove_dir_all(self.get_path());
+    }
+
+    fn get_path(&self) -> &Path {
+        match &*self.0 {
+            Location::Temporary(directory) => directory.path(),
+            Location::Persistent { path, .. } => path,
+        }
+    }
+
+    /// Creates a directory for files that are not worth keeping across runs.
+    pub(crate) fn create_scratch(&self) -> io::Result<TempDir> {
+        tempfile::Builder::new().prefix(SCRATCH_PREFIX).tempdir_in(self.get_path())
+    }
+
+    /// Returns the directory of the step `key`, which `run` fills unless an earlier run has.
+    pub(crate) fn run_step(
+        &self,
+        key: &str,
+        run: impl FnOnce(&Path) -> Result<(), MediaError>,
+    ) -> Result<PathBuf, MediaError> {
+        let path = self.get_path().join(key);
+        if !path.exists() {
+            let scratch = self.create_scratch()?;
+            run(scratch.path())?;
+            for entry in fs::read_dir(&scratch)? {
+                File::open(entry?.path())?.sync_data()?;
+            }
+            fs::rename(&scratch, &path)?;
+        }
+        Ok(path)
+    }
+}
+
+/// Fails if another user can access `path`, or another process has locked it.
+fn lock_directory(path: &Path) -> io::Result<File> {
+    let metadata = fs::symlink_metadata(path)?;
+    let is_owned = metadata.is_dir() && metadata.uid() == rustix::process::geteuid().as_raw();
+    if !is_owned || metadata.mode() & 0o777 != OWNER_ONLY_MODE {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    let directory = File::open(path)?;
+    directory.try_lock()?;
+    Ok(directory)
+}
+
+fn is_abandoned(path: &Path) -> bool {
+    let modified = path.metadata().and_then(|metadata| metadata.modified());
+    modified.is_ok_and(|time| time.elapsed().is_ok_and(|idle| idle > MAX_IDLE_DURATION))
+        && lock_directory(path).is_ok()
+}
+
+fn remove_children(parent: &Path, prefix: &str, is_removable: impl Fn(&Path) -> bool) {
+    for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
+        if entry.file_name().to_string_lossy().starts_with(prefix) && is_removable(&entry.path()) {
+            let _ = fs::remove_dir_all(entry.path());
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Audio stays audible and synchronized.
+
+use blindcast_format::{SegmentIndex, TrackIndex};
+use blindcast_media::{PackageOptions, PackagedFilm, TrackFile, package_tracks};
+
+use crate::support::{AUDIO, H264, VIDEO, Workspace, assert_note, package_once, patch_file};
+
+/// A tone that starts at 3 s.
+const LATE_TONE: &str = "-f lavfi -i aevalsrc='gte(t,3)*sin(6000*t)':s=48000:d=7";
+
+/// Returns for each 10 ms whether it is audible. Like a browser, it ignores the timestamps.
+fn detect_sound(workspace: &Workspace, film: &PackagedFilm, track: TrackIndex) -> Vec<bool> {
+    let mut bytes = film.get_initialization(track);
+    for segment in (0..film.metadata.timeline.get_segment_count()).map(SegmentIndex) {
+        bytes.extend(film.read_segment(track, segment).unwrap());
+    }
+    let path = workspace.write_file("track.mp4", bytes);
+    let arguments = "-copyts -i {} -af atrim=start=0 -ar 8000 -ac 1 -f u8 -";
+    let samples = workspace.run_program("ffmpeg", arguments, &path);
+    samples.chunks(80).map(|chunk| chunk.iter().any(|sample| *sample > 131)).collect()
+}
+
+fn assert_tone_starts_at_3_s(sound: &[bool]) {
+    let start_ms = 10 * sound.iter().position(|is_audible| *is_audible).unwrap();
+    assert!(start_ms.abs_diff(3000) <= 20, "{start_ms}");
+}
+
+/// A flash and a tone both start at 3 s in every source.
+#[test]
+fn keeps_audio_and_video_synchronized() {
+    let workspace = Workspace::new();
+    let inputs = "-f lavfi -i color=s=32x32:r=25:d=5,geq=lum='if(gte(T,3),235,16)':cb=128:cr=128 \
+        -f lavfi -i aevalsrc='gte(t,3)*sin(6000*t)':s=48000:d=5";
+    for (name, options) in [
+        ("copied.mp4", H264),
+        ("copied.mkv", "-c:v libx264 -c:a aac"),
+        ("opus.mkv", "-c:v libx264 -c:a libopus"),
+        ("encoded.mov", "-c:v prores -c:a pcm_s16le"),
+        ("encoded.ts", "-c:v mpeg2video -bf 2 -c:a mp2"),
+        ("late video.mkv", "-vf trim=start=1 -fps_mode passthrough -c:a flac"),
+    ] {
+        let source = workspace.generate_source(name, &format!("{inputs} {options}"));
+        let film = workspace.package_checked(&source, &PackageOptions::default());
+        let exported = workspace.export_film(&film);
+        let run_ffmpeg = |arguments| workspace.run_program("ffmpeg", arguments, &exported);
+        let frames = run_ffmpeg(
+            "-copyts -i {} -vf fps=25:start_time=0,scale=1:1 -pix_fmt gray -f rawvideo -",
+        );
+        let samples = run_ffmpeg(
+            "-copyts -i {} -af aresample=8000:first_pts=0:min_comp=0:min_hard_comp=0 -f u8 -",
+        );
+        let flash_ms = 40 * frames.iter().position(|luma| *luma > 128).unwrap();
+        let tone_ms = samples.iter().position(|sample| *sample > 200).unwrap() / 8;
+        assert!(flash_ms == 3000 && tone_ms.abs_diff(3000) <= 10, "{name}: {flash_ms}, {tone_ms}");
+    }
+}
+
+#[test]
+fn fills_gaps_with_silence() {
+    let workspace = Workspace::new();
+    let gaps = "-c:a aac -af aselect='not(between(mod(t,1),0.5,0.56))'";
+    let source = workspace.generate_source("a.mkv", &format!("{VIDEO} {LATE_TONE} {H264} {gaps}"));
+    let film = package_once(&source, &PackageOptions::default()).unwrap();
+    assert_tone_starts_at_3_s(&detect_sound(&workspace, &film, TrackIndex(1)));
+}
+
+#[test]
+fn continues_across_changes_of_format() {
+    let workspace = Workspace::new();
+    for formats in
+        [["ac3 -ac 2", "ac3 -ac 6"], ["aac -ac 6", "aac -ac 1"], ["aac", "aac -ar 44100"]]
+    {
+        let parts = formats.map(|format| format!("{VIDEO} {AUDIO} -t 3 {H264} -c:a {format}"));
+        let source = workspace.concatenate_sources("a.ts", &parts);
+        let film = package_once(&source, &PackageOptions::default()).unwrap();
+        let sound = detect_sound(&workspace, &film, TrackIndex(1));
+        let audible_ms = 10 * sound.iter().filter(|is_audible| **is_audible).count();
+        assert!(
+            audible_ms.abs_diff(6000) <= 100 && sound.len() <= 620,
+            "{formats:?}: {audible_ms} of {}0 ms",
+            sound.len()
+        );
+    }
+}
+
+#[test]
+fn mixes_down_any_channel_count() {
+    let workspace = Workspace::new();
+    let counts = [3, 7, 9, 10, 16].map(|count| ("a.mkv", format!("-ac {count}"), count));
+    let layouts = ["FL+LFE", "DL+DR"].map(|name| ("a.mov", format!("-ch_layout {name}"), 2));
+    for (name, layout, count) in counts.into_iter().chain(layouts) {
+        let square_wave = (0..44_100 * count).map(|index| [110, 146][index / count / 20 % 2]);
+        workspace.write_file("tone", square_wave.collect::<Vec<u8>>());
+        let audio = format!("-f u8 {layout} -i tone -c:a copy");
+        let source = workspace.generate_source(name, &format!("{VIDEO} {audio} -t 1"));
+        let film = package_once(&source, &PackageOptions::default()).unwrap();
+        assert!(detect_sound(&workspace, &film, TrackIndex(1))[50], "{layout}");
+    }
+}
+
+#[test]
+fn leaves_out_a_stream_that_ffmpeg_cannot_decode() {
+    let workspace = Workspace::new();
+    let arguments = format!("{VIDEO} {AUDIO} -map 0 -map 1 -map 1 -t 1 -c:a:1 ac3");
+    let source = workspace.generate_source("a.mp4", &arguments);
+    patch_file(&source, b"ac-3", 0, b"apac");
+    let film = package_once(&source, &PackageOptions::default()).unwrap();
+    assert_note(&film, "stream 2: left out, because ffmpeg cannot decode its audio");
+    assert_eq!(film.metadata.tracks.len(), 2);
+}
+
+#[test]
+fn packages_track_files_for_an_existing_title() {
+    let workspace = Workspace::new();
+    let source = workspace.generate_source("a.mp4", &format!("{VIDEO} {H264}"));
+    let metadata = package_once(&source, &PackageOptions::default()).unwrap().metadata;
+    let create_files = |path| vec![TrackFile { language: "fr".into(), path }];
+    for (name, options, note) in [
+        ("a.m4a", "", "audio:fr: copied"),
+        ("a.wav", "-t 4", "its 4.0 s were cut or padded to the film's 7.0 s"),
+        ("a.mp3", "-af apad=pad_dur=3", "cut or padded"),
+    ] {
+        let options = PackageOptions {
+            audio: create_files(workspace.generate_source(name, &format!("{LATE_TONE} {options}"))),
+            subtitles: create_files(workspace.write_file("a.srt", "0:01 --> 0:02\nOui")),
+            ..Default::default()
+        };
+        let film = package_tracks(&metadata, &options).unwrap();
+        assert_note(&film, note);
+        let names: Vec<_> = film.metadata.tracks.iter().map(|track| &track.name).collect();
+        assert_eq!(names, ["audio:fr", "subtitle:fr"]);
+        let sound = detect_sound(&workspace, &film, TrackIndex(0));
+        assert_tone_starts_at_3_s(&sound);
+        assert!(sound.len().abs_diff(700) <= 3, "{name}: {}", sound.len());
+    }
+}

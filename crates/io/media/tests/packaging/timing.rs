@@ -1,0 +1,106 @@
+//! Every source frame appears once and on time, whatever the source's clock does.
+
+use std::path::Path;
+
+use blindcast_media::PackageOptions;
+
+use crate::support::{AUDIO, H264, VIDEO, Workspace, assert_note};
+
+/// Returns input options for frames whose brightness encodes their index modulo 11.
+fn create_counter(rate: &str, frame_count: usize) -> String {
+    format!(
+        "-f lavfi -i color=s=32x32:r={rate},trim=end_frame={frame_count},\
+         geq=lum='20+20*mod(N,11)':cb=128:cr=128"
+    )
+}
+
+/// Requires that the packaged `source` counts through `frame_count` frames in `duration_ms`.
+fn assert_counter(workspace: &Workspace, source: &Path, frame_count: usize, duration_ms: u64) {
+    let film = workspace.package_checked(source, &PackageOptions::default());
+    let arguments = "-i {} -fps_mode passthrough -enc_time_base 1/90000 -vf extractplanes=y,crop=2:2 -f rawvideo -";
+    let pixels = workspace.run_program("ffmpeg", arguments, &workspace.export_film(&film));
+    let indices: Vec<_> = pixels.chunks(4).map(|frame| (frame[0] - 10) / 20).collect();
+    let first_wrong =
+        indices.iter().zip((0..11).cycle()).position(|(actual, expected)| *actual != expected);
+    assert_eq!((indices.len(), first_wrong), (frame_count, None), "{source:?}");
+    let actual_ms = film.metadata.timeline.get_duration_ms();
+    assert!(actual_ms.abs_diff(duration_ms) <= 100, "{source:?}: {actual_ms}");
+}
+
+#[test]
+fn keeps_every_frame_across_spans() {
+    let workspace = Workspace::new();
+    for (name, codec) in
+        [("a.mkv", "mpeg4"), ("a.avi", "mpeg4"), ("a.vob", "mpeg2video"), ("a.ts", "libx264")]
+    {
+        let arguments = format!("{} -c:v {codec} -bf 2 -q 2", create_counter("24000/1001", 1079));
+        assert_counter(&workspace, &workspace.generate_source(name, &arguments), 1079, 45_000);
+    }
+}
+
+#[test]
+fn keeps_a_variable_frame_rate() {
+    let workspace = Workspace::new();
+    let options = "-vf setpts='if(lt(N,120),N,4*N-360)' -fps_mode passthrough -c:v ffv1";
+    let arguments = format!("{} {options}", create_counter("60", 450));
+    assert_counter(&workspace, &workspace.generate_source("a.mkv", &arguments), 450, 23_950);
+}
+
+#[test]
+fn halves_a_very_high_frame_rate() {
+    let workspace = Workspace::new();
+    let arguments = format!("{} -c:v ffv1", create_counter("120", 120));
+    let source = workspace.generate_source("a.mkv", &arguments);
+    let film = workspace.package_checked(&source, &PackageOptions::default());
+    assert_note(&film, "60 frames left out");
+    assert_eq!(workspace.hash_frames(&workspace.export_film(&film)).len(), 60);
+}
+
+#[test]
+fn keeps_every_frame_of_soft_telecine() {
+    let workspace = Workspace::new();
+    let arguments = format!("{} -q 2", create_counter("30000/1001", 600));
+    let mut bytes = std::fs::read(workspace.generate_source("a.m2v", &arguments)).unwrap();
+    let mut field_flags = [0x82, 0x00, 0x02, 0x80].into_iter().cycle();
+    for offset in 0..bytes.len() {
+        match &mut bytes[offset..] {
+            // The sequence extension's progressive_sequence.
+            [0, 0, 1, 0xb5, 0x10..0x20, flags, ..] => *flags &= !0x08,
+            // The picture coding extension's top_field_first and repeat_first_field.
+            [0, 0, 1, 0xb5, 0x80..0x90, _, _, flags, ..] => *flags |= field_flags.next().unwrap(),
+            _ => {}
+        }
+    }
+    workspace.write_file("a.m2v", bytes);
+    for name in ["a.vob", "a.mkv"] {
+        let source = workspace.generate_source(name, "-fflags +genpts -i a.m2v -c copy");
+        assert_counter(&workspace, &source, 600, 25_025);
+    }
+}
+
+#[test]
+fn joins_concatenated_recordings() {
+    let workspace = Workspace::new();
+    for (name, options) in [
+        ("a.vob", ["-bf 2 -q 2"; 2]),
+        ("same.ts", [H264; 2]),
+        ("profiles.ts", [H264, "-c:v libx264 -g 50 -profile:v baseline"]),
+        ("sizes.ts", [H264, "-c:v libx264 -s 64x48 -pix_fmt yuv422p -output_ts_offset 5000"]),
+    ] {
+        let inputs = format!("{} {AUDIO} -t 2.2", create_counter("25", 55));
+        let parts = options.map(|options| format!("{inputs} {options}"));
+        assert_counter(&workspace, &workspace.concatenate_sources(name, &parts), 110, 4400);
+    }
+}
+
+#[test]
+fn conceals_a_lost_transport_packet() {
+    let workspace = Workspace::new();
+    let source = workspace.generate_source("a.ts", &format!("{VIDEO} {AUDIO} {H264}"));
+    let mut bytes = std::fs::read(source).unwrap();
+    bytes.drain(10 * 188..11 * 188);
+    let source = workspace.write_file("a.ts", bytes);
+    let film = workspace.package_checked(&source, &PackageOptions::default());
+    assert_note(&film, "because it is damaged");
+    assert_eq!(workspace.hash_frames(&workspace.export_film(&film)).len(), 175);
+}
