@@ -9,6 +9,7 @@ import { launchProfile } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { runProgram } from "./support/fixture.js";
 import { seekTo, startWatching } from "./support/player.js";
+import { TIMEOUT_MS } from "./support/wait.js";
 
 const EXPECTED_RGB = [40, 180, 60];
 const RGB_TOLERANCE = 5;
@@ -58,22 +59,28 @@ before(async () => {
 after(() => cluster?.stop());
 
 for (const [name, ...parts] of SOURCES) {
-  test(`${name} plays, seeks and ends, in its own color`, async (testContext) => {
-    const [path, partPath] = [name, `part of ${name}`].map((name) => join(cluster.directory, name));
-    for (const options of parts) {
-      await runProgram("ffmpeg", ["-v", "error", ...options.split(" "), "-y", partPath]);
-      await appendFile(path, await readFile(partPath));
-    }
-    const { link } = await cluster.runCommand("upload", path);
-    const page = await startWatching(context, cluster.getPlayerUrl(link));
-    testContext.after(() => page.close());
-    for (const timeS of [5.3, 1.7, 7.5]) {
-      await seekTo(page, timeS);
-      const rgb = await page.evaluate(readCenterPixel);
-      const isNear = (value, index) => Math.abs(value - EXPECTED_RGB[index]) <= RGB_TOLERANCE;
-      assert.ok(rgb.every(isNear), `RGB ${rgb} at ${timeS} s`);
-    }
-    await page.waitForFunction(() => document.querySelector("video").ended);
-    assert.deepEqual(context.pageErrors, []);
-  });
+  test(
+    `${name} plays, seeks and ends, in its own color`,
+    { timeout: TIMEOUT_MS },
+    async (testContext) => {
+      const [path, partPath] = [name, `part of ${name}`].map((name) =>
+        join(cluster.directory, name),
+      );
+      for (const options of parts) {
+        await runProgram("ffmpeg", ["-v", "error", ...options.split(" "), "-y", partPath]);
+        await appendFile(path, await readFile(partPath));
+      }
+      const { link } = await cluster.runCommand("upload", path);
+      const page = await startWatching(context, cluster.getPlayerUrl(link));
+      testContext.after(() => page.close());
+      for (const timeS of [5.3, 1.7, 7.5]) {
+        await seekTo(page, timeS);
+        const rgb = await page.evaluate(readCenterPixel);
+        const isNear = (value, index) => Math.abs(value - EXPECTED_RGB[index]) <= RGB_TOLERANCE;
+        assert.ok(rgb.every(isNear), `RGB ${rgb} at ${timeS} s`);
+      }
+      await page.waitForFunction(() => document.querySelector("video").ended);
+      assert.deepEqual(context.pageErrors, []);
+    },
+  );
 }

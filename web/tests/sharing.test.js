@@ -53,7 +53,7 @@ before(async () => {
   // Each of three tabs holds every pack, and routers prefer other peers as caches.
   cluster = await Cluster.start({ routerCount: 1, tabCount: 3 });
   const path = await generateFilm(cluster.directory, { videoKbitS: 1500 });
-  url = cluster.getPlayerUrl((await cluster.runCommand("upload", path)).link);
+  url = cluster.getPlayerUrl((await cluster.runCommand("upload", path, "--no-renditions")).link);
 });
 
 after(() => cluster?.stop());

@@ -38,7 +38,7 @@ impl Film {
         let path = directory.join("film.mp4");
         let options = format!(
             "-i {{}} -f lavfi -i testsrc2=s=640x360:r={FRAME_RATE} -f lavfi -i sine=r=48000 -t {} \
-             -c:v libx264 -preset superfast -g 50 -sc_threshold 0 -c:a aac \
+             -c:v libx264 -preset superfast -maxrate 700k -bufsize 700k -g 50 -sc_threshold 0 -c:a aac \
              -bsf:v h264_metadata=sei_user_data=086f3693-b7b3-4f2c-9653-21492feee5b8+{CANARY} {{}}",
             CHAPTER_COUNT * CHAPTER_DURATION_S
         );

@@ -21,6 +21,9 @@ const MAX_COPIED_BIT_S: u32 = 12_000_000;
 /// Browsers decode several frames past a seek's target, and stall if the next ones are far away.
 const MAX_FRAME_DURATION: i64 = 5 * SECOND / 4;
 
+/// Audio frames commonly end this much after the video.
+const MAX_UNCOVERED_DURATION: i64 = SECOND / 10;
+
 /// Returns the source's own video cut into segments, or the reason why it must be encoded.
 pub(crate) fn copy_video(
     film: &Film,
@@ -112,7 +115,12 @@ fn remux_stream(film: &Film) -> Result<TrackPart, MediaError> {
         "copying it",
         &mut |_| (),
     )?;
-    let part = TrackPart::read(directory.path(), 0, scan.first_time - film.origin)?;
+    let mut part = TrackPart::read(directory.path(), 0, scan.first_time - film.origin)?;
     check_frame_times(&part, decoded.times.iter().map(|time| time - film.origin))?;
+    // A browser cannot seek to a time that has audio but no frame.
+    if film.origin + film.duration - scan.end_time > MAX_UNCOVERED_DURATION {
+        let last = part.samples.last_mut().expect("a part has a sample");
+        last.duration = (part.header.to_ticks(film.duration) - last.get_presentation_time()) as u32;
+    }
     Ok(part.keep_open()?)
 }
