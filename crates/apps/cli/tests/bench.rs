@@ -89,6 +89,24 @@ fn smoke_scenario_keeps_promises_and_leaves_only_its_report() {
 }
 
 #[test]
+fn regions_nats_split_and_killed_archive_lose_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let overrides = [
+        "network={jitter_ms=4,nat={open=0.4,port_restricted=0.4,symmetric=0.2},ipv6_ratio=0.5}",
+        "regions=[{share=0,router_count=3,rtt_ms=[0,80]},{share=1,rtt_ms=[80,0]}]",
+        "storage={archive_mbit_s=100,archive_count=2}",
+        "faults=[{kind='split_routers',at_s=2,duration_s=6},{kind='kill_archive',at_s=3,duration_s=2}]",
+        "loads.0.cold_start=true",
+    ];
+    let report =
+        run_for_report(create_bench_command(directory.path(), &overrides), directory.path());
+    assert_correct(&report);
+    // A WebSocket to the other region takes three round trips, and the seek at least one more.
+    assert!(report["seek"]["playable_p50_ms"].as_f64().unwrap() > 4.0 * 80.0);
+    assert!(report["archive"]["sent_bytes"].as_u64().unwrap() > 0);
+}
+
+#[test]
 fn every_fault_and_dishonest_tab_loses_nothing() {
     let directory = tempfile::tempdir().unwrap();
     let overrides = [

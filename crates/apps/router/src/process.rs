@@ -96,6 +96,9 @@ pub(crate) async fn start_router_in_mode(
         UdpSocket::bind(address).await.with_context(|| format!("cannot bind UDP {address}"))?;
     tracing::info!(id = config.id.0, %address, disk = ?store.initial_state, "starting the router");
     let replica = Replica::start(config, store, faults).await?;
+    if let Some(shaper) = &driver_config.shaper {
+        replica.rpc.shaper.get_or_init(|| shaper.clone());
+    }
     let (core, monitor) = (OnceLock::new(), Monitor::default());
     let server = Arc::new(Server { replica, core, connections, monitor, started });
     let mut tasks = JoinSet::new();

@@ -7,6 +7,7 @@ mod multiplexer;
 mod pacer;
 mod saturation;
 mod sdp;
+pub mod shaping;
 mod traffic;
 
 pub use description::{

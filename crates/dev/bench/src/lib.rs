@@ -4,6 +4,7 @@ mod arguments;
 mod barrier;
 mod coordinator;
 mod history;
+mod host_table;
 mod merge;
 mod nodes;
 mod run_directory;

@@ -9,7 +9,11 @@ use std::{
 use anyhow::Context;
 use blindcast_process::files::{read_json, write_file};
 use blindcast_protocol::Timestamp;
-use blindcast_testkit::{Scenario, workload::SavedTitle};
+use blindcast_testkit::{
+    Scenario,
+    network::{AccessLink, Internet},
+    workload::SavedTitle,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{nodes::ProcessName, topology::MachineAddress};
@@ -27,6 +31,13 @@ pub(crate) struct RunConfig {
 }
 
 impl RunConfig {
+    pub(crate) fn list_router_links(&self) -> Vec<AccessLink> {
+        let (internet, routers) = (Internet::new(&self.scenario), &self.scenario.routers);
+        let link = AccessLink::for_router(routers.uplink_mbit_s, routers.rtt_ms);
+        let regions = (0..routers.count).map(|router| internet.get_router_region(router));
+        regions.map(|region| AccessLink { region, ..link }).collect()
+    }
+
     pub(crate) fn list_router_urls(&self) -> Vec<String> {
         self.router_addresses.iter().map(|address| format!("ws://{address}")).collect()
     }
@@ -43,6 +54,10 @@ impl RunDirectory {
     /// A [`RunConfig`].
     pub(crate) fn get_config_path(&self) -> PathBuf {
         self.0.join("run.json")
+    }
+
+    pub(crate) fn get_host_table_path(&self) -> PathBuf {
+        self.0.join("hosts.table")
     }
 
     /// Holds the revision that `saver` saved, with its link.

@@ -13,6 +13,7 @@ pub mod random;
 pub mod report;
 pub mod scenario;
 pub mod secrets;
+pub mod shaping;
 pub mod workload;
 
 pub use content::TitleContent;

@@ -6,11 +6,16 @@
 
 use std::{collections::BTreeMap, io, time::Duration};
 
-use blindcast_native::{Direction, LinkShape, Shaper, get_time};
+use blindcast_native::get_time;
+use blindcast_testkit::{
+    network::AccessLink,
+    shaping::{Wire, get_release_time},
+};
+use blindcast_transport::{LinkKind, shaping::Direction};
 use clap::Parser;
 use tun_rs::DeviceBuilder;
 
-/// Bytes of the IPv4 and UDP headers, which [`Shaper::schedule_datagram`] adds itself.
+/// Bytes of the IPv4 and UDP headers.
 const HEADER_LENGTH: usize = 28;
 
 #[derive(Parser)]
@@ -42,12 +47,11 @@ async fn main() -> anyhow::Result<()> {
     io::stdin().read_line(&mut String::new())?;
 
     let rtt = Duration::from_secs_f64(options.rtt_ms / 1e3);
-    let mut shaper = Shaper::new(LinkShape {
-        uplink_bit_s: (options.uplink_mbit_s * 1e6) as u64,
-        downlink_bit_s: (options.downlink_mbit_s * 1e6) as u64,
-        rtt,
+    let mut wire = Wire::new(AccessLink {
+        downlink_bytes_per_s: options.downlink_mbit_s * 1e6 / 8.0,
         loss_ratio: options.loss_ratio,
         seed: rand::random(),
+        ..AccessLink::new(options.uplink_mbit_s, options.rtt_ms)
     });
     let (mut sent, mut received) = (vec![0; 1 << 16], vec![0; 1 << 16]);
     let mut pending = BTreeMap::new();
@@ -62,13 +66,12 @@ async fn main() -> anyhow::Result<()> {
         };
         let now = get_time();
         if let Some((direction, packet, target)) = arrival
-            && let Some(mut release_time) =
-                shaper.schedule_datagram(now, direction, packet.len().saturating_sub(HEADER_LENGTH))
+            && let Some(time) =
+                wire.transmit(now, direction, LinkKind::DataChannel, packet.len() as u32)
         {
-            // Routers add no delay of their own.
-            if direction == Direction::Downlink && is_from_router(packet) {
-                release_time += rtt / 2;
-            }
+            // Peers delay what they send, but routers do not.
+            let is_delayed = direction == Direction::Uplink || is_from_router(packet);
+            let release_time = get_release_time(if is_delayed { time + rtt / 2 } else { time });
             pending.insert((release_time, sequence), (target, packet.to_vec()));
         }
         while let Some(entry) = pending.first_entry().filter(|entry| entry.key().0 <= now) {

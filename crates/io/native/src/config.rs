@@ -9,16 +9,12 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-use blindcast_transport::{Limits, Tap};
-
-use crate::LinkShape;
+use blindcast_transport::{Limits, Tap, shaping::LinkShaper};
 
 #[derive(Clone)]
 pub struct DriverConfig {
-    /// Emulates an access link for benchmarks and tests.
-    pub shape: Option<LinkShape>,
-    /// Drops every UDP datagram, as a restrictive firewall does.
-    pub is_udp_blocked: bool,
+    /// Emulates a network for benchmarks and tests.
+    pub shaper: Option<Arc<dyn LinkShaper>>,
     /// The address to bind and to announce. By default the UDP socket announces the local
     /// addresses of the node's WebSockets, and binds to loopback if the first of them is loopback
     /// and to all interfaces otherwise.
@@ -55,8 +51,7 @@ fn create_capture_tap() -> Option<Tap> {
 impl Default for DriverConfig {
     fn default() -> Self {
         Self {
-            shape: None,
-            is_udp_blocked: false,
+            shaper: None,
             udp_ip: None,
             udp_port: 0,
             trusted_certificates_pem: None,

@@ -3,19 +3,21 @@
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
+    sync::Arc,
 };
 
 use blindcast_protocol::{Input, LinkId, Timestamp};
-use blindcast_transport::Multiplexer;
-
-use crate::shaping::Shaper;
+use blindcast_transport::{
+    Multiplexer,
+    shaping::{Direction, LinkShaper},
+};
 
 pub(crate) struct LinkContext {
     pub(crate) now: Timestamp,
     pub(crate) multiplexer: Multiplexer,
     /// Inputs that the node has not handled yet.
     pub(crate) inputs: VecDeque<Input>,
-    pub(crate) shaper: Option<Shaper>,
+    pub(crate) shaper: Option<Arc<dyn LinkShaper>>,
     pub(crate) outage: Outage,
 }
 
@@ -31,6 +33,10 @@ impl LinkContext {
         self.multiplexer.receive_frame(link, frame, |message| {
             self.inputs.push_back(Input::Received { link, message });
         });
+    }
+
+    pub(crate) fn get_shaper_deadline(&self, direction: Direction) -> Option<Timestamp> {
+        self.shaper.as_ref()?.get_deadline(direction)
     }
 
     pub(crate) fn report_closed(&mut self, link: LinkId, reason: impl ToString) {

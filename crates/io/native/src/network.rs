@@ -15,7 +15,6 @@ use crate::{
     DriverConfig,
     clock::{find_earliest, get_time},
     context::{LinkContext, Outage},
-    shaping::Shaper,
     time_share::TimeShare,
     webrtc::Channels,
     websocket::WebSockets,
@@ -49,7 +48,7 @@ impl Network {
             now: get_time(),
             multiplexer,
             inputs: VecDeque::new(),
-            shaper: config.shape.map(Shaper::new),
+            shaper: config.shaper.clone(),
             outage: Outage::default(),
         };
         Ok(Self {
@@ -201,12 +200,12 @@ impl Network {
         find_earliest([
             multiplexer.poll_timeout().filter(|_| !outage.is_outbound_blocked),
             self.websockets.get_deadline(),
-            self.channels.get_deadline(),
+            self.channels.get_deadline(&self.context),
         ])
     }
 
     pub(crate) fn is_finished(&self) -> bool {
         self.context.outage.is_outbound_blocked
-            || (self.websockets.is_empty() && self.channels.is_idle())
+            || (self.websockets.is_empty() && self.channels.is_idle(&self.context))
     }
 }

@@ -7,12 +7,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use blindcast_native::{DriverConfig, LinkShape};
+use blindcast_native::DriverConfig;
 use blindcast_protocol::{LinkId, Output, Priority, RequestId, signal::SessionDescription};
+use blindcast_testkit::network::AccessLink;
 use blindcast_transport::{Candidate, CandidateAddress, CandidateKind, Description, LinkKind};
 use bytes::Bytes;
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
-use support::{Peer, create_data, create_shape};
+use support::{Peer, create_data, create_shape, shape_link};
 use tokio::time::timeout;
 
 const KINDS: [LinkKind; 2] = [LinkKind::WebSocket, LinkKind::DataChannel];
@@ -121,8 +122,7 @@ async fn shaped_link_is_no_faster_than_its_rate_and_delay() {
 
 #[tokio::test]
 async fn router_uplink_is_shared_by_its_links() {
-    let shape = Some(LinkShape::limit_uplink(8_000_000));
-    let mut router = Peer::start(DriverConfig { shape, ..DriverConfig::default() });
+    let mut router = Peer::start(shape_link(AccessLink::for_router(8.0, 0.0)));
     let [mut first, mut second] = [(); 2].map(|()| Peer::start(DriverConfig::default()));
     let links =
         [first.open_websocket(&mut router).await.0, second.open_websocket(&mut router).await.0];
@@ -252,7 +252,8 @@ async fn malformed_offer_closes_its_link() {
 
 #[tokio::test]
 async fn blocked_udp_opens_no_channel() {
-    let mut blocked = Peer::start(DriverConfig { is_udp_blocked: true, ..DriverConfig::default() });
+    let mut blocked =
+        Peer::start(shape_link(AccessLink { is_relay_only: true, ..AccessLink::new(100.0, 0.0) }));
     let mut other = Peer::start(DriverConfig::default());
     let (link, offer) = blocked.create_offer().await;
     blocked.push(Output::AcceptAnswer { link, answer: other.accept_offer(offer).await });

@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use blindcast_catalog::{CatalogView, Command, RouterRecord};
+use blindcast_native::{LinkShaper, wait_for_shaped_path};
 use blindcast_process::http::to_http_url;
 use bytes::Bytes;
 use openraft::raft::{
@@ -164,6 +165,8 @@ pub(crate) struct Rpc {
     /// Benchmarks set these to model a partition. Messages wait while their direction is blocked.
     pub(crate) is_inbound_blocked: watch::Sender<bool>,
     pub(crate) is_outbound_blocked: watch::Sender<bool>,
+    /// Benchmarks set it to model the distance between routers, and splits.
+    pub(crate) shaper: std::sync::OnceLock<Arc<dyn LinkShaper>>,
 }
 
 impl Rpc {
@@ -179,6 +182,7 @@ impl Rpc {
             learned_urls: Mutex::default(),
             is_inbound_blocked: watch::Sender::new(false),
             is_outbound_blocked: watch::Sender::new(false),
+            shaper: Default::default(),
         })
     }
 
@@ -255,11 +259,14 @@ impl Rpc {
         let request = self.client.post(to_http_url(url, RPC_PATH)?);
         let request = request.bearer_auth(format!("{mac}{}", hex::encode(envelope))).body(body);
         self.wait_for_outbound().await;
+        let shaper = self.shaper.get().map(Arc::as_ref);
+        wait_for_shaped_path(shaper, url, 0.5).await;
         let response = request.send().await?;
         let status = response.status();
         ensure!(status != reqwest::StatusCode::UNAUTHORIZED, "it has another cluster_secret");
         let bytes = response.error_for_status()?.bytes().await?;
         self.wait_for_inbound().await;
+        wait_for_shaped_path(shaper, url, 0.5).await;
         let (actual, body) = bytes.split_first_chunk::<32>().context("truncated response")?;
         ensure!(self.compute_response_mac(mac, body) == *actual, "invalid response MAC");
         postcard::from_bytes::<Result<Response, String>>(body)?.map_err(anyhow::Error::msg)

@@ -1,6 +1,7 @@
 //! Runs one machine's share of a plan: set-up, measured period, settling and final check.
 
 mod actions;
+mod addresses;
 mod processes;
 mod settle;
 mod setup;
@@ -16,11 +17,12 @@ use anyhow::{Context, bail, ensure};
 use blindcast_process::{files::write_json, ports::find_free_ports, process_group::ProcessGroup};
 use blindcast_testkit::{Plan, Report, Scenario, scenario::Fault};
 
-use self::processes::Processes;
+use self::{addresses::UdpAddresses, processes::Processes};
 use crate::{
     arguments::RunArguments,
     barrier::Barrier,
     history::{EntryKind, RunHeader},
+    host_table::write_host_table,
     merge::build_report,
     run_directory::{RunConfig, RunDirectory},
     secrets::scan_files,
@@ -46,11 +48,6 @@ pub(crate) async fn run_machine(
     scenario: Scenario,
     arguments: &RunArguments,
 ) -> anyhow::Result<Option<Report>> {
-    ensure!(
-        scenario.routers.rtt_ms == 0.0,
-        "routers.rtt_ms is {}: bench cannot delay links between routers, but sim can",
-        scenario.routers.rtt_ms
-    );
     let is_simulated_only =
         |fault: &Fault| matches!(fault, Fault::LagCatalog(_) | Fault::DamageStores(_));
     if let Some(index) = scenario.faults.iter().position(is_simulated_only) {
@@ -109,14 +106,6 @@ impl Coordinator {
                 .with_context(|| format!("cannot create history {}", history_path.display()))?;
         }
         let router_addresses = assign_router_addresses(machines, &topology, router_count)?;
-        let udp_ports =
-            machines.get(machine).map(|address| address.port + 1 + router_count as u16..u16::MAX);
-        let processes = Processes::new(group, directory.clone(), &history_path, udp_ports)?;
-        if arguments.resume {
-            processes.history.terminate_line()?;
-        }
-        let header = RunHeader { scenario: scenario.clone(), topology: topology.clone(), machine };
-        processes.history.append(EntryKind::RunStarted(Box::new(header)));
         let config = RunConfig {
             scenario,
             router_addresses,
@@ -125,8 +114,19 @@ impl Coordinator {
             is_scanning_secrets: arguments.scan_secrets,
         };
         write_json(&directory.get_config_path(), &config)?;
+        let plan = Plan::new(&config.scenario);
+        let (addresses, hosts) =
+            UdpAddresses::assign(&config, &plan, &topology, machines, machine).await?;
+        write_host_table(&directory.get_host_table_path(), hosts)?;
+        let processes = Processes::new(group, directory.clone(), &config.history_path, addresses)?;
+        if arguments.resume {
+            processes.history.terminate_line()?;
+        }
+        let header =
+            RunHeader { scenario: config.scenario.clone(), topology: topology.clone(), machine };
+        processes.history.append(EntryKind::RunStarted(Box::new(header)));
         Ok(Self {
-            plan: Plan::new(&config.scenario),
+            plan,
             barrier: Barrier::create(machines, machine, listen_ip).await?,
             config,
             topology,

@@ -3,18 +3,17 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ffi::OsString,
-    net::{Ipv4Addr, UdpSocket},
-    ops::Range,
     time::Duration,
 };
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use blindcast_native::get_time;
 use blindcast_process::process_group::{Process, ProcessGroup};
 use blindcast_protocol::Timestamp;
 use blindcast_testkit::EventKind;
 use rustix::process::Signal;
 
+use super::addresses::UdpAddresses;
 use crate::{
     history::{Entry, EntryKind, HistoryReader, HistoryWriter},
     nodes::{ProcessName, Role},
@@ -62,9 +61,7 @@ pub(super) struct Processes {
     /// Declared after the processes, so that they end before the directory is deleted.
     group: ProcessGroup,
     directory: RunDirectory,
-    /// Unused UDP ports, or `None` to let the kernel choose.
-    udp_ports: Option<Range<u16>>,
-    assigned_udp_ports: BTreeMap<ProcessName, u16>,
+    udp_addresses: UdpAddresses,
     reader: HistoryReader,
     sampler: UsageSampler,
     next_sample_time: Timestamp,
@@ -79,15 +76,14 @@ impl Processes {
         group: ProcessGroup,
         directory: RunDirectory,
         history_path: &std::path::Path,
-        udp_ports: Option<Range<u16>>,
+        udp_addresses: UdpAddresses,
     ) -> anyhow::Result<Self> {
         Ok(Self {
             running: BTreeMap::new(),
             killed: BTreeMap::new(),
             group,
             directory,
-            udp_ports,
-            assigned_udp_ports: BTreeMap::new(),
+            udp_addresses,
             history: HistoryWriter::open(history_path)?,
             reader: HistoryReader::open(history_path)?,
             sampler: UsageSampler::new()?,
@@ -106,26 +102,11 @@ impl Processes {
             self.directory.get_path().into(),
             serde_json::to_string(&role)?.into(),
         ];
-        arguments.extend(self.assign_udp_ports(&role)?.map(|port| port.to_string().into()));
+        let addresses = self.udp_addresses.list_addresses(&role)?;
+        arguments.extend(addresses.iter().map(|address| address.to_string().into()));
         let log_path = self.directory.get_log_directory().join(format!("{name}.log"));
         self.running.insert(name, self.group.spawn(arguments, &log_path)?);
         Ok(())
-    }
-
-    fn assign_udp_ports(&mut self, role: &Role) -> anyhow::Result<Option<u16>> {
-        let (name, count) = (role.get_name(), role.get_udp_port_count());
-        let Some(ports) = self.udp_ports.as_mut().filter(|_| count > 0) else { return Ok(None) };
-        let next_port = ports.start;
-        let port = *self.assigned_udp_ports.entry(name).or_insert(next_port);
-        if port == next_port {
-            ports.nth(count - 1).with_context(|| format!("no UDP port is left for {name}"))?;
-            // A peer that cannot bind its port would relay everything, and falsify the report.
-            for port in port..ports.start {
-                UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port))
-                    .with_context(|| format!("cannot bind UDP port {port} for {name}"))?;
-            }
-        }
-        Ok(Some(port))
     }
 
     pub(super) fn send_signal(&mut self, name: ProcessName, signal: Signal) {

@@ -8,7 +8,8 @@ use blindcast_native::{Driver, DriverConfig, Handle, get_time};
 use blindcast_protocol::Node;
 use blindcast_testkit::{
     Event, Plan, TitleContent,
-    scenario::LinkClass,
+    network::PeerKind,
+    shaping::Shaper,
     workload::{Device, DeviceEvent, Verifier, Viewer, create_announcer},
 };
 use futures_util::future::try_join_all;
@@ -55,8 +56,8 @@ pub(super) async fn run_viewers(context: &ProcessContext, viewers: &[usize]) -> 
     drop(plans);
     let start_viewer = |peer: usize| {
         let plan = viewer_plans[peer].clone();
-        let config =
-            context.create_driver_config(peer, Some(&scenario.links[plan.link]), &plan.seed);
+        let shaper = context.create_peer_shaper(PeerKind::Viewer, plan.viewer, plan.link);
+        let config = context.create_driver_config(peer, shaper);
         let title = titles[&plan.title].clone();
         let viewer = Viewer::new(plan, title, context.config.list_router_urls(), get_time());
         spawn_recorded(context, viewer, config)
@@ -86,9 +87,9 @@ pub(super) async fn run_viewers(context: &ProcessContext, viewers: &[usize]) -> 
 
 pub(super) async fn run_device(context: &ProcessContext, device: usize) -> anyhow::Result<()> {
     let plan = Plan::new(&context.config.scenario).devices.swap_remove(device);
-    let link = &context.config.scenario.links[plan.link];
+    let shaper = context.create_peer_shaper(PeerKind::Device, device, plan.link);
     // The history has the reason of a failed upload.
-    let _ = upload_title(context, Some(device), plan.content, Some(link), plan.seed).await?;
+    let _ = upload_title(context, Some(device), plan.content, shaper, plan.seed).await?;
     context.history.append(EntryKind::ProcessFinished(context.name));
     Ok(())
 }
@@ -96,7 +97,8 @@ pub(super) async fn run_device(context: &ProcessContext, device: usize) -> anyho
 pub(super) async fn run_uploader(context: &ProcessContext, title: usize) -> anyhow::Result<()> {
     let scenario = &context.config.scenario;
     let content = TitleContent::new(scenario, title, scenario.catalog.title_duration_s);
-    let result = upload_title(context, None, content, None, rand::random()).await?;
+    let result =
+        upload_title(context, None, content, context.create_shaper(None), rand::random()).await?;
     result.map_err(|reason| anyhow!("cannot save title {title} of the catalog: {reason}"))?;
     context.history.append(EntryKind::ProcessFinished(context.name));
     Ok(())
@@ -107,14 +109,14 @@ async fn upload_title(
     context: &ProcessContext,
     index: Option<usize>,
     content: TitleContent,
-    link: Option<&LinkClass>,
+    shaper: Arc<Shaper>,
     seed: [u8; 32],
 ) -> anyhow::Result<Result<(), String>> {
     let router_urls = context.config.list_router_urls();
     let client = OwnerClientConfig { router_urls, seed, is_relay_only: false };
     let device = Device::new(index, content, &context.config.scenario.storage, client, get_time());
     let (handle, mut events) =
-        blindcast_native::spawn(device, context.create_driver_config(0, link, &seed))?;
+        blindcast_native::spawn(device, context.create_driver_config(0, shaper))?;
     loop {
         match events.recv().await.context("the driver stopped")? {
             DeviceEvent::History(event) => context.history.record_event(event),
@@ -146,7 +148,11 @@ pub(super) async fn run_verifier(
     let title = Arc::new(context.directory.read_title(saver)?);
     let seed = rand::random();
     let verifier = Verifier::new(vec![title], context.config.list_router_urls(), &seed, get_time());
-    let handle = spawn_recorded(context, verifier, context.create_driver_config(0, None, &seed))?;
+    let handle = spawn_recorded(
+        context,
+        verifier,
+        context.create_driver_config(0, context.create_shaper(None)),
+    )?;
     wait_until(&handle, Verifier::is_finished).await;
     context.history.append(EntryKind::TitleVerified);
     context.history.append(EntryKind::ProcessFinished(context.name));
@@ -157,7 +163,7 @@ pub(super) async fn run_announcer(context: &ProcessContext, title: usize) -> any
     let scenario = &context.config.scenario;
     let content = TitleContent::new(scenario, title, scenario.catalog.title_duration_s);
     let client = create_announcer(&content, context.config.list_router_urls(), get_time());
-    let config = context.create_driver_config(0, None, &[0; 32]);
+    let config = context.create_driver_config(0, context.create_shaper(None));
     let (_handle, mut events) = blindcast_native::spawn(client, config)?;
     while let Some(event) = events.recv().await {
         if let ClientEvent::Response { result, .. } = event {

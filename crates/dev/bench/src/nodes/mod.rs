@@ -5,13 +5,14 @@ mod router;
 mod store;
 mod tab;
 
-use std::{fmt, path::PathBuf};
+use std::{fmt, net::SocketAddr, path::PathBuf, sync::Arc};
 
-use blindcast_native::{DriverConfig, LinkShape, Tap};
+use blindcast_native::{DriverConfig, Tap};
 use blindcast_process::files::read_json;
 use blindcast_testkit::{
+    network::{AccessLink, Internet, PeerKind},
     plan::TabPlan,
-    scenario::{LinkClass, convert_mbit_s_to_bytes_per_s},
+    shaping::{RemoteHosts, Shaper},
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,7 @@ pub(crate) use self::router::{
 };
 use crate::{
     history::HistoryWriter,
+    host_table::HostTable,
     run_directory::{RunConfig, RunDirectory},
 };
 
@@ -91,14 +93,6 @@ impl Role {
             Self::Announcer { title } => ProcessName::Announcer(title),
         }
     }
-
-    pub(crate) fn get_udp_port_count(&self) -> usize {
-        match self {
-            Self::Router { .. } => 0,
-            Self::Viewers { viewers, .. } => viewers.len(),
-            _ => 1,
-        }
-    }
 }
 
 #[derive(clap::Args)]
@@ -106,8 +100,8 @@ pub struct ProcessArguments {
     directory: PathBuf,
     /// A `Role` in JSON
     role: String,
-    /// The first of the process's consecutive UDP ports [default: any free ports]
-    udp_port: Option<u16>,
+    /// The UDP address of each of the process's peers
+    udp_addresses: Vec<SocketAddr>,
 }
 
 struct ProcessContext {
@@ -115,7 +109,8 @@ struct ProcessContext {
     directory: RunDirectory,
     config: RunConfig,
     history: HistoryWriter,
-    first_udp_port: Option<u16>,
+    udp_addresses: Vec<SocketAddr>,
+    remote_hosts: Arc<RemoteHosts>,
 }
 
 impl ProcessContext {
@@ -126,31 +121,26 @@ impl ProcessContext {
         })
     }
 
-    /// Configures the driver of the process's peer numbered `peer`. Without `link` it is unshaped.
-    fn create_driver_config(
-        &self,
-        peer: usize,
-        link: Option<&LinkClass>,
-        seed: &[u8; 32],
-    ) -> DriverConfig {
-        let shape = link.map(|link| LinkShape {
-            uplink_bit_s: to_bit_s(link.uplink_mbit_s),
-            downlink_bit_s: to_bit_s(link.downlink_mbit_s),
-            rtt: std::time::Duration::from_secs_f64(link.rtt_ms / 1e3),
-            loss_ratio: link.loss_ratio,
-            seed: u64::from_le_bytes(*seed.last_chunk().expect("a seed is longer than 8 bytes")),
-        });
+    /// Without `link`, the peer is one of the harness's own clients, which have no delay or limit.
+    fn create_shaper(&self, link: Option<AccessLink>) -> Arc<Shaper> {
+        let link = link.unwrap_or(AccessLink::new(f64::INFINITY, 0.0));
+        Arc::new(Shaper::new(link, self.remote_hosts.clone()))
+    }
+
+    fn create_peer_shaper(&self, kind: PeerKind, index: usize, link: usize) -> Arc<Shaper> {
+        self.create_shaper(Some(AccessLink::for_peer(&self.config.scenario, kind, index, link)))
+    }
+
+    /// Configures the driver of the process's peer numbered `peer`.
+    fn create_driver_config(&self, peer: usize, shaper: Arc<Shaper>) -> DriverConfig {
+        let address = self.udp_addresses[peer];
         DriverConfig {
-            shape,
-            is_udp_blocked: link.is_some_and(|link| link.relay_only),
-            udp_port: self.first_udp_port.map_or(0, |port| port + peer as u16),
+            shaper: Some(shaper),
+            udp_ip: Some(address.ip()).filter(|ip| ip.is_loopback()),
+            udp_port: address.port(),
             ..DriverConfig::default()
         }
     }
-}
-
-fn to_bit_s(mbit_s: f64) -> u64 {
-    8 * convert_mbit_s_to_bytes_per_s(mbit_s) as u64
 }
 
 pub(crate) fn run_process(arguments: ProcessArguments) -> anyhow::Result<()> {
@@ -165,8 +155,14 @@ pub(crate) fn run_process(arguments: ProcessArguments) -> anyhow::Result<()> {
     let config: RunConfig = read_json(&directory.get_config_path())?;
     let history = HistoryWriter::open(&config.history_path)?;
     let name = role.get_name();
-    let context =
-        ProcessContext { name, directory, config, history, first_udp_port: arguments.udp_port };
+    let table = HostTable::open(&directory.get_host_table_path())?;
+    let remote_hosts = Arc::new(RemoteHosts {
+        internet: Internet::new(&config.scenario),
+        routers: config.list_router_urls().into_iter().zip(config.list_router_links()).collect(),
+        find_host: Box::new(move |address| table.find_link(address)),
+    });
+    let udp_addresses = arguments.udp_addresses;
+    let context = ProcessContext { name, directory, config, history, udp_addresses, remote_hosts };
     let runtime = match role {
         Role::Router { .. } => blindcast_router::create_runtime()?,
         _ => blindcast_holder::create_runtime()?,

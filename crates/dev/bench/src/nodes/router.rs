@@ -1,19 +1,25 @@
-//! A router with a shaped uplink. Unix signals start and end its partitions.
+//! A router with a shaped uplink. Unix signals start and end its partitions, and it follows
+//! the splits of the scenario by itself.
 
 use std::time::Duration;
 
-use blindcast_native::{DriverConfig, LinkShape, get_time};
+use blindcast_native::{DriverConfig, get_time};
 use blindcast_protocol::{RouterId, Timestamp};
 use blindcast_router::{Limits, RouterConfig, RouterHandle, Secret, start_router_with};
 use blindcast_router_core::RouterStatistics;
-use blindcast_testkit::{EventKind, history::RouterTraffic, scenario::Direction};
+use blindcast_testkit::{
+    EventKind,
+    history::RouterTraffic,
+    scenario::{Direction, Fault},
+    shaping::Shaper,
+};
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::{ProcessContext, ProcessName, to_bit_s};
+use super::{ProcessContext, ProcessName};
 use crate::{
     history::EntryKind,
-    run_directory::{RunConfig, RunDirectory},
+    run_directory::{RunConfig, RunDirectory, sleep_until},
     usage::read_process_usage,
 };
 
@@ -72,9 +78,12 @@ pub(super) async fn run_router(context: &ProcessContext, router: usize) -> anyho
     let mut block_inbound = listen(BLOCK_INBOUND_SIGNAL)?;
     let mut block_outbound = listen(BLOCK_OUTBOUND_SIGNAL)?;
     let mut heal = listen(HEAL_SIGNAL)?;
-    let uplink_bit_s = to_bit_s(context.config.scenario.routers.uplink_mbit_s);
+    let shaper = context.create_shaper(Some(context.config.list_router_links()[router]));
+    let mut splits = std::pin::pin!(apply_splits(context, router, &shaper));
+    // A router that restarts during a split must not reach the other side.
+    let _ = futures_util::FutureExt::now_or_never(splits.as_mut());
     let driver_config = DriverConfig {
-        shape: Some(LinkShape::limit_uplink(uplink_bit_s)),
+        shaper: Some(shaper.clone()),
         tap: context.create_tap(),
         ..DriverConfig::default()
     };
@@ -93,6 +102,7 @@ pub(super) async fn run_router(context: &ProcessContext, router: usize) -> anyho
     loop {
         tokio::select! {
             result = handle.wait() => return result,
+            () = &mut splits => unreachable!("apply_splits does not return"),
             _ = ticks.tick() => {
                 recorder.record_status(context, &handle)?;
                 continue;
@@ -103,6 +113,34 @@ pub(super) async fn run_router(context: &ProcessContext, router: usize) -> anyho
         }
         handle.set_blocked(is_inbound_blocked, is_outbound_blocked);
     }
+}
+
+async fn apply_splits(context: &ProcessContext, router: usize, shaper: &Shaper) {
+    let scenario = &context.config.scenario;
+    let splits = Vec::from_iter(scenario.faults.iter().filter_map(|fault| {
+        let Fault::SplitRouters(fault) = fault else { return None };
+        let end_s = fault.at_s + fault.duration_s.unwrap_or(f64::INFINITY);
+        Some((fault.count, fault.at_s..end_s.min(scenario.duration_s)))
+    }));
+    let mut times_s =
+        Vec::from_iter(splits.iter().flat_map(|(_, period)| [period.start, period.end]));
+    times_s.sort_by(f64::total_cmp);
+    let start = context.directory.wait_for_start_time().await;
+    for time_s in times_s {
+        let time = start + Duration::from_secs_f64(time_s);
+        if time > get_time() {
+            sleep_until(time).await;
+        }
+        let is_split_off = |other: usize| {
+            let mut active = splits.iter().filter(|(_, period)| period.contains(&time_s));
+            active.any(|(count, _)| (router < *count) != (other < *count))
+        };
+        let urls = context.config.list_router_urls().into_iter().enumerate();
+        shaper.set_unreachable_routers(
+            urls.filter(|(other, _)| is_split_off(*other)).map(|(_, url)| url).collect(),
+        );
+    }
+    std::future::pending().await
 }
 
 struct StatusRecorder {

@@ -2,14 +2,19 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::Context;
 use blindcast_holder::{InventoryCheck, Location, PackStore, serve_store};
 use blindcast_holder_core::{
     ArchiveConfig, Tab, TabConfig, TabEvent, TabLimits, TabState, TabStatistics,
 };
 use blindcast_native::{Driver, DriverConfig, Handle, get_time};
 use blindcast_protocol::Timestamp;
-use blindcast_testkit::{EventKind, history::TabTraffic, plan::TabPlan, scenario::LinkClass};
+use blindcast_testkit::{
+    EventKind,
+    history::TabTraffic,
+    network::{AccessLink, PeerKind},
+    plan::TabPlan,
+    shaping::Shaper,
+};
 use tokio::{sync::mpsc, time::sleep};
 
 use super::{
@@ -35,8 +40,8 @@ pub(super) async fn run_tab(
     let scenario = &context.config.scenario;
     let (store, config) =
         open_store(context, Holder::Tab(tab), plan.seed, scenario.tabs.get_quota_bytes()).await?;
-    let (handle, service) =
-        start_tab(context, store.clone(), config, &scenario.links[plan.link], &plan.seed)?;
+    let shaper = context.create_peer_shaper(PeerKind::Tab, tab, plan.link);
+    let (handle, service) = start_tab(context, store.clone(), config, shaper)?;
     let observe = async {
         let start = context.directory.wait_for_start_time().await;
         sleep_until(start).await;
@@ -48,15 +53,7 @@ pub(super) async fn run_tab(
 
 pub(super) async fn run_archive(context: &ProcessContext, archive: usize) -> anyhow::Result<()> {
     let scenario = &context.config.scenario;
-    let rate = scenario.storage.archive_mbit_s.context("the scenario has no archive")?;
-    let link = LinkClass {
-        share: 0.0,
-        uplink_mbit_s: rate,
-        downlink_mbit_s: rate,
-        rtt_ms: 0.0,
-        loss_ratio: 0.0,
-        relay_only: false,
-    };
+    let shaper = context.create_shaper(Some(AccessLink::for_archive(scenario, archive)));
     let seed = rand::random();
     let (store, mut config) =
         open_store(context, Holder::Archive(archive), seed, u64::MAX >> 2).await?;
@@ -64,8 +61,9 @@ pub(super) async fn run_archive(context: &ProcessContext, archive: usize) -> any
         derive_cluster_secret(scenario.seed).as_bytes(),
     );
     config.archive = Some(ArchiveConfig { token, manifests: Vec::new() });
-    let (handle, service) = start_tab(context, store, config, &link, &seed)?;
-    tokio::try_join!(service, report_readiness(context, &handle)).map(drop)
+    let (handle, service) = start_tab(context, store, config, shaper.clone())?;
+    let observe = record_archive_traffic(context, &shaper);
+    tokio::try_join!(service, report_readiness(context, &handle), observe).map(drop)
 }
 
 async fn open_store(
@@ -88,13 +86,10 @@ fn start_tab(
     context: &ProcessContext,
     store: Arc<ObservedStore>,
     config: TabConfig,
-    link: &LinkClass,
-    seed: &[u8; 32],
+    shaper: Arc<Shaper>,
 ) -> anyhow::Result<(Handle<Tab>, impl Future<Output = anyhow::Result<()>> + use<>)> {
-    let driver_config = DriverConfig {
-        tap: context.create_tap(),
-        ..context.create_driver_config(0, Some(link), seed)
-    };
+    let driver_config =
+        DriverConfig { tap: context.create_tap(), ..context.create_driver_config(0, shaper) };
     let (driver, handle) = Driver::new(Tab::new(config, get_time()), driver_config)?;
     let (sender, events) = mpsc::unbounded_channel();
     let history = context.history.clone();
@@ -120,6 +115,18 @@ async fn report_readiness(context: &ProcessContext, handle: &Handle<Tab>) -> any
     }
     context.history.append(EntryKind::ProcessReady(context.name));
     Ok(())
+}
+
+async fn record_archive_traffic(context: &ProcessContext, shaper: &Shaper) -> anyhow::Result<()> {
+    sleep_until(context.directory.wait_for_start_time().await).await;
+    loop {
+        let (start, earlier_bytes) = (get_time(), shaper.get_sent_bytes());
+        sleep(Duration::from_secs_f64(MIN_SAMPLE_INTERVAL_S)).await;
+        context.history.record(EventKind::ArchiveTraffic {
+            interval_s: (get_time() - start).as_secs_f64(),
+            sent_bytes: shaper.get_sent_bytes() - earlier_bytes,
+        });
+    }
 }
 
 async fn record_traffic(

@@ -1,16 +1,25 @@
 //! A host's connection to the network, and which hosts can open a data channel to each other.
 
+use std::time::Duration;
+
+use blindcast_protocol::Timestamp;
+use blindcast_transport::shaping::Direction;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Scenario,
-    random::{create_rng, sample_index},
+    random::{create_rng, hash_to_ratio, sample_index},
     scenario::{LinkClass, convert_mbit_s_to_bytes_per_s},
 };
 
 /// Seconds of packets that a typical home gateway queues.
 const DEFAULT_BUFFER_S: f64 = 0.05;
+
+const JITTER_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a data channel's handshake takes in Chromium beyond its round trips.
+const BROWSER_HANDSHAKE_DELAY: Duration = Duration::from_millis(35);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Nat {
@@ -113,6 +122,20 @@ impl AccessLink {
             is_browser: network.browser_costs && kind != PeerKind::Device,
             ..Self::from(&scenario.links[link])
         }
+    }
+
+    /// Returns the delay that jitter adds to a packet that passes this link at `now`.
+    pub fn get_jitter(&self, now: Timestamp, direction: Direction) -> Duration {
+        if self.jitter_s == 0.0 {
+            return Duration::ZERO;
+        }
+        let interval = (now.0 + u64::from(self.seed)) / JITTER_INTERVAL.as_micros() as u64;
+        let ratio = hash_to_ratio(self.seed, (interval as u32) << 1 | direction as u32);
+        Duration::from_micros((self.jitter_s * ratio * 1e6) as u64)
+    }
+
+    pub fn get_handshake_delay(&self, remote: &Self) -> Duration {
+        if self.is_browser || remote.is_browser { BROWSER_HANDSHAKE_DELAY } else { Duration::ZERO }
     }
 
     /// Returns whether ICE finds an IPv4 path. `has_candidates` tells whether this host has the

@@ -14,7 +14,9 @@ use std::{
 };
 
 use blindcast_protocol::{Input, LinkId, Timestamp, signal::SessionDescription};
-use blindcast_transport::{Candidate, CandidateAddress, CandidateKind, Description};
+use blindcast_transport::{
+    Candidate, CandidateAddress, CandidateKind, Description, shaping::Direction,
+};
 pub use stun::serve_stun;
 
 use self::{gatherer::Gatherer, table::ChannelTable, udp::DatagramSocket};
@@ -33,7 +35,6 @@ pub(crate) struct Channels {
     /// `None` selects by the first of `host_ips`.
     bind_ip: Option<IpAddr>,
     bind_port: u16,
-    is_udp_blocked: bool,
     host_ips: Vec<IpAddr>,
     /// Links whose local description waits for the socket or for the first STUN response.
     undescribed_links: Vec<LinkId>,
@@ -48,22 +49,23 @@ impl Channels {
             has_bind_failed: false,
             bind_ip: config.udp_ip,
             bind_port: config.udp_port,
-            is_udp_blocked: config.is_udp_blocked,
             host_ips: config.udp_ip.into_iter().filter(|ip| !ip.is_unspecified()).collect(),
             undescribed_links: Vec::new(),
         }
     }
 
-    pub(crate) fn is_idle(&self) -> bool {
-        self.table.is_empty() && self.table.resources.outbound.is_empty()
+    pub(crate) fn is_idle(&self, context: &LinkContext) -> bool {
+        context.get_shaper_deadline(Direction::Uplink).is_none()
+            && self.table.is_empty()
+            && self.table.resources.outbound.is_empty()
     }
 
-    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+    pub(crate) fn get_deadline(&self, context: &LinkContext) -> Option<Timestamp> {
         let outbound = &self.table.resources.outbound;
         find_earliest([
             self.table.get_deadline(),
             self.gatherer.get_deadline(),
-            self.socket.as_ref().and_then(|socket| socket.get_deadline(outbound)),
+            self.socket.as_ref().and_then(|socket| socket.get_deadline(context, outbound)),
         ])
     }
 
@@ -142,9 +144,6 @@ impl Channels {
     pub(crate) fn receive(&mut self, task: &mut Context<'_>, context: &mut LinkContext) -> bool {
         let has_more = self.socket.as_mut().is_some_and(|socket| {
             socket.receive(task, context, |context, source, datagram| {
-                if self.is_udp_blocked {
-                    return;
-                }
                 // The first byte tells STUN from DTLS (RFC 7983).
                 if datagram.first().is_some_and(|byte| *byte > 3) {
                     self.table.handle_dtls(context, source, datagram);
@@ -170,10 +169,7 @@ impl Channels {
         self.gatherer.poll(task, context.now, |server, request| {
             outbound.send(context, server, &[], request);
         });
-        if self.is_udp_blocked {
-            outbound.clear();
-        }
-        socket.flush(task, context.now, outbound);
+        socket.flush(task, context, outbound);
         let port = socket.get_local_address().port();
         if !self.undescribed_links.is_empty() && !self.gatherer.is_gathering() {
             self.describe_links(context, port);
@@ -202,7 +198,10 @@ impl Channels {
     }
 
     fn describe_links(&mut self, context: &mut LinkContext, port: u16) {
-        let hosts: Vec<_> = self.host_ips.iter().map(|ip| SocketAddr::new(*ip, port)).collect();
+        let ips = self.host_ips.iter().flat_map(|&ip| {
+            context.shaper.as_ref().map_or(vec![ip], |shaper| shaper.list_host_ips(ip))
+        });
+        let hosts: Vec<_> = ips.map(|ip| SocketAddr::new(ip, port)).collect();
         let reflexive = self.gatherer.list_addresses().filter(|address| !hosts.contains(address));
         let candidates: Vec<_> = (hosts.iter().map(|address| (CandidateKind::Host, *address)))
             .chain(reflexive.map(|address| (CandidateKind::ServerReflexive, address)))

@@ -1,4 +1,4 @@
-//! A node's UDP socket, with batched system calls and the shaper's queues.
+//! A node's UDP socket, with batched system calls.
 
 use std::{
     cell::RefCell,
@@ -9,12 +9,13 @@ use std::{
 };
 
 use blindcast_protocol::Timestamp;
+use blindcast_transport::shaping::Direction;
 use bytes::{Buf, BytesMut};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 use tokio::{io::Interest, net::UdpSocket};
 
-use crate::{clock::find_earliest, context::LinkContext, shaping::Direction};
+use crate::{clock::find_earliest, context::LinkContext};
 
 /// Bytes. With segmentation offload, one buffer holds many datagrams of one peer.
 const BATCH_LENGTH: usize = 64 * 1024;
@@ -37,12 +38,11 @@ pub(super) fn to_canonical(address: SocketAddr) -> SocketAddr {
 }
 
 struct Datagram {
-    release_time: Timestamp,
     address: SocketAddr,
     length: usize,
 }
 
-/// Datagrams that wait for the shaper or for the end of the step.
+/// Datagrams that wait for the end of the step.
 ///
 /// Their bytes are adjacent, so a batch goes to the kernel without a copy.
 #[derive(Default)]
@@ -60,10 +60,15 @@ impl DatagramQueue {
         prefix: &[u8],
         body: &[u8],
     ) {
-        if let Some(release_time) =
-            schedule_datagram(context, Direction::Uplink, prefix.len() + body.len())
-        {
-            self.push(release_time, address, [prefix, body]);
+        match &context.shaper {
+            _ if context.outage.is_outbound_blocked => {}
+            Some(shaper) => shaper.push_datagram(
+                context.now,
+                Direction::Uplink,
+                address,
+                [prefix, body].concat(),
+            ),
+            None => self.push(address, [prefix, body]),
         }
     }
 
@@ -75,10 +80,10 @@ impl DatagramQueue {
         self.remove_front(self.datagrams.len());
     }
 
-    fn push(&mut self, release_time: Timestamp, address: SocketAddr, parts: [&[u8]; 2]) {
+    fn push(&mut self, address: SocketAddr, parts: [&[u8]; 2]) {
         parts.iter().for_each(|part| self.bytes.extend_from_slice(part));
         let length = parts[0].len() + parts[1].len();
-        self.datagrams.push_back(Datagram { release_time, address, length });
+        self.datagrams.push_back(Datagram { address, length });
     }
 
     fn remove_front(&mut self, count: usize) {
@@ -89,22 +94,13 @@ impl DatagramQueue {
         }
     }
 
-    fn get_deadline(&self) -> Option<Timestamp> {
-        self.datagrams.front().map(|datagram| datagram.release_time)
-    }
-
-    fn get_due_datagram(&self, now: Timestamp) -> Option<&Datagram> {
-        self.datagrams.front().filter(|first| first.release_time <= now)
-    }
-
-    /// Returns the count and the bytes of the leading due datagrams that one system call can send.
+    /// Returns the count and the bytes of the leading datagrams that one system call can send.
     ///
     /// They have one destination and one length, except that the last may be shorter.
-    fn get_batch(&self, now: Timestamp, max_count: usize) -> (usize, &[u8]) {
+    fn get_batch(&self, max_count: usize) -> (usize, &[u8]) {
         let (first, mut count, mut length) = (&self.datagrams[0], 0, 0);
         for datagram in self.datagrams.iter().take(max_count) {
-            if datagram.release_time > now
-                || datagram.address != first.address
+            if datagram.address != first.address
                 || datagram.length > first.length
                 || length != count * first.length
                 || length + datagram.length > MAX_SEND_BATCH_LENGTH
@@ -117,28 +113,10 @@ impl DatagramQueue {
     }
 }
 
-/// Returns when a datagram passes the node's link, or `None` if it is lost.
-fn schedule_datagram(
-    context: &mut LinkContext,
-    direction: Direction,
-    length: usize,
-) -> Option<Timestamp> {
-    let is_blocked = match direction {
-        Direction::Uplink => context.outage.is_outbound_blocked,
-        Direction::Downlink => context.outage.is_inbound_blocked,
-    };
-    match &mut context.shaper {
-        _ if is_blocked => None,
-        Some(shaper) => shaper.schedule_datagram(context.now, direction, length),
-        None => Some(context.now),
-    }
-}
-
 pub(super) struct DatagramSocket {
     socket: UdpSocket,
     state: UdpSocketState,
     local_address: SocketAddr,
-    inbound: DatagramQueue,
     is_send_blocked: bool,
 }
 
@@ -154,17 +132,23 @@ impl DatagramSocket {
         let state = UdpSocketState::new((&socket).into())?;
         let socket = UdpSocket::from_std(socket.into())?;
         let local_address = socket.local_addr()?;
-        let inbound = DatagramQueue::default();
-        Ok(Self { socket, state, local_address, inbound, is_send_blocked: false })
+        Ok(Self { socket, state, local_address, is_send_blocked: false })
     }
 
     pub(super) fn get_local_address(&self) -> SocketAddr {
         self.local_address
     }
 
-    pub(super) fn get_deadline(&self, outbound: &DatagramQueue) -> Option<Timestamp> {
-        let send_time = outbound.get_deadline().filter(|_| !self.is_send_blocked);
-        find_earliest([self.inbound.get_deadline(), send_time])
+    pub(super) fn get_deadline(
+        &self,
+        context: &LinkContext,
+        outbound: &DatagramQueue,
+    ) -> Option<Timestamp> {
+        find_earliest([
+            (!outbound.is_empty() && !self.is_send_blocked).then_some(context.now),
+            context.get_shaper_deadline(Direction::Uplink),
+            context.get_shaper_deadline(Direction::Downlink),
+        ])
     }
 
     /// Passes one batch of datagrams to `deliver`. Returns whether the socket may have more.
@@ -174,9 +158,8 @@ impl DatagramSocket {
         context: &mut LinkContext,
         mut deliver: impl FnMut(&mut LinkContext, SocketAddr, &[u8]),
     ) -> bool {
-        while let Some(due) = self.inbound.get_due_datagram(context.now) {
-            deliver(context, due.address, &self.inbound.bytes[..due.length]);
-            self.inbound.remove_front(1);
+        for (address, datagram) in pop_shaped_datagrams(context, Direction::Downlink) {
+            deliver(context, address, &datagram);
         }
         if self.socket.poll_recv_ready(task).is_pending() {
             return false;
@@ -187,10 +170,15 @@ impl DatagramSocket {
             for (batch, meta) in buffer.chunks(BATCH_LENGTH).zip(&metadata[..batch_count]) {
                 let address = to_canonical(meta.addr);
                 for bytes in batch[..meta.len].chunks(meta.stride.max(1)) {
-                    match schedule_datagram(context, Direction::Downlink, bytes.len()) {
-                        Some(time) if time <= context.now => deliver(context, address, bytes),
-                        Some(time) => self.inbound.push(time, address, [&[], bytes]),
-                        None => {}
+                    match &context.shaper {
+                        _ if context.outage.is_inbound_blocked => {}
+                        Some(shaper) => shaper.push_datagram(
+                            context.now,
+                            Direction::Downlink,
+                            address,
+                            bytes.to_vec(),
+                        ),
+                        None => deliver(context, address, bytes),
                     }
                 }
             }
@@ -213,15 +201,18 @@ impl DatagramSocket {
         batch_count
     }
 
-    /// Sends the datagrams of `outbound` that are due.
+    /// Sends the datagrams of `outbound`, and those that the shaper releases.
     pub(super) fn flush(
         &mut self,
         task: &mut Context<'_>,
-        now: Timestamp,
+        context: &LinkContext,
         outbound: &mut DatagramQueue,
     ) {
         self.is_send_blocked = false;
-        while let Some(first) = outbound.get_due_datagram(now) {
+        for (address, datagram) in pop_shaped_datagrams(context, Direction::Uplink) {
+            outbound.push(address, [&[], &datagram]);
+        }
+        while let Some(first) = outbound.datagrams.front() {
             if !matches!(self.socket.poll_send_ready(task), Poll::Ready(Ok(()))) {
                 self.is_send_blocked = true;
                 return;
@@ -233,7 +224,7 @@ impl DatagramSocket {
                 (address, _) => address,
             };
             let segment_size = Some(first.length);
-            let (count, contents) = outbound.get_batch(now, self.state.max_gso_segments());
+            let (count, contents) = outbound.get_batch(self.state.max_gso_segments());
             let transmit =
                 Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
             let send = || self.state.try_send((&self.socket).into(), &transmit);
@@ -244,6 +235,13 @@ impl DatagramSocket {
             }
         }
     }
+}
+
+fn pop_shaped_datagrams(context: &LinkContext, direction: Direction) -> Vec<(SocketAddr, Vec<u8>)> {
+    context
+        .shaper
+        .as_ref()
+        .map_or(Vec::new(), |shaper| shaper.pop_datagrams(context.now, direction))
 }
 
 fn bind_socket(address: SocketAddr) -> io::Result<Socket> {

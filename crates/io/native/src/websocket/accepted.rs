@@ -60,7 +60,7 @@ impl WebSockets {
             has_sent_message: false,
             runtime,
         };
-        let stream = FrameStream::new(socket, context.shaper.as_ref());
+        let stream = FrameStream::new(socket, context, None);
         self.insert(link, State::Open(stream), Some(client));
         link
     }

@@ -21,14 +21,13 @@ pub(crate) use accepted::AcceptedSocket;
 use blindcast_protocol::{Input, LinkId, Timestamp};
 use futures_util::{future::BoxFuture, task::AtomicWaker};
 use rustc_hash::FxHashMap;
-pub use socket::bind_listener;
 pub(crate) use socket::{BoxedSocket, upgrade_request};
+pub use socket::{bind_listener, wait_for_shaped_path};
 
 use self::{accepted::Client, socket::Dialer, stream::FrameStream, turns::Turns};
 use crate::{
     clock::find_earliest,
     context::{LinkContext, LinkTimers, Outage},
-    shaping::Shaper,
 };
 
 /// How long a closing link may take to send its control messages and its close frame.
@@ -64,7 +63,8 @@ impl Wake for LinkWaker {
 }
 
 enum State {
-    Connecting(BoxFuture<'static, io::Result<(BoxedSocket, IpAddr)>>),
+    /// With the URL.
+    Connecting(String, BoxFuture<'static, io::Result<(BoxedSocket, IpAddr)>>),
     Open(FrameStream),
 }
 
@@ -127,12 +127,8 @@ impl WebSockets {
     }
 
     pub(crate) fn connect(&mut self, context: &LinkContext, link: LinkId, url: String) {
-        let shaped_rtt = context.shaper.as_ref().map(Shaper::get_rtt);
-        self.insert(
-            link,
-            State::Connecting(Box::pin(self.dialer.clone().connect(url, shaped_rtt))),
-            None,
-        );
+        let connection = self.dialer.clone().connect(url.clone(), context.shaper.clone());
+        self.insert(link, State::Connecting(url, Box::pin(connection)), None);
     }
 
     fn insert(&mut self, link: LinkId, state: State, client: Option<Client>) {
@@ -178,7 +174,7 @@ impl WebSockets {
             return;
         };
         stream.push_frame(context, frame.into());
-        if !stream.has_capacity(context) {
+        if !stream.has_capacity() {
             context.multiplexer.set_writable(link, false);
         }
         if !std::mem::replace(is_flush_queued, true) {
@@ -253,18 +249,18 @@ impl WebSockets {
             return Ok(false);
         }
         let mut task = Context::from_waker(&entry.waker);
-        if let State::Connecting(connection) = &mut entry.state
+        if let State::Connecting(url, connection) = &mut entry.state
             && !is_outbound_blocked
             && let Poll::Ready(result) = connection.as_mut().poll(&mut task)
         {
             let (socket, local_ip) = result?;
-            entry.state = State::Open(FrameStream::new(socket, context.shaper.as_ref()));
+            entry.state = State::Open(FrameStream::new(socket, context, Some(url)));
             self.local_ips.push(local_ip);
             context.inputs.push_back(Input::Opened { link });
         }
         match &mut entry.state {
             State::Open(stream) => stream.read_frames(&mut task, context, link, max_frame_count),
-            State::Connecting(_) => Ok(false),
+            State::Connecting(..) => Ok(false),
         }
     }
 
@@ -273,12 +269,12 @@ impl WebSockets {
         let Some(entry) = self.links.get_mut(&link) else { return false };
         let State::Open(stream) = &mut entry.state else { return false };
         entry.is_flush_queued = false;
-        let had_capacity = stream.has_capacity(context);
+        let had_capacity = stream.has_capacity();
         let mut task = Context::from_waker(&entry.waker);
         if !context.outage.is_outbound_blocked {
             stream.write_frames(&mut task, context, entry.is_sending_finished);
         }
-        let has_capacity = stream.has_capacity(context);
+        let has_capacity = stream.has_capacity();
         context.multiplexer.set_writable(link, has_capacity);
         let close_deadline = entry.close_deadline.filter(|_| !context.outage.is_outbound_blocked);
         let deadline = find_earliest([stream.get_deadline(context.outage), close_deadline]);

@@ -10,7 +10,7 @@ use std::{
 };
 
 use axum::{extract::ws, http::Uri, response::Response};
-use blindcast_transport::MAX_FRAME_LENGTH;
+use blindcast_transport::{MAX_FRAME_LENGTH, shaping::LinkShaper};
 use bytes::Bytes;
 use futures_util::{Sink, SinkExt, Stream, StreamExt, TryStreamExt, stream::FuturesUnordered};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
@@ -118,18 +118,19 @@ impl Dialer {
         Ok(Self { extra_roots: Arc::new(roots), tls_config: Arc::default() })
     }
 
-    /// Returns the socket and its local address. `shaped_rtt` is the RTT of an emulated link.
+    /// Returns the socket and its local address.
     pub(super) async fn connect(
         self,
         url: String,
-        shaped_rtt: Option<Duration>,
+        shaper: Option<Arc<dyn LinkShaper>>,
     ) -> io::Result<(BoxedSocket, IpAddr)> {
-        let shaped_rtt = shaped_rtt.filter(|rtt| !rtt.is_zero());
-        if let Some(rtt) = shaped_rtt {
-            // TCP, TLS and the upgrade request. The shaper delays the router's first message.
-            tokio::time::sleep(rtt * 5 / 2).await;
-        }
-        let connection = self.open_websocket(&url, shaped_rtt.is_some());
+        let connection = async {
+            // TCP, TLS 1.3 and the upgrade request, and then the response.
+            let delay = wait_for_shaped_path(shaper.as_deref(), &url, 2.5).await;
+            let result = self.open_websocket(&url, !delay.is_zero()).await;
+            wait_for_shaped_path(shaper.as_deref(), &url, 0.5).await;
+            result
+        };
         let result = tokio::time::timeout(CONNECT_TIMEOUT, connection).await;
         result
             .unwrap_or_else(|_| Err(io::Error::other(format!("no reply in {CONNECT_TIMEOUT:?}"))))
@@ -184,6 +185,27 @@ impl Dialer {
             Arc::new(builder.with_root_certificates(roots).with_no_client_auth())
         };
         self.tls_config.get_or_init(create_config).clone()
+    }
+}
+
+/// Waits until `shaper` lets packets reach the router at `url`, and then for `round_trip_count`
+/// round trips, whose duration it returns.
+pub async fn wait_for_shaped_path(
+    shaper: Option<&dyn LinkShaper>,
+    url: &str,
+    round_trip_count: f64,
+) -> Duration {
+    const RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(1);
+    loop {
+        match shaper.map_or(Some(Duration::ZERO), |shaper| shaper.get_router_rtt(url)) {
+            None => tokio::time::sleep(RETRANSMISSION_INTERVAL).await,
+            Some(Duration::ZERO) => return Duration::ZERO,
+            Some(rtt) => {
+                let delay = rtt.mul_f64(round_trip_count);
+                tokio::time::sleep(delay).await;
+                return delay;
+            }
+        }
     }
 }
 

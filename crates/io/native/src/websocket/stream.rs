@@ -7,14 +7,16 @@ use std::{
 };
 
 use blindcast_protocol::{LinkId, Timestamp};
-use blindcast_transport::MAX_FRAME_LENGTH;
+use blindcast_transport::{
+    MAX_FRAME_LENGTH,
+    shaping::{Direction, StreamShaper},
+};
 use bytes::Bytes;
 
 use super::{BoxedSocket, offload::offload_socket};
 use crate::{
     clock::find_earliest,
     context::{LinkContext, Outage},
-    shaping::{Direction, Shaper, TcpFlow},
 };
 
 /// Bytes gathered for one write system call.
@@ -29,25 +31,24 @@ pub(super) struct FrameStream {
     is_blocked: bool,
     /// A sink must not be polled after an error.
     has_write_failed: bool,
-    uplink: Option<Box<TcpFlow>>,
-    downlink: Option<Box<TcpFlow>>,
+    uplink: Option<Box<dyn StreamShaper>>,
+    downlink: Option<Box<dyn StreamShaper>>,
     /// Why the socket ended. It is reported after the frames that the model still delays.
     end_reason: Option<io::Error>,
 }
 
 impl FrameStream {
-    pub(super) fn new(socket: BoxedSocket, shaper: Option<&Shaper>) -> Self {
-        let create_flow = |direction| Box::new(TcpFlow::new(direction));
+    /// `url` is `None` for an accepted socket.
+    pub(super) fn new(socket: BoxedSocket, context: &LinkContext, url: Option<&str>) -> Self {
+        let open_stream = |direction| context.shaper.as_ref()?.open_stream(url, direction);
         Self {
             socket,
             outbound: VecDeque::new(),
             unflushed_length: 0,
             is_blocked: false,
             has_write_failed: false,
-            uplink: shaper.map(|_| create_flow(Direction::Uplink)),
-            downlink: shaper
-                .filter(|shaper| !shaper.get_rtt().is_zero())
-                .map(|_| create_flow(Direction::Downlink)),
+            uplink: open_stream(Direction::Uplink),
+            downlink: open_stream(Direction::Downlink),
             end_reason: None,
         }
     }
@@ -61,15 +62,15 @@ impl FrameStream {
         true
     }
 
-    pub(super) fn has_capacity(&self, context: &LinkContext) -> bool {
+    pub(super) fn has_capacity(&self) -> bool {
         !self.is_blocked
             && self.unflushed_length < MAX_UNFLUSHED_LENGTH
-            && has_flow_capacity(&self.uplink, context)
+            && has_flow_capacity(&self.uplink)
     }
 
     pub(super) fn push_frame(&mut self, context: &mut LinkContext, frame: Bytes) {
-        if let (Some(flow), Some(shaper)) = (&mut self.uplink, &mut context.shaper) {
-            flow.push_frame(context.now, shaper, frame);
+        if let Some(flow) = &mut self.uplink {
+            flow.push_frame(context.now, frame);
         } else {
             self.unflushed_length += frame.len();
             self.outbound.push_back(frame);
@@ -122,17 +123,15 @@ impl FrameStream {
             context.receive_frame(link, &frame);
         }
         let mut frame_count = 0;
-        while self.end_reason.is_none() && has_flow_capacity(&self.downlink, context) {
+        while self.end_reason.is_none() && has_flow_capacity(&self.downlink) {
             if frame_count == max_count {
                 return Ok(true);
             }
             frame_count += 1;
             let Poll::Ready(item) = self.socket.as_mut().poll_next(task) else { break };
             let item = item.unwrap_or_else(|| Err(io::Error::other("closed by the remote node")));
-            match (item, &mut self.downlink, &mut context.shaper) {
-                (Ok(Some(frame)), Some(flow), Some(shaper)) => {
-                    flow.push_frame(context.now, shaper, frame)
-                }
+            match (item, &mut self.downlink) {
+                (Ok(Some(frame)), Some(flow)) => flow.push_frame(context.now, frame),
                 (Ok(Some(frame)), ..) => context.receive_frame(link, &frame),
                 (Ok(None), ..) => {}
                 (Err(error), ..) => self.end_reason = Some(error),
@@ -149,12 +148,13 @@ impl FrameStream {
     }
 }
 
-fn has_flow_capacity(flow: &Option<Box<TcpFlow>>, context: &LinkContext) -> bool {
-    flow.as_ref()
-        .zip(context.shaper.as_ref())
-        .is_none_or(|(flow, shaper)| flow.has_capacity(shaper))
+fn has_flow_capacity(flow: &Option<Box<dyn StreamShaper>>) -> bool {
+    flow.as_ref().is_none_or(|flow| flow.has_capacity())
 }
 
-fn pop_due_frame(flow: &mut Option<Box<TcpFlow>>, context: &mut LinkContext) -> Option<Bytes> {
-    flow.as_mut()?.pop_frame(context.now, context.shaper.as_mut()?)
+fn pop_due_frame(
+    flow: &mut Option<Box<dyn StreamShaper>>,
+    context: &mut LinkContext,
+) -> Option<Bytes> {
+    flow.as_mut()?.pop_frame(context.now)
 }

@@ -12,11 +12,12 @@ use axum::{
     routing::get,
 };
 use blindcast_format::{BlockRange, Payload, Slice};
-use blindcast_native::{DriverConfig, Handle, LinkShape, bind_listener, spawn};
+use blindcast_native::{DriverConfig, Handle, bind_listener, spawn};
 use blindcast_protocol::{
     Input, LinkId, Message, Node, Outbox, Output, Priority, RequestId, Timestamp,
     session::SessionMessage, signal::SessionDescription, transfer::TransferMessage,
 };
+use blindcast_testkit::{network::AccessLink, shaping::Shaper};
 use bytes::Bytes;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -82,9 +83,13 @@ pub fn create_data(request: u64, bytes: Bytes) -> Message {
 }
 
 pub fn create_shape(rtt_ms: u64, mbit_s: u64, loss_ratio: f64, seed: u64) -> DriverConfig {
-    let (bit_s, rtt) = (mbit_s * 1_000_000, Duration::from_millis(rtt_ms));
-    let shape = LinkShape { uplink_bit_s: bit_s, downlink_bit_s: bit_s, rtt, loss_ratio, seed };
-    DriverConfig { shape: Some(shape), ..DriverConfig::default() }
+    let link = AccessLink::new(mbit_s as f64, rtt_ms as f64);
+    shape_link(AccessLink { loss_ratio, seed: seed as u32, ..link })
+}
+
+pub fn shape_link(link: AccessLink) -> DriverConfig {
+    let shaper = std::sync::Arc::new(Shaper::new(link, Default::default()));
+    DriverConfig { shaper: Some(shaper), ..DriverConfig::default() }
 }
 
 /// Returns a route that passes WebSockets to the node of `handle`.
