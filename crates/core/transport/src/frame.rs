@@ -4,7 +4,7 @@
 //! bytes of that priority's stream. The stream is a sequence of messages, each preceded by its
 //! length as a little-endian `u32`. A length is never split between frames.
 
-use std::{borrow::Cow, collections::VecDeque};
+use std::{borrow::Cow, collections::VecDeque, ops::Range};
 
 use blindcast_protocol::{Message, Priority, RequestId, transfer::TransferMessage};
 
@@ -46,9 +46,48 @@ pub(crate) fn parse_frame(frame: &[u8]) -> Result<(Priority, &[u8]), FrameError>
     Ok((*priority.ok_or(FrameError::UnknownPriority { actual: index })?, &frame[1..]))
 }
 
-#[derive(Debug)]
-enum QueuedMessage {
-    Encoded(Vec<u8>),
+/// What a [`Multiplexer`](crate::Multiplexer) sends: bytes in a driver, and only lengths and whole
+/// messages in the simulator.
+pub trait Frame {
+    type Encoding;
+
+    /// Returns the encoding of `message` and its length.
+    fn encode_message(message: Message) -> (Self::Encoding, usize);
+    fn with_capacity(capacity: usize) -> Self;
+    fn get_length(&self) -> usize;
+    fn push_bytes(&mut self, bytes: &[u8]);
+    /// Appends the bytes `part` of `encoding`. The parts of one encoding are pushed in order.
+    fn push_part(&mut self, encoding: &mut Self::Encoding, part: Range<usize>);
+}
+
+impl Frame for Vec<u8> {
+    type Encoding = Self;
+
+    fn encode_message(message: Message) -> (Self, usize) {
+        let bytes = message.encode();
+        let length = bytes.len();
+        (bytes, length)
+    }
+
+    fn with_capacity(capacity: usize) -> Self {
+        Self::with_capacity(capacity)
+    }
+
+    fn get_length(&self) -> usize {
+        self.len()
+    }
+
+    fn push_bytes(&mut self, bytes: &[u8]) {
+        self.extend_from_slice(bytes);
+    }
+
+    fn push_part(&mut self, encoding: &mut Self, part: Range<usize>) {
+        self.extend_from_slice(&encoding[part]);
+    }
+}
+
+enum QueuedMessage<F: Frame> {
+    Encoded((F::Encoding, usize)),
     /// Encoded when it starts, so that until then it shares its payload and can be discarded.
     Data {
         message: Box<Message>,
@@ -57,29 +96,34 @@ enum QueuedMessage {
     },
 }
 
-impl QueuedMessage {
+impl<F: Frame> QueuedMessage<F> {
     fn get_class_index(&self) -> usize {
         usize::from(matches!(self, Self::Data { .. }))
     }
 
     fn get_length(&self) -> usize {
         match self {
-            Self::Encoded(bytes) => bytes.len(),
+            Self::Encoded((_, length)) => *length,
             Self::Data { payload_length, .. } => *payload_length,
         }
     }
 }
 
-#[derive(Debug, Default)]
-pub(crate) struct Fragmenter {
-    queue: VecDeque<QueuedMessage>,
+pub(crate) struct Fragmenter<F: Frame> {
+    queue: VecDeque<QueuedMessage<F>>,
     /// Bytes in `queue`, indexed by whether the message is data.
     queued_lengths: [usize; 2],
-    /// The encoding of a partly sent message, and the offset of its unsent part.
-    started: Option<(Vec<u8>, usize)>,
+    /// The encoding of a partly sent message, and its unsent part.
+    started: Option<(F::Encoding, Range<usize>)>,
 }
 
-impl Fragmenter {
+impl<F: Frame> Default for Fragmenter<F> {
+    fn default() -> Self {
+        Self { queue: VecDeque::new(), queued_lengths: [0; 2], started: None }
+    }
+}
+
+impl<F: Frame> Fragmenter<F> {
     pub(crate) fn is_empty(&self) -> bool {
         self.started.is_none() && self.queue.is_empty()
     }
@@ -96,7 +140,7 @@ impl Fragmenter {
                 payload_length: slice.payload.len(),
                 message: Box::new(message),
             },
-            _ => QueuedMessage::Encoded(message.encode()),
+            _ => QueuedMessage::Encoded(F::encode_message(message)),
         };
         self.queued_lengths[queued.get_class_index()] += queued.get_length();
         self.queue.push_back(queued);
@@ -122,37 +166,38 @@ impl Fragmenter {
         priority: Priority,
         max_length: usize,
         counters: &mut TrafficCounters,
-    ) -> Vec<u8> {
-        let unsent_length = self.started.as_ref().map_or(0, |(bytes, offset)| bytes.len() - offset);
+    ) -> F {
+        let unsent_length = self.started.as_ref().map_or(0, |(_, unsent)| unsent.len());
         let capacity =
             1 + PREFIX_LENGTH + unsent_length + self.queued_lengths.iter().sum::<usize>();
-        let mut frame = Vec::with_capacity(capacity.min(max_length));
-        frame.push(FRAME_VERSION << 4 | priority as u8);
+        let mut frame = F::with_capacity(capacity.min(max_length));
+        frame.push_bytes(&[FRAME_VERSION << 4 | priority as u8]);
         loop {
-            if let Some((bytes, offset)) = &mut self.started {
-                let end = bytes.len().min(*offset + max_length - frame.len());
-                frame.extend_from_slice(&bytes[*offset..end]);
-                *offset = end;
-                if end < bytes.len() {
+            if let Some((encoding, unsent)) = &mut self.started {
+                let end = unsent.end.min(unsent.start + max_length - frame.get_length());
+                frame.push_part(encoding, unsent.start..end);
+                unsent.start = end;
+                if end < unsent.end {
                     return frame;
                 }
                 self.started = None;
             }
             let Some(next) = self.queue.pop_front_if(|next| {
-                frame.len() == 1 || frame.len() + PREFIX_LENGTH + next.get_length() <= max_length
+                frame.get_length() == 1
+                    || frame.get_length() + PREFIX_LENGTH + next.get_length() <= max_length
             }) else {
                 return frame;
             };
             self.queued_lengths[next.get_class_index()] -= next.get_length();
-            let (bytes, payload_length) = match next {
-                QueuedMessage::Encoded(bytes) => (bytes, None),
-                QueuedMessage::Data { message, .. } => {
-                    (message.encode(), message.get_payload_length())
+            let ((encoding, length), payload_length) = match next {
+                QueuedMessage::Encoded(encoded) => (encoded, None),
+                QueuedMessage::Data { message, payload_length, .. } => {
+                    (F::encode_message(*message), Some(payload_length))
                 }
             };
-            counters.record_message(priority, bytes.len(), payload_length);
-            frame.extend_from_slice(&(bytes.len() as u32).to_le_bytes());
-            self.started = Some((bytes, 0));
+            counters.record_message(priority, length, payload_length);
+            frame.push_bytes(&(length as u32).to_le_bytes());
+            self.started = Some((encoding, 0..length));
         }
     }
 }

@@ -13,7 +13,7 @@ mod traffic;
 pub use description::{
     Candidate, CandidateAddress, CandidateKind, Description, DescriptionError, DtlsRole,
 };
-pub use frame::{FrameError, MAX_FRAME_LENGTH};
+pub use frame::{Frame, FrameError, MAX_FRAME_LENGTH};
 pub use limits::{Limits, LinkError};
 pub use multiplexer::{LinkKind, MAX_BUFFERED_LENGTH, Multiplexer, Tap, Transmit};
 pub use traffic::{Traffic, TrafficCounters};

@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Limits, LinkError,
-    frame::{Fragmenter, MAX_FRAME_LENGTH, Reassembler, parse_frame},
+    frame::{Fragmenter, Frame, MAX_FRAME_LENGTH, Reassembler, parse_frame},
     pacer::Pacer,
     saturation::Saturation,
     traffic::Traffic,
@@ -52,17 +52,16 @@ impl LinkKind {
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub enum Transmit {
+pub enum Transmit<F = Vec<u8>> {
     /// Send `frame` as one binary message.
-    Frame { link: LinkId, frame: Vec<u8> },
+    Frame { link: LinkId, frame: F },
     /// The multiplexer has removed a closing link. Close it after the frames that it was given.
     Close { link: LinkId },
 }
 
-#[derive(Debug)]
-struct Link {
+struct Link<F: Frame> {
     kind: LinkKind,
-    fragmenters: [Fragmenter; PRIORITY_COUNT],
+    fragmenters: [Fragmenter<F>; PRIORITY_COUNT],
     reassemblers: [Reassembler; PRIORITY_COUNT],
     /// Whether the link is in the round-robin queue of each priority.
     is_scheduled: [bool; PRIORITY_COUNT],
@@ -72,7 +71,7 @@ struct Link {
     untrusted_queued_length: Option<usize>,
 }
 
-impl Link {
+impl<F: Frame> Link<F> {
     fn get_reassembly_length(&self) -> usize {
         self.reassemblers.iter().map(Reassembler::get_allocated_length).sum()
     }
@@ -89,9 +88,9 @@ impl Link {
 
 /// Calls that name an unknown link do nothing.
 #[derive(Default)]
-pub struct Multiplexer {
+pub struct Multiplexer<F: Frame = Vec<u8>> {
     limits: Limits,
-    links: FxHashMap<LinkId, Box<Link>>,
+    links: FxHashMap<LinkId, Box<Link<F>>>,
     /// Round-robin queues. An entry is dropped when it turns out to have nothing to send.
     schedules: [VecDeque<LinkId>; PRIORITY_COUNT],
     pacer: Option<Pacer>,
@@ -111,7 +110,9 @@ impl Multiplexer {
     pub fn new(limits: Limits) -> Self {
         Self { limits, ..Self::default() }
     }
+}
 
+impl<F: Frame> Multiplexer<F> {
     pub fn set_tap(&mut self, tap: Option<Tap>) {
         self.tap = tap;
     }
@@ -217,24 +218,16 @@ impl Multiplexer {
     }
 
     /// Passes each message that `frame` completes to `deliver`. An invalid frame fails the link.
-    ///
-    /// A node cannot see its queues, so this method enforces [`Limits::busy_queued_length`].
     pub fn receive_frame(&mut self, link: LinkId, frame: &[u8], mut deliver: impl FnMut(Message)) {
-        let is_busy = self.untrusted_queued_length >= self.limits.busy_queued_length
-            && self.links.get(&link).is_some_and(|state| state.kind == LinkKind::DataChannel);
-        let mut refused_requests = Vec::new();
-        let admit_message = |message| match message {
-            Message::Transfer(TransferMessage::Read(read)) if is_busy => {
-                refused_requests.push(read.request);
-            }
-            message => deliver(message),
-        };
-        if let Err(error) = self.read_frame(link, frame, admit_message) {
+        self.charge_acknowledgements(link, frame.len());
+        let mut messages = Vec::new();
+        let result = self.read_frame(link, frame, |message| messages.push(message));
+        messages
+            .into_iter()
+            .filter_map(|message| self.admit_message(link, message))
+            .for_each(&mut deliver);
+        if let Err(error) = result {
             self.fail_link(link, error);
-        }
-        for request in refused_requests {
-            let refusal = TransferMessage::Refuse { request, reason: RefusalReason::Busy };
-            self.send(link, Priority::Control, refusal.into());
         }
         let limit = self.limits.max_reassembly_length;
         while self.reassembly_length > limit {
@@ -247,7 +240,37 @@ impl Multiplexer {
         }
     }
 
-    pub fn poll_transmit(&mut self, now: Timestamp) -> Option<Transmit> {
+    /// The part of [`Self::receive_frame`] that charges the egress for `length` received bytes.
+    pub fn charge_acknowledgements(&mut self, link: LinkId, length: usize) {
+        if self.is_data_channel(link) {
+            let wire_length = length / EgressRate::BYTES_PER_ACKNOWLEDGEMENT_BYTE;
+            self.sent_wire_bytes += wire_length as u64;
+            self.pacer.iter_mut().for_each(|pacer| pacer.charge(Priority::Control, wire_length));
+        }
+    }
+
+    /// The part of [`Self::receive_frame`] that enforces [`Limits::busy_queued_length`], because a
+    /// node cannot see its queues. Returns `message` unless it is refused.
+    pub fn admit_message(&mut self, link: LinkId, message: Message) -> Option<Message> {
+        match message {
+            Message::Transfer(TransferMessage::Read(read))
+                if self.untrusted_queued_length >= self.limits.busy_queued_length
+                    && self.is_data_channel(link) =>
+            {
+                let refusal =
+                    TransferMessage::Refuse { request: read.request, reason: RefusalReason::Busy };
+                self.send(link, Priority::Control, refusal.into());
+                None
+            }
+            message => Some(message),
+        }
+    }
+
+    fn is_data_channel(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|state| state.kind == LinkKind::DataChannel)
+    }
+
+    pub fn poll_transmit(&mut self, now: Timestamp) -> Option<Transmit<F>> {
         if let Some(link) = self.closed_links.pop_front() {
             return Some(Transmit::Close { link });
         }
@@ -299,12 +322,7 @@ impl Multiplexer {
         waiting.min()
     }
 
-    fn create_frame(
-        &mut self,
-        now: Timestamp,
-        link: LinkId,
-        priority: Priority,
-    ) -> Option<Vec<u8>> {
+    fn create_frame(&mut self, now: Timestamp, link: LinkId, priority: Priority) -> Option<F> {
         let state = self.links.get_mut(&link)?;
         let fragmenter = &mut state.fragmenters[priority as usize];
         if !state.is_writable || fragmenter.is_empty() {
@@ -315,7 +333,7 @@ impl Multiplexer {
             LinkKind::DataChannel => &mut self.traffic.channel_sent,
         };
         let frame = fragmenter.create_frame(priority, MAX_FRAME_LENGTH, counters);
-        let wire_length = state.kind.estimate_wire_length(frame.len());
+        let wire_length = state.kind.estimate_wire_length(frame.get_length());
         self.sent_wire_bytes += wire_length as u64;
         if let Some(pacer) = &mut self.pacer {
             pacer.charge(priority, wire_length);
@@ -350,11 +368,6 @@ impl Multiplexer {
             LinkKind::WebSocket => &mut self.traffic.websocket_received,
             LinkKind::DataChannel => &mut self.traffic.channel_received,
         };
-        if state.kind == LinkKind::DataChannel {
-            let wire_length = frame.len() / EgressRate::BYTES_PER_ACKNOWLEDGEMENT_BYTE;
-            self.sent_wire_bytes += wire_length as u64;
-            self.pacer.iter_mut().for_each(|pacer| pacer.charge(Priority::Control, wire_length));
-        }
         let (priority, mut stream) = parse_frame(frame)?;
         let reassembler = &mut state.reassemblers[priority as usize];
         while !stream.is_empty() {
@@ -387,10 +400,10 @@ impl Multiplexer {
     }
 }
 
-fn schedule_link(
+fn schedule_link<F: Frame>(
     schedules: &mut [VecDeque<LinkId>; PRIORITY_COUNT],
     link: LinkId,
-    state: &mut Link,
+    state: &mut Link<F>,
     has_untrusted_links: bool,
 ) {
     // A router's heartbeat must not wait for a message to each of thousands of sessions.

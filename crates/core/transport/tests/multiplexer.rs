@@ -244,7 +244,7 @@ fn untrusted_websocket_has_the_message_limit_of_a_peer() {
     let mut sender = create_multiplexer(Limits::default());
     sender.send(LINKS[0], Priority::Seek, create_data(1, 4 << 20));
     let (_, frame) = poll_frame(&mut sender);
-    let mut receiver = Multiplexer::default();
+    let mut receiver = Multiplexer::new(Limits::default());
     LINKS.iter().for_each(|link| receiver.add_link(*link, LinkKind::WebSocket));
     receiver.set_trusted(LINKS[1], false);
     LINKS.iter().for_each(|link| receiver.receive_frame(*link, &frame, |_| panic!("delivered")));

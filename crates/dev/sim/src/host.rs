@@ -1,7 +1,9 @@
 //! A machine that runs one node, and that can be stopped, paused or cut off.
 
-use blindcast_protocol::{Input, Message, Node, Output, Timestamp, time::WallTime};
-use blindcast_testkit::scenario::Direction;
+use std::sync::Arc;
+
+use blindcast_protocol::{Input, LinkId, Message, Node, Output, Timestamp, time::WallTime};
+use blindcast_testkit::{network::Internet, scenario::Direction};
 
 use crate::{
     consensus::ConsensusSignal,
@@ -67,7 +69,12 @@ pub(crate) struct Environment<'a, 'b> {
 impl Environment<'_, '_> {
     /// Sends `signal` over the host's network, so that a partition holds it back.
     pub(crate) fn transmit(&mut self, to: ActorId, time: Timestamp, signal: Signal) {
-        self.interface.transmit(self.context, to, time, signal);
+        self.interface.egress.transmit(self.context, to, time, signal);
+    }
+
+    /// Returns the bytes of all IP packets that the process has sent.
+    pub(crate) fn get_sent_bytes(&self) -> u64 {
+        self.interface.get_sent_bytes()
     }
 }
 
@@ -88,6 +95,7 @@ pub(crate) struct Host<A: Application> {
     send_interceptor: Option<Interceptor>,
     receive_interceptor: Option<Interceptor>,
     unreachable_hosts: Vec<ActorId>,
+    internet: Arc<Internet>,
     access_link: AccessLink,
     seed: u64,
     incarnation: u32,
@@ -96,12 +104,18 @@ pub(crate) struct Host<A: Application> {
 }
 
 impl<A: Application> Host<A> {
-    pub(crate) fn new(application: A, access_link: AccessLink, seed: u64) -> Self {
+    pub(crate) fn new(
+        application: A,
+        internet: Arc<Internet>,
+        access_link: AccessLink,
+        seed: u64,
+    ) -> Self {
         Self {
             application,
             send_interceptor: None,
             receive_interceptor: None,
             unreachable_hosts: Vec::new(),
+            internet,
             access_link,
             seed,
             incarnation: 0,
@@ -153,15 +167,34 @@ impl<A: Application> Host<A> {
                 {
                     continue;
                 }
-                if let Some(input) = interface.handle_output(context, output) {
-                    node.handle_input(context.now, input);
+                interface.handle_output(context, output);
+            }
+            if let Some(event) = node.poll_event() {
+                self.application.handle_event(node, &mut Environment { context, interface }, event);
+                continue;
+            }
+            let input = interface.poll_input().or_else(|| {
+                interface.flush(context);
+                interface.poll_input()
+            });
+            let Some(mut input) = input else { break };
+            let mut accepted_link = None;
+            if let Input::Received { link, message } = &mut input {
+                accepted_link = Some(*link).filter(|link| *link > LinkId::FIRST_ACCEPTED);
+                if self
+                    .receive_interceptor
+                    .as_mut()
+                    .is_some_and(|intercept| !intercept(context.now, message))
+                {
+                    continue;
                 }
             }
-            let Some(event) = node.poll_event() else { break };
-            let mut environment = Environment { context, interface };
-            self.application.handle_event(node, &mut environment, event);
+            node.set_sent_bytes(interface.get_multiplexed_bytes());
+            node.handle_input(context.now, input);
+            if let Some(link) = accepted_link.filter(|link| node.is_link_trusted(*link)) {
+                interface.trust_link(link);
+            }
         }
-        interface.flush(context);
         if let Some(time) = node.poll_timeout() {
             timer.arm(context, time, || Signal::NodeTimer);
         }
@@ -189,7 +222,6 @@ impl<A: Application> Host<A> {
             (Control::Pause, Some(process)) => process.is_paused = true,
             (Control::Resume, Some(process)) if process.is_paused => {
                 process.is_paused = false;
-                process.interface.resume(context.now);
                 self.release_held_signals(context);
             }
             (Control::Partition(direction), Some(process)) => {
@@ -209,7 +241,8 @@ impl<A: Application> Host<A> {
 
     fn start(&mut self, context: &mut Context<'_>) {
         self.incarnation += 1;
-        let mut interface = Interface::new(self.access_link, self.incarnation, self.seed);
+        let mut interface =
+            Interface::new(self.internet.clone(), self.access_link, self.incarnation, self.seed);
         let mut environment = Environment { context, interface: &mut interface };
         let node = self.application.start_node(&mut environment);
         self.process = Some(Box::new(Process {
@@ -254,7 +287,7 @@ impl<A: Application> Host<A> {
     fn pass_to_process(&mut self, context: &mut Context<'_>, signal: Signal) {
         let Some(process) = &mut self.process else {
             if let Signal::Packet(packet) = signal {
-                refuse_packet(context, &self.access_link, packet);
+                refuse_packet(context, &packet);
             }
             return;
         };
@@ -265,15 +298,12 @@ impl<A: Application> Host<A> {
             return process.held_signals.push(signal);
         }
         let now = context.now;
-        let input = match signal {
+        match signal {
             Signal::Packet(packet) => process.interface.handle_packet(context, packet),
             Signal::Deferred { incarnation, link, action } => {
                 process.interface.handle_deferred(context, incarnation, link, action)
             }
-            Signal::UplinkTimer => {
-                process.interface.handle_uplink_timer(context);
-                None
-            }
+            Signal::PacerTimer => {}
             Signal::NodeTimer => {
                 if process.timer.fire(now) {
                     process.handle_timeout(now);
@@ -299,17 +329,13 @@ impl<A: Application> Host<A> {
             | Signal::InterceptReceived(_) => {
                 unreachable!("these signals are for the host")
             }
-        };
-        let Some(mut input) = input else { return process.interface.flush(context) };
-        let is_delivered = match (&mut self.receive_interceptor, &mut input) {
-            (Some(intercept), Input::Received { message, .. }) => intercept(now, message),
-            _ => true,
-        };
-        if is_delivered {
-            process.node.set_sent_bytes(process.interface.get_sent_bytes(context));
-            process.node.handle_input(now, input);
         }
-        self.drive_node(context);
+        if !process.interface.has_input() {
+            process.interface.flush(context);
+        }
+        if process.interface.has_input() {
+            self.drive_node(context);
+        }
     }
 }
 

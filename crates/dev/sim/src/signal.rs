@@ -17,7 +17,7 @@ pub(crate) type Context<'a> = crate::engine::Context<'a, Signal>;
 
 pub(crate) enum Signal {
     NodeTimer,
-    UplinkTimer,
+    PacerTimer,
     /// A timer of the application around a node.
     ApplicationTimer,
     Packet(Packet),

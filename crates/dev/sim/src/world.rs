@@ -59,7 +59,8 @@ impl World {
     /// Adds the cluster's own records to `catalog`, and starts the routers on it.
     pub fn with_catalog(config: WorldConfig, catalog: MemoryCatalog) -> Self {
         let router_shard_count = config.get_router_shard_count();
-        let router_latency = get_latency(&config.router_link, &config.router_link);
+        let router_latency =
+            get_latency(&Default::default(), &config.router_link, &config.router_link);
         let peer_latency = (config.min_peer_rtt / 2).max(MIN_LATENCY);
         let mut engine = Engine::new(START_TIME, config.thread_count.max(1), |from, to| {
             let is_between_routers = from.max(to) < router_shard_count;
@@ -94,7 +95,12 @@ impl World {
                 RouterApplication::new(router_config, catalog.clone(), consensus, router_latency);
             engine.add_actor(
                 index % router_shard_count,
-                Host::new(application, config.router_link, seed),
+                Host::new(
+                    application,
+                    config.internet.clone(),
+                    config.get_router_link(index),
+                    seed,
+                ),
             );
             engine.send(host, START_TIME, Signal::Control(Control::Start));
         }
@@ -359,7 +365,10 @@ impl World {
             self.config.get_router_shard_count().min(self.config.thread_count.max(1) - 1);
         let shard = first_shard + number as usize % (self.config.thread_count.max(1) - first_shard);
         let seed = self.config.seed.rotate_left(24) ^ u64::from(number);
-        self.engine.add_actor(shard, Host::new(application, access_link, seed))
+        self.engine.add_actor(
+            shard,
+            Host::new(application, self.config.internet.clone(), access_link, seed),
+        )
     }
 
     pub(crate) fn inspect<A: Application, R>(

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use blindcast_format::{BlockRange, PackId, PackRef, PackSerial, Slice};
 use blindcast_protocol::{
-    Input, LinkId, Message, Node, Outbox, Output, Priority, RequestId, Timestamp,
+    EgressRate, Input, LinkId, Message, Node, Outbox, Output, Priority, RequestId, Timestamp,
     session::SessionMessage, transfer::TransferMessage,
 };
 use blindcast_sim::{AccessLink, Control, NodeHandle, World, WorldConfig};
@@ -166,7 +166,10 @@ fn higher_priority_overtakes_and_discard_spares_only_the_started_message() {
     let mut pair = Pair::connect(1, AccessLink::new(10.0, 40.0));
     pair.measure_read(64);
     pair.world.call(pair.server, |probe, _| {
+        probe.outbox.push(Output::SetEgressRate(EgressRate::limit_all(1_000_000)));
         probe.send_blocks(Priority::Bulk, 1, 20);
+    });
+    pair.world.call(pair.server, |probe, _| {
         probe.send_blocks(Priority::Bulk, 2, 2);
         probe.send_blocks(Priority::Seek, 3, 2);
         probe.outbox.push(Output::Discard { link: LINK, request: RequestId(1) });

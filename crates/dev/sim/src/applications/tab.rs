@@ -114,6 +114,8 @@ pub(crate) struct TabApplication {
     last_sample: TabStatistics,
     /// Every read fails with an I/O error.
     pub(crate) are_reads_failing: bool,
+    /// The time of that sample, and the bytes that the process had sent.
+    last_egress_sample: (Timestamp, u64),
 }
 
 impl TabApplication {
@@ -135,6 +137,7 @@ impl TabApplication {
             writes: VecDeque::new(),
             last_sample: TabStatistics::default(),
             are_reads_failing: false,
+            last_egress_sample: Default::default(),
         }
     }
 
@@ -246,6 +249,7 @@ impl Application for TabApplication {
         }
         self.writes.clear();
         self.last_sample = TabStatistics::default();
+        self.last_egress_sample = (environment.context.now, 0);
         let archive =
             ArchiveConfig { token: self.archive_token, manifests: self.manifests.clone() };
         let seed = seed ^ environment.context.now.0;
@@ -338,6 +342,12 @@ impl Application for TabApplication {
             let traffic = TabTraffic::between(&self.last_sample, &statistics);
             self.record(environment.context, |tab| EventKind::TabTraffic { tab, traffic });
             self.last_sample = statistics;
+            let sample = (environment.context.now, environment.get_sent_bytes());
+            let (time, earlier_bytes) = std::mem::replace(&mut self.last_egress_sample, sample);
+            self.record_for_archive(environment.context, |_| EventKind::ArchiveTraffic {
+                interval_s: (sample.0 - time).as_secs_f64(),
+                sent_bytes: sample.1 - earlier_bytes,
+            });
         }
         match control {
             Control::Stop { .. } | Control::Wipe => {

@@ -1,8 +1,10 @@
 //! What hosts send to each other.
 
-use blindcast_protocol::{LinkId, Message, Priority, signal::SessionDescription};
+use std::time::Duration;
 
-use super::{AccessLink, model::DESCRIPTION_LENGTH};
+use blindcast_protocol::{LinkId, Message};
+use blindcast_testkit::network::AccessLink;
+
 use crate::engine::ActorId;
 
 /// One end of a link. The incarnation tells the links of a restarted host from its earlier ones.
@@ -13,47 +15,55 @@ pub(crate) struct Socket {
     pub(super) link: LinkId,
 }
 
-impl Socket {
-    pub(super) fn to_description(self) -> SessionDescription {
-        let mut bytes = vec![0; DESCRIPTION_LENGTH];
-        postcard::to_slice(&(self.host.0, self.incarnation, self.link.0), &mut bytes)
-            .expect("three integers fit in a description");
-        SessionDescription(bytes.into())
-    }
-
-    pub(super) fn from_description(description: &SessionDescription) -> Option<Self> {
-        let (host, incarnation, link) = postcard::from_bytes(&description.0).ok()?;
-        Some(Self { host: ActorId(host), incarnation, link: LinkId(link) })
-    }
+/// The address families in which a description has a public candidate.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Families {
+    pub(super) has_ipv4: bool,
+    pub(super) has_ipv6: bool,
 }
 
-/// The calling end of a link that is being set up.
+/// The sender of a packet that sets a link up.
 pub(crate) struct Caller {
     pub(super) socket: Socket,
     pub(super) access_link: AccessLink,
-    pub(super) queue_delay_s: f64,
+    /// The packet's own one-way delay.
+    pub(super) latency: Duration,
+    /// Of both directions of the sender's access link.
+    pub(super) queue_delay: Duration,
+    /// Of the receiver's candidates that the sender has.
+    pub(super) families: Families,
+}
+
+/// Consecutive frames of one link, at the time when their last byte reaches the downlink.
+pub(crate) struct Frames {
+    pub(super) wire_length: u32,
+    pub(super) last_frame_number: u64,
+    pub(super) messages: Vec<Message>,
 }
 
 pub(crate) enum Packet {
     /// Requests a WebSocket.
-    Connect(Caller),
+    Connect(Box<Caller>),
     /// Starts the handshake of a data channel.
     Handshake {
         to: Socket,
-        caller: Caller,
+        caller: Box<Caller>,
     },
     /// Completes either kind of set-up.
     Established {
         to: Socket,
-        from: Socket,
-        access_link: AccessLink,
+        caller: Box<Caller>,
     },
-    Message {
+    Frames {
         to: Socket,
-        priority: Priority,
-        length: f32,
-        span_s: f32,
-        message: Message,
+        frames: Frames,
+    },
+    /// The receiver's queues delayed the acknowledgement of a frame, or dropped a packet of it.
+    Congestion {
+        to: Socket,
+        frame_number: u64,
+        delay: Duration,
+        is_lost: bool,
     },
     Close {
         to: Socket,
@@ -64,6 +74,10 @@ pub(crate) enum Packet {
 pub(crate) enum Deferred {
     Describe,
     Open,
-    Deliver(Message),
+    /// Ends a data channel that has not opened.
+    ConnectTimeout,
+    /// Continues a flow that waits for an acknowledgement or a timeout.
+    Advance,
+    Deliver(Vec<Message>),
     Close,
 }

@@ -198,7 +198,12 @@ impl Run<'_> {
 
     /// Makes every tab and router record its traffic, which takes one microsecond.
     fn sample_traffic(&mut self) {
-        for host in self.world.list_routers().into_iter().chain(self.tabs.iter().copied()) {
+        for host in self
+            .world
+            .list_routers()
+            .into_iter()
+            .chain(self.tabs.iter().chain(&self.archives).copied())
+        {
             self.world.control(host, Control::Sample);
         }
         self.advance(self.world.get_time() + Duration::from_micros(1));

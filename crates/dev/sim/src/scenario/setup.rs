@@ -196,6 +196,15 @@ impl<'a> Run<'a> {
 
     fn schedule_actions(&mut self, start: Timestamp) {
         let devices = self.add_planned_devices();
+        for &host in &self.archives {
+            for time_s in 1..=self.plan.duration.as_secs() {
+                self.world.schedule_control(
+                    start + Duration::from_secs(time_s),
+                    host,
+                    Control::Sample,
+                );
+            }
+        }
         for &(offset, action) in &self.plan.actions {
             let (time, consensus) = (start + offset, self.world.consensus);
             let (host, control) = match action {
