@@ -6,6 +6,7 @@ mod limits;
 mod multiplexer;
 mod pacer;
 mod saturation;
+mod sctp;
 mod sdp;
 pub mod shaping;
 mod traffic;
@@ -16,4 +17,5 @@ pub use description::{
 pub use frame::{Frame, FrameError, MAX_FRAME_LENGTH};
 pub use limits::{Limits, LinkError};
 pub use multiplexer::{LinkKind, MAX_BUFFERED_LENGTH, Multiplexer, Tap, Transmit};
+pub use sctp::{SctpAssociation, SctpError};
 pub use traffic::{Traffic, TrafficCounters};

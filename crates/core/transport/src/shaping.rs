@@ -8,6 +8,8 @@ use std::{
 use blindcast_protocol::Timestamp;
 use bytes::Bytes;
 
+use crate::SctpAssociation;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
     Uplink,
@@ -33,6 +35,9 @@ pub trait LinkShaper: Send + Sync {
 
     /// Returns when the next datagram in `direction` is due.
     fn get_deadline(&self, direction: Direction) -> Option<Timestamp>;
+
+    /// Starts an SCTP association that behaves like a browser's, if the node stands for one.
+    fn create_association(&self, now: Timestamp) -> Option<Box<dyn SctpAssociation>>;
 
     /// Returns the RTT to the router at `url`, or `None` while that router is unreachable.
     fn get_router_rtt(&self, url: &str) -> Option<Duration>;

@@ -123,7 +123,8 @@ impl ProcessContext {
 
     /// Without `link`, the peer is one of the harness's own clients, which have no delay or limit.
     fn create_shaper(&self, link: Option<AccessLink>) -> Arc<Shaper> {
-        let link = link.unwrap_or(AccessLink::new(f64::INFINITY, 0.0));
+        let link = link
+            .unwrap_or(AccessLink { has_native_sctp: true, ..AccessLink::new(f64::INFINITY, 0.0) });
         Arc::new(Shaper::new(link, self.remote_hosts.clone()))
     }
 

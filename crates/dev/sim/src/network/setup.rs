@@ -184,8 +184,11 @@ impl Interface {
     fn create_connection(&mut self, id: LinkId, caller: &Caller) -> &Route {
         let link = self.links.get_mut(&id).expect("the link is being set up");
         let route = Route::new(&self.internet, &mut self.modem, link.kind, caller.access_link);
-        let algorithm =
-            if link.kind == LinkKind::WebSocket { Algorithm::Cubic } else { Algorithm::Sctp };
+        let algorithm = match link.kind {
+            LinkKind::WebSocket => Algorithm::Cubic,
+            _ if self.modem.access_link.has_native_sctp => Algorithm::NativeSctp,
+            _ => Algorithm::Sctp,
+        };
         let flow = Flow::new(algorithm, route.rtt, MAX_BURST_PACKET_COUNT);
         link.remote = Some(caller.socket);
         let connection = Connection { route, flow, unreported_length: 0, advance_at: None };

@@ -62,12 +62,15 @@ pub struct AccessLink {
     pub has_ipv6: bool,
     /// All UDP is blocked.
     pub is_relay_only: bool,
+    /// Handshakes and data channel rates have Chromium's costs.
     pub is_browser: bool,
+    /// Data channels have the native driver's congestion control instead of Chromium's.
+    pub has_native_sctp: bool,
     pub is_router: bool,
 }
 
 impl AccessLink {
-    /// Returns a lossless, symmetric link of a native peer with a public IPv4 address.
+    /// Returns a lossless, symmetric link of a peer with a public IPv4 address.
     pub fn new(mbit_s: f64, rtt_ms: f64) -> Self {
         let bytes_per_s = convert_mbit_s_to_bytes_per_s(mbit_s);
         Self {
@@ -84,6 +87,7 @@ impl AccessLink {
             has_ipv6: false,
             is_relay_only: false,
             is_browser: false,
+            has_native_sctp: false,
             is_router: false,
         }
     }
@@ -100,7 +104,7 @@ impl AccessLink {
     /// Returns the link of a server in the first region, with the shortest RTT of `scenario`.
     pub fn for_server(scenario: &Scenario, mbit_s: f64) -> Self {
         let rtts_ms = scenario.links.iter().map(|link| link.rtt_ms);
-        Self::new(mbit_s, rtts_ms.fold(f64::INFINITY, f64::min))
+        Self { has_native_sctp: true, ..Self::new(mbit_s, rtts_ms.fold(f64::INFINITY, f64::min)) }
     }
 
     /// Panics if `scenario` has no archive node.
@@ -120,6 +124,7 @@ impl AccessLink {
             nat: nats[sample_index(nats.iter().map(|(_, share)| *share), rng)].0,
             has_ipv6: rng.random_bool(network.ipv6_ratio),
             is_browser: network.browser_costs && kind != PeerKind::Device,
+            has_native_sctp: kind == PeerKind::Device,
             ..Self::from(&scenario.links[link])
         }
     }

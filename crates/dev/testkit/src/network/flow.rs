@@ -206,7 +206,9 @@ impl<T> Flow<T> {
         }
         if is_new_episode {
             self.last_reduction_time = now;
-            self.controller.handle_loss(now, acknowledged_count.is_none());
+            // The other algorithms send a tail loss probe before a timeout.
+            let is_timeout = acknowledged_count.is_none() && self.algorithm == Algorithm::Sctp;
+            self.controller.handle_loss(now, is_timeout);
             // The first retransmission does not wait for the window.
             self.send_burst(now, path, self.algorithm.get_packet_length());
         }

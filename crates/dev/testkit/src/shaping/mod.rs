@@ -5,6 +5,7 @@
 //! of its directions, and the end that accepted it only limits its own rate.
 
 mod nat;
+mod sctp;
 mod stream;
 mod wire;
 
@@ -17,11 +18,12 @@ use std::{
 
 use blindcast_protocol::Timestamp;
 use blindcast_transport::{
-    LinkKind,
+    LinkKind, SctpAssociation,
     shaping::{Direction, LinkShaper, StreamShaper},
 };
 use rustc_hash::FxHashMap;
 
+pub use self::sctp::BrowserAssociation;
 pub use self::wire::{Wire, get_release_time};
 use self::{
     nat::Gateway,
@@ -183,6 +185,12 @@ impl LinkShaper for Shaper {
 
     fn get_deadline(&self, direction: Direction) -> Option<Timestamp> {
         self.lock_datagrams().delayed[direction as usize].keys().next().map(|(time, _)| *time)
+    }
+
+    fn create_association(&self, now: Timestamp) -> Option<Box<dyn SctpAssociation>> {
+        let tag = self.link.seed ^ now.0 as u32;
+        (!self.link.has_native_sctp)
+            .then(|| Box::new(BrowserAssociation::connect(now, tag, tag)) as _)
     }
 
     fn get_router_rtt(&self, url: &str) -> Option<Duration> {

@@ -1,7 +1,6 @@
 //! The one reliable ordered stream of a data channel, on the `rtc-sctp` library.
 //!
-//! `journal/webrtc-stack.md` compares the libraries. After every other call, drain
-//! [`Association::poll_packet`].
+//! `journal/webrtc-stack.md` compares the libraries.
 
 #[cfg(test)]
 mod tests;
@@ -14,7 +13,7 @@ use std::{
 };
 
 use blindcast_protocol::Timestamp;
-use blindcast_transport::MAX_FRAME_LENGTH;
+use blindcast_transport::{MAX_FRAME_LENGTH, SctpAssociation, SctpError};
 use bytes::{Buf, Bytes};
 use rtc_sctp::{
     ClientConfig, DatagramEvent, Endpoint, Event, Payload, PayloadProtocolIdentifier::Binary,
@@ -35,14 +34,6 @@ const MAX_RTO: Duration = Duration::from_secs(3);
 
 /// The library requires addresses, but the DTLS session identifies the peer.
 const UNUSED_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 5000);
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum SctpError {
-    #[error("closed by the remote node")]
-    Closed,
-    #[error("expected a binary data channel message of at most {MAX_FRAME_LENGTH} bytes")]
-    InvalidMessage,
-}
 
 pub(crate) struct Association {
     endpoint: Endpoint,
@@ -89,44 +80,61 @@ impl Association {
         }
     }
 
-    pub(crate) fn is_established(&self) -> bool {
-        self.inner.as_ref().is_some_and(|inner| !inner.is_handshaking())
-    }
-
-    /// Returns the bytes that wait for the window, as a browser's `bufferedAmount` does.
-    pub(crate) fn get_unsent_length(&self) -> usize {
-        self.unsent_length
-    }
-
-    /// Returns whether every message has been acknowledged.
-    pub(crate) fn is_idle(&mut self) -> bool {
-        self.get_stream().is_none_or(|stream| stream.buffered_amount().unwrap_or(0) == 0)
-    }
-
     fn get_stream(&mut self) -> Option<Stream<'_>> {
         self.inner.as_mut()?.stream(STREAM_ID).ok()
     }
 
-    /// Queues a non-empty message on an established association.
-    pub(crate) fn send_message(&mut self, now: Timestamp, message: Bytes) {
+    /// Subtracts the new DATA chunks of `packet` (RFC 9260, 3.3.1) from `unsent_length`. The
+    /// library reports only the sum of the unsent and the unacknowledged bytes.
+    fn record_sent_data(&mut self, packet: &[u8]) {
+        const COMMON_HEADER_LENGTH: usize = 12;
+        const DATA_HEADER_LENGTH: usize = 16;
+        const DATA_TYPE: u8 = 0;
+        let mut offset = COMMON_HEADER_LENGTH;
+        while let Some(mut header) = packet.get(offset..offset + DATA_HEADER_LENGTH) {
+            let (chunk_type, _flags) = (header.get_u8(), header.get_u8());
+            let (length, tsn) = (usize::from(header.get_u16()), header.get_u32());
+            if chunk_type == DATA_TYPE
+                && self.highest_sent_tsn.is_none_or(|highest| tsn == highest.wrapping_add(1))
+            {
+                self.highest_sent_tsn = Some(tsn);
+                self.unsent_length = self.unsent_length.saturating_sub(length - DATA_HEADER_LENGTH);
+            }
+            offset += length.next_multiple_of(4);
+        }
+    }
+}
+
+impl SctpAssociation for Association {
+    fn is_established(&self) -> bool {
+        self.inner.as_ref().is_some_and(|inner| !inner.is_handshaking())
+    }
+
+    fn get_unsent_length(&self) -> usize {
+        self.unsent_length
+    }
+
+    fn is_idle(&mut self) -> bool {
+        self.get_stream().is_none_or(|stream| stream.buffered_amount().unwrap_or(0) == 0)
+    }
+
+    fn send_message(&mut self, now: Timestamp, message: Bytes) {
         let write =
             |mut stream: Stream<'_>| stream.write_sctp(to_instant(now), &message, Binary).ok();
         self.unsent_length += self.get_stream().and_then(write).unwrap_or(0);
     }
 
-    /// Tells the peer that the association has ended.
-    pub(crate) fn abort(&mut self) {
+    fn abort(&mut self) {
         if let Some(inner) = &mut self.inner {
             inner.abort().ok();
         }
     }
 
-    /// Passes each completed message to `deliver`. An error ends the association.
-    pub(crate) fn handle_packet(
+    fn handle_packet(
         &mut self,
         now: Timestamp,
         packet: &[u8],
-        mut deliver: impl FnMut(&[u8]),
+        deliver: &mut dyn FnMut(&[u8]),
     ) -> Result<(), SctpError> {
         let bytes = Bytes::copy_from_slice(packet);
         match (self.endpoint.handle(to_instant(now), UNUSED_ADDRESS, None, bytes), &mut self.inner)
@@ -165,17 +173,17 @@ impl Association {
         Ok(())
     }
 
-    pub(crate) fn handle_timeout(&mut self, now: Timestamp) {
+    fn handle_timeout(&mut self, now: Timestamp) {
         if let Some(inner) = &mut self.inner {
             inner.handle_timeout(to_instant(now));
         }
     }
 
-    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+    fn get_deadline(&self) -> Option<Timestamp> {
         self.inner.as_ref()?.poll_timeout().map(to_timestamp)
     }
 
-    pub(crate) fn poll_packet(&mut self, now: Timestamp) -> Option<Bytes> {
+    fn poll_packet(&mut self, now: Timestamp) -> Option<Bytes> {
         if self.packets.is_empty()
             && let Payload::RawEncode(packets) =
                 self.inner.as_mut()?.poll_transmit(to_instant(now))?.message
@@ -185,25 +193,5 @@ impl Association {
         let packet = self.packets.pop_front()?;
         self.record_sent_data(&packet);
         Some(packet)
-    }
-
-    /// Subtracts the new DATA chunks of `packet` (RFC 9260, 3.3.1) from `unsent_length`. The
-    /// library reports only the sum of the unsent and the unacknowledged bytes.
-    fn record_sent_data(&mut self, packet: &[u8]) {
-        const COMMON_HEADER_LENGTH: usize = 12;
-        const DATA_HEADER_LENGTH: usize = 16;
-        const DATA_TYPE: u8 = 0;
-        let mut offset = COMMON_HEADER_LENGTH;
-        while let Some(mut header) = packet.get(offset..offset + DATA_HEADER_LENGTH) {
-            let (chunk_type, _flags) = (header.get_u8(), header.get_u8());
-            let (length, tsn) = (usize::from(header.get_u16()), header.get_u32());
-            if chunk_type == DATA_TYPE
-                && self.highest_sent_tsn.is_none_or(|highest| tsn == highest.wrapping_add(1))
-            {
-                self.highest_sent_tsn = Some(tsn);
-                self.unsent_length = self.unsent_length.saturating_sub(length - DATA_HEADER_LENGTH);
-            }
-            offset += length.next_multiple_of(4);
-        }
     }
 }

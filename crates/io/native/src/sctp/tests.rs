@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, sync::LazyLock};
 
+use blindcast_testkit::shaping::BrowserAssociation;
 use blindcast_transport::MAX_BUFFERED_LENGTH;
 use dcsctp::api::{
     DcSctpSocket, Message, Options, PpId, SendOptions, SocketEvent, SocketState, SocketTime,
@@ -23,11 +24,13 @@ const BUFFER_DURATION: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Stack {
     Native,
+    /// The test kit's faster equivalent of the reference.
+    Imitation,
     Reference,
 }
 
 enum Endpoint {
-    Native(Box<Association>),
+    Native(Box<dyn SctpAssociation>),
     Reference(Box<dyn DcSctpSocket>),
 }
 
@@ -35,6 +38,10 @@ impl Endpoint {
     fn connect(stack: Stack, is_client: bool) -> Self {
         if stack == Stack::Native {
             return Self::Native(Box::new(Association::new(*START, is_client)));
+        }
+        if stack == Stack::Imitation {
+            // The TSN wraps around during every transfer.
+            return Self::Native(Box::new(BrowserAssociation::connect(*START, 7, u32::MAX - 20)));
         }
         // The defaults, but for the changes that Chromium's data channel transport makes.
         let options = Options {
@@ -71,7 +78,7 @@ impl Endpoint {
     fn handle_packet(&mut self, now: Timestamp, packet: &[u8], inbox: &mut Vec<Vec<u8>>) {
         match self {
             Self::Native(sctp) => {
-                sctp.handle_packet(now, packet, |message| inbox.push(message.to_vec()))
+                sctp.handle_packet(now, packet, &mut |message| inbox.push(message.to_vec()))
                     .unwrap_or_else(|error| {
                         panic!("{error} after {:?}", &packet[..packet.len().min(64)])
                     });
@@ -204,10 +211,15 @@ impl Simulation {
 
 #[test]
 fn delivers_in_both_directions_despite_loss_reordering_and_duplicates() {
-    use Stack::{Native, Reference};
-    for (stacks, seed_count) in
-        [([Native, Native], 300), ([Native, Reference], 30), ([Reference, Native], 30)]
-    {
+    use Stack::{Imitation, Native, Reference};
+    for (stacks, seed_count) in [
+        ([Native, Native], 300),
+        ([Native, Reference], 30),
+        ([Reference, Native], 30),
+        ([Imitation, Imitation], 30),
+        ([Imitation, Native], 30),
+        ([Native, Imitation], 30),
+    ] {
         for seed in 0..seed_count {
             let faults = Faults { loss_ratio: [0.0, 0.02, 0.2][seed % 3], disorder_ratio: 0.05 };
             Simulation::new(stacks, faults, seed as u64).transfer([150_000, 70_001]);
@@ -258,6 +270,24 @@ fn delivery_times_are_close_to_the_reference() {
 }
 
 #[test]
+fn imitation_has_the_delivery_times_of_the_reference() {
+    for (length_kib, loss_ratio) in [(32, 0.0), (200, 0.0), (1024, 0.0), (4096, 0.0), (300, 0.005)]
+    {
+        // With loss, the two stacks draw different random numbers once their packets differ.
+        let (seed_count, tolerance) = if loss_ratio == 0.0 { (1, 0.01) } else { (100, 0.05) };
+        let [actual, expected] = [Stack::Imitation, Stack::Reference]
+            .map(|stack| measure_mean_times([stack; 2], length_kib * 1024, loss_ratio, seed_count));
+        for (actual, expected) in actual.into_iter().zip(expected) {
+            let error = actual / expected - 1.0;
+            assert!(
+                error.abs() < tolerance,
+                "{length_kib} KiB: expected {expected} ms, actual {actual}"
+            );
+        }
+    }
+}
+
+#[test]
 fn mutated_packets_cause_no_panic() {
     let mut error_count = 0;
     for seed in 0..2000 {
@@ -284,7 +314,7 @@ fn mutated_packets_cause_no_panic() {
                     let checksum = crc32c::crc32c(&packet);
                     packet[8..12].copy_from_slice(&checksum.to_le_bytes());
                 }
-                let check = |message: &[u8]| assert!(message.len() <= MAX_FRAME_LENGTH);
+                let check = &mut |message: &[u8]| assert!(message.len() <= MAX_FRAME_LENGTH);
                 error_count += usize::from(receiver.handle_packet(now, &packet, check).is_err());
             }
         }

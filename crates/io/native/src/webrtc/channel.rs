@@ -4,7 +4,8 @@ use std::{net::SocketAddr, time::Duration};
 
 use blindcast_protocol::{Input, LinkId, Timestamp};
 use blindcast_transport::{
-    Candidate, Description, DescriptionError, DtlsRole, MAX_BUFFERED_LENGTH,
+    Candidate, Description, DescriptionError, DtlsRole, MAX_BUFFERED_LENGTH, SctpAssociation,
+    SctpError,
 };
 use is::{IceCreds, stun::StunMessage};
 
@@ -13,11 +14,7 @@ use super::{
     ice::{IceAgent, Ufrag},
     udp::DatagramQueue,
 };
-use crate::{
-    clock::find_earliest,
-    context::LinkContext,
-    sctp::{Association, SctpError},
-};
+use crate::{clock::find_earliest, context::LinkContext, sctp::Association};
 
 /// Starts a datagram that has the receiver's ufrag before its DTLS records. STUN and DTLS do not
 /// use this value (RFC 7983).
@@ -85,7 +82,7 @@ pub(super) struct Channel {
     remote: Option<Remote>,
     early_datagrams: Vec<Vec<u8>>,
     dtls: Option<Box<DtlsSession>>,
-    sctp: Option<Association>,
+    sctp: Option<Box<dyn SctpAssociation>>,
     is_open: bool,
     /// The time of the last authenticated datagram.
     last_receive_time: Timestamp,
@@ -207,7 +204,7 @@ impl Channel {
     /// Returns whether a closing channel has delivered everything or has run out of time.
     pub(super) fn is_finished(&mut self, now: Timestamp) -> bool {
         self.close_deadline.is_some_and(|deadline| deadline <= now)
-            || (self.is_sending_finished && self.sctp.as_mut().is_none_or(Association::is_idle))
+            || (self.is_sending_finished && self.sctp.as_mut().is_none_or(|sctp| sctp.is_idle()))
     }
 
     /// Notifies the peer, which otherwise notices only the silence.
@@ -235,7 +232,7 @@ impl Channel {
         find_earliest([
             self.ice.get_deadline(),
             self.dtls.as_ref().map(|dtls| dtls.get_deadline()),
-            self.sctp.as_ref().and_then(Association::get_deadline),
+            self.sctp.as_ref().and_then(|sctp| sctp.get_deadline()),
             self.get_failure_deadline(),
             self.close_deadline,
         ])
@@ -297,18 +294,26 @@ impl Channel {
         let buffer = dtls_buffer.get_or_insert_with(|| Box::new([0; BUFFER_LENGTH]));
         let (now, link) = (context.now, self.link);
         // The DTLS client completes its handshake first, so its INIT is the earlier one.
-        let start_sctp = || Association::new(now, !remote.is_dtls_client);
+        let start_sctp = |context: &LinkContext| {
+            let emulated =
+                context.shaper.as_ref().and_then(|shaper| shaper.create_association(now));
+            emulated.unwrap_or_else(|| Box::new(Association::new(now, !remote.is_dtls_client)))
+        };
         loop {
             match dtls.poll_event(buffer)? {
                 Some(DtlsEvent::Transmit(datagram)) => {
                     outbound.send(context, address, &remote.tag, datagram);
                 }
-                Some(DtlsEvent::Connected) => drop(self.sctp.get_or_insert_with(start_sctp)),
+                Some(DtlsEvent::Connected) => {
+                    self.sctp.get_or_insert_with(|| start_sctp(context));
+                }
                 Some(DtlsEvent::Received(packet)) => {
                     self.last_receive_time = now;
-                    let sctp = self.sctp.get_or_insert_with(start_sctp);
+                    let sctp = self.sctp.get_or_insert_with(|| start_sctp(context));
                     let input_count = context.inputs.len();
-                    sctp.handle_packet(now, packet, |frame| context.receive_frame(link, frame))?;
+                    sctp.handle_packet(now, packet, &mut |frame| {
+                        context.receive_frame(link, frame)
+                    })?;
                     if sctp.is_established() && !std::mem::replace(&mut self.is_open, true) {
                         // The packet that completes the handshake may also carry a message.
                         context.inputs.insert(input_count, Input::Opened { link });

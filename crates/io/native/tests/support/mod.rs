@@ -88,7 +88,10 @@ pub fn create_shape(rtt_ms: u64, mbit_s: u64, loss_ratio: f64, seed: u64) -> Dri
 }
 
 pub fn shape_link(link: AccessLink) -> DriverConfig {
-    let shaper = std::sync::Arc::new(Shaper::new(link, Default::default()));
+    let shaper = std::sync::Arc::new(Shaper::new(
+        AccessLink { has_native_sctp: true, ..link },
+        Default::default(),
+    ));
     DriverConfig { shaper: Some(shaper), ..DriverConfig::default() }
 }
 

@@ -13,12 +13,14 @@ pub enum Algorithm {
     Cubic,
     /// A data channel with Chromium's parameters.
     Sctp,
+    /// A data channel of the native driver, which detects losses as TCP does.
+    NativeSctp,
 }
 
 impl Algorithm {
     /// Returns the bytes of a full IP packet.
     pub fn get_packet_length(self) -> u32 {
-        if self == Self::Sctp { 1238 } else { 1500 }
+        if matches!(self, Self::Sctp | Self::NativeSctp) { 1238 } else { 1500 }
     }
 
     /// Returns how many packets must arrive after a lost one for a fast retransmission.
@@ -40,7 +42,8 @@ impl Algorithm {
     pub(super) fn create_controller(self, rtt: Duration) -> Box<dyn Controller> {
         match self {
             Self::Cubic => Box::new(cubic::Cubic::new(rtt)),
-            Self::Sctp => Box::new(sctp::Sctp::new()),
+            Self::Sctp => Box::new(sctp::Sctp::new(&sctp::CHROMIUM)),
+            Self::NativeSctp => Box::new(sctp::Sctp::new(&sctp::NATIVE)),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! SCTP's congestion control (RFC 9260, section 7.2), as Chromium configures it.
+//! SCTP's congestion control (RFC 9260, section 7.2).
 
 use std::time::Duration;
 
@@ -8,14 +8,24 @@ use super::{Acknowledgement, Controller, INITIAL_WINDOW};
 
 const MIN_SLOW_START_THRESHOLD: f64 = 4.0;
 
-/// Each acknowledgement adds one packet to the window, and covers two.
-const SLOW_START_GAIN: f64 = 0.5;
+pub(super) struct Parameters {
+    initial_window: f64,
+    /// Growth for each acknowledged packet.
+    slow_start_gain: f64,
+    /// The most that the first round trip after an idle period carries, whatever the window.
+    restart_window: f64,
+}
 
-/// Chromium sends at most four packets for each queued message and for each acknowledgement. After
-/// an idle period, a full send buffer therefore starts with about this many, whatever the window.
-const RESTART_WINDOW: f64 = 24.0;
+/// Each acknowledgement adds one packet to the window, and covers two. Chromium sends at most four
+/// packets for each acknowledgement and for each message in its send buffer.
+pub(super) const CHROMIUM: Parameters =
+    Parameters { initial_window: INITIAL_WINDOW, slow_start_gain: 0.5, restart_window: 24.0 };
+
+pub(super) const NATIVE: Parameters =
+    Parameters { initial_window: 4.0, slow_start_gain: 1.0, restart_window: f64::INFINITY };
 
 pub(super) struct Sctp {
+    parameters: &'static Parameters,
     window: f64,
     slow_start_threshold: f64,
     /// What the limit on bursts allows in flight. It doubles with each round trip.
@@ -23,11 +33,12 @@ pub(super) struct Sctp {
 }
 
 impl Sctp {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(parameters: &'static Parameters) -> Self {
         Self {
-            window: INITIAL_WINDOW,
+            parameters,
+            window: parameters.initial_window,
             slow_start_threshold: f64::MAX,
-            burst_window: RESTART_WINDOW,
+            burst_window: parameters.restart_window,
         }
     }
 }
@@ -43,17 +54,17 @@ impl Controller for Sctp {
         if is_full && self.window >= self.slow_start_threshold {
             self.window += acknowledgement.packet_count / self.window;
         } else if is_full && !acknowledgement.is_recovering {
-            self.window += acknowledgement.packet_count * SLOW_START_GAIN;
+            self.window += acknowledgement.packet_count * self.parameters.slow_start_gain;
         }
     }
 
     fn handle_loss(&mut self, _: Timestamp, is_timeout: bool) {
         self.slow_start_threshold = (self.window / 2.0).max(MIN_SLOW_START_THRESHOLD);
-        // After a timeout, the single retransmission is acknowledged at once, which adds a packet.
-        self.window = if is_timeout { 2.0 - SLOW_START_GAIN } else { self.slow_start_threshold };
+        // After a timeout, the single retransmission is acknowledged at once, and two packets follow.
+        self.window = if is_timeout { 1.5 } else { self.slow_start_threshold };
     }
 
     fn handle_restart(&mut self, _: Duration) {
-        self.burst_window = RESTART_WINDOW;
+        self.burst_window = self.parameters.restart_window;
     }
 }
