@@ -5,7 +5,7 @@
 
 use std::{
     collections::VecDeque,
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     time::Duration,
 };
 
@@ -28,8 +28,12 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_ADDRESS_COUNT: usize = Description::MAX_CANDIDATE_COUNT + 8;
 const MAX_PENDING_CHECK_COUNT: usize = 2 * MAX_ADDRESS_COUNT;
 
-/// Stands for the shared socket inside the agent. It is never announced or used as an address.
-const LOCAL_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 9);
+/// Stand for the shared socket inside the agent, which pairs only candidates of one family. They are
+/// never announced or used as addresses. Indexed by whether the family is IPv6.
+const LOCAL_ADDRESSES: [SocketAddr; 2] = [
+    SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 9),
+    SocketAddr::new(IpAddr::V6(Ipv6Addr::LOCALHOST), 9),
+];
 
 /// Identifies a link in checks and in tagged datagrams. Unique within a node.
 pub(super) type Ufrag = [u8; 4];
@@ -57,8 +61,10 @@ impl IceAgent {
         agent.set_timing_advance(Duration::from_millis(1));
         agent.set_initial_stun_rto(INITIAL_CHECK_INTERVAL);
         agent.set_max_stun_rto(MAX_CHECK_INTERVAL);
-        let local = Candidate::host(LOCAL_ADDRESS, Protocol::Udp);
-        agent.add_local_candidate(local.expect("loopback is a valid host address"));
+        for address in LOCAL_ADDRESSES {
+            let local = Candidate::host(address, Protocol::Udp);
+            agent.add_local_candidate(local.expect("loopback is a valid host address"));
+        }
         Self {
             agent,
             ufrag,
@@ -143,8 +149,8 @@ impl IceAgent {
         {
             self.selected_path.get_or_insert((source, now - send_time));
         }
-        let packet =
-            StunPacket { proto: Protocol::Udp, source, destination: LOCAL_ADDRESS, message };
+        let destination = LOCAL_ADDRESSES[usize::from(source.is_ipv6())];
+        let packet = StunPacket { proto: Protocol::Udp, source, destination, message };
         self.agent.handle_packet(to_instant(now), packet);
         self.run_agent(now);
         true
