@@ -70,3 +70,27 @@ against 4.0 to 4.3 s).
 | Packed relocations (0.3 MiB) | They need glibc 2.36 at run time |
 | AWS-LC's small build | It drops the AVX-512 AES-GCM code on the data path |
 | Fat link-time optimization | It cannot be set for one program, and is single-threaded for the 40 MB one |
+
+## Private windows
+
+Chromium keeps a private window's storage in memory, so the default limit took 5 GB of it. I expected the quota to reveal that.
+It does not: `estimate()` and `webkitTemporaryStorage` both report 10 GiB in every kind of window. The cost of calls on a
+synchronous access handle does, because in memory every call but `flush` goes to the browser process.
+
+| 200 calls in Chromium 156 on a busy machine, ms | `getSize` | `flush` |
+| --- | --- | --- |
+| Private window | 112 | 0.1 |
+| Profile on ext4 | 0.4 | 21 |
+| Profile on tmpfs | 0.3 | 0.4 |
+
+The time of `flush` alone cannot separate a private window from a fast disk, and that of `getSize` alone depends on the load.
+The page uses their ratio. A wrong positive only limits the tab to 250 MB.
+
+## Unmounted volumes and full disks
+
+An empty mount point, an erased store and a new store look alike. Requiring an `init` command would break every documented
+command line. `/etc/fstab` misses volumes that were mounted by hand. The node therefore remembers its mount point outside the
+volume. When the identity file disappears, it leaves and opens the store again, which also takes the lock on a remounted volume.
+
+A failed write used to lower the quota for good. Now the offer follows `statvfs`. Browsers report no true free space, so there a
+failed write is the only signal, and each retry wastes the packs in flight; hence a backoff of up to 30 minutes.

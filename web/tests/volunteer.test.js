@@ -11,6 +11,7 @@ import { after, afterEach, before, test } from "node:test";
 import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { giveConsent, launchDefaultBrowser, openDefaultPage } from "./support/default-browser.js";
+import { stopProcess } from "./support/fixture.js";
 import {
   damageRecord,
   getFigure,
@@ -30,6 +31,15 @@ async function uploadRandomFile(length) {
 
 function waitUntilCounted() {
   return cluster.waitForHolder(title.title_id, page.tabId);
+}
+
+function waitForFigure(id, expected) {
+  return waitUntil(`#${id} is ${expected}`, async () => (await getFigure(page, id)) === expected);
+}
+
+async function setLimit(label, value) {
+  await page.getByLabel(label).fill(value);
+  await page.getByLabel(label).blur();
 }
 
 before(async () => {
@@ -53,23 +63,27 @@ test("states its cost, and neither connects nor stores before consent", async ()
   await preview.close();
 });
 
-test("packs count again after a reload, without being copied again", async () => {
+test("a reload keeps the counters, and the packs count without being copied again", async () => {
   page = await startVolunteer(context, cluster.urls.volunteer);
   title = await uploadRandomFile(3_000_000);
   packs = await waitUntilCounted();
+  await waitForFigure("copied-count", packs.length);
+  const receivedText = await page.locator("#received-bytes").textContent();
   await page.goto("about:blank");
   await cluster.waitForTabCount(2);
   await page.goto(cluster.urls.volunteer);
   await waitForState(page, "Volunteering");
   await waitUntilCounted();
   assert.equal(await getFigure(page, "pack-count"), packs.length);
-  assert.equal(await getFigure(page, "copied-count"), 0);
+  assert.equal(await getFigure(page, "copied-count"), packs.length);
+  assert.equal(await page.locator("#received-bytes").textContent(), receivedText);
+  assert.equal(await page.locator("#quota-bytes").textContent(), "5.0 GB");
 });
 
 test("a damaged record is found after a reload and is copied again", async () => {
   await damageRecord(page, packs[0].id, "invert");
   await page.reload();
-  await waitUntil("the pack is copied", async () => (await getFigure(page, "copied-count")) === 1);
+  await waitForFigure("copied-count", packs.length + 1);
   await waitUntilCounted();
 });
 
@@ -87,23 +101,26 @@ test("two tabs of one profile are one holder, and the second takes over", async 
 test("a paused tab stops counting, and counts again when it resumes", async () => {
   await page.getByRole("button", { name: "Pause" }).press("Enter");
   await waitForState(page, "Paused");
+  const second = await openPage(context, cluster.urls.volunteer);
+  await waitForState(second, "Paused");
+  await second.close();
   await cluster.waitForTabCount(2);
   await page.getByRole("button", { name: "Resume" }).press("Enter");
   await waitUntilCounted();
 });
 
-test("the daily traffic limit stops the tab until it is lifted", async () => {
-  const limit = page.getByLabel("Traffic a day (GB)");
-  await uploadRandomFile(1_000_000);
-  await limit.fill("0.001");
-  await limit.blur();
+test("the daily traffic limit holds beside an invalid field and after a reload", async () => {
+  await setLimit("Upload (Mbit/s)", "0");
+  await setLimit("Traffic a day (GB)", "0.001");
+  await page.getByText("Upload (Mbit/s) stays unlimited.").waitFor();
   await waitForState(page, "Daily limit reached");
-  await limit.fill("");
-  await limit.blur();
+  await page.reload();
+  await waitForState(page, "Daily limit reached");
+  await setLimit("Traffic a day (GB)", "");
   await waitUntilCounted();
 });
 
-test("at the browser's storage quota, the tab keeps its packs and lowers its offer", async () => {
+test("at the browser's storage quota, the tab keeps its packs and waits for room", async () => {
   await waitForState(page, "Volunteering");
   const names = await listRecordNames(page);
   const { usage } = await page.evaluate(() => navigator.storage.estimate());
@@ -112,12 +129,28 @@ test("at the browser's storage quota, the tab keeps its packs and lowers its off
   await session.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: usage + 500_000 });
   const upload = uploadRandomFile(2_000_000);
   await page.locator("#quota-bytes").getByText(/ MB$/).waitFor();
-  cluster.startNativeTab("spare");
+  const spare = cluster.startNativeTab("spare");
   await upload;
   assert.deepEqual((await listRecordNames(page)).sort(), names.sort());
   await waitUntilCounted();
   await waitForState(page, "Volunteering");
+  assert.ok(await page.locator("#storage-full").isVisible());
   await session.send("Storage.overrideQuotaForOrigin", { origin });
+  await stopProcess(spare);
+  await cluster.waitForHolder((await upload).title_id, page.tabId);
+  await page.locator("#storage-full").waitFor({ state: "hidden" });
+});
+
+test("a tab whose storage is evicted continues with a new store", async () => {
+  const session = await context.newCDPSession(page);
+  const origin = new URL(page.url()).origin;
+  await session.send("Storage.clearDataForOrigin", { origin, storageTypes: "file_systems" });
+  page.tabId = await waitUntil("the tab has a new identity", async () => {
+    const tabId = await page.locator("#tab-id").textContent();
+    return tabId !== page.tabId && tabId;
+  });
+  await waitUntilCounted();
+  await cluster.waitForTabCount(3);
 });
 
 test("erasing deletes the store and withdraws the consent", async () => {
@@ -127,7 +160,8 @@ test("erasing deletes the store and withdraws the consent", async () => {
   const listDirectories = async () =>
     Array.fromAsync((await navigator.storage.getDirectory()).keys());
   assert.deepEqual(await page.evaluate(listDirectories), []);
-  await cluster.waitForTabCount(3);
+  assert.equal(await page.evaluate(() => localStorage.length), 0);
+  await cluster.waitForTabCount(2);
   await page.reload();
   await page.getByRole("button", { name: "Start volunteering" }).waitFor();
 });
@@ -142,6 +176,6 @@ test("one script tag embeds the page on another site", async (t) => {
   const browser = await launchDefaultBrowser(cluster, "embedding");
   const site = await openDefaultPage(browser, `http://127.0.0.2:${server.address().port}/`);
   await giveConsent(await site.waitForFrame(cluster.urls.volunteer));
-  await cluster.waitForTabCount(4);
+  await cluster.waitForTabCount(3);
   assert.deepEqual(site.errors, []);
 });

@@ -1,13 +1,14 @@
 // The volunteer page. Nothing connects or is stored before the volunteer consents.
 
-import { getElement, removeScriptError } from "../shared/dom";
+import { getElement, removeScriptError, setText } from "../shared/dom";
 import { formatError } from "../shared/format";
 import { eraseStore, Session } from "./session";
-import { loadSettings, saveSettings } from "./settings";
+import { eraseSettings, loadSettings, saveSettings } from "./settings";
+import { scheduleUpgrade } from "./upgrade";
 import { renderState, showError } from "./view";
 
 const REFRESH_INTERVAL_MS = 500;
-const OPTIONAL_LIMIT_NAMES = ["uploadMbitS", "downloadMbitS", "dailyGb"] as const;
+const LIMIT_NAMES = ["diskGb", "uploadMbitS", "downloadMbitS", "dailyGb"] as const;
 
 const limitsForm = getElement("limits", HTMLFormElement);
 const eraseDialog = getElement("erase-dialog", HTMLDialogElement);
@@ -16,37 +17,57 @@ let session: Session | undefined;
 async function refreshView(): Promise<void> {
   const polledSession = session;
   const state = await polledSession?.getState();
-  if (polledSession === session) {
-    renderState(state, loadSettings().mode);
+  if (polledSession !== session) {
+    return;
   }
+  renderState(state, loadSettings());
+  if (state?.kind === "running" && state.status.is_upgrade_required) {
+    scheduleUpgrade();
+  }
+  if (state?.kind === "running" && state.status.is_store_cleared) {
+    // A new session starts with an empty store, unless the consent was cleared too.
+    stopSession();
+    await applySettings();
+  }
+}
+
+function stopSession(): void {
+  session?.stop();
+  session = undefined;
 }
 
 /** Makes this page follow the settings, which another page of the profile may have changed. */
 async function applySettings(): Promise<void> {
   const settings = loadSettings();
-  for (const name of ["diskGb", ...OPTIONAL_LIMIT_NAMES] as const) {
+  for (const name of LIMIT_NAMES) {
     getElement(name, HTMLInputElement).value = String(settings[name] ?? "");
   }
+  setText("limits-error", "");
   if (settings.mode === "off") {
-    session?.stop();
-    session = undefined;
+    stopSession();
   } else {
     session ??= new Session();
-    await session.applySettings();
+    session.applySettings();
   }
   await refreshView();
 }
 
-async function saveLimits(): Promise<void> {
-  if (!limitsForm.reportValidity()) {
-    return;
-  }
-  saveSettings({ diskGb: getElement("diskGb", HTMLInputElement).valueAsNumber });
-  for (const name of OPTIONAL_LIMIT_NAMES) {
+/** Applies every valid field, and names the others. */
+function saveLimits(): void {
+  const errors = [];
+  for (const name of LIMIT_NAMES) {
     const input = getElement(name, HTMLInputElement);
-    saveSettings({ [name]: input.value === "" ? undefined : input.valueAsNumber });
+    if (input.validity.valid) {
+      saveSettings({ [name]: input.value === "" ? undefined : input.valueAsNumber });
+    } else {
+      const label = input.labels?.[0]?.textContent.trim() ?? name;
+      errors.push(
+        `${label} stays ${loadSettings()[name] ?? "unlimited"}. ${input.validationMessage}`,
+      );
+    }
   }
-  await session?.applySettings();
+  setText("limits-error", errors.join(" "));
+  session?.applySettings();
 }
 
 async function startVolunteering(): Promise<void> {
@@ -66,7 +87,7 @@ async function togglePause(): Promise<void> {
 
 async function stopAndErase(): Promise<void> {
   eraseDialog.close();
-  saveSettings({ mode: "off" });
+  eraseSettings();
   await applySettings();
   await eraseStore();
   getElement("erased", HTMLElement).hidden = false;

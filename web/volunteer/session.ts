@@ -1,30 +1,33 @@
-// Runs the tab while this page owns the profile's store.
+// Runs the tab while this page owns the profile's store, and restarts it after a failure.
 
 import type { Remote } from "comlink";
 
 import { startNodeWorker } from "../driver/node-worker";
-import type { Volunteer, VolunteerStatus } from "../generated/tab";
 import { formatError } from "../shared/format";
 import { fetchRouterUrls } from "../shared/http";
 import { eraseStoreDirectory } from "./directory";
 import { convertToLimits, loadSettings } from "./settings";
-import type { VolunteerWorker } from "./worker";
+import type { RunningVolunteer, Status, VolunteerWorker } from "./worker";
 
 /** Elects the one page of a profile that uses the store. A held lock also prevents freezing. */
 const LOCK_NAME = "blindcast.store";
 
+/** The delay before a restart doubles between these values. */
+const MIN_RETRY_DELAY_MS = 1000;
+const MAX_RETRY_DELAY_MS = 30_000;
+
 export type SessionState =
   | { kind: "starting" | "standby" }
-  | { kind: "running"; status: VolunteerStatus }
-  | { kind: "failed"; message: string };
+  | { kind: "running"; status: Status }
+  | { kind: "retrying"; message: string };
 
 export class Session {
   readonly #abortController = new AbortController();
-  #state: SessionState = { kind: "starting" };
-  #volunteer?: Remote<Volunteer>;
+  #state: SessionState = { kind: "standby" };
+  #volunteer?: Remote<RunningVolunteer>;
 
   constructor() {
-    this.#run().catch((error: unknown) => this.#fail(formatError(error)));
+    void this.#runUntilStopped();
   }
 
   async getState(): Promise<SessionState> {
@@ -33,12 +36,9 @@ export class Session {
       : { kind: "running", status: await this.#volunteer.getStatus() };
   }
 
-  async applySettings(): Promise<void> {
+  applySettings(): void {
     const settings = loadSettings();
-    await Promise.all([
-      this.#volunteer?.setLimits(convertToLimits(settings)),
-      this.#volunteer?.setPaused(settings.mode === "paused"),
-    ]);
+    void this.#volunteer?.applySettings(convertToLimits(settings), settings.mode === "paused");
   }
 
   stop(): void {
@@ -46,34 +46,46 @@ export class Session {
     this.#abortController.abort();
   }
 
-  #fail(message: string): void {
-    this.#state = { kind: "failed", message };
-    this.stop();
+  async #runUntilStopped(): Promise<void> {
+    const { signal } = this.#abortController;
+    for (let delayMs = MIN_RETRY_DELAY_MS; !signal.aborted; delayMs *= 2) {
+      await navigator.locks
+        .request(LOCK_NAME, { signal }, () => this.#runWorker(signal))
+        .catch((error: unknown) => {
+          this.#state = { kind: "retrying", message: formatError(error) };
+        });
+      delayMs = Math.min(delayMs, MAX_RETRY_DELAY_MS);
+      await new Promise((resolve) => setTimeout(resolve, delayMs * (0.5 + Math.random() / 2)));
+    }
   }
 
-  async #run(): Promise<void> {
-    const { signal } = this.#abortController;
-    const routerUrls = await fetchRouterUrls("config.json");
-    this.#state = { kind: "standby" };
-    await navigator.locks.request(LOCK_NAME, { signal }, async () => {
-      signal.throwIfAborted();
+  /** Returns when `signal` aborts, and throws when the worker fails. */
+  async #runWorker(signal: AbortSignal): Promise<void> {
+    if (this.#state.kind === "standby") {
       this.#state = { kind: "starting" };
-      const worker = startNodeWorker<VolunteerWorker>((message) => this.#fail(message));
-      const options = { router_urls: routerUrls, limits: convertToLimits(loadSettings()) };
-      worker.api.startVolunteer(worker.connections, options).then(
-        async (volunteer) => {
+    }
+    const routerUrls = await fetchRouterUrls("config.json");
+    signal.throwIfAborted();
+    let terminateWorker: (() => void) | undefined;
+    try {
+      await new Promise((resolve, reject) => {
+        signal.onabort = resolve;
+        const worker = startNodeWorker<VolunteerWorker>((message) => reject(new Error(message)));
+        terminateWorker = () => worker.terminate();
+        const options = { router_urls: routerUrls, limits: convertToLimits(loadSettings()) };
+        worker.api.startVolunteer(worker.connections, options).then((volunteer) => {
           this.#volunteer = volunteer;
-          await this.applySettings();
-        },
-        (error: unknown) => this.#fail(formatError(error)),
-      );
-      await new Promise((resolve) => signal.addEventListener("abort", resolve));
-      worker.terminate();
-    });
+          this.applySettings();
+        }, reject);
+      });
+    } finally {
+      this.#volunteer = undefined;
+      terminateWorker?.();
+    }
   }
 }
 
-/** Deletes the identity and all packs, once no page uses them. */
+/** Deletes the identity, the counters and all packs, once no page uses them. */
 export async function eraseStore(): Promise<void> {
   await navigator.locks.request(LOCK_NAME, eraseStoreDirectory);
 }

@@ -24,6 +24,10 @@ export function saveSettings(changes: Partial<Settings>): void {
   localStorage.setItem(STORAGE_KEY, JSON.stringify({ ...loadSettings(), ...changes }));
 }
 
+export function eraseSettings(): void {
+  localStorage.removeItem(STORAGE_KEY);
+}
+
 export function convertToLimits(settings: Settings): TabLimits {
   const scale = (value: number | undefined, factor: number) =>
     value === undefined ? undefined : Math.round(value * factor);

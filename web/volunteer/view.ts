@@ -1,10 +1,10 @@
 // Displays the state of the volunteer's session.
 
-import type { TabStatistics, VolunteerStatus } from "../generated/tab";
 import { getElement, setText } from "../shared/dom";
 import { formatBytes } from "../shared/format";
 import type { SessionState } from "./session";
-import type { Settings } from "./settings";
+import { convertToLimits, type Settings } from "./settings";
+import type { Status } from "./worker";
 
 /** Badge text, badge class and explanation. */
 const STATE_DESCRIPTIONS = {
@@ -15,6 +15,21 @@ const STATE_DESCRIPTIONS = {
     "Another tab of this browser is volunteering. This one takes over when that tab closes.",
   ],
   connecting: ["Connecting", "warning", "No router has answered yet. This tab keeps trying."],
+  unregistered: [
+    "Not registered",
+    "warning",
+    "The routers do not count this tab's packs, perhaps because a copy of this browser profile is volunteering. This tab keeps trying.",
+  ],
+  upgrading: [
+    "Updating",
+    "warning",
+    "The routers have a newer version. This page reloads by itself.",
+  ],
+  store_unavailable: [
+    "Storage unavailable",
+    "danger",
+    "This browser's storage cannot be read. The tab resumes by itself when it can.",
+  ],
   serving: ["Volunteering", "ok", "This tab works in the background. Pin it to keep it open."],
   paused: ["Paused", "warning", "Your packs stay on disk and count again when you resume."],
   volume_limit_reached: [
@@ -22,7 +37,7 @@ const STATE_DESCRIPTIONS = {
     "warning",
     "This tab resumes by itself when its 24 hours have passed.",
   ],
-  failed: ["Stopped", "danger", "An error stopped this tab. Reload to try again."],
+  retrying: ["Retrying", "danger", "An error stopped this tab. It tries again by itself."],
 } as const;
 
 /** The send rate is averaged over this time, because transfers come in bursts. */
@@ -35,11 +50,18 @@ export function showError(message: string): void {
   setText("error", message);
 }
 
-export function renderState(state: SessionState | undefined, mode: Settings["mode"]): void {
+function getStateName(state: SessionState, { mode }: Settings): keyof typeof STATE_DESCRIPTIONS {
+  if (state.kind === "running") {
+    return state.status.is_upgrade_required ? "upgrading" : state.status.statistics.state;
+  }
+  return state.kind === "standby" && mode === "paused" ? "paused" : state.kind;
+}
+
+export function renderState(state: SessionState | undefined, settings: Settings): void {
   getElement("consent", HTMLElement).hidden = state !== undefined;
   getElement("activity", HTMLElement).hidden = state === undefined;
   const status = state?.kind === "running" ? state.status : undefined;
-  const error = (state?.kind === "failed" ? state.message : status?.error) ?? "";
+  const error = (state?.kind === "retrying" ? state.message : status?.error) ?? "";
   if (error !== displayedError) {
     displayedError = error;
     showError(error);
@@ -47,38 +69,43 @@ export function renderState(state: SessionState | undefined, mode: Settings["mod
   if (state === undefined) {
     return;
   }
-  const [label, className, explanation] =
-    STATE_DESCRIPTIONS[state.kind === "running" ? state.status.statistics.state : state.kind];
+  const [label, className, explanation] = STATE_DESCRIPTIONS[getStateName(state, settings)];
   setText("state", label);
   getElement("state", HTMLElement).className = `badge ${className}`;
   setText("explanation", explanation);
-  setText("pause", mode === "paused" ? "Resume" : "Pause");
-  getElement("pause", HTMLElement).hidden = state.kind === "failed";
-  getElement("reload", HTMLElement).hidden = state.kind !== "failed";
+  setText("pause", settings.mode === "paused" ? "Resume" : "Pause");
+  getElement("pause", HTMLElement).hidden = state.kind === "retrying";
+  getElement("reload", HTMLElement).hidden = state.kind !== "retrying";
   getElement("erased", HTMLElement).hidden = true;
   getElement("figures", HTMLElement).hidden = status === undefined;
   if (status !== undefined) {
-    renderFigures(status);
+    renderFigures(status, convertToLimits(settings).quota_bytes);
   }
 }
 
-function renderFigures({ tab_id: tabId, statistics }: VolunteerStatus): void {
+function renderFigures(status: Status, diskLimitBytes: number): void {
+  const { tab_id: tabId, statistics, usage, isInMemory } = status;
   setText("tab-id", tabId);
   setText("stored-bytes", formatBytes(statistics.stored_bytes));
   setText("quota-bytes", formatBytes(statistics.quota_bytes));
   getElement("disk-use", HTMLProgressElement).value =
     statistics.stored_bytes / Math.max(statistics.quota_bytes, 1);
   setText("pack-count", String(statistics.pack_count));
-  setText("copied-count", String(statistics.copied_pack_count));
-  setText("reconstructed-count", String(statistics.reconstructed_pack_count));
-  setText("sent-bytes", formatBytes(statistics.sent_bytes));
-  setText("received-bytes", formatBytes(statistics.received_bytes));
-  renderSendRate(statistics);
+  setText("copied-count", String(usage.copied_pack_count));
+  setText("reconstructed-count", String(usage.reconstructed_pack_count));
+  setText("sent-bytes", formatBytes(usage.sent_bytes));
+  setText("received-bytes", formatBytes(usage.received_bytes));
+  setText("period-bytes", formatBytes(status.period_bytes));
+  renderSendRate(usage.sent_bytes);
+  getElement("in-memory", HTMLElement).hidden = !isInMemory;
+  getElement("storage-full", HTMLElement).hidden =
+    isInMemory || statistics.quota_bytes >= diskLimitBytes;
+  getElement("over-limit", HTMLElement).hidden = statistics.stored_bytes <= statistics.quota_bytes;
   getElement("no-packs", HTMLElement).hidden = statistics.pack_count > 0;
   getElement("relay-only", HTMLElement).hidden = !statistics.is_relay_only;
 }
 
-function renderSendRate({ sent_bytes: sentBytes }: TabStatistics): void {
+function renderSendRate(sentBytes: number): void {
   const timeMs = performance.now();
   const intervalMs = timeMs - (previousSample?.timeMs ?? -Infinity);
   if (intervalMs >= RATE_INTERVAL_MS) {

@@ -4,9 +4,29 @@ import { expose, proxy, type Remote, transfer, wrap } from "comlink";
 
 import type { Connections } from "../driver/connections";
 import { Links } from "../driver/links";
-import initialize, { type RecordWriter, Volunteer, type VolunteerOptions } from "../generated/tab";
+import initialize, {
+  type RecordWriter,
+  type TabLimits,
+  Volunteer,
+  type VolunteerOptions,
+  type VolunteerStatus,
+} from "../generated/tab";
 import moduleUrl from "../generated/tab_bg.wasm";
 import { openStoreDirectory } from "./directory";
+import { isStoredInMemory } from "./memory-storage";
+
+/** The disk limit where the browser keeps its storage in memory. */
+const MAX_IN_MEMORY_QUOTA_BYTES = 250e6;
+
+/** Time between checks of the store and saves of the counters. */
+const MAINTENANCE_INTERVAL_MS = 1000;
+
+export type Status = VolunteerStatus & { isInMemory: boolean };
+
+export interface RunningVolunteer {
+  applySettings(limits: TabLimits, isPaused: boolean): void;
+  getStatus(): Promise<Status>;
+}
 
 function startRecordWriter(): RecordWriter {
   const worker = new Worker(new URL("writer.js", import.meta.url), { type: "module" });
@@ -28,7 +48,37 @@ const api = {
     const writer = startRecordWriter();
     await initialize({ module_or_path: moduleUrl });
     const directory = await openStoreDirectory();
-    return proxy(await Volunteer.start(new Links(connections), directory, writer, options));
+    // The probe fails at the browser's quota, where nothing more can be stored in any case.
+    const isInMemory = await isStoredInMemory(directory).catch(() => false);
+    const maxQuotaBytes = isInMemory ? MAX_IN_MEMORY_QUOTA_BYTES : Infinity;
+    const capLimits = (limits: TabLimits) => ({
+      ...limits,
+      quota_bytes: Math.min(limits.quota_bytes, maxQuotaBytes),
+    });
+    const volunteer = await Volunteer.start(new Links(connections), directory, writer, {
+      ...options,
+      limits: capLimits(options.limits),
+    });
+    let pendingSave = Promise.resolve();
+    const saveUsage = () => (pendingSave = pendingSave.then(() => volunteer.saveUsage()));
+    const maintainStore = async () => {
+      await volunteer.checkStore();
+      await saveUsage();
+      setTimeout(() => void maintainStore(), MAINTENANCE_INTERVAL_MS);
+    };
+    void maintainStore();
+    return proxy<RunningVolunteer>({
+      applySettings(limits, isPaused) {
+        volunteer.setLimits(capLimits(limits));
+        volunteer.setPaused(isPaused);
+      },
+      async getStatus() {
+        const status = volunteer.getStatus();
+        // What the page has displayed survives a reload.
+        await saveUsage();
+        return { ...status, isInMemory };
+      },
+    });
   },
 };
 

@@ -32,8 +32,8 @@ fn wait_for_tab_counts(cluster: &Cluster, field: &str, expected: u64) {
     });
 }
 
-/// Loses every tab with its store, reads from a restarted archive, repairs from it, and deletes the
-/// title. Returns the title's root.
+/// Loses every tab with its store, reads from a restarted archive, and repairs from it.
+/// Returns the title's root.
 fn check_recovery(location: &str, environment: &[(&str, &str)]) -> MerkleRoot {
     let arguments = ["--routers=3", "--tabs=5", "--tab-quota-mib=64", "--archive", location];
     let cluster = Cluster::start_with(&arguments, environment);
@@ -83,8 +83,6 @@ fn check_recovery(location: &str, environment: &[(&str, &str)]) -> MerkleRoot {
 
     let _archive_process = start_archive();
     wait_for_tab_counts(&cluster, "archived_pack_count", pack_count);
-    cluster.run_command(&["delete", &upload.title_id]);
-    wait_for_tab_counts(&cluster, "archived_pack_count", 0);
     upload.merkle_root.parse().unwrap()
 }
 
@@ -100,12 +98,7 @@ fn catalog_survives_on_directory() {
 
 #[test]
 fn catalog_survives_in_s3_bucket() {
-    let Some(executable) = find_or_install_seaweedfs() else {
-        let reason = "the S3 test needs `weed` (SeaweedFS) or `micromamba` on PATH";
-        assert!(std::env::var_os("CI").is_none(), "{reason}");
-        eprintln!("SKIPPED: {reason}");
-        return;
-    };
+    let executable = find_or_install_seaweedfs();
     let directory = tempfile::tempdir().unwrap();
     let (_server, endpoint) = start_seaweedfs(&executable, directory.path());
     let environment = [
@@ -128,20 +121,24 @@ fn catalog_survives_in_s3_bucket() {
     );
 }
 
-fn find_or_install_seaweedfs() -> Option<PathBuf> {
+fn find_or_install_seaweedfs() -> PathBuf {
     let prefix = Path::new(env!("CARGO_TARGET_TMPDIR")).join("seaweedfs");
     let installed = prefix.join("bin/weed");
     let is_runnable = |path: &Path| Command::new(path).arg("version").output().is_ok();
     if let Some(path) =
         ["weed".into(), installed.clone()].into_iter().find(|path: &PathBuf| is_runnable(path))
     {
-        return Some(path);
+        return path;
     }
     let arguments =
         ["create", "--yes", "--quiet", "--channel=conda-forge", "seaweedfs", "--prefix"];
-    let status = Command::new("micromamba").args(arguments).arg(prefix).status().ok()?;
+    let status = Command::new("micromamba")
+        .args(arguments)
+        .arg(prefix)
+        .status()
+        .expect("the S3 test needs `weed` (SeaweedFS) or `micromamba` on PATH");
     assert!(status.success(), "micromamba could not install seaweedfs: {status}");
-    Some(installed)
+    installed
 }
 
 /// Returns the server, which listens only on loopback and has a bucket `films`, and its endpoint.

@@ -2,18 +2,26 @@
 
 use std::{
     fs,
+    net::SocketAddr,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::Context;
 use blindcast_holder_core::{ArchiveConfig, TabConfig, TabLimits};
 use blindcast_native::{DriverConfig, parse_router_url};
+use tokio::task::JoinSet;
 
 use crate::{
     CatalogFollower, Inventory, InventoryCheck, Location, PackStore, create_runtime,
-    process::run_node,
+    process::{OpenNode, run_node},
     store_verification::{VerificationArguments, verify_store},
 };
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// A sample of a bucket reads a record's hash tree and one block.
+const REQUEST_COUNT_PER_SAMPLE: u32 = 2;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -54,6 +62,9 @@ pub struct ArchiveArguments {
     /// Most pack bytes to store [default: no limit]
     #[arg(long, value_name = "GIB")]
     quota_gib: Option<u32>,
+    /// Most GET requests a day with which a bucket is sampled for damage
+    #[arg(long, value_name = "COUNT", default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..))]
+    scrub_requests_per_day: u32,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -75,6 +86,9 @@ struct NetworkArguments {
     /// PEM file with further trusted certificates for wss:// routers
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
+    /// Serve GET /health on this address: status 200, or 503 with the cause
+    #[arg(long, value_name = "IP:PORT")]
+    health_address: Option<SocketAddr>,
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -92,14 +106,19 @@ fn run_tab(arguments: TabArguments) -> anyhow::Result<()> {
 
 async fn serve_tab(arguments: TabArguments) -> anyhow::Result<()> {
     let driver_config = arguments.network.create_driver_config()?;
-    let location = Location::open_directory(&arguments.data_dir)?;
-    let (store, inventory) =
-        PackStore::open(location, InventoryCheck::Content, rand::random()).await?;
-    let quota_bytes = u64::from(arguments.quota_mib) << 20;
-    let mut config = arguments.network.create_tab_config(inventory, quota_bytes);
-    config.limits.daily_volume_bytes = arguments.daily_volume_gb.map(|gb| (gb * 1e9) as u64);
-    config.is_relay_only = arguments.relay_only;
-    run_node(config, driver_config, store).await
+    let open_node = async || {
+        let location = Location::open_directory(&arguments.data_dir)?;
+        let (store, inventory) =
+            PackStore::open(location, InventoryCheck::Content, rand::random()).await?;
+        let quota_bytes = u64::from(arguments.quota_mib) << 20;
+        let mut config = arguments.network.create_tab_config(inventory, quota_bytes);
+        config.limits.daily_volume_bytes = arguments.daily_volume_gb.map(|gb| (gb * 1e9) as u64);
+        config.is_relay_only = arguments.relay_only;
+        config.usage = store.read_usage().await.context("cannot read the store's usage file")?;
+        Ok(OpenNode { config, store, tasks: JoinSet::new() })
+    };
+    let health_address = arguments.network.health_address;
+    run_node(Some(&arguments.data_dir), health_address, &driver_config, open_node).await
 }
 
 async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
@@ -107,24 +126,27 @@ async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
     let token = read_token(&arguments.token_file).with_context(|| {
         format!("cannot read the archive token from {}", arguments.token_file.display())
     })?;
-    let is_bucket = arguments.store.contains("://");
-    let location = if is_bucket {
-        Location::open_bucket(&arguments.store)?
-    } else {
-        Location::open_directory(Path::new(&arguments.store))?
+    let directory = (!arguments.store.contains("://")).then(|| Path::new(&arguments.store));
+    let open_node = async || {
+        let location = match directory {
+            Some(directory) => Location::open_directory(directory)?,
+            None => Location::open_bucket(&arguments.store)?,
+        };
+        let objects = location.objects.clone();
+        let (store, mut inventory) =
+            PackStore::open(location, InventoryCheck::Length, rand::random()).await?;
+        let manifests = std::mem::take(&mut inventory.manifests);
+        let quota_bytes = u64::from(arguments.quota_gib.unwrap_or(u32::MAX)) << 30;
+        let mut config = arguments.network.create_tab_config(inventory, quota_bytes);
+        config.scrub_sample_interval = directory
+            .is_none()
+            .then(|| DAY * REQUEST_COUNT_PER_SAMPLE / arguments.scrub_requests_per_day);
+        config.archive = Some(ArchiveConfig { token, manifests });
+        let follower =
+            CatalogFollower::new(objects, arguments.store.clone(), &config, &driver_config)?;
+        Ok(OpenNode { config, store, tasks: JoinSet::from_iter([follower.follow_catalog()]) })
     };
-    let objects = location.objects.clone();
-    let (store, mut inventory) =
-        PackStore::open(location, InventoryCheck::Length, rand::random()).await?;
-    let manifests = std::mem::take(&mut inventory.manifests);
-    let quota_bytes = u64::from(arguments.quota_gib.unwrap_or(u32::MAX)) << 30;
-    let mut config = arguments.network.create_tab_config(inventory, quota_bytes);
-    // A bucket checks its own objects, and charges for reads.
-    config.is_scrubbing = !is_bucket;
-    config.archive = Some(ArchiveConfig { token, manifests });
-    let follower = CatalogFollower::new(objects, arguments.store, &config, &driver_config)?;
-    tokio::spawn(follower.follow_catalog());
-    run_node(config, driver_config, store).await
+    run_node(directory, arguments.network.health_address, &driver_config, open_node).await
 }
 
 impl NetworkArguments {

@@ -3,11 +3,15 @@
 mod catalog_files;
 mod catalog_follower;
 mod command;
+mod flat_directory;
+mod health;
 mod location;
+mod monitor;
 mod pack_store;
 mod process;
 mod store;
 mod store_verification;
+mod volume;
 
 pub use catalog_follower::CatalogFollower;
 pub use command::{Command, TabArguments, run};

@@ -3,20 +3,21 @@
 use std::{
     fs::{self, File, TryLockError},
     os::unix::fs::DirBuilderExt,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::{Context, bail};
 use blindcast_holder_core::store::{
-    CLUSTER_NAME, IDENTITY_NAME, parse_manifest_name, parse_record_name,
+    CLUSTER_NAME, IDENTITY_NAME, USAGE_NAME, parse_manifest_name, parse_record_name,
 };
 use object_store::{
     ObjectStore,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
-    local::LocalFileSystem,
     prefix::PrefixStore,
 };
+
+use crate::flat_directory::FlatDirectory;
 
 const LOCK_NAME: &str = "lock";
 
@@ -24,6 +25,8 @@ const LOCK_NAME: &str = "lock";
 pub struct Location {
     pub(crate) objects: Arc<dyn ObjectStore>,
     pub(crate) name: String,
+    /// `None` for a bucket.
+    pub(crate) directory: Option<PathBuf>,
     /// The kernel releases the lock when the process exits for any reason.
     _lock: Option<File>,
 }
@@ -34,8 +37,13 @@ impl Location {
         let name = directory.display().to_string();
         let lock =
             lock_directory(directory).with_context(|| format!("cannot open store {name}"))?;
-        let objects = LocalFileSystem::new_with_prefix(directory)?.with_fsync(true);
-        Ok(Self { objects: Arc::new(objects), name, _lock: Some(lock) })
+        let objects = FlatDirectory::open(directory)?;
+        Ok(Self {
+            objects: Arc::new(objects),
+            name,
+            directory: Some(directory.to_owned()),
+            _lock: Some(lock),
+        })
     }
 
     /// Opens `s3://BUCKET[/PREFIX]` with the credentials and endpoint in the `AWS_*` variables.
@@ -52,16 +60,15 @@ impl Location {
         }
         let objects = builder.build().with_context(|| format!("cannot configure bucket {url}"))?;
         let objects = Arc::new(PrefixStore::new(objects, prefix));
-        Ok(Self { objects, name: url.to_owned(), _lock: None })
+        Ok(Self { objects, name: url.to_owned(), directory: None, _lock: None })
     }
 }
 
 fn lock_directory(directory: &Path) -> anyhow::Result<File> {
     // The directory holds the store's private key.
     fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-    if let Some(parent) = directory.canonicalize()?.parent() {
-        File::open(parent)?.sync_all()?;
-    }
+    // The parent of a mount point may be unreadable, or on a file system that cannot be flushed.
+    File::open(directory.join("..")).and_then(|parent| parent.sync_all()).ok();
     let lock = File::create(directory.join(LOCK_NAME))?;
     match lock.try_lock() {
         Ok(()) => {}
@@ -84,6 +91,6 @@ fn is_staging_name(name: &str) -> bool {
             && (parse_record_name(target).is_some()
                 || parse_manifest_name(target).is_some()
                 || target.starts_with(crate::catalog_files::CATALOG_FILE_PREFIX)
-                || [IDENTITY_NAME, CLUSTER_NAME].contains(&target))
+                || [IDENTITY_NAME, CLUSTER_NAME, USAGE_NAME].contains(&target))
     })
 }

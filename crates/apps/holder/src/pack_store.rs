@@ -2,16 +2,17 @@
 //!
 //! Hashing and file I/O run on the runtime's blocking threads, never on the network loop.
 
-use std::{error::Error, io};
+use std::{error::Error, fs, io, os::unix::fs::PermissionsExt, sync::Mutex};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use blindcast_format::{BlockRange, ClusterId, MerkleRoot, PackRef, SigningKey, Slice};
 use blindcast_holder_core::store::{
-    CLUSTER_NAME, IDENTITY_NAME, SlicePlan, create_record_prefix, decode_cluster, decode_identity,
-    encode_cluster, encode_identity, encode_manifest, format_manifest_name, format_record_name,
-    get_record_length, parse_manifest_name, parse_record_name, verify_record,
+    CLUSTER_NAME, IDENTITY_NAME, SlicePlan, USAGE_NAME, create_record_prefix, decode_cluster,
+    decode_identity, decode_usage, encode_cluster, encode_identity, encode_manifest, encode_usage,
+    format_manifest_name, format_record_name, get_record_length, parse_manifest_name,
+    parse_record_name, verify_record,
 };
-use blindcast_holder_core::{TabConfig, TabLimits};
+use blindcast_holder_core::{TabConfig, TabLimits, Usage};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::{ObjectStoreExt, PutPayload, path::Path};
@@ -34,13 +35,7 @@ impl From<object_store::Error> for StoreError {
         let is_full = cause.is_some_and(|cause| {
             matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
         });
-        let is_bad_sector = cause.and_then(io::Error::raw_os_error) == Some(libc::EIO);
-        match error {
-            object_store::Error::NotFound { .. } => Self::Missing,
-            _ if is_full => Self::Full,
-            _ if is_bad_sector => Self::Damaged(error.to_string()),
-            _ => Self::Unavailable(error.into()),
-        }
+        if is_full { Self::Full } else { Self::Unavailable(error.into()) }
     }
 }
 
@@ -51,6 +46,8 @@ pub struct Inventory {
     /// Intact packs, by ascending serial.
     pub packs: Vec<PackRef>,
     pub damaged_packs: Vec<PackRef>,
+    /// Listed packs that could not be read.
+    pub unavailable_packs: Vec<PackRef>,
     pub manifests: Vec<MerkleRoot>,
 }
 
@@ -60,6 +57,7 @@ impl Inventory {
             cluster: self.cluster,
             inventory: self.packs,
             damaged_packs: self.damaged_packs,
+            unavailable_packs: self.unavailable_packs,
             limits,
             ..TabConfig::new(router_urls, self.identity, rand::random(), limits.quota_bytes)
         }
@@ -68,6 +66,15 @@ impl Inventory {
 
 pub struct PackStore {
     location: Location,
+    /// The content of the identity file, which tells this store from whatever replaces it.
+    identity_file: Bytes,
+    read_failure: Mutex<ReadFailure>,
+}
+
+#[derive(Default)]
+struct ReadFailure {
+    message: Option<String>,
+    is_new: bool,
 }
 
 impl PackStore {
@@ -79,7 +86,8 @@ impl PackStore {
         check: InventoryCheck,
         identity_seed: [u8; 32],
     ) -> anyhow::Result<(Self, Inventory)> {
-        let store = Self { location };
+        let mut store =
+            Self { location, identity_file: Bytes::new(), read_failure: Mutex::default() };
         let inventory = store
             .load_inventory(check, identity_seed)
             .await
@@ -88,71 +96,133 @@ impl PackStore {
     }
 
     async fn load_inventory(
-        &self,
+        &mut self,
         check: InventoryCheck,
         identity_seed: [u8; 32],
     ) -> anyhow::Result<Inventory> {
-        let identity = self.read_file(IDENTITY_NAME).await?;
-        let identity =
-            identity.as_deref().map(decode_identity).transpose().context(
-                "invalid identity file; delete it to keep the packs under a new identity",
-            )?;
+        let stored_identity = self.read_file(IDENTITY_NAME).await?;
+        let is_new = stored_identity.is_none();
+        self.identity_file =
+            stored_identity.unwrap_or_else(|| encode_identity(&identity_seed).into());
+        let identity = decode_identity(&self.identity_file)
+            .context("invalid identity file; delete it to keep the packs under a new identity")?;
         let cluster = self.read_file(CLUSTER_NAME).await?;
         let cluster =
             cluster.as_deref().map(decode_cluster).transpose().context("invalid cluster file")?;
-        let (records, manifests) = self.list_files().await?;
-        if cluster.is_none() && !records.is_empty() {
-            bail!("it has {} packs but no cluster file", records.len());
-        }
-        let (mut packs, mut damaged_packs) = (Vec::with_capacity(records.len()), Vec::new());
-        for (pack, file_length) in records {
-            if self.check_record(pack, file_length, check).await? {
-                packs.push(pack);
-            } else {
-                tracing::warn!(record = format_record_name(&pack), "the record is damaged");
-                damaged_packs.push(pack);
-            }
-        }
-        let identity = match identity {
-            Some(identity) => identity,
-            None => {
-                self.write_file(IDENTITY_NAME, encode_identity(&identity_seed).into()).await?;
-                SigningKey::from_seed(&identity_seed)
-            }
-        };
-        Ok(Inventory { identity, cluster, packs, damaged_packs, manifests })
-    }
-
-    /// Returns each record with its file length, and the roots of the manifests.
-    async fn list_files(&self) -> Result<(Vec<(PackRef, u64)>, Vec<MerkleRoot>), StoreError> {
         let (mut records, mut manifests) = (Vec::new(), Vec::new());
         let mut files = self.location.objects.list(None);
         while let Some(file) = files.try_next().await? {
             let name = file.location.as_ref();
+            ensure!(!is_new || name != IDENTITY_NAME, "its identity file is listed but not found");
             records.extend(parse_record_name(name).map(|pack| (pack, file.size)));
             manifests.extend(parse_manifest_name(name));
         }
         records.sort_unstable();
-        Ok((records, manifests))
+        if cluster.is_none() && !records.is_empty() {
+            bail!("it has {} packs but no cluster file", records.len());
+        }
+        let (mut packs, mut damaged_packs, mut unavailable_packs) = Default::default();
+        for (pack, file_length) in records {
+            let result = self.check_record(pack, file_length, check).await.inspect_err(|error| {
+                tracing::warn!(record = format_record_name(&pack), %error, "cannot read a pack");
+            });
+            let list: &mut Vec<_> = match result {
+                Ok(()) => &mut packs,
+                Err(StoreError::Damaged(_)) => &mut damaged_packs,
+                Err(_) => &mut unavailable_packs,
+            };
+            list.push(pack);
+        }
+        if is_new {
+            self.write_identity().await?;
+        }
+        Ok(Inventory { identity, cluster, packs, damaged_packs, unavailable_packs, manifests })
     }
 
-    /// Returns whether the record is intact.
+    async fn write_identity(&self) -> Result<(), StoreError> {
+        let content = self.identity_file.clone().into();
+        self.location.objects.put(&Path::from(IDENTITY_NAME), content).await?;
+        if let Some(directory) = self.get_directory() {
+            // The root of a volume is usually readable by all. FAT has no modes.
+            fs::set_permissions(directory.join(IDENTITY_NAME), fs::Permissions::from_mode(0o600))
+                .ok();
+        }
+        Ok(())
+    }
+
     async fn check_record(
         &self,
         pack: PackRef,
         file_length: u64,
         check: InventoryCheck,
-    ) -> anyhow::Result<bool> {
-        if file_length != get_record_length(&pack) || check == InventoryCheck::Length {
-            return Ok(file_length == get_record_length(&pack));
+    ) -> Result<(), StoreError> {
+        if check == InventoryCheck::Length && file_length == get_record_length(&pack) {
+            return Ok(());
         }
-        let record = match self.read_file(&format_record_name(&pack)).await {
-            Err(StoreError::Damaged(_)) => return Ok(false),
-            record => record?.unwrap_or_default(),
-        };
+        let file = self.location.objects.get(&Path::from(format_record_name(&pack))).await?;
+        let record = file.bytes().await?;
         // The identity and cluster files have this release's version, so a record with another
         // version is damaged too.
-        Ok(spawn_blocking(move || verify_record(&pack, &record)).await?.is_ok())
+        (spawn_blocking(move || verify_record(&pack, &record)).await)
+            .expect("verification does not panic")
+            .map_err(|error| StoreError::Damaged(error.to_string()))
+    }
+
+    /// Returns `None` for a bucket.
+    pub(crate) fn get_directory(&self) -> Option<&std::path::Path> {
+        self.location.directory.as_deref()
+    }
+
+    /// Checks that the location still holds this store, and returns its free bytes.
+    pub(crate) async fn check_volume(&self) -> Result<u64, StoreError> {
+        if self.read_file(IDENTITY_NAME).await?.as_ref() != Some(&self.identity_file) {
+            return Err(StoreError::Detached);
+        }
+        let Some(directory) = self.location.directory.clone() else { return Ok(u64::MAX) };
+        Ok(match spawn_blocking(move || rustix::fs::statvfs(directory)).await {
+            // Some network and FUSE file systems report no size.
+            Ok(Ok(volume)) if volume.f_blocks > 0 => {
+                volume.f_bavail.saturating_mul(volume.f_frsize)
+            }
+            _ => u64::MAX,
+        })
+    }
+
+    pub(crate) fn get_read_error(&self) -> Option<String> {
+        self.read_failure.lock().expect("no holder of the lock panics").message.clone()
+    }
+
+    /// Returns whether a read has failed since the previous call.
+    pub(crate) fn take_read_failure(&self) -> bool {
+        std::mem::take(&mut self.read_failure.lock().expect("no holder of the lock panics").is_new)
+    }
+
+    /// The counters of a missing or damaged file start at 0.
+    pub(crate) async fn read_usage(&self) -> Result<Usage, StoreError> {
+        let file = self.read_file(USAGE_NAME).await?;
+        Ok(file.and_then(|bytes| decode_usage(&bytes).ok()).unwrap_or_default())
+    }
+
+    pub(crate) async fn write_usage(&self, usage: &Usage) -> Result<(), StoreError> {
+        self.write_file(USAGE_NAME, encode_usage(usage).into()).await
+    }
+
+    async fn read_blocks(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
+        let plan = SlicePlan::new(pack, blocks)?;
+        let path = Path::from(format_record_name(&pack));
+        let ranges = [plan.get_prefix_range(), plan.get_payload_range()];
+        match self.location.objects.get_ranges(&path, &ranges).await {
+            Ok(parts) => (plan.assemble(&parts[0], parts[1].clone()))
+                .map_err(|error| StoreError::Damaged(error.to_string())),
+            Err(error) => {
+                let actual = self.location.objects.head(&path).await?.size;
+                let expected = get_record_length(&pack);
+                if actual == expected {
+                    return Err(error.into());
+                }
+                Err(StoreError::Damaged(format!("expected {expected} bytes, actual {actual}")))
+            }
+        }
     }
 
     async fn read_file(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
@@ -164,6 +234,10 @@ impl PackStore {
     }
 
     async fn write_file(&self, name: &str, content: PutPayload) -> Result<(), StoreError> {
+        if self.get_directory().is_some() {
+            // Below an empty mount point, the write would fill the parent file system.
+            self.check_volume().await?;
+        }
         self.location.objects.put(&Path::from(name), content).await?;
         Ok(())
     }
@@ -184,21 +258,10 @@ impl Store for PackStore {
     }
 
     async fn read_slice(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
-        let plan = SlicePlan::new(pack, blocks)?;
-        let path = Path::from(format_record_name(&pack));
-        let ranges = [plan.get_prefix_range(), plan.get_payload_range()];
-        match self.location.objects.get_ranges(&path, &ranges).await {
-            Ok(parts) => (plan.assemble(&parts[0], parts[1].clone()))
-                .map_err(|error| StoreError::Damaged(error.to_string())),
-            Err(error) => {
-                let actual = self.location.objects.head(&path).await?.size;
-                let expected = get_record_length(&pack);
-                if actual == expected {
-                    return Err(error.into());
-                }
-                Err(StoreError::Damaged(format!("expected {expected} bytes, actual {actual}")))
-            }
-        }
+        self.read_blocks(pack, blocks).await.inspect_err(|error| {
+            *self.read_failure.lock().expect("no holder of the lock panics") =
+                ReadFailure { message: Some(error.to_string()), is_new: true };
+        })
     }
 
     async fn delete_pack(&self, pack: PackRef) -> Result<(), StoreError> {

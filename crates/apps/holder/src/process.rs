@@ -1,17 +1,29 @@
 //! Runtime and lifetime of a tab or archive process.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible, io, net::SocketAddr, path::Path, pin::pin, sync::Arc, time::Duration,
+};
 
 use blindcast_holder_core::{Tab, TabConfig};
 use blindcast_native::{DriverConfig, listen_for_termination, memory};
-use tokio::runtime::{Builder, Runtime};
+use tokio::{
+    runtime::{Builder, Runtime},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
-use crate::{PackStore, serve_store};
+use crate::{
+    PackStore,
+    health::Health,
+    monitor::{monitor_store, save_usage_periodically},
+    serve_store,
+    volume::VolumeGuard,
+};
 
 /// Exceeds a tab's usual number of concurrent writes, so that a read rarely waits for an fsync.
 const MAX_DISK_THREAD_COUNT: usize = 24;
 
-/// An idle tab has only its network thread.
+/// An idle tab keeps one disk thread, which checks its store.
 const DISK_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A tab is small again this long after a burst of copies.
@@ -30,25 +42,75 @@ pub fn create_runtime() -> io::Result<Runtime> {
     Ok(runtime)
 }
 
-/// Serves `store` until SIGTERM or SIGINT.
+/// Time between attempts to open a store whose volume is missing.
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How long a termination waits for the usage to be written.
+const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct OpenNode {
+    pub(crate) config: TabConfig,
+    pub(crate) store: PackStore,
+    /// Other users of the store, which end with the node.
+    pub(crate) tasks: JoinSet<Infallible>,
+}
+
+/// Serves the store that `open_node` opens until SIGTERM or SIGINT. If `directory` is unmounted,
+/// erased or replaced, the node leaves the cluster and opens it again as soon as it can.
 pub(crate) async fn run_node(
-    config: TabConfig,
-    driver_config: DriverConfig,
-    store: PackStore,
+    directory: Option<&Path>,
+    health_address: Option<SocketAddr>,
+    driver_config: &DriverConfig,
+    open_node: impl AsyncFn() -> anyhow::Result<OpenNode>,
 ) -> anyhow::Result<()> {
-    let termination = listen_for_termination()?;
-    tracing::info!(
-        id = %config.identity.get_public_key().to_peer_id(),
-        pack_count = config.inventory.len(),
-        quota_bytes = config.limits.quota_bytes,
-        "opened the store"
-    );
-    let tab = Tab::new(config, blindcast_native::get_time());
-    let (handle, events) = blindcast_native::spawn(tab, driver_config)?;
-    tokio::select! {
-        result = serve_store(handle.clone(), events, Arc::new(store)) => result?,
-        () = termination => {}
+    let mut termination = pin!(listen_for_termination()?);
+    let health = Health::start(health_address).await?;
+    let (mut volume, mut has_served) = (directory.map(VolumeGuard::new), false);
+    loop {
+        let wait_for_store = async {
+            loop {
+                let error = match volume.as_ref().map_or(Ok(()), VolumeGuard::check_mounted) {
+                    Err(error) => error.into(),
+                    Ok(()) => match open_node().await {
+                        Err(error) if has_served => error,
+                        result => return result,
+                    },
+                };
+                health.set_fault(Some(format!("{error:#}")));
+                sleep(OPEN_RETRY_INTERVAL).await;
+            }
+        };
+        let OpenNode { config, store, tasks: _tasks } = tokio::select! {
+            node = wait_for_store => node?,
+            () = &mut termination => return Ok(()),
+        };
+        has_served = true;
+        volume.iter_mut().for_each(VolumeGuard::remember_mount_point);
+        tracing::info!(
+            id = %config.identity.get_public_key().to_peer_id(),
+            pack_count = config.inventory.len(),
+            quota_bytes = config.limits.quota_bytes,
+            "opened the store"
+        );
+        let (store, is_volunteer) = (Arc::new(store), config.archive.is_none());
+        let tab = Tab::new(config, blindcast_native::get_time());
+        let (tab, events) = blindcast_native::spawn(tab, driver_config.clone())?;
+        let is_detached = tokio::select! {
+            () = monitor_store(&tab, &store, &health) => true,
+            () = save_usage_periodically(&tab, &store), if is_volunteer => false,
+            result = serve_store(tab.clone(), events, store.clone()) => result.map(|()| false)?,
+            () = &mut termination => false,
+        };
+        tab.shutdown().await;
+        if !is_detached {
+            if is_volunteer {
+                let usage = tab.call(|tab, _| tab.get_usage());
+                timeout(FINAL_WRITE_TIMEOUT, store.write_usage(&usage)).await.ok();
+            }
+            return Ok(());
+        }
+        health.set_fault(Some("the store was unmounted, erased or replaced".to_owned()));
+        // Lets a recursive deletion finish, and the node's last requests release the store's lock.
+        sleep(OPEN_RETRY_INTERVAL).await;
     }
-    handle.shutdown().await;
-    Ok(())
 }

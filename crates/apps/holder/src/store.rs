@@ -1,8 +1,7 @@
 //! What a tab needs from storage, and the loop that connects the two.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use anyhow::Context;
 use blindcast_format::{BlockRange, ClusterId, MerkleRoot, PackRef, Slice};
 use blindcast_holder_core::store::RecordError;
 use blindcast_holder_core::{ReadError, StoreToken, Tab, TabEvent, WriteError};
@@ -11,12 +10,18 @@ use bytes::Bytes;
 use tokio::{
     sync::mpsc::{self, UnboundedReceiver},
     task::JoinSet,
+    time::timeout,
 };
+
+/// A read or check that takes longer has failed, as on a network volume whose server is down.
+pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    #[error("the record does not exist")]
-    Missing,
+    #[error("the store's identity file is missing or has changed")]
+    Detached,
+    #[error("the store did not answer within {STORE_TIMEOUT:?}")]
+    TimedOut,
     #[error("the record is damaged: {0}")]
     Damaged(String),
     #[error("no space is left in the store")]
@@ -110,9 +115,10 @@ pub async fn serve_store(
         }
     };
     tokio::select! {
-        () = dispatch => Ok(()),
-        result = apply_mutations(&tab, &store, mutations) => result,
+        () = dispatch => {}
+        () = apply_mutations(&tab, &store, mutations) => {}
     }
+    Ok(())
 }
 
 async fn answer_read(
@@ -122,9 +128,11 @@ async fn answer_read(
     pack: PackRef,
     blocks: BlockRange,
 ) {
-    let result = store.read_slice(pack, blocks).await;
+    let result = timeout(STORE_TIMEOUT, store.read_slice(pack, blocks))
+        .await
+        .unwrap_or(Err(StoreError::TimedOut));
     if let Err(error) = &result {
-        tracing::warn!(serial = pack.serial.0, %error, "cannot read a pack");
+        tracing::debug!(serial = pack.serial.0, %error, "cannot read a pack");
     }
     let result = result.map_err(|error| match error {
         StoreError::Damaged(_) => ReadError::Corrupt,
@@ -139,16 +147,23 @@ async fn apply_mutations(
     tab: &Handle<Tab>,
     store: &Arc<impl Store>,
     mut mutations: UnboundedReceiver<Mutation>,
-) -> anyhow::Result<()> {
-    let mut writes = JoinSet::new();
+) {
+    let (mut writes, mut unbound_cluster) = (JoinSet::new(), None);
     while let Some(mutation) = mutations.recv().await {
         while writes.try_join_next().is_some() {}
         let (tab, store) = (tab.clone(), store.clone());
         match mutation {
             Mutation::BindCluster(cluster) => {
-                store.bind_cluster(cluster).await.context("cannot write the cluster file")?;
+                unbound_cluster = store.bind_cluster(cluster).await.is_err().then_some(cluster);
             }
             Mutation::WritePack(pack, bytes) => {
+                if let Some(cluster) = unbound_cluster
+                    && let Err(error) = store.bind_cluster(cluster).await
+                {
+                    tab.call(|tab, now| tab.complete_write(now, pack.serial, Err(error.into())));
+                    continue;
+                }
+                unbound_cluster = None;
                 writes.spawn(async move {
                     let result = store.write_pack(pack, bytes).await.inspect_err(|error| {
                         tracing::warn!(serial = pack.serial.0, %error, "cannot store a pack");
@@ -174,5 +189,4 @@ async fn apply_mutations(
             }
         }
     }
-    Ok(())
 }

@@ -6,9 +6,9 @@ use anyhow::Context;
 use blindcast_format::PackRef;
 use blindcast_holder_core::store::{format_record_name, parse_record_name, verify_record};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectStore, ObjectStoreExt, local::LocalFileSystem};
+use object_store::{ObjectStore, ObjectStoreExt};
 
-use crate::Location;
+use crate::{Location, flat_directory::FlatDirectory};
 
 /// Enough to keep a disk array or a bucket busy.
 const CONCURRENT_READ_COUNT: usize = 16;
@@ -40,7 +40,7 @@ async fn list_intact_packs(name: &str) -> anyhow::Result<Vec<PackRef>> {
     let objects: Arc<dyn ObjectStore> = if name.contains("://") {
         Location::open_bucket(name)?.objects
     } else {
-        Arc::new(LocalFileSystem::new_with_prefix(Path::new(name))?)
+        Arc::new(FlatDirectory::open(Path::new(name))?)
     };
     let listing = objects
         .list(None)

@@ -1,7 +1,11 @@
 //! Configuration of a tab.
 
+use std::time::Duration;
+
 use blindcast_format::{ClusterId, MerkleRoot, PackRef, SigningKey};
 use serde::{Deserialize, Serialize};
+
+use crate::Usage;
 
 pub struct TabConfig {
     pub router_urls: Vec<String>,
@@ -21,9 +25,11 @@ pub struct TabConfig {
     pub is_relay_only: bool,
     /// Result of an earlier measurement. Without it, the gateway measures before it places packs.
     pub uplink_kbit_s: Option<u32>,
-    /// Rereads the store continuously to find damage. Turn it off for a store that checks itself and
-    /// charges for reads, such as a bucket; see `journal/damaged-replicas.md`.
-    pub is_scrubbing: bool,
+    /// Limits the scrub to one block per interval, for a store that charges for reads, such as a
+    /// bucket. Otherwise it rereads every block; see `journal/damaged-replicas.md`.
+    pub scrub_sample_interval: Option<Duration>,
+    /// The last `Tab::get_usage` of the previous process.
+    pub usage: Usage,
     pub archive: Option<ArchiveConfig>,
 }
 
@@ -46,7 +52,8 @@ impl TabConfig {
             limits: TabLimits { quota_bytes, ..TabLimits::default() },
             is_relay_only: false,
             uplink_kbit_s: None,
-            is_scrubbing: true,
+            scrub_sample_interval: None,
+            usage: Usage::default(),
             archive: None,
         }
     }
@@ -55,7 +62,7 @@ impl TabConfig {
 /// Limits that the volunteer sets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TabLimits {
-    /// Total length of stored packs. A tab above its quota accepts no pack and deletes none.
+    /// Total length of stored packs. The gateway moves any excess to other tabs.
     pub quota_bytes: u64,
     pub upload_bytes_per_s: Option<u64>,
     pub download_bytes_per_s: Option<u64>,

@@ -264,12 +264,7 @@ impl Tab {
                 self.statistics.copied_pack_count += u64::from(!is_reconstructed);
                 self.send_to_gateway(TabMessage::Stored { serial, capacity: self.get_capacity() });
             }
-            Err(WriteError::Full) => {
-                self.limits.quota_bytes =
-                    self.limits.quota_bytes.min(self.inventory.get_stored_bytes());
-                self.report_failure(serial, CopyFailure::Refused);
-                self.report_status();
-            }
+            Err(WriteError::Full) => self.report_failure(serial, CopyFailure::Refused),
             Err(WriteError::Invalid(_)) => self.report_failure(serial, CopyFailure::InvalidPack),
             Err(WriteError::Io(_)) => self.report_failure(serial, CopyFailure::Store),
         }

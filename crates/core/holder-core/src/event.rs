@@ -47,8 +47,7 @@ impl TabEvent {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WriteError {
-    /// The tab reduces its quota to the bytes that it stores.
-    #[error("the store is full")]
+    #[error("no space is left on the store's volume")]
     Full,
     #[error("invalid pack: {0}")]
     Invalid(String),

@@ -19,10 +19,13 @@ mod scrub;
 mod slots;
 mod statistics;
 pub mod store;
+mod store_health;
 mod tab;
+mod usage;
 
 pub use blindcast_protocol::storage::ReadError;
 pub use config::{ArchiveConfig, TabConfig, TabLimits};
 pub use event::{StoreToken, TabEvent, WriteError};
 pub use statistics::{TabState, TabStatistics};
 pub use tab::Tab;
+pub use usage::Usage;

@@ -1,69 +1,64 @@
 //! Rate limits, the volume limit, pausing, and the answer to an uplink measurement.
 
-use std::time::Duration;
-
 use blindcast_protocol::{
     EgressRate, Output, Priority, Timestamp,
     signal::BYTES_PER_KBIT,
     storage::{MAX_PADDING_LENGTH, PADDING_MESSAGE_COUNT, TabMessage},
+    time::WallTime,
 };
 use blindcast_transfer::RateLimits;
 use bytes::Bytes;
 
-use crate::{Tab, TabLimits, TabState};
-
-/// The period of `TabLimits::daily_volume_bytes`.
-const VOLUME_PERIOD: Duration = Duration::from_secs(24 * 3600);
+use crate::{Tab, TabLimits, TabState, Usage};
 
 static PADDING: [u8; (MAX_PADDING_LENGTH / PADDING_MESSAGE_COUNT) as usize] = [0; _];
 
-pub(crate) struct VolumePeriod {
-    start: Timestamp,
-    /// Bytes that the tab transferred before `start`.
-    earlier_bytes: u64,
-    is_limit_reached: bool,
-}
-
-impl VolumePeriod {
-    pub(crate) fn new(now: Timestamp) -> Self {
-        Self { start: now, earlier_bytes: 0, is_limit_reached: false }
-    }
-
-    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
-        self.is_limit_reached.then(|| self.start + VOLUME_PERIOD)
-    }
+#[derive(Default)]
+pub(crate) struct VolumeMeter {
+    /// The totals of earlier processes, and the current period.
+    pub(crate) usage: Usage,
+    pub(crate) wall_time: Option<WallTime>,
+    /// Wire bytes of this process.
+    pub(crate) sent_bytes: u64,
+    pub(crate) is_limit_reached: bool,
 }
 
 impl Tab {
     pub(crate) fn is_serving(&self) -> bool {
-        !self.is_paused && !self.volume.is_limit_reached
+        !self.is_paused && !self.volume.is_limit_reached && self.store_health.is_available()
     }
 
     pub(crate) fn get_state(&self) -> TabState {
-        match (self.is_paused, self.volume.is_limit_reached, self.gateway) {
-            (true, ..) => TabState::Paused,
-            (_, true, _) => TabState::VolumeLimitReached,
-            (.., None) => TabState::Connecting,
-            (.., Some(_)) => TabState::Serving,
+        match self.gateway {
+            _ if self.is_paused => TabState::Paused,
+            _ if self.volume.is_limit_reached => TabState::VolumeLimitReached,
+            _ if !self.store_health.is_available() => TabState::StoreUnavailable,
+            Some(_) => TabState::Serving,
+            None if self.endpoint.get_address().is_some() => TabState::Unregistered,
+            None => TabState::Connecting,
         }
+    }
+
+    /// Returns the totals that the driver saves for `TabConfig::usage`.
+    pub fn get_usage(&self) -> Usage {
+        let mut usage = self.volume.usage;
+        usage.sent_bytes += self.volume.sent_bytes;
+        usage.received_bytes += self.endpoint.get_totals().received_bytes;
+        usage.copied_pack_count += self.statistics.copied_pack_count;
+        usage.reconstructed_pack_count += self.statistics.reconstructed_pack_count;
+        usage
     }
 
     /// Returns the bytes that the tab may still transfer in the current period.
     pub(crate) fn get_remaining_volume(&self) -> u64 {
-        let subtract_used = |limit: u64| {
-            limit.saturating_sub(self.get_transferred_bytes() - self.volume.earlier_bytes)
-        };
+        let subtract_used = |limit: u64| limit.saturating_sub(self.get_usage().get_period_bytes());
         self.limits.daily_volume_bytes.map_or(u64::MAX, subtract_used)
     }
 
-    fn get_transferred_bytes(&self) -> u64 {
-        let totals = self.endpoint.get_totals();
-        totals.served_bytes.iter().sum::<u64>() + totals.received_bytes
-    }
-
     pub(crate) fn check_volume(&mut self, now: Timestamp) {
-        if now - self.volume.start >= VOLUME_PERIOD {
-            (self.volume.start, self.volume.earlier_bytes) = (now, self.get_transferred_bytes());
+        let total_bytes = self.get_usage().get_total_bytes();
+        let VolumeMeter { usage, wall_time, .. } = &mut self.volume;
+        if wall_time.is_some_and(|time| usage.update_period(time, total_bytes)) {
             self.report_status();
         }
         let is_limit_reached = self.get_remaining_volume() == 0;

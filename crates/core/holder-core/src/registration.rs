@@ -112,13 +112,8 @@ impl Tab {
     pub(crate) fn get_capacity(&self) -> Capacity {
         let is_inventory_full = self.archive.is_none()
             && self.inventory.get_pack_count() + self.copies.len() >= MAX_INVENTORY_LENGTH;
-        let free_bytes = self.limits.quota_bytes.saturating_sub(self.inventory.get_stored_bytes());
         Capacity {
-            free_bytes: if is_inventory_full {
-                0
-            } else {
-                free_bytes.min(self.get_remaining_volume())
-            },
+            free_bytes: if is_inventory_full { 0 } else { self.get_offered_bytes() },
             // A reconstruction uses the whole downlink.
             slot_count: if self.is_reconstructing() {
                 0

@@ -35,11 +35,20 @@ pub(crate) struct Scrub {
     is_reading: bool,
     /// The packs before the random start have not been read yet, so they follow with no delay.
     is_first_pass: bool,
+    /// If set, a batch is one block of the next pack, and this is the time between batches.
+    sample_interval: Option<Duration>,
+    /// Selects the sampled block. It advances with each pass, so all blocks get their turn.
+    sample_index: u32,
 }
 
 impl Scrub {
     /// Starts at a random pack, so that a node that restarts during every pass still reads all.
-    pub(crate) fn new(now: Timestamp, inventory: &Inventory, seed: u64) -> Self {
+    pub(crate) fn new(
+        now: Timestamp,
+        inventory: &Inventory,
+        seed: u64,
+        sample_interval: Option<Duration>,
+    ) -> Self {
         let serials = inventory.list_intact();
         let index = seed.checked_rem(serials.len() as u64);
         Self {
@@ -49,6 +58,8 @@ impl Scrub {
             remaining_read_count: 0,
             is_reading: false,
             is_first_pass: true,
+            sample_interval,
+            sample_index: seed as u32,
         }
     }
 
@@ -67,8 +78,11 @@ impl Scrub {
             / u64::from(BLOCK_COUNT_PER_READ * BLOCK_LENGTH)
             + inventory.get_pack_count() as u64;
         let max_batch_count = MAX_PASS_DURATION.as_secs() / BATCH_INTERVAL.as_secs();
-        self.remaining_read_count = read_count.div_ceil(max_batch_count).max(MIN_BATCH_READ_COUNT);
-        self.next_batch = now + BATCH_INTERVAL;
+        self.remaining_read_count = match self.sample_interval {
+            Some(_) => 1,
+            None => read_count.div_ceil(max_batch_count).max(MIN_BATCH_READ_COUNT),
+        };
+        self.next_batch = now + self.sample_interval.unwrap_or(BATCH_INTERVAL);
         self.start_read(now, inventory)
     }
 
@@ -94,15 +108,20 @@ impl Scrub {
             let unread = BlockRange { start, ..pack.get_all_blocks() };
             Some((pack, unread.split(BLOCK_COUNT_PER_READ).next()?))
         });
-        let Some((pack, blocks)) = next_read else {
+        let Some((pack, mut blocks)) = next_read else {
             (self.serial, self.next_block) = (PackSerial(0), 0);
             if std::mem::take(&mut self.is_first_pass) {
                 return self.start_read(now, inventory);
             }
-            self.next_batch = now + PASS_DELAY;
+            self.next_batch = self.next_batch.max(now + PASS_DELAY);
+            self.sample_index = self.sample_index.wrapping_add(1);
             return None;
         };
         (self.serial, self.next_block, self.is_reading) = (pack.serial, blocks.end, true);
+        if self.sample_interval.is_some() {
+            let start = self.sample_index % pack.get_all_blocks().end;
+            (blocks, self.next_block) = (BlockRange { start, end: start + 1 }, u32::MAX);
+        }
         self.remaining_read_count = remaining_read_count;
         Some(TabEvent::read_slice(ReadPurpose::Scrub, pack, blocks))
     }
@@ -127,14 +146,18 @@ mod tests {
         inventory
     }
 
-    /// Returns the Unix time, the serial and the index of each block that is read before `end_s`.
+    /// Returns the time, the serial and the index of each block that is read before `end_s`.
     fn list_read_blocks(inventory: &Inventory, seed: u64, end_s: u64) -> Vec<(u64, u64, u32)> {
-        let (mut scrub, mut reads) = (Scrub::new(Timestamp(0), inventory, seed), Vec::new());
-        while let Some(now) = scrub.poll_timeout().filter(|now| now.to_unix_seconds() < end_s) {
+        run_scrub(Scrub::new(Timestamp(0), inventory, seed, None), inventory, end_s)
+    }
+
+    fn run_scrub(mut scrub: Scrub, inventory: &Inventory, end_s: u64) -> Vec<(u64, u64, u32)> {
+        let mut reads = Vec::new();
+        while let Some(now) = scrub.poll_timeout().filter(|now| now.to_seconds() < end_s) {
             let mut event = scrub.handle_timeout(now, inventory);
             while let Some(TabEvent::ReadSlice { pack, blocks, .. }) = event {
                 assert!(scrub.handle_timeout(now + PASS_DELAY, inventory).is_none());
-                let time_s = now.to_unix_seconds();
+                let time_s = now.to_seconds();
                 reads.extend(blocks.iter().map(|block| (time_s, pack.serial.0, block)));
                 event = scrub.complete_read(now, inventory, true);
             }
@@ -156,6 +179,16 @@ mod tests {
         assert!(actual.eq(expected.cycle().take(reads.len())));
         let batch_lengths = reads.chunk_by(|left, right| left.0 == right.0).map(<[_]>::len);
         assert_eq!(batch_lengths.max(), Some((MIB / BLOCK_LENGTH) as usize));
+    }
+
+    #[test]
+    fn sampling_reaches_every_block_within_its_budget() {
+        let inventory = create_inventory(&[1, 4 * BLOCK_LENGTH, 6 * BLOCK_LENGTH]);
+        let scrub = Scrub::new(Timestamp(0), &inventory, 1, Some(Duration::from_secs(100)));
+        let reads = run_scrub(scrub, &inventory, 3000);
+        assert!(reads.windows(2).all(|pair| pair[1].0 - pair[0].0 >= 100), "{reads:?}");
+        let blocks: BTreeSet<_> = reads.iter().map(|&(_, serial, block)| (serial, block)).collect();
+        assert_eq!(blocks.len(), 11);
     }
 
     #[test]

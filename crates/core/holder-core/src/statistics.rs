@@ -7,9 +7,12 @@ use serde::{Deserialize, Serialize};
 pub enum TabState {
     #[default]
     Connecting,
+    /// A router has a session with the tab, but not its registration.
+    Unregistered,
     Serving,
     Paused,
     VolumeLimitReached,
+    StoreUnavailable,
 }
 
 /// Counters start at 0 when the tab is constructed.
@@ -21,7 +24,7 @@ pub struct TabStatistics {
     pub uplink_kbit_s: Option<u32>,
     pub pack_count: u64,
     pub stored_bytes: u64,
-    /// The configured quota, or less after the store reported that it is full.
+    /// The configured quota, or less if the store has no room for it.
     pub quota_bytes: u64,
     pub active_copy_count: u32,
     pub copied_pack_count: u64,

@@ -7,6 +7,7 @@ use blindcast_protocol::{
     Input, Message, Node, Output, Priority, RouterId, Timestamp,
     session::Role,
     storage::{GatewayMessage, ReadError, StorageMessage, TabMessage},
+    time::WallTime,
 };
 use blindcast_transfer::{Endpoint, EndpointConfig, EndpointEvent};
 use bytes::BytesMut;
@@ -17,13 +18,14 @@ use crate::{
     deletion_nonces::DeletionNonces,
     event::ReadPurpose,
     inventory::{Fault, Inventory},
-    limits::VolumePeriod,
+    limits::VolumeMeter,
     read_faults::Retries,
     receipts::Verifications,
     reconstruction::RowFetches,
     registration::RegistrationState,
     scrub::Scrub,
     slots::Slots,
+    store_health::StoreHealth,
 };
 
 /// Bytes. The manifest of a two-hour film has about half a megabyte.
@@ -37,11 +39,12 @@ pub struct Tab {
     pub(crate) inventory: Inventory,
     pub(crate) copies: BTreeMap<PackSerial, PendingCopy>,
     pub(crate) verifications: Verifications,
-    scrub: Option<Scrub>,
+    scrub: Scrub,
     pub(crate) slots: Slots,
     pub(crate) limits: TabLimits,
     pub(crate) is_paused: bool,
-    pub(crate) volume: VolumePeriod,
+    pub(crate) volume: VolumeMeter,
+    pub(crate) store_health: StoreHealth,
     pub(crate) archive: Option<ArchiveConfig>,
     /// The router that has this tab's latest registration.
     pub(crate) gateway: Option<RouterId>,
@@ -77,14 +80,15 @@ impl Tab {
             endpoint: Endpoint::new(endpoint_config, now),
             identity: config.identity,
             cluster: config.cluster,
-            scrub: config.is_scrubbing.then(|| Scrub::new(now, &inventory, config.seed)),
+            scrub: Scrub::new(now, &inventory, config.seed, config.scrub_sample_interval),
             inventory,
             copies: BTreeMap::new(),
             verifications: Verifications::default(),
             slots: Slots::default(),
             limits: config.limits,
             is_paused: false,
-            volume: VolumePeriod::new(now),
+            volume: VolumeMeter { usage: config.usage, ..VolumeMeter::default() },
+            store_health: StoreHealth::default(),
             archive: config.archive,
             gateway: None,
             registration: RegistrationState::default(),
@@ -117,7 +121,7 @@ impl Tab {
             is_relay_only: !self.endpoint.is_direct(),
             pack_count: self.inventory.get_pack_count() as u64,
             stored_bytes: self.inventory.get_stored_bytes(),
-            quota_bytes: self.limits.quota_bytes,
+            quota_bytes: self.get_usable_quota(),
             active_copy_count: self.copies.len() as u32,
             sent_bytes: totals.served_bytes.iter().sum(),
             received_bytes: totals.received_bytes,
@@ -157,9 +161,7 @@ impl Tab {
                 self.continue_verification(now, blocks.end, slice.is_some());
             }
             ReadPurpose::Scrub => {
-                if let Some(scrub) = &mut self.scrub {
-                    self.events.extend(scrub.complete_read(now, &self.inventory, slice.is_some()));
-                }
+                self.events.extend(self.scrub.complete_read(now, &self.inventory, slice.is_some()));
             }
         }
         self.check_volume(now);
@@ -173,6 +175,7 @@ impl Tab {
         serial: PackSerial,
         result: Result<(), WriteError>,
     ) {
+        self.record_write_result(now, &result);
         self.finish_write(now, serial, result);
         self.check_volume(now);
         self.process_events(now);
@@ -330,16 +333,16 @@ impl Node for Tab {
         self.endpoint.handle_timeout(now);
         self.retry_registration(now);
         self.start_due_retry(now);
+        self.expire_write_failure(now);
         self.check_volume(now);
-        if self.is_serving()
-            && let Some(scrub) = &mut self.scrub
-        {
-            self.events.extend(scrub.handle_timeout(now, &self.inventory));
+        if self.is_serving() {
+            self.events.extend(self.scrub.handle_timeout(now, &self.inventory));
         }
         self.process_events(now);
     }
 
     fn set_sent_bytes(&mut self, wire_byte_count: u64) {
+        self.volume.sent_bytes = wire_byte_count;
         self.endpoint.set_sent_bytes(wire_byte_count);
     }
 
@@ -347,18 +350,21 @@ impl Node for Tab {
         self.endpoint.poll_output()
     }
 
+    fn set_wall_time(&mut self, wall_time: WallTime) {
+        self.volume.wall_time = Some(wall_time);
+    }
+
     fn poll_event(&mut self) -> Option<TabEvent> {
         self.events.pop_front()
     }
 
     fn poll_timeout(&self) -> Option<Timestamp> {
-        let scrub = self.scrub.as_ref().filter(|_| self.is_serving());
         let timeouts = [
             self.endpoint.poll_timeout(),
-            self.volume.poll_timeout(),
+            self.store_health.poll_timeout(),
             self.registration.retry_at,
             self.retries.poll_timeout(),
-            scrub.and_then(Scrub::poll_timeout),
+            self.scrub.poll_timeout().filter(|_| self.is_serving()),
         ];
         timeouts.into_iter().flatten().min()
     }

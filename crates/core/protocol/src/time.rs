@@ -23,10 +23,6 @@ impl Timestamp {
         Self(seconds.saturating_mul(MICROSECONDS_PER_SECOND))
     }
 
-    pub fn to_unix_seconds(self) -> u64 {
-        self.to_seconds()
-    }
-
     pub fn to_seconds(self) -> u64 {
         self.0 / MICROSECONDS_PER_SECOND
     }

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, anyhow, ensure};
 use blindcast_client_core::owner::OwnerClientConfig;
 use blindcast_keys::{DEFAULT_LINK_BASE, Link, RootSecret};
-use blindcast_native::DriverConfig;
+use blindcast_native::{DriverConfig, parse_router_url};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +45,23 @@ impl ClientConfig {
         let path = Self::resolve_path(path)?;
         let config = Self::read_file(&path)?;
         ensure!(!config.router_urls.is_empty(), "router_urls is empty in {}", path.display());
+        for url in &config.router_urls {
+            parse_router_url(url).map_err(|cause| anyhow!("{cause} (in {})", path.display()))?;
+        }
         Ok(config)
+    }
+
+    /// Like [`Self::load`], but non-empty `router_urls` replace the file's and make it optional.
+    pub fn load_with_routers(
+        path: Option<&Path>,
+        router_urls: Vec<String>,
+    ) -> anyhow::Result<Self> {
+        if router_urls.is_empty() {
+            return Self::load(path).context("no --router was given");
+        }
+        let path = Self::resolve_path(path).ok().filter(|path| path.exists());
+        let config = path.map(|path| Self::read_file(&path)).transpose()?;
+        Ok(Self { router_urls, ..config.unwrap_or_default() })
     }
 
     pub(crate) fn read_file(path: &Path) -> anyhow::Result<Self> {
@@ -135,6 +151,21 @@ mod recovery_code {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn given_routers_replace_only_the_routers_of_the_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, urls) = (directory.path().join("client.toml"), vec!["ws://b".to_owned()]);
+        let load = || ClientConfig::load_with_routers(Some(&path), urls.clone()).unwrap();
+        assert_eq!(load().router_urls, urls);
+        let text =
+            "router_urls = ['ws://a/films']\nrelay_only = true\ntrusted_certificates = 'ca.pem'";
+        fs::write(&path, text).unwrap();
+        let config = load();
+        assert_eq!(config.trusted_certificates, Some(directory.path().join("ca.pem")));
+        assert!(config.relay_only && config.router_urls == urls);
+        assert!(ClientConfig::load(Some(&path)).unwrap_err().to_string().contains("have a path"));
+    }
 
     #[test]
     fn saves_privately_and_never_quotes_the_secret_in_errors() {

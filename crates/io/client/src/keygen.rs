@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::ensure;
 use blindcast_keys::RootSecret;
+use blindcast_native::parse_router_url;
 use serde_json::json;
 
 use crate::{ClientConfig, Report};
@@ -16,8 +17,8 @@ pub struct KeygenOptions {
     /// File to write, with the other settings of the client configuration [default: that file]
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
-    /// WebSocket URL of a router
-    #[arg(long = "router", value_name = "URL")]
+    /// WebSocket URL of a router; repeat it for several
+    #[arg(long = "router", value_name = "URL", value_delimiter = ',', value_parser = parse_router_url)]
     router_urls: Vec<String>,
     /// URL of the storefront, in whose player links open
     #[arg(long, value_name = "URL")]

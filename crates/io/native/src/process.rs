@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 
+use axum::http::Uri;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Returns a future that completes when the process receives SIGTERM or SIGINT.
@@ -16,10 +17,22 @@ pub fn listen_for_termination() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
-/// Checks the value of a `--router` option.
-pub fn parse_router_url(text: &str) -> Result<String, &'static str> {
-    let is_websocket = text.starts_with("ws://") || text.starts_with("wss://");
-    is_websocket.then(|| text.to_owned()).ok_or("expected a URL that starts with ws:// or wss://")
+/// Checks the URL of a router, which serves WebSockets and HTTP at the root of its host.
+pub fn parse_router_url(text: &str) -> Result<String, String> {
+    let uri: Option<Uri> = text.parse().ok().filter(|_| !text.contains([',', '@', '#']));
+    let uri = uri.filter(|uri| {
+        let (Some(authority), Some("ws" | "wss")) = (uri.authority(), uri.scheme_str()) else {
+            return false;
+        };
+        let has_valid_port = authority.port_u16().is_some_and(|port| port != 0);
+        !authority.host().is_empty() && (has_valid_port || authority == authority.host())
+    });
+    let cause = match uri {
+        Some(uri) if uri.path() == "/" && uri.query().is_none() => return Ok(text.to_owned()),
+        Some(_) => "a router cannot have a path; give it a host name or port of its own",
+        None => "expected one ws://HOST[:PORT] or wss://HOST[:PORT]",
+    };
+    Err(format!("invalid router URL {text:?}: {cause}"))
 }
 
 /// Ends the process without running the destructors of C libraries. That of AWS-LC frees the random
@@ -29,5 +42,24 @@ pub fn exit_process(status: u8) -> ! {
     #[allow(unsafe_code, reason = "`_exit` has no precondition, and no wrapper in `std`")]
     unsafe {
         libc::_exit(status.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_only_router_urls_that_can_work() {
+        for url in ["ws://127.0.0.1:7400", "wss://router.example/", "wss://[::1]:443", "ws://[::1]"]
+        {
+            assert_eq!(parse_router_url(url).as_deref(), Ok(url));
+        }
+        let paths = ["/films", "/?a=1", "/#a", ",wss://b.example", ":99999", ":0", ":x", " "];
+        let others = ["https://a.example", "a.example", "ws://", "ws://:80", "ws://user@a.example"];
+        let urls = paths.map(|suffix| format!("wss://a.example{suffix}"));
+        for url in urls.iter().map(String::as_str).chain(others) {
+            assert!(parse_router_url(url).is_err(), "{url}");
+        }
     }
 }

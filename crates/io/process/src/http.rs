@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::anyhow;
+use blindcast_native::parse_router_url;
 use reqwest::{Certificate, ClientBuilder, Url, redirect::Policy};
 
 /// Time after which a router closes an idle HTTP connection.
@@ -24,14 +25,7 @@ pub fn configure_client(certificates_pem: Option<&[u8]>) -> reqwest::Result<Clie
 
 /// Returns the HTTP URL of the absolute `path` on the router whose WebSocket URL is `router_url`.
 pub fn to_http_url(router_url: &str, path: &str) -> anyhow::Result<Url> {
-    let create_error =
-        || anyhow!("invalid router URL {router_url:?}: expected ws:// or wss://HOST");
-    let mut url = Url::parse(router_url).map_err(|_| create_error())?;
-    let scheme = match url.scheme() {
-        "ws" => "http",
-        "wss" => "https",
-        _ => return Err(create_error()),
-    };
-    url.set_scheme(scheme).map_err(|()| create_error())?;
+    parse_router_url(router_url).map_err(|message| anyhow!(message))?;
+    let url = Url::parse(&router_url.replacen("ws", "http", 1))?;
     Ok(url.join(path)?)
 }

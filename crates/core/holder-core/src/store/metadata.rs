@@ -1,7 +1,8 @@
-//! The identity and cluster files: preamble, value, then the BLAKE3 hash of both.
+//! The identity, cluster and usage files: preamble, value, then the BLAKE3 hash of both.
 
 use blindcast_format::{ClusterId, SigningKey};
 
+use crate::Usage;
 use crate::store::preamble::{FormatError, PREAMBLE_LENGTH, Tag, encode_preamble, strip_preamble};
 
 /// Holds the seed of the store's signing key, so that identity and packs are deleted together.
@@ -10,6 +11,13 @@ pub const IDENTITY_NAME: &str = "identity";
 /// Names the cluster that assigned the stored pack serials. It is flushed before the first pack.
 pub const CLUSTER_NAME: &str = "cluster";
 
+/// Holds a volunteer's [`Usage`]. It is the only file that is rewritten, and its length is constant.
+pub const USAGE_NAME: &str = "usage";
+
+/// Holds the eight integers of a [`Usage`] at their longest.
+const USAGE_LENGTH: usize = 80;
+
+const USAGE_TAG: Tag = *b"BCUSAG";
 const IDENTITY_TAG: Tag = *b"BCIDEN";
 const CLUSTER_TAG: Tag = *b"BCCLUS";
 
@@ -27,6 +35,17 @@ pub fn encode_cluster(cluster: &ClusterId) -> Vec<u8> {
 
 pub fn decode_cluster(bytes: &[u8]) -> Result<ClusterId, FormatError> {
     decode_value(&CLUSTER_TAG, bytes).map(|value| ClusterId(*value))
+}
+
+pub fn encode_usage(usage: &Usage) -> Vec<u8> {
+    let mut value = [0; USAGE_LENGTH];
+    postcard::to_slice(usage, &mut value).expect("USAGE_LENGTH holds any value");
+    encode_value(&USAGE_TAG, &value)
+}
+
+pub fn decode_usage(bytes: &[u8]) -> Result<Usage, FormatError> {
+    let value = decode_value::<USAGE_LENGTH>(&USAGE_TAG, bytes)?;
+    postcard::from_bytes(value).map_err(|_| FormatError::ChecksumMismatch)
 }
 
 fn encode_value(tag: &Tag, value: &[u8]) -> Vec<u8> {

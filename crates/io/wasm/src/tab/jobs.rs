@@ -20,7 +20,7 @@ enum Job {
 }
 
 pub(crate) struct StoreJobs {
-    store: Store,
+    pub(crate) store: Store,
     queue: UnboundedSender<Job>,
     store_error: RefCell<Option<String>>,
     refusal: RefCell<Option<String>>,
@@ -44,7 +44,7 @@ impl StoreJobs {
     }
 
     pub(crate) fn get_error(&self, state: TabState) -> Option<String> {
-        if state != TabState::Connecting {
+        if !matches!(state, TabState::Connecting | TabState::Unregistered) {
             self.refusal.take();
         }
         self.refusal.borrow().clone().or_else(|| self.store_error.borrow().clone())

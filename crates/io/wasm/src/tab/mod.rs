@@ -5,9 +5,10 @@ mod opfs;
 mod store;
 mod writer;
 
-use std::rc::Rc;
+use std::{cell::Cell, rc::Rc};
 
-use blindcast_holder_core::{Tab, TabConfig, TabLimits, TabStatistics};
+use blindcast_format::PeerId;
+use blindcast_holder_core::{Tab, TabConfig, TabLimits, TabState, TabStatistics, Usage};
 use serde::{Deserialize, Serialize};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
@@ -32,12 +33,16 @@ export interface TabLimits {
 
 /** The fields of `blindcast_holder_core::TabStatistics` that pages use. */
 export interface TabStatistics {
-    state: "connecting" | "serving" | "paused" | "volume_limit_reached";
+    state: "connecting" | "unregistered" | "serving" | "paused" | "volume_limit_reached" | "store_unavailable";
     is_relay_only: boolean;
     pack_count: number;
     stored_bytes: number;
     quota_bytes: number;
     active_copy_count: number;
+}
+
+/** The fields of `blindcast_holder_core::Usage` that pages use. */
+export interface Usage {
     copied_pack_count: number;
     reconstructed_pack_count: number;
     sent_bytes: number;
@@ -59,6 +64,12 @@ pub struct Limits(TabLimits);
 pub struct VolunteerStatus {
     tab_id: String,
     statistics: TabStatistics,
+    usage: Usage,
+    /// Bytes that count toward the daily limit.
+    period_bytes: u64,
+    /// The store has lost its identity, so only a new `Volunteer` can continue.
+    is_store_cleared: bool,
+    is_upgrade_required: bool,
     /// The latest store failure or refusal by a router.
     error: Option<String>,
 }
@@ -67,7 +78,9 @@ pub struct VolunteerStatus {
 pub struct Volunteer {
     driver: Rc<Driver<Tab>>,
     jobs: Rc<StoreJobs>,
-    tab_id: String,
+    tab_id: PeerId,
+    saved_usage: Cell<Usage>,
+    is_store_cleared: Cell<bool>,
 }
 
 #[wasm_bindgen]
@@ -81,18 +94,26 @@ impl Volunteer {
     ) -> Result<Volunteer, JsError> {
         let VolunteerOptions { router_urls, limits } = options.to_rust()?;
         let (store, inventory) = Store::open(Directory(directory), writer).await?;
-        let tab_id = inventory.identity.get_public_key().to_peer_id().to_string();
+        let tab_id = inventory.identity.get_public_key().to_peer_id();
         let seed = u64::from_le_bytes(generate_random_bytes());
         let config = TabConfig {
             cluster: inventory.cluster,
             inventory: inventory.packs.clone(),
             damaged_packs: inventory.damaged_packs,
+            unavailable_packs: inventory.unavailable_packs,
+            usage: inventory.usage,
             limits,
             ..TabConfig::new(router_urls, inventory.identity, seed, limits.quota_bytes)
         };
         let tab = Tab::new(config, host.get_time());
         let (driver, jobs) = StoreJobs::start(host, tab, store, inventory.packs);
-        Ok(Self { driver, jobs, tab_id })
+        Ok(Self {
+            driver,
+            jobs,
+            tab_id,
+            saved_usage: inventory.usage.into(),
+            is_store_cleared: false.into(),
+        })
     }
 
     #[wasm_bindgen(js_name = setLimits)]
@@ -107,10 +128,48 @@ impl Volunteer {
         self.driver.call(|tab, now| tab.set_paused(now, is_paused));
     }
 
+    /// Call it periodically. While the store is cleared or unreadable, none of its packs counts.
+    #[wasm_bindgen(js_name = checkStore)]
+    pub async fn check_store(&self) {
+        let status = match self.jobs.store.read_peer_id().await {
+            Ok(id) if id == Some(self.tab_id) => Ok(u64::MAX),
+            Ok(_) => {
+                self.is_store_cleared.set(true);
+                Err("the browser's storage was cleared".to_owned())
+            }
+            Err(error) => Err(error.to_string()),
+        };
+        self.driver.call(|tab, now| tab.set_store_status(now, status));
+    }
+
+    /// Saves the counters if they have changed. Calls must not overlap.
+    #[wasm_bindgen(js_name = saveUsage)]
+    pub async fn save_usage(&self) {
+        let usage = self.driver.call(|tab, _| tab.get_usage());
+        if usage.needs_saving(&self.saved_usage.get())
+            && self.jobs.store.write_usage(&usage).await.is_ok()
+        {
+            self.saved_usage.set(usage);
+        }
+    }
+
     #[wasm_bindgen(js_name = getStatus)]
     pub fn get_status(&self) -> Result<Ts<VolunteerStatus>, JsError> {
-        let statistics = self.driver.call(|tab, _| tab.get_statistics());
-        let error = self.jobs.get_error(statistics.state);
-        Ok(VolunteerStatus { tab_id: self.tab_id.clone(), statistics, error }.into_ts()?)
+        let status = self.driver.call(|tab, _| {
+            let (statistics, usage) = (tab.get_statistics(), tab.get_usage());
+            VolunteerStatus {
+                tab_id: self.tab_id.to_string(),
+                statistics,
+                usage,
+                period_bytes: usage.get_period_bytes(),
+                is_store_cleared: self.is_store_cleared.get(),
+                is_upgrade_required: tab.is_upgrade_required(),
+                error: match statistics.state {
+                    TabState::StoreUnavailable => tab.describe_store_fault(),
+                    state => self.jobs.get_error(state),
+                },
+            }
+        });
+        Ok(status.into_ts()?)
     }
 }

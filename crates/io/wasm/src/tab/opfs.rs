@@ -66,14 +66,26 @@ impl Directory {
         read_range(&file, 0..file.size() as u64)?.await
     }
 
-    /// Writes the concatenation of `parts`, flushes it and reads it back. A failure leaves no file.
-    pub(crate) async fn write_file(&self, name: &str, parts: &[&[u8]]) -> Result<(), FileError> {
+    async fn open_for_writing(&self, name: &str) -> Result<FileSystemSyncAccessHandle, FileError> {
         let options = FileSystemGetFileOptions::new();
         options.set_create(true);
         let file: FileSystemFileHandle =
             resolve_promise(self.0.get_file_handle_with_options(name, &options)).await?;
-        let handle: FileSystemSyncAccessHandle =
-            resolve_promise(file.create_sync_access_handle()).await?;
+        resolve_promise(file.create_sync_access_handle()).await
+    }
+
+    /// Replaces a file of constant length with one write, which a closing page cannot interrupt.
+    /// It does not wait for the disk.
+    pub(crate) async fn overwrite_file(&self, name: &str, bytes: &[u8]) -> Result<(), FileError> {
+        let handle = self.open_for_writing(name).await?;
+        let result = handle.write_with_u8_array(bytes);
+        handle.close();
+        if result? == bytes.len() as f64 { Ok(()) } else { Err(FileError::Full) }
+    }
+
+    /// Writes the concatenation of `parts`, flushes it and reads it back. A failure leaves no file.
+    pub(crate) async fn write_file(&self, name: &str, parts: &[&[u8]]) -> Result<(), FileError> {
+        let handle = self.open_for_writing(name).await?;
         let result = write_parts(&handle, parts);
         handle.close();
         if result.is_err() {

@@ -2,13 +2,15 @@
 
 use std::{cell::RefCell, collections::BTreeMap};
 
-use blindcast_format::{BlockRange, ClusterId, PackRef, PackSerial, SigningKey, Slice, SliceError};
-use blindcast_holder_core::WriteError;
-use blindcast_holder_core::store::{
-    CLUSTER_NAME, FormatError, IDENTITY_NAME, RecordError, SlicePlan, decode_cluster,
-    decode_identity, encode_cluster, encode_identity, format_record_name, get_record_length,
-    parse_record_name,
+use blindcast_format::{
+    BlockRange, ClusterId, PackRef, PackSerial, PeerId, SigningKey, Slice, SliceError,
 };
+use blindcast_holder_core::store::{
+    CLUSTER_NAME, FormatError, IDENTITY_NAME, RecordError, SlicePlan, USAGE_NAME, decode_cluster,
+    decode_identity, decode_usage, encode_cluster, encode_identity, encode_usage,
+    format_record_name, get_record_length, parse_record_name,
+};
+use blindcast_holder_core::{Usage, WriteError};
 use bytes::Bytes;
 use web_sys::File;
 
@@ -44,6 +46,8 @@ pub(crate) struct Inventory {
     pub(crate) packs: Vec<PackRef>,
     /// Packs whose record has the wrong length.
     pub(crate) damaged_packs: Vec<PackRef>,
+    pub(crate) unavailable_packs: Vec<PackRef>,
+    pub(crate) usage: Usage,
 }
 
 pub(crate) struct Store {
@@ -67,12 +71,13 @@ impl Store {
         if cluster.is_none() && !records.is_empty() {
             return Err(StoreError::MissingCluster { pack_count: records.len() });
         }
-        let (mut packs, mut damaged_packs) = (Vec::with_capacity(records.len()), Vec::new());
+        let (mut packs, mut damaged_packs, mut unavailable_packs) =
+            (Vec::new(), Vec::new(), Vec::new());
         for pack in records {
-            if store.open_record(pack).await?.size() as u64 == get_record_length(&pack) {
-                packs.push(pack);
-            } else {
-                damaged_packs.push(pack);
+            match store.open_record(pack).await {
+                Ok(file) if file.size() as u64 == get_record_length(&pack) => packs.push(pack),
+                Ok(_) => damaged_packs.push(pack),
+                Err(_) => unavailable_packs.push(pack),
             }
         }
         let identity = match identity {
@@ -83,7 +88,21 @@ impl Store {
                 SigningKey::from_seed(&seed)
             }
         };
-        Ok((store, Inventory { identity, cluster, packs, damaged_packs }))
+        let usage = match store.read_value(USAGE_NAME, decode_usage).await {
+            Err(StoreError::InvalidFile { .. }) => Usage::default(),
+            usage => usage?.unwrap_or_default(),
+        };
+        Ok((store, Inventory { identity, cluster, packs, damaged_packs, unavailable_packs, usage }))
+    }
+
+    /// Returns `None` if the browser's storage has been cleared.
+    pub(crate) async fn read_peer_id(&self) -> Result<Option<PeerId>, StoreError> {
+        let identity = self.read_value(IDENTITY_NAME, decode_identity).await?;
+        Ok(identity.map(|identity| identity.get_public_key().to_peer_id()))
+    }
+
+    pub(crate) async fn write_usage(&self, usage: &Usage) -> Result<(), FileError> {
+        self.directory.overwrite_file(USAGE_NAME, &encode_usage(usage)).await
     }
 
     /// Returns `None` for a missing file, and for the empty file of an interrupted first write.

@@ -1,0 +1,59 @@
+//! The health check of a tab or archive process.
+
+use std::net::SocketAddr;
+
+use anyhow::Context;
+use axum::{Router, http::StatusCode, routing::get};
+use blindcast_holder_core::{Tab, TabState};
+use tokio::{net::TcpListener, sync::watch};
+
+/// Holds the current fault, and logs its changes.
+pub(crate) struct Health(watch::Sender<Option<String>>);
+
+impl Health {
+    /// Serves `GET /health` on `address`: status 200, or 503 with the cause.
+    pub(crate) async fn start(address: Option<SocketAddr>) -> anyhow::Result<Self> {
+        let (sender, receiver) = watch::channel(Some("the store is being opened".to_owned()));
+        if let Some(address) = address {
+            let listener = (TcpListener::bind(address).await)
+                .with_context(|| format!("cannot listen on --health-address {address}"))?;
+            let get_health = async move || match receiver.borrow().as_ref() {
+                None => (StatusCode::OK, "ok\n".to_owned()),
+                Some(cause) => (StatusCode::SERVICE_UNAVAILABLE, format!("{cause}\n")),
+            };
+            let routes = Router::new().route("/health", get(get_health));
+            tokio::spawn(axum::serve(listener, routes).into_future());
+        }
+        Ok(Self(sender))
+    }
+
+    pub(crate) fn set_fault(&self, fault: Option<String>) {
+        if self.0.send_replace(fault.clone()) != fault {
+            match fault {
+                Some(cause) => tracing::warn!(cause, "the node is unhealthy"),
+                None => tracing::info!("the node is healthy"),
+            }
+        }
+    }
+}
+
+/// `read_error` is the store's latest one.
+pub(crate) fn describe_fault(tab: &Tab, read_error: Option<String>) -> Option<String> {
+    let unreadable_count = tab.get_unreadable_pack_count();
+    let read_error = read_error.unwrap_or_else(|| "found when the store was opened".to_owned());
+    let causes = [
+        tab.describe_store_fault(),
+        (unreadable_count > 0)
+            .then(|| format!("{unreadable_count} packs are unreadable: {read_error}")),
+        match tab.get_statistics().state {
+            TabState::Connecting => Some("no router has accepted a session".to_owned()),
+            TabState::Unregistered => Some(
+                "the routers refuse this store: it belongs to another cluster, or a copy of it is \
+                 running"
+                    .to_owned(),
+            ),
+            _ => None,
+        },
+    ];
+    causes.into_iter().flatten().reduce(|left, right| format!("{left}; {right}"))
+}

@@ -1,0 +1,52 @@
+//! Periodic checks of a running node's store, and the saving of its usage.
+
+use std::time::Duration;
+
+use blindcast_holder_core::{Tab, Usage};
+use blindcast_native::Handle;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    PackStore, StoreError,
+    health::{Health, describe_fault},
+    store::STORE_TIMEOUT,
+};
+
+/// A crash loses the count of this much time's traffic.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns once the store's directory has been unmounted, erased or replaced.
+pub(crate) async fn monitor_store(tab: &Handle<Tab>, store: &PackStore, health: &Health) {
+    let mut has_fault = false;
+    loop {
+        // A bucket charges for requests, so it is checked only after another request has failed.
+        if has_fault || store.get_directory().is_some() {
+            let status = match timeout(STORE_TIMEOUT, store.check_volume()).await {
+                Ok(Err(StoreError::Detached)) if store.get_directory().is_some() => return,
+                Ok(status) => status,
+                Err(_) => Err(StoreError::TimedOut),
+            };
+            tab.call(|tab, now| {
+                tab.set_store_status(now, status.map_err(|error| error.to_string()))
+            });
+        }
+        let fault = tab.call(|tab, _| {
+            has_fault = tab.describe_store_fault().is_some() || store.take_read_failure();
+            describe_fault(tab, store.get_read_error())
+        });
+        health.set_fault(fault);
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// Never returns. A failed write is repeated.
+pub(crate) async fn save_usage_periodically(tab: &Handle<Tab>, store: &PackStore) {
+    let mut saved = Usage::default();
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let usage = tab.call(|tab, _| tab.get_usage());
+        if usage.needs_saving(&saved) && store.write_usage(&usage).await.is_ok() {
+            saved = usage;
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! What a tab offers while its store is full, fails writes or is unavailable as a whole.
+
+use std::time::Duration;
+
+use blindcast_protocol::Timestamp;
+
+use crate::{Tab, WriteError};
+
+/// No pack is accepted for this long after a failed write. The delay doubles with each failure.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// Uploads wait for an archive.
+const MAX_ARCHIVE_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+/// Each retry costs a volunteer the download of several packs.
+const MAX_TAB_RETRY_DELAY: Duration = Duration::from_secs(1800);
+
+/// A failure that has not recurred this long after its retry time is forgotten.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(60);
+
+/// Free space is rounded down to this, so that small changes are not reported.
+const FREE_SPACE_UNIT: u64 = 1 << 20;
+
+#[derive(Default)]
+pub(crate) struct StoreHealth {
+    unavailable_cause: Option<String>,
+    /// Pack bytes that fit on the volume, including the stored ones, if that is known.
+    capacity_bytes: Option<u64>,
+    write_failure: Option<WriteFailure>,
+}
+
+struct WriteFailure {
+    error: WriteError,
+    delay: Duration,
+    /// The retry time while `is_suspended`, and then the time at which the failure is forgotten.
+    deadline: Timestamp,
+    is_suspended: bool,
+}
+
+impl StoreHealth {
+    pub(crate) fn is_available(&self) -> bool {
+        self.unavailable_cause.is_none()
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
+        self.write_failure.as_ref().map(|failure| failure.deadline)
+    }
+
+    fn is_suspended(&self) -> bool {
+        self.write_failure.as_ref().is_some_and(|failure| failure.is_suspended)
+    }
+}
+
+impl Tab {
+    /// Reports a periodic check of the store: its free bytes, or why it is unavailable. While it
+    /// is unavailable, none of its packs counts.
+    pub fn set_store_status(&mut self, now: Timestamp, status: Result<u64, String>) {
+        let (was_serving, offered_bytes) = (self.is_serving(), self.get_offered_bytes());
+        if let Ok(free_bytes) = status {
+            // One percent covers the hash trees and the file system's metadata.
+            let usable_bytes = (free_bytes - free_bytes / 100) / FREE_SPACE_UNIT * FREE_SPACE_UNIT;
+            self.store_health.capacity_bytes =
+                Some(usable_bytes.saturating_add(self.inventory.get_stored_bytes()));
+        }
+        self.store_health.unavailable_cause = status.err();
+        if was_serving != self.is_serving() {
+            self.apply_serving_state(now);
+        } else if offered_bytes != self.get_offered_bytes() {
+            self.report_status();
+        }
+    }
+
+    /// Returns why the store is unavailable or accepts no pack although the quota has room.
+    pub fn describe_store_fault(&self) -> Option<String> {
+        let StoreHealth { unavailable_cause, capacity_bytes, write_failure } = &self.store_health;
+        let stored_bytes = self.inventory.get_stored_bytes();
+        let mean_length = stored_bytes / (self.inventory.get_pack_count() as u64).max(1);
+        let is_exhausted = |limit: u64| limit <= stored_bytes + 2 * mean_length;
+        let quota_bytes = self.limits.quota_bytes;
+        if let Some(cause) = unavailable_cause {
+            Some(format!("the store is unavailable: {cause}"))
+        } else if let Some(failure) = write_failure {
+            Some(failure.error.to_string())
+        } else if capacity_bytes.is_some_and(|bytes| bytes < quota_bytes && is_exhausted(bytes)) {
+            Some(WriteError::Full.to_string())
+        } else {
+            (self.archive.is_some() && is_exhausted(quota_bytes))
+                .then(|| format!("the archive has reached its quota of {quota_bytes} bytes"))
+        }
+    }
+
+    /// Returns the quota, or less if the volume is too small for it.
+    pub(crate) fn get_usable_quota(&self) -> u64 {
+        let capacity_bytes = match &self.store_health.write_failure {
+            Some(WriteFailure { error: WriteError::Full, .. }) => self.inventory.get_stored_bytes(),
+            _ => self.store_health.capacity_bytes.unwrap_or(u64::MAX),
+        };
+        self.limits.quota_bytes.min(capacity_bytes)
+    }
+
+    /// Returns the bytes of further packs that the tab accepts now.
+    pub(crate) fn get_offered_bytes(&self) -> u64 {
+        if self.store_health.is_suspended() {
+            return 0;
+        }
+        let capacity_bytes = self.store_health.capacity_bytes.unwrap_or(u64::MAX);
+        (self.limits.quota_bytes.min(capacity_bytes))
+            .saturating_sub(self.inventory.get_stored_bytes())
+            .min(self.get_remaining_volume())
+    }
+
+    pub(crate) fn record_write_result(&mut self, now: Timestamp, result: &Result<(), WriteError>) {
+        // Writes that were in progress together count as one attempt.
+        if self.store_health.is_suspended() || matches!(result, Err(WriteError::Invalid(_))) {
+            return;
+        }
+        let previous = self.store_health.write_failure.take();
+        let Err(error) = result.clone() else { return };
+        let max_delay =
+            if self.archive.is_some() { MAX_ARCHIVE_RETRY_DELAY } else { MAX_TAB_RETRY_DELAY };
+        let delay = previous.map_or(MIN_RETRY_DELAY, |failure| max_delay.min(2 * failure.delay));
+        self.store_health.write_failure =
+            Some(WriteFailure { error, delay, deadline: now + delay, is_suspended: true });
+        self.report_status();
+    }
+
+    pub(crate) fn expire_write_failure(&mut self, now: Timestamp) {
+        let slot = &mut self.store_health.write_failure;
+        if let Some(failure) = slot.take_if(|failure| failure.deadline <= now)
+            && failure.is_suspended
+        {
+            let deadline = now + FAILURE_LIFETIME;
+            *slot = Some(WriteFailure { deadline, is_suspended: false, ..failure });
+            self.report_status();
+        }
+    }
+}
