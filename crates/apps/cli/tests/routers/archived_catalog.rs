@@ -45,7 +45,7 @@ fn check_total_loss(restore_arguments: &[&str]) {
     fixture.cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
     fixture.save_file();
     let revoked_link = fixture.cluster.grant_link(&fixture.files[0].0.title_id, &[]);
-    fixture.cluster.run_command(&["revoke", &revoked_link]);
+    fixture.cluster.run_command(&["revoke", &fixture.files[0].0.title_id, "--link", &revoked_link]);
     archive.send_signal(Signal::KILL);
     fixture.cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::KILL));
     lose_routers(&mut fixture);

@@ -6,13 +6,18 @@ use anyhow::{Context, bail, ensure};
 use blindcast_catalog::{CatalogView, Command};
 use blindcast_format::PublicKey;
 use blindcast_protocol::archive::{ArchivePoll, FileLabel, LogPosition};
+use openraft::EntryPayload;
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{files::FileContent, progress::ProgressReport};
-use crate::raft::{Entry, Replica, rpc::Request};
+use crate::raft::{Entry, Replica, rpc::Request, state_machine::Proposal};
 
 /// Time for which a poll waits for a new entry.
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Steps of the catalog's clock in a file that has nothing else: about ten minutes.
+const MAX_DEFERRED_ENTRY_COUNT: usize = 120;
 
 pub(crate) enum PollAnswer {
     Idle,
@@ -47,12 +52,30 @@ pub(crate) async fn answer_poll(
         return Ok(PollAnswer::Conflict);
     }
     let next_index = stored_index.filter(|_| !poll.needs_snapshot).map(|index| index + 1);
-    if let Some(index) = next_index
-        && !replica.wait_for_applied_index(index, POLL_TIMEOUT).await
-    {
-        return Ok(PollAnswer::Idle);
+    let Some(mut awaited_index) = next_index else { return read_next_file(replica, None).await };
+    let deadline = Instant::now() + POLL_TIMEOUT;
+    while replica.wait_for_applied_index(awaited_index, deadline - Instant::now()).await {
+        match read_next_file(replica, next_index).await? {
+            PollAnswer::File(label, FileContent::Segment(entries)) if is_deferrable(&entries) => {
+                let stored_index = Some(label.position.index);
+                broadcast_report(replica, ProgressReport { key, stored_index, is_conflicting });
+                awaited_index = label.position.index + 1;
+            }
+            answer => return Ok(answer),
+        }
     }
-    read_next_file(replica, next_index).await
+    Ok(PollAnswer::Idle)
+}
+
+/// Losing steps of the clock only delays expiry, so they count as stored and wait for a later file.
+fn is_deferrable(entries: &[Entry]) -> bool {
+    entries.len() < MAX_DEFERRED_ENTRY_COUNT
+        && entries.iter().all(|entry| {
+            matches!(
+                entry.payload,
+                EntryPayload::Normal(Proposal { command: Command::AdvanceClock { .. }, .. })
+            )
+        })
 }
 
 fn read_own_position(replica: &Replica) -> anyhow::Result<LogPosition> {

@@ -30,7 +30,7 @@ pub struct ArchiveStatus {
     pub name: String,
     pub is_retired: bool,
     pub is_online: bool,
-    /// The last log entry that the archive is known to have stored.
+    /// The archive has stored every command up to this log entry, steps of the clock aside.
     pub stored_index: Option<u64>,
     /// The archive has confirmed commands that this cluster lacks, and follows it no further.
     pub is_conflicting: bool,

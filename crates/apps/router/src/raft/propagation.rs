@@ -119,5 +119,13 @@ mod tests {
         drop(listener);
         assert!(matches!(result, Err(Rejection::Unavailable { .. })), "{result:?}");
         assert_eq!(remove_member(), Ok(Outcome::Done));
+
+        // Router 1 answers a request for another ID with an error, which confirms nothing.
+        let replica = &routers[0].server.replica;
+        replica.rpc.learn_url(9, &router_urls[1]);
+        let request = async {
+            tokio::time::timeout(RESPONSE_TIMEOUT, replica.request_application(9, 1)).await
+        };
+        assert!(runtime.block_on(request).is_err());
     }
 }
