@@ -27,3 +27,13 @@ after one failed write. The write is therefore repeated below redb: the writing 
 cannot be repeated, since the kernel may have dropped the pages. After that, or any other storage error, the router executes itself again
 and waits for the directory. Restarting inside the process was rejected: every task and thread that holds the database must end first, and
 one may be blocked on the disk.
+
+## Evidence
+
+Each of the three low bits of the row count was flipped in each of the 53 tree pages of the fixture's `routers/0/catalog.redb`, and
+`catalog backup --config-file` was run on the result:
+
+| Program | Backup unchanged | Wrong backup, no error | Panic or another error | "the catalog is damaged" |
+| --- | --- | --- | --- | --- |
+| f7a573d | 81 | 26 | 52 | 0 |
+| With these checks | 81 | 0 | 0 | 78 |

@@ -18,11 +18,12 @@ pub struct Target {
     pub create_seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 14] = [
+pub const TARGETS: [Target; 15] = [
     wire::MESSAGE,
     wire::FRAME,
     wire::DESCRIPTION,
     wire::SDP,
+    wire::ARCHIVE_HEADER,
     title::LINK,
     title::METADATA,
     manifest::MANIFEST,

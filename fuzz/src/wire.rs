@@ -1,9 +1,12 @@
 //! Messages, frames and session descriptions, which any peer can send.
 
-use blindcast_format::{BlockRange, Payload, Slice};
+use blindcast_format::{BlockRange, ClusterId, Payload, Signed, Slice};
 use blindcast_protocol::{
-    LinkId, Message, Priority, RequestId, Timestamp, session::SessionMessage,
-    signal::SessionDescription, transfer::TransferMessage,
+    LinkId, Message, Priority, RequestId, Timestamp,
+    archive::{ArchivePoll, FileLabel, LogPosition, decode_text},
+    session::SessionMessage,
+    signal::SessionDescription,
+    transfer::TransferMessage,
 };
 use blindcast_transport::{
     Candidate, CandidateAddress, CandidateKind, Description, DtlsRole, Limits, LinkKind,
@@ -34,6 +37,22 @@ pub(crate) const SDP: Target = Target {
     name: "sdp",
     check_input: check_sdp,
     create_seeds: || vec![create_description().to_sdp().into()],
+};
+
+pub(crate) const ARCHIVE_HEADER: Target = Target {
+    name: "archive_header",
+    check_input: |input| {
+        let text = String::from_utf8_lossy(input);
+        let label = text.parse::<FileLabel>().ok();
+        assert_eq!(label.and_then(|label| label.to_string().parse().ok()), label);
+        label.is_some()
+            || decode_text::<Signed<ArchivePoll>>(&text).is_some_and(|poll| poll.verify().is_ok())
+    },
+    create_seeds: || {
+        let position =
+            LogPosition { cluster: ClusterId([1; 16]), history: 2, index: 3, entry_hash: Some(4) };
+        vec![FileLabel { is_snapshot: true, position }.to_string().into()]
+    },
 };
 
 const LINKS: [LinkId; 3] = [LinkId(1), LinkId(2), LinkId(3)];

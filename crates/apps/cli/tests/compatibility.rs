@@ -335,3 +335,15 @@ fn storefront_honors_rentals_and_vouchers() {
     }
     fixture.assert_reads(get_string(&fetch_access(refunded)["link"]), voucher);
 }
+
+#[test]
+fn stores_are_verified_against_the_backup_before_an_upgrade() {
+    let fixture = Fixture::extract();
+    for stores in ["--store=archive", "--store=tabs/0 --store=tabs/1 --store=tabs/2"] {
+        let reply = fixture.run_command(&format!("catalog verify catalog.backup {stores}"));
+        assert_eq!(reply["pack_count"], 18);
+    }
+    let error =
+        fixture.try_command("catalog verify catalog.backup --store=storefront").unwrap_err();
+    assert!(error.contains("18 of 18 saved packs have no intact copy"), "{error}");
+}

@@ -128,7 +128,6 @@ fn tabs_return_to_restarted_routers_during_seeks_and_then_stay() {
 fn tabs_that_close_the_session_at_a_redirect_cause_no_repair() {
     let mut cluster = Cluster::start_with_tabs(TABS_PER_ROUTER);
     for &tab in &cluster.tabs {
-        // A tab of 0.1.0 reacts in the same way to a message that it cannot decode.
         cluster.world.intercept_received(tab, |_, message| {
             if matches!(message, Message::Session(SessionMessage::Redirect { .. })) {
                 *message = SessionMessage::Refuse { reason: "malformed message".to_owned() }.into();
