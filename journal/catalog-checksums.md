@@ -37,3 +37,8 @@ Each of the three low bits of the row count was flipped in each of the 53 tree p
 | --- | --- | --- | --- | --- |
 | f7a573d | 81 | 26 | 52 | 0 |
 | With these checks | 81 | 0 | 0 | 78 |
+
+With 4 million packs in a 1.3 GiB file (`full_index --segment-count 240`), a killed router was ready after 4.4 s, of which 3.2 s were
+opening and verifying. That is one run of a development build, on a busy machine, with the file in memory.
+
+On a full 32 MB tmpfs, a single router named the cause, served a download, and saved an upload once space was freed.
