@@ -184,6 +184,7 @@ fn generate_base(seed: u64, theme: Theme, rng: &mut StdRng) -> Scenario {
                 mean_s: rng.random_range(300.0..1000.0),
                 shape: rng.random_range(0.6..1.2),
             },
+            link_index: None,
             silent_departure_ratio: rng.random(),
             return_ratio: rng.random(),
             return_delay: Some(Distribution::Exponential { mean_s: 10.0 }),

@@ -173,7 +173,7 @@ impl<'a> Churn<'a> {
             }
             _ => Behavior::Honest,
         };
-        let link = sample_link(self.scenario, &mut rng);
+        let link = tabs.link_index.unwrap_or(sample_link(self.scenario, &mut rng));
         self.plan.tabs.push(TabPlan { link, behavior, seed: rng.random() });
         self.states.push(TabState::default());
         tab

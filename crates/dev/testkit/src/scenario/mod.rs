@@ -53,6 +53,8 @@ pub struct Tabs {
     pub count: usize,
     pub quota_mib: f64,
     pub lifetime: Distribution,
+    /// Gives every tab this link class, so that the shares apply only to viewers and uploaders.
+    pub link_index: Option<usize>,
     #[serde(default)]
     pub silent_departure_ratio: f64,
     #[serde(default)]

@@ -162,6 +162,7 @@ impl Scenario {
         check_fields!(section, tabs, {
             count: POPULATION_SIZE, quota_mib: 0.01..=1e9, silent_departure_ratio: RATIO,
             return_ratio: RATIO, corrupt_ratio: RATIO, stall_ratio: RATIO, discard_ratio: RATIO,
+            link_index: 0.0..=self.links.len() as f64 - 1.0,
         });
         let dishonest_ratio = tabs.corrupt_ratio + tabs.stall_ratio + tabs.discard_ratio;
         section.check("corrupt_ratio + stall_ratio + discard_ratio", dishonest_ratio, RATIO)?;
