@@ -23,7 +23,7 @@ const LOCK_NAME: &str = "lock";
 
 /// A flat set of files whose writes are atomic and durable.
 pub struct Location {
-    pub(crate) objects: Arc<dyn ObjectStore>,
+    pub objects: Arc<dyn ObjectStore>,
     pub(crate) name: String,
     /// `None` for a bucket.
     pub(crate) directory: Option<PathBuf>,

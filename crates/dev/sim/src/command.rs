@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use blindcast_testkit::ScenarioArguments;
 
-use crate::{Options, Theme, generate_scenario, run_sweep, simulate};
+use crate::{FaultProfile, Options, generate_scenario, run_sweep, simulate};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -32,11 +32,11 @@ pub enum Command {
         /// Number of consecutive seeds
         #[arg(long, default_value_t = 1000)]
         count: u32,
-        /// Skip the seeds that have another theme
-        #[arg(long)]
-        theme: Option<Theme>,
+        /// Skip the seeds that have another profile
+        #[arg(long, alias = "theme")]
+        profile: Option<FaultProfile>,
         /// Print the scenario file of one seed instead
-        #[arg(long, value_name = "SEED", conflicts_with_all = ["first_seed", "count", "theme"])]
+        #[arg(long, value_name = "SEED", conflicts_with_all = ["first_seed", "count", "profile"])]
         print: Option<u32>,
     },
 }
@@ -56,10 +56,11 @@ pub fn run(command: Command, is_json: bool) -> anyhow::Result<()> {
         Command::Sweep { print: Some(seed), .. } => {
             print!("{}", toml::to_string(&generate_scenario(seed.into()))?)
         }
-        Command::Sweep { first_seed, count, theme, print: None } => {
+        Command::Sweep { first_seed, count, profile, print: None } => {
             let seeds = first_seed.into()..u64::from(first_seed) + u64::from(count);
-            let is_selected =
-                |seed: &u64| theme.is_none_or(|theme| Theme::from_seed(*seed) == theme);
+            let is_selected = |seed: &u64| {
+                profile.is_none_or(|profile| FaultProfile::from_seed(*seed) == profile)
+            };
             let report = run_sweep(seeds.clone().filter(is_selected));
             ensure!(report.seed_count > 0, "the options select no seed in {seeds:?}");
             // With `--json`, the error is the only object on standard output.

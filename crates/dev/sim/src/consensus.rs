@@ -114,6 +114,7 @@ struct Replica {
     /// The one-way delay to each replica, beyond that within a region.
     regional_delays: Vec<Duration>,
     is_lagging: bool,
+    wall_clock_offset_s: i32,
     /// The entries and results that the replica has not received, because it lags or is split off.
     held_signals: Vec<ConsensusSignal>,
 }
@@ -165,6 +166,7 @@ impl Consensus {
             last_arrival: Timestamp::default(),
             regional_delays: (0..hosts.len()).map(|other| get_delay(router, other)).collect(),
             is_lagging: false,
+            wall_clock_offset_s: 0,
             held_signals: Vec::new(),
         };
         Self {
@@ -191,7 +193,9 @@ impl Consensus {
         command: Command,
         proposer: Option<usize>,
     ) -> Result<Outcome, Rejection> {
-        let entry = Entry { time: WallTime(context.now.0), command: Arc::new(command) };
+        let offset_s = self.leader.map_or(0, |leader| self.replicas[leader].wall_clock_offset_s);
+        let time = WallTime(context.now.0.saturating_add_signed(i64::from(offset_s) * 1_000_000));
+        let entry = Entry { time, command: Arc::new(command) };
         let result = self.catalog.apply(entry.time, &entry.command).result;
         for router in 0..self.replicas.len() {
             let lag_ms =
@@ -310,7 +314,8 @@ impl Consensus {
             Control::Partition(_) | Control::Heal => {
                 replica.is_partitioned = control != Control::Heal
             }
-            Control::DamageDisk | Control::Sample | Control::SetWallClockOffset { .. } => {}
+            Control::SetWallClockOffset { seconds } => replica.wall_clock_offset_s = seconds,
+            Control::DamageDisk | Control::Sample | Control::SetReadsFailing(_) => {}
         }
         context.send(replica.host, context.now + self.latency, Signal::Control(control));
     }

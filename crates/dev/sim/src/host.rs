@@ -54,6 +54,8 @@ pub(crate) trait Application: Send + 'static {
 
     fn damage_disk(&mut self, _context: &mut Context<'_>) {}
 
+    fn set_reads_failing(&mut self, _context: &mut Context<'_>, _is_failing: bool) {}
+
     /// Returns true once the process has done its work and should exit.
     fn is_finished(&self, _node: &Self::Node) -> bool {
         false
@@ -218,6 +220,9 @@ impl<A: Application> Host<A> {
                 }
             }
             (Control::DamageDisk, _) => self.application.damage_disk(context),
+            (Control::SetReadsFailing(is_failing), _) => {
+                self.application.set_reads_failing(context, is_failing)
+            }
             (Control::SetWallClockOffset { seconds }, _) => self.wall_clock_offset_s = seconds,
             (Control::Pause, Some(process)) => process.is_paused = true,
             (Control::Resume, Some(process)) if process.is_paused => {

@@ -22,5 +22,5 @@ pub use engine::ActorId;
 pub use network::AccessLink;
 pub use scenario::{Options, model_revision, simulate};
 pub use signal::{Control, START_TIME};
-pub use sweep::{SweepFailure, SweepReport, Theme, generate_scenario, run_sweep};
+pub use sweep::{FaultProfile, SweepFailure, SweepReport, generate_scenario, run_sweep};
 pub use world::{NodeHandle, World};

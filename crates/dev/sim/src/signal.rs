@@ -47,6 +47,8 @@ pub enum Control {
     Wipe,
     /// Makes one block of each pack on the disk unreadable.
     DamageDisk,
+    /// Makes every read of the disk fail with an I/O error, or succeed again.
+    SetReadsFailing(bool),
     Pause,
     Resume,
     Partition(Direction),

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use blindcast_sim::{Options, Theme, World, WorldConfig, generate_scenario, run_sweep, simulate};
+use blindcast_sim::{
+    FaultProfile, Options, World, WorldConfig, generate_scenario, run_sweep, simulate,
+};
 use blindcast_testkit::{Report, Scenario};
 
 const SMOKE: &str = include_str!("../../../../scenarios/smoke.toml");
@@ -128,10 +130,14 @@ fn reconstruction_avoids_rows_whose_holders_are_on_probation() {
 
 #[test]
 fn randomized_faults_break_no_promise() {
-    let list_seeds = |theme| (0..).filter(move |seed| Theme::from_seed(*seed) == theme).take(3);
+    use FaultProfile::*;
+    let list_seeds =
+        |profile| (0..).filter(move |seed| FaultProfile::from_seed(*seed) == profile).take(3);
     let later_seeds =
-        [Theme::LaggingCatalog, Theme::DamagedReplicas].into_iter().flat_map(list_seeds);
-    let report = run_sweep((0..3 * Theme::CYCLE.len() as u64).chain(later_seeds));
+        [LaggingCatalog, DamagedReplicas, Archives, Withdrawals, MachineFaults, WideAreaNetwork]
+            .into_iter()
+            .flat_map(list_seeds);
+    let report = run_sweep((0..3 * FaultProfile::CYCLE.len() as u64).chain(later_seeds));
     assert!(report.failures.is_empty(), "{report}");
     assert!(report.coverage.values().all(|seed_count| *seed_count > 0), "{report}");
 }

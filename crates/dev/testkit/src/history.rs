@@ -12,6 +12,8 @@ use blindcast_protocol::Timestamp;
 use blindcast_router_core::RouterStatistics;
 use serde::{Deserialize, Serialize};
 
+use crate::plan::Machine;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Event {
     pub time: Timestamp,
@@ -56,6 +58,31 @@ pub enum EventKind {
     DamageDetected {
         tab: usize,
         pack: PackSerial,
+    },
+    /// Every read of a store starts or stops to fail with an I/O error.
+    ReadFailureChanged {
+        machine: Machine,
+        is_failing: bool,
+    },
+    /// The owner asks for the deletion of the title that has `packs`.
+    DeletionRequested {
+        packs: Vec<PackSerial>,
+    },
+    /// The owner was told that the title is deleted, or that its link is revoked.
+    AccessWithdrawn {
+        title: usize,
+    },
+    /// A read with the link that is to be withdrawn has succeeded.
+    AccessGranted {
+        title: usize,
+        requested_at: Timestamp,
+    },
+    /// Playback waited for a read of `packs`. `PlaybackFinished` includes this time.
+    PlaybackStalled {
+        viewer: usize,
+        packs: Vec<PackSerial>,
+        requested_at: Timestamp,
+        stalled_s: f64,
     },
     /// A tab rebuilt the pack from its stripe.
     PackReconstructed {

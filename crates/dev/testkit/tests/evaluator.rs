@@ -7,6 +7,7 @@ use blindcast_testkit::{
     content::CANARY,
     history::{SavedPack, SavedStripe, SeekRecord, TabTraffic},
     report::Promise,
+    scenario::{Fault, Withdrawal},
     secrets::SecretScanner,
 };
 
@@ -333,6 +334,48 @@ fn late_upload_rate_covers_the_last_half_of_the_measured_period() {
     let report = evaluate_events([(10, send(300_000_000)), (20, send(100_000_000))]).tab;
     let actual = [report.upload_gb_per_hour, report.late_upload_gb_per_hour];
     assert_eq!(actual.map(|rate| (rate * 10.0).round()), [144.0, 72.0]);
+}
+
+#[test]
+fn withdrawn_link_must_read_before_and_stop_within_a_minute() {
+    let withdraw = (5, EventKind::AccessWithdrawn { title: load_scenario().catalog.title_count });
+    let read = |time_s| {
+        (
+            time_s,
+            EventKind::AccessGranted {
+                title: load_scenario().catalog.title_count,
+                requested_at: Timestamp::from_seconds(time_s),
+            },
+        )
+    };
+    for (events, is_violation) in [
+        (vec![withdraw.clone(), read(65)], false),
+        (vec![withdraw.clone(), read(66)], true),
+        (vec![withdraw], true),
+        (vec![read(1)], true),
+    ] {
+        let faults = vec![Fault::RevokeLink(Withdrawal { at_s: 5.0 })];
+        let report = evaluate_in_scenario(Scenario { faults, ..load_scenario() }, events);
+        assert_eq!(report.violations.get_count(Promise::Withdrawal), u64::from(is_violation));
+    }
+}
+
+#[test]
+fn deleted_title_leaves_the_tabs_and_stays_on_the_archive() {
+    let evaluate_deletion = |tab_count, last_event: Option<EventKind>| {
+        let deletions = (0..tab_count).map(|tab| EventKind::PackDeleted { tab, pack: PACK });
+        let events = [EventKind::DeletionRequested { packs: vec![PACK] }]
+            .into_iter()
+            .chain(deletions)
+            .chain(last_event);
+        list_violated(&evaluate_with_archives(1, 1e6, events.map(|kind| (1, kind))))
+    };
+    assert_eq!(evaluate_deletion(3, None), []);
+    assert_eq!(evaluate_deletion(2, None), [Promise::P6]);
+    assert_eq!(
+        evaluate_deletion(3, Some(EventKind::ArchivedPackDeleted { archive: 0, pack: PACK })),
+        [Promise::P2]
+    );
 }
 
 #[test]

@@ -64,7 +64,7 @@ impl Coordinator {
                 self.topology.clients.get_machine(device)
             }
             Action::Announce { title } => self.topology.clients.get_machine(title),
-            Action::StartRouterFault { .. } | Action::EndRouterFault { .. } => self.machine,
+            _ => self.machine,
         };
         machine == self.machine
     }
@@ -82,7 +82,10 @@ impl Coordinator {
                 processes.send_signal(ProcessName::Tab(tab), Signal::CONT);
                 processes.history.record(EventKind::TabResumed { tab });
             }
-            Action::DamageStore { .. } => unreachable!("run_machine rejects this fault"),
+            Action::DamageStore { .. }
+            | Action::Withdraw { .. }
+            | Action::SetReadsFailing { .. }
+            | Action::SetClockOffset { .. } => unreachable!("run_machine rejects this fault"),
             Action::KillArchive { archive } => {
                 processes.kill(ProcessName::Archive(archive));
                 processes.history.record(EventKind::ArchiveStopped { archive });

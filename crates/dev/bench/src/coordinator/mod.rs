@@ -48,12 +48,19 @@ pub(crate) async fn run_machine(
     scenario: Scenario,
     arguments: &RunArguments,
 ) -> anyhow::Result<Option<Report>> {
-    let is_simulated_only =
-        |fault: &Fault| matches!(fault, Fault::LagCatalog(_) | Fault::DamageStores(_));
+    let is_simulated_only = |fault: &Fault| {
+        matches!(
+            fault,
+            Fault::LagCatalog(_)
+                | Fault::DamageStores(_)
+                | Fault::FailReads(_)
+                | Fault::StepClocks(_)
+                | Fault::RevokeLink(_)
+                | Fault::DeleteTitle(_)
+        )
+    };
     if let Some(index) = scenario.faults.iter().position(is_simulated_only) {
-        bail!(
-            "faults[{index}].kind: bench cannot inject lag_catalog or damage_stores, but sim can"
-        );
+        bail!("faults[{index}].kind: bench cannot inject this fault, but sim can");
     }
     let termination = blindcast_native::listen_for_termination()?;
     let mut coordinator = Coordinator::create(scenario, arguments).await?;

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindcast_holder::{InventoryCheck, Location, PackStore, serve_store};
+use blindcast_holder::{CatalogFollower, InventoryCheck, Location, PackStore, serve_store};
 use blindcast_holder_core::{
     ArchiveConfig, Tab, TabConfig, TabEvent, TabLimits, TabState, TabStatistics,
 };
@@ -54,6 +54,7 @@ pub(super) async fn run_tab(
 pub(super) async fn run_archive(context: &ProcessContext, archive: usize) -> anyhow::Result<()> {
     let scenario = &context.config.scenario;
     let shaper = context.create_shaper(Some(AccessLink::for_archive(scenario, archive)));
+    let objects = open_location(context)?.objects;
     let seed = rand::random();
     let (store, mut config) =
         open_store(context, Holder::Archive(archive), seed, u64::MAX >> 2).await?;
@@ -61,9 +62,16 @@ pub(super) async fn run_archive(context: &ProcessContext, archive: usize) -> any
         derive_cluster_secret(scenario.seed).as_bytes(),
     );
     config.archive = Some(ArchiveConfig { token, manifests: Vec::new() });
+    let follower =
+        CatalogFollower::new(objects, context.name.to_string(), &config, &DriverConfig::default())?;
+    tokio::spawn(follower.follow_catalog());
     let (handle, service) = start_tab(context, store, config, shaper.clone())?;
     let observe = record_archive_traffic(context, &shaper);
     tokio::try_join!(service, report_readiness(context, &handle), observe).map(drop)
+}
+
+fn open_location(context: &ProcessContext) -> anyhow::Result<Location> {
+    Location::open_directory(&context.directory.get_data_directory(context.name))
 }
 
 async fn open_store(
@@ -72,7 +80,7 @@ async fn open_store(
     identity_seed: [u8; 32],
     quota_bytes: u64,
 ) -> anyhow::Result<(Arc<ObservedStore>, TabConfig)> {
-    let location = Location::open_directory(&context.directory.get_data_directory(context.name))?;
+    let location = open_location(context)?;
     let (store, inventory) =
         PackStore::open(location, InventoryCheck::Content, identity_seed).await?;
     let store = ObservedStore::new(store, context.history.clone(), holder);

@@ -3,6 +3,7 @@
 mod client;
 mod router;
 mod tab;
+mod withdrawal;
 
 pub use self::tab::TabSpecification;
 pub(crate) use self::{
@@ -12,4 +13,5 @@ pub(crate) use self::{
     },
     router::RouterApplication,
     tab::{ContentPool, TabApplication},
+    withdrawal::{PersistentViewer, WithdrawingOwner},
 };

@@ -18,7 +18,7 @@ use blindcast_testkit::{
     EventKind,
     history::{TabTraffic, count_chunks},
     misbehavior::apply_behavior,
-    plan::Behavior,
+    plan::{Behavior, Machine},
     workload::derive_identity,
 };
 use bytes::Bytes;
@@ -366,6 +366,13 @@ impl Application for TabApplication {
 
     fn erase_disk(&mut self) {
         (self.cluster, self.packs, self.manifests) = Default::default();
+    }
+
+    fn set_reads_failing(&mut self, context: &mut Context<'_>, is_failing: bool) {
+        self.are_reads_failing = is_failing;
+        let machine =
+            self.specification.index.map_or(Machine::Archive(self.archive_index), Machine::Tab);
+        context.record(EventKind::ReadFailureChanged { machine, is_failing });
     }
 
     fn damage_disk(&mut self, context: &mut Context<'_>) {

@@ -15,8 +15,8 @@ use super::Run;
 use crate::{
     AccessLink, ActorId, Control,
     applications::{
-        DeviceApplication, RequestApplication, SharedTitle, Successors, VerifierApplication,
-        ViewerApplication,
+        DeviceApplication, PersistentViewer, RequestApplication, SharedTitle, Successors,
+        VerifierApplication, ViewerApplication, WithdrawingOwner,
     },
 };
 
@@ -104,6 +104,16 @@ impl Run<'_> {
             first_hosts.push(host);
         }
         first_hosts
+    }
+
+    /// Starts a viewer of a catalog title. Returns the host of the owner that withdraws its access.
+    pub(super) fn add_withdrawal(&mut self, title: usize, is_deletion: bool) -> ActorId {
+        let (title, router_urls) = (self.titles[title].clone(), self.world.router_urls.clone());
+        let owner = WithdrawingOwner::new(title.clone(), router_urls.clone(), is_deletion);
+        let viewer = PersistentViewer { title, router_urls, requested_at: Timestamp::default() };
+        let host = self.world.add_host(viewer, self.get_harness_link());
+        self.world.control(host, Control::Start);
+        self.world.add_host(owner, self.get_harness_link())
     }
 
     pub(super) fn schedule_viewers(&mut self, measurement_start: Timestamp) {

@@ -10,11 +10,15 @@ use std::{
     time::{Duration, Instant},
 };
 
+use blindcast_format::TicketId;
 use blindcast_protocol::Timestamp;
 use blindcast_router_core::RouterStatistics;
 use blindcast_testkit::{
-    Evaluator, Event, EventKind, Plan, Report, Scenario, plan::SETTLE_DURATION,
-    random::derive_seed, scenario::Load, workload::SavedTitle,
+    Evaluator, Event, EventKind, Plan, Report, Scenario,
+    plan::{Action, SETTLE_DURATION},
+    random::derive_seed,
+    scenario::Load,
+    workload::SavedTitle,
 };
 use serde_json::{Value, json};
 
@@ -38,6 +42,9 @@ const PHASE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// The final read covers every title with real bytes, and modeled titles up to this many bytes.
 const MAX_VERIFIED_BYTES: u64 = 10_000_000_000;
+
+/// The links of the final read expire, so that a router whose clock stays ahead refuses them.
+const FINAL_LINK_VALIDITY: Duration = PHASE_TIMEOUT;
 
 /// Rate of the harness's own clients, which upload the catalog and read it back.
 const HARNESS_LINK_MBIT_S: f64 = 1000.0;
@@ -142,7 +149,14 @@ impl Run<'_> {
         let mut titles: Vec<_> = uploads.collect();
         titles.dedup_by_key(|title| title.revision.get_root());
         let mut byte_count = 0;
-        titles.extend(self.titles.iter().cloned().take_while(|title| {
+        let deleted_titles =
+            Vec::from_iter(self.plan.actions.iter().filter_map(|(_, action)| match action {
+                Action::Withdraw { title, is_deletion: true } => Some(*title),
+                _ => None,
+            }));
+        let catalog =
+            self.titles.iter().filter(|title| !deleted_titles.contains(&title.content.title));
+        titles.extend(catalog.cloned().take_while(|title| {
             byte_count +=
                 title.revision.packs.iter().map(|pack| u64::from(pack.length)).sum::<u64>();
             self.options.has_real_bytes || byte_count <= MAX_VERIFIED_BYTES
@@ -150,7 +164,14 @@ impl Run<'_> {
         let mut verifiers = Vec::new();
         for (index, title) in (0..).zip(&titles) {
             let seed = derive_seed(self.scenario.seed, "verifier", &[index]);
-            let host = self.add_verifier(Arc::new(title.clone().into()), seed, true);
+            let expiry_s = Some((self.world.get_time() + FINAL_LINK_VALIDITY).to_seconds());
+            let title = SavedTitle::with_ticket(
+                title.content.clone(),
+                title.revision.clone(),
+                TicketId(2),
+                expiry_s,
+            );
+            let host = self.add_verifier(Arc::new(Arc::new(title).into()), seed, true);
             self.world.control(host, Control::Start);
             verifiers.push(host);
         }

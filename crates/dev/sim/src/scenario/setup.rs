@@ -7,15 +7,15 @@ use std::{
 };
 
 use anyhow::anyhow;
-use blindcast_catalog::MemoryCatalog;
+use blindcast_catalog::{Command, MemoryCatalog};
 use blindcast_protocol::{Timestamp, WallTime, owner::Request};
 use blindcast_testkit::{
     EventKind, Plan, Scenario,
     network::{Internet, PeerKind},
-    plan::{Action, Behavior},
+    plan::{Action, Behavior, Machine},
     random::derive_seed,
     secrets::SecretScanner,
-    workload::describe_saved_stripes,
+    workload::{derive_identity, describe_saved_stripes},
 };
 
 use super::{
@@ -24,7 +24,7 @@ use super::{
     preload::{Preload, preload_catalog},
 };
 use crate::{
-    AccessLink, Control, START_TIME, TabSpecification, World, WorldConfig,
+    AccessLink, ActorId, Control, START_TIME, TabSpecification, World, WorldConfig,
     applications::{DeviceApplication, SUCCESSOR_DELAY, Successors},
     consensus::ConsensusSignal,
     engine::HistoryBatch,
@@ -143,9 +143,13 @@ impl<'a> Run<'a> {
             }
         }
         for archive in 0..scenario.storage.get_archive_count() {
+            let seed = derive_seed(scenario.seed, "archive", &[archive as u64]);
+            let (key, name) =
+                (derive_identity(&seed).0.get_public_key(), format!("archive {archive}"));
+            self.world.commit(Command::EnrollArchive { key, name }).expect("no archive is retired");
             let host = self.world.add_tab(TabSpecification {
                 index: None,
-                seed: derive_seed(scenario.seed, "archive", &[archive as u64]),
+                seed,
                 access_link: AccessLink::for_archive(scenario, archive),
                 quota_bytes: u64::MAX / 2,
                 behavior: Behavior::Honest,
@@ -194,6 +198,14 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
+    fn get_host(&self, machine: Machine) -> ActorId {
+        match machine {
+            Machine::Router(router) => self.world.list_routers()[router],
+            Machine::Archive(archive) => self.archives[archive],
+            Machine::Tab(tab) => self.tabs[tab],
+        }
+    }
+
     fn schedule_actions(&mut self, start: Timestamp) {
         let devices = self.add_planned_devices();
         for &host in &self.archives {
@@ -220,6 +232,15 @@ impl<'a> Run<'a> {
                 Action::StartUpload { device } => (devices[device], Control::Start),
                 Action::AbortUpload { device } => {
                     (devices[device], Control::Stop { is_silent: false })
+                }
+                Action::SetReadsFailing { machine, is_failing } => {
+                    (self.get_host(machine), Control::SetReadsFailing(is_failing))
+                }
+                Action::SetClockOffset { machine, offset_s } => {
+                    (self.get_host(machine), Control::SetWallClockOffset { seconds: offset_s })
+                }
+                Action::Withdraw { title, is_deletion } => {
+                    (self.add_withdrawal(title, is_deletion), Control::Start)
                 }
                 Action::Announce { title } => {
                     let content = &self.plan.catalog[title];

@@ -15,7 +15,7 @@ use blindcast_testkit::{
 };
 use rand::{RngExt, rngs::StdRng};
 
-use super::Theme;
+use super::{FaultProfile, environment};
 
 const DURATION_S: f64 = 100.0;
 const VIDEO_MBIT_S: f64 = 0.4;
@@ -32,8 +32,8 @@ const IN_FLIGHT_S: f64 = 2.0;
 
 pub fn generate_scenario(seed: u64) -> Scenario {
     let rng = &mut create_rng(seed, "sweep", &[]);
-    let theme = Theme::from_seed(seed);
-    let mut scenario = generate_base(seed, theme, rng);
+    let profile = FaultProfile::from_seed(seed);
+    let mut scenario = generate_base(seed, profile, rng);
     let mut upload = UploadLoad {
         start_s: rng.random_range(2.0..20.0),
         title_count: 2,
@@ -51,22 +51,23 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         suppress_arrivals_s: 0.0,
         duration_s: Some(rng.random_range(4.0..25.0)),
     };
-    match theme {
-        Theme::RacingUploads | Theme::QuorumLoss => {}
-        Theme::LateCollection => {
+    match profile {
+        FaultProfile::RacingUploads | FaultProfile::QuorumLoss => {}
+        FaultProfile::LateCollection => {
             (upload.device_count, upload.abort_ratio, upload.title_count) = (2, 0.6, 3);
             upload.stagger_s = LEASE_DURATION.as_secs_f64() + rng.random_range(-1.0..2.0);
             first_fault_s = upload.start_s + upload.stagger_s - rng.random_range(0.0..4.0);
         }
-        Theme::LongUpload => {
+        FaultProfile::LongUpload => {
             scenario.tabs.lifetime = Distribution::Exponential { mean_s: 100.0 };
             scenario.tabs.count += 15;
             upload.title_duration_s *= 5.0;
             upload.title_count = 1;
         }
-        Theme::SurplusDeletion | Theme::FalseSurplus => {
+        FaultProfile::SurplusDeletion | FaultProfile::FalseSurplus => {
             scenario.tabs.lifetime = Distribution::Exponential { mean_s: 2000.0 };
-            scenario.tabs.discard_ratio = if theme == Theme::FalseSurplus { 0.1 } else { 0.0 };
+            scenario.tabs.discard_ratio =
+                if profile == FaultProfile::FalseSurplus { 0.1 } else { 0.0 };
             let catalog_mib = TITLE_COUNT as f64 * TITLE_DURATION_S * VIDEO_MBIT_S / 8.0;
             // Only these tabs keep replicas, and the catalog must fit on them.
             let is_useful = |tab: &&TabPlan| {
@@ -81,11 +82,11 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             }
             (upload.title_count, first_fault_s) = (0, rng.random_range(15.0..35.0));
         }
-        Theme::DishonestTabs => {
+        FaultProfile::DishonestTabs => {
             (scenario.tabs.corrupt_ratio, scenario.tabs.stall_ratio, scenario.tabs.discard_ratio) =
                 (0.05, 0.04, 0.03);
         }
-        Theme::Reupload => {
+        FaultProfile::Reupload => {
             (upload.device_count, upload.abort_ratio, upload.title_count) = (1, 0.0, 3);
             for create_fault in [Fault::PauseTabs, Fault::CloseTabs] {
                 let at_s = upload.start_s + rng.random_range(1.0..8.0);
@@ -93,7 +94,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             }
             first_fault_s += rng.random_range(0.0..4.0);
         }
-        Theme::LaggingCatalog => {
+        FaultProfile::LaggingCatalog => {
             (upload.title_count, upload.stagger_s) = (3, rng.random_range(0.0..8.0));
             scenario.faults.push(Fault::LagCatalog(RouterFault {
                 at_s: upload.start_s + rng.random_range(-2.0..2.0),
@@ -104,18 +105,22 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             }));
             first_fault_s += rng.random_range(0.0..15.0);
         }
-        Theme::DamagedReplicas => {
+        FaultProfile::DamagedReplicas => {
             for at_s in [upload.start_s, rng.random_range(30.0..80.0)] {
                 let (ratio, window_s) = (rng.random_range(0.05..0.4), rng.random_range(0.0..10.0));
                 scenario.faults.push(Fault::DamageStores(DamageFault { at_s, ratio, window_s }));
             }
         }
-        Theme::SpaceExhaustion => {
+        FaultProfile::Archives => environment::add_archive_faults(&mut scenario, rng),
+        FaultProfile::Withdrawals => environment::add_withdrawals(&mut scenario, rng),
+        FaultProfile::MachineFaults => environment::add_machine_faults(&mut scenario, rng),
+        FaultProfile::WideAreaNetwork => environment::add_wide_area_network(&mut scenario, rng),
+        FaultProfile::SpaceExhaustion => {
             exhaust_space(&mut scenario, rng);
             (upload.title_count, first_fault_s) = (0, rng.random_range(15.0..60.0));
         }
-        Theme::MassAbsence | Theme::WideStripe => {
-            if theme == Theme::WideStripe {
+        FaultProfile::MassAbsence | FaultProfile::WideStripe => {
+            if profile == FaultProfile::WideStripe {
                 scenario.catalog.title_count = 1;
                 scenario.catalog.title_duration_s *= 5.0;
             }
@@ -129,7 +134,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         }
     }
     scenario.loads.push(Load::Upload(upload));
-    add_router_faults(&mut scenario, theme, first_fault_s, rng);
+    add_router_faults(&mut scenario, profile, first_fault_s, rng);
     scenario
 }
 
@@ -157,7 +162,7 @@ fn exhaust_space(scenario: &mut Scenario, rng: &mut StdRng) {
     scenario.tabs.quota_mib = catalog_mib * rng.random_range(2.45..2.8) / remaining_count as f64;
 }
 
-fn generate_base(seed: u64, theme: Theme, rng: &mut StdRng) -> Scenario {
+fn generate_base(seed: u64, profile: FaultProfile, rng: &mut StdRng) -> Scenario {
     let create_link = |share, uplink_mbit_s, rtt_ms, loss_ratio, relay_only| LinkClass {
         share,
         uplink_mbit_s,
@@ -166,16 +171,16 @@ fn generate_base(seed: u64, theme: Theme, rng: &mut StdRng) -> Scenario {
         loss_ratio,
         relay_only,
     };
-    let slow_uplink_mbit_s = if theme == Theme::LongUpload { 2.0 } else { 5.0 };
+    let slow_uplink_mbit_s = if profile == FaultProfile::LongUpload { 2.0 } else { 5.0 };
     Scenario {
-        name: format!("sweep {theme:?}"),
+        name: format!("sweep {profile:?}"),
         seed,
         duration_s: DURATION_S,
         routers: Routers {
             count: rng.random_range(3..=6),
             uplink_mbit_s: 100.0,
             rtt_ms: rng.random_range(0.0..20.0),
-            wrong_proof_ratio: if theme == Theme::DishonestTabs { 0.05 } else { 0.0 },
+            wrong_proof_ratio: if profile == FaultProfile::DishonestTabs { 0.05 } else { 0.0 },
         },
         tabs: Tabs {
             count: rng.random_range(20..=36),
@@ -217,7 +222,12 @@ fn generate_base(seed: u64, theme: Theme, rng: &mut StdRng) -> Scenario {
 }
 
 /// Adds router faults one after another, and seeks at all times when some router is running.
-fn add_router_faults(scenario: &mut Scenario, theme: Theme, mut at_s: f64, rng: &mut StdRng) {
+fn add_router_faults(
+    scenario: &mut Scenario,
+    profile: FaultProfile,
+    mut at_s: f64,
+    rng: &mut StdRng,
+) {
     let router_count = scenario.routers.count;
     let mut seeks_from_s = 0.0;
     while at_s < DURATION_S - 15.0 {
@@ -226,7 +236,7 @@ fn add_router_faults(scenario: &mut Scenario, theme: Theme, mut at_s: f64, rng: 
         } else {
             rng.random_range(2.0..15.0)
         };
-        let count = if theme == Theme::QuorumLoss {
+        let count = if profile == FaultProfile::QuorumLoss {
             rng.random_range(router_count / 2 + 1..=router_count)
         } else {
             1
@@ -241,7 +251,7 @@ fn add_router_faults(scenario: &mut Scenario, theme: Theme, mut at_s: f64, rng: 
         };
         // Erasing a majority of the disks loses the catalog, which only a backup restores. A wiped
         // router stays empty while a lagging one leaves the cluster without a quorum.
-        let may_wipe = count == 1 && theme != Theme::LaggingCatalog;
+        let may_wipe = count == 1 && profile != FaultProfile::LaggingCatalog;
         let kinds =
             [Fault::KillRouter, Fault::PauseRouter, Fault::PartitionRouter, Fault::WipeRouter];
         scenario.faults.push(kinds[rng.random_range(0..if may_wipe { 4 } else { 3 })](fault));

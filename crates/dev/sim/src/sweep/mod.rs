@@ -2,16 +2,17 @@
 //!
 //! Any violation and any failed upload fails the seed.
 
+mod environment;
 mod generate;
-mod theme;
+mod profile;
 
 use std::{collections::BTreeMap, fmt};
 
-use blindcast_testkit::Report;
+use blindcast_testkit::{Report, evaluator::MAX_STALL_RATIO, report::Promise};
 use rayon::prelude::*;
 use serde::Serialize;
 
-pub use self::{generate::generate_scenario, theme::Theme};
+pub use self::{generate::generate_scenario, profile::FaultProfile};
 use crate::{Options, simulate};
 
 #[derive(Debug, Default, Serialize)]
@@ -26,7 +27,7 @@ pub struct SweepReport {
 #[derive(Debug, Serialize)]
 pub struct SweepFailure {
     pub seed: u64,
-    pub theme: Theme,
+    pub profile: FaultProfile,
     pub problems: Vec<String>,
 }
 
@@ -42,7 +43,11 @@ pub fn run_sweep(seeds: impl IntoIterator<Item = u64>) -> SweepReport {
             *sweep.coverage.entry(name).or_default() += usize::from(has_occurred);
         }
         if !problems.is_empty() {
-            sweep.failures.push(SweepFailure { seed, theme: Theme::from_seed(seed), problems });
+            sweep.failures.push(SweepFailure {
+                seed,
+                profile: FaultProfile::from_seed(seed),
+                problems,
+            });
         }
     }
     sweep
@@ -52,7 +57,7 @@ fn run_seed(seed: u64) -> Result<Report, String> {
     let options = Options {
         thread_count: Some(1),
         has_real_bytes: true,
-        reuploads_titles: Theme::from_seed(seed) == Theme::Reupload,
+        reuploads_titles: FaultProfile::from_seed(seed) == FaultProfile::Reupload,
         prints_progress: false,
     };
     match std::panic::catch_unwind(|| simulate(&generate_scenario(seed), options)) {
@@ -62,16 +67,23 @@ fn run_seed(seed: u64) -> Result<Report, String> {
 }
 
 fn list_problems(report: &Report) -> Vec<String> {
+    // Some profiles make packs unreachable, and playback can only wait for those.
+    let is_p4_kept = report.seek.figures.over_2s_count == 0
+        && report
+            .loads
+            .iter()
+            .all(|load| load.stall_ratio - load.unreachable_stall_ratio <= MAX_STALL_RATIO);
     let violations = report
         .violations
         .iter()
+        .filter(|(promise, ..)| *promise != Promise::P4 || !is_p4_kept)
         .map(|(promise, count, examples)| format!("{promise:?} ({count}): {}", examples[0]));
     let missing_count = report.harness.missing_seek_count;
     let incomplete = (missing_count > 0).then(|| format!("{missing_count} seeks did not end"));
     violations.chain(report.upload.errors.iter().cloned()).chain(incomplete).collect()
 }
 
-fn list_occurrences(report: &Report) -> [(&'static str, bool); 9] {
+fn list_occurrences(report: &Report) -> [(&'static str, bool); 11] {
     let is_counted = |name: &str| {
         let routers = report.extra["sim"]["routers"].as_array().into_iter().flatten();
         routers.filter_map(|router| router["repair"][name].as_u64()).any(|count| count > 0)
@@ -85,15 +97,20 @@ fn list_occurrences(report: &Report) -> [(&'static str, bool); 9] {
         ("damaged replica detected", report.durability.damaged_replica_count > 0),
         ("pack reconstructed", report.durability.reconstructed_chunk_count > 0),
         ("catalog exceeded the quotas", report.durability.required_quota_ratio > 1.0),
+        (
+            "archive served a viewer",
+            report.archive.sent_bytes > 0 && report.archive.viewer_bytes_ratio > 0.0,
+        ),
+        ("access withdrawn", report.withdrawal.count > 0),
         ("seek served from a cache", report.seek.figures.cache_hit_ratio > 0.0),
     ]
 }
 
 impl fmt::Display for SweepReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for SweepFailure { seed, theme, problems } in &self.failures {
-            writeln!(formatter, "seed {seed} ({theme:?}): {}", problems.join("; "))?;
-            let option = if *theme == Theme::Reupload { " --reupload" } else { "" };
+        for SweepFailure { seed, profile, problems } in &self.failures {
+            writeln!(formatter, "seed {seed} ({profile:?}): {}", problems.join("; "))?;
+            let option = if *profile == FaultProfile::Reupload { " --reupload" } else { "" };
             writeln!(
                 formatter,
                 "  replay: blindcast sweep --print {seed} > seed.toml && blindcast sim seed.toml --real-bytes{option}"

@@ -6,6 +6,7 @@ mod playback;
 mod replicas;
 mod seeks;
 mod traffic;
+mod withdrawals;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -17,12 +18,13 @@ use self::{
     replicas::{REPLICA_COUNT, Replicas},
     seeks::{SEEK_DEADLINE_MS, SeekSample, summarize_seeks},
     traffic::Traffic,
+    withdrawals::Withdrawals,
 };
 use crate::{
     Event, EventKind, Plan, Scenario,
     history::{SeekRecord, UploadOutcome},
     network::compute_failed_pair_ratio,
-    plan::SETTLE_DURATION,
+    plan::{Action, SETTLE_DURATION},
     report::{
         DurabilityReport, HarnessReport, LoadReport, NetworkReport, Percentiles, Promise,
         ReadReport, RepairReport, Report, SeekReport, UploadReport, Violations, compute_ratio,
@@ -38,7 +40,7 @@ const SAMPLE_TOLERANCE: Duration = Duration::from_millis(500);
 const DAMAGE_DETECTION_CUTOFF: Duration = SETTLE_DURATION.saturating_sub(Duration::from_secs(10));
 
 /// A load that is stalled for a larger share of its playback breaks P4.
-const MAX_STALL_RATIO: f64 = 0.01;
+pub const MAX_STALL_RATIO: f64 = 0.01;
 
 /// Once three replicas have needed a larger share of the quota, archived packs may have fewer.
 const MAX_UNCONSTRAINED_QUOTA_RATIO: f64 = 0.9;
@@ -58,6 +60,7 @@ pub struct Evaluator<'a> {
     late_traffic: Option<Traffic>,
     playback: PlaybackTotals,
     archive_load: ArchiveLoad,
+    withdrawals: Withdrawals,
     /// P7 does not count the missing replicas of archived packs.
     are_evictions_allowed: bool,
     viewer_received_bytes: u64,
@@ -80,6 +83,7 @@ impl<'a> Evaluator<'a> {
             late_traffic: None,
             playback: PlaybackTotals::default(),
             archive_load: ArchiveLoad::default(),
+            withdrawals: Withdrawals::default(),
             are_evictions_allowed: scenario.storage.replication == Replication::Demand,
             viewer_received_bytes: 0,
             wrong_bytes_count: 0,
@@ -154,6 +158,23 @@ impl<'a> Evaluator<'a> {
             }
             EventKind::ViewerFinished { received_bytes, duplicate_bytes } => {
                 self.playback.add_traffic(received_bytes, duplicate_bytes)
+            }
+            EventKind::ReadFailureChanged { machine, is_failing } => {
+                replicas.set_reads_failing(now, machine, is_failing)
+            }
+            EventKind::DeletionRequested { packs } => {
+                packs.into_iter().for_each(|pack| replicas.mark_retained(now, pack))
+            }
+            EventKind::AccessWithdrawn { title } => {
+                _ = self.withdrawals.confirmation_times.insert(title, now)
+            }
+            EventKind::AccessGranted { title, requested_at } => {
+                _ = self.withdrawals.last_read_times.insert(title, requested_at)
+            }
+            EventKind::PlaybackStalled { viewer, packs, requested_at, stalled_s } => {
+                if !packs.iter().all(|pack| replicas.is_reachable(*pack, requested_at)) {
+                    self.playback.add_unreachable_stall(self.plan.viewers[viewer].load, stalled_s);
+                }
             }
             EventKind::PackUnreadable { pack } => replicas.mark_unreadable(pack),
             EventKind::PackAcknowledged { pack, holders } => {
@@ -267,7 +288,7 @@ impl<'a> Evaluator<'a> {
         let kind = match self.scenario.loads[load] {
             Load::Seek(_) => "seek",
             Load::Premiere(_) => "premiere",
-            Load::Upload(_) => return LoadReport { kind: "upload", seek: None, stall_ratio: 0.0 },
+            Load::Upload(_) => "upload",
         };
         let stall_ratio = self.playback.get_stall_ratio(Some(load), None);
         if stall_ratio > MAX_STALL_RATIO {
@@ -275,13 +296,23 @@ impl<'a> Evaluator<'a> {
                 format!("load {load} stalled for {:.2}% of its playback", stall_ratio * 100.0);
             self.violations.add(Promise::P4, text);
         }
-        LoadReport { kind, seek: Some(self.summarize_seeks(Some(load), start)), stall_ratio }
+        LoadReport {
+            kind,
+            seek: (kind != "upload").then(|| self.summarize_seeks(Some(load), start)),
+            stall_ratio,
+            unreachable_stall_ratio: self.playback.get_unreachable_stall_ratio(load),
+        }
     }
 
     pub fn finish(mut self) -> Report {
         let start = self.start.unwrap_or_default();
         self.violations.set_time(None);
         let durability = self.check_durability();
+        let withdrawn_titles = self.plan.actions.iter().filter_map(|(_, action)| match action {
+            Action::Withdraw { title, .. } => Some(*title),
+            _ => None,
+        });
+        let withdrawal = self.withdrawals.check(withdrawn_titles, &mut self.violations);
         let missing_seek_count = self.fail_unfinished_seeks(start);
         let loads =
             (0..self.scenario.loads.len()).map(|load| self.check_load(load, start)).collect();
@@ -296,6 +327,7 @@ impl<'a> Evaluator<'a> {
             network: NetworkReport { failed_pair_ratio: compute_failed_pair_ratio(self.scenario) },
             archive: self.archive_load.summarize(self.scenario),
             read: ReadReport { wrong_bytes_count: self.wrong_bytes_count },
+            withdrawal,
             durability,
             upload: self.summarize_uploads(),
             repair: self.summarize_repairs(start),

@@ -11,6 +11,8 @@ use crate::{
 pub(super) struct PlaybackTotals {
     /// Played and stalled seconds, by load and link class.
     durations_s: BTreeMap<(usize, usize), (f64, f64)>,
+    /// By load, the stalled seconds that were spent waiting for an unreachable pack.
+    unreachable_durations_s: BTreeMap<usize, f64>,
     received_bytes: u64,
     duplicate_bytes: u64,
 }
@@ -19,6 +21,19 @@ impl PlaybackTotals {
     pub(super) fn add_playback(&mut self, viewer: &ViewerPlan, played_s: f64, stalled_s: f64) {
         let total = self.durations_s.entry((viewer.load, viewer.link)).or_default();
         *total = (total.0 + played_s, total.1 + stalled_s);
+    }
+
+    pub(super) fn add_unreachable_stall(&mut self, load: usize, stalled_s: f64) {
+        *self.unreachable_durations_s.entry(load).or_default() += stalled_s;
+    }
+
+    pub(super) fn get_unreachable_stall_ratio(&self, load: usize) -> f64 {
+        let played_s = self
+            .durations_s
+            .range((load, 0)..(load + 1, 0))
+            .map(|(_, (played_s, _))| played_s)
+            .sum();
+        compute_ratio(self.unreachable_durations_s.get(&load).copied().unwrap_or(0.0), played_s)
     }
 
     pub(super) fn add_traffic(&mut self, received_bytes: u64, duplicate_bytes: u64) {

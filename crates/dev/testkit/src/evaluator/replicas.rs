@@ -14,7 +14,7 @@ use super::outages::Outages;
 use crate::{
     Plan, Scenario,
     history::SavedPack,
-    plan::Behavior,
+    plan::{Behavior, Machine},
     report::{DurabilityReport, Promise, Violations},
 };
 
@@ -51,6 +51,8 @@ struct PackState {
     length: u32,
     chunk_count: u32,
     is_saved: bool,
+    /// Its title was deleted, so only archive nodes keep it.
+    is_retained: bool,
     is_parity: bool,
     /// One bit for each archive node whose store holds the pack.
     archive_mask: u32,
@@ -85,6 +87,8 @@ pub(super) struct Replicas {
     detected_damage_count: u64,
     /// For each archive node, the time since which it runs.
     archives: Vec<Option<Timestamp>>,
+    /// For each store that has had I/O errors, the time at which they ended.
+    read_failure_ends: FxHashMap<Machine, Timestamp>,
     tab_quota_bytes: u64,
     /// Of the running tabs that count toward the quota.
     total_quota_bytes: u64,
@@ -259,10 +263,23 @@ impl Replicas {
         violations: &mut Violations,
     ) {
         let pack = self.packs.entry(serial).or_default();
-        if pack.is_saved && pack.archive_mask & 1 << archive != 0 {
+        if (pack.is_saved || pack.is_retained) && pack.archive_mask & 1 << archive != 0 {
             violations.add(Promise::P2, format!("archive {archive} deleted saved {serial:?}"));
         }
         pack.archive_mask &= !(1 << archive);
+    }
+
+    pub(super) fn set_reads_failing(&mut self, now: Timestamp, machine: Machine, is_failing: bool) {
+        self.read_failure_ends.insert(machine, if is_failing { Timestamp(u64::MAX) } else { now });
+    }
+
+    pub(super) fn mark_retained(&mut self, now: Timestamp, serial: PackSerial) {
+        let pack = self.packs.entry(serial).or_default();
+        if std::mem::take(&mut pack.is_saved) {
+            (pack.is_retained, pack.degraded_at) = (true, None);
+            self.saved_bytes -= u64::from(pack.length);
+            self.outages.end_outage(now, serial);
+        }
     }
 
     pub(super) fn mark_unreadable(&mut self, serial: PackSerial) {
@@ -322,14 +339,18 @@ impl Replicas {
     /// intact pack ever since `since`.
     pub(super) fn is_reachable(&self, serial: PackSerial, since: Timestamp) -> bool {
         let Some(pack) = self.packs.get(&serial) else { return false };
+        let is_readable =
+            |machine| self.read_failure_ends.get(&machine).is_none_or(|end| *end <= since);
         let is_archived = self.archives.iter().enumerate().any(|(archive, started_at)| {
-            pack.archive_mask & 1 << archive != 0 && started_at.is_some_and(|time| time <= since)
+            pack.archive_mask & 1 << archive != 0
+                && started_at.is_some_and(|time| time <= since)
+                && is_readable(Machine::Archive(archive))
         });
         is_archived
             || pack.holders.iter().any(|&(tab, stored_at)| {
-                let tab = &self.tabs[tab as usize];
+                let (machine, tab) = (Machine::Tab(tab as usize), &self.tabs[tab as usize]);
                 let is_responsive = tab.responsive_since.is_some_and(|time| time <= since);
-                let is_intact = !tab.damaged_packs.contains_key(&serial);
+                let is_intact = !tab.damaged_packs.contains_key(&serial) && is_readable(machine);
                 tab.is_honest && is_responsive && is_intact && stored_at <= since
             })
     }

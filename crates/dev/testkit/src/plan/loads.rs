@@ -42,7 +42,7 @@ impl LoadPlanner<'_> {
     /// Poisson arrivals go to the viewers in turn, so a seek rarely interrupts playback.
     fn plan_seeks(&mut self, load: &SeekLoad) {
         let interval = Exp::new(load.seeks_per_s).expect("seeks_per_s is validated");
-        let popularity = Zipf::new(self.plan.catalog.len() as f64, load.zipf_exponent)
+        let popularity = Zipf::new(self.scenario.catalog.title_count as f64, load.zipf_exponent)
             .expect("title_count and zipf_exponent are validated");
         let segment_count = self.plan.catalog[0].get_segment_count();
         let end_s = (load.start_s + load.duration_s).min(self.scenario.duration_s);

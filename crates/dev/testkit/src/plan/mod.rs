@@ -4,20 +4,21 @@
 
 mod arrival_curve;
 mod churn;
+mod faults;
 mod loads;
 
 use std::time::Duration;
 
 use blindcast_format::{PeerId, SegmentIndex, SigningKey};
 use blindcast_protocol::Timestamp;
-use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
+use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use self::arrival_curve::ArrivalCurve;
 use crate::{
     TitleContent,
-    random::{create_rng, sample_index},
-    scenario::{DamageFault, Direction, Fault, RouterFault, RouterTarget, Scenario},
+    random::sample_index,
+    scenario::{Direction, Fault, RouterTarget, Scenario},
 };
 
 /// Time that repair and collection get after the measured period, with no churn and no fault.
@@ -36,6 +37,13 @@ pub struct Plan {
     pub router_faults: Vec<RouterFaultPlan>,
     /// In order of time. None is later than `duration`.
     pub actions: Vec<(Duration, Action)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Machine {
+    Router(usize),
+    Archive(usize),
+    Tab(usize),
 }
 
 /// Indices refer to the lists of [`Plan`].
@@ -76,6 +84,19 @@ pub enum Action {
     },
     Announce {
         title: usize,
+    },
+    /// Deletes the title, or revokes its link.
+    Withdraw {
+        title: usize,
+        is_deletion: bool,
+    },
+    SetReadsFailing {
+        machine: Machine,
+        is_failing: bool,
+    },
+    SetClockOffset {
+        machine: Machine,
+        offset_s: i32,
     },
     StartRouterFault {
         fault: usize,
@@ -197,9 +218,12 @@ impl Plan {
     pub fn new(scenario: &Scenario) -> Self {
         let title_duration_s = scenario.catalog.title_duration_s;
         let initial_ratio = ArrivalCurve(&scenario.tabs.arrival_curve).get_initial_ratio();
+        let is_withdrawal =
+            |fault: &&Fault| matches!(fault, Fault::RevokeLink(_) | Fault::DeleteTitle(_));
+        let withdrawal_count = scenario.faults.iter().filter(is_withdrawal).count();
         let mut plan = Self {
             duration: Duration::from_secs_f64(scenario.duration_s),
-            catalog: (0..scenario.catalog.title_count)
+            catalog: (0..scenario.catalog.title_count + withdrawal_count)
                 .map(|title| TitleContent::new(scenario, title, title_duration_s))
                 .collect(),
             tabs: Vec::new(),
@@ -211,35 +235,7 @@ impl Plan {
         };
         churn::plan_churn(scenario, &mut plan);
         loads::plan_loads(scenario, &mut plan);
-        for (index, fault) in (0..).zip(&scenario.faults) {
-            let (kind, fault) = match fault {
-                Fault::KillRouter(fault) => (RouterFaultKind::Kill, fault),
-                Fault::PauseRouter(fault) => (RouterFaultKind::Pause, fault),
-                Fault::WipeRouter(fault) => (RouterFaultKind::Wipe, fault),
-                Fault::PartitionRouter(fault) => {
-                    (RouterFaultKind::Partition(fault.direction), fault)
-                }
-                Fault::LagCatalog(fault) => (RouterFaultKind::LagCatalog, fault),
-                Fault::DamageStores(fault) => {
-                    plan.add_damage(fault, create_rng(scenario.seed, "damage", &[index]));
-                    continue;
-                }
-                Fault::SplitRouters(fault) => (
-                    RouterFaultKind::Split { boundary: fault.count },
-                    &RouterFault {
-                        at_s: fault.at_s,
-                        // No router fails, so all of them remain targets of other faults.
-                        count: 0,
-                        target: RouterTarget::default(),
-                        direction: Direction::default(),
-                        duration_s: fault.duration_s,
-                    },
-                ),
-                Fault::CloseTabs(_) | Fault::PauseTabs(_) | Fault::KillArchive(_) => continue,
-            };
-            plan.add_router_fault(scenario, kind, fault);
-        }
-        plan.add_archive_faults(scenario);
+        faults::plan_faults(scenario, &mut plan);
         plan.actions.sort_by_key(|(time, _)| *time);
         plan
     }
@@ -253,50 +249,6 @@ impl Plan {
     pub fn get_viewer_lead(&self) -> Duration {
         let get_lead = |viewer: &ViewerPlan| viewer.open_duration?.checked_sub(viewer.seeks[0].0);
         self.viewers.iter().filter_map(get_lead).max().unwrap_or_default()
-    }
-
-    /// Each fault kills the first archive nodes that are running.
-    fn add_archive_faults(&mut self, scenario: &Scenario) {
-        let mut faults = Vec::from_iter(scenario.faults.iter().filter_map(|fault| match fault {
-            Fault::KillArchive(fault) => Some(fault),
-            _ => None,
-        }));
-        faults.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
-        let mut restart_times_s = vec![0.0; scenario.storage.get_archive_count()];
-        for fault in faults {
-            let archives = restart_times_s.iter_mut().enumerate();
-            let running = archives.filter(|(_, restart_s)| **restart_s <= fault.at_s);
-            for (archive, restart_s) in running.take(fault.count) {
-                *restart_s = fault.at_s + fault.duration_s.unwrap_or(scenario.duration_s);
-                self.add_action(fault.at_s, Action::KillArchive { archive });
-                self.add_action(*restart_s, Action::StartArchive { archive });
-            }
-        }
-    }
-
-    fn add_router_fault(
-        &mut self,
-        scenario: &Scenario,
-        kind: RouterFaultKind,
-        fault: &RouterFault,
-    ) {
-        let index = self.router_faults.len();
-        let mut random_order: Vec<usize> = (0..scenario.routers.count).collect();
-        random_order.shuffle(&mut create_rng(scenario.seed, "router fault", &[index as u64]));
-        let (count, target) = (fault.count, fault.target);
-        self.router_faults.push(RouterFaultPlan { kind, count, target, random_order });
-        self.add_action(fault.at_s, Action::StartRouterFault { fault: index });
-        let end_s = fault.at_s + fault.duration_s.unwrap_or(scenario.duration_s);
-        self.add_action(end_s, Action::EndRouterFault { fault: index });
-    }
-
-    fn add_damage(&mut self, fault: &DamageFault, mut rng: StdRng) {
-        for tab in 0..self.tabs.len() {
-            if rng.random_bool(fault.ratio) {
-                let time_s = fault.at_s + fault.window_s * rng.random::<f64>();
-                self.add_action(time_s, Action::DamageStore { tab });
-            }
-        }
     }
 
     /// Schedules `action` at `time_s`, or at the nearest end of the measured period.

@@ -27,6 +27,7 @@ pub struct Report {
     pub network: NetworkReport,
     pub archive: ArchiveReport,
     pub read: ReadReport,
+    pub withdrawal: WithdrawalReport,
     pub durability: DurabilityReport,
     pub upload: UploadReport,
     pub repair: RepairReport,
@@ -65,6 +66,15 @@ pub struct LoadReport {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub seek: Option<SeekReport>,
     pub stall_ratio: f64,
+    /// The part of `stall_ratio` in which viewers waited for a pack that was not reachable.
+    pub unreachable_stall_ratio: f64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct WithdrawalReport {
+    pub count: usize,
+    /// From a confirmed withdrawal to the start of the last read that succeeded.
+    pub max_delay_s: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -22,6 +22,8 @@ pub enum Promise {
     P6,
     /// Repair restores three replicas.
     P7,
+    /// A revoked link, or that of a deleted title, stops reading within 60 s.
+    Withdrawal,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]

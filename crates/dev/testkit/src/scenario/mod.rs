@@ -263,6 +263,30 @@ pub enum Fault {
     DamageStores(DamageFault),
     SplitRouters(GroupFault),
     KillArchive(GroupFault),
+    FailReads(MachineFault),
+    StepClocks(MachineFault),
+    RevokeLink(Withdrawal),
+    DeleteTitle(Withdrawal),
+}
+
+/// A fault of `ratio` of the tabs and archive nodes, and for clocks also of the routers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MachineFault {
+    pub at_s: f64,
+    pub ratio: f64,
+    /// How far ahead the wall clocks are set.
+    #[serde(default)]
+    pub offset_s: i32,
+    /// Without it, the fault lasts until the end of the measured period.
+    pub duration_s: Option<f64>,
+}
+
+/// An owner withdraws the access to an additional title, which one viewer keeps reading.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Withdrawal {
+    pub at_s: f64,
 }
 
 /// A fault of `count` routers or archive nodes that the scenario cannot choose.

@@ -264,6 +264,14 @@ impl Scenario {
                         at_s: 0.0..=self.duration_s, duration_s: TIME, count: 1.0..=max_count as f64,
                     });
                 }
+                Fault::FailReads(fault) | Fault::StepClocks(fault) => {
+                    check_fields!(section, fault, {
+                        at_s: 0.0..=self.duration_s, ratio: RATIO, duration_s: TIME,
+                    });
+                }
+                Fault::RevokeLink(fault) | Fault::DeleteTitle(fault) => {
+                    check_fields!(section, fault, { at_s: 0.0..=self.duration_s });
+                }
                 Fault::DamageStores(fault) => {
                     check_fields!(section, fault, {
                         at_s: 0.0..=self.duration_s, ratio: RATIO, window_s: TIME,

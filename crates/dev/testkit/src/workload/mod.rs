@@ -30,7 +30,7 @@ pub fn derive_identity(seed: &[u8; 32]) -> (SigningKey, u64) {
     (SigningKey::from_seed(seed), u64::from_le_bytes(*rng_seed))
 }
 
-fn configure_client(router_urls: Vec<String>, seed: &[u8; 32]) -> EndpointConfig {
+pub fn configure_client(router_urls: Vec<String>, seed: &[u8; 32]) -> EndpointConfig {
     let (identity, rng_seed) = derive_identity(seed);
     EndpointConfig::new(router_urls, identity, Role::Client, rng_seed)
 }

@@ -78,12 +78,15 @@ impl Playback {
 
     /// Ends the read of the next segment. A failed segment counts as stalled for its duration.
     pub(super) fn complete_read(&mut self, now: Timestamp, is_ok: bool) {
-        if !self.remaining_segments.is_empty() {
-            self.stalled += now - self.buffered_until;
-            self.stalled += if is_ok { Duration::ZERO } else { self.config.segment_duration };
-        }
+        self.stalled += self.get_current_stall(now, !is_ok);
         self.remaining_segments.start += 1;
         self.buffered_until = self.buffered_until.max(now) + self.config.segment_duration;
+    }
+
+    /// Returns how long playback has waited for the next segment, which may have failed.
+    pub(super) fn get_current_stall(&self, now: Timestamp, has_failed: bool) -> Duration {
+        let stall = now - self.buffered_until + self.config.segment_duration * has_failed.into();
+        if self.remaining_segments.is_empty() { Duration::ZERO } else { stall }
     }
 
     /// Returns the played and the stalled time. Buffered segments count as played.

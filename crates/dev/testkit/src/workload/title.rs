@@ -29,13 +29,26 @@ pub struct SavedTitle {
 }
 
 impl SavedTitle {
+    /// Names the viewers' link.
+    pub const TICKET_ID: TicketId = TicketId(1);
+
     /// Panics if `revision` lacks a track of `content`.
     pub fn new(content: TitleContent, revision: Arc<Revision>) -> Self {
+        Self::with_ticket(content, revision, Self::TICKET_ID, None)
+    }
+
+    /// Like [`Self::new`], with another link. `expiry_s` is a Unix time.
+    pub fn with_ticket(
+        content: TitleContent,
+        revision: Arc<Revision>,
+        id: TicketId,
+        expiry_s: Option<u64>,
+    ) -> Self {
         let select =
             |(track, name)| TrackSelection { track: TrackIndex(track), name, range_indices: None };
         let selections: Vec<_> = (0..).zip(content.list_track_names()).map(select).collect();
         let link = LinkIssuer::for_owner(&content.get_owner(), revision.get_header().clone())
-            .issue_link(&selections, TicketId(1), None)
+            .issue_link(&selections, id, expiry_s)
             .expect("the revision has the tracks of its content");
         Self { content, revision, link, tracks: OnceLock::new() }
     }

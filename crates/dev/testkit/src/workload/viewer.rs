@@ -30,6 +30,7 @@ const LINGER_DURATION: Duration = Duration::from_secs(1);
 struct SegmentRead {
     id: ReadId,
     segment: SegmentIndex,
+    started_at: Timestamp,
     /// The pack bytes that the viewer had received when the read started.
     earlier_bytes: u64,
 }
@@ -37,7 +38,6 @@ struct SegmentRead {
 struct Seek {
     read: SegmentRead,
     scheduled_at: Timestamp,
-    started_at: Timestamp,
     playable: PlayableTime,
 }
 
@@ -131,7 +131,7 @@ impl Viewer {
             self.record(now, EventKind::ChunksRequested { pack: extents[0].0.serial, byte_count });
         }
         let id = self.reader.read(now, self.title.link.get_root(), &positions, mode);
-        SegmentRead { id, segment, earlier_bytes: self.duplicates.received_bytes }
+        SegmentRead { id, segment, started_at: now, earlier_bytes: self.duplicates.received_bytes }
     }
 
     fn start_seek(&mut self, now: Timestamp, scheduled_at: Timestamp, segment: SegmentIndex) {
@@ -144,7 +144,7 @@ impl Viewer {
         let duration = Duration::from_millis(segments[segment.0 as usize].duration_ms.into());
         let playable = PlayableTime::new(lengths, duration);
         let read = self.read_segment(now, segment, ReadMode::Seek);
-        self.seeks.push(Seek { read, scheduled_at, started_at: now, playable });
+        self.seeks.push(Seek { read, scheduled_at, playable });
     }
 
     fn count_needed_bytes(&mut self, read: SegmentRead, is_complete: bool) {
@@ -233,8 +233,10 @@ impl Viewer {
         } else if let Some((playback, active)) = &mut self.playback
             && let Some(read) = active.take_if(|active| active.id == read)
         {
+            let stall = playback.get_current_stall(now, result.is_err());
             playback.complete_read(now, result.is_ok());
             playback.received_bytes += received_bytes;
+            self.record_stall(now, read, stall);
             read
         } else {
             return;
@@ -268,7 +270,7 @@ impl Viewer {
             segment: seek.read.segment,
             packs: self.title.list_packs(&self.list_positions(seek.read.segment)),
             scheduled_at: seek.scheduled_at,
-            started_at: seek.started_at,
+            started_at: seek.read.started_at,
             playable_ms: (playable_at - seek.scheduled_at).as_secs_f64() * 1e3,
             error: result.err().map(ToString::to_string),
             is_cache_hit: result.is_ok_and(|report| report.is_cached),
@@ -281,11 +283,21 @@ impl Viewer {
         self.record(now, EventKind::SeekFinished(Box::new(record)));
     }
 
+    fn record_stall(&mut self, now: Timestamp, read: SegmentRead, stall: Duration) {
+        if !stall.is_zero() {
+            let packs = self.title.list_packs(&self.list_positions(read.segment));
+            let (viewer, requested_at, stalled_s) =
+                (self.plan.viewer, read.started_at, stall.as_secs_f64());
+            self.record(now, EventKind::PlaybackStalled { viewer, packs, requested_at, stalled_s });
+        }
+    }
+
     fn stop_playback(&mut self, now: Timestamp) {
         let Some((playback, read)) = self.playback.take() else { return };
         if let Some(read) = read {
             self.reader.cancel(read.id);
             self.count_needed_bytes(read, false);
+            self.record_stall(now, read, playback.get_current_stall(now, false));
         }
         let (played, stalled) = playback.summarize(now);
         self.record(

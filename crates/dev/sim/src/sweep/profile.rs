@@ -1,11 +1,11 @@
-//! The theme of each seed.
+//! The profile of each seed.
 
 use serde::Serialize;
 
 /// The situation that a scenario provokes, on top of churn, seeks and router faults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
-pub enum Theme {
+pub enum FaultProfile {
     /// Devices reserve the same packs, or commit overlapping revisions, while routers fail.
     RacingUploads,
     /// A title is uploaded again just as the packs of its aborted upload are collected.
@@ -32,10 +32,18 @@ pub enum Theme {
     LaggingCatalog,
     /// Stores develop unreadable blocks, often in several replicas of one pack.
     DamagedReplicas,
+    /// Most tabs close for good, behind archive nodes that are slow or killed.
+    Archives,
+    /// A link is revoked and a title is deleted while routers are split and clocks step.
+    Withdrawals,
+    /// Stores fail every read for a while, and wall clocks step by days.
+    MachineFaults,
+    /// Packet loss, NATs, jitter and distant regions, whose routers are split.
+    WideAreaNetwork,
 }
 
-impl Theme {
-    /// The theme of each seed modulo the length, but for the exceptions in `from_seed`.
+impl FaultProfile {
+    /// The profile of each seed modulo the length, but for the exceptions in `from_seed`.
     pub const CYCLE: [Self; 16] = [
         Self::RacingUploads,
         Self::LateCollection,
@@ -61,6 +69,8 @@ impl Theme {
         match (seed / length, seed % length) {
             (3.., 8) => Self::LaggingCatalog,
             (3.., 10) => Self::DamagedReplicas,
+            (cycle @ 3.., 12) => [Self::Archives, Self::Withdrawals][cycle as usize % 2],
+            (cycle @ 3.., 13) => [Self::MachineFaults, Self::WideAreaNetwork][cycle as usize % 2],
             (_, index) => Self::CYCLE[index as usize],
         }
     }

@@ -1,0 +1,93 @@
+//! The faults of archives, machines and networks that profiles add to a scenario.
+
+use blindcast_testkit::{
+    Scenario,
+    scenario::{
+        Fault, GroupFault, MachineFault, NatShares, Network, RatioRange, Region, TabFault,
+        Withdrawal,
+    },
+};
+use rand::{RngExt, rngs::StdRng};
+
+/// Exceeds the time for which archives retain a deleted title.
+const MAX_CLOCK_STEP_S: i32 = 100 * 86_400;
+
+fn add_archives(scenario: &mut Scenario, rng: &mut StdRng) {
+    scenario.storage.archive_mbit_s = Some([4.0, 15.0, 100.0][rng.random_range(0..3)]);
+    scenario.storage.archive_count = Some(rng.random_range(1..=2));
+}
+
+fn add_split(scenario: &mut Scenario, count: usize, rng: &mut StdRng) {
+    let (at_s, duration_s) = (rng.random_range(0.0..25.0), Some(rng.random_range(5.0..150.0)));
+    scenario.faults.push(Fault::SplitRouters(GroupFault { at_s, count, duration_s }));
+}
+
+fn add_clock_step(scenario: &mut Scenario, rng: &mut StdRng) {
+    scenario.faults.push(Fault::StepClocks(MachineFault {
+        at_s: rng.random_range(0.0..40.0),
+        ratio: rng.random_range(0.3..1.0),
+        offset_s: rng.random_range(-MAX_CLOCK_STEP_S..MAX_CLOCK_STEP_S),
+        duration_s: Some(rng.random_range(2.0..30.0)),
+    }));
+}
+
+pub(super) fn add_archive_faults(scenario: &mut Scenario, rng: &mut StdRng) {
+    add_archives(scenario, rng);
+    scenario.tabs.quota_mib *= 4.0;
+    scenario.faults.push(Fault::CloseTabs(TabFault {
+        at_s: rng.random_range(5.0..60.0),
+        ratio: rng.random_range(0.4..0.7),
+        window_s: rng.random_range(0.0..2.0),
+        suppress_arrivals_s: 0.0,
+        duration_s: None,
+    }));
+    let (at_s, duration_s) = (rng.random_range(0.0..60.0), Some(rng.random_range(1.0..30.0)));
+    scenario.faults.push(Fault::KillArchive(GroupFault { at_s, count: 1, duration_s }));
+}
+
+pub(super) fn add_withdrawals(scenario: &mut Scenario, rng: &mut StdRng) {
+    add_archives(scenario, rng);
+    add_split(scenario, rng.random_range(1..scenario.routers.count), rng);
+    add_clock_step(scenario, rng);
+    for create_fault in [Fault::RevokeLink, Fault::DeleteTitle] {
+        scenario.faults.push(create_fault(Withdrawal { at_s: rng.random_range(5.0..35.0) }));
+    }
+}
+
+pub(super) fn add_machine_faults(scenario: &mut Scenario, rng: &mut StdRng) {
+    if rng.random() {
+        add_archives(scenario, rng);
+    }
+    add_clock_step(scenario, rng);
+    scenario.faults.push(Fault::FailReads(MachineFault {
+        at_s: rng.random_range(0.0..50.0),
+        ratio: rng.random_range(0.1..1.2_f64).min(1.0),
+        offset_s: 0,
+        duration_s: Some(rng.random_range(1.0..30.0)),
+    }));
+}
+
+pub(super) fn add_wide_area_network(scenario: &mut Scenario, rng: &mut StdRng) {
+    let symmetric = rng.random_range(0.0..0.25);
+    scenario.network = Network {
+        peer_rtt_ratio: RatioRange { min: 0.5, max: 1.0 },
+        jitter_ms: rng.random_range(0.0..10.0),
+        nat: NatShares { open: 0.25, port_restricted: 0.75 - symmetric, symmetric },
+        ipv6_ratio: rng.random_range(0.0..0.5),
+        browser_costs: true,
+    };
+    scenario.links.iter_mut().for_each(|link| link.loss_ratio = rng.random_range(0.0..0.005));
+    let (rtt_ms, count) =
+        (rng.random_range(0.0..200.0), rng.random_range(1..scenario.routers.count));
+    scenario.regions = vec![
+        Region { share: 0.5, router_count: count, rtt_ms: vec![0.0, rtt_ms] },
+        Region {
+            share: 0.5,
+            router_count: scenario.routers.count - count,
+            rtt_ms: vec![rtt_ms, 0.0],
+        },
+    ];
+    if rng.random() {
+        add_split(scenario, count, rng);
+    }
+}

@@ -1,0 +1,125 @@
+//! The faults that do not depend on churn.
+
+use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
+
+use super::{Action, Machine, Plan, RouterFaultKind, RouterFaultPlan};
+use crate::{
+    random::create_rng,
+    scenario::{
+        DamageFault, Direction, Fault, MachineFault, RouterFault, RouterTarget, Scenario,
+        Withdrawal,
+    },
+};
+
+pub(super) fn plan_faults(scenario: &Scenario, plan: &mut Plan) {
+    let mut withdrawn_titles = scenario.catalog.title_count..plan.catalog.len();
+    for (index, fault) in (0..).zip(&scenario.faults) {
+        let (kind, fault) = match fault {
+            Fault::KillRouter(fault) => (RouterFaultKind::Kill, fault),
+            Fault::PauseRouter(fault) => (RouterFaultKind::Pause, fault),
+            Fault::WipeRouter(fault) => (RouterFaultKind::Wipe, fault),
+            Fault::PartitionRouter(fault) => (RouterFaultKind::Partition(fault.direction), fault),
+            Fault::LagCatalog(fault) => (RouterFaultKind::LagCatalog, fault),
+            Fault::DamageStores(fault) => {
+                plan.add_damage(fault, create_rng(scenario.seed, "damage", &[index]));
+                continue;
+            }
+            Fault::SplitRouters(fault) => (
+                RouterFaultKind::Split { boundary: fault.count },
+                &RouterFault {
+                    at_s: fault.at_s,
+                    // No router fails, so all of them remain targets of other faults.
+                    count: 0,
+                    target: RouterTarget::default(),
+                    direction: Direction::default(),
+                    duration_s: fault.duration_s,
+                },
+            ),
+            Fault::FailReads(machine_fault) | Fault::StepClocks(machine_fault) => {
+                let is_clock = matches!(fault, Fault::StepClocks(_));
+                let rng = create_rng(scenario.seed, "machine fault", &[index]);
+                plan.add_machine_fault(scenario, machine_fault, is_clock, rng);
+                continue;
+            }
+            Fault::RevokeLink(Withdrawal { at_s }) | Fault::DeleteTitle(Withdrawal { at_s }) => {
+                let title = withdrawn_titles.next().expect("each withdrawal has a title");
+                let is_deletion = matches!(fault, Fault::DeleteTitle(_));
+                plan.add_action(*at_s, Action::Withdraw { title, is_deletion });
+                continue;
+            }
+            Fault::CloseTabs(_) | Fault::PauseTabs(_) | Fault::KillArchive(_) => continue,
+        };
+        plan.add_router_fault(scenario, kind, fault);
+    }
+    plan.add_archive_faults(scenario);
+}
+
+impl Plan {
+    /// Each fault kills the first archive nodes that are running.
+    fn add_archive_faults(&mut self, scenario: &Scenario) {
+        let mut faults = Vec::from_iter(scenario.faults.iter().filter_map(|fault| match fault {
+            Fault::KillArchive(fault) => Some(fault),
+            _ => None,
+        }));
+        faults.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
+        let mut restart_times_s = vec![0.0; scenario.storage.get_archive_count()];
+        for fault in faults {
+            let archives = restart_times_s.iter_mut().enumerate();
+            let running = archives.filter(|(_, restart_s)| **restart_s <= fault.at_s);
+            for (archive, restart_s) in running.take(fault.count) {
+                *restart_s = fault.at_s + fault.duration_s.unwrap_or(scenario.duration_s);
+                self.add_action(fault.at_s, Action::KillArchive { archive });
+                self.add_action(*restart_s, Action::StartArchive { archive });
+            }
+        }
+    }
+
+    fn add_router_fault(
+        &mut self,
+        scenario: &Scenario,
+        kind: RouterFaultKind,
+        fault: &RouterFault,
+    ) {
+        let index = self.router_faults.len();
+        let mut random_order: Vec<usize> = (0..scenario.routers.count).collect();
+        random_order.shuffle(&mut create_rng(scenario.seed, "router fault", &[index as u64]));
+        let (count, target) = (fault.count, fault.target);
+        self.router_faults.push(RouterFaultPlan { kind, count, target, random_order });
+        self.add_action(fault.at_s, Action::StartRouterFault { fault: index });
+        let end_s = fault.at_s + fault.duration_s.unwrap_or(scenario.duration_s);
+        self.add_action(end_s, Action::EndRouterFault { fault: index });
+    }
+
+    fn add_damage(&mut self, fault: &DamageFault, mut rng: StdRng) {
+        for tab in 0..self.tabs.len() {
+            if rng.random_bool(fault.ratio) {
+                let time_s = fault.at_s + fault.window_s * rng.random::<f64>();
+                self.add_action(time_s, Action::DamageStore { tab });
+            }
+        }
+    }
+
+    fn add_machine_fault(
+        &mut self,
+        scenario: &Scenario,
+        fault: &MachineFault,
+        is_clock: bool,
+        mut rng: StdRng,
+    ) {
+        let routers = (0..scenario.routers.count).filter(|_| is_clock).map(Machine::Router);
+        let archives = (0..scenario.storage.get_archive_count()).map(Machine::Archive);
+        let machines = routers.chain(archives).chain((0..self.tabs.len()).map(Machine::Tab));
+        let end_s = fault.at_s + fault.duration_s.unwrap_or(scenario.duration_s);
+        for machine in machines.filter(|_| rng.random_bool(fault.ratio)) {
+            for (time_s, is_failing, offset_s) in
+                [(fault.at_s, true, fault.offset_s), (end_s, false, 0)]
+            {
+                let action = match is_clock {
+                    true => Action::SetClockOffset { machine, offset_s },
+                    false => Action::SetReadsFailing { machine, is_failing },
+                };
+                self.add_action(time_s, action);
+            }
+        }
+    }
+}
