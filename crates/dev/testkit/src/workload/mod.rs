@@ -17,6 +17,7 @@ use blindcast_protocol::session::Role;
 
 pub use self::{
     device::{Device, DeviceEvent, LEASE_DURATION, get_geometry},
+    playable::PlayableTime,
     requests::{create_announcer, create_requester},
     title::{SavedTitle, describe_saved_packs, describe_saved_stripes},
     verifier::Verifier,

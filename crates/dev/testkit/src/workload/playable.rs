@@ -16,7 +16,7 @@ struct Chunk {
     later_ranges: Vec<Range<u32>>,
 }
 
-pub(super) struct PlayableTime {
+pub struct PlayableTime {
     chunks: Vec<Chunk>,
     segment_duration: Duration,
     time: Timestamp,
@@ -24,7 +24,7 @@ pub(super) struct PlayableTime {
 
 impl PlayableTime {
     /// `lengths` are those of the video chunk and then of the other chunks of the segment.
-    pub(super) fn new(lengths: impl IntoIterator<Item = u32>, segment_duration: Duration) -> Self {
+    pub fn new(lengths: impl IntoIterator<Item = u32>, segment_duration: Duration) -> Self {
         let create_chunk = |(index, length)| Chunk {
             length,
             key_frame_length: if index == 0 { KEY_FRAME_RATIO * f64::from(length) } else { 0.0 },
@@ -36,7 +36,7 @@ impl PlayableTime {
     }
 
     /// Records that `bytes` of the chunk at `index` are verified and can be decrypted.
-    pub(super) fn add_range(&mut self, now: Timestamp, index: usize, bytes: Range<u32>) {
+    pub fn add_range(&mut self, now: Timestamp, index: usize, bytes: Range<u32>) {
         let chunk = &mut self.chunks[index];
         let first_missing = chunk.available_length;
         chunk.later_ranges.push(bytes);
@@ -56,7 +56,7 @@ impl PlayableTime {
     }
 
     /// Returns the playable time, given that all remaining bytes became available at `now`.
-    pub(super) fn finish(&mut self, now: Timestamp) -> Timestamp {
+    pub fn finish(&mut self, now: Timestamp) -> Timestamp {
         (0..self.chunks.len()).for_each(|index| self.add_range(now, index, 0..u32::MAX));
         self.time
     }
