@@ -1,7 +1,8 @@
 //! Keeps a tab's repair traffic from filling the queues of its household's access link.
 //!
 //! While the tab transfers data, it sends echoes to its routers in turn. Their delays drive one
-//! [`RateController`] for each direction (journal/household-yield.md).
+//! [`RateController`] for each direction (journal/household-yield.md). A client only measures
+//! the queue of its downlink.
 
 mod controller;
 mod delay;
@@ -30,6 +31,9 @@ const ECHO_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Time from the start of a transfer to the first echo.
 const FIRST_ECHO_DELAY: Duration = Duration::from_millis(200);
+
+/// Seconds of queue from which a client's downlink is the bottleneck of its fetches.
+pub(crate) const CONGESTED_QUEUE_S: f64 = 0.02;
 
 /// A volunteer's limits in bytes per second, which apply to every priority but control messages.
 #[derive(Clone, Copy, Debug, Default)]
@@ -79,11 +83,18 @@ impl AccessLink {
             })
     }
 
+    /// Returns the queueing delay of the downlink that the latest echoes of all routers show.
+    pub(crate) fn get_downlink_queue_s(&self) -> f64 {
+        self.delays.iter().map(|(_, delay)| delay.queues[1].delay_s).reduce(f64::min).unwrap_or(0.0)
+    }
+
     pub(crate) fn get_download_status(&self) -> DownloadStatus {
         let Some([_, downlink]) =
             self.controllers.as_ref().filter(|_| self.interval_start.is_some())
         else {
-            return DownloadStatus::default();
+            let is_saturated =
+                self.controllers.is_none() && self.get_downlink_queue_s() >= CONGESTED_QUEUE_S;
+            return DownloadStatus { bytes_per_s: 0, is_saturated };
         };
         let limits = [self.get_repair_download_limit(), self.limits.download_bytes_per_s];
         let is_limited = limits.into_iter().flatten().any(|limit| downlink.reaches(limit as f64));

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use blindcast_format::{BlockRange, PackRef, VerifiedSlice};
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{Timestamp, transfer::TransferMessage};
 
 use super::Endpoint;
 use crate::{FetchId, cache::SliceCache};
@@ -70,6 +70,21 @@ pub(super) struct Checkpoint {
 }
 
 impl Endpoint {
+    /// Asks the sources of a starved `fetch` whether they are only busy.
+    pub(super) fn query_silent_sources(&mut self, now: Timestamp, fetch: FetchId) {
+        let Some(active) = self.fetches.get(&fetch).filter(|active| active.deadline.is_none())
+        else {
+            return;
+        };
+        for (peer, status) in self.dialer.channels.list_outgoing() {
+            if status.connecting_since.is_none()
+                && active.sources.holders.iter().any(|source| source.get_id() == peer)
+            {
+                self.outbox.send_control(status.link, TransferMessage::Echo { sent_at: now });
+            }
+        }
+    }
+
     /// Doubles the channels to each source that has spare capacity, if `fetch` is slow although the
     /// downlink is not saturated.
     pub(super) fn add_parallel_channels(&mut self, now: Timestamp, fetch: FetchId) {
@@ -79,11 +94,12 @@ impl Endpoint {
             return;
         };
         let current = Checkpoint { time: now, verified_bytes: active.verified_bytes };
-        let previous = *active.checkpoint.get_or_insert(current);
-        if now - previous.time < MEASUREMENT_DURATION {
+        if active.checkpoint.is_some_and(|previous| now - previous.time < MEASUREMENT_DURATION) {
             return;
         }
-        active.checkpoint = Some(current);
+        let previous = active.checkpoint.replace(current);
+        self.measure_downlink_queue(now);
+        let (Some(previous), active) = (previous, &self.fetches[&fetch]) else { return };
         let bytes_per_s = (current.verified_bytes - previous.verified_bytes) as f64
             / (now - previous.time).as_secs_f64();
         let missing_bytes = active.total_bytes.saturating_sub(active.verified_bytes);

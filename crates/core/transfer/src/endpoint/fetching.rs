@@ -31,6 +31,9 @@ const UNIT_BLOCK_COUNT_RANGE: (u32, u32) = (4, 64);
 /// A paced unit takes about this long on the downlink, which bounds the queue that it causes there.
 const PACED_UNIT_DURATION: Duration = Duration::from_millis(15);
 
+/// A unit takes about this long on a source's idle uplink, so that a busy one still shows progress.
+const SOURCE_UNIT_DURATION: Duration = Duration::from_millis(150);
+
 #[derive(Clone, Debug)]
 pub struct FetchRequest {
     pub pack: PackRef,
@@ -97,11 +100,7 @@ impl Endpoint {
         let unit_length = if priority <= Priority::Seek || sources.is_hot {
             UNIT_BLOCK_COUNT
         } else {
-            let limit = self.access_link.get_repair_download_limit().unwrap_or(u64::MAX) as f64;
-            (blocks.len() / TARGET_UNIT_COUNT)
-                .min((limit * PACED_UNIT_DURATION.as_secs_f64()) as u32 / BLOCK_LENGTH)
-                .next_power_of_two()
-                .clamp(UNIT_BLOCK_COUNT_RANGE.0, UNIT_BLOCK_COUNT_RANGE.1)
+            self.choose_unit_length(blocks, &sources.holders)
         };
         let (slices, gaps) = self.retained_blocks.read(pack, blocks);
         // Aligned units are the same for every reader, so caches never split them.
@@ -112,6 +111,19 @@ impl Endpoint {
         let fetch = self.register_fetch(now, spec, sources, deadline, slices);
         self.process_changes(now);
         fetch
+    }
+
+    /// Returns the blocks per unit of a fetch that reads holders and is not a seek.
+    fn choose_unit_length(&self, blocks: BlockRange, holders: &[Source]) -> u32 {
+        let downlink =
+            self.access_link.get_repair_download_limit().map(|limit| (limit, PACED_UNIT_DURATION));
+        let uplinks =
+            holders.iter().map(|source| (source.get_payload_bytes_per_s(), SOURCE_UNIT_DURATION));
+        let lengths = uplinks.chain(downlink).map(|(bytes_per_s, duration)| {
+            (bytes_per_s as f64 * duration.as_secs_f64()) as u32 / BLOCK_LENGTH
+        });
+        let length = lengths.fold(blocks.len() / TARGET_UNIT_COUNT, u32::min);
+        length.next_power_of_two().clamp(UNIT_BLOCK_COUNT_RANGE.0, UNIT_BLOCK_COUNT_RANGE.1)
     }
 
     /// Opens channels to `sources` ahead of a fetch.
@@ -285,6 +297,7 @@ impl Endpoint {
     }
 
     fn handle_starvation(&mut self, now: Timestamp, fetch: FetchId, idle_duration: Duration) {
+        self.query_silent_sources(now, fetch);
         let Some(active) = self.fetches.get_mut(&fetch) else { return };
         active.is_starved = true;
         let timeout = if active.deadline.is_some() { INTERACTIVE_TIMEOUT } else { BULK_TIMEOUT };

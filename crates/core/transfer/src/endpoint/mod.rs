@@ -144,6 +144,7 @@ pub struct Endpoint {
     /// The latest rate that the driver was given.
     egress_rate: Option<EgressRate>,
     sent_wire_bytes: u64,
+    next_queue_sample: Timestamp,
     retained_blocks: RetainedBlocks,
     fetcher: Fetcher,
     proxy: Proxy,
@@ -183,6 +184,7 @@ impl Endpoint {
             access_link: AccessLink::default(),
             egress_rate: None,
             sent_wire_bytes: 0,
+            next_queue_sample: now,
             retained_blocks: RetainedBlocks::default(),
             fetcher: Fetcher::default(),
             proxy: Proxy::new(CACHE_CAPACITY),
@@ -356,6 +358,9 @@ impl Endpoint {
                         if let TransferMessage::Data { slice, .. } = &reply {
                             self.totals.received_bytes += slice.payload.len() as u64;
                             self.record_transfer(now);
+                            if self.fetcher.is_seeking() {
+                                self.measure_downlink_queue(now);
+                            }
                         }
                         self.fetcher.handle_reply(now, link, reply, &mut self.outbox);
                     }
@@ -410,9 +415,7 @@ impl Endpoint {
             self.reported_address = address;
             self.events.push_back(EndpointEvent::SessionsChanged { address });
             self.dialer.reachability.handle_session_started(now);
-            if self.is_tab {
-                self.measure_new_sessions(now);
-            }
+            self.measure_new_sessions(now);
             self.refresh_paths(now);
         }
         if let Some(is_direct) = self.dialer.reachability.is_direct

@@ -1,5 +1,7 @@
 //! Connects the control of a tab's access link to its sessions, its fetcher and its driver.
 
+use std::time::Duration;
+
 use blindcast_protocol::{
     LinkId, Output, Timestamp,
     transfer::{EchoReply, TransferMessage},
@@ -10,6 +12,9 @@ use crate::{DownloadStatus, RateLimits, access_link::ByteCounts};
 
 /// Factor by which the estimate of the uplink must change to be reported. All routers learn of it.
 const REPORTED_UPLINK_RATIO: f64 = 1.25;
+
+/// Least time between two measurements of a client's downlink queue.
+const QUEUE_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Endpoint {
     pub fn set_rate_limits(&mut self, limits: RateLimits) {
@@ -46,6 +51,16 @@ impl Endpoint {
         }
     }
 
+    /// Has a client send an echo to each router. A tab does so continuously.
+    pub(super) fn measure_downlink_queue(&mut self, now: Timestamp) {
+        if !self.is_tab && now >= self.next_queue_sample {
+            self.next_queue_sample = now + QUEUE_SAMPLE_INTERVAL;
+            for session in self.sessions.list() {
+                self.outbox.send_control(session.link, TransferMessage::Echo { sent_at: now });
+            }
+        }
+    }
+
     pub(super) fn answer_echo(&mut self, now: Timestamp, link: LinkId, sent_at: Timestamp) {
         let has_spare_capacity =
             !self.access_link.is_uplink_saturated() && self.dialer.channels.has_spare_incoming();
@@ -57,8 +72,14 @@ impl Endpoint {
         if let Some(rtt) = self.dialer.handle_echo(now, link, reply) {
             self.fetcher.record_rtt(link, rtt);
         }
-        if !self.access_link.handle_echo(now, link, reply, self.get_byte_counts()) {
+        if self.dialer.channels.contains(link) {
+            if !reply.has_spare_capacity {
+                self.fetcher.record_busy_server(now, link);
+            }
             return;
+        }
+        if !self.access_link.handle_echo(now, link, reply, self.get_byte_counts()) {
+            return self.fetcher.record_downlink_queue(self.access_link.get_downlink_queue_s());
         }
         self.apply_rates();
         if let Some((reported, bytes_per_s)) =

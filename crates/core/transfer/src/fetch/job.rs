@@ -73,8 +73,8 @@ pub(super) struct Job {
     progress_at: Timestamp,
     starved_at: Timestamp,
     first_direct_request_at: Option<Timestamp>,
-    /// This fetch's part of the receive window, and the priority under which it is counted.
-    flight: (Priority, u64),
+    /// This fetch's part of the receive window.
+    flight_bytes: u64,
     /// Since when a request has waited for the pacer.
     pub(super) paced_since: Option<Timestamp>,
     is_pathless: bool,
@@ -97,7 +97,7 @@ impl Job {
             progress_at: now,
             starved_at: now,
             first_direct_request_at: None,
-            flight: (spec.priority, 0),
+            flight_bytes: 0,
             paced_since: None,
             is_pathless: false,
             tick_at: now,
@@ -174,6 +174,14 @@ impl Job {
         }
     }
 
+    pub(super) fn record_busy_server(&mut self, now: Timestamp, link: LinkId) {
+        for state in
+            self.paths.iter_mut().filter(|state| state.path.link == link && !self.is_interactive)
+        {
+            state.busy_at = now;
+        }
+    }
+
     pub(super) fn get_estimator(&self, path_index: usize) -> PathEstimator {
         self.paths[path_index].estimator
     }
@@ -244,31 +252,25 @@ impl Job {
         }
     }
 
-    /// Returns whether a viewer reads over several channels, which can overflow its downlink together.
-    pub(super) fn uses_window(&self) -> bool {
+    /// Returns whether a viewer seeks over several channels, which can overflow its downlink together.
+    fn uses_window(&self) -> bool {
         self.is_interactive
-            && matches!(self.priority, Priority::Seek | Priority::Playback)
+            && self.priority == Priority::Seek
             && self.paths.len() > 1
             && self.paths.iter().any(|state| !state.path.is_through_router)
     }
 
-    pub(super) fn record_progress(
-        &self,
-        now: Timestamp,
-        path_index: usize,
-        window: &mut ReceiveWindow,
-    ) {
-        if let Some(requested_at) = self.first_direct_request_at.filter(|_| self.uses_window()) {
-            window.record_progress(
-                self.report.direct_bytes,
-                now - requested_at,
-                self.paths[path_index].estimator.rtt_s,
-            );
-        }
+    /// Returns the mean rate of a seek's channels since its first request. Slices complete in bursts,
+    /// so a shorter interval would overstate it.
+    pub(super) fn measure_seek_rate(&self, now: Timestamp) -> Option<f64> {
+        let elapsed_s =
+            (now - self.first_direct_request_at.filter(|_| self.uses_window())?).as_secs_f64();
+        let rtt_s = self.paths.iter().map(|state| state.estimator.rtt_s).reduce(f64::min)?;
+        Some(self.report.direct_bytes as f64 / (elapsed_s - rtt_s).max(rtt_s))
     }
 
     pub(super) fn release_window(&mut self, window: &mut ReceiveWindow) {
-        window.replace_flight(self.flight.0, std::mem::take(&mut self.flight.1), 0);
+        window.flight_bytes -= std::mem::take(&mut self.flight_bytes);
     }
 
     pub(super) fn handle_refusal(
@@ -374,7 +376,8 @@ impl Job {
         let policy = self.get_policy();
         for path_index in 0..self.paths.len() {
             let state = &self.paths[path_index];
-            if !state.queue.is_empty() && now - state.progress_at >= policy.stall_timeout {
+            let silence = now - state.progress_at.max(state.busy_at);
+            if !state.queue.is_empty() && silence >= policy.stall_timeout {
                 self.fail_path(path_index, Some(SourceFault::Stalled), outbox, events);
             }
         }
@@ -414,7 +417,7 @@ impl Job {
         self.release_window(window);
         let share = self.uses_window().then(|| {
             let fetch_bytes: u32 = self.units.iter().map(Unit::get_byte_count).sum();
-            window.get_share(self.priority, fetch_bytes.into())
+            window.get_share(fetch_bytes.into())
         });
         let (mut requests, flight_bytes) = plan_requests(PlanInput {
             now,
@@ -425,8 +428,8 @@ impl Job {
             window: share.flatten(),
         });
         if share.is_some() {
-            self.flight = (self.priority, flight_bytes as u64);
-            window.replace_flight(self.priority, 0, self.flight.1);
+            self.flight_bytes = flight_bytes as u64;
+            window.flight_bytes += self.flight_bytes;
         }
         let first_paced_index = requests.iter().position(|&(_, unit_index)| {
             !pacer.admit_request(

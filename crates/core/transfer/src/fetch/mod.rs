@@ -168,11 +168,25 @@ impl Fetcher {
     }
 
     pub(crate) fn set_probed_downlink(&mut self, bytes_per_s: f64) {
-        self.window.record_probe(bytes_per_s);
+        self.window.bytes_per_s = Some(bytes_per_s);
+    }
+
+    pub(crate) fn is_seeking(&self) -> bool {
+        self.window.flight_bytes > 0
+    }
+
+    pub(crate) fn record_downlink_queue(&mut self, queue_s: f64) {
+        if self.is_seeking() {
+            self.window.record_queue(queue_s);
+        }
     }
 
     pub(crate) fn record_rtt(&mut self, link: LinkId, rtt: Duration) {
         self.jobs.values_mut().for_each(|job| job.record_rtt(link, rtt));
+    }
+
+    pub(crate) fn record_busy_server(&mut self, now: Timestamp, link: LinkId) {
+        self.jobs.values_mut().for_each(|job| job.record_busy_server(now, link));
     }
 
     pub fn cancel(&mut self, fetch: FetchId, outbox: &mut Outbox) {
@@ -223,7 +237,6 @@ impl Fetcher {
             TransferMessage::Data { slice, .. } => {
                 let origin = path.origin;
                 job.handle_slice(now, path_index, slice, outbox, &mut self.events);
-                job.record_progress(now, path_index, &mut self.window);
                 let estimators = self.estimators.entry(link).or_default();
                 estimators.retain(|entry| entry.0 != origin);
                 estimators.truncate(MAX_LINK_PATH_COUNT - 1);
@@ -289,8 +302,8 @@ impl Fetcher {
     fn advance(&mut self, now: Timestamp, fetch: FetchId, outbox: &mut Outbox) {
         let job = self.jobs.get_mut(&fetch).expect("timers and callers name only active fetches");
         if job.is_complete() {
-            if job.uses_window() {
-                self.window.record_completion();
+            if let Some(bytes_per_s) = job.measure_seek_rate(now) {
+                self.window.record_seek(bytes_per_s);
             }
             job.report_completion(now, &mut self.events);
             return self.cancel(fetch, outbox);

@@ -70,6 +70,8 @@ pub(super) struct PathState {
     pub(super) delivered_bytes: u64,
     /// Time of the latest delivery, or of the request that ended an idle period.
     pub(super) progress_at: Timestamp,
+    /// When the server last said that its uplink is full, which a relay would not change.
+    pub(super) busy_at: Timestamp,
     pub(super) estimator: PathEstimator,
 }
 
@@ -106,6 +108,7 @@ impl PathState {
             queue: Vec::new(),
             delivered_bytes: 0,
             progress_at: now,
+            busy_at: now,
         }
     }
 

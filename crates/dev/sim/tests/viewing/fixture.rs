@@ -20,7 +20,7 @@ use blindcast_testkit::{
 
 pub(crate) const TARGET: [ChunkPosition; 2] =
     [(VIDEO_TRACK, SegmentIndex(3)), (AUDIO_TRACK, SegmentIndex(3))];
-const TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) struct Cluster {
     pub(crate) world: World,
@@ -38,8 +38,14 @@ impl Cluster {
     }
 
     pub(crate) fn start_with_routers(router_count: usize) -> Self {
+        Self::start_with_overrides(router_count, &[])
+    }
+
+    /// `overrides` apply to the scenario that describes the title.
+    pub(crate) fn start_with_overrides(router_count: usize, overrides: &[String]) -> Self {
         let scenario =
-            Scenario::parse(include_str!("../../../../../scenarios/smoke.toml"), &[]).unwrap();
+            Scenario::parse(include_str!("../../../../../scenarios/smoke.toml"), overrides)
+                .unwrap();
         let content = TitleContent::new(&scenario, 0, 16.0);
         let mut world = World::new(WorldConfig::new(1, router_count));
         let link = AccessLink::new(40.0, 20.0);
@@ -85,17 +91,30 @@ impl Cluster {
         }
     }
 
+    pub(crate) fn list_video_positions(&self) -> Vec<ChunkPosition> {
+        let segment_count =
+            self.title.revision.get_header().get_leaf_range(VIDEO_TRACK).len() as u32;
+        (0..segment_count).map(|index| (VIDEO_TRACK, SegmentIndex(index))).collect()
+    }
+
+    pub(crate) fn create_endpoint_config(
+        &mut self,
+        role: Role,
+        is_relay_only: bool,
+    ) -> EndpointConfig {
+        self.reader_count += 1;
+        let seed = self.reader_count + 1;
+        let (urls, identity) = (self.world.get_router_urls(), SigningKey::from_seed(&[seed; 32]));
+        EndpointConfig { is_relay_only, ..EndpointConfig::new(urls, identity, role, seed.into()) }
+    }
+
     /// Starts a reader that opens the title.
     pub(crate) fn start_reader(
         &mut self,
         link: AccessLink,
         is_relay_only: bool,
     ) -> NodeHandle<Reader> {
-        self.reader_count += 1;
-        let seed = self.reader_count + 1;
-        let (urls, identity) = (self.world.get_router_urls(), SigningKey::from_seed(&[seed; 32]));
-        let config = EndpointConfig::new(urls, identity, Role::Client, seed.into());
-        let config = EndpointConfig { is_relay_only, ..config };
+        let config = self.create_endpoint_config(Role::Client, is_relay_only);
         let reader = self.world.spawn(
             link,
             move |now| Reader::new(config.clone(), now),
@@ -117,13 +136,21 @@ impl Cluster {
         &mut self,
         reader: NodeHandle<Reader>,
     ) -> Result<Duration, ReadError> {
+        self.finish_read(reader, &TARGET)
+    }
+
+    pub(crate) fn finish_read(
+        &mut self,
+        reader: NodeHandle<Reader>,
+        positions: &[ChunkPosition],
+    ) -> Result<Duration, ReadError> {
         let event = self.world.run_until(TIMEOUT, |world| {
             let mut events = world.take_events(reader).into_iter().map(|(_, event)| event);
             events.find(|event| !matches!(event, ReaderEvent::TitleOpened { .. }))
         });
         match event {
             Some(ReaderEvent::ReadCompleted { chunks, report, .. }) => {
-                assert_eq!(self.title.list_wrong_reads(&TARGET, &chunks), []);
+                assert_eq!(self.title.list_wrong_reads(positions, &chunks), []);
                 Ok(report.completed)
             }
             Some(ReaderEvent::ReadFailed { error, .. }) => Err(error),

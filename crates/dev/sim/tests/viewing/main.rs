@@ -1,8 +1,12 @@
 //! Reads in virtual time.
 
+mod bulk;
+mod capabilities;
 mod failover;
 mod fixture;
 mod packet_loss;
+mod peer;
 mod premiere;
 mod rebalancing;
 mod tampering;
+mod versions;
