@@ -68,7 +68,8 @@ fn check_revision(revision: &Revision) -> bool {
     }
     for stripe in &revision.stripes {
         for pack in stripe.list_packs() {
-            let reconstruction = Reconstruction::new(stripe, pack.serial).unwrap();
+            let reconstruction =
+                Reconstruction::new(stripe, &[pack.serial], stripe.get_shard_blocks()).unwrap();
             assert!(reconstruction.list_required_rows(|_| true).is_some());
         }
     }

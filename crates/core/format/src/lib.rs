@@ -13,8 +13,8 @@ mod pack;
 mod parity;
 mod payload;
 mod plan;
+mod reconstruction;
 mod revision;
-mod row_sum;
 mod signing;
 mod slice;
 mod stripe;
@@ -38,11 +38,11 @@ pub use pack::{
     EncodedPack, MAX_PACK_LENGTH, PackBuilder, PackEntry, PackError, decode_pack_header,
     encode_pack, encode_pack_header, get_pack_header_length, verify_pack,
 };
-pub use parity::{ParityEncoder, Reconstruction, ReconstructionError};
+pub use parity::ParityEncoder;
 pub use payload::Payload;
 pub use plan::{ChunkShape, MAX_TARGET_PACK_LENGTH, PackPlan, PlannedChunk, plan_packs};
+pub use reconstruction::{DecodedPart, Reconstruction, ReconstructionError, assemble_pack};
 pub use revision::{ChunkLocation, LocatedChunk, Revision, RevisionError};
-pub use row_sum::{PartialSum, RowSum, Term};
 pub use signing::{PublicKey, Signable, SignatureError, Signed, SigningKey};
 pub use slice::{
     BLOCK_LENGTH, BlockRange, PackTree, PackTreeBuilder, Slice, SliceError, VerifiedSlice,

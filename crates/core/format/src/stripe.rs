@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PackRef, get_pack_header_length};
+use crate::{BlockRange, PackRef, ParityCode, get_pack_header_length};
 
 /// Bytes to which a parity shard is padded: the unit of the field arithmetic.
 pub(crate) const SHARD_ALIGNMENT: u32 = 64;
@@ -37,6 +37,14 @@ impl Stripe {
     /// Returns the bytes of each row that the code covers. The stripe must be well formed.
     pub fn get_shard_length(&self) -> u32 {
         self.parity[0].length - get_pack_header_length(1)
+    }
+
+    pub fn get_shard_blocks(&self) -> BlockRange {
+        BlockRange::cover(0..self.get_shard_length())
+    }
+
+    pub fn get_code(&self) -> ParityCode {
+        ParityCode { data_count: self.data.len(), parity_count: self.parity.len() }
     }
 
     pub fn is_well_formed(&self) -> bool {

@@ -4,19 +4,19 @@
 //! orders, serves block reads and scrubs its store. The driver owns the store and answers each
 //! [`TabEvent`].
 
+mod concurrency;
 mod config;
 mod copies;
+mod decoding;
 mod deletion_nonces;
+mod download;
 mod event;
 mod inventory;
 mod limits;
 mod read_faults;
 mod receipts;
-mod reconstruction;
 mod registration;
-mod salvage;
 mod scrub;
-mod slots;
 mod statistics;
 pub mod store;
 mod store_health;

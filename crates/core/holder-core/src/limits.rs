@@ -81,12 +81,6 @@ impl Tab {
     pub(crate) fn apply_rates(&mut self) {
         let TabLimits { upload_bytes_per_s, download_bytes_per_s, .. } = self.limits;
         self.endpoint.set_rate_limits(RateLimits { upload_bytes_per_s, download_bytes_per_s });
-        let measured = self.statistics.uplink_kbit_s;
-        // The downlink of an access link is rarely slower than its uplink. Copies do not quite reach a
-        // download limit, so only half of it counts.
-        let uplink_bytes_per_s = u64::from(measured.unwrap_or(0)) * BYTES_PER_KBIT;
-        self.slots.min_downlink_bytes_per_s = uplink_bytes_per_s
-            .min(self.limits.download_bytes_per_s.map_or(u64::MAX, |limit| limit / 2));
     }
 
     pub(crate) fn send_padding(&mut self, length: u32) {

@@ -52,7 +52,7 @@ impl Tab {
         self.send_to_gateway(TabMessage::Unregister);
         self.gateway = None;
         self.manifest_buffer.clear();
-        self.cancel_partial_sums();
+        self.cancel_decoding();
         let (Some(gateway), Some(actual)) = (gateway, self.endpoint.get_cluster_id()) else {
             return;
         };
@@ -114,13 +114,16 @@ impl Tab {
             && self.inventory.get_pack_count() + self.copies.len() >= MAX_INVENTORY_LENGTH;
         Capacity {
             free_bytes: if is_inventory_full { 0 } else { self.get_offered_bytes() },
-            // A reconstruction uses the whole downlink.
-            slot_count: if self.is_reconstructing() {
-                0
-            } else {
-                self.slots.get_count() + self.count_slow_copies() as u8
-            },
+            slot_count: self.receive_limit.count,
+            send_limit: self.send_limit.get_count(self.get_usable_uplink()),
+            excess_bytes: self.inventory.get_stored_bytes().saturating_sub(self.limits.quota_bytes),
         }
+    }
+
+    /// Returns the uplink in bytes per second, reduced to the volunteer's limit, or 0 if unknown.
+    pub(crate) fn get_usable_uplink(&self) -> u64 {
+        let bytes_per_s = u64::from(self.statistics.uplink_kbit_s.unwrap_or(0)) * BYTES_PER_KBIT;
+        bytes_per_s.min(self.limits.upload_bytes_per_s.unwrap_or(u64::MAX))
     }
 
     fn get_status(&self) -> TabStatus {

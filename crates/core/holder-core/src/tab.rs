@@ -14,17 +14,17 @@ use bytes::BytesMut;
 
 use crate::{
     ArchiveConfig, StoreToken, TabConfig, TabEvent, TabLimits, TabStatistics, WriteError,
+    concurrency::{ReceiveLimit, SendLimit},
     copies::PendingCopy,
+    decoding::Decoding,
     deletion_nonces::DeletionNonces,
     event::ReadPurpose,
     inventory::{Fault, Inventory},
     limits::VolumeMeter,
     read_faults::Retries,
     receipts::Verifications,
-    reconstruction::RowFetches,
     registration::RegistrationState,
     scrub::Scrub,
-    slots::Slots,
     store_health::StoreHealth,
 };
 
@@ -40,7 +40,9 @@ pub struct Tab {
     pub(crate) copies: BTreeMap<PackSerial, PendingCopy>,
     pub(crate) verifications: Verifications,
     scrub: Scrub,
-    pub(crate) slots: Slots,
+    pub(crate) decoding: Option<Decoding>,
+    pub(crate) receive_limit: ReceiveLimit,
+    pub(crate) send_limit: SendLimit,
     pub(crate) limits: TabLimits,
     pub(crate) is_paused: bool,
     pub(crate) volume: VolumeMeter,
@@ -84,7 +86,9 @@ impl Tab {
             inventory,
             copies: BTreeMap::new(),
             verifications: Verifications::default(),
-            slots: Slots::default(),
+            decoding: None,
+            receive_limit: ReceiveLimit::new(now),
+            send_limit: SendLimit::default(),
             limits: config.limits,
             is_paused: false,
             volume: VolumeMeter { usage: config.usage, ..VolumeMeter::default() },
@@ -122,7 +126,7 @@ impl Tab {
             pack_count: self.inventory.get_pack_count() as u64,
             stored_bytes: self.inventory.get_stored_bytes(),
             quota_bytes: self.get_usable_quota(),
-            active_copy_count: self.copies.len() as u32,
+            active_copy_count: self.copies.len() as u32 + u32::from(self.decoding.is_some()),
             sent_bytes: totals.served_bytes.iter().sum(),
             received_bytes: totals.received_bytes,
             ..self.statistics
@@ -212,6 +216,13 @@ impl Tab {
         }
     }
 
+    fn record_repair_read(&mut self, now: Timestamp, serial: PackSerial) {
+        let sent_bytes = self.endpoint.get_totals().served_bytes.iter().sum();
+        if self.send_limit.record_read(now, serial, sent_bytes, self.get_usable_uplink()) {
+            self.report_status();
+        }
+    }
+
     fn delete_pack(&mut self, serial: PackSerial) {
         self.events.extend(self.inventory.remove(serial).map(|pack| TabEvent::DeletePack { pack }));
         self.send_to_gateway(TabMessage::Dropped { serial, capacity: self.get_capacity() });
@@ -223,6 +234,9 @@ impl Tab {
                 EndpointEvent::ReadRequested { token, pack, blocks }
                     if self.inventory.contains(&pack) =>
                 {
+                    if token.get_priority() > Priority::Playback {
+                        self.record_repair_read(now, pack.serial);
+                    }
                     self.events.push_back(TabEvent::read_slice(
                         ReadPurpose::Peer(token),
                         pack,
@@ -230,7 +244,7 @@ impl Tab {
                     ));
                 }
                 EndpointEvent::ReadRequested { token, pack, blocks } => {
-                    let slice = self.find_partial_sum(&pack).map(|sum| sum.create_slice(blocks));
+                    let slice = self.find_decoded_part(&pack).map(|part| part.create_slice(blocks));
                     self.endpoint.complete_read(token, slice)
                 }
                 EndpointEvent::SessionsChanged { address } => {
@@ -249,15 +263,15 @@ impl Tab {
                 }
                 EndpointEvent::Message { .. } | EndpointEvent::FetchStarved { .. } => {}
                 EndpointEvent::FetchCompleted { fetch, payload, report } => {
-                    self.handle_fetched(
+                    self.complete_fetch(
                         now,
                         fetch,
-                        payload,
+                        Ok(payload),
                         report.direct_bytes + report.relayed_bytes,
                     );
                 }
                 EndpointEvent::FetchFailed { fetch, error } => {
-                    self.handle_fetch_failure(now, fetch, error)
+                    self.complete_fetch(now, fetch, Err(error), 0)
                 }
                 EndpointEvent::SourceFailed { peer, pack, .. } => {
                     self.send_to_gateway(TabMessage::Report { peer, serial: pack.serial });
@@ -272,22 +286,15 @@ impl Tab {
                 self.handle_stale_registration(now, counter);
             }
             GatewayMessage::MeasureUplink { length } => self.send_padding(length),
-            GatewayMessage::UplinkMeasured { kbit_s } => self.start_pacing(kbit_s),
-            GatewayMessage::Authorize(capability) => self.endpoint.add_capability(now, capability),
-            GatewayMessage::Copy(order) => self.start_copy(now, *order),
-            GatewayMessage::Reconstruct(order) => {
-                self.start_reconstruction(now, order.pack, RowFetches::for_stripe(*order))
+            GatewayMessage::UplinkMeasured { kbit_s } => {
+                self.start_pacing(kbit_s);
+                self.report_status();
             }
-            GatewayMessage::SumRows(order) => {
-                self.start_reconstruction(now, order.pack, RowFetches::for_sum(*order))
-            }
-            GatewayMessage::UpdateSources { serial, sources } => {
-                self.update_sources(now, serial, sources)
-            }
+            GatewayMessage::Copy(order) => self.handle_copy_order(now, *order),
+            GatewayMessage::Decode(order) => self.handle_decoding_order(now, *order),
+            GatewayMessage::CancelDecoding => self.cancel_decoding(),
             GatewayMessage::CancelCopy { serial } => {
-                if self.cancel_copy(serial) {
-                    self.report_status();
-                }
+                self.cancel_copy(serial);
             }
             GatewayMessage::SignReceipt { request, pack, nonce } => {
                 self.request_receipt(now, request, pack, nonce);
@@ -331,6 +338,7 @@ impl Node for Tab {
 
     fn handle_timeout(&mut self, now: Timestamp) {
         self.endpoint.handle_timeout(now);
+        self.check_orders(now);
         self.retry_registration(now);
         self.start_due_retry(now);
         self.expire_write_failure(now);
@@ -363,6 +371,7 @@ impl Node for Tab {
             self.endpoint.poll_timeout(),
             self.store_health.poll_timeout(),
             self.registration.retry_at,
+            self.poll_order_timeout(),
             self.retries.poll_timeout(),
             self.scrub.poll_timeout().filter(|_| self.is_serving()),
         ];

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     PeerAddress, RequestId, RouterId,
     signal::Source,
-    storage::{DeletionNonce, Receipt},
+    storage::{CopySources, DeletionNonce, REPLICA_COUNT, Receipt},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,7 +44,7 @@ pub struct Batch {
     pub requests: Vec<RouterRequest>,
 }
 
-/// Receivers ignore an update other than `Register` unless its sender is the tab's gateway.
+/// Receivers ignore an update other than `Register` and `AddTransfers` unless its sender is the tab's gateway.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DirectoryUpdate {
     /// Replaces the tab's record and inventory, unless the directory has a higher counter.
@@ -74,6 +74,21 @@ pub enum DirectoryUpdate {
         serial: PackSerial,
         reason: Exclusion,
     },
+    /// The sender, as a coordinator, started or ended transfers.
+    AddTransfers {
+        key: TransferKey,
+        change: i16,
+    },
+}
+
+/// A kind of transfer of which a node has a bounded number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TransferKey {
+    pub node: PeerId,
+    /// The node is the destination, not a source.
+    pub is_inbound: bool,
+    /// Such a transfer does not wait for those that are not expedited.
+    pub is_expedited: bool,
 }
 
 /// Why a stored replica does not count.
@@ -95,6 +110,10 @@ pub struct TabRecord {
     /// Measured, and reduced to the volunteer's limit. 0 if unknown.
     pub uplink_kbit_s: u32,
     pub rtt_ms: u16,
+    /// Concurrent copies from the node.
+    pub send_limit: u8,
+    /// Concurrent copies for which a coordinator names the node. 0 while an archive takes none.
+    pub receive_limit: u8,
     pub is_direct: bool,
     pub is_archive: bool,
     /// False while the tab is silent or paused.
@@ -121,8 +140,10 @@ impl TabRecord {
 /// Capacity of the counted tabs of one gateway.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayLoad {
-    /// Further `Place` requests that the gateway can start or queue now.
+    /// Further `Place` requests that the gateway can start now.
     pub credit: u32,
+    /// Further tabs that may decode.
+    pub decoder_count: u32,
     /// False after a restart of all routers, until the tabs have had time to register again.
     pub is_established: bool,
     pub tab_count: u32,
@@ -135,8 +156,8 @@ pub struct GatewayLoad {
 pub struct Space {
     pub quota_bytes: u64,
     pub free_bytes: u64,
-    /// Free space of the emptiest tab.
-    pub max_free_bytes: u64,
+    /// Failure domain and free bytes of the emptiest tabs in distinct domains, the emptiest first.
+    pub emptiest_tabs: [(u32, u64); REPLICA_COUNT],
     /// Packs of the catalog's mean length that fit.
     pub free_pack_count: u64,
     /// Tabs in which one such pack fits.
@@ -145,20 +166,34 @@ pub struct Space {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RouterRequest {
-    /// To a pack's coordinator: an uploader has the pack. Repeated until a tab holds it.
+    /// To a pack's coordinator. Repeated until a tab holds the pack.
     Offer {
         serial: PackSerial,
-        uploader: Source,
+        offer: Offer,
     },
-    /// To a gateway: make one replica on one of its tabs. Repeating it changes the urgency.
-    Place(Placement),
+    /// To a gateway: make one replica on one of its nodes.
+    Place(Placement, Destination),
+    /// Replaces the sources and urgency of a placement in progress.
+    UpdatePlacement(Placement),
     CancelPlacement {
-        serial: PackSerial,
+        task: TaskId,
+        request: RequestId,
     },
     /// To the coordinator: the result of `Place`.
     Placed {
-        serial: PackSerial,
+        task: TaskId,
+        request: RequestId,
         outcome: PlacementOutcome,
+    },
+    /// To a gateway: decode the lost packs of this pack's stripe. Offers follow if it can.
+    Reconstruct {
+        serial: PackSerial,
+        /// False after failures, because a wrong part does not show which of several tabs made it.
+        allows_sharing: bool,
+    },
+    /// To the gateway that offered parts of the pack: they could not be assembled.
+    DiscardParts {
+        serial: PackSerial,
     },
     /// To a gateway whose `Register` was ignored: the directory has one with this counter.
     StaleRegistration {
@@ -191,29 +226,56 @@ pub enum RouterRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Placement {
+    pub task: TaskId,
+    /// Distinguishes the attempts of a task.
+    pub request: RequestId,
     pub pack: PackRef,
-    pub method: PlacementMethod,
-    /// The pack is saved and has at most one counted holder.
+    pub sources: CopySources,
+    /// The copy precedes other repair on its sources' uplinks.
     pub is_urgent: bool,
-    /// Better tabs are lacking: a relay-only tab may copy the pack, and a slow one reconstruct it.
-    pub allows_any_tab: bool,
-    /// Failed attempts so far. Each one doubles the timeout.
-    pub attempt_count: u8,
+    /// Failed attempts so far. Each halves the rate that the copy must reach.
+    pub failure_count: u8,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum PlacementMethod {
-    /// From the holders in the gateway's directory, and from `uploaders`.
-    Copy {
-        uploaders: Vec<Source>,
-    },
-    Reconstruct,
+/// A pack's need for one more copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId {
+    pub serial: PackSerial,
+    /// The archive node that lacks the pack, or `None` for a replica on a tab.
+    pub archive: Option<PeerId>,
+}
+
+/// A source of a pack that is not a holder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Offer {
+    Uploader(Source),
+    /// `Parts` follows.
+    Decoding,
+    Parts(Vec<(PackRef, Source)>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Destination {
+    /// An archive, or a tab that replaces its unreadable record and so needs no free space.
+    Node(PeerId),
+    AnyTab(TabFilter),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TabFilter {
+    pub is_relay_only: bool,
+    /// The tab may be in the failure domain of a holder.
+    pub allows_shared_domain: bool,
+    /// The tab may leave the pack with slow holders only.
+    pub allows_slow_holders: bool,
+    /// The copy may use space that an eviction has freed.
+    pub allows_reserved_space: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PlacementOutcome {
     Stored,
-    /// No slot became free in time.
+    /// No suitable tab has a free slot, or the tab left.
     Busy,
     /// Every tab of the gateway is full or already holds the pack.
     NoSpace,

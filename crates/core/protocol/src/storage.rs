@@ -1,9 +1,12 @@
 //! Messages between a tab and its gateway about stored packs.
 //!
+//! An order is a lease. The gateway repeats it with a new capability while the tab reports progress,
+//! and the tab abandons it when the capability expires.
+//!
 //! Challenges are not listed here: they are ordinary block reads.
 
 use blindcast_format::{
-    ClusterId, MerkleRoot, PackId, PackRef, PackSerial, PeerId, Signable, Signed, Stripe, Term,
+    BlockRange, ClusterId, MerkleRoot, PackRef, PackSerial, PeerId, Signable, Signed, Stripe,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -16,8 +19,8 @@ pub const REPLICA_COUNT: usize = 3;
 /// Serials per message, and therefore packs per tab. An archive node sends several messages.
 pub const MAX_INVENTORY_LENGTH: usize = 131_072;
 
-/// Concurrent copies per tab, those from slow sources included. Each needs a data channel per source, and browsers allow few.
-pub const MAX_SLOT_COUNT: u8 = 28;
+/// Concurrent copies to one tab. Each needs memory for its pack and a data channel per source.
+pub const MAX_SLOT_COUNT: u8 = 32;
 
 /// Messages of equal length in which a tab answers `MeasureUplink`.
 pub const PADDING_MESSAGE_COUNT: u32 = 16;
@@ -92,10 +95,15 @@ pub enum TabMessage {
     Available {
         serial: PackSerial,
     },
-    /// The tab serves the partial sum under the pack's serial and this hash, until `CancelCopy`.
-    PartialSum {
+    /// Answers a repeated `Copy` with the verified bytes so far.
+    CopyProgress {
         serial: PackSerial,
-        id: PackId,
+        byte_count: u64,
+    },
+    /// Answers a repeated `Decode`, and reports its end.
+    Decoding {
+        request: RequestId,
+        status: DecodingStatus,
     },
 }
 
@@ -112,14 +120,11 @@ pub enum GatewayMessage {
     UplinkMeasured {
         kbit_s: u32,
     },
-    /// Repeating an order adds its sources and sets its priority.
+    /// Repeating an order replaces its sources, priority and capability.
     Copy(Box<CopyOrder>),
-    Reconstruct(Box<ReconstructionOrder>),
-    /// Replaces the sources of a reconstruction in progress.
-    UpdateSources {
-        serial: PackSerial,
-        sources: Vec<Vec<Source>>,
-    },
+    /// Replaces a decoding with another request ID.
+    Decode(Box<DecodingOrder>),
+    CancelDecoding,
     CancelCopy {
         serial: PackSerial,
     },
@@ -146,10 +151,6 @@ pub enum GatewayMessage {
         bytes: Bytes,
         is_last: bool,
     },
-    /// One step of a reconstruction that several tabs share.
-    SumRows(Box<SumOrder>),
-    /// Precedes an order, and is repeated while the order runs.
-    Authorize(SignedCapability),
 }
 
 /// Why a store returned no bytes, from the less to the more severe.
@@ -203,6 +204,10 @@ pub struct Capacity {
     pub free_bytes: u64,
     /// Number of concurrent copies that the tab accepts.
     pub slot_count: u8,
+    /// Number of concurrent copies that may read from the tab.
+    pub send_limit: u8,
+    /// Stored bytes beyond the quota.
+    pub excess_bytes: u64,
 }
 
 /// Whether data channels to other tabs open.
@@ -216,40 +221,40 @@ pub enum Connectivity {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopyOrder {
     pub pack: PackRef,
-    pub sources: Vec<Source>,
+    pub sources: CopySources,
     pub priority: Priority,
-    /// The sources are uploaders, so the copy is not repair.
-    pub is_upload: bool,
+    pub capability: SignedCapability,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopySources {
+    Holders(Vec<Source>),
+    Uploaders(Vec<Source>),
+    /// The consecutive parts of a reconstructed pack, each with the tab that decoded it.
+    Parts(Vec<(PackRef, Source)>),
+}
+
+/// Has a tab decode one block range of the lost packs of a stripe, and serve it from memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReconstructionOrder {
-    pub pack: PackRef,
+pub struct DecodingOrder {
+    pub request: RequestId,
     pub stripe: Stripe,
-    /// Sources of each row of `stripe`; empty for an unavailable row.
+    pub targets: Vec<PackSerial>,
+    pub blocks: BlockRange,
+    /// Sources of each row of `stripe`, the best first; empty for an unavailable row.
     pub sources: Vec<Vec<Source>>,
+    pub priority: Priority,
+    pub capability: SignedCapability,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SumOrder {
-    /// The pack that is being reconstructed.
-    pub pack: PackRef,
-    /// Bytes of the sum.
-    pub shard_length: u32,
-    pub terms: Vec<Term>,
-    /// Sources of each term.
-    pub sources: Vec<Vec<Source>>,
-    pub output: SumOutput,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SumOutput {
-    /// The tab keeps the sum in memory and reports `PartialSum`.
-    PartialSum,
-    /// The sum is the pack, which the tab stores.
-    DataPack,
-    /// The same for a parity pack.
-    ParityPack,
+pub enum DecodingStatus {
+    Reading {
+        byte_count: u64,
+    },
+    /// The part of each target.
+    Finished(Vec<PackRef>),
+    Failed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

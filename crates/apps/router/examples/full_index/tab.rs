@@ -12,8 +12,8 @@ use blindcast_protocol::{
     Input, Message, Node, Output, PeerAddress, Priority, Timestamp,
     session::Role,
     storage::{
-        Capacity, Connectivity, DeletionNonce, GatewayMessage, PADDING_MESSAGE_COUNT, Registration,
-        StorageMessage, TabMessage, TabStatus,
+        Capacity, Connectivity, DecodingStatus, DeletionNonce, GatewayMessage,
+        PADDING_MESSAGE_COUNT, Registration, StorageMessage, TabMessage, TabStatus,
     },
 };
 use blindcast_transfer::{Endpoint, EndpointConfig, EndpointEvent};
@@ -27,8 +27,6 @@ use crate::{
 const MEAN_COPY_DURATION: Duration = Duration::from_secs(4);
 const SLOT_COUNT: u8 = 8;
 const UPLINK_KBIT_S: u32 = 30_000;
-/// A reconstruction reads a whole stripe at several times the rate of one copy.
-const COPIES_PER_RECONSTRUCTION: u32 = 15;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
@@ -89,6 +87,8 @@ impl LoadTab {
         Capacity {
             free_bytes: self.quota_bytes.saturating_sub(stored_bytes),
             slot_count: SLOT_COUNT,
+            send_limit: SLOT_COUNT,
+            excess_bytes: 0,
         }
     }
 
@@ -124,8 +124,15 @@ impl LoadTab {
             MEAN_COPY_DURATION.mul_f64(rand::random_range(0.5..1.5) / *self.churn_factor.borrow());
         match order {
             GatewayMessage::Copy(order) => self.start_copy(order.pack.serial, now + copy_duration),
-            GatewayMessage::Reconstruct(order) => {
-                self.start_copy(order.pack.serial, now + copy_duration * COPIES_PER_RECONSTRUCTION);
+            GatewayMessage::Decode(order) => {
+                let length =
+                    order.blocks.to_byte_range(order.stripe.get_shard_length()).len() as u32;
+                let targets =
+                    order.stripe.list_packs().filter(|pack| order.targets.contains(&pack.serial));
+                let status = DecodingStatus::Finished(
+                    targets.map(|pack| blindcast_format::PackRef { length, ..*pack }).collect(),
+                );
+                self.send(TabMessage::Decoding { request: order.request, status });
             }
             GatewayMessage::CancelCopy { serial } => {
                 if let Some(end) = self.copies.remove(&serial) {

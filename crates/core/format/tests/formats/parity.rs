@@ -1,8 +1,9 @@
-//! Stripe geometry, and reconstruction by one tab or from partial sums.
+//! Stripe geometry, and reconstruction in one part or several.
 
 use blindcast_format::{
-    EncodedPack, PackRef, ParityCode, ParityEncoder, Payload, Reconstruction, ReconstructionError,
-    RowSum, Stripe, StripeGeometry, Term, encode_pack, get_parity_pack_length, limit_pack_length,
+    BlockRange, EncodedPack, PackSerial, ParityCode, ParityEncoder, Payload, Reconstruction,
+    ReconstructionError, Stripe, StripeGeometry, assemble_pack, encode_pack,
+    get_parity_pack_length, limit_pack_length,
 };
 use proptest::prelude::*;
 
@@ -31,12 +32,61 @@ fn reconstruct_row(
     target_row: usize,
     input_rows: &[usize],
 ) -> Result<Payload, ReconstructionError> {
-    let packs: Vec<_> = stripe.list_packs().collect();
-    let mut reconstruction = Reconstruction::new(stripe, packs[target_row].serial)?;
+    let target = stripe.list_packs().nth(target_row).unwrap();
+    let mut reconstruction =
+        Reconstruction::new(stripe, &[target.serial], stripe.get_shard_blocks())?;
     for &row in input_rows {
-        reconstruction.add_pack(packs[row].serial, &payloads[row])?;
+        reconstruction.add_row(row, &payloads[row])?;
     }
-    reconstruction.finish()
+    assemble_pack(target, &[reconstruction.finish()?[0].get_content().clone()])
+}
+
+/// Decodes all `lost_rows` in parts of `block_count` blocks, which it reads as verified slices.
+fn reconstruct_in_parts(
+    stripe: &Stripe,
+    payloads: &[Payload],
+    lost_rows: &[usize],
+    block_count: u32,
+) -> Vec<Payload> {
+    let packs: Vec<_> = stripe.list_packs().collect();
+    let targets: Vec<_> = lost_rows.iter().map(|row| packs[*row].serial).collect();
+    let mut parts = vec![Vec::new(); targets.len()];
+    for blocks in stripe.get_shard_blocks().split(block_count) {
+        let mut reconstruction = Reconstruction::new(stripe, &targets, blocks).unwrap();
+        for row in reconstruction.list_required_rows(|_| true).unwrap() {
+            let (pack, blocks) = reconstruction.get_input(row);
+            let range = blocks.to_byte_range(pack.length);
+            reconstruction
+                .add_row(row, &payloads[row].slice(range.start as usize..range.end as usize))
+                .unwrap();
+        }
+        for (parts, part) in parts.iter_mut().zip(reconstruction.finish().unwrap()) {
+            let pack = part.get_pack();
+            parts.push(
+                part.create_slice(pack.get_all_blocks())
+                    .verify(&pack)
+                    .unwrap()
+                    .get_payload()
+                    .clone(),
+            );
+        }
+    }
+    lost_rows
+        .iter()
+        .zip(parts)
+        .map(|(row, parts)| assemble_pack(packs[*row], &parts).unwrap())
+        .collect()
+}
+
+#[test]
+fn one_read_in_parts_restores_all_lost_packs() {
+    let lengths = prop::collection::vec(1usize..90_000, 6);
+    let lost_rows = prop::sample::subsequence(Vec::from_iter(0..10), 1..=4).prop_shuffle();
+    proptest!(create_config(100), |(lengths in lengths, lost_rows in lost_rows, block_count in 1u32..4)| {
+        let (stripe, payloads) = create_stripe(&lengths, 4);
+        let actual = reconstruct_in_parts(&stripe, &payloads, &lost_rows, block_count);
+        prop_assert!(actual.iter().eq(lost_rows.iter().map(|row| &payloads[*row])));
+    });
 }
 
 proptest! {
@@ -66,60 +116,23 @@ proptest! {
 /// Reconstructs the first of `lost_rows` from the rows that the code selects, and returns their number.
 fn reconstruct_first(stripe: &Stripe, payloads: &[Payload], lost_rows: &[usize]) -> Option<usize> {
     let target = stripe.list_packs().nth(lost_rows[0]).unwrap().serial;
-    let reconstruction = Reconstruction::new(stripe, target).unwrap();
+    let reconstruction = Reconstruction::new(stripe, &[target], stripe.get_shard_blocks()).unwrap();
     let rows = reconstruction.list_required_rows(|row| !lost_rows.contains(&row))?;
     assert!(rows.iter().all(|row| !lost_rows.contains(row)));
     assert_eq!(
         reconstruct_row(stripe, payloads, lost_rows[0], &rows).as_ref(),
         Ok(&payloads[lost_rows[0]])
     );
-    let terms = reconstruction.list_terms(|row| !lost_rows.contains(&row)).unwrap();
-    assert!(terms.iter().all(|term| rows.contains(&(term.pack.serial.0 as usize))));
-    assert_eq!(add_partial_sums(stripe, payloads, lost_rows[0], &terms), payloads[lost_rows[0]]);
     Some(rows.len())
 }
 
-/// Adds up `terms` in shares, and then the shares' sums, which it reads as verified slices.
-fn add_partial_sums(
-    stripe: &Stripe,
-    payloads: &[Payload],
-    target_row: usize,
-    terms: &[Term],
-) -> Payload {
-    let target = stripe.list_packs().nth(target_row).unwrap();
-    let add_terms = |inputs: Vec<(Term, Payload)>| {
-        let terms = inputs.iter().map(|(term, _)| *term).collect();
-        let mut sum = RowSum::new(stripe.get_shard_length(), terms).unwrap();
-        inputs
-            .iter()
-            .enumerate()
-            .for_each(|(index, (_, payload))| sum.add_term(index, payload).unwrap());
-        sum
-    };
-    let add_share = |share: &[Term]| {
-        let inputs =
-            share.iter().map(|term| (*term, payloads[term.pack.serial.0 as usize].clone()));
-        let sum = add_terms(inputs.collect()).finish_partial_sum(target.serial).unwrap();
-        let pack = sum.get_pack();
-        let slice = sum.create_slice(pack.get_all_blocks()).verify(&pack).unwrap();
-        (Term { pack, factor: 1, is_parity: false }, slice.get_payload().clone())
-    };
-    let total = add_terms(terms.chunks(12).map(add_share).collect());
-    total.finish_pack(target, target_row >= stripe.data.len()).unwrap()
-}
-
 #[test]
-fn rejects_a_sum_whose_terms_do_not_fit() {
+fn rejects_targets_and_blocks_outside_the_stripe() {
     let (stripe, _) = create_stripe(&[500, 10], 1);
-    let create_sum =
-        |length, pack, is_parity| RowSum::new(length, vec![Term { pack, factor: 1, is_parity }]);
-    let length = stripe.get_shard_length();
-    assert!(create_sum(length, stripe.parity[0], true).is_some());
-    assert!(create_sum(length, stripe.parity[0], false).is_none());
-    assert!(create_sum(length + 1, stripe.data[0], false).is_none());
-    assert!(create_sum(1 << 31, stripe.data[0], false).is_none());
-    assert!(create_sum(length, PackRef { length: 1, ..stripe.data[0] }, true).is_none());
-    assert!(RowSum::new(length, Vec::new()).is_none());
+    for (serial, start, end) in [(3, 0, 1), (0, 0, 2), (0, 1, 1)] {
+        let result = Reconstruction::new(&stripe, &[PackSerial(serial)], BlockRange { start, end });
+        assert_eq!(result.err(), Some(ReconstructionError::InvalidStripe));
+    }
 }
 
 #[test]

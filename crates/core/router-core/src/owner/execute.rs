@@ -232,6 +232,9 @@ pub(super) fn convert_confirmation_error(error: ConfirmationError) -> RequestErr
         ConfirmationError::NoSpace => RequestError::NoSpace,
         ConfirmationError::NoReplica => RequestError::NoReplica,
         ConfirmationError::PackRemoved => RequestError::PackRemoved,
+        ConfirmationError::ArchiveOffline | ConfirmationError::ArchiveTimeout => {
+            RequestError::NotArchived(error.to_string())
+        }
         ConfirmationError::Timeout { .. } => RequestError::Unavailable(error.to_string()),
     }
 }

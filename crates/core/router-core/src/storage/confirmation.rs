@@ -1,4 +1,4 @@
-//! Confirmation of a pack for an uploader: three fresh receipts from counted holders.
+//! Confirmation of a pack for an uploader: fresh receipts from three counted tabs or an archive.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -8,14 +8,15 @@ use std::{
 use blindcast_catalog::PackStatus;
 use blindcast_format::{PackRef, PackSerial, PeerId, Signed};
 use blindcast_protocol::{
-    RequestId, Timestamp,
-    mesh::{ProbeKind, ProbeOutcome, RouterRequest},
+    PeerAddress, RequestId, Timestamp,
+    mesh::{Offer, ProbeKind, ProbeOutcome, RouterRequest},
+    owner::Holders,
     signal::Source,
     storage::{REPLICA_COUNT, Receipt},
 };
 use rustc_hash::FxHashMap;
 
-use super::{Scope, coordinator::Coordinator};
+use super::{Scope, partitions::Partitions};
 use crate::deadlines::DeadlineQueue;
 
 /// Period at which offers and failed probes are repeated.
@@ -44,6 +45,10 @@ pub(crate) enum ConfirmationError {
     /// A confirmation with an uploader restores the pack.
     #[error("no online tab holds the pack")]
     NoReplica,
+    #[error("no enrolled archive is online")]
+    ArchiveOffline,
+    #[error("no archive stored the pack within {CONFIRMATION_TIMEOUT:?}: it may be full")]
+    ArchiveTimeout,
     #[error("the pack was removed from the catalog")]
     PackRemoved,
     #[error(
@@ -63,6 +68,7 @@ struct Confirmation {
     pack: PackRef,
     uploader: Option<Source>,
     nonce: Option<[u8; 16]>,
+    holders: Holders,
     probes: Vec<Probe>,
     started: Timestamp,
     /// When there last were enough tabs and a source.
@@ -83,10 +89,11 @@ impl Confirmations {
     pub(super) fn start(
         &mut self,
         scope: &mut Scope,
-        coordinator: &Coordinator,
+        partitions: &Partitions,
         pack: PackRef,
         uploader: Option<Source>,
         nonce: Option<[u8; 16]>,
+        holders: Holders,
     ) -> ConfirmationId {
         self.last_id += 1;
         let (id, now) = (ConfirmationId(self.last_id), scope.now);
@@ -94,6 +101,7 @@ impl Confirmations {
             pack,
             uploader,
             nonce,
+            holders,
             probes: Vec::new(),
             started: now,
             last_feasible: now,
@@ -101,7 +109,7 @@ impl Confirmations {
         self.pending.insert(id, confirmation);
         self.by_serial.insert((pack.serial, id));
         self.retries.push(now + RETRY_INTERVAL, id);
-        self.advance_confirmation(scope, coordinator, id);
+        self.advance_confirmation(scope, partitions, id);
         id
     }
 
@@ -123,7 +131,7 @@ impl Confirmations {
     pub(super) fn handle_pack_changed(
         &mut self,
         scope: &mut Scope,
-        coordinator: &Coordinator,
+        partitions: &Partitions,
         serial: PackSerial,
     ) {
         if self.by_serial.is_empty() {
@@ -131,13 +139,13 @@ impl Confirmations {
         }
         let range = (serial, ConfirmationId(0))..=(serial, ConfirmationId(u64::MAX));
         let ids: Vec<_> = self.by_serial.range(range).map(|(_, id)| *id).collect();
-        ids.into_iter().for_each(|id| self.advance_confirmation(scope, coordinator, id));
+        ids.into_iter().for_each(|id| self.advance_confirmation(scope, partitions, id));
     }
 
     pub(super) fn handle_probe_outcome(
         &mut self,
         scope: &mut Scope,
-        coordinator: &Coordinator,
+        partitions: &Partitions,
         request: RequestId,
         outcome: ProbeOutcome,
     ) {
@@ -147,20 +155,20 @@ impl Confirmations {
         let Some(probe) = probes.find(|probe| probe.request == request) else { return };
         if let ProbeOutcome::Receipt(receipt) = outcome {
             probe.receipt = Some(*receipt);
-            self.advance_confirmation(scope, coordinator, id);
+            self.advance_confirmation(scope, partitions, id);
         } else {
             probe.expiry = scope.now + RETRY_INTERVAL / 2;
         }
     }
 
-    pub(super) fn handle_tick(&mut self, scope: &mut Scope, coordinator: &Coordinator) {
+    pub(super) fn handle_tick(&mut self, scope: &mut Scope, partitions: &Partitions) {
         while let Some(id) = self.retries.pop_expired(scope.now) {
             let Some(confirmation) = self.pending.get_mut(&id) else { continue };
             if let Err(error) = confirmation.check_feasibility(scope) {
                 self.finish_confirmation(id, Err(error));
             } else {
                 self.retries.push(scope.now + RETRY_INTERVAL, id);
-                self.advance_confirmation(scope, coordinator, id);
+                self.advance_confirmation(scope, partitions, id);
             }
         }
     }
@@ -168,17 +176,28 @@ impl Confirmations {
     fn advance_confirmation(
         &mut self,
         scope: &mut Scope,
-        coordinator: &Coordinator,
+        partitions: &Partitions,
         id: ConfirmationId,
     ) {
         let Some(confirmation) = self.pending.get_mut(&id) else { return };
         let Confirmation { pack, uploader, nonce, .. } = *confirmation;
-        let holders: Vec<_> =
+        let mut holders: Vec<_> =
             scope.directory.list_counted(pack.serial).map(|holder| holder.address).collect();
         if let (Some(uploader), true) = (uploader, holders.is_empty())
-            && let Some(router) = coordinator.get_partitions().get_coordinator(pack.serial)
+            && let Some(router) = partitions.get_coordinator(pack.serial)
         {
-            scope.send_request(router, RouterRequest::Offer { serial: pack.serial, uploader });
+            scope.send_request(
+                router,
+                RouterRequest::Offer { serial: pack.serial, offer: Offer::Uploader(uploader) },
+            );
+        }
+        let mut required_count = REPLICA_COUNT;
+        if confirmation.holders == Holders::Archive || holders.len() < REPLICA_COUNT {
+            let mut archives = confirmation.list_archives(scope);
+            archives.retain(|archive| scope.directory.is_holder(archive.id, pack.serial));
+            if confirmation.holders == Holders::Archive || !archives.is_empty() {
+                (holders, required_count) = (archives, 1);
+            }
         }
         let Some(nonce) = nonce else {
             if !holders.is_empty() {
@@ -194,11 +213,11 @@ impl Confirmations {
             self.by_request.remove(&probe.request);
         }
         let receipts = probes.iter().filter_map(|probe| probe.receipt.as_ref());
-        if receipts.clone().count() >= REPLICA_COUNT {
-            let receipts = receipts.take(REPLICA_COUNT).cloned().collect();
+        if receipts.clone().count() >= required_count {
+            let receipts = receipts.take(required_count).cloned().collect();
             return self.finish_confirmation(id, Ok(receipts));
         }
-        for holder in holders.iter().filter(|_| holders.len() >= REPLICA_COUNT) {
+        for holder in holders.iter().filter(|_| holders.len() >= required_count) {
             if probes.iter().all(|probe| probe.tab != holder.id) {
                 let (request, tab) = (scope.network.allocate_request(), holder.id);
                 probes.push(Probe {
@@ -224,6 +243,18 @@ impl Confirmations {
 }
 
 impl Confirmation {
+    /// Returns the online archives whose receipt would confirm the pack.
+    fn list_archives(&self, scope: &Scope) -> Vec<PeerAddress> {
+        let enrolled = (self.holders != Holders::Tabs).then(|| scope.catalog.list_archives());
+        let keys = enrolled.into_iter().flatten().filter(|(_, archive)| !archive.is_retired);
+        let records =
+            keys.filter_map(|(key, _)| Some(scope.directory.get_tab(key.to_peer_id())?.record));
+        records
+            .filter(|record| record.is_archive && record.is_reliable())
+            .map(|record| record.address)
+            .collect()
+    }
+
     fn check_feasibility(&mut self, scope: &Scope) -> Result<(), ConfirmationError> {
         let serial = self.pack.serial;
         let replica_count = scope.directory.get_pack(serial).get_replica_count();
@@ -231,11 +262,22 @@ impl Confirmation {
             return Err(ConfirmationError::PackRemoved);
         }
         if scope.now - self.started >= CONFIRMATION_TIMEOUT {
-            return Err(ConfirmationError::Timeout { replica_count });
+            return Err(match self.holders {
+                Holders::Archive => ConfirmationError::ArchiveTimeout,
+                _ => ConfirmationError::Timeout { replica_count },
+            });
         }
         let counted_tabs = scope.directory.list_tabs().filter(|tab| tab.record.is_counted());
         let tab_count = counted_tabs.take(REPLICA_COUNT).count();
-        let shortage = if tab_count < REPLICA_COUNT {
+        let archives = self.list_archives(scope);
+        let is_archived =
+            archives.iter().any(|archive| scope.directory.is_holder(archive.id, serial));
+        let shortage = if is_archived {
+            self.last_feasible = scope.now;
+            return Ok(());
+        } else if self.holders == Holders::Archive && archives.is_empty() {
+            ConfirmationError::ArchiveOffline
+        } else if tab_count < REPLICA_COUNT {
             ConfirmationError::TooFewTabs { tab_count }
         } else if replica_count == 0 && self.uploader.is_none() {
             ConfirmationError::NoReplica
@@ -254,6 +296,6 @@ impl Confirmation {
 /// Estimates the number of tabs that have space for `pack`, its holders included.
 fn count_open_tabs(scope: &Scope, pack: PackRef) -> usize {
     let spaces = scope.list_loads().flat_map(|load| [load.direct, load.relay_only]);
-    let fitting = spaces.filter(|space| space.max_free_bytes >= pack.length.into());
+    let fitting = spaces.filter(|space| space.emptiest_tabs[0].1 >= pack.length.into());
     fitting.map(|space| space.open_tab_count.max(1) as usize).sum()
 }

@@ -3,21 +3,23 @@
 //! Only a tab's gateway changes its entry. A registration with a higher counter changes the
 //! gateway, so replicas converge in whatever order they receive different gateways' streams.
 
-use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, hash_map::Entry};
 
 use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
     PeerAddress, RouterId, Timestamp,
-    mesh::{DirectoryUpdate, Exclusion, TabRecord},
+    mesh::{DirectoryUpdate, Exclusion, TabRecord, TransferKey},
     signal::Source,
+    storage::REPLICA_COUNT,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::pack_table::{Contribution, PackEntry, PackState, PackTable, TabIndex};
+use super::transfers::Transfers;
 use crate::TabCounts;
 
 /// Sources per pack that are given to readers and tabs.
-const MAX_SOURCE_COUNT: usize = 8;
+pub(super) const MAX_SOURCE_COUNT: usize = 8;
 
 pub(super) struct TabEntry {
     pub(super) record: TabRecord,
@@ -44,10 +46,10 @@ pub(super) struct Directory {
     /// The inverse of the tabs' `excluded_packs`.
     excluded_holders: FxHashMap<PackSerial, Vec<TabIndex>>,
     detached: FxHashSet<PeerId>,
+    archives: BTreeSet<PeerId>,
     /// Packs whose state or number of counted holders changed. The consumer drains it.
     pub(super) changed_packs: Vec<PackSerial>,
-    /// When a registration last added packs.
-    pub(super) last_inventory_growth: Timestamp,
+    pub(super) transfers: Transfers,
 }
 
 impl Directory {
@@ -76,6 +78,28 @@ impl Directory {
 
     pub(super) fn list_tabs(&self) -> impl Iterator<Item = &TabEntry> {
         self.tabs.iter().flatten()
+    }
+
+    pub(super) fn list_archives(&self) -> impl Iterator<Item = &TabRecord> {
+        let nodes = self.archives.iter().filter_map(|peer| self.get_tab(*peer));
+        nodes.map(|node| &node.record).filter(|record| record.is_archive)
+    }
+
+    pub(super) fn count_free_transfers(&self, key: TransferKey) -> usize {
+        self.get_tab(key.node)
+            .map_or(usize::MAX, |node| self.transfers.count_free(&node.record, key))
+    }
+
+    pub(super) fn has_replica_in(&self, serial: PackSerial, domain: u32) -> bool {
+        self.packs
+            .list_contributions(serial)
+            .any(|holder| holder == Contribution::Replica { domain })
+    }
+
+    /// Returns whether a tab has a surplus or excluded replica of the pack.
+    pub(super) fn has_extra_replica(&self, serial: PackSerial) -> bool {
+        self.get_pack(serial).get_replica_count() > REPLICA_COUNT
+            || self.list_excluded(serial).any(|(holder, _)| !holder.is_archive)
     }
 
     pub(super) fn get_packs(&self) -> &PackTable {
@@ -149,8 +173,9 @@ impl Directory {
         packs.for_each(|(serial, state)| self.packs.set_state(serial, state));
     }
 
-    /// Starts the grace period of every tab of `gateway`.
+    /// Starts the grace period of every tab of `gateway`, and forgets that router's transfers.
     pub(super) fn detach_gateway(&mut self, now: Timestamp, gateway: RouterId) {
+        self.transfers.remove_coordinator(gateway);
         for tab in self.tabs.iter_mut().flatten() {
             if tab.record.address.gateway == gateway && tab.detached_at.is_none() {
                 tab.detached_at = Some(now);
@@ -159,14 +184,19 @@ impl Directory {
         }
     }
 
-    /// Removes the detached tabs for which `is_expired` accepts the address and the time of detachment.
-    pub(super) fn remove_detached(&mut self, is_expired: impl Fn(PeerAddress, Timestamp) -> bool) {
-        let is_expired = |tab: &TabEntry| {
-            tab.detached_at.is_some_and(|time| is_expired(tab.record.address, time))
+    /// Removes the detached tabs for which `is_expired` accepts the address and the time of
+    /// detachment, which it may also change.
+    pub(super) fn remove_detached(
+        &mut self,
+        is_expired: impl Fn(PeerAddress, &mut Timestamp) -> bool,
+    ) {
+        let is_expired = |peer: &PeerId| {
+            let tab = self.indices.get(peer).and_then(|index| self.tabs[*index as usize].as_mut());
+            tab.is_some_and(|tab| {
+                tab.detached_at.as_mut().is_some_and(|time| is_expired(tab.record.address, time))
+            })
         };
-        let expired: Vec<_> = (self.detached.iter().copied())
-            .filter(|peer| self.get_tab(*peer).is_some_and(is_expired))
-            .collect();
+        let expired: Vec<_> = self.detached.iter().copied().filter(is_expired).collect();
         expired.into_iter().for_each(|peer| self.remove_tab(peer));
     }
 
@@ -179,7 +209,10 @@ impl Directory {
     ) {
         let peer = match update {
             DirectoryUpdate::Register { record, serials } => {
-                return self.register_tab(now, record, serials);
+                return self.register_tab(record, serials);
+            }
+            DirectoryUpdate::AddTransfers { key, change } => {
+                return self.transfers.add_transfers(origin, *key, *change);
             }
             DirectoryUpdate::SetRecord(record) => record.address.id,
             DirectoryUpdate::Add { tab, .. }
@@ -207,7 +240,7 @@ impl Directory {
                 self.detached.insert(peer);
             }
             DirectoryUpdate::Depart { .. } => self.remove_tab(peer),
-            DirectoryUpdate::Register { .. } => {}
+            DirectoryUpdate::Register { .. } | DirectoryUpdate::AddTransfers { .. } => {}
         }
     }
 
@@ -239,7 +272,7 @@ impl Directory {
         serials.into_iter().for_each(|serial| self.set_replica(index, serial, Replica::Absent));
     }
 
-    fn register_tab(&mut self, now: Timestamp, record: &TabRecord, serials: &[PackSerial]) {
+    fn register_tab(&mut self, record: &TabRecord, serials: &[PackSerial]) {
         let peer = record.address.id;
         if self.find_newer_record(record).is_some() {
             return;
@@ -251,6 +284,7 @@ impl Directory {
             })
         });
         self.set_record(index, record);
+        self.archives.extend(record.is_archive.then_some(peer));
         self.remove_excluded_replicas(index);
         self.detached.remove(&peer);
         self.packs.prefetch(serials);
@@ -263,7 +297,6 @@ impl Directory {
         for &serial in packs.difference(&tab.packs) {
             self.packs.add_holder(serial, index);
             self.changed_packs.push(serial);
-            self.last_inventory_growth = now;
         }
         (tab.packs, tab.detached_at) = (packs, None);
     }
@@ -291,6 +324,7 @@ impl Directory {
         self.remove_excluded_replicas(index);
         let Some(tab) = self.tabs[index as usize].take() else { return };
         self.free_indices.push(index);
+        self.archives.remove(&peer);
         self.detached.remove(&peer);
         self.packs.prefetch(&tab.packs);
         for &serial in &tab.packs {

@@ -14,10 +14,13 @@ mod partitions;
 mod placement;
 mod pool;
 mod preload;
+mod queue;
 mod replication;
+mod risk;
 mod scheduler;
-mod source_queue;
+mod sources;
 mod synchronization;
+mod transfers;
 mod trim;
 
 use std::time::Duration;
@@ -86,7 +89,7 @@ impl Shared {
 }
 
 impl Scope<'_> {
-    /// Changes the entry of one of this gateway's tabs, here and on every other router.
+    /// Changes this router's part of the directory, here and on every other router.
     fn publish_update(&mut self, update: DirectoryUpdate) {
         self.directory.apply_update(self.now, self.network.get_router_id(), &update);
         self.replication.push_update(update);
@@ -94,6 +97,12 @@ impl Scope<'_> {
 
     fn send_request(&mut self, router: RouterId, request: RouterRequest) {
         self.replication.send_request(router, request);
+    }
+
+    /// Returns whether signaling to `address` has a route.
+    fn is_reachable(&self, address: PeerAddress) -> bool {
+        let mut routers = [Some(address.gateway), address.standby].into_iter().flatten();
+        routers.any(|router| self.network.is_router_live(router))
     }
 
     fn list_loads(&self) -> impl Iterator<Item = &GatewayLoad> + Clone {
@@ -230,10 +239,17 @@ impl Storage {
         pack: PackRef,
         uploader: Option<Source>,
         nonce: Option<[u8; 16]>,
-        _holders: Holders,
+        holders: Holders,
     ) -> ConfirmationId {
         let scope = &mut self.shared.create_scope(environment);
-        self.confirmations.start(scope, &self.coordinator, pack, uploader, nonce)
+        self.confirmations.start(
+            scope,
+            self.coordinator.get_partitions(),
+            pack,
+            uploader,
+            nonce,
+            holders,
+        )
     }
 
     pub(crate) fn cancel_confirmation(&mut self, id: ConfirmationId) {
@@ -319,13 +335,16 @@ impl Storage {
             NetworkEvent::MeshOpened { router } => {
                 // The router's snapshot attaches the tabs that it still has.
                 scope.directory.detach_gateway(scope.now, router);
-                let snapshot = self.gateway.create_snapshot(scope.directory);
+                let mut snapshot = self.gateway.create_snapshot(scope.directory);
+                snapshot.extend(
+                    scope.directory.transfers.create_snapshot(scope.network.get_router_id()),
+                );
                 scope.replication.open_stream(scope.now, scope.network, router, snapshot);
             }
             NetworkEvent::LinkClosed { sender: Sender::Router(router), .. } => {
                 scope.directory.detach_gateway(scope.now, router);
                 scope.replication.close_stream(router);
-                self.coordinator.requeue_placements(scope, |gateway| gateway == router);
+                self.coordinator.restart_tasks(scope, |gateway| gateway == router);
             }
             NetworkEvent::RoutersChanged => {
                 self.synchronization.handle_routers_changed(scope);
@@ -359,19 +378,21 @@ impl Storage {
     pub(crate) fn handle_tick(&mut self, environment: &mut Environment) {
         let scope = &mut self.shared.create_scope(environment);
         self.synchronization.handle_tick(scope);
-        self.gateway.handle_tick(scope);
+        self.gateway.handle_tick(scope, self.coordinator.get_partitions());
         let is_scan_due = scope.now >= self.next_scan;
         if is_scan_due {
             self.next_scan = scope.now + SCAN_INTERVAL;
             self.gateway.scan_tabs(scope, self.capacity.mean_pack_length);
         }
-        let load = self.gateway.compute_load(scope, self.capacity.mean_pack_length);
+        let load = self.gateway.compute_load(scope);
         let is_established = self.synchronization.is_established();
         scope.replication.set_own_load(GatewayLoad { is_established, ..load });
         self.capacity.update(scope);
         let allows_repair = self.synchronization.allows_repair();
-        self.coordinator.handle_tick(scope, allows_repair, &self.capacity, &self.gateway.profile);
-        self.confirmations.handle_tick(scope, &self.coordinator);
+        self.coordinator.mean_pack_length = self.capacity.mean_pack_length;
+        self.coordinator.is_space_reserved = self.capacity.is_space_reserved;
+        self.coordinator.handle_tick(scope, allows_repair);
+        self.confirmations.handle_tick(scope, self.coordinator.get_partitions());
         if allows_repair && is_scan_due {
             self.trimmer.start_deletions(scope, &mut self.coordinator, &self.capacity);
         }
@@ -391,10 +412,12 @@ impl Storage {
             let scope = &mut self.shared.create_scope(environment);
             while let Some(serial) = scope.directory.changed_packs.pop() {
                 self.coordinator.evaluate_pack(scope, serial);
-                self.confirmations.handle_pack_changed(scope, &self.coordinator, serial);
+                self.confirmations.handle_pack_changed(
+                    scope,
+                    self.coordinator.get_partitions(),
+                    serial,
+                );
             }
-            self.coordinator.dispatch_tasks(scope);
-            self.gateway.match_placements(scope);
             if !scope.replication.has_local_request() {
                 if scope.replication.poll_timeout().is_some_and(|deadline| deadline <= scope.now) {
                     scope.replication.flush(scope.now, scope.network);
@@ -412,11 +435,11 @@ impl Storage {
     ) {
         let scope = &mut self.shared.create_scope(environment);
         match request {
-            RouterRequest::Offer { serial, uploader } => {
-                self.coordinator.add_uploader(scope, serial, uploader);
+            RouterRequest::Offer { serial, offer } => {
+                self.coordinator.add_offer(scope, from, serial, offer)
             }
-            RouterRequest::Placed { serial, outcome } => {
-                self.coordinator.handle_outcome(scope, from, serial, outcome);
+            RouterRequest::Placed { task, request, outcome } => {
+                self.coordinator.handle_outcome(scope, task, request, outcome)
             }
             RouterRequest::Probed { request, outcome } => {
                 if self.trimmer.has_probe(request) {
@@ -424,15 +447,26 @@ impl Storage {
                 } else {
                     self.confirmations.handle_probe_outcome(
                         scope,
-                        &self.coordinator,
+                        self.coordinator.get_partitions(),
                         request,
                         outcome,
                     );
                 }
             }
-            RouterRequest::Place(placement) => self.gateway.add_placement(scope, from, placement),
-            RouterRequest::CancelPlacement { serial } => {
-                self.gateway.cancel_placement(scope, serial)
+            RouterRequest::Place(placement, destination) => {
+                self.gateway.start_order(scope, from, placement, destination)
+            }
+            RouterRequest::UpdatePlacement(placement) => {
+                self.gateway.update_order(scope, from, placement)
+            }
+            RouterRequest::CancelPlacement { task, request } => {
+                self.gateway.cancel_order(scope, (from, request), task)
+            }
+            RouterRequest::Reconstruct { serial, allows_sharing } => {
+                self.gateway.start_reconstruction(scope, serial, allows_sharing)
+            }
+            RouterRequest::DiscardParts { serial } => {
+                self.gateway.reconstructions.discard_parts(scope, serial)
             }
             RouterRequest::StaleRegistration { tab, counter } => {
                 self.gateway.report_stale_registration(scope, tab, counter);

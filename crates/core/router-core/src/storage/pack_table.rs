@@ -111,6 +111,13 @@ impl PackTable {
         entry.holders.into_iter().take(inline_count).chain(overflow)
     }
 
+    pub(super) fn list_contributions(
+        &self,
+        serial: PackSerial,
+    ) -> impl Iterator<Item = Contribution> {
+        self.list_holders(serial).map(|tab| self.contributions[tab as usize])
+    }
+
     /// Returns the packs that are not absent, in the same order on every call.
     pub(super) fn list_live(&self) -> impl Iterator<Item = (PackSerial, &PackEntry)> {
         let entries = self.page_indices.iter().flat_map(|(page, index)| {

@@ -45,7 +45,7 @@ impl Partitions {
 }
 
 /// The SplitMix64 finalizer. Routers of different versions must agree on it.
-fn mix_bits(value: u64) -> u64 {
+pub(super) fn mix_bits(value: u64) -> u64 {
     let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ value >> 31

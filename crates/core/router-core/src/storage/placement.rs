@@ -4,8 +4,6 @@
 //! uplinks. The policy steers that sum to the same value for every pack. It avoids two
 //! slow holders, which would be left alone with the pack when the fast one departs.
 
-use std::time::Duration;
-
 use blindcast_protocol::storage::REPLICA_COUNT;
 
 /// Candidates that are compared for one replica. It also bounds the share of placements that a
@@ -21,24 +19,15 @@ const EXCESS_WEIGHT: f32 = 1.0;
 const SECOND_SLOW_HOLDER_WEIGHT: f32 = 1.0;
 const FILL_WEIGHT: f32 = 0.4;
 const LOAD_WEIGHT: f32 = 0.3;
-const AGE_WEIGHT: f32 = 0.05;
-const SHARED_PREFIX_WEIGHT: f32 = 10.0;
 
-/// Age at which the age term has halved. Real session lengths have a decreasing hazard rate.
-const HALF_COST_AGE: Duration = Duration::from_secs(600);
+/// Cost of the uplinks from which a pack has only slow holders.
+const SLOW_HOLDERS_COST: f32 = 1.0;
 
 /// The fastest tabs that offer this multiple of the used space define the target.
 const TARGET_SPACE_FACTOR: f32 = 1.4;
 
 /// Lower bound of their share of all space, so that a small catalog is not put on a few tabs.
 const MIN_TARGET_SHARE: f32 = 0.6;
-
-/// Packs for which a fast tab keeps space. In a full cluster the only other tabs with space are new
-/// ones, whose downlinks are too busy for a reconstruction.
-const RESERVED_PACK_COUNT: u64 = 2;
-
-/// A tab keeps that reserve only if its quota is this many times larger.
-const MIN_QUOTA_PER_RESERVE: u64 = 100;
 
 /// The uplinks that placement can expect, in kbit/s.
 #[derive(Clone, Copy, Debug)]
@@ -83,48 +72,38 @@ impl UplinkProfile {
         }
     }
 
-    /// Returns the bytes of a tab's quota that only reconstructions may use.
-    pub(super) fn get_reserved_bytes(
-        &self,
-        uplink_kbit_s: u32,
-        quota_bytes: u64,
-        mean_pack_length: u32,
-    ) -> u64 {
-        let reserved_bytes = RESERVED_PACK_COUNT * u64::from(mean_pack_length);
-        let is_fast = get_useful_uplink(uplink_kbit_s) >= 0.75 * self.fast;
-        if is_fast && quota_bytes >= MIN_QUOTA_PER_RESERVE * reserved_bytes {
-            reserved_bytes
-        } else {
-            0
-        }
-    }
-
     /// Returns half of the mean uplink. A last replica on a slower tab takes long to copy.
     pub(super) fn get_slow_threshold_kbit_s(&self) -> u32 {
         self.get_mean_kbit_s() / 2
     }
 
-    pub(super) fn get_mean_kbit_s(&self) -> u32 {
+    fn get_mean_kbit_s(&self) -> u32 {
         (self.target_sum / REPLICA_COUNT as f32) as u32
     }
 
     pub(super) fn compute_cost(&self, holders: &HolderSet, candidate: &Candidate) -> f32 {
-        let sum = holders.uplink_sum + get_useful_uplink(candidate.uplink_kbit_s);
-        let later_count =
-            (REPLICA_COUNT - 1).saturating_sub(holders.prefixes.iter().flatten().count());
+        self.compute_uplink_cost(holders, candidate.uplink_kbit_s)
+            + FILL_WEIGHT * candidate.fill_ratio
+            + LOAD_WEIGHT * candidate.load_ratio
+    }
+
+    /// Returns whether a tab with `uplink_kbit_s` would leave the pack so slow that a faster tab is
+    /// worth a short wait.
+    pub(super) fn is_too_slow(&self, holders: &HolderSet, uplink_kbit_s: u32) -> bool {
+        uplink_kbit_s < self.get_mean_kbit_s()
+            && self.compute_uplink_cost(holders, uplink_kbit_s) >= SLOW_HOLDERS_COST
+    }
+
+    fn compute_uplink_cost(&self, holders: &HolderSet, uplink_kbit_s: u32) -> f32 {
+        let sum = holders.uplink_sum + get_useful_uplink(uplink_kbit_s);
+        let later_count = REPLICA_COUNT - 1 - holders.count;
         let shortfall = self.target_sum - (sum + later_count as f32 * self.fast);
         let excess = sum + later_count as f32 * self.slow - self.target_sum;
         let uplink_cost = (SHORTFALL_WEIGHT * shortfall).max(EXCESS_WEIGHT * excess).max(0.0);
-        let is_prefix_shared = holders.prefixes.contains(&Some(candidate.prefix));
         let is_slow = |uplink_kbit_s| uplink_kbit_s < self.get_slow_threshold_kbit_s();
         let is_second_slow =
-            holders.min_uplink_kbit_s.is_some_and(is_slow) && is_slow(candidate.uplink_kbit_s);
-        uplink_cost / self.target_sum
-            + if is_second_slow { SECOND_SLOW_HOLDER_WEIGHT } else { 0.0 }
-            + FILL_WEIGHT * candidate.fill_ratio
-            + LOAD_WEIGHT * candidate.load_ratio
-            + AGE_WEIGHT / (1.0 + candidate.age.div_duration_f32(HALF_COST_AGE))
-            + if is_prefix_shared { SHARED_PREFIX_WEIGHT } else { 0.0 }
+            holders.min_uplink_kbit_s.is_some_and(is_slow) && is_slow(uplink_kbit_s);
+        uplink_cost / self.target_sum + if is_second_slow { SECOND_SLOW_HOLDER_WEIGHT } else { 0.0 }
     }
 }
 
@@ -133,13 +112,13 @@ impl UplinkProfile {
 pub(super) struct HolderSet {
     uplink_sum: f32,
     min_uplink_kbit_s: Option<u32>,
-    prefixes: [Option<u32>; REPLICA_COUNT - 1],
+    count: usize,
 }
 
 impl HolderSet {
-    pub(super) fn add(&mut self, uplink_kbit_s: u32, prefix: u32) {
-        if let Some(slot) = self.prefixes.iter_mut().find(|slot| slot.is_none()) {
-            *slot = Some(prefix);
+    pub(super) fn add(&mut self, uplink_kbit_s: u32) {
+        if self.count < REPLICA_COUNT - 1 {
+            self.count += 1;
             self.min_uplink_kbit_s =
                 Some(uplink_kbit_s.min(self.min_uplink_kbit_s.unwrap_or(u32::MAX)));
             self.uplink_sum += get_useful_uplink(uplink_kbit_s);
@@ -149,8 +128,6 @@ impl HolderSet {
 
 pub(super) struct Candidate {
     pub(super) uplink_kbit_s: u32,
-    pub(super) prefix: u32,
-    pub(super) age: Duration,
     /// Used share of the quota.
     pub(super) fill_ratio: f32,
     /// Used share of the copy slots.
@@ -159,4 +136,32 @@ pub(super) struct Candidate {
 
 fn get_useful_uplink(uplink_kbit_s: u32) -> f32 {
     uplink_kbit_s.min(MAX_USEFUL_UPLINK_KBIT_S) as f32
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    const UPLINKS_KBIT_S: [u32; 4] = [3_000, 10_000, 30_000, 100_000];
+
+    #[test]
+    fn slower_holders_never_get_a_slower_third_one() {
+        let mut random = StdRng::seed_from_u64(1);
+        for _ in 0..200 {
+            let tabs = (0..20).map(|_| (UPLINKS_KBIT_S[random.random_range(0..4)], 100)).collect();
+            let profile = UplinkProfile::compute(tabs, random.random_range(0..2000));
+            let choose_third = |holder_kbit_s| {
+                let mut holders = HolderSet::default();
+                (0..2).for_each(|_| holders.add(holder_kbit_s));
+                assert!(!profile.is_too_slow(&holders, UPLINKS_KBIT_S[3]));
+                let get_cost = |uplink_kbit_s| profile.compute_uplink_cost(&holders, uplink_kbit_s);
+                UPLINKS_KBIT_S
+                    .into_iter()
+                    .min_by(|left, right| get_cost(*left).total_cmp(&get_cost(*right)))
+            };
+            assert!(UPLINKS_KBIT_S.into_iter().rev().map(choose_third).is_sorted(), "{profile:?}");
+        }
+    }
 }

@@ -42,8 +42,13 @@ impl<K: Copy + Eq + Hash> Pool<K> {
         }
     }
 
+    /// Returns the members, roughly by descending free space.
+    pub(super) fn list_members(&self) -> impl Iterator<Item = &(K, u64)> {
+        self.classes.iter().rev().flatten()
+    }
+
     /// Returns the number of members in the classes in which `length` bytes certainly fit.
-    pub(super) fn count_fitting(&self, length: u32) -> usize {
+    fn count_fitting(&self, length: u32) -> usize {
         self.classes[get_class(length.into()) + 1..].iter().map(Vec::len).sum()
     }
 

@@ -1,7 +1,5 @@
 //! Placement of a whole catalog at once, with which a simulation starts.
 
-use std::time::Duration;
-
 use blindcast_protocol::storage::REPLICA_COUNT;
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 
@@ -29,12 +27,7 @@ pub fn plan_placement(tabs: &[PlannedTab], pack_lengths: &[u32], seed: u64) -> V
         direct_tabs.map(|tab| (tab.uplink_kbit_s, tab.capacity_bytes)).collect(),
         pack_bytes * REPLICA_COUNT as u64,
     );
-    let mean_pack_length = (pack_bytes / pack_lengths.len().max(1) as u64) as u32;
-    let get_placeable_bytes = |tab: &PlannedTab| {
-        tab.capacity_bytes
-            - profile.get_reserved_bytes(tab.uplink_kbit_s, tab.capacity_bytes, mean_pack_length)
-    };
-    let mut free_bytes: Vec<_> = tabs.iter().map(get_placeable_bytes).collect();
+    let mut free_bytes: Vec<_> = tabs.iter().map(|tab| tab.capacity_bytes).collect();
     let mut pools = [Pool::default(), Pool::default()];
     for (index, tab) in tabs.iter().enumerate() {
         pools[usize::from(!tab.is_direct)].set(index, free_bytes[index]);
@@ -48,8 +41,6 @@ pub fn plan_placement(tabs: &[PlannedTab], pack_lengths: &[u32], seed: u64) -> V
             let get_cost = |index: usize| {
                 let candidate = Candidate {
                     uplink_kbit_s: tabs[index].uplink_kbit_s,
-                    prefix: index as u32,
-                    age: Duration::ZERO,
                     fill_ratio: 1.0 - free_bytes[index] as f32 / tabs[index].capacity_bytes as f32,
                     load_ratio: 0.0,
                 };
@@ -71,7 +62,7 @@ pub fn plan_placement(tabs: &[PlannedTab], pack_lengths: &[u32], seed: u64) -> V
             free_bytes[index] -= u64::from(length);
             pools[usize::from(!tabs[index].is_direct)].set(index, free_bytes[index]);
             inventories[index].push(pack);
-            holders.add(tabs[index].uplink_kbit_s, index as u32);
+            holders.add(tabs[index].uplink_kbit_s);
         }
     }
     inventories.iter_mut().for_each(|inventory| inventory.sort_unstable());

@@ -1,95 +1,120 @@
-//! A coordinator's choice of the gateway that places a replica.
+//! A coordinator's choice of the gateway that places a replica or decodes a stripe.
 //!
-//! Each gateway advertises how many placements it can take, and each coordinator spends its share
-//! once per tick. The backlog thus waits at the coordinators, where it is ordered by urgency.
+//! Each gateway advertises how much it can start, and each coordinator spends its share once per
+//! tick. The backlog thus waits at the coordinators, where it is ordered by risk.
 
+use blindcast_format::PackRef;
 use blindcast_protocol::{
     RouterId,
-    mesh::{Placement, PlacementMethod},
+    mesh::{GatewayLoad, TabFilter},
+    storage::REPLICA_COUNT,
 };
-use rand::RngExt;
+use rand::seq::IndexedMutRandom;
 
-use super::Scope;
+use super::{Scope, queue::Task};
 
-/// Factor by which a preferred gateway is more likely to be chosen.
-const PREFERENCE_WEIGHT: u64 = 64;
+/// Factor by which a gateway is preferred if none of the pack's holders uses it.
+const DISTINCT_GATEWAY_WEIGHT: u64 = 64;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum GatewayChoice {
-    Gateway { router: RouterId, allows_any_tab: bool },
-    NoCredit,
-    NoSpace,
-}
+/// Rejections after which a pack may be left with slow holders.
+const MAX_SELECTIVE_REJECTION_COUNT: u8 = 4;
 
-struct Credit {
-    router: RouterId,
-    remaining: u32,
-    max_direct_bytes: u64,
-    max_relay_only_bytes: u64,
-}
+/// Failed copies after which a replica in a holder's failure domain is better than none.
+const MAX_SELECTIVE_FAILURE_COUNT: u8 = 3;
 
 #[derive(Default)]
 pub(super) struct GatewayScheduler {
-    credits: Vec<Credit>,
+    /// The credits and decoders are those left of this coordinator's share.
+    loads: Vec<(RouterId, GatewayLoad)>,
 }
 
 impl GatewayScheduler {
-    pub(super) fn refill_credits(&mut self, scope: &Scope) {
-        let coordinator_count = scope.network.list_active_routers().len().max(1) as u32;
-        let create_credit = |router| {
-            scope.replication.get_load(router).map(|load| Credit {
-                router,
-                remaining: load.credit.div_ceil(coordinator_count),
-                max_direct_bytes: load.direct.max_free_bytes,
-                max_relay_only_bytes: load.relay_only.max_free_bytes,
-            })
+    pub(super) fn refill_credits(&mut self, scope: &Scope, coordinator_count: u32) {
+        let get_share = |router| {
+            let load = scope.replication.get_load(router)?;
+            let [credit, decoder_count] = [load.credit, load.decoder_count]
+                .map(|count| count.div_ceil(coordinator_count.max(1)));
+            Some((router, GatewayLoad { credit, decoder_count, ..*load }))
         };
-        self.credits = scope.network.list_live_routers().filter_map(create_credit).collect();
+        self.loads = scope.network.list_live_routers().filter_map(get_share).collect();
     }
 
+    pub(super) fn has_credit(&self) -> bool {
+        self.loads.iter().any(|(_, load)| load.credit > 0)
+    }
+
+    /// Returns the strictest filter that a tab with space for `pack` passes.
+    pub(super) fn choose_filter(
+        &self,
+        scope: &Scope,
+        pack: PackRef,
+        task: &Task,
+    ) -> Option<TabFilter> {
+        let lacks_replica = usize::from(task.health.replica_count) < REPLICA_COUNT;
+        let is_selective = !lacks_replica || task.failure_count < MAX_SELECTIVE_FAILURE_COUNT;
+        let allows_slow_holders =
+            task.rejection_count >= MAX_SELECTIVE_REJECTION_COUNT || task.health.replica_count < 2;
+        let filters = [(false, false), (false, true), (true, false), (true, true)].into_iter();
+        filters
+            .filter(
+                |(allows_shared_domain, _)| {
+                    if *allows_shared_domain { lacks_replica } else { is_selective }
+                },
+            )
+            .map(|(allows_shared_domain, is_relay_only)| TabFilter {
+                is_relay_only,
+                allows_shared_domain,
+                allows_slow_holders,
+                allows_reserved_space: false,
+            })
+            .find(|filter| self.loads.iter().any(|(_, load)| has_space(scope, load, pack, *filter)))
+    }
+
+    /// Spends a credit of a gateway that has space for `pack` on a tab that passes `filter`.
     pub(super) fn choose_gateway(
         &mut self,
         scope: &mut Scope,
-        placement: &Placement,
-        rejected_by: Option<RouterId>,
-    ) -> GatewayChoice {
-        let length = u64::from(placement.pack.length);
-        let allows_any_tab = placement.allows_any_tab
-            || self.credits.iter().all(|credit| credit.max_direct_bytes < length);
-        let has_space = |credit: &Credit| {
-            credit.max_direct_bytes >= length
-                || (allows_any_tab && credit.max_relay_only_bytes >= length)
+        pack: PackRef,
+        filter: TabFilter,
+        is_retry: bool,
+    ) -> Option<RouterId> {
+        let mut candidates: Vec<_> = (self.loads.iter_mut())
+            .filter(|(router, load)| {
+                load.credit > 0
+                    && scope.network.is_router_live(*router)
+                    && has_space(scope, load, pack, filter)
+            })
+            .collect();
+        let holders: Vec<_> = scope
+            .directory
+            .list_counted(pack.serial)
+            .map(|holder| holder.address.gateway)
+            .collect();
+        let get_weight = |(router, load): &&mut (RouterId, GatewayLoad)| {
+            u64::from(load.credit)
+                * if is_retry || holders.contains(router) { 1 } else { DISTINCT_GATEWAY_WEIGHT }
         };
-        if !self.credits.iter().any(has_space) {
-            return GatewayChoice::NoSpace;
-        }
-        let holders = scope.directory.list_counted(placement.pack.serial);
-        let mut used_gateways = holders.map(|holder| holder.address.gateway);
-        let used_gateways = [used_gateways.next(), used_gateways.next()];
-        let get_weight = |credit: &Credit| {
-            // After a rejection, a replica on any other gateway is better than none.
-            let is_preferred = match rejected_by {
-                None => !used_gateways.contains(&Some(credit.router)),
-                Some(router) => router != credit.router,
-            };
-            let is_usable = has_space(credit) && scope.network.is_router_live(credit.router);
-            let factor = if is_preferred { PREFERENCE_WEIGHT } else { 1 };
-            u64::from(is_usable) * u64::from(credit.remaining) * factor
-        };
-        let total_weight: u64 = self.credits.iter().map(get_weight).sum();
-        if total_weight == 0 {
-            return GatewayChoice::NoCredit;
-        }
-        let mut position = scope.random.random_range(0..total_weight);
-        for credit in &mut self.credits {
-            let Some(rest) = position.checked_sub(get_weight(credit)) else {
-                // A reconstruction takes no slot and is never queued.
-                credit.remaining -=
-                    u32::from(matches!(placement.method, PlacementMethod::Copy { .. }));
-                return GatewayChoice::Gateway { router: credit.router, allows_any_tab };
-            };
-            position = rest;
-        }
-        GatewayChoice::NoCredit
+        let (router, load) = candidates.choose_weighted_mut(scope.random, get_weight).ok()?;
+        load.credit -= 1;
+        Some(*router)
     }
+
+    /// Spends a decoder of the gateway that `key` selects. The coordinators of one stripe's packs use
+    /// the same key, so that the gateway merges their requests.
+    pub(super) fn choose_decoding_gateway(&mut self, key: u64) -> Option<RouterId> {
+        let candidates = self.loads.iter_mut().filter(|(_, load)| load.decoder_count > 0);
+        let (router, load) = candidates.max_by_key(|(router, _)| {
+            super::partitions::mix_bits(key << 16 | u64::from(router.0))
+        })?;
+        load.decoder_count -= 1;
+        Some(*router)
+    }
+}
+
+fn has_space(scope: &Scope, load: &GatewayLoad, pack: PackRef, filter: TabFilter) -> bool {
+    let space = if filter.is_relay_only { &load.relay_only } else { &load.direct };
+    space.emptiest_tabs.iter().any(|&(domain, free_bytes)| {
+        free_bytes >= u64::from(pack.length)
+            && (filter.allows_shared_domain || !scope.directory.has_replica_in(pack.serial, domain))
+    })
 }

@@ -4,49 +4,37 @@ use std::time::Duration;
 
 use blindcast_protocol::{PeerAddress, Timestamp};
 
-use super::Scope;
+use super::{Scope, pack_table::PackState};
 
 /// Time in which the tabs of a failed gateway register elsewhere before their packs are repaired.
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
 
 /// The same for a tab whose standby failed too. It learns of that only from its own timeouts.
+/// Repair also waits at most this long on a router that is isolated or keeps stalling.
 const RECONNECTION_GRACE_PERIOD: Duration = Duration::from_secs(20);
 
-/// After a restart of all routers, repair waits until no inventory has arrived for this long.
-const REGISTRATION_QUIET_PERIOD: Duration = Duration::from_secs(4);
+/// After a restart of all routers, repair waits until the counted replicas have grown by less than
+/// this share in this time. Ordinary churn adds as many as it removes, so it does not prolong the wait.
+const MIN_GROWTH_PERCENT: u64 = 1;
+const GROWTH_PERIOD: Duration = Duration::from_secs(4);
 
-/// Limit of that wait, and of the wait of a router that reaches neither most routers nor most tabs.
-const MAX_WAIT: Duration = Duration::from_secs(60);
-
-/// Limit of the wait of a router whose stalls follow each other too closely for it to recover. It
-/// stays live for the other routers, so none of them would repair its packs.
-const MAX_STALL_WAIT: Duration = Duration::from_secs(20);
+/// Limit of that wait.
+const MAX_STARTUP_WAIT: Duration = Duration::from_secs(60);
 
 /// Time after a change of the cluster view in which a closed session is probably a failover.
 const FAILOVER_PERIOD: Duration = Duration::from_secs(2);
 
-/// The reason for which a router orders no repair.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Suspension {
-    AwaitingInventories,
-    Disconnected,
-    AwaitingSnapshots,
-    RecoveringFromStall,
-}
-
 pub(super) struct Synchronization {
     started: Timestamp,
     last_view_change: Timestamp,
-    /// When this router last reached most routers or most tabs.
-    last_connected: Timestamp,
     last_minority: Timestamp,
-    /// When inventories may last have been on their way. The quiet period starts no earlier.
-    last_incomplete: Timestamp,
+    /// When inventories may last have been on their way, and the counted replicas at that time.
+    last_growth: (Timestamp, u64),
     last_tick: Timestamp,
-    /// Start of the current series of stalls.
-    stalling_since: Option<Timestamp>,
+    /// Since when this router has been isolated or stalling.
+    impaired_since: Option<Timestamp>,
     is_established: bool,
-    suspension: Option<Suspension>,
+    allows_repair: bool,
 }
 
 impl Synchronization {
@@ -54,13 +42,12 @@ impl Synchronization {
         Self {
             started: now,
             last_view_change: now,
-            last_connected: now,
             last_minority: now,
-            last_incomplete: now,
+            last_growth: (now, 0),
             last_tick: now,
-            stalling_since: None,
+            impaired_since: None,
             is_established: false,
-            suspension: Some(Suspension::AwaitingInventories),
+            allows_repair: false,
         }
     }
 
@@ -69,7 +56,7 @@ impl Synchronization {
     }
 
     pub(super) fn allows_repair(&self) -> bool {
-        self.suspension.is_none()
+        self.allows_repair
     }
 
     /// Returns false while tabs may be missing from the gateways' loads because routers failed.
@@ -106,65 +93,65 @@ impl Synchronization {
     pub(super) fn handle_tick(&mut self, scope: &mut Scope) {
         let now = scope.now;
         self.update_readiness(scope);
-        if !self.is_established && may_miss_inventories(scope) {
-            self.last_incomplete = now;
-        }
-        let last_growth = scope.directory.last_inventory_growth.max(self.last_incomplete);
-        self.is_established |= scope.list_loads().any(|load| load.is_established)
-            || now - last_growth >= REGISTRATION_QUIET_PERIOD
-            || now - self.started >= MAX_WAIT;
-
-        // Tabs leave a router that is cut off, and come to one that survives the others.
-        let reachable_tab_count: u32 = scope.list_loads().map(|load| load.tab_count).sum();
-        if scope.network.has_majority()
-            || reachable_tab_count as usize * 2 > scope.directory.get_tab_count()
-        {
-            self.last_connected = now;
-        }
-        self.record_stalls(scope);
-        let suspension = self.find_suspension(scope);
-        if std::mem::replace(&mut self.suspension, suspension) != suspension {
-            let router = scope.network.get_router_id().0;
-            tracing::debug!(router, ?suspension, "the suspension of repair changed");
-        }
-        if self.allows_repair() {
-            let (network, replication) = (&*scope.network, &*scope.replication);
-            scope.directory.remove_detached(|PeerAddress { gateway, standby, .. }, detached_at| {
-                // A gateway whose link is open again is about to send its snapshot.
-                let is_snapshot_pending = network.get_mesh_link(gateway).is_some()
-                    && replication.get_load(gateway).is_none();
-                let has_live_router = [Some(gateway), standby]
-                    .into_iter()
-                    .flatten()
-                    .any(|router| network.is_router_live(router));
-                let grace_period =
-                    if has_live_router { GRACE_PERIOD } else { RECONNECTION_GRACE_PERIOD };
-                !is_snapshot_pending && now - detached_at >= grace_period
-            });
-        }
-    }
-
-    /// A stall in which the tabs may have moved to other gateways starts a new series.
-    fn record_stalls(&mut self, scope: &Scope) {
-        let gap = scope.now - std::mem::replace(&mut self.last_tick, scope.now);
-        let since = self.stalling_since.filter(|_| gap < GRACE_PERIOD).unwrap_or(scope.now);
-        self.stalling_since = scope.network.is_recovering(scope.now).then_some(since);
-    }
-
-    fn find_suspension(&self, scope: &Scope) -> Option<Suspension> {
-        let now = scope.now;
         if !self.is_established {
-            Some(Suspension::AwaitingInventories)
-        } else if self.last_connected != now && now - self.last_connected < MAX_WAIT {
-            Some(Suspension::Disconnected)
-        } else if !has_all_snapshots(scope) {
-            Some(Suspension::AwaitingSnapshots)
-        } else if self.stalling_since.is_some_and(|since| now - since < MAX_STALL_WAIT) {
-            Some(Suspension::RecoveringFromStall)
-        } else {
-            None
+            let counts =
+                scope.directory.get_packs().get_totals(PackState::Saved).counts_by_replica_count;
+            let replica_count: u64 =
+                (0..).zip(counts).map(|(replicas, packs)| replicas * packs).sum();
+            if may_miss_inventories(scope)
+                || 100 * replica_count > (100 + MIN_GROWTH_PERCENT) * self.last_growth.1
+            {
+                self.last_growth = (now, replica_count);
+            }
+            self.is_established = scope.list_loads().any(|load| load.is_established)
+                || now - self.last_growth.0 >= GROWTH_PERIOD
+                || now - self.started >= MAX_STARTUP_WAIT;
+        }
+        // After a stall in which the tabs may have moved to other gateways, the wait starts again.
+        let gap = now - std::mem::replace(&mut self.last_tick, now);
+        let since = self.impaired_since.filter(|_| gap < GRACE_PERIOD).unwrap_or(now);
+        self.impaired_since = is_impaired(scope).then_some(since);
+        let allows_repair = self.is_established
+            && has_all_snapshots(scope)
+            && self.impaired_since.is_none_or(|since| now - since >= RECONNECTION_GRACE_PERIOD);
+        if std::mem::replace(&mut self.allows_repair, allows_repair) != allows_repair {
+            tracing::debug!(
+                router = scope.network.get_router_id().0,
+                allows_repair,
+                "repair was suspended or resumed"
+            );
+        }
+        if allows_repair {
+            remove_departed_tabs(scope);
         }
     }
+}
+
+/// Removes the tabs that no gateway has claimed within their grace period.
+fn remove_departed_tabs(scope: &mut Scope) {
+    let (now, network, replication) = (scope.now, &*scope.network, &*scope.replication);
+    scope.directory.remove_detached(|PeerAddress { gateway, standby, .. }, detached_at| {
+        let mut routers = [Some(gateway), standby].into_iter().flatten();
+        // That router replaces the tab if it departs, though it cannot tell this one.
+        if routers.clone().any(|router| network.is_router_alive_through_tabs(now, router)) {
+            *detached_at = now;
+        }
+        // A gateway whose link is open again is about to send its snapshot.
+        let is_snapshot_pending =
+            network.get_mesh_link(gateway).is_some() && replication.get_load(gateway).is_none();
+        let has_live_router = routers.any(|router| network.is_router_live(router));
+        let grace_period = if has_live_router { GRACE_PERIOD } else { RECONNECTION_GRACE_PERIOD };
+        !is_snapshot_pending && now - *detached_at >= grace_period
+    });
+}
+
+/// Returns whether this router has just stalled, or reaches neither most routers nor most tabs.
+fn is_impaired(scope: &Scope) -> bool {
+    // Tabs leave a router that is cut off, and come to one that survives the others.
+    let reachable_tab_count: u32 = scope.list_loads().map(|load| load.tab_count).sum();
+    let is_connected = scope.network.has_majority()
+        || reachable_tab_count as usize * 2 > scope.directory.get_tab_count();
+    !is_connected || scope.network.is_recovering(scope.now)
 }
 
 /// Returns whether inventories may be unread, or at tabs that backed off during an outage.

@@ -54,7 +54,6 @@ pub(super) struct Trimmer {
     deletions: FxHashMap<(PackSerial, PeerId), Deletion>,
     probes: FxHashMap<RequestId, (PackSerial, PeerId)>,
     deficit_since: Option<Timestamp>,
-    scan_count: u64,
 }
 
 impl Trimmer {
@@ -64,7 +63,6 @@ impl Trimmer {
             deletions: FxHashMap::default(),
             probes: FxHashMap::default(),
             deficit_since: None,
-            scan_count: 0,
         }
     }
 
@@ -82,13 +80,12 @@ impl Trimmer {
         self.probes.retain(|_, key| self.deletions.contains_key(key));
         // The deficit counts packs of the mean length, and a longer one may fit in none of the gaps.
         let has_space_failure = coordinator
-            .last_urgent_space_failure
+            .last_space_failure
             .is_some_and(|time| scope.now - time < 2 * super::SCAN_INTERVAL);
         self.deficit_since = (capacity.space_deficit > 0 || has_space_failure)
             .then(|| self.deficit_since.unwrap_or(scope.now));
         let directory = &*scope.directory;
-        coordinator.surplus.retain(|serial| has_extra_replica(directory, *serial));
-        self.scan_count += 1;
+        coordinator.surplus.retain(|serial| directory.has_extra_replica(*serial));
         let mut plans: Vec<_> = (coordinator.surplus.iter())
             .flat_map(|serial| self.plan_cleanup(directory, *serial, capacity.is_space_low))
             .filter(|plan| !self.deletions.contains_key(&(plan.serial, plan.target.id)))
@@ -133,15 +130,12 @@ impl Trimmer {
                 && (is_space_low || *reason != Exclusion::Unavailable)
         };
         let replica_count = directory.get_pack(serial).get_replica_count();
-        // A full tab has no room for the replica that would replace its corrupt one.
-        let is_forced = self.scan_count.is_multiple_of(60) && replica_count < REPLICA_COUNT;
-        let excluded = directory.list_excluded(serial).filter(is_expendable);
-        let excluded = excluded
-            .map(move |(holder, reason)| (Some(holder), is_forced && reason == Exclusion::Corrupt));
-        let surplus = (is_space_low && replica_count > REPLICA_COUNT).then_some((None, false));
-        excluded.chain(surplus).filter_map(move |(target, is_forced)| {
-            self.plan_deletion(directory, serial, target, REPLICA_COUNT - usize::from(is_forced))
-        })
+        let excluded =
+            directory.list_excluded(serial).filter(is_expendable).map(|(holder, _)| Some(holder));
+        let surplus = (is_space_low && replica_count > REPLICA_COUNT).then_some(None);
+        excluded
+            .chain(surplus)
+            .filter_map(move |target| self.plan_deletion(directory, serial, target, REPLICA_COUNT))
     }
 
     /// Plans the deletion of `excluded`, or else of the last counted holder.
@@ -224,11 +218,6 @@ impl Trimmer {
         self.probes.insert(request, (pack.serial, target));
         scope.send_request(tab.gateway, RouterRequest::Probe { request, tab: tab.id, pack, kind });
     }
-}
-
-pub(super) fn has_extra_replica(directory: &Directory, serial: PackSerial) -> bool {
-    directory.get_pack(serial).get_replica_count() > REPLICA_COUNT
-        || directory.list_excluded(serial).any(|(holder, _)| !holder.is_archive)
 }
 
 /// Moves the first holder of each failure domain to the front, and otherwise keeps the order.

@@ -1,28 +1,14 @@
 //! Archive nodes.
 
 use blindcast_catalog::{CatalogView, Command, RETENTION_PERIOD};
-use blindcast_sim::{ActorId, Control, TabSpecification};
-use blindcast_testkit::plan::Behavior;
+use blindcast_sim::Control;
 
 use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, get_link, seconds};
-
-fn start_archive(cluster: &mut Cluster) -> ActorId {
-    let archive = cluster.world.add_tab(TabSpecification {
-        index: None,
-        seed: [9; 32],
-        access_link: get_link(),
-        quota_bytes: u64::MAX,
-        behavior: Behavior::Honest,
-        packs: Vec::new(),
-    });
-    cluster.world.control(archive, Control::Start);
-    archive
-}
 
 #[test]
 fn restores_the_catalog_after_the_loss_of_every_tab() {
     let mut cluster = Cluster::start_with_title(3, 6);
-    let archive = start_archive(&mut cluster);
+    let archive = cluster.start_archive(get_link());
     cluster.save_title(2, 10);
     cluster.world.run_for(seconds(10));
     assert_eq!(cluster.world.list_stored_packs(archive).len(), 34);
@@ -40,7 +26,7 @@ fn restores_the_catalog_after_the_loss_of_every_tab() {
 #[test]
 fn collects_deleted_packs_from_the_archive_after_the_retention_period() {
     let mut cluster = Cluster::start_with_title(3, 6);
-    let archive = start_archive(&mut cluster);
+    let archive = cluster.start_archive(get_link());
     cluster.world.run_for(seconds(10));
     assert_eq!(cluster.get_statistics(0).tabs.archived_pack_count, 22);
     cluster.delete_title(1);
@@ -55,7 +41,7 @@ fn collects_deleted_packs_from_the_archive_after_the_retention_period() {
 #[test]
 fn keeps_every_pack_through_read_errors_and_counts_it_again() {
     let mut cluster = Cluster::start_with_title(3, 6);
-    let archive = start_archive(&mut cluster);
+    let archive = cluster.start_archive(get_link());
     cluster.world.run_for(seconds(10));
     let tab = cluster.find_fullest_tab();
     let packs = cluster.world.list_stored_packs(tab);
@@ -70,4 +56,18 @@ fn keeps_every_pack_through_read_errors_and_counts_it_again() {
         assert_eq!(cluster.world.list_stored_packs(tab), packs);
         assert_eq!(cluster.world.list_stored_packs(archive).len(), 22);
     }
+}
+
+#[test]
+fn stops_counting_a_retired_archive() {
+    let mut cluster = Cluster::start_with_title(3, 6);
+    let archive = cluster.start_archive(get_link());
+    let key = blindcast_testkit::workload::derive_identity(&[255; 32]).0.get_public_key();
+    cluster.world.commit(Command::EnrollArchive { key, name: "vault".to_owned() }).unwrap();
+    cluster.world.run_for(seconds(10));
+    assert_eq!(cluster.get_statistics(0).tabs.archived_pack_count, 22);
+    cluster.world.commit(Command::RetireArchive { key }).unwrap();
+    cluster.world.run_for(seconds(10));
+    assert_eq!(cluster.get_statistics(0).tabs.archived_pack_count, 0);
+    assert_eq!(cluster.world.list_stored_packs(archive).len(), 22);
 }

@@ -161,3 +161,38 @@ fn drains_a_router_without_copies() {
     assert_eq!(cluster.get_statistics(0).tabs.counted_count, 15);
     assert_eq!(cluster.count_copies(), copy_count);
 }
+
+#[test]
+fn copies_last_replicas_soon_after_all_routers_restart_while_tabs_keep_returning() {
+    let mut cluster = Cluster::start_with_title(3, 30);
+    let (serial, holders) = cluster.list_holders().pop_first().unwrap();
+    let mut others = cluster.tabs.clone();
+    others
+        .retain(|tab| !holders.contains(tab) && !cluster.world.list_stored_packs(*tab).is_empty());
+    control_routers(&mut cluster, Control::Stop { is_silent: false });
+    cluster.close_tabs(&holders[..2]);
+    cluster.world.run_for(seconds(5));
+    control_routers(&mut cluster, Control::Start);
+    for (index, tab) in (0..20).zip(others.into_iter().cycle()) {
+        let time = cluster.world.get_time() + seconds(2 * index);
+        cluster.world.schedule_control(time, tab, Control::Stop { is_silent: false });
+        cluster.world.schedule_control(time + seconds(2), tab, Control::Start);
+    }
+    cluster.world.run_for(seconds(15));
+    assert!(cluster.list_holders()[&serial].len() > 1);
+}
+
+#[test]
+fn copies_only_the_departed_replicas_while_the_routers_are_split() {
+    for group_length in [2, 3] {
+        let mut cluster = Cluster::start_with_title(6, 40);
+        cluster.world.split_routers(group_length, seconds(100));
+        cluster.world.run_for(seconds(10));
+        let tab = cluster.find_fullest_tab();
+        cluster.close_tabs(&[tab]);
+        cluster.wait_for_three_replicas(seconds(15));
+        cluster.world.run_for(seconds(120));
+        assert_eq!(cluster.count_copies(), 3 * 22);
+        cluster.assert_directories_complete();
+    }
+}

@@ -6,15 +6,20 @@ use std::{
     time::Duration,
 };
 
-use blindcast_catalog::{CatalogView, Command};
+use blindcast_catalog::{CatalogView, Command, MemoryCatalog, preload_revision};
 use blindcast_client_core::owner::{
     OwnerClientConfig, Source, SourceSegment, SourceTrack, UploadConfig, UploadError, UploadEvent,
     Uploader,
 };
-use blindcast_format::{Fingerprint, PackSerial, Revision, SegmentIndex, TitleId, TrackIndex};
+use blindcast_format::{
+    Fingerprint, PackRef, PackSerial, Revision, SegmentIndex, StripeGeometry, TitleId, TrackIndex,
+};
 use blindcast_keys::RootSecret;
 use blindcast_router_core::{PackHealth, RepairStatistics, RouterStatistics};
-use blindcast_sim::{AccessLink, ActorId, Control, NodeHandle, World, WorldConfig};
+use blindcast_sim::{
+    AccessLink, ActorId, Control, NodeHandle, TabSpecification, World, WorldConfig, model_revision,
+};
+use blindcast_testkit::{Plan, Scenario, plan::Behavior};
 
 /// Bytes. Each segment fills one pack.
 const SEGMENT_LENGTH: u32 = 100_000;
@@ -39,17 +44,89 @@ pub(crate) struct Cluster {
     pub(crate) tabs: Vec<ActorId>,
     /// Packs of the saved titles.
     pub(crate) serials: BTreeSet<PackSerial>,
+    /// Packs that the catalog had from the start.
+    pub(crate) preloaded_packs: Vec<PackRef>,
     upload_count: u8,
 }
 
 impl Cluster {
-    pub(crate) fn start(router_count: usize, tab_count: usize, quota_bytes: u64) -> Self {
-        let mut world = World::new(WorldConfig::new(1, router_count));
+    fn create(router_count: usize, catalog: MemoryCatalog, preloaded_packs: Vec<PackRef>) -> Self {
+        let mut world = World::with_catalog(WorldConfig::new(1, router_count), catalog);
         world.enroll_owner(get_owner().derive_signing_key().get_public_key());
         world.run_for(seconds(1));
-        let routers = world.list_routers();
-        let mut cluster =
-            Self { world, routers, tabs: Vec::new(), serials: BTreeSet::new(), upload_count: 0 };
+        let (routers, serials) =
+            (world.list_routers(), preloaded_packs.iter().map(|pack| pack.serial).collect());
+        Self { world, routers, tabs: Vec::new(), serials, preloaded_packs, upload_count: 0 }
+    }
+
+    /// Starts routers whose catalog has modeled titles of about `title_mb` megabytes each.
+    pub(crate) fn preload(
+        router_count: usize,
+        title_count: usize,
+        title_mb: u32,
+        pack_length: u32,
+    ) -> Self {
+        let overrides = [
+            format!("catalog.title_count={title_count}"),
+            format!("catalog.title_duration_s={}", title_mb * 8000 / 4128),
+            "catalog.video_mbit_s=4.0".to_owned(),
+        ];
+        let scenario =
+            Scenario::parse(include_str!("../../../../../scenarios/smoke.toml"), &overrides)
+                .unwrap();
+        let (catalog, mut packs) = (MemoryCatalog::default(), Vec::new());
+        for title in &Plan::new(&scenario).catalog {
+            let revision = Arc::new(
+                model_revision(title, pack_length, StripeGeometry::default(), packs.len() as u64)
+                    .unwrap(),
+            );
+            catalog
+                .write(|tables| preload_revision(tables, Default::default(), &revision))
+                .result
+                .unwrap();
+            packs.extend(revision.list_all_packs());
+        }
+        Self::create(router_count, catalog, packs)
+    }
+
+    /// Starts a tab whose store has the preloaded packs with the indices that `is_held` accepts.
+    pub(crate) fn start_holder(
+        &mut self,
+        access_link: AccessLink,
+        free_bytes: u64,
+        is_held: impl Fn(usize) -> bool,
+    ) -> ActorId {
+        let packs = self.preloaded_packs.iter().enumerate().filter(|(index, _)| is_held(*index));
+        let packs: Vec<_> = packs.map(|(_, pack)| (*pack, 1)).collect();
+        let tab = self.world.add_tab(TabSpecification {
+            index: Some(1000 + self.tabs.len()),
+            seed: [self.tabs.len() as u8; 32],
+            access_link,
+            quota_bytes: free_bytes
+                + packs.iter().map(|(pack, _)| u64::from(pack.length)).sum::<u64>(),
+            behavior: Behavior::Honest,
+            packs,
+        });
+        self.restore_tabs(&[tab], Control::Start);
+        tab
+    }
+
+    /// Starts an archive node that has the preloaded packs.
+    pub(crate) fn start_archive(&mut self, access_link: AccessLink) -> ActorId {
+        let archive = self.world.add_tab(TabSpecification {
+            index: None,
+            seed: [255; 32],
+            access_link,
+            quota_bytes: u64::MAX,
+            behavior: Behavior::Honest,
+            packs: self.preloaded_packs.iter().map(|pack| (*pack, 1)).collect(),
+        });
+        self.world.control(archive, Control::Start);
+        archive
+    }
+
+    pub(crate) fn start(router_count: usize, tab_count: usize, quota_bytes: u64) -> Self {
+        let mut cluster = Self::create(router_count, MemoryCatalog::default(), Vec::new());
         cluster.add_tabs(tab_count, quota_bytes);
         cluster.world.run_for(seconds(6));
         cluster
@@ -206,6 +283,16 @@ impl Cluster {
             self.world.call_router(host, |router, _| get_counter(&router.get_statistics().repair))
         };
         self.routers.iter().copied().filter_map(get_value).sum()
+    }
+
+    pub(crate) fn sum_received_bytes(&mut self) -> u64 {
+        let get_bytes =
+            |tab: &_| self.world.call_tab(*tab, |tab, _| tab.get_statistics().received_bytes);
+        self.tabs.iter().filter_map(get_bytes).sum()
+    }
+
+    pub(crate) fn count_failed_attempts(&mut self) -> u64 {
+        self.sum_statistic(|repair| repair.failed_copy_count + repair.failed_reconstruction_count)
     }
 
     /// Returns the packs that the running tabs have copied or reconstructed.

@@ -6,6 +6,8 @@ mod damage;
 mod deletion;
 mod failover;
 mod fixture;
+mod households;
+mod overload;
 mod reconstruction;
 mod repair;
 mod volunteers;

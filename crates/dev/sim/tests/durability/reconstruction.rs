@@ -8,27 +8,26 @@ use std::{
 use blindcast_format::{PackRef, Revision};
 use blindcast_protocol::{
     Message,
-    storage::{GatewayMessage, StorageMessage, SumOrder, SumOutput},
+    storage::{DecodingOrder, GatewayMessage, StorageMessage},
 };
 use blindcast_sim::{ActorId, Control};
 
 use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, seconds};
 
-/// The helpers in the order of their orders, each with its number of rows.
-type Shares = Arc<Mutex<Vec<(ActorId, usize)>>>;
+/// The helpers in the order of their orders, each with its number of blocks.
+type Shares = Arc<Mutex<Vec<(ActorId, u32)>>>;
 
 /// Saves a title with three local groups. `alter` changes each order that a helper receives.
-fn start_cluster(alter: fn(&mut SumOrder)) -> (Cluster, Arc<Revision>, Shares) {
+fn start_cluster(alter: fn(&mut DecodingOrder)) -> (Cluster, Arc<Revision>, Shares) {
     let mut cluster = Cluster::start(3, 150, LARGE_QUOTA_BYTES);
     let (revision, shares) = (cluster.save_title(1, 228), Shares::default());
     for tab in cluster.tabs.clone() {
         let shares = shares.clone();
         cluster.world.intercept_received(tab, move |_, message| {
-            if let Message::Storage(StorageMessage::FromGateway(GatewayMessage::SumRows(order))) =
+            if let Message::Storage(StorageMessage::FromGateway(GatewayMessage::Decode(order))) =
                 message
-                && order.output == SumOutput::PartialSum
             {
-                shares.lock().unwrap().push((tab, order.terms.len()));
+                shares.lock().unwrap().push((tab, order.blocks.len()));
                 alter(order);
             }
             true
@@ -72,9 +71,9 @@ fn spreads_the_local_group_over_helpers() {
     let earlier_count = count_row_reads(&mut cluster);
     // A store accepts only bytes that hash to the pack ID.
     cluster.wait_for_three_replicas(seconds(15));
-    let row_counts: Vec<_> = shares.lock().unwrap().iter().map(|(_, count)| *count).collect();
-    assert!(row_counts.len() >= 3 && row_counts.iter().sum::<usize>() == 76, "{row_counts:?}");
-    let read_count = count_row_reads(&mut cluster) - earlier_count - row_counts.len() as i64;
+    let block_counts: Vec<_> = shares.lock().unwrap().iter().map(|(_, count)| *count).collect();
+    assert!(block_counts.len() >= 3 && block_counts.iter().sum::<u32>() == 7, "{block_counts:?}");
+    let read_count = count_row_reads(&mut cluster) - earlier_count;
     assert!((70..=80).contains(&read_count), "read {read_count} packs");
     assert_eq!(cluster.sum_statistic(|repair| repair.failed_reconstruction_count), 0);
     assert_tabs_idle(&mut cluster);
@@ -91,8 +90,13 @@ fn reconstructs_two_packs_of_one_group_and_a_global_parity_pack() {
 }
 
 #[test]
-fn one_tab_reconstructs_alone_after_helpers_send_wrong_sums() {
-    let (mut cluster, revision, _) = start_cluster(|order| order.terms[0].factor ^= 1);
+fn one_tab_reconstructs_alone_after_helpers_send_wrong_parts() {
+    let (mut cluster, revision, _) = start_cluster(|order| {
+        if order.blocks != order.stripe.get_shard_blocks() {
+            order.stripe.data.swap(101, 102);
+            order.sources.swap(101, 102);
+        }
+    });
     close_holders(&mut cluster, &[revision.packs[100]]);
     cluster.wait_for_three_replicas(seconds(20));
     assert_eq!(cluster.sum_statistic(|repair| repair.failed_reconstruction_count), 2);
@@ -109,14 +113,14 @@ fn another_tab_takes_over_the_share_of_a_departed_helper() {
         cluster.world.run_for(Duration::from_millis(100));
         cluster.remove_tabs(&[helper], control);
         cluster.wait_for_three_replicas(seconds(9));
-        let row_counts: Vec<_> = shares.lock().unwrap().iter().map(|(_, count)| *count).collect();
-        assert_eq!(row_counts.iter().sum::<usize>(), 76 + row_counts[0], "{row_counts:?}");
+        let block_counts: Vec<_> = shares.lock().unwrap().iter().map(|(_, count)| *count).collect();
+        assert_eq!(block_counts.iter().sum::<u32>(), 7 + block_counts[0], "{block_counts:?}");
         assert_tabs_idle(&mut cluster);
     }
 }
 
 #[test]
-fn helpers_drop_their_sums_when_their_gateway_fails() {
+fn helpers_drop_their_parts_when_their_gateway_fails() {
     let (mut cluster, revision, shares) = start_cluster(|_| {});
     close_holders(&mut cluster, &[revision.packs[100]]);
     let get_helper = |_: &mut _| shares.lock().unwrap().first().map(|(tab, _)| *tab);

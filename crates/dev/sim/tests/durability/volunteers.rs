@@ -81,3 +81,20 @@ fn registers_again_after_a_copy_of_its_store_has_run() {
         cluster.assert_directories_complete();
     }
 }
+
+#[test]
+fn moves_packs_off_a_tab_whose_quota_was_lowered_once_there_is_space() {
+    let mut cluster = Cluster::start_with_title(3, 3);
+    let (tab, limits) =
+        (cluster.tabs[0], TabLimits { quota_bytes: 2 * PACK_LENGTH, ..TabLimits::default() });
+    cluster.world.call_tab(tab, |tab, now| tab.set_limits(now, limits));
+    cluster.world.run_for(seconds(60));
+    assert_eq!(cluster.list_replica_counts(), [3; 22]);
+    cluster.add_tabs(1, LARGE_QUOTA_BYTES);
+    for _ in 0..300 {
+        cluster.world.run_for(seconds(1) / 10);
+        assert!(cluster.list_replica_counts().iter().all(|count| *count >= 3));
+    }
+    assert_eq!(cluster.world.list_stored_packs(tab).len(), 2);
+    cluster.assert_directories_complete();
+}

@@ -348,12 +348,17 @@ mod tests {
         assert!(ParityCode { data_count: 200, parity_count: 7 }.get_group_count() > 1);
         for stripe in &revision.stripes {
             for parity in &stripe.parity {
-                let mut reconstruction = Reconstruction::new(stripe, parity.serial).unwrap();
-                stripe.data.iter().for_each(|pack| {
-                    reconstruction.add_pack(pack.serial, &payloads[pack]).unwrap()
-                });
-                let expected: &Payload = &payloads[parity];
-                assert_eq!(reconstruction.finish().as_ref(), Ok(expected));
+                let mut reconstruction =
+                    Reconstruction::new(stripe, &[parity.serial], stripe.get_shard_blocks())
+                        .unwrap();
+                for (row, pack) in stripe.data.iter().enumerate() {
+                    reconstruction.add_row(row, &payloads[pack]).unwrap();
+                }
+                let shard: Payload = reconstruction.finish().unwrap()[0].get_content().clone();
+                assert_eq!(
+                    blindcast_format::assemble_pack(parity, &[shard]).as_ref(),
+                    Ok(&payloads[parity])
+                );
             }
         }
     }

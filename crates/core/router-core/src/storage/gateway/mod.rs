@@ -2,8 +2,8 @@
 
 mod archive;
 mod audit;
-mod authorization;
-mod matching;
+mod destination;
+mod lease;
 mod measurement;
 mod moves;
 mod orders;
@@ -18,26 +18,29 @@ use blindcast_catalog::Change;
 use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
     LinkId, RequestId, Timestamp,
-    mesh::{DirectoryUpdate, Exclusion, GatewayLoad, TabRecord},
+    mesh::{DirectoryUpdate, Exclusion, GatewayLoad, TabRecord, TaskId},
     signal::Source,
     storage::{Connectivity, GatewayMessage, MAX_SLOT_COUNT, ReadError, TabMessage, TabStatus},
 };
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use self::{
     archive::Archive,
     audit::{Challenge, Reputation},
-    matching::QueuedPlacement,
     measurement::Measurement,
     orders::Order,
     probe::ForwardedProbe,
-    reconstruction::ActiveReconstruction,
+    reconstruction::Reconstructions,
 };
-use super::{Scope, directory::create_source, placement::UplinkProfile, pool::Pool};
+use super::{
+    Scope, directory::create_source, partitions::Partitions, placement::UplinkProfile, pool::Pool,
+};
 use crate::{RouterConfig, deadlines::DeadlineQueue, derive_archive_token};
 
 /// Quota up to which a tab's claim is believed, so that one tab cannot fake the cluster's capacity.
 const MAX_QUOTA_BYTES: u64 = 1 << 40;
+
+type Tabs = FxHashMap<PeerId, LocalTab>;
 
 struct LocalTab {
     link: LinkId,
@@ -46,9 +49,9 @@ struct LocalTab {
     registered_at: Timestamp,
     status: TabStatus,
     is_silent: bool,
+    /// The previous scan found the tab above its quota.
+    has_moving_replicas: bool,
     orders: Vec<Order>,
-    /// The pack that the tab reconstructs, or helps to.
-    reconstruction: Option<PackSerial>,
     /// No order is given before this time, after the tab failed one.
     cooldown_end: Option<Timestamp>,
     failed_order_count: u8,
@@ -81,11 +84,16 @@ impl LocalTab {
     }
 
     fn get_slot_count(&self) -> usize {
-        self.status.capacity.slot_count.min(MAX_SLOT_COUNT).into()
+        self.status.capacity.slot_count.clamp(1, MAX_SLOT_COUNT).into()
     }
 
-    fn has_free_slot(&self) -> bool {
-        self.orders.iter().filter(|order| !order.is_written).count() < self.get_slot_count()
+    fn count_free_slots(&self) -> usize {
+        self.get_slot_count()
+            .saturating_sub(self.orders.iter().filter(|order| !order.is_written).count())
+    }
+
+    fn find_order(&self, serial: PackSerial) -> Option<&Order> {
+        self.orders.iter().find(|order| order.pack.serial == serial)
     }
 
     fn get_cache_source(&self) -> Option<Source> {
@@ -96,26 +104,20 @@ impl LocalTab {
 }
 
 pub(super) struct Gateway {
-    next_renewal: Timestamp,
     archive_token: blake3::Hash,
     /// False if unrelated tabs share addresses, as behind a proxy.
     has_client_addresses: bool,
-    tabs: FxHashMap<PeerId, LocalTab>,
+    tabs: Tabs,
     /// Tabs with a free slot: the direct ones, then the relay-only ones.
     pools: [Pool<PeerId>; 2],
-    pub(super) profile: UplinkProfile,
+    profile: UplinkProfile,
     /// Result of the latest scan.
     load: GatewayLoad,
     mean_pack_length: u32,
-    /// Placements that wait for a tab: the urgent ones, then the others.
-    queues: [VecDeque<QueuedPlacement>; 2],
-    /// The packs in `queues`, which may be thousands long.
-    queued_serials: FxHashSet<PackSerial>,
-    needs_matching: bool,
     /// The tab that carries out each placement.
-    placements: FxHashMap<PackSerial, PeerId>,
+    placements: FxHashMap<TaskId, PeerId>,
     relay_order_count: usize,
-    reconstructions: FxHashMap<PackSerial, ActiveReconstruction>,
+    pub(super) reconstructions: Reconstructions,
     challenges: FxHashMap<RequestId, Challenge>,
     forwarded_probes: FxHashMap<RequestId, ForwardedProbe>,
     request_deadlines: DeadlineQueue<RequestId>,
@@ -127,7 +129,6 @@ pub(super) struct Gateway {
 impl Gateway {
     pub(super) fn new(config: &RouterConfig) -> Self {
         Self {
-            next_renewal: Timestamp::default(),
             archive_token: derive_archive_token(&config.cluster_secret).into(),
             has_client_addresses: config.has_address_limits,
             tabs: FxHashMap::default(),
@@ -135,12 +136,9 @@ impl Gateway {
             profile: UplinkProfile::default(),
             load: GatewayLoad::default(),
             mean_pack_length: 0,
-            queues: Default::default(),
-            queued_serials: FxHashSet::default(),
-            needs_matching: false,
             placements: FxHashMap::default(),
             relay_order_count: 0,
-            reconstructions: FxHashMap::default(),
+            reconstructions: Reconstructions::default(),
             challenges: FxHashMap::default(),
             forwarded_probes: FxHashMap::default(),
             request_deadlines: DeadlineQueue::default(),
@@ -196,8 +194,13 @@ impl Gateway {
                 self.withdraw_new_replica(peer, serial);
                 self.remove_holding(scope, peer, serial);
             }
-            TabMessage::PartialSum { serial, id } => {
-                self.handle_partial_sum(scope, peer, serial, id)
+            TabMessage::CopyProgress { serial, byte_count } => {
+                for order in tab.orders.iter_mut().filter(|order| order.pack.serial == serial) {
+                    order.lease.record_progress(scope.now, byte_count);
+                }
+            }
+            TabMessage::Decoding { request, status } => {
+                self.reconstructions.record_status(scope.now, peer, request, status)
             }
             TabMessage::Unreadable { serial, error } => {
                 let reason = match error {
@@ -246,22 +249,33 @@ impl Gateway {
         self.update_archives(scope, change);
     }
 
-    pub(super) fn handle_tick(&mut self, scope: &mut Scope) {
+    pub(super) fn start_reconstruction(
+        &mut self,
+        scope: &mut Scope,
+        serial: PackSerial,
+        allows_sharing: bool,
+    ) {
+        self.reconstructions.start_stripe(scope, &self.tabs, serial, allows_sharing);
+    }
+
+    pub(super) fn handle_tick(&mut self, scope: &mut Scope, partitions: &Partitions) {
         while !scope.network.is_overloaded(scope.now)
             && let Some(request) = self.request_deadlines.pop_expired(scope.now)
         {
             self.expire_challenge(scope, request);
             self.forwarded_probes.remove(&request);
         }
-        self.expire_placements(scope);
+        self.reconstructions.handle_tick(scope, &self.tabs, partitions);
         self.start_measurements(scope);
-        self.send_archive_orders(scope);
+        self.send_manifests(scope);
     }
 
     /// Publishes the tab's record if it changed, and updates its entry in the pools.
     fn refresh_tab(&mut self, scope: &mut Scope, peer: PeerId) {
         let Some(tab) = self.tabs.get_mut(&peer) else { return };
-        let record = tab.derive_record();
+        let archive = self.archives.get(&peer);
+        let record =
+            tab.derive_record(archive.is_some_and(|archive| archive.is_inventory_complete));
         if record != tab.record {
             if record.is_direct != tab.record.is_direct {
                 self.pools[usize::from(!tab.record.is_direct)].set(peer, 0);
@@ -269,21 +283,9 @@ impl Gateway {
             tab.record = record;
             scope.publish_update(DirectoryUpdate::SetRecord(Box::new(record)));
         }
-        let tab = &self.tabs[&peer];
-        let is_open = tab.accepts_orders() && tab.has_free_slot();
-        let free_bytes = if is_open { self.get_placeable_bytes(tab) } else { 0 };
-        self.pools[usize::from(!record.is_direct)].set(peer, free_bytes);
-        self.needs_matching |= free_bytes > 0;
-    }
-
-    /// Returns the free space that ordinary placements may use.
-    fn get_placeable_bytes(&self, tab: &LocalTab) -> u64 {
-        let reserved_bytes = self.profile.get_reserved_bytes(
-            tab.record.uplink_kbit_s,
-            tab.get_quota_bytes(),
-            self.mean_pack_length,
-        );
-        tab.get_free_bytes().saturating_sub(reserved_bytes)
+        let is_open = tab.accepts_orders() && tab.count_free_slots() > 0;
+        self.pools[usize::from(!record.is_direct)]
+            .set(peer, if is_open { tab.get_free_bytes() } else { 0 });
     }
 
     fn send_to_tab(&self, scope: &mut Scope, peer: PeerId, message: GatewayMessage) {
@@ -305,7 +307,6 @@ impl Gateway {
                 || directory.get_exclusion(peer, serial).is_some())
         {
             scope.publish_update(DirectoryUpdate::Remove { tab: peer, serial });
-            self.requeue_archive_pack(peer, serial);
         }
     }
 }

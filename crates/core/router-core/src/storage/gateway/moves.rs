@@ -20,7 +20,7 @@ impl Gateway {
                 && tab.status.standby.is_some()
                 && tab.reputation.is_clean()
                 && tab.orders.is_empty()
-                && tab.reconstruction.is_none()
+                && !self.reconstructions.is_helper(**peer)
                 && !self.measured_tabs.contains(peer)
         });
         idle_tabs.map(|(_, tab)| (tab.link, tab.record.address))

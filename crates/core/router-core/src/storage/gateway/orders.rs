@@ -1,171 +1,173 @@
-//! Copy and reconstruction orders, from their start to the new replica's entry in the directory.
+//! Copy orders, from their start to the new replica's entry in the directory.
 
 use std::time::Duration;
 
 use blindcast_catalog::PackStatus;
 use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
-    Priority, RouterId, Timestamp,
-    mesh::{DirectoryUpdate, Placement, PlacementMethod, PlacementOutcome, RouterRequest},
-    signal::{BYTES_PER_KBIT, Source},
-    storage::{CopyFailure, CopyOrder, GatewayMessage},
+    LinkId, Priority, RequestId, RouterId, Timestamp,
+    mesh::{Destination, DirectoryUpdate, Placement, PlacementOutcome, RouterRequest, TaskId},
+    storage::{CopyFailure, CopyOrder, CopySources, GatewayMessage},
 };
 
-use super::{Gateway, QueuedPlacement, audit::Purpose};
-use crate::storage::{Scope, pack_table::PackState, placement::UplinkProfile};
+use super::{Gateway, audit::Purpose, lease::Lease};
+use crate::storage::{Scope, pack_table::PackState};
 
-/// A first attempt times out after this time plus its bytes at the minimum rate.
-const BASE_TIMEOUT: Duration = Duration::from_secs(10);
-const MIN_COPY_BYTES_PER_S: u64 = 150_000;
-const MIN_UPLOAD_BYTES_PER_S: u64 = 30_000;
+/// Steps of the lease of a first attempt.
+const LEASE_STEP_COUNT: u64 = 8;
 
-/// Failed attempts that each double the timeout.
-const MAX_TIMEOUT_EXPONENT: u8 = 5;
-
-/// Transfers among which slow sources may be shared before a copy from them times out.
-const MAX_SOURCE_SHARE_COUNT: u64 = 24;
-
-/// Time for which a tab gets no order after it fails one. It doubles with each further failure.
+/// Time for which a tab gets no order after it fails one.
 const MIN_COOLDOWN: Duration = Duration::from_millis(500);
-const MAX_COOLDOWN_EXPONENT: u8 = 6;
+
+/// Consecutive failures that each double a tab's cooldown, or the steps of a pack's lease.
+const MAX_BACKOFF_EXPONENT: u8 = 6;
 
 /// Consecutive failures of a tab's sources after which the tab is the likelier cause.
 const MAX_SOURCE_FAILURE_COUNT: u8 = 3;
 
 pub(super) struct Order {
     pub(super) pack: PackRef,
-    /// `None` for a copy to an archive node, and for one that another gateway ordered.
-    coordinator: Option<RouterId>,
-    pub(super) deadline: Timestamp,
-    is_reconstruction: bool,
+    /// With its coordinator. `None` for a copy that another gateway ordered.
+    placement: Option<(RouterId, Placement)>,
+    pub(super) lease: Lease,
     is_relayed: bool,
     /// The tab has reported the pack as stored, and a challenge is pending.
     pub(super) is_written: bool,
-    /// The tab has since reported the new replica as damaged or dropped.
+    /// The tab has since reported the new replica as unreadable or dropped.
     is_withdrawn: bool,
 }
 
 impl Order {
-    pub(super) fn new(now: Timestamp, pack: PackRef) -> Self {
+    fn new(now: Timestamp, pack: PackRef, failure_count: u8) -> Self {
+        let lease = Lease::new(
+            now,
+            pack.length.into(),
+            LEASE_STEP_COUNT << failure_count.min(MAX_BACKOFF_EXPONENT),
+        );
         Self {
             pack,
-            coordinator: None,
-            deadline: now + compute_timeout(pack.length.into(), MIN_UPLOAD_BYTES_PER_S, 0),
-            is_reconstruction: false,
+            placement: None,
+            lease,
             is_relayed: false,
             is_written: false,
             is_withdrawn: false,
         }
     }
+
+    fn send_to_tab(&self, scope: &mut Scope, link: LinkId, peer: PeerId) {
+        let Some((_, placement)) = self.placement.as_ref().filter(|_| !self.is_written) else {
+            return;
+        };
+        let priority = if placement.is_urgent { Priority::UrgentRepair } else { Priority::Bulk };
+        let capability =
+            scope.network.issue_copy_capability(scope.now, peer, priority, [self.pack.serial]);
+        let order =
+            CopyOrder { pack: self.pack, sources: placement.sources.clone(), priority, capability };
+        scope.network.send_control(link, GatewayMessage::Copy(Box::new(order)));
+    }
+}
+
+fn send_outcome(
+    scope: &mut Scope,
+    coordinator: RouterId,
+    placement: &Placement,
+    outcome: PlacementOutcome,
+) {
+    let Placement { task, request, .. } = *placement;
+    scope.send_request(coordinator, RouterRequest::Placed { task, request, outcome });
 }
 
 impl Gateway {
-    pub(super) fn start_order(&mut self, scope: &mut Scope, peer: PeerId, queued: QueuedPlacement) {
-        let pack = queued.placement.pack;
-        let is_reconstruction = matches!(queued.placement.method, PlacementMethod::Reconstruct);
-        super::authorization::authorize_order(scope, peer, pack.serial, is_reconstruction);
-        let timeout = if is_reconstruction {
-            self.start_reconstruction(scope, peer, &queued.placement)
-        } else {
-            self.start_copy(scope, peer, &queued.placement)
-        };
-        let (Some(timeout), Some(tab)) = (timeout, self.tabs.get_mut(&peer)) else {
-            return queued.reject(scope, PlacementOutcome::Failed);
-        };
-        tab.orders.push(Order {
-            coordinator: Some(queued.coordinator),
-            deadline: scope.now + timeout,
-            is_reconstruction,
-            is_relayed: !tab.record.is_direct,
-            ..Order::new(scope.now, pack)
-        });
-        self.relay_order_count += usize::from(!tab.record.is_direct);
-        self.placements.insert(pack.serial, peer);
-        self.refresh_tab(scope, peer);
-    }
-
-    /// Sends the order, and returns its timeout. Returns `None` if the pack has no source.
-    fn start_copy(
-        &self,
-        scope: &mut Scope,
-        peer: PeerId,
-        placement: &Placement,
-    ) -> Option<Duration> {
-        let message = create_copy_message(scope, &self.profile, placement)?;
-        self.send_to_tab(scope, peer, message);
-        // An upload has no counted holder, and so gets the lowest rate.
-        let holders = scope.directory.list_counted(placement.pack.serial);
-        let source_bytes_per_s: u64 =
-            holders.map(|holder| u64::from(holder.uplink_kbit_s) * BYTES_PER_KBIT).sum();
-        let min_bytes_per_s = (source_bytes_per_s / MAX_SOURCE_SHARE_COUNT)
-            .clamp(MIN_UPLOAD_BYTES_PER_S, MIN_COPY_BYTES_PER_S);
-        Some(compute_timeout(
-            placement.pack.length.into(),
-            min_bytes_per_s,
-            placement.attempt_count,
-        ))
-    }
-
-    /// Applies a repeated placement to its order. Returns false if there is no such order.
-    pub(super) fn update_order(
+    pub(in crate::storage) fn start_order(
         &mut self,
         scope: &mut Scope,
         coordinator: RouterId,
-        placement: &Placement,
-    ) -> bool {
-        let serial = placement.pack.serial;
-        if matches!(placement.method, PlacementMethod::Reconstruct)
-            && let Some(&peer) = self.placements.get(&serial)
-            && self
-                .find_order(peer, serial)
-                .is_some_and(|order| !order.is_reconstruction && !order.is_written)
-        {
-            // The sources of the copy are gone. The coordinator places the pack again.
-            self.abort_order(scope, peer, serial, PlacementOutcome::Busy);
-            return true;
+        placement: Placement,
+        destination: Destination,
+    ) {
+        if self.placements.contains_key(&placement.task) {
+            return self.update_order(scope, coordinator, placement);
         }
-        let Some(tab) = self.placements.get(&serial).and_then(|peer| self.tabs.get_mut(peer))
-        else {
-            return false;
+        let peer = match self.choose_destination(scope, placement.pack, destination) {
+            Ok(peer) => peer,
+            Err(outcome) => return send_outcome(scope, coordinator, &placement, outcome),
         };
-        for order in tab.orders.iter_mut().filter(|order| order.pack.serial == serial) {
-            // Two routers may coordinate a pack while their views differ. Each needs an outcome.
-            if let Some(earlier) =
-                order.coordinator.replace(coordinator).filter(|earlier| *earlier != coordinator)
-            {
-                scope.send_request(
-                    earlier,
-                    RouterRequest::Placed { serial, outcome: PlacementOutcome::Busy },
-                );
-            }
-            if !order.is_reconstruction
-                && !order.is_written
-                && let Some(message) = create_copy_message(scope, &self.profile, placement)
-            {
-                scope.network.send_control(tab.link, message);
-            }
-        }
-        true
+        let Some(tab) = self.tabs.get_mut(&peer) else { return };
+        self.placements.insert(placement.task, peer);
+        self.relay_order_count += usize::from(!tab.record.is_direct);
+        let order = Order::new(scope.now, placement.pack, placement.failure_count);
+        let order = Order {
+            placement: Some((coordinator, placement)),
+            is_relayed: !tab.record.is_direct,
+            ..order
+        };
+        order.send_to_tab(scope, tab.link, peer);
+        tab.orders.push(order);
+        self.refresh_tab(scope, peer);
     }
 
-    pub(super) fn cancel_order(&mut self, scope: &mut Scope, serial: PackSerial) {
-        let Some(&peer) = self.placements.get(&serial) else { return };
-        if self.find_order(peer, serial).is_some_and(|order| !order.is_written) {
+    pub(in crate::storage) fn update_order(
+        &mut self,
+        scope: &mut Scope,
+        coordinator: RouterId,
+        placement: Placement,
+    ) {
+        let tab = self.placements.get(&placement.task).and_then(|peer| self.tabs.get_mut(peer));
+        let Some(tab) = tab else {
+            return send_outcome(scope, coordinator, &placement, PlacementOutcome::Busy);
+        };
+        let Some(order) = tab.orders.iter_mut().find(|order| order.pack == placement.pack) else {
+            return;
+        };
+        let Some((previous_coordinator, previous)) =
+            order.placement.replace((coordinator, placement.clone()))
+        else {
+            return;
+        };
+        // Two routers may coordinate a pack while their views differ. Each needs an outcome.
+        if (previous_coordinator, previous.request) != (coordinator, placement.request) {
+            send_outcome(scope, previous_coordinator, &previous, PlacementOutcome::Busy);
+        }
+        if (previous.sources, previous.is_urgent) != (placement.sources, placement.is_urgent) {
+            order.send_to_tab(scope, tab.link, tab.record.address.id);
+        }
+    }
+
+    pub(in crate::storage) fn cancel_order(
+        &mut self,
+        scope: &mut Scope,
+        attempt: (RouterId, RequestId),
+        task: TaskId,
+    ) {
+        if let Some(&peer) = self.placements.get(&task)
+            && let Some(Order {
+                placement: Some((coordinator, placement)), is_written: false, ..
+            }) = self.find_order(peer, task.serial)
+            && (*coordinator, placement.request) == attempt
+        {
             scope.statistics.canceled_copy_count += 1;
-            self.abort_order(scope, peer, serial, PlacementOutcome::Busy);
+            self.abort_order(scope, peer, task.serial);
         }
     }
 
     pub(super) fn abort_orders(&mut self, scope: &mut Scope, peer: PeerId) {
-        self.replace_helper(scope, peer);
         for serial in self.list_orders(peer, |order| !order.is_written) {
-            self.abort_order(scope, peer, serial, PlacementOutcome::Busy);
+            self.abort_order(scope, peer, serial);
         }
     }
 
-    pub(super) fn expire_orders(&mut self, scope: &mut Scope, peer: PeerId) {
-        let now = scope.now;
-        for serial in self.list_orders(peer, |order| order.deadline <= now) {
+    /// Repeats the orders that are due, or ends them if they have not advanced.
+    pub(super) fn renew_orders(&mut self, scope: &mut Scope, peer: PeerId) {
+        let Some(tab) = self.tabs.get_mut(&peer) else { return };
+        let (now, mut expired) = (scope.now, Vec::new());
+        for order in tab.orders.iter_mut().filter(|order| order.lease.is_due(now)) {
+            if order.lease.try_renew(now) {
+                order.send_to_tab(scope, tab.link, peer);
+            } else {
+                expired.push(order.pack.serial);
+            }
+        }
+        for serial in expired {
             self.send_to_tab(scope, peer, GatewayMessage::CancelCopy { serial });
             self.handle_copy_failure(scope, peer, serial, CopyFailure::Sources);
         }
@@ -185,7 +187,7 @@ impl Gateway {
                         .network
                         .refuse_link(tab.link, "too many packs that were not ordered");
                 }
-                tab.orders.push(Order::new(scope.now, live.pack));
+                tab.orders.push(Order::new(scope.now, live.pack, 0));
             }
         }
         let Some(tab) = self.tabs.get_mut(&peer) else { return };
@@ -194,7 +196,7 @@ impl Gateway {
         else {
             return;
         };
-        (order.is_written, order.deadline) = (true, scope.now + BASE_TIMEOUT);
+        (order.is_written, order.lease) = (true, Lease::new(scope.now, 0, 1));
         tab.failed_order_count = 0;
         if !is_ordered || tab.reputation.requires_challenge(scope.random) {
             let pack = order.pack;
@@ -240,29 +242,24 @@ impl Gateway {
         serial: PackSerial,
         reason: CopyFailure,
     ) {
-        let Some(tab) = self.tabs.get(&peer) else { return };
-        let is_reconstruction = tab.reconstruction == Some(serial);
-        if !is_reconstruction && self.find_order(peer, serial).is_none() {
+        let Some(tab) = self.tabs.get_mut(&peer).filter(|tab| tab.find_order(serial).is_some())
+        else {
             return;
-        }
+        };
         tracing::debug!(?peer, serial = serial.0, ?reason, "copy failed");
-        let is_refused = reason == CopyFailure::Refused;
-        let failed_order_count = tab.failed_order_count.saturating_add(1);
+        scope.statistics.failed_copy_count += 1;
+        tab.failed_order_count = tab.failed_order_count.saturating_add(1);
         let tolerated_count =
             if reason == CopyFailure::Store { 0 } else { MAX_SOURCE_FAILURE_COUNT };
-        scope.statistics.failed_reconstruction_count += u64::from(is_reconstruction);
-        scope.statistics.failed_copy_count += u64::from(!is_reconstruction);
-        if let Some(tab) = self.tabs.get_mut(&peer) {
-            tab.failed_order_count = failed_order_count;
-            if let Some(excess) = failed_order_count.checked_sub(tolerated_count + 1) {
-                tab.cooldown_end =
-                    Some(scope.now + MIN_COOLDOWN * (1 << excess.min(MAX_COOLDOWN_EXPONENT)));
-            }
+        if let Some(excess) = tab.failed_order_count.checked_sub(tolerated_count + 1) {
+            tab.cooldown_end =
+                Some(scope.now + MIN_COOLDOWN * (1 << excess.min(MAX_BACKOFF_EXPONENT)));
         }
-        let outcome = if is_refused { PlacementOutcome::Busy } else { PlacementOutcome::Failed };
-        if is_reconstruction {
-            return self.abort_reconstruction(scope, serial, outcome);
-        }
+        let outcome = if reason == CopyFailure::Refused {
+            PlacementOutcome::Busy
+        } else {
+            PlacementOutcome::Failed
+        };
         self.finish_order(scope, peer, serial, outcome);
     }
 
@@ -279,37 +276,30 @@ impl Gateway {
         };
         let order = tab.orders.swap_remove(index);
         self.relay_order_count -= usize::from(order.is_relayed);
-        if order.is_reconstruction {
-            self.end_reconstruction(scope, serial, outcome);
+        if let Some((coordinator, placement)) = &order.placement {
+            self.placements.remove(&placement.task);
+            send_outcome(scope, *coordinator, placement, outcome);
         }
-        if let Some(coordinator) = order.coordinator {
-            self.placements.remove(&serial);
-            scope.send_request(coordinator, RouterRequest::Placed { serial, outcome });
-        }
-        if outcome != PlacementOutcome::Stored {
-            self.requeue_archive_pack(peer, serial);
-        } else if order.is_reconstruction {
-            scope.statistics.reconstructed_pack_count += 1;
-        } else {
-            scope.statistics.copied_pack_count += 1;
-            scope.statistics.copied_bytes += u64::from(order.pack.length);
+        match order.placement {
+            _ if outcome != PlacementOutcome::Stored => {}
+            Some((_, Placement { sources: CopySources::Parts(_), .. })) => {
+                scope.statistics.reconstructed_pack_count += 1
+            }
+            _ => {
+                scope.statistics.copied_pack_count += 1;
+                scope.statistics.copied_bytes += u64::from(order.pack.length);
+            }
         }
         self.refresh_tab(scope, peer);
     }
 
-    pub(super) fn abort_order(
-        &mut self,
-        scope: &mut Scope,
-        peer: PeerId,
-        serial: PackSerial,
-        outcome: PlacementOutcome,
-    ) {
+    fn abort_order(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
         self.send_to_tab(scope, peer, GatewayMessage::CancelCopy { serial });
-        self.finish_order(scope, peer, serial, outcome);
+        self.finish_order(scope, peer, serial, PlacementOutcome::Busy);
     }
 
     fn find_order(&self, peer: PeerId, serial: PackSerial) -> Option<&Order> {
-        self.tabs.get(&peer)?.orders.iter().find(|order| order.pack.serial == serial)
+        self.tabs.get(&peer)?.find_order(serial)
     }
 
     pub(super) fn list_orders(
@@ -319,40 +309,5 @@ impl Gateway {
     ) -> Vec<PackSerial> {
         let orders = self.tabs.get(&peer).into_iter().flat_map(|tab| &tab.orders);
         orders.filter(|order| is_selected(order)).map(|order| order.pack.serial).collect()
-    }
-}
-
-pub(super) fn compute_timeout(
-    byte_count: u64,
-    min_bytes_per_s: u64,
-    attempt_count: u8,
-) -> Duration {
-    (BASE_TIMEOUT + Duration::from_secs(byte_count / min_bytes_per_s))
-        * (1 << attempt_count.min(MAX_TIMEOUT_EXPONENT))
-}
-
-/// Returns `None` if the pack has no source, or if the placement is not a copy.
-fn create_copy_message(
-    scope: &Scope,
-    profile: &UplinkProfile,
-    placement: &Placement,
-) -> Option<GatewayMessage> {
-    let PlacementMethod::Copy { uploaders } = &placement.method else { return None };
-    let (pack, is_upload) = (placement.pack, !uploaders.is_empty());
-    let mut sources = scope.directory.get_sources(pack.serial);
-    demote_slow_sources(&mut sources, profile.get_mean_kbit_s());
-    sources.extend(uploaders);
-    let priority = if placement.is_urgent { Priority::UrgentRepair } else { Priority::Bulk };
-    (!sources.is_empty())
-        .then(|| GatewayMessage::Copy(Box::new(CopyOrder { pack, sources, priority, is_upload })))
-}
-
-/// If the fastest holder has at least `min_kbit_s`, makes fallbacks of those with under half of its
-/// uplink. Their uplinks are the scarce ones, which packs with no fast holder need.
-pub(super) fn demote_slow_sources(sources: &mut [Source], min_kbit_s: u32) {
-    let fastest = sources.iter().find(|source| source.is_direct && !source.is_fallback);
-    let fastest_kbit_s = fastest.map_or(0, |source| source.uplink_kbit_s);
-    for source in sources.iter_mut().filter(|_| fastest_kbit_s >= min_kbit_s) {
-        source.is_fallback |= source.uplink_kbit_s < fastest_kbit_s / 2;
     }
 }

@@ -1,353 +1,332 @@
-//! Plans reconstructions, and spreads the long ones over several tabs.
+//! Has tabs decode the lost packs of a stripe, and offers the results to the packs' coordinators.
 //!
-//! One tab needs half a minute or more to download the rows of a wide stripe. Instead, helpers each
-//! add up a share of the rows, and the tab that stores the pack adds up their partial sums. That
-//! fails if a row is lost, and cannot name a helper that lies, so later attempts use one
-//! tab. See `journal/distributed-reconstruction.md`.
+//! Each helper decodes one block range of all lost packs and keeps its parts in memory, so the stripe
+//! is read once and a helper needs no space. Ordinary copies then assemble the packs. See
+//! `journal/distributed-reconstruction.md`.
 
 use std::time::Duration;
 
-use blindcast_format::{PackId, PackRef, PackSerial, PeerId, Reconstruction, Stripe, Term};
+use blindcast_format::{BlockRange, PackRef, PackSerial, PeerId, Stripe};
 use blindcast_protocol::{
-    Timestamp,
-    mesh::{Placement, PlacementOutcome},
-    signal::Source,
-    storage::{GatewayMessage, ReconstructionOrder, SumOrder, SumOutput},
+    LinkId, Priority, RequestId, Timestamp,
+    mesh::{Offer, RouterRequest, TabRecord},
+    storage::{DecodingOrder, DecodingStatus, GatewayMessage, REPLICA_COUNT},
 };
 use rand::RngExt;
+use rustc_hash::FxHashSet;
 
-use super::{
-    Gateway, LocalTab,
-    orders::{compute_timeout, demote_slow_sources},
+use super::{Tabs, lease::Lease};
+use crate::storage::{
+    SCAN_INTERVAL, Scope,
+    directory::create_source,
+    pack_table::PackState,
+    partitions::{Partitions, mix_bits},
+    sources::{is_lost, list_recoverable},
 };
-use crate::storage::{Scope, directory::create_source};
 
-/// Tabs per tab that downloads rows. After a mass closure, more would only starve ordinary repair.
-const TABS_PER_READER: usize = 12;
-const MIN_READER_LIMIT: usize = 3;
+/// Tabs per helper. After a mass closure, more helpers would only starve ordinary repair.
+const TABS_PER_HELPER: usize = 12;
 
-/// Rows per helper: as many as a tab fetches at once.
-const SHARE_LENGTH: usize = 12;
+/// Rows of a stripe that justify a further helper, which opens a channel for every row.
+const ROWS_PER_HELPER: usize = 12;
 
-/// With fewer shares the second stage takes longer than the first saves. The tab that stores the
-/// pack fetches all partial sums at once.
-const MIN_SHARE_COUNT: usize = 3;
-const MAX_SHARE_COUNT: usize = 12;
+/// Helpers of one stripe. A gateway with few tabs may also have this many.
+const MAX_HELPER_COUNT: usize = 8;
 
-/// Failed attempts after which one tab reconstructs the pack alone.
-const MAX_SHARED_ATTEMPT_COUNT: u8 = 2;
-
-/// Rate of the busiest tab below which a first attempt times out.
-const MIN_BYTES_PER_S: u64 = 1_000_000;
-
-/// A reconstruction outlasts many of the holders that it starts with.
-const SOURCE_UPDATE_INTERVAL: Duration = Duration::from_secs(3);
+/// Time for which decoded parts wait for a tab with space.
+const PART_LIFETIME: Duration = Duration::from_secs(600);
 
 struct Share {
+    blocks: BlockRange,
     helper: PeerId,
-    terms: Vec<Term>,
-    partial_sum: Option<PackId>,
+    link: LinkId,
+    request: RequestId,
+    lease: Lease,
+    status: DecodingStatus,
 }
 
-impl Share {
-    fn list_sources(&self, scope: &Scope) -> Vec<Vec<Source>> {
-        list_sources(scope, self.terms.iter().map(|term| &term.pack))
-    }
-}
-
-pub(super) struct ActiveReconstruction {
-    pack: PackRef,
+struct Reconstruction {
     stripe: Stripe,
-    /// The tab that stores the pack, and that has the `Order`.
-    destination: PeerId,
-    /// Empty if the destination downloads all rows itself.
+    targets: Vec<PackSerial>,
     shares: Vec<Share>,
-    planned_rows: Vec<PackSerial>,
-    output: SumOutput,
-    next_update: Timestamp,
+    /// Further helpers that may replace failed ones.
+    replacement_count: usize,
+    next_offer: Timestamp,
+    finished_at: Option<Timestamp>,
 }
 
-impl ActiveReconstruction {
-    /// Returns the sources of every row, for a destination that chooses among them itself.
-    fn list_sources(&self, scope: &Scope) -> Vec<Vec<Source>> {
-        let mut sources = list_sources(scope, self.stripe.list_packs());
-        for (row, sources) in self.stripe.list_packs().zip(&mut sources) {
-            // Holders on probation may stall, which only a long timeout would show.
-            let is_untrusted =
-                scope.directory.list_holders(row.serial).all(|holder| !holder.is_trusted);
-            if is_untrusted && !self.planned_rows.contains(&row.serial) {
-                sources.clear();
-            }
-        }
-        sources
+#[derive(Default)]
+pub(in crate::storage) struct Reconstructions(Vec<Reconstruction>);
+
+impl Reconstructions {
+    pub(super) fn is_helper(&self, peer: PeerId) -> bool {
+        self.list_helpers().any(|helper| helper == peer)
     }
 
-    /// Counts the tabs that are downloading rows.
-    fn count_busy_readers(&self) -> usize {
-        let pending = self.shares.iter().filter(|share| share.partial_sum.is_none());
-        pending.count() + usize::from(self.shares.is_empty())
-    }
-}
-
-impl Gateway {
-    /// Returns the fastest idle tab with space, or the reason why the reconstruction has to wait.
-    pub(super) fn find_reconstructor(
-        &self,
-        scope: &Scope,
-        placement: &Placement,
-    ) -> Result<PeerId, PlacementOutcome> {
-        if self.count_busy_readers() >= self.get_reader_limit() {
-            return Err(PlacementOutcome::Busy);
-        }
-        let (pack, min_uplink_kbit_s) = (placement.pack, self.profile.get_slow_threshold_kbit_s());
-        let tabs_with_space = self.tabs.iter().filter(|(peer, tab)| {
-            tab.get_free_bytes() >= u64::from(pack.length)
-                && tab.record.is_counted()
-                && (tab.record.is_direct || self.load.direct.quota_bytes == 0)
-                && !scope.directory.is_holder(**peer, pack.serial)
-        });
-        // Only this outcome makes the coordinator evict a third replica.
-        tabs_with_space.clone().next().ok_or(PlacementOutcome::NoSpace)?;
-        let candidates = tabs_with_space.filter(|(_, tab)| {
-            tab.can_reconstruct()
-                && (tab.record.uplink_kbit_s >= min_uplink_kbit_s || placement.allows_any_tab)
-        });
-        let get_rank = |tab: &LocalTab| (tab.record.is_direct, tab.estimate_idle_rate());
-        let best = candidates.max_by_key(|(_, tab)| get_rank(tab));
-        best.map(|(peer, _)| *peer).ok_or(PlacementOutcome::Busy)
+    /// Returns how many further helpers a gateway with `tab_count` tabs may have.
+    pub(super) fn count_free_helpers(&self, tab_count: usize) -> usize {
+        let limit = (tab_count / TABS_PER_HELPER).max(MAX_HELPER_COUNT).min(tab_count);
+        limit.saturating_sub(self.list_helpers().count())
     }
 
-    /// Sends the first orders, and returns the timeout of the attempt. Returns `None` if the
-    /// stripe has too few packs.
-    pub(super) fn start_reconstruction(
+    pub(super) fn start_stripe(
         &mut self,
         scope: &mut Scope,
-        destination: PeerId,
-        placement: &Placement,
-    ) -> Option<Duration> {
-        let (pack, attempt_count) = (placement.pack, placement.attempt_count);
-        let stripe = scope.catalog.get_stripe(pack.serial)?;
-        let terms = self.plan_terms(scope, &stripe, pack.serial)?;
-        self.tabs.get_mut(&destination)?.reconstruction = Some(pack.serial);
-        let mut helpers = self.rank_helpers(scope);
-        let max_share_count = MAX_SHARE_COUNT.min(self.get_reader_limit());
-        helpers.truncate(terms.len().div_ceil(SHARE_LENGTH).min(max_share_count));
-        if helpers.len() < MIN_SHARE_COUNT || attempt_count >= MAX_SHARED_ATTEMPT_COUNT {
-            helpers.clear();
-        }
-        let create_share = |(index, &helper)| Share {
-            helper,
-            terms: terms.iter().copied().skip(index).step_by(helpers.len()).collect(),
-            partial_sum: None,
-        };
-        let is_parity = stripe.parity.contains(&pack);
-        let active = ActiveReconstruction {
-            pack,
-            destination,
-            shares: helpers.iter().enumerate().map(create_share).collect(),
-            planned_rows: terms.iter().map(|term| term.pack.serial).collect(),
-            output: if is_parity { SumOutput::ParityPack } else { SumOutput::DataPack },
-            stripe,
-            next_update: scope.now + SOURCE_UPDATE_INTERVAL,
-        };
-        if helpers.is_empty() {
-            let (stripe, sources) = (active.stripe.clone(), active.list_sources(scope));
-            let order = ReconstructionOrder { pack, stripe, sources };
-            self.send_to_tab(scope, destination, GatewayMessage::Reconstruct(Box::new(order)));
-        }
-        active.shares.iter().for_each(|share| self.assign_share(scope, &active, share));
-        let read_count = terms.len().div_ceil(helpers.len().max(1)) + helpers.len();
-        let read_bytes = read_count as u64 * u64::from(active.stripe.get_shard_length());
-        self.reconstructions.insert(pack.serial, active);
-        Some(compute_timeout(read_bytes, MIN_BYTES_PER_S, attempt_count))
-    }
-
-    fn assign_share(&mut self, scope: &mut Scope, active: &ActiveReconstruction, share: &Share) {
-        let Some(tab) = self.tabs.get_mut(&share.helper) else { return };
-        tab.reconstruction = Some(active.pack.serial);
-        super::authorization::authorize_order(scope, share.helper, active.pack.serial, true);
-        let order = SumOrder {
-            pack: active.pack,
-            shard_length: active.stripe.get_shard_length(),
-            terms: share.terms.clone(),
-            sources: share.list_sources(scope),
-            output: SumOutput::PartialSum,
-        };
-        scope.network.send_control(tab.link, GatewayMessage::SumRows(Box::new(order)));
-    }
-
-    /// Once every helper has its partial sum, orders their total.
-    pub(super) fn handle_partial_sum(
-        &mut self,
-        scope: &mut Scope,
-        peer: PeerId,
+        tabs: &Tabs,
         serial: PackSerial,
-        id: PackId,
+        allows_sharing: bool,
     ) {
-        let Some(active) = self.reconstructions.get_mut(&serial) else { return };
-        let is_pending = |share: &&mut Share| share.helper == peer && share.partial_sum.is_none();
-        let Some(share) = active.shares.iter_mut().find(is_pending) else { return };
-        share.partial_sum = Some(id);
-        let ActiveReconstruction { pack, destination, output, .. } = *active;
-        let shard_length = active.stripe.get_shard_length();
-        let describe_input = |share: &Share| {
-            let pack = PackRef { serial, id: share.partial_sum?, length: shard_length };
-            let source = create_source(&self.tabs.get(&share.helper)?.record);
-            Some((Term { pack, factor: 1, is_parity: false }, vec![source]))
-        };
-        if let Some((terms, sources)) = active.shares.iter().map(describe_input).collect() {
-            let order = SumOrder { pack, shard_length, terms, sources, output };
-            self.send_to_tab(scope, destination, GatewayMessage::SumRows(Box::new(order)));
-        }
-    }
-
-    /// Gives the share of a helper that is leaving to another tab, if `peer` is a helper.
-    pub(super) fn replace_helper(&mut self, scope: &mut Scope, peer: PeerId) {
-        let serial = self.tabs.get(&peer).and_then(|tab| tab.reconstruction);
-        let Some(mut active) = serial.and_then(|serial| self.reconstructions.remove(&serial))
-        else {
+        let free_count = self.count_free_helpers(tabs.len());
+        if free_count == 0 || self.0.iter().any(|active| active.targets.contains(&serial)) {
             return;
+        }
+        let Some(stripe) = scope.catalog.get_stripe(serial) else { return };
+        let directory = &*scope.directory;
+        let is_unreadable = |row| {
+            is_lost(directory, row)
+                && directory.list_holders(row).all(|holder| !holder.is_responsive)
         };
-        let (serial, destination) = (active.pack.serial, active.destination);
-        let index = active.shares.iter().position(|share| share.helper == peer);
-        let successor = index.zip(self.rank_helpers(scope).first().copied());
-        if let Some((index, helper)) = successor {
-            if active.count_busy_readers() == 0 {
-                self.send_to_tab(scope, destination, GatewayMessage::CancelCopy { serial });
-            }
-            self.release_helper(scope, peer, serial);
-            (active.shares[index].helper, active.shares[index].partial_sum) = (helper, None);
-            self.assign_share(scope, &active, &active.shares[index]);
-        }
-        self.reconstructions.insert(serial, active);
-        if index.is_some() && successor.is_none() {
-            self.abort_reconstruction(scope, serial, PlacementOutcome::Busy);
-        }
-    }
-
-    pub(super) fn abort_reconstruction(
-        &mut self,
-        scope: &mut Scope,
-        serial: PackSerial,
-        outcome: PlacementOutcome,
-    ) {
-        if let Some(active) = self.reconstructions.get(&serial) {
-            self.abort_order(scope, active.destination, serial, outcome);
-        }
-    }
-
-    /// Releases the tabs of a reconstruction whose order has ended.
-    pub(super) fn end_reconstruction(
-        &mut self,
-        scope: &mut Scope,
-        serial: PackSerial,
-        outcome: PlacementOutcome,
-    ) {
-        let Some(active) = self.reconstructions.remove(&serial) else { return };
-        if outcome == PlacementOutcome::Stored {
-            let helper_count = active.shares.len();
-            tracing::debug!(serial = serial.0, helper_count, "reconstructed a pack");
-        }
-        active.shares.iter().for_each(|share| self.release_helper(scope, share.helper, serial));
-        if let Some(tab) = self.tabs.get_mut(&active.destination) {
-            tab.reconstruction = None;
-        }
-    }
-
-    fn release_helper(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
-        if let Some(tab) = self.tabs.get_mut(&peer) {
-            tab.reconstruction = None;
-            scope.network.send_control(tab.link, GatewayMessage::CancelCopy { serial });
-        }
-    }
-
-    pub(super) fn update_row_sources(&mut self, scope: &mut Scope) {
-        for (&serial, active) in &mut self.reconstructions {
-            if active.next_update > scope.now {
-                continue;
-            }
-            active.next_update = scope.now + SOURCE_UPDATE_INTERVAL;
-            let pending = active.shares.iter().filter(|share| share.partial_sum.is_none());
-            let mut updates: Vec<_> =
-                pending.map(|share| (share.helper, share.list_sources(scope))).collect();
-            if active.shares.is_empty() {
-                updates.push((active.destination, active.list_sources(scope)));
-            }
-            for (peer, sources) in updates {
-                let Some(tab) = self.tabs.get(&peer) else { continue };
-                scope
-                    .network
-                    .send_control(tab.link, GatewayMessage::UpdateSources { serial, sources });
-            }
-        }
-    }
-
-    fn get_reader_limit(&self) -> usize {
-        (self.tabs.len() / TABS_PER_READER).max(MIN_READER_LIMIT)
-    }
-
-    fn count_busy_readers(&self) -> usize {
-        self.reconstructions.values().map(ActiveReconstruction::count_busy_readers).sum()
-    }
-
-    fn plan_terms(&self, scope: &Scope, stripe: &Stripe, target: PackSerial) -> Option<Vec<Term>> {
-        let reconstruction = Reconstruction::new(stripe, target).ok()?;
-        let get_best_rank = |row: &PackRef| {
-            let holders =
-                scope.directory.list_holders(row.serial).filter(|holder| holder.is_responsive);
-            holders
-                .map(|holder| {
-                    (holder.is_trusted, u32::from(holder.is_direct) * holder.uplink_kbit_s)
-                })
-                .max()
+        let targets =
+            list_recoverable(directory, &stripe, |row| row == serial || is_unreadable(row));
+        // While many packs are lost, the helpers are better spent on separate stripes.
+        let lost_count =
+            directory.get_packs().get_totals(PackState::Saved).counts_by_replica_count[0] as usize;
+        let stripe_count =
+            lost_count.div_ceil(targets.len().max(1) * scope.list_loads().count().max(1));
+        let max_count = if allows_sharing {
+            stripe.data.len().div_ceil(ROWS_PER_HELPER).clamp(1, MAX_HELPER_COUNT)
+        } else {
+            1
         };
-        let ranks: Vec<_> = stripe.list_packs().map(get_best_rank).collect();
-        let list_terms = |min_rank| reconstruction.list_terms(|row| ranks[row] >= Some(min_rank));
-        // The slowest row decides the duration, but leaving one out takes the whole stripe.
-        let has_spare_capacity = 2 * self.count_busy_readers() < self.get_reader_limit();
-        let min_kbit_s = u32::from(has_spare_capacity) * self.profile.get_slow_threshold_kbit_s();
-        [(true, min_kbit_s), (true, 0), (false, 0)].into_iter().find_map(list_terms)
-    }
-
-    /// Returns the fast tabs that could take a share, the best first.
-    fn rank_helpers(&self, scope: &mut Scope) -> Vec<PeerId> {
-        let candidates = self.tabs.iter().filter(|(_, tab)| {
-            tab.can_reconstruct()
-                && tab.get_cache_source().is_some()
-                && tab.record.uplink_kbit_s >= self.profile.get_slow_threshold_kbit_s()
-        });
-        // The random factor spreads the work over the tabs of about the same speed.
-        let mut ranked: Vec<_> = candidates
-            .map(|(peer, tab)| {
-                (tab.estimate_idle_rate() * scope.random.random_range(64..128), *peer)
-            })
+        let mut helpers = rank_helpers(scope, tabs, self.list_helpers().collect());
+        helpers.truncate((free_count / stripe_count.max(1)).clamp(1, max_count));
+        if helpers.is_empty() || !targets.contains(&serial) {
+            return;
+        }
+        let blocks = stripe.get_shard_blocks();
+        let ranges = blocks.split(blocks.len().div_ceil(helpers.len() as u32));
+        let (shares, replacement_count) = (Vec::new(), helpers.len());
+        let mut active = Reconstruction {
+            stripe,
+            targets,
+            shares,
+            replacement_count,
+            next_offer: scope.now,
+            finished_at: None,
+        };
+        active.shares = ranges
+            .zip(helpers)
+            .map(|(blocks, helper)| active.start_share(scope, blocks, helper))
             .collect();
-        ranked.sort_unstable_by(|left, right| right.cmp(left));
-        ranked.into_iter().map(|(_, peer)| peer).collect()
-    }
-}
-
-impl LocalTab {
-    fn can_reconstruct(&self) -> bool {
-        self.accepts_orders() && self.reconstruction.is_none()
+        self.0.push(active);
     }
 
-    /// Ranks tabs by free downlink, with the uplink as the estimate of the downlink.
-    fn estimate_idle_rate(&self) -> u64 {
-        u64::from(self.record.uplink_kbit_s) * 4 / (4 + self.orders.len() as u64)
-    }
-}
-
-/// Returns an empty list for a row with no responsive holder.
-fn list_sources<'a>(scope: &Scope, rows: impl Iterator<Item = &'a PackRef>) -> Vec<Vec<Source>> {
-    let get_sources = |&PackRef { serial: row, .. }: &PackRef| {
-        if scope.directory.list_holders(row).all(|holder| !holder.is_responsive) {
-            return Vec::new();
+    pub(super) fn record_status(
+        &mut self,
+        now: Timestamp,
+        peer: PeerId,
+        request: RequestId,
+        status: DecodingStatus,
+    ) {
+        for Reconstruction { stripe, targets, shares, .. } in &mut self.0 {
+            let is_pending = |share: &&mut Share| {
+                (share.helper, share.request) == (peer, request)
+                    && matches!(share.status, DecodingStatus::Reading { .. })
+            };
+            let Some(share) = shares.iter_mut().find(is_pending) else { continue };
+            let length = share.blocks.to_byte_range(stripe.get_shard_length()).len() as u32;
+            let expected = targets.iter().map(|serial| (*serial, length));
+            if let DecodingStatus::Reading { byte_count } = status {
+                share.lease.record_progress(now, byte_count);
+            }
+            share.status = match status {
+                DecodingStatus::Finished(parts)
+                    if parts.iter().map(|part| (part.serial, part.length)).ne(expected) =>
+                {
+                    DecodingStatus::Failed
+                }
+                status => status,
+            };
+            return;
         }
-        // Many rows run at once, so slow holders add little.
-        let mut sources = scope.directory.get_sources(row);
-        demote_slow_sources(&mut sources, 0);
-        sources
-    };
-    rows.map(get_sources).collect()
+    }
+
+    pub(in crate::storage) fn discard_parts(&mut self, scope: &mut Scope, serial: PackSerial) {
+        for active in self.0.extract_if(.., |active| {
+            active.finished_at.is_some() && active.targets.contains(&serial)
+        }) {
+            scope.statistics.failed_reconstruction_count += 1;
+            active.release_helpers(scope);
+        }
+    }
+
+    pub(super) fn handle_tick(&mut self, scope: &mut Scope, tabs: &Tabs, partitions: &Partitions) {
+        for index in (0..self.0.len()).rev() {
+            let mut active = self.0.swap_remove(index);
+            if active.list_lost_targets(scope).is_empty() {
+                tracing::debug!(targets = ?active.targets, helper_count = active.shares.len(), "reconstruction ended");
+            } else if active.supervise_helpers(scope, tabs, self) {
+                active.send_offers(scope, tabs, partitions);
+                self.0.push(active);
+                continue;
+            } else {
+                scope.statistics.failed_reconstruction_count += 1;
+            }
+            active.release_helpers(scope);
+        }
+    }
+
+    fn list_helpers(&self) -> impl Iterator<Item = PeerId> {
+        self.0.iter().flat_map(|active| &active.shares).map(|share| share.helper)
+    }
+}
+
+impl Reconstruction {
+    /// Returns the indices of the targets that still have no copy.
+    fn list_lost_targets(&self, scope: &Scope) -> Vec<usize> {
+        let is_needed = |serial| {
+            is_lost(scope.directory, serial)
+                && scope.directory.get_pack(serial).state == PackState::Saved
+        };
+        (0..self.targets.len()).filter(|index| is_needed(self.targets[*index])).collect()
+    }
+
+    fn start_share(
+        &self,
+        scope: &mut Scope,
+        blocks: BlockRange,
+        (helper, link): (PeerId, LinkId),
+    ) -> Share {
+        let row_count = self.stripe.list_packs().count() as u64;
+        let row_bytes = blocks.to_byte_range(self.stripe.get_shard_length()).len() as u64;
+        let lease = Lease::new(scope.now, row_count * row_bytes, row_count);
+        let (request, status) =
+            (scope.network.allocate_request(), DecodingStatus::Reading { byte_count: 0 });
+        let share = Share { blocks, helper, link, request, lease, status };
+        self.send_order(scope, &share);
+        share
+    }
+
+    fn send_order(&self, scope: &mut Scope, share: &Share) {
+        let (directory, rows) =
+            (&*scope.directory, self.stripe.list_packs().map(|pack| pack.serial));
+        let list_sources = |row: PackSerial| {
+            let is_usable =
+                |holder: &&TabRecord| holder.is_responsive && scope.is_reachable(holder.address);
+            let mut holders: Vec<_> = directory.list_holders(row).filter(is_usable).collect();
+            // The random factor spreads the rows over holders with similar uplinks.
+            holders.sort_by_cached_key(|holder| {
+                let factor =
+                    64 + mix_bits(row.0 ^ share.request.0 << 32 ^ u64::from(holder.domain)) % 64;
+                std::cmp::Reverse((
+                    holder.is_counted(),
+                    holder.is_direct,
+                    factor * u64::from(holder.uplink_kbit_s),
+                ))
+            });
+            holders.into_iter().take(REPLICA_COUNT).map(create_source).collect()
+        };
+        // Rows that delayed other copies would cause further losses, and so further rows.
+        let priority = Priority::Bulk;
+        let order = DecodingOrder {
+            request: share.request,
+            stripe: self.stripe.clone(),
+            targets: self.targets.clone(),
+            blocks: share.blocks,
+            sources: rows.clone().map(list_sources).collect(),
+            priority,
+            capability: scope.network.issue_copy_capability(
+                scope.now,
+                share.helper,
+                priority,
+                rows,
+            ),
+        };
+        scope.network.send_control(share.link, GatewayMessage::Decode(Box::new(order)));
+    }
+
+    /// Repeats the orders that are due and replaces failed helpers. Returns false if it cannot.
+    fn supervise_helpers(
+        &mut self,
+        scope: &mut Scope,
+        tabs: &Tabs,
+        others: &Reconstructions,
+    ) -> bool {
+        for index in 0..self.shares.len() {
+            let share = &mut self.shares[index];
+            let (is_due, blocks) = (share.lease.is_due(scope.now), share.blocks);
+            let is_expired = is_due && !share.lease.try_renew(scope.now);
+            let is_present = tabs
+                .get(&share.helper)
+                .is_some_and(|tab| tab.link == share.link && tab.record.is_counted());
+            let is_failed = match share.status {
+                DecodingStatus::Reading { .. } => is_expired,
+                DecodingStatus::Finished(_) => false,
+                DecodingStatus::Failed => true,
+            };
+            if is_failed || !is_present {
+                scope.network.send_control(share.link, GatewayMessage::CancelDecoding);
+                let busy =
+                    others.list_helpers().chain(self.shares.iter().map(|share| share.helper));
+                let successor = rank_helpers(scope, tabs, busy.collect()).first().copied();
+                let Some(helper) = successor.filter(|_| self.replacement_count > 0) else {
+                    return false;
+                };
+                (self.replacement_count, self.finished_at) = (self.replacement_count - 1, None);
+                self.shares[index] = self.start_share(scope, blocks, helper);
+            } else if is_due {
+                self.send_order(scope, &self.shares[index]);
+            }
+        }
+        self.finished_at.is_none_or(|time| scope.now - time < PART_LIFETIME)
+    }
+
+    fn send_offers(&mut self, scope: &mut Scope, tabs: &Tabs, partitions: &Partitions) {
+        let is_finished =
+            self.shares.iter().all(|share| matches!(share.status, DecodingStatus::Finished(_)));
+        if is_finished && self.finished_at.is_none() {
+            self.finished_at = Some(scope.now);
+        } else if scope.now < self.next_offer {
+            return;
+        }
+        self.next_offer = scope.now + SCAN_INTERVAL;
+        for index in self.list_lost_targets(scope) {
+            let get_part = |share: &Share| match &share.status {
+                DecodingStatus::Finished(parts) => {
+                    Some((parts[index], create_source(&tabs.get(&share.helper)?.record)))
+                }
+                _ => None,
+            };
+            let parts: Option<Vec<(PackRef, _)>> = self.shares.iter().map(get_part).collect();
+            let (serial, offer) =
+                (self.targets[index], parts.map_or(Offer::Decoding, Offer::Parts));
+            if let Some(coordinator) = partitions.get_coordinator(serial) {
+                scope.send_request(coordinator, RouterRequest::Offer { serial, offer });
+            }
+        }
+    }
+
+    fn release_helpers(&self, scope: &mut Scope) {
+        self.shares.iter().for_each(|share| {
+            scope.network.send_control(share.link, GatewayMessage::CancelDecoding)
+        });
+    }
+}
+
+/// Returns the tabs other than `busy` that could decode, those with the most idle downlink first.
+fn rank_helpers(scope: &mut Scope, tabs: &Tabs, busy: FxHashSet<PeerId>) -> Vec<(PeerId, LinkId)> {
+    let has_direct_tab = scope.list_loads().any(|load| load.direct.quota_bytes > 0);
+    let mut candidates: Vec<_> = (tabs.iter())
+        .filter(|(peer, tab)| {
+            tab.accepts_orders()
+                && !busy.contains(peer)
+                && (tab.record.is_direct || !has_direct_tab)
+        })
+        .collect();
+    // The uplink stands for the downlink. The random factor spreads the work over similar tabs.
+    candidates.sort_by_cached_key(|(_, tab)| {
+        let rate = u64::from(tab.record.uplink_kbit_s) / (4 + tab.orders.len() as u64);
+        std::cmp::Reverse((tab.reputation.is_clean(), rate * scope.random.random_range(64..128)))
+    });
+    candidates.into_iter().map(|(peer, tab)| (*peer, tab.link)).collect()
 }

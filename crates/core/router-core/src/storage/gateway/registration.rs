@@ -19,12 +19,17 @@ use crate::storage::{Scope, directory::Directory, pack_table::PackState};
 const MAX_NEW_CLAIM_COUNT: usize = 32;
 
 impl LocalTab {
-    pub(super) fn derive_record(&self) -> TabRecord {
+    pub(super) fn derive_record(&self, is_inventory_complete: bool) -> TabRecord {
         let limit = self.status.max_uplink_kbit_s.unwrap_or(u32::MAX);
         TabRecord {
             address: PeerAddress { standby: self.status.standby, ..self.record.address },
             uplink_kbit_s: self.measurement.uplink_kbit_s.unwrap_or(0).min(limit),
             rtt_ms: self.measurement.rtt_ms,
+            send_limit: self.status.capacity.send_limit.max(1),
+            receive_limit: match self.record.is_archive {
+                true => u8::from(is_inventory_complete) * self.get_slot_count() as u8,
+                false => 1,
+            },
             is_direct: self.status.connectivity != Connectivity::RelayOnly,
             is_responsive: !self.is_silent && self.status.is_serving,
             is_trusted: self.reputation.is_trusted(),
@@ -57,6 +62,9 @@ impl Gateway {
                 .network
                 .refuse_link(link, "the archive token does not belong to this cluster");
         }
+        if archive_token.is_some() && refuse_retired_archive(scope, link, peer) {
+            return;
+        }
         let previous = scope.directory.get_tab(peer).map(|tab| tab.record);
         if let Some(previous) = previous.filter(|previous| previous.counter >= counter) {
             let counter = previous.counter;
@@ -83,6 +91,8 @@ impl Gateway {
             domain,
             uplink_kbit_s: 0,
             rtt_ms: 0,
+            send_limit: 0,
+            receive_limit: 0,
             is_direct: true,
             is_archive,
             is_responsive: true,
@@ -94,8 +104,8 @@ impl Gateway {
             registered_at: scope.now,
             status,
             is_silent: false,
+            has_moving_replicas: false,
             orders: Vec::new(),
-            reconstruction: None,
             cooldown_end: None,
             failed_order_count: 0,
             reservation_end: scope.now,
@@ -108,7 +118,7 @@ impl Gateway {
             reputation: Reputation::new(scope, is_trusted),
             unknown_serials,
         };
-        tab.record = tab.derive_record();
+        tab.record = tab.derive_record(false);
         scope.publish_update(DirectoryUpdate::Register { record: Box::new(tab.record), serials });
         scope.network.set_monitored(scope.now, link, true);
         self.tabs.insert(peer, tab);
@@ -186,7 +196,6 @@ impl Gateway {
             classify_inventory(scope, tab.link, tab.record.is_archive, vec![serial]);
         if is_within_limit && !(live_serials.is_empty() && unknown_serials.is_empty()) {
             scope.publish_update(DirectoryUpdate::Exclude { tab: peer, serial, reason });
-            self.requeue_archive_pack(peer, serial);
         }
     }
 
@@ -265,7 +274,6 @@ impl Gateway {
     }
 
     fn release_tab(&mut self, scope: &mut Scope, peer: PeerId) {
-        self.replace_helper(scope, peer);
         for serial in self.list_orders(peer, |_| true) {
             self.finish_order(scope, peer, serial, PlacementOutcome::Busy);
         }
@@ -275,6 +283,16 @@ impl Gateway {
         self.measured_tabs.retain(|measured| *measured != peer);
         scope.network.set_monitored(scope.now, tab.link, false);
     }
+}
+
+/// Ends the session on `link`, and returns true, if the operator has retired the archive `peer`.
+pub(super) fn refuse_retired_archive(scope: &mut Scope, link: LinkId, peer: PeerId) -> bool {
+    let mut archives = scope.catalog.list_archives().into_iter();
+    let is_retired = archives.any(|(key, archive)| archive.is_retired && key.to_peer_id() == peer);
+    if is_retired {
+        scope.network.refuse_link(link, "the operator has retired this archive");
+    }
+    is_retired
 }
 
 /// Returns the live and the unknown packs, and has the tab on `link` delete the removed ones.

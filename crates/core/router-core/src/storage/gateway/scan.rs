@@ -1,15 +1,20 @@
 //! The periodic visit of every tab of a gateway, and the load that the gateway advertises.
 
-use blindcast_protocol::mesh::GatewayLoad;
+use blindcast_catalog::PackStatus;
+use blindcast_format::PeerId;
+use blindcast_protocol::{
+    mesh::{DirectoryUpdate, Exclusion, GatewayLoad},
+    storage::REPLICA_COUNT,
+};
 
 use super::{Gateway, UplinkProfile};
 use crate::storage::Scope;
 
-/// Placements that a tab with a free slot is assumed to take per tick.
-const CREDIT_PER_OPEN_TAB: usize = 2;
+/// Tabs whose free slots are advertised. They suffice for one tick.
+const MAX_ADVERTISED_TAB_COUNT: usize = 256;
 
-/// Orders in progress per queued placement. A short queue fills each slot as soon as it is free.
-const ORDERS_PER_QUEUED_PLACEMENT: usize = 16;
+/// Replicas that move off a tab above its quota at a time.
+const MAX_MOVE_COUNT: usize = 16;
 
 /// Unknown serials per tab that one scan looks up in the catalog.
 const UNKNOWN_SERIALS_PER_SCAN: usize = 256;
@@ -25,7 +30,9 @@ impl Gateway {
                 || !tab.unknown_serials.is_empty()
                 || tab.reputation.is_due(now)
                 || tab.measurement.is_due(now)
-                || tab.orders.iter().any(|order| order.deadline <= now)
+                || tab.orders.iter().any(|order| order.lease.is_due(now))
+                || tab.status.capacity.excess_bytes > 0
+                || tab.has_moving_replicas
             {
                 due_tabs.push(peer);
             }
@@ -36,9 +43,9 @@ impl Gateway {
             let free_bytes = tab.get_free_bytes();
             space.quota_bytes += tab.get_quota_bytes();
             space.free_bytes += free_bytes;
-            space.max_free_bytes = space.max_free_bytes.max(free_bytes);
+            record_free_space(&mut space.emptiest_tabs, tab.record.domain, free_bytes);
             space.open_tab_count += u32::from(free_bytes >= mean_pack_length.into());
-            space.free_pack_count += self.get_placeable_bytes(tab) / u64::from(mean_pack_length);
+            space.free_pack_count += free_bytes / u64::from(mean_pack_length);
             uplinks.push((tab.record.is_direct, tab.record.uplink_kbit_s, tab.get_quota_bytes()));
         }
         if !uplinks.is_empty() {
@@ -54,32 +61,76 @@ impl Gateway {
         );
         self.load = load;
 
-        self.renew_capabilities(scope);
-        self.update_row_sources(scope);
         for peer in due_tabs {
             let Some(tab) = self.tabs.get_mut(&peer) else { continue };
             tab.cooldown_end.take_if(|end| *end <= now);
             let lookup_count = tab.unknown_serials.len().min(UNKNOWN_SERIALS_PER_SCAN);
             let serials = tab.unknown_serials.drain(..lookup_count).collect();
             self.add_claims(scope, peer, serials);
-            self.expire_orders(scope, peer);
+            self.move_excess_replicas(scope, peer);
+            self.renew_orders(scope, peer);
             self.check_reputation(scope, peer);
             self.check_measurements(scope, peer);
             self.refresh_tab(scope, peer);
         }
     }
 
-    pub(in crate::storage) fn compute_load(
-        &self,
-        scope: &Scope,
-        mean_pack_length: u32,
-    ) -> GatewayLoad {
-        let capacity = CREDIT_PER_OPEN_TAB * self.pools[0].count_fitting(mean_pack_length)
-            + self.placements.len() / ORDERS_PER_QUEUED_PLACEMENT
-            + 1;
-        let credit = capacity.saturating_sub(self.queues.iter().map(|queue| queue.len()).sum());
+    pub(in crate::storage) fn compute_load(&self, scope: &Scope) -> GatewayLoad {
+        let count_placements = |(peer, free_bytes): &(PeerId, u64)| {
+            let pack_count = free_bytes / u64::from(self.mean_pack_length.max(1));
+            pack_count.min(self.tabs[peer].count_free_slots() as u64) as u32
+        };
+        let open_tabs = self.pools[0].list_members().take(MAX_ADVERTISED_TAB_COUNT);
+        // The further credit serves short packs and relay-only tabs.
+        let credit = open_tabs.map(count_placements).sum::<u32>() + 1;
+        let decoder_count = self.reconstructions.count_free_helpers(self.tabs.len()) as u32;
+        let load = GatewayLoad { tab_count: self.tabs.len() as u32, ..self.load };
         let is_closed = scope.network.is_draining() || scope.network.is_overloaded(scope.now);
-        let credit = if is_closed { 0 } else { credit as u32 };
-        GatewayLoad { credit, tab_count: self.tabs.len() as u32, ..self.load }
+        if is_closed { load } else { GatewayLoad { credit, decoder_count, ..load } }
+    }
+
+    /// Stops counting some replicas of a tab above its quota, so that repair replaces and then deletes
+    /// them. Such a replica counts again if its pack needs it, or if the quota suffices again.
+    fn move_excess_replicas(&mut self, scope: &mut Scope, peer: PeerId) {
+        let Some((tab, entry)) = self.tabs.get_mut(&peer).zip(scope.directory.get_tab(peer)) else {
+            return;
+        };
+        let mut excess_bytes =
+            if tab.record.is_counted() { tab.status.capacity.excess_bytes } else { 0 };
+        if !std::mem::replace(&mut tab.has_moving_replicas, excess_bytes > 0) {
+            return;
+        }
+        let get_count = |serial| scope.directory.get_pack(serial).get_replica_count();
+        let moving =
+            entry.excluded_packs.iter().filter(|(_, reason)| **reason == Exclusion::OverQuota);
+        let movable = entry.packs.iter().filter(|serial| get_count(**serial) >= REPLICA_COUNT);
+        let candidates =
+            moving.map(|(serial, _)| (*serial, true)).chain(movable.map(|serial| (*serial, false)));
+        let mut updates = Vec::new();
+        for (serial, is_moving) in candidates.take(MAX_MOVE_COUNT) {
+            let PackStatus::Live(live) = scope.catalog.get_pack(serial) else { continue };
+            if excess_bytes > 0 && get_count(serial) >= REPLICA_COUNT - 1 {
+                excess_bytes = excess_bytes.saturating_sub(live.pack.length.into());
+                let reason = Exclusion::OverQuota;
+                updates.extend((!is_moving).then_some(DirectoryUpdate::Exclude {
+                    tab: peer,
+                    serial,
+                    reason,
+                }));
+            } else if is_moving {
+                updates.push(DirectoryUpdate::Add { tab: peer, serial });
+            }
+        }
+        updates.into_iter().for_each(|update| scope.publish_update(update));
+    }
+}
+
+/// Keeps `emptiest` the tabs with the most free bytes in distinct domains, in descending order.
+fn record_free_space(emptiest: &mut [(u32, u64); REPLICA_COUNT], domain: u32, free_bytes: u64) {
+    let index =
+        emptiest.iter().position(|(other, _)| *other == domain).unwrap_or(REPLICA_COUNT - 1);
+    if free_bytes > emptiest[index].1 {
+        emptiest[index] = (domain, free_bytes);
+        emptiest.sort_by_key(|(_, free_bytes)| std::cmp::Reverse(*free_bytes));
     }
 }

@@ -1,0 +1,128 @@
+//! A coordinator's tasks, indexed by what each one waits for.
+
+use std::collections::BTreeSet;
+
+use blindcast_protocol::{
+    RequestId, RouterId, Timestamp,
+    mesh::{TaskId, TransferKey},
+};
+use rustc_hash::FxHashMap;
+
+use super::{pack_table::PackHealth, risk::Risk};
+
+/// The position of a task in the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    /// With `is_for_tab`, the task's class. A class that cannot proceed does not hold up the next.
+    pub(super) risk: Risk,
+    pub(super) is_for_tab: bool,
+    /// The task found no source or space. Such tasks take turns behind the others.
+    pub(super) is_deferred: bool,
+    /// Microseconds: the time at which the task began to wait, less its advance.
+    pub(super) start_us: i64,
+}
+
+pub(super) struct Attempt {
+    pub(super) gateway: RouterId,
+    pub(super) request: RequestId,
+    /// The transfers that are counted for it.
+    pub(super) transfers: Vec<TransferKey>,
+}
+
+pub(super) enum Wait {
+    /// For its turn.
+    Ready,
+    Until(Timestamp),
+    /// For the end of any transfer of one of these kinds.
+    Transfer(Vec<TransferKey>),
+}
+
+pub(super) struct Task {
+    pub(super) rank: Rank,
+    /// The health from which `rank` was derived.
+    pub(super) health: PackHealth,
+    pub(super) wait: Wait,
+    pub(super) attempt: Option<Attempt>,
+    pub(super) failure_count: u8,
+    pub(super) rejection_count: u8,
+}
+
+impl Task {
+    /// A copy in progress gets its new sources even while no other task of its class can start.
+    fn get_ready_rank(&self) -> Rank {
+        match self.attempt {
+            Some(_) => Rank { is_deferred: false, start_us: i64::MIN, ..self.rank },
+            None => self.rank,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct TaskQueue {
+    tasks: FxHashMap<TaskId, Task>,
+    ready: BTreeSet<(Rank, TaskId)>,
+    timers: BTreeSet<(Timestamp, TaskId)>,
+    blocked: FxHashMap<TransferKey, BTreeSet<(Rank, TaskId)>>,
+}
+
+impl TaskQueue {
+    pub(super) fn list_tasks(&self) -> impl ExactSizeIterator<Item = (TaskId, &Task)> {
+        self.tasks.iter().map(|(id, task)| (*id, task))
+    }
+
+    pub(super) fn get_task(&self, id: TaskId) -> Option<&Task> {
+        self.tasks.get(&id)
+    }
+
+    /// `id` must not be in the queue.
+    pub(super) fn insert_task(&mut self, id: TaskId, task: Task) {
+        match &task.wait {
+            Wait::Ready => self.ready.extend([(task.get_ready_rank(), id)]),
+            Wait::Until(time) => self.timers.extend([(*time, id)]),
+            Wait::Transfer(keys) => {
+                for key in keys {
+                    self.blocked.entry(*key).or_default().insert((task.rank, id));
+                }
+            }
+        }
+        self.tasks.insert(id, task);
+    }
+
+    pub(super) fn remove_task(&mut self, id: TaskId) -> Option<Task> {
+        let task = self.tasks.remove(&id)?;
+        match &task.wait {
+            Wait::Ready => _ = self.ready.remove(&(task.get_ready_rank(), id)),
+            Wait::Until(time) => _ = self.timers.remove(&(*time, id)),
+            Wait::Transfer(keys) => {
+                for key in keys {
+                    self.blocked.entry(*key).or_default().remove(&(task.rank, id));
+                }
+            }
+        }
+        Some(task)
+    }
+
+    /// Returns the first ready task whose class follows that of `skipped`.
+    pub(super) fn find_ready(&self, skipped: Option<(Rank, TaskId)>) -> Option<(Rank, TaskId)> {
+        match skipped {
+            None => self.ready.first().copied(),
+            Some((rank, id)) => {
+                let end = Rank { is_deferred: true, start_us: i64::MAX, ..rank };
+                self.ready.range((end, id)..).next().copied()
+            }
+        }
+    }
+
+    /// Makes ready the tasks that are due, and for each free transfer the first task that waits for it.
+    pub(super) fn wake_tasks(&mut self, now: Timestamp, count_free: impl Fn(TransferKey) -> usize) {
+        self.blocked.retain(|_, tasks| !tasks.is_empty());
+        let due = self.timers.iter().take_while(|(time, _)| *time <= now).map(|(_, id)| *id);
+        let unblocked =
+            self.blocked.iter().flat_map(|(key, tasks)| tasks.iter().take(count_free(*key)));
+        for id in due.chain(unblocked.map(|(_, id)| *id)).collect::<Vec<_>>() {
+            if let Some(task) = self.remove_task(id) {
+                self.insert_task(id, Task { wait: Wait::Ready, ..task });
+            }
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! A coordinator's choice of the sources of a copy, within each source's limit on transfers.
+
+use std::time::Duration;
+
+use blindcast_format::{PackSerial, Stripe};
+use blindcast_protocol::{
+    RouterId, Timestamp,
+    mesh::{DirectoryUpdate, Exclusion, Offer, RouterRequest, TabRecord, TransferKey},
+    signal::Source,
+    storage::CopySources,
+};
+use rand::RngExt;
+use rustc_hash::FxHashMap;
+
+use super::{
+    Scope,
+    directory::{Directory, MAX_SOURCE_COUNT, create_source},
+    pack_table::PackState,
+    risk::{Method, Supply, choose_method},
+};
+
+/// Time for which an offer is valid unless it is repeated.
+const OFFER_LIFETIME: Duration = Duration::from_secs(3);
+
+pub(super) enum SourceChoice {
+    Copy(CopySources),
+    /// Tabs must decode the stripe whose first pack is this one.
+    Parity(PackSerial),
+    /// Tabs are decoding the pack, or nothing can restore it at present.
+    None,
+}
+
+#[derive(Default)]
+pub(super) struct Sources {
+    /// Each with its sender and expiry, the latest first.
+    offers: FxHashMap<PackSerial, Vec<(RouterId, Offer, Timestamp)>>,
+    /// Free transfers that this coordinator leaves to the others during the current tick.
+    ceded_counts: FxHashMap<TransferKey, usize>,
+    coordinator_count: usize,
+}
+
+impl Sources {
+    /// Returns whether the offer is new.
+    pub(super) fn add_offer(
+        &mut self,
+        now: Timestamp,
+        from: RouterId,
+        serial: PackSerial,
+        offer: Offer,
+    ) -> bool {
+        let offers = self.offers.entry(serial).or_default();
+        let is_new = offers.iter().all(|(_, known, _)| *known != offer);
+        offers.retain(|(sender, known, _)| match (known, &offer) {
+            (Offer::Uploader(known), Offer::Uploader(uploader)) => {
+                known.get_id() != uploader.get_id()
+            }
+            (Offer::Uploader(_), _) | (_, Offer::Uploader(_)) => true,
+            _ => *sender != from,
+        });
+        offers.insert(0, (from, offer, now + OFFER_LIFETIME));
+        offers.truncate(MAX_SOURCE_COUNT);
+        is_new
+    }
+
+    /// Returns the packs whose offers expired.
+    pub(super) fn handle_tick(
+        &mut self,
+        now: Timestamp,
+        coordinator_count: usize,
+    ) -> Vec<PackSerial> {
+        (self.ceded_counts, self.coordinator_count) = (FxHashMap::default(), coordinator_count);
+        let mut serials = Vec::new();
+        self.offers.retain(|serial, offers| {
+            serials.extend(offers.extract_if(.., |(.., expiry)| *expiry <= now).map(|_| *serial));
+            !offers.is_empty()
+        });
+        serials
+    }
+
+    pub(super) fn has_offer(&self, serial: PackSerial) -> bool {
+        self.offers.contains_key(&serial)
+    }
+
+    pub(super) fn discard_parts(&mut self, scope: &mut Scope, serial: PackSerial) {
+        let Some(offers) = self.offers.get_mut(&serial) else { return };
+        for (gateway, ..) in offers.extract_if(.., |(_, offer, _)| matches!(offer, Offer::Parts(_)))
+        {
+            scope.send_request(gateway, RouterRequest::DiscardParts { serial });
+        }
+    }
+
+    /// Returns every source of the best method, whether or not it has a free transfer.
+    pub(super) fn choose_sources(
+        &self,
+        scope: &Scope,
+        serial: PackSerial,
+        has_failed: bool,
+    ) -> SourceChoice {
+        let (mut uploaders, mut parts, mut is_decoding) = (Vec::new(), Vec::new(), false);
+        for (_, offer, _) in self.offers.get(&serial).into_iter().flatten() {
+            match offer {
+                Offer::Uploader(source) => uploaders.push(*source),
+                Offer::Decoding => is_decoding = true,
+                Offer::Parts(offered) => parts.clone_from(offered),
+            }
+        }
+        let directory = &*scope.directory;
+        let is_usable =
+            |holder: &&TabRecord| holder.is_responsive && scope.is_reachable(holder.address);
+        let (reliable, untrusted): (Vec<_>, Vec<_>) =
+            directory.list_holders(serial).filter(is_usable).partition(|holder| holder.is_trusted);
+        let excluded =
+            directory.list_excluded(serial).filter(|(_, reason)| *reason != Exclusion::Unavailable);
+        let uncounted: Vec<_> = untrusted
+            .into_iter()
+            .chain(excluded.map(|(holder, _)| holder).filter(is_usable))
+            .collect();
+        let supply = Supply {
+            has_replica: reliable.iter().any(|holder| !holder.is_archive),
+            has_archive: reliable.iter().any(|holder| holder.is_archive),
+            has_uploader: !uploaders.is_empty(),
+            has_parts: !parts.is_empty(),
+            has_uncounted_holder: !uncounted.is_empty() && !(is_decoding && has_failed),
+            has_failed,
+        };
+        let mut first_serial = serial;
+        let is_recoverable = || {
+            // A pack whose holders are merely behind another router is not lost.
+            let is_lost =
+                directory.get_pack(serial).state == PackState::Saved && is_lost(directory, serial);
+            let stripe =
+                (is_lost && !is_decoding).then(|| scope.catalog.get_stripe(serial)).flatten();
+            stripe.is_some_and(|stripe| {
+                first_serial = stripe.list_packs().next().map_or(serial, |pack| pack.serial);
+                !list_recoverable(directory, &stripe, |row| row == serial).is_empty()
+            })
+        };
+        let list_sources = |holders: &[&TabRecord], allows_archives: bool, is_fallback| {
+            let holders = holders.iter().filter(|holder| allows_archives || !holder.is_archive);
+            let sources = holders.map(|holder| Source { is_fallback, ..create_source(holder) });
+            CopySources::Holders(sources.take(MAX_SOURCE_COUNT).collect())
+        };
+        SourceChoice::Copy(match choose_method(supply, is_recoverable) {
+            None => return SourceChoice::None,
+            Some(Method::Parity) => return SourceChoice::Parity(first_serial),
+            Some(Method::Parts) => CopySources::Parts(parts),
+            Some(Method::Uploaders) => CopySources::Uploaders(uploaders),
+            Some(Method::Replicas) => list_sources(&reliable, false, false),
+            Some(Method::ReplicasAndArchives) => list_sources(&reliable, true, false),
+            Some(Method::UncountedHolders) => list_sources(&uncounted, true, true),
+        })
+    }
+
+    /// Returns whether this coordinator may start a transfer of the kind `key` now.
+    ///
+    /// All coordinators see the same free transfers before they learn of each other's use of them,
+    /// so each takes only its share per tick, rounded at random.
+    pub(super) fn is_transfer_free(&mut self, scope: &mut Scope, key: TransferKey) -> bool {
+        let draw_count = || scope.random.random_range(0..self.coordinator_count.max(1));
+        *self.ceded_counts.entry(key).or_insert_with(draw_count)
+            < scope.directory.count_free_transfers(key)
+    }
+
+    /// Replaces the transfers `previous` of one copy by `next`, here and on every other router.
+    pub(super) fn replace_transfers(
+        &mut self,
+        scope: &mut Scope,
+        previous: &[TransferKey],
+        next: &[TransferKey],
+    ) {
+        for &key in previous.iter().filter(|key| !next.contains(key)) {
+            scope.publish_update(DirectoryUpdate::AddTransfers { key, change: -1 });
+        }
+        for &key in next.iter().filter(|key| !previous.contains(key)) {
+            *self.ceded_counts.entry(key).or_default() += self.coordinator_count.saturating_sub(1);
+            scope.publish_update(DirectoryUpdate::AddTransfers { key, change: 1 });
+        }
+    }
+}
+
+/// Returns whether no copy of the pack counts.
+pub(super) fn is_lost(directory: &Directory, serial: PackSerial) -> bool {
+    let health = directory.get_pack(serial).health;
+    health.replica_count == 0 && health.archive_count == 0
+}
+
+/// Returns the packs that `is_target` accepts and that the stripe's other readable rows determine.
+pub(super) fn list_recoverable(
+    directory: &Directory,
+    stripe: &Stripe,
+    is_target: impl Fn(PackSerial) -> bool,
+) -> Vec<PackSerial> {
+    let serials = stripe.list_packs().map(|pack| pack.serial);
+    let is_readable = |serial| {
+        !is_lost(directory, serial)
+            || directory.list_holders(serial).any(|holder| holder.is_responsive)
+    };
+    let is_known: Vec<_> =
+        serials.clone().map(|serial| !is_target(serial) && is_readable(serial)).collect();
+    let rows = serials.enumerate().filter(|(row, serial)| {
+        is_target(*serial) && stripe.get_code().is_recoverable(*row, |row| is_known[row])
+    });
+    rows.map(|(_, serial)| serial).collect()
+}
