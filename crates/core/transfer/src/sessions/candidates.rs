@@ -12,6 +12,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
 pub(super) struct Candidate {
     pub(super) url: String,
     pub(super) is_live: bool,
+    /// A degraded router does not reach it, so it may be healthy on the other side of a split.
+    pub(super) is_across_split: bool,
     pub(super) retry_at: Timestamp,
     failure_count: u32,
 }
@@ -34,10 +36,17 @@ impl Candidates {
             None => self.0.push(Candidate {
                 url,
                 is_live,
+                is_across_split: false,
                 retry_at: Timestamp::default(),
                 failure_count: 0,
             }),
         }
+    }
+
+    pub(super) fn set_across_split(&mut self, url: &str, is_across_split: bool) {
+        self.find(url)
+            .into_iter()
+            .for_each(|candidate| candidate.is_across_split = is_across_split);
     }
 
     /// `url` may be an alias, so it stays live only if the router's view lists it.

@@ -213,6 +213,7 @@ impl Sessions {
         view: ClusterView,
         outbox: &mut Outbox,
     ) {
+        let is_new_session = self.sessions.iter().all(|session| session.link != link);
         if let Some(index) = self.attempts.iter().position(|attempt| attempt.link == link)
             && let Some((router, hello_at)) = self.attempts[index].hello
         {
@@ -237,11 +238,21 @@ impl Sessions {
         let Some(session) = self.sessions.iter_mut().find(|session| session.link == link) else {
             return;
         };
+        let was_healthy = !is_new_session && session.degraded_check_at.is_none();
         session.degraded_check_at =
             view.is_degraded.then(|| session.degraded_check_at.unwrap_or(now + DEGRADED_TIMEOUT));
+        // Two routers that fail together are probably on the smaller side of a split.
+        if let [gateway, standby] = &mut self.sessions[..]
+            && let Some(check_at) = &mut standby.degraded_check_at
+            && gateway.degraded_check_at.is_some()
+            && was_healthy
+        {
+            *check_at = now;
+        }
         for info in &view.routers {
             let is_live = info.is_live || view.is_degraded;
             self.candidates.update(info.url.clone(), is_live);
+            self.candidates.set_across_split(&info.url, view.is_degraded && !info.is_live);
             let other = self
                 .sessions
                 .iter()
@@ -404,8 +415,15 @@ impl Sessions {
             return false;
         }
         let ready = self.list_unused_candidates().filter(|candidate| candidate.retry_at <= now);
-        let urls: Vec<String> = ready.map(|candidate| candidate.url.clone()).collect();
-        let Some(url) = urls.choose(&mut self.rng).cloned() else { return false };
+        let mut urls: Vec<_> =
+            ready.map(|candidate| (candidate.url.clone(), candidate.is_across_split)).collect();
+        let degraded = self.sessions.iter().filter(|session| session.degraded_check_at.is_some());
+        if degraded.count() == SESSION_COUNT
+            && urls.iter().any(|(_, is_across_split)| *is_across_split)
+        {
+            urls.retain(|(_, is_across_split)| *is_across_split);
+        }
+        let Some((url, _)) = urls.choose(&mut self.rng).cloned() else { return false };
         self.open_link(now, url, None, outbox);
         true
     }
