@@ -13,7 +13,7 @@ use blindcast_transfer::{Endpoint, FetchId, FetchRequest};
 use crate::Tab;
 
 /// Rows in progress, and their bytes, which are held in memory.
-const MAX_FETCH_COUNT: usize = 20;
+const MAX_FETCH_COUNT: usize = 32;
 const MAX_FETCH_BYTES: usize = 192 << 20;
 
 /// Blocks of a row that justify the handshake with a further source.
@@ -72,7 +72,9 @@ impl RowFetches {
             sources.sort_by_key(|source| {
                 (source.is_fallback, source.get_id() == endpoint.get_peer_id())
             });
-            sources.iter_mut().skip(source_count).for_each(|source| source.is_fallback = true);
+            if row.failure_count == 0 {
+                sources.truncate(source_count);
+            }
             (row.sources, row.is_suspended) = (sources, false);
         }
         for (fetch, _) in self.fetches.extract_if(.., |_, row| self.rows[*row].sources.is_empty()) {

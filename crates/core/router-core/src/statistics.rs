@@ -48,7 +48,7 @@ pub struct TabCounts {
     /// Counted tabs that only a relay can reach.
     pub relay_only_count: u64,
     pub archive_count: u64,
-    /// Packs on the fullest responsive archive node.
+    /// Saved packs that a responsive archive node can read.
     pub archived_pack_count: u64,
     /// Tabs whose gateway is this router.
     pub local_count: u64,

@@ -142,13 +142,13 @@ impl Directory {
     }
 
     pub(super) fn count_tabs(&self) -> TabCounts {
-        let mut counts = TabCounts::default();
-        for TabEntry { record, packs, .. } in self.list_tabs() {
+        let archived_pack_count = self.packs.get_totals(PackState::Saved).archived_count;
+        let mut counts = TabCounts { archived_pack_count, ..TabCounts::default() };
+        for TabEntry { record, .. } in self.list_tabs() {
             if !record.is_responsive {
                 counts.unresponsive_count += 1;
             } else if record.is_archive && record.is_trusted {
                 counts.archive_count += 1;
-                counts.archived_pack_count = counts.archived_pack_count.max(packs.len() as u64);
             } else if !record.is_trusted {
                 counts.probation_count += 1;
             } else {

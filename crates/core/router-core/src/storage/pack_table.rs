@@ -78,12 +78,16 @@ pub(super) struct PackTotals {
     pub(super) counts_by_replica_count: [u64; 5],
     /// Packs with under 3 failure domains, of which one has several replicas.
     pub(super) shared_domain_count: u64,
+    pub(super) archived_count: u64,
 }
 
 impl PackTotals {
     fn add_pack(&mut self, health: PackHealth, change: i64) {
         let add = |count: &mut u64| *count = count.saturating_add_signed(change);
         add(&mut self.counts_by_replica_count[usize::from(health.replica_count.min(4))]);
+        if health.archive_count > 0 {
+            add(&mut self.archived_count);
+        }
         if health.domain_count < health.replica_count.min(REPLICA_COUNT as u8) {
             add(&mut self.shared_domain_count);
         }

@@ -120,7 +120,7 @@ impl Sources {
             has_archive: reliable.iter().any(|holder| holder.is_archive),
             has_uploader: !uploaders.is_empty(),
             has_parts: !parts.is_empty(),
-            has_uncounted_holder: !uncounted.is_empty() && !(is_decoding && has_failed),
+            has_uncounted_holder: !(uncounted.is_empty() || (is_decoding && has_failed)),
             has_failed,
         };
         let mut first_serial = serial;
