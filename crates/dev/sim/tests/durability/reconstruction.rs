@@ -22,12 +22,14 @@ fn start_cluster(alter: fn(&mut DecodingOrder)) -> (Cluster, Arc<Revision>, Shar
     let mut cluster = Cluster::start(3, 150, LARGE_QUOTA_BYTES);
     let (revision, shares) = (cluster.save_title(1, 228), Shares::default());
     for tab in cluster.tabs.clone() {
-        let shares = shares.clone();
+        let (shares, mut request) = (shares.clone(), None);
         cluster.world.intercept_received(tab, move |_, message| {
             if let Message::Storage(StorageMessage::FromGateway(GatewayMessage::Decode(order))) =
                 message
             {
-                shares.lock().unwrap().push((tab, order.blocks.len()));
+                if request.replace(order.request) != Some(order.request) {
+                    shares.lock().unwrap().push((tab, order.blocks.len()));
+                }
                 alter(order);
             }
             true
@@ -40,8 +42,8 @@ fn close_holders(cluster: &mut Cluster, packs: &[PackRef]) {
     let holders = cluster.list_holders();
     let tabs: Vec<_> = packs.iter().flat_map(|pack| holders[&pack.serial].clone()).collect();
     cluster.close_tabs(&tabs);
-    let lost_count = cluster.list_replica_counts().iter().filter(|count| **count == 0).count();
-    assert_eq!(lost_count, packs.len());
+    let holders = cluster.list_holders();
+    assert!(packs.iter().all(|pack| holders[&pack.serial].is_empty()));
 }
 
 fn assert_tabs_idle(cluster: &mut Cluster) {

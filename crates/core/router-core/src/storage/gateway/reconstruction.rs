@@ -49,6 +49,8 @@ struct Reconstruction {
     stripe: Stripe,
     targets: Vec<PackSerial>,
     shares: Vec<Share>,
+    /// Of each row, at the previous tick.
+    replica_counts: Vec<usize>,
     /// Further helpers that may replace failed ones.
     replacement_count: usize,
     next_offer: Timestamp,
@@ -111,6 +113,7 @@ impl Reconstructions {
             targets,
             shares,
             replacement_count,
+            replica_counts: Vec::new(),
             next_offer: scope.now,
             finished_at: None,
         };
@@ -245,13 +248,18 @@ impl Reconstruction {
         scope.network.send_control(share.link, GatewayMessage::Decode(Box::new(order)));
     }
 
-    /// Repeats the orders that are due and replaces failed helpers. Returns false if it cannot.
+    /// Repeats the orders that are due or name a departed source, and replaces failed helpers. Returns false if it cannot.
     fn supervise_helpers(
         &mut self,
         scope: &mut Scope,
         tabs: &Tabs,
         others: &Reconstructions,
     ) -> bool {
+        let get_count = |row: &PackRef| scope.directory.get_pack(row.serial).get_replica_count();
+        let counts: Vec<_> = self.stripe.list_packs().map(get_count).collect();
+        let has_lost_source =
+            counts.iter().zip(&self.replica_counts).any(|(count, previous)| count < previous);
+        self.replica_counts = counts;
         for index in 0..self.shares.len() {
             let share = &mut self.shares[index];
             let (is_due, blocks) = (share.lease.is_due(scope.now), share.blocks);
@@ -274,7 +282,7 @@ impl Reconstruction {
                 };
                 (self.replacement_count, self.finished_at) = (self.replacement_count - 1, None);
                 self.shares[index] = self.start_share(scope, blocks, helper);
-            } else if is_due {
+            } else if is_due || has_lost_source {
                 self.send_order(scope, &self.shares[index]);
             }
         }
