@@ -72,7 +72,27 @@ impl Server {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use blindcast_catalog::{schema::Takedowns, table::WriteTables};
+    use blindcast_format::TitleId;
+
     use super::{CatalogComparison::*, *};
+    use crate::test_cluster::TestCluster;
+
+    #[test]
+    fn router_with_other_rows_moves_its_catalog_aside() {
+        let mut cluster = TestCluster::<3>::start();
+        let replicas = cluster.routers.each_ref().map(|router| router.server.replica.clone());
+        let catalog = &replicas[2].store.catalog;
+        catalog.write(|tables| Ok(tables.insert::<Takedowns>(TitleId([1; 16]), ())?)).unwrap();
+        let failure = async {
+            tokio::time::timeout(Duration::from_secs(60), cluster.routers[2].wait()).await
+        };
+        assert!(cluster.runtime.block_on(failure).unwrap().unwrap_err().is::<StoreFailure>());
+        let quarantines = replicas.map(|replica| replica.store.describe_quarantine().is_some());
+        assert_eq!(quarantines, [false, false, true]);
+    }
 
     #[test]
     fn only_a_majority_of_the_voters_outvotes_a_catalog() {

@@ -21,6 +21,8 @@ mod secret;
 mod startup;
 mod status;
 mod store;
+#[cfg(test)]
+mod test_cluster;
 mod title_scan;
 mod watchdog;
 

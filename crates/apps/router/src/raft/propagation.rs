@@ -85,29 +85,14 @@ impl Replica {
 mod tests {
     use blindcast_catalog::{Command, Outcome};
     use blindcast_format::PublicKey;
-    use blindcast_process::ports::find_free_ports;
-    use blindcast_protocol::RouterId;
 
     use super::*;
-    use crate::{OperatorClient, RouterConfig, Secret, bootstrap, create_runtime, start_router};
+    use crate::test_cluster::TestCluster;
 
     #[test]
     fn command_fails_while_a_connected_router_does_not_apply_it() {
-        let (directory, secret) = (tempfile::TempDir::new().unwrap(), Secret::generate());
-        let configs = [0, 1].map(|id: u16| {
-            let address = ([127, 0, 0, 1], find_free_ports(1).unwrap()[0]).into();
-            let data_directory = directory.path().join(id.to_string());
-            RouterConfig::new(RouterId(id), data_directory, address, secret.clone())
-        });
-        let router_urls = configs.each_ref().map(|config| config.to_record().unwrap().url);
-        let client = OperatorClient::new(router_urls.to_vec(), secret.to_signing_key()).unwrap();
-        bootstrap(&configs[0], client.get_public_key()).unwrap();
-        let runtime = create_runtime().unwrap();
-        let routers = configs.map(|config| {
-            let config = RouterConfig { router_urls: router_urls.to_vec(), ..config };
-            runtime.block_on(start_router(config)).unwrap()
-        });
-        runtime.block_on(client.wait_until_ready(Duration::from_secs(60))).unwrap();
+        let cluster = TestCluster::<2>::start();
+        let TestCluster { routers, router_urls, client, runtime, .. } = &cluster;
         let key = PublicKey([1; 32]);
         runtime.block_on(client.set_member(key, "", 1)).unwrap();
         let remove_member =
