@@ -195,7 +195,8 @@ mod tests {
     ) -> anyhow::Result<()> {
         let position =
             LogPosition { cluster: ClusterId([1; 16]), history: 2, index, entry_hash: None };
-        let content = stream::iter(bytes.chunks(7).map(|part| Ok(Bytes::copy_from_slice(part))));
+        let content =
+            stream::iter(bytes.chunks(1 << 16).map(|part| Ok(Bytes::copy_from_slice(part))));
         files
             .append_file(FileLabel { is_snapshot: index.is_multiple_of(10), position }, content)
             .await
@@ -207,7 +208,9 @@ mod tests {
         assert!(CatalogFiles::open(objects.clone()).await.is_err(), "opened an unmounted store");
         objects.put(&IDENTITY_NAME.into(), "".into()).await.unwrap();
         let mut files = CatalogFiles::open(objects.clone()).await.unwrap();
-        let bytes = [&b"content"[..], blake3::hash(b"content").as_bytes()].concat();
+        // Long enough for a multipart upload. The checksum spans two chunks.
+        let content = vec![1; (11 << 20) - 5];
+        let bytes = [&content[..], blake3::hash(&content).as_bytes()].concat();
         append_bytes(&mut files, 10, &bytes).await.unwrap();
         append_bytes(&mut files, 11, &bytes).await.unwrap();
         append_bytes(&mut files, 20, &bytes[..bytes.len() - 1]).await.unwrap_err();

@@ -31,7 +31,14 @@ fn reads_and_repair_continue_without_a_quorum() {
         serde_json::from_value(fixture.list_statuses()[0]["voters"].clone()).unwrap();
     voters[..3].iter().for_each(|voter| fixture.routers[*voter].stop(Signal::KILL));
     fixture.assert_files_are_readable();
-    fixture.cluster.assert_failure(&["member", "add", &"1".repeat(64)], "no leader");
+    fixture.cluster.assert_failure(
+        &[
+            "member",
+            "add",
+            &blindcast_format::SigningKey::from_seed(&[1; 32]).get_public_key().to_string(),
+        ],
+        "no leader",
+    );
 
     fixture.wait_for_replicas();
     fixture.assert_holder_is_replaced();
