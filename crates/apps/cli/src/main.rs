@@ -74,7 +74,12 @@ fn run_command(command: Command, global: &GlobalOptions) -> anyhow::Result<()> {
             print_report(&run_interruptibly(viewer::run_download(options, config_path))?, is_json)
         }
         Command::Play(options) => run_until_signal(viewer::run_play(options, config_path, is_json)),
-        Command::Owner(command) => blindcast_client::run(command, config_path, is_json),
+        Command::Owner(command) => blindcast_client::run(
+            command,
+            config_path,
+            is_json,
+            blindcast_storefront::count_running_paid_rentals,
+        ),
         Command::Holder(_) => execute_program("blindcast-tab"),
         Command::Storefront(command) => blindcast_storefront::run(command, config_path, is_json),
         Command::Router(_) => execute_program("blindcast-router"),

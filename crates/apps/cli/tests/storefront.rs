@@ -123,6 +123,7 @@ fn rents_by_free_offer_voucher_and_payment_across_a_crash() {
     let vouchers = cluster.run_command(&["voucher", title_id]);
     let code = vouchers["codes"][0].as_str();
     assert_eq!([&gifted, &paying].map(|viewer| viewer.claim_offer("film", code)), [200, 403]);
+    cluster.assert_failure(&["delete", title_id, "--yes"], "1 running paid rentals");
 
     let secret = format!("--webhook-secret=whsec_{}", BASE64.encode(&WEBHOOK_KEY));
     let checkout_option = format!("--checkout-url={}pay", free.base_url);

@@ -1,7 +1,5 @@
 //! An owner's root secret, its recovery code, and the values derived from it.
 
-use std::io;
-
 use blindcast_format::{Epoch, Fingerprint, RevisionDescription, SigningKey, TitleId};
 use data_encoding::{Encoding, Specification};
 use zeroize::Zeroizing;
@@ -120,15 +118,6 @@ impl SourceHasher {
     pub fn update(&mut self, bytes: &[u8]) -> &mut Self {
         self.0.update(bytes);
         self
-    }
-
-    pub fn update_reader(&mut self, mut reader: impl io::Read) -> io::Result<&mut Self> {
-        // BLAKE3 reads this many bytes at a time, and uses its full SIMD width only on aligned input.
-        const READ_LENGTH: u64 = 64 * 1024;
-        let unaligned_length = READ_LENGTH - self.0.count() % READ_LENGTH;
-        self.0.update_reader(io::Read::take(&mut reader, unaligned_length))?;
-        self.0.update_reader(reader)?;
-        Ok(self)
     }
 
     pub fn finish(&self) -> SourceDigest {

@@ -11,18 +11,15 @@ use serde_json::json;
 
 use crate::{
     ClientConfig, Report,
-    request::{execute_request, fetch_summary, fetch_title},
+    request::{describe_archiving, execute_withdrawal, fetch_summary, open_deliverable_title},
 };
+
+/// Bytes of one command-line argument on Linux, which is how `download` and `play` take a link.
+const MAX_LINK_LENGTH: usize = (128 << 10) - 1;
 
 #[derive(clap::Args)]
 pub struct GrantOptions {
     title_id: TitleId,
-    #[command(flatten)]
-    scope: LinkScope,
-}
-
-#[derive(Default, clap::Args)]
-pub(crate) struct LinkScope {
     /// Chapter, counted from 1 [default: all]
     #[arg(long = "chapter", value_name = "N")]
     chapters: Vec<usize>,
@@ -55,20 +52,32 @@ struct RevocationTarget {
     delegate: Option<PublicKey>,
 }
 
-/// Rounds up, so that a link is valid for at least `duration`.
-fn compute_expiry_s(duration: Option<Duration>) -> Option<u64> {
-    duration.map(|duration| (blindcast_native::get_wall_time() + duration).0.div_ceil(1_000_000))
-}
-
-pub(crate) fn issue_link(issuer: &LinkIssuer, scope: &LinkScope) -> anyhow::Result<Link> {
-    let metadata = Metadata::decode(&issuer.decrypt_metadata()?)?;
-    let selections = metadata.select_grant(&scope.tracks, &scope.chapters)?;
-    Ok(issuer.issue_link(&selections, TicketId(rand::random()), compute_expiry_s(scope.expires))?)
+/// Empty `tracks` or `chapters` select all.
+pub(crate) fn issue_link(
+    issuer: &LinkIssuer,
+    tracks: &[String],
+    chapters: &[usize],
+    expiry_s: Option<u64>,
+) -> anyhow::Result<Link> {
+    let selections =
+        Metadata::decode(&issuer.decrypt_metadata()?)?.select_grant(tracks, chapters)?;
+    Ok(issuer.issue_link(&selections, TicketId(rand::random()), expiry_s)?)
 }
 
 pub(crate) fn grant_link(config: &ClientConfig, options: GrantOptions) -> anyhow::Result<Report> {
-    let link = issue_link(&fetch_title(config, options.title_id)?, &options.scope)?;
+    let GrantOptions { title_id, chapters, tracks, expires } = options;
+    ensure!(expires != Some(Duration::ZERO), "--expires is zero: the link would never work");
+    let summary = fetch_summary(config, title_id)?;
+    // Routers judge the expiry, so it counts from their clock. It is rounded up.
+    let expiry_s = expires.map(|duration| (summary.router_time + duration).0.div_ceil(1_000_000));
+    let link =
+        issue_link(&open_deliverable_title(config, &summary)?, &tracks, &chapters, expiry_s)?;
     let (claims, text) = (link.ticket.get_unverified_claims(), config.format_link(&link));
+    ensure!(
+        text.len() <= MAX_LINK_LENGTH,
+        "the link would have {} characters, and commands accept {MAX_LINK_LENGTH}: name fewer chapters or tracks",
+        text.len()
+    );
     let ticket_id = claims.id.to_string();
     Ok(Report {
         json: json!({ "link": text, "ticket_id": ticket_id, "expires_at": claims.expiry_s }),
@@ -96,11 +105,12 @@ pub(crate) fn revoke_access(
             (format!("delegate {delegate}"), Request::RevokeDelegate { title, delegate })
         }
     };
-    execute_request(config, request)?;
+    let is_archived = execute_withdrawal(config, request)?;
     Ok(Report {
-        json: json!({ "title_id": title, "revoked": subject }),
+        json: json!({ "title_id": title, "revoked": subject, "is_archive_pending": !is_archived }),
         text: format!(
-            "Revoked {subject}. Routers stop delivery; keys already given out still decrypt."
+            "Revoked {subject}. Routers stop delivery; keys already given out still decrypt.{}",
+            describe_archiving(is_archived)
         ),
     })
 }

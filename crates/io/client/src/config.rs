@@ -2,7 +2,6 @@
 
 use std::{
     env, fs,
-    io::Write,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
@@ -12,6 +11,8 @@ use blindcast_client_core::owner::OwnerClientConfig;
 use blindcast_keys::{DEFAULT_LINK_BASE, Link, RootSecret};
 use blindcast_native::{DriverConfig, parse_router_url};
 use serde::{Deserialize, Serialize};
+
+use crate::state::DeviceState;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -27,6 +28,8 @@ pub struct ClientConfig {
     /// Stored as its recovery code. A viewer needs none.
     #[serde(with = "recovery_code", skip_serializing_if = "Option::is_none")]
     pub root_secret: Option<RootSecret>,
+    #[serde(skip)]
+    pub state: DeviceState,
 }
 
 impl ClientConfig {
@@ -78,6 +81,7 @@ impl ClientConfig {
         if config.root_secret.is_some() && fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
             tracing::warn!("other users have access to the root secret in {name}: run chmod 600");
         }
+        config.state.directory = Some(std::path::absolute(path)?.with_added_extension("state"));
         if let Some(certificates) = &mut config.trusted_certificates {
             *certificates = std::path::absolute(path)?.with_file_name(&certificates);
         }
@@ -86,19 +90,10 @@ impl ClientConfig {
 
     /// Atomically and durably replaces `path` with a file that only its owner can read.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
-        let write_file = || -> anyhow::Result<()> {
-            let path = std::path::absolute(path)?;
-            let directory = path.parent().context("the path has no parent directory")?;
-            fs::create_dir_all(directory)?;
-            let permissions = fs::Permissions::from_mode(0o600);
-            let mut file =
-                tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
-            file.write_all(toml::to_string(self)?.as_bytes())?;
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
-            Ok(fs::File::open(directory)?.sync_all()?)
-        };
-        write_file().with_context(|| format!("cannot write {}", path.display()))
+        let path = std::path::absolute(path)?;
+        let creation = path.parent().map(fs::create_dir_all).transpose();
+        creation.with_context(|| format!("cannot write {}", path.display()))?;
+        blindcast_process::files::write_file(&path, toml::to_string(self)?.as_bytes())
     }
 
     pub fn get_owner(&self) -> anyhow::Result<&RootSecret> {
@@ -179,7 +174,8 @@ mod tests {
         };
         config.save(&path).unwrap();
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
-        assert_eq!(ClientConfig::load(Some(&path)).unwrap(), config);
+        let loaded = ClientConfig::load(Some(&path)).unwrap();
+        assert_eq!(ClientConfig { state: DeviceState::default(), ..loaded }, config);
 
         let code = secret.to_recovery_code();
         for text in [

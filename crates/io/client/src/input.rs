@@ -1,135 +1,166 @@
-//! Input files as sources for the uploader.
+//! Input files, and the checks that what is saved is what was hashed.
 
 use std::{
     fs::{self, File},
     io::{self, Read},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
 use anyhow::{Context, ensure};
-use blindcast_client_core::owner::{Source, SourceSegment, SourceTrack};
-use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_keys::{RootSecret, SourceDigest};
-use blindcast_media::PackagedFilm;
-use blindcast_title::Metadata;
+use blindcast_media::PackageOptions;
 
-/// Bytes. Another length would prevent deduplication against saved revisions.
-const RAW_SEGMENT_LENGTH: u64 = 1 << 20;
+use crate::progress::ProgressDisplay;
 
-/// Segments per key range of a raw file. A change of length re-encrypts only the last range.
-const RAW_RANGE_LENGTH: usize = 256;
+/// Bytes of a raw file's segment. Another length would prevent deduplication against saved revisions.
+pub(crate) const BLOCK_LENGTH: u64 = 1 << 20;
 
-/// An open regular file, with the state that it had when it was opened.
+/// The inode number and change time of a file. Unlike the modification time, no program sets them.
+pub(crate) type FileVersion = (u64, i64, i64);
+
+/// An open regular file that has been hashed.
 pub(crate) struct InputFile {
     pub(crate) path: PathBuf,
+    pub(crate) length: u64,
+    pub(crate) digest: SourceDigest,
+    pub(crate) version: FileVersion,
     file: File,
-    initial_metadata: fs::Metadata,
+    /// Of the bytes from which `digest` was computed.
+    block_hashes: Vec<blake3::Hash>,
 }
 
 impl InputFile {
-    pub(crate) fn open(path: &Path) -> anyhow::Result<Self> {
+    /// The digest covers `domain` and the content.
+    pub(crate) fn open(
+        path: &Path,
+        owner: &RootSecret,
+        domain: &[u8; 4],
+        display: &ProgressDisplay,
+    ) -> anyhow::Result<Self> {
         let describe_failure = || format!("cannot read {}", path.display());
         // Opening a named pipe would block, so the type is checked first.
         let is_file = fs::metadata(path).with_context(describe_failure)?.is_file();
         ensure!(is_file, "{} is not a regular file", path.display());
         let file = File::open(path).with_context(describe_failure)?;
-        Ok(Self { path: path.into(), initial_metadata: file.metadata()?, file })
-    }
-
-    pub(crate) fn get_length(&self) -> u64 {
-        self.initial_metadata.len()
-    }
-
-    /// Hashes `domain` and the content. `wrap_reader` observes the progress.
-    pub(crate) fn compute_digest<'a, R: Read>(
-        &'a self,
-        owner: &RootSecret,
-        domain: &[u8; 4],
-        wrap_reader: impl FnOnce(&'a File) -> R,
-    ) -> anyhow::Result<SourceDigest> {
-        let mut hasher = owner.create_source_hasher();
-        (hasher.update(domain).update_reader(wrap_reader(&self.file)))
-            .with_context(|| format!("cannot read {}", self.path.display()))?;
-        Ok(hasher.finish())
-    }
-
-    /// Fails if the content may differ from the one that was hashed.
-    pub(crate) fn check_unchanged(&self) -> io::Result<()> {
-        let (before, after) = (&self.initial_metadata, fs::metadata(&self.path)?);
-        if (before.len(), before.modified()?) != (after.len(), after.modified()?) {
-            return Err(io::Error::other(format!(
-                "{} changed during the upload",
-                self.path.display()
-            )));
+        let metadata = file.metadata()?;
+        let mut reader = display.wrap_file(&file, metadata.len());
+        let (mut hasher, mut block) =
+            (owner.create_source_hasher(), Vec::with_capacity(BLOCK_LENGTH as usize));
+        let (mut length, mut block_hashes) = (0, Vec::new());
+        hasher.update(domain);
+        while length == block_hashes.len() as u64 * BLOCK_LENGTH {
+            block.clear();
+            let block_length = reader.by_ref().take(BLOCK_LENGTH).read_to_end(&mut block);
+            length += block_length.with_context(describe_failure)? as u64;
+            hasher.update(&block);
+            block_hashes.push(blake3::hash(&block));
         }
-        Ok(())
+        drop(reader);
+        let (digest, version) = (hasher.finish(), get_version(&metadata));
+        Ok(Self { path: path.into(), length, digest, version, file, block_hashes })
     }
-}
 
-pub(crate) fn create_raw_source(input: InputFile, name: Option<String>) -> Source {
-    let length = input.get_length();
-    let file_name = input.path.file_name().unwrap_or_default().to_string_lossy();
-    let metadata = Metadata::describe_raw_file(name.unwrap_or_else(|| file_name.into()), length);
-    let segments: Vec<_> = (0..length.div_ceil(RAW_SEGMENT_LENGTH).max(1))
-        .map(|index| {
-            let length = RAW_SEGMENT_LENGTH.min(length - index * RAW_SEGMENT_LENGTH) as u32;
-            SourceSegment { start_ms: 0, duration_ms: 0, length }
-        })
-        .collect();
-    let track = SourceTrack {
-        name: metadata.tracks[0].name.clone(),
-        initialization: Vec::new(),
-        range_lengths: segments.chunks(RAW_RANGE_LENGTH).map(|range| range.len() as u32).collect(),
-        segments,
-    };
-    let read_segment = move |_: TrackIndex, segment: SegmentIndex, buffer: &mut [u8]| {
-        let result = input.file.read_exact_at(buffer, u64::from(segment.0) * RAW_SEGMENT_LENGTH);
-        input.check_unchanged().and(result)
-    };
-    Source {
-        metadata: metadata.encode(),
-        cut: Vec::new(),
-        tracks: vec![track],
-        reader: Arc::new(read_segment),
+    /// Returns the length of each block. An empty file has one.
+    pub(crate) fn list_block_lengths(&self) -> impl Iterator<Item = u32> {
+        let indices = 0..self.length.div_ceil(BLOCK_LENGTH).max(1);
+        indices.map(|index| BLOCK_LENGTH.min(self.length - index * BLOCK_LENGTH) as u32)
     }
-}
 
-pub(crate) fn create_film_source(film: PackagedFilm) -> anyhow::Result<Source> {
-    let metadata = &film.metadata;
-    let duration_ms = metadata.timeline.get_duration_ms();
-    ensure!(
-        duration_ms <= u32::MAX.into(),
-        "the film lasts {duration_ms} ms: expected at most {}",
-        u32::MAX
-    );
-    let chapter_indices = 0..metadata.chapters.len();
-    let tracks = metadata.iter_tracks().map(|(track_index, track)| {
-        let ranges = chapter_indices.clone().map(|index| metadata.get_track_segments(track, index));
-        let describe_segment = |segment| {
-            let times_ms = metadata.get_segment_times_ms(track, segment);
-            SourceSegment {
-                start_ms: times_ms.start as u32,
-                duration_ms: (times_ms.end - times_ms.start) as u32,
-                length: film.get_segment_length(track_index, segment) as u32,
+    /// Fills `buffer` with a whole block, and fails unless it is the one that was hashed.
+    pub(crate) fn read_block(&self, index: usize, buffer: &mut [u8]) -> io::Result<()> {
+        if self.file.metadata()?.len() == self.length {
+            self.file.read_exact_at(buffer, index as u64 * BLOCK_LENGTH)?;
+            if blake3::hash(buffer) == self.block_hashes[index] {
+                return Ok(());
             }
-        };
-        SourceTrack {
-            name: track.name.clone(),
-            initialization: film.get_initialization(track_index),
-            range_lengths: ranges.clone().map(|range| range.len() as u32).collect(),
-            segments: ranges.flatten().map(SegmentIndex).map(describe_segment).collect(),
         }
-    });
-    let tracks = tracks.collect();
-    // Range keys depend on segment indices. If those moved, an old key could open another chapter.
-    let chapter_ends = chapter_indices.flat_map(|index| {
-        [metadata.get_chapter_times_ms(index).end, metadata.get_chapter_segments(index).end.into()]
-    });
-    let (cut, metadata) = (chapter_ends.flat_map(u64::to_le_bytes).collect(), metadata.encode());
-    let read_segment = move |track: TrackIndex, segment: SegmentIndex, buffer: &mut [u8]| {
-        film.read_segment(track, segment).map(|bytes| buffer.copy_from_slice(&bytes))
-    };
-    Ok(Source { metadata, cut, tracks, reader: Arc::new(read_segment) })
+        Err(self.create_change_error())
+    }
+
+    /// Fails if the file has been written since it was opened.
+    pub(crate) fn check_version(&self) -> io::Result<()> {
+        let is_same = get_version(&fs::metadata(&self.path)?) == self.version;
+        if is_same { Ok(()) } else { Err(self.create_change_error()) }
+    }
+
+    /// Fails if another program may have read other bytes than those that were hashed. The version
+    /// shows a change that was undone, and the hashes one that the file system did not record.
+    pub(crate) fn check_unchanged(&self) -> io::Result<()> {
+        let mut buffer = vec![0; BLOCK_LENGTH as usize];
+        for (index, length) in self.list_block_lengths().enumerate() {
+            self.read_block(index, &mut buffer[..length as usize])?;
+        }
+        self.check_version()
+    }
+
+    fn create_change_error(&self) -> io::Error {
+        io::Error::other(format!("{} changed during the upload", self.path.display()))
+    }
+}
+
+fn get_version(metadata: &fs::Metadata) -> FileVersion {
+    (metadata.ino(), metadata.ctime(), metadata.ctime_nsec())
+}
+
+/// The subtitle and audio files of a command, with their languages, in language order.
+pub(crate) struct TrackFiles(pub(crate) Vec<(String, InputFile)>);
+
+impl TrackFiles {
+    pub(crate) fn open(
+        options: &PackageOptions,
+        owner: &RootSecret,
+        display: &ProgressDisplay,
+    ) -> anyhow::Result<Self> {
+        let mut files = Vec::new();
+        for (tracks, domain) in [(&options.subtitles, b"subt"), (&options.audio, b"audi")] {
+            for track in tracks {
+                files.push((
+                    track.language.clone(),
+                    InputFile::open(&track.path, owner, domain, display)?,
+                ));
+            }
+        }
+        files.sort_by(|(first, _), (second, _)| first.cmp(second));
+        Ok(Self(files))
+    }
+
+    pub(crate) fn list_digests(&self) -> Vec<(&str, [u8; 32])> {
+        self.0.iter().map(|(language, file)| (&**language, file.digest.0)).collect()
+    }
+
+    pub(crate) fn check_unchanged(&self) -> io::Result<()> {
+        self.0.iter().try_for_each(|(_, file)| file.check_unchanged())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn detects_an_overwrite_that_keeps_the_length_and_modification_time() {
+        let temporary = tempfile::NamedTempFile::new().unwrap();
+        let (file, owner) = (temporary.as_file(), RootSecret::from_bytes([1; 32]));
+        file.set_len(2 * BLOCK_LENGTH + 5).unwrap();
+        let input =
+            InputFile::open(temporary.path(), &owner, b"test", &ProgressDisplay::new()).unwrap();
+        input.check_unchanged().unwrap();
+        let modified = file.metadata().unwrap().modified().unwrap();
+        let overwrite_byte = |value| {
+            file.write_all_at(&[value], BLOCK_LENGTH + 7).unwrap();
+            file.set_modified(modified).unwrap();
+        };
+        overwrite_byte(1);
+        let mut buffer = vec![0; BLOCK_LENGTH as usize];
+        input.read_block(0, &mut buffer).unwrap();
+        assert!(input.read_block(1, &mut buffer).is_err());
+
+        // The change time has the resolution of the kernel's tick.
+        while get_version(&file.metadata().unwrap()) == input.version {
+            overwrite_byte(1);
+        }
+        overwrite_byte(0);
+        assert!(input.check_unchanged().is_err(), "ffmpeg may have read the undone change");
+    }
 }

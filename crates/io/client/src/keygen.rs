@@ -65,11 +65,12 @@ pub(crate) fn create_key(
     }
     config.save(&path)?;
     let (path, code) = (path.display().to_string(), code.as_str());
+    let checked_key = public_key.to_checked_text();
     Ok(Report {
         json: json!({ "public_key": public_key, "recovery_code": code, "path": path }),
         text: format!(
             "Wrote {path}\n\n\
-             Public key, which the operator enrolls:\n  {public_key}\n\n\
+             Public key, which the operator enrolls:\n  {checked_key}\n\n\
              Recovery code. Keep it offline: it is the only backup, and it opens all of your titles.\n  {code}"
         ),
     })

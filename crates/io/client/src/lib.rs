@@ -2,12 +2,18 @@
 
 mod access;
 mod config;
+mod deletion;
+mod edit;
 mod input;
 mod keygen;
+mod latest;
 mod progress;
 mod request;
 mod runner;
+mod save;
+mod source;
 mod spool;
+mod state;
 mod titles;
 mod upload;
 
@@ -17,10 +23,12 @@ use blindcast_format::TitleId;
 
 pub use crate::{
     config::ClientConfig,
+    deletion::RentalCounter,
     keygen::generate_root_secret,
     request::{fetch_title, send_request},
     runner::{RunnerConfig, run_upload},
     spool::FileSpool,
+    state::DeviceState,
 };
 
 #[derive(clap::Subcommand)]
@@ -29,6 +37,8 @@ pub enum Command {
     Keygen(keygen::KeygenOptions),
     /// Encrypt a film or any file, and save it on three tabs
     Upload(upload::UploadOptions),
+    /// Rename a title, or add, replace or remove tracks, with no video file
+    Edit(edit::EditOptions),
     /// Print a link to a title, or to some of its chapters or tracks
     Grant(access::GrantOptions),
     /// Stop delivery for a link, or for all links of a delegate
@@ -36,7 +46,9 @@ pub enum Command {
     /// List your titles
     List,
     /// Delete a title with all of its revisions
-    Delete { title_id: TitleId },
+    Delete(deletion::DeleteOptions),
+    /// Restore a title from the archive, within 30 days of its deletion
+    Undelete(deletion::UndeleteOptions),
     /// Show the replica health of the cluster or of a title
     Status { title_id: Option<TitleId> },
     /// Prepare the cluster for a title's premiere
@@ -50,7 +62,12 @@ struct Report {
 }
 
 /// Runs `command` and prints its result. `config_path` overrides the default configuration file.
-pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyhow::Result<()> {
+pub fn run(
+    command: Command,
+    config_path: Option<&Path>,
+    is_json: bool,
+    count_rentals: RentalCounter,
+) -> anyhow::Result<()> {
     let load_config = || ClientConfig::load(config_path);
     let report = match command {
         Command::Keygen(options) => keygen::create_key(options, config_path)?,
@@ -58,7 +75,11 @@ pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyho
         Command::Grant(options) => access::grant_link(&load_config()?, options)?,
         Command::Revoke(options) => access::revoke_access(&load_config()?, options)?,
         Command::List => titles::list_titles(&load_config()?)?,
-        Command::Delete { title_id } => titles::delete_title(&load_config()?, title_id)?,
+        Command::Edit(options) => edit::edit_title(&load_config()?, options)?,
+        Command::Delete(options) => {
+            deletion::delete_title(&load_config()?, options, count_rentals)?
+        }
+        Command::Undelete(options) => deletion::undelete_title(&load_config()?, options)?,
         Command::Status { title_id } => titles::get_status(&load_config()?, title_id)?,
         Command::Announce { title_id } => titles::announce_title(&load_config()?, title_id)?,
     };

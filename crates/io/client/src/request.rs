@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anyhow::{anyhow, bail, ensure};
 use blindcast_client_core::owner::{ClientEvent, OwnerClient, OwnerClientConfig};
-use blindcast_format::{SigningKey, TitleId, VerifiedHeader};
+use blindcast_format::{ClusterId, SigningKey, TitleId, VerifiedHeader};
 use blindcast_keys::LinkIssuer;
-use blindcast_protocol::owner::{Request, Response, TitleSummary};
+use blindcast_protocol::owner::{Request, RequestError, Response, TitleSummary};
 
 use crate::ClientConfig;
 
@@ -21,9 +21,20 @@ pub async fn send_request(
     signing_key: SigningKey,
     request: Request,
 ) -> anyhow::Result<Response> {
+    send_to_cluster(config, &mut None, signing_key, request).await
+}
+
+/// Signs only for `cluster`. If that is `None`, sets it to the cluster that answered.
+async fn send_to_cluster(
+    config: &ClientConfig,
+    cluster: &mut Option<ClusterId>,
+    signing_key: SigningKey,
+    request: Request,
+) -> anyhow::Result<Response> {
     let client_config =
         OwnerClientConfig { is_relay_only: true, ..config.create_owner_client_config() };
-    let client = OwnerClient::new(&client_config, signing_key, blindcast_native::get_time());
+    let mut client = OwnerClient::new(&client_config, signing_key, blindcast_native::get_time());
+    client.set_cluster_id(*cluster);
     let (handle, mut events) = blindcast_native::spawn(client, config.create_driver_config()?)?;
     handle.call(|client, now| client.send_request(now, request));
     let response = tokio::time::timeout(REQUEST_TIMEOUT, async {
@@ -40,6 +51,7 @@ pub async fn send_request(
         let cause = cause.as_deref().unwrap_or("the router has not answered");
         Err(anyhow!("no result within {} s: {cause}", REQUEST_TIMEOUT.as_secs()))
     });
+    *cluster = handle.call(|client, _| client.get_cluster_id());
     handle.shutdown().await;
     result
 }
@@ -48,9 +60,34 @@ pub async fn send_request(
 pub(crate) fn execute_request(config: &ClientConfig, request: Request) -> anyhow::Result<Response> {
     let signing_key = config.get_owner()?.derive_signing_key();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(send_request(config, signing_key, request));
+    let mut known = config.state.open_cluster_id(&config.router_urls)?;
+    let mut cluster = known.value;
+    let result = runtime.block_on(send_to_cluster(config, &mut cluster, signing_key, request));
     runtime.shutdown_background();
-    result
+    known.update_value(|value| *value = cluster);
+    result.map_err(|error| match (error.downcast_ref(), known.path) {
+        (Some(RequestError::ClusterMismatch { .. }), Some(path)) => error.context(format!(
+            "router_urls led to another cluster before; if the operator has replaced it, delete {}",
+            path.display()
+        )),
+        _ => error,
+    })
+}
+
+/// Sends a revocation or a deletion, and returns whether an archive has recorded it.
+pub(crate) fn execute_withdrawal(config: &ClientConfig, request: Request) -> anyhow::Result<bool> {
+    match execute_request(config, request)? {
+        Response::Withdrawn { is_archived } => Ok(is_archived),
+        _ => Err(create_mismatch_error()),
+    }
+}
+
+/// Returns what the report of a withdrawal adds.
+pub(crate) fn describe_archiving(is_archived: bool) -> &'static str {
+    if is_archived {
+        return "";
+    }
+    "\nThis is in effect, but not archived yet: a restore of the catalog could undo it."
 }
 
 pub(crate) fn create_mismatch_error() -> anyhow::Error {
@@ -73,12 +110,25 @@ pub(crate) fn fetch_summary(config: &ClientConfig, title: TitleId) -> anyhow::Re
     let Response::Title(summary) = execute_request(config, Request::GetTitle { title })? else {
         return Err(create_mismatch_error());
     };
+    ensure!(summary.header.get_unverified().description.title_id == title, create_mismatch_error());
     Ok(*summary)
 }
 
-/// Returns the issuer of links to the latest revision of `title`. Blocks.
-pub fn fetch_title(config: &ClientConfig, title: TitleId) -> anyhow::Result<LinkIssuer> {
-    let issuer = open_title(config, &fetch_summary(config, title)?)?;
-    ensure!(issuer.header.get_title_id() == title, create_mismatch_error());
+/// Like [`open_title`], but fails if routers would refuse every link.
+pub(crate) fn open_deliverable_title(
+    config: &ClientConfig,
+    summary: &TitleSummary,
+) -> anyhow::Result<LinkIssuer> {
+    let issuer = open_title(config, summary)?;
+    ensure!(
+        !summary.is_taken_down,
+        "no link to title {} can work: the operator has taken the title down",
+        issuer.header.get_title_id()
+    );
     Ok(issuer)
+}
+
+/// Returns the issuer of links to the latest revision of `title`, unless it is frozen. Blocks.
+pub fn fetch_title(config: &ClientConfig, title: TitleId) -> anyhow::Result<LinkIssuer> {
+    open_deliverable_title(config, &fetch_summary(config, title)?)
 }

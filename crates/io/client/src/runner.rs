@@ -9,7 +9,8 @@ use std::{
 
 use anyhow::Context;
 use blindcast_client_core::owner::{
-    OwnerClientConfig, SavedUpload, Source, UploadConfig, UploadEvent, UploadProgress, Uploader,
+    KnownEpochs, OwnerClientConfig, SavedUpload, Source, UploadConfig, UploadEvent, UploadProgress,
+    Uploader,
 };
 use blindcast_native::{Driver, DriverConfig, Handle, get_time};
 use blindcast_protocol::PeerAddress;
@@ -27,11 +28,12 @@ pub struct RunnerConfig {
 }
 
 /// Saves a title. `create_source` may block, and is not called if the title is saved and healthy.
+/// `report_state` is called periodically and at the end.
 pub async fn run_upload(
     config: UploadConfig,
     runner: RunnerConfig,
     create_source: impl FnOnce() -> anyhow::Result<Source> + Send + 'static,
-    mut report_progress: impl FnMut(UploadProgress),
+    mut report_state: impl FnMut(UploadProgress, KnownEpochs),
 ) -> anyhow::Result<SavedUpload> {
     let client_config = config.client.clone();
     let (driver, uploader) = Driver::new(Uploader::new(config, get_time()), runner.driver.clone())?;
@@ -59,6 +61,11 @@ pub async fn run_upload(
     let mut create_source = Some(create_source);
     let mut jobs: JoinSet<anyhow::Result<()>> = JoinSet::new();
     let mut progress_timer = tokio::time::interval(PROGRESS_INTERVAL);
+    let mut report_current_state = || {
+        let (progress, epochs) =
+            uploader.call(|uploader, _| (uploader.get_progress(), uploader.get_known_epochs()));
+        report_state(progress, epochs);
+    };
     loop {
         let event = tokio::select! {
             event = events.recv() => event.context("the network driver stopped")?,
@@ -67,7 +74,7 @@ pub async fn run_upload(
                 continue;
             }
             _ = progress_timer.tick() => {
-                report_progress(uploader.call(|uploader, _| uploader.get_progress()));
+                report_current_state();
                 continue;
             }
         };
@@ -91,7 +98,10 @@ pub async fn run_upload(
             UploadEvent::PackAcknowledged { pack, holders } => {
                 tracing::debug!(?pack, ?holders, "pack acknowledged");
             }
-            UploadEvent::Finished(result) => return Ok(result?),
+            UploadEvent::Finished(result) => {
+                report_current_state();
+                return Ok(result?);
+            }
         }
     }
 }

@@ -1,17 +1,22 @@
-//! The `list`, `delete`, `status` and `announce` commands.
+//! The `list`, `status` and `announce` commands.
 
 use std::fmt::Write;
 
 use blindcast_format::TitleId;
-use blindcast_protocol::owner::{PackHolders, Request, RequestError, Response, Status};
+use blindcast_protocol::owner::{PackHolders, Request, Response, Status};
 use blindcast_title::Metadata;
 use indicatif::DecimalBytes;
 use serde_json::json;
 
 use crate::{
     ClientConfig, Report,
-    request::{create_mismatch_error, execute_request, fetch_summary, open_title},
+    request::{create_mismatch_error, execute_request, open_title},
 };
+
+/// A name comes from a file's tags, which must not control the terminal.
+pub(crate) fn format_name(metadata: &Metadata) -> String {
+    metadata.name.replace(char::is_control, " ")
+}
 
 pub(crate) fn list_titles(config: &ClientConfig) -> anyhow::Result<Report> {
     let Response::Titles(mut summaries) = execute_request(config, Request::ListTitles)? else {
@@ -31,8 +36,7 @@ pub(crate) fn list_titles(config: &ClientConfig) -> anyhow::Result<Report> {
             seconds => format!("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60),
         };
         let stored = DecimalBytes(summary.stored_bytes).to_string();
-        // A name comes from a file's tags, which must not control the terminal.
-        let name = metadata.name.replace(char::is_control, " ");
+        let name = format_name(&metadata);
         let suffix = if summary.is_taken_down { " (taken down)" } else { "" };
         let revision_count = summary.roots.len();
         write!(
@@ -57,20 +61,6 @@ pub(crate) fn list_titles(config: &ClientConfig) -> anyhow::Result<Report> {
         text = "No titles.".into();
     }
     Ok(Report { json: json!({ "titles": titles }), text })
-}
-
-pub(crate) fn delete_title(config: &ClientConfig, title: TitleId) -> anyhow::Result<Report> {
-    // A deletion that is repeated after a failover finds no title. The lookup tells that case
-    // from a mistyped ID.
-    let summary = fetch_summary(config, title)?;
-    open_title(config, &summary)?;
-    let request = Request::DeleteTitleVersion { title, updated: summary.updated };
-    if let Err(error) = execute_request(config, request)
-        && error.downcast_ref() != Some(&RequestError::TitleNotFound(title))
-    {
-        return Err(error);
-    }
-    Ok(Report { json: json!({ "title_id": title }), text: format!("Deleted title {title}.") })
 }
 
 pub(crate) fn announce_title(config: &ClientConfig, title: TitleId) -> anyhow::Result<Report> {

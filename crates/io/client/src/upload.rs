@@ -1,28 +1,24 @@
 //! The `upload` command.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
-use blindcast_client_core::owner::{SavedUpload, Source, UploadConfig, UploadError};
+use anyhow::ensure;
+use blindcast_client_core::owner::{Source, UploadConfig};
 use blindcast_format::{Fingerprint, TitleId};
 use blindcast_keys::{LinkIssuer, RootSecret};
-use blindcast_media::{PackageOptions, WorkDirectory, package_film};
-use blindcast_native::memory;
-use serde_json::json;
+use blindcast_media::{PackageOptions, Rendition, WorkDirectory, package_film};
+use blindcast_title::Metadata;
+use serde::Serialize;
 
 use crate::{
-    ClientConfig, FileSpool, Report, RunnerConfig,
-    access::{LinkScope, issue_link},
-    input::{InputFile, create_film_source, create_raw_source},
+    ClientConfig, Report,
+    edit::{EditOptions, edit_title},
+    input::{InputFile, TrackFiles},
+    latest::{TrackRemovals, merge_tracks, save_on_latest},
     progress::ProgressDisplay,
-    run_upload,
+    save::{create_report, create_upload_config, save_revision},
+    source::{create_raw_source, create_source},
 };
-
-/// Bytes of input per additional endpoint, so that small uploads open no further sessions.
-const BYTES_PER_SENDER: u64 = 128 << 20;
-const MAX_SENDER_COUNT: usize = 8;
-
-/// Without a release, each sending thread's arena keeps the pages of its longest queue of slices.
-const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct UploadOptions {
@@ -30,143 +26,186 @@ pub struct UploadOptions {
     file: PathBuf,
     #[command(flatten)]
     package: PackageOptions,
-    /// Add the file to an existing title as its latest revision; unchanged chunks are not sent
+    #[command(flatten)]
+    removals: TrackRemovals,
+    /// Add the file to an existing title as its latest revision, which keeps the title's name,
+    /// renditions and other tracks; unchanged chunks are not sent
     #[arg(long, value_name = "TITLE_ID")]
     revision_of: Option<TitleId>,
     /// Store any file byte for byte, instead of packaging a film
-    #[arg(long, conflicts_with = "media")]
+    #[arg(long, conflicts_with_all = ["media", "names"])]
     raw: bool,
     /// Encrypt under new keys, which no earlier link or storefront has
     #[arg(long)]
     rotate_keys: bool,
 }
 
+/// A command whose files have been hashed.
+struct Upload {
+    options: UploadOptions,
+    owner: RootSecret,
+    title_id: TitleId,
+    input: Arc<InputFile>,
+    track_files: TrackFiles,
+    display: ProgressDisplay,
+}
+
 pub(crate) fn upload_file(config: &ClientConfig, options: UploadOptions) -> anyhow::Result<Report> {
-    memory::release_large_buffers_promptly();
-    let display = ProgressDisplay::new();
-    let result = save_file(config, options, &display);
-    display.clear();
-    let SavedUpload { revision, new_chunk_count, healed_pack_count, .. } = result?;
-    let header = revision.get_header();
-    let issuer = LinkIssuer::for_owner(config.get_owner()?, header.clone());
-    let link = config.format_link(&issue_link(&issuer, &LinkScope::default())?);
-    let (title_id, chunk_count) = (header.get_title_id(), header.get_leaf_count());
-    let pack_count = revision.list_all_packs().count();
-    let healing = match healed_pack_count {
-        0 => String::new(),
-        count => format!(" Restored {count} lost packs."),
-    };
-    Ok(Report {
-        text: format!(
-            "Saved title {title_id}: {chunk_count} chunks ({new_chunk_count} new) in {pack_count} \
-             packs, each on 3 tabs.{healing}\n{link}"
-        ),
-        json: json!({
-            "title_id": title_id,
-            "merkle_root": header.get_root(),
-            "link": link,
-            "chunk_count": chunk_count,
-            "new_chunk_count": new_chunk_count,
-            "pack_count": pack_count,
-            "healed_pack_count": healed_pack_count,
-            "epoch": header.get_description().epoch,
-        }),
-    })
-}
-
-fn save_file(
-    config: &ClientConfig,
-    options: UploadOptions,
-    display: &ProgressDisplay,
-) -> anyhow::Result<SavedUpload> {
-    let owner = config.get_owner()?;
-    let input = InputFile::open(&options.file)?;
-    let track_paths =
-        options.package.subtitles.iter().chain(&options.package.audio).map(|file| &file.path);
-    let track_files: Vec<_> =
-        track_paths.map(|path| InputFile::open(path)).collect::<Result<_, _>>()?;
-    let (title_id, fingerprint) = identify_source(owner, &options, &input, &track_files, display)?;
-    let upload_config = UploadConfig {
-        is_revision: options.revision_of.is_some(),
-        is_rotating_keys: options.rotate_keys,
-        spool: Arc::new(FileSpool),
-        ..UploadConfig::new(
-            config.create_owner_client_config(),
-            owner.clone(),
-            title_id,
-            fingerprint,
-        )
-    };
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let sender_count =
-        MAX_SENDER_COUNT.min(core_count / 2).min((input.get_length() / BYTES_PER_SENDER) as usize);
-    let runner = RunnerConfig { driver: config.create_driver_config()?, sender_count };
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(sender_count + 1)
-        .enable_all()
-        .build()?;
-    runtime.spawn(memory::release_free_memory_periodically(MEMORY_RELEASE_INTERVAL));
-    let source_display = display.clone();
-    let work = WorkDirectory::open(&fingerprint.0)?;
-    let source_work = work.clone();
-    let create_source =
-        move || create_source(options, input, &track_files, &source_work, &source_display);
-    let result = runtime.block_on(run_upload(upload_config, runner, create_source, |progress| {
-        display.show_upload(progress);
-    }));
-    runtime.shutdown_background();
-    if result.is_ok() {
-        work.remove();
-    }
-    result.map_err(|error| match error.downcast_ref() {
-        // A commit without an answer may still have taken effect.
-        Some(UploadError::Stalled { .. }) => {
-            error.context("the upload is not confirmed; run it again to resume")
-        }
-        _ => error.context("the upload is not saved"),
-    })
-}
-
-/// Returns the title ID, and a fingerprint of everything that determines the revision but for
-/// file names.
-fn identify_source(
-    owner: &RootSecret,
-    options: &UploadOptions,
-    input: &InputFile,
-    track_files: &[InputFile],
-    display: &ProgressDisplay,
-) -> anyhow::Result<(TitleId, Fingerprint)> {
-    // A master and the film that is packaged from it are two titles.
-    let domain = if options.raw { b"raw\0" } else { b"film" };
-    let digest =
-        input.compute_digest(owner, domain, |file| display.wrap_file(file, input.get_length()))?;
-    let mut track_digests = Vec::new();
-    let tracks = options.package.subtitles.iter().map(|track| (track, b"subt"));
-    let tracks = tracks.chain(options.package.audio.iter().map(|track| (track, b"audi")));
-    for ((track, domain), file) in tracks.zip(track_files) {
-        track_digests.push((&track.language, file.compute_digest(owner, domain, |file| file)?.0));
-    }
-    track_digests.sort_by_key(|(language, _)| *language);
-    let settings = options.package.describe_settings();
-    let content = postcard::to_vec(&(digest.0, track_digests, settings, &options.package.name))?;
-    let title_id = options.revision_of.unwrap_or(digest.to_title_id());
-    Ok((title_id, owner.compute_fingerprint(title_id, &content)))
-}
-
-fn create_source(
-    options: UploadOptions,
-    input: InputFile,
-    track_files: &[InputFile],
-    work: &WorkDirectory,
-    display: &ProgressDisplay,
-) -> anyhow::Result<Source> {
-    if options.raw {
-        return Ok(create_raw_source(input, options.package.name));
-    }
-    let film = package_film(&input.path, &options.package, work, &|progress| {
-        display.show_packaging(progress)
+    let upload = Arc::new(Upload::open(options, config.get_owner()?.clone())?);
+    let Upload { ref options, title_id, .. } = *upload;
+    let mut is_new_title = true;
+    let saved = save_on_latest(config, title_id, |base, latest| {
+        is_new_title = latest.is_none();
+        latest.iter().try_for_each(|latest| upload.check_identity(latest))?;
+        let upload_config = UploadConfig {
+            equivalent_fingerprints: upload.list_version_1_fingerprints(latest.as_ref()),
+            base: Some(base),
+            is_revision: options.revision_of.is_some(),
+            is_rotating_keys: options.rotate_keys,
+            ..create_upload_config(config, title_id, upload.compute_source_fingerprint())?
+        };
+        let package = upload.complete_options(latest.as_ref());
+        let work = upload.open_work_directory(&package)?;
+        let (source_upload, source_work) = (upload.clone(), work.clone());
+        let create_source = move || source_upload.create_source(package, latest, &source_work);
+        save_revision(config, upload_config, upload.input.length, &upload.display, create_source)
+            .inspect(|_| work.remove())
     })?;
-    track_files.iter().chain([&input]).try_for_each(InputFile::check_unchanged)?;
-    film.notes.iter().for_each(|note| display.print_note(note));
-    create_film_source(film)
+    let issuer = LinkIssuer::for_owner(&upload.owner, saved.revision.get_header().clone());
+    let metadata = Metadata::decode(&issuer.decrypt_metadata()?)?;
+    if is_new_title {
+        // Another device may have saved the file first.
+        upload.check_identity(&metadata)?;
+    } else if options.revision_of.is_some() && upload.is_renaming(&metadata) {
+        // The file was already the latest revision.
+        let package = PackageOptions { name: options.package.name.clone(), ..Default::default() };
+        return edit_title(config, EditOptions { title_id, package, removals: Default::default() });
+    }
+    create_report(config, &saved)
+}
+
+impl Upload {
+    fn open(options: UploadOptions, owner: RootSecret) -> anyhow::Result<Self> {
+        let display = ProgressDisplay::new();
+        let track_files = TrackFiles::open(&options.package, &owner, &display)?;
+        // A master and the film that is packaged from it are two titles.
+        let domain = if options.raw { b"raw\0" } else { b"film" };
+        let input = Arc::new(InputFile::open(&options.file, &owner, domain, &display)?);
+        // A write during the hashing would have made the digest that of a mixture.
+        input.check_version()?;
+        let title_id = options.revision_of.unwrap_or(input.digest.to_title_id());
+        Ok(Self { options, owner, title_id, input, track_files, display })
+    }
+
+    fn compute_fingerprint(&self, settings: impl Serialize) -> Fingerprint {
+        let content = (self.input.digest.0, self.track_files.list_digests(), settings);
+        let content = postcard::to_vec(&content).expect("digests and settings have an encoding");
+        self.owner.compute_fingerprint(self.title_id, &content)
+    }
+
+    /// Covers the content of the files and the explicit media options, but no name.
+    fn compute_source_fingerprint(&self) -> Fingerprint {
+        let UploadOptions { package, removals, .. } = &self.options;
+        self.compute_fingerprint((
+            package.describe_settings(),
+            BTreeSet::from_iter(&removals.names),
+        ))
+    }
+
+    /// Version 1 fingerprints covered the renditions and `--name`, and no other option existed.
+    fn list_version_1_fingerprints(&self, latest: Option<&Metadata>) -> Vec<Fingerprint> {
+        let UploadOptions { package, removals, .. } = &self.options;
+        if !package.subtitle_encodings.is_empty()
+            || package.no_renditions
+            || !removals.names.is_empty()
+        {
+            return Vec::new();
+        }
+        let sizes: BTreeSet<_> = package.renditions.iter().map(|size| size.short_side).collect();
+        [None, latest.map(|latest| &latest.name)]
+            .map(|name| self.compute_fingerprint((&sizes, name)))
+            .into()
+    }
+
+    fn is_renaming(&self, saved: &Metadata) -> bool {
+        self.options.package.name.as_ref().is_some_and(|name| *name != saved.name)
+    }
+
+    /// Refuses to turn an existing title into what its owner may take for a separate one.
+    fn check_identity(&self, saved: &Metadata) -> anyhow::Result<()> {
+        let title_id = self.title_id;
+        let describe_kind = |is_raw| if is_raw { "a raw file" } else { "a film" };
+        ensure!(
+            saved.is_raw() == self.options.raw,
+            "title {title_id} is {}, and a revision cannot make it {}: upload the file without --revision-of",
+            describe_kind(saved.is_raw()),
+            describe_kind(self.options.raw)
+        );
+        ensure!(
+            self.options.revision_of.is_some() || !self.is_renaming(saved),
+            "this file is already title {title_id}, named {:?}, and one file is one title: omit --name, \
+             rename it with `edit {title_id} --name`, or share it with `grant {title_id} --expires`",
+            saved.name
+        );
+        Ok(())
+    }
+
+    /// Adds the name and the renditions of the `latest` revision to the options.
+    fn complete_options(&self, latest: Option<&Metadata>) -> PackageOptions {
+        let mut package = self.options.package.clone();
+        let Some(latest) = latest else { return package };
+        package.name.get_or_insert_with(|| latest.name.clone());
+        if !package.no_renditions {
+            let sizes = latest
+                .tracks
+                .iter()
+                .filter_map(|track| track.name.strip_prefix("video:")?.parse().ok());
+            package.renditions = sizes
+                .chain(package.renditions)
+                .collect::<BTreeSet<Rendition>>()
+                .into_iter()
+                .collect();
+        }
+        package
+    }
+
+    /// The key has the file's version, because an interrupted run cannot have checked its input.
+    fn open_work_directory(&self, package: &PackageOptions) -> anyhow::Result<WorkDirectory> {
+        let key = self.compute_fingerprint((package.describe_settings(), self.input.version));
+        Ok(WorkDirectory::open(&key.0)?)
+    }
+
+    fn create_source(
+        &self,
+        package: PackageOptions,
+        latest: Option<Metadata>,
+        work: &WorkDirectory,
+    ) -> anyhow::Result<Source> {
+        if self.options.raw {
+            return Ok(create_raw_source(self.input.clone(), package.name));
+        }
+        let film = package_film(&self.input.path, &package, work, &|progress| {
+            self.display.show_packaging(progress)
+        })?;
+        self.input
+            .check_unchanged()
+            .and_then(|()| self.track_files.check_unchanged())
+            .inspect_err(|_| work.clone().remove())?;
+        film.notes.iter().for_each(|note| self.display.print_note(note));
+
+        let is_packaged = |name: &str| film.metadata.find_track(name).is_some();
+        let has_same_timeline =
+            latest.as_ref().is_some_and(|latest| latest.timeline == film.metadata.timeline);
+        let mut tracks = latest.map(|latest| latest.tracks).unwrap_or_default();
+        tracks.retain(|track| !track.is_video() || is_packaged(&track.name));
+        let tracks = merge_tracks(tracks, &film.metadata.tracks, &self.options.removals)?;
+        for track in tracks.iter().filter(|track| track.is_audio() && !is_packaged(&track.name)) {
+            ensure!(
+                has_same_timeline,
+                "track {} does not fit the new video's segments: add it again with --audio, or drop it with --remove-track",
+                track.name
+            );
+        }
+        create_source(&Metadata { tracks, ..film.metadata.clone() }, Some(film))
+    }
 }

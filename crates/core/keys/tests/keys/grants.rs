@@ -1,7 +1,9 @@
-use blindcast_format::{Epoch, SegmentIndex, TicketId, TrackIndex};
+use blindcast_format::{
+    Epoch, MAX_TICKET_RANGE_COUNT, SegmentIndex, TicketId, TrackIndex, VerifiedHeader,
+};
 use blindcast_keys::{
-    ChunkKey, DecryptError, GrantError, InitializationKey, Link, RangeKey, RootSecret, TitleKey,
-    TrackKey, TrackSelection,
+    ChunkKey, DecryptError, GrantError, InitializationKey, Link, LinkIssuer, RangeKey, RootSecret,
+    TitleKey, TrackKey, TrackSelection,
 };
 use serde::de::DeserializeOwned;
 
@@ -133,4 +135,22 @@ fn revised_plaintext_under_the_same_key_has_another_keystream() {
     let (first, second) = (key.encrypt(segment, &[0; 256]), key.encrypt(segment, &revised));
     let equal_count = first.iter().zip(&second).filter(|(left, right)| left == right).count();
     assert!(equal_count < 10, "{equal_count} equal bytes");
+}
+
+#[test]
+fn refuses_a_link_with_more_ranges_than_routers_accept() {
+    let owner = create_owner();
+    let film = Film::encrypt(&owner, Epoch(0));
+    let range_count = 2 * MAX_TICKET_RANGE_COUNT + 1;
+    let mut header = film.issuer.header.get_signed().get_unverified().clone();
+    header.description.tracks[0].range_lengths = vec![1; range_count];
+    let header = VerifiedHeader::verify_signature(owner.derive_signing_key().sign(header)).unwrap();
+    let issuer = LinkIssuer::for_owner(&owner, header);
+    let [too_many, most] = [0, 1].map(|start| {
+        let range_indices = Some((start..range_count).step_by(2).collect());
+        let selection =
+            TrackSelection { track: TrackIndex(0), name: "video".into(), range_indices };
+        issuer.issue_link(&[selection], TicketId(1), None).err()
+    });
+    assert_eq!((too_many, most), (Some(GrantError::RangeCount(MAX_TICKET_RANGE_COUNT + 1)), None));
 }

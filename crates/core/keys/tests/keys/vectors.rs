@@ -24,7 +24,16 @@ fn matches_the_published_vectors() {
         packs.iter().enumerate().for_each(|(row, pack)| encoder.add_row(row, &pack.bytes));
         encode(encoder.finish().bytes)
     };
+    let mut header = film.issuer.header.get_signed().get_unverified().clone();
+    header.description.parent = Some(film.manifest.get_root());
+    header.description.key_salt = Some(header.description.source_fingerprint);
+    let encoding = postcard::to_vec(&header).unwrap();
+    assert_eq!(postcard::from_bytes(&encoding).ok().as_ref(), Some(&header));
     let actual = json!({
+        "version_2": {
+            "title_key": encode(owner.derive_revision_key(&header.description).expose_bytes()),
+            "header": encode(encoding),
+        },
         "root_secret": encode(owner.expose_bytes()),
         "recovery_code": *owner.to_recovery_code(),
         "owner_public_key": film.issuer.header.get_owner(),
@@ -48,16 +57,4 @@ fn matches_the_published_vectors() {
     let expected: Value =
         serde_json::from_str(include_str!("../../../../../docs/test-vectors.json")).unwrap();
     assert!(actual == expected, "actual vectors:\n{actual:#}");
-}
-
-#[test]
-fn source_digest_is_the_same_from_a_reader() {
-    let content: Vec<_> = (0..200_000).map(|index| (index % 251) as u8).collect();
-    let create_hasher = || crate::create_owner().create_source_hasher();
-    for length in [0, 65_532, content.len()] {
-        let expected = create_hasher().update(b"film").update(&content[..length]).finish();
-        let actual =
-            create_hasher().update(b"film").update_reader(&content[..length]).unwrap().finish();
-        assert_eq!(actual, expected, "{length} bytes");
-    }
 }

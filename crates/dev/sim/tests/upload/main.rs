@@ -1,5 +1,6 @@
 //! The owner protocol from end to end, with real bytes in virtual time.
 
+mod archives;
 mod faults;
 mod keys;
 mod requests;

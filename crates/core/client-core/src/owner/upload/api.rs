@@ -120,8 +120,12 @@ pub enum UploadError {
     SourceChanged,
     #[error("the title changed during the upload")]
     BaseChanged,
-    #[error("track {0:?} cannot be kept, because its keys are retired: upload it again")]
-    RetiredTrack(String),
+    #[error(
+        "a recut or a key rotation cannot keep the tracks {}: add each again with --subtitle or \
+         --audio, or drop it with --remove-track",
+        .0.join(", ")
+    )]
+    RetiredTracks(Vec<String>),
     #[error("a track that the revision keeps has lost packs: upload its source to heal it")]
     LostTrack,
     #[error("cannot read the source or use the spool: {0}")]

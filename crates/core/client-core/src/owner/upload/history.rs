@@ -127,9 +127,8 @@ impl History {
         };
         let names =
             source.tracks.iter().filter(|track| track.is_inherited()).map(|track| &track.name);
-        names
-            .map(|name| find_track(name).ok_or_else(|| UploadError::RetiredTrack(name.clone())))
-            .collect()
+        let tracks: Option<_> = names.clone().map(|name| find_track(name)).collect();
+        tracks.ok_or_else(|| UploadError::RetiredTracks(names.cloned().collect()))
     }
 
     pub(super) fn list_saved_packs(&self) -> BTreeSet<PackRef> {

@@ -69,7 +69,11 @@ impl Uploader {
             },
             |saved| saved.get_header().get_description().into(),
         );
-        let inherited = history.find_inherited_tracks(&self.config, source, keys.epoch)?;
+        let inherited = match self.find_saved(&history) {
+            // Healing needs only the tracks that can be read.
+            Some(_) => Default::default(),
+            None => history.find_inherited_tracks(&self.config, source, keys.epoch)?,
+        };
         let parent = history.get_parent();
         let source = Arc::new(EncryptedSource::new(
             source,

@@ -1,0 +1,170 @@
+//! Edits, deletion and freezing of a released title, against real routers and tabs.
+
+mod support;
+
+use std::{fs, io::Write, process::Stdio};
+
+use blindcast_holder_core::store::parse_record_name;
+use serde_json::{Value, json};
+use support::{Cluster, Film, create_subtitles, hash_frames, run_program, wait_until};
+
+fn get_title(cluster: &Cluster) -> Value {
+    cluster.run_command(&["list"])["titles"][0].clone()
+}
+
+fn download_subtitles(cluster: &Cluster, title_id: &str, track: &str) -> String {
+    let link = cluster.grant_link(title_id, &["--track", track]);
+    let path = cluster.download_link(&link, "download.vtt");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::remove_file(path).unwrap();
+    text
+}
+
+#[test]
+fn edit_changes_only_what_it_names() {
+    let cluster = Cluster::start(1, 3);
+    let film = Film::generate(&cluster.get_path(""));
+    let options =
+        ["--subtitle=en=en.vtt", "--subtitle=fr=fr.vtt", "--rendition=144p", "--name=Harbour"];
+    let title_id = &*cluster.upload_file(&film.path, &options).title_id;
+    let tracks = get_title(&cluster)["tracks"].clone();
+    let correct_subtitles = |text| {
+        let corrected = create_subtitles("en", &[1, 2, 3]).replace("en 2", text);
+        fs::write(cluster.get_path("en.vtt"), corrected).unwrap();
+    };
+
+    correct_subtitles("first correction");
+    let revision =
+        cluster.upload_file(&film.path, &["--revision-of", title_id, "--subtitle=en=en.vtt"]);
+    let title = get_title(&cluster);
+    assert_eq!(
+        (&title["name"], &title["tracks"], revision.new_chunk_count),
+        (&json!("Harbour"), &tracks, 1)
+    );
+
+    cluster.assert_failure(&["upload", "film.mp4", "--name=Screener"], "one file is one title");
+    cluster
+        .assert_failure(&["upload", "film.mp4", "--raw", "--revision-of", title_id], "is a film");
+    cluster.assert_failure(&["upload", "film.mp4", "--rotate-keys"], "subtitle:en, subtitle:fr");
+    cluster.assert_failure(&["edit", title_id], "nothing to change");
+    cluster.assert_failure(&["edit", title_id, "--remove-track=subtitle:xx"], "has no track");
+    cluster.assert_failure(&["edit", title_id, "--remove-track=video"], "main track");
+    assert_eq!(get_title(&cluster), title);
+
+    run_program("ffmpeg", "-f lavfi -i sine=f=880:d=24 {}", &[&cluster.get_path("de.wav")]);
+    fs::remove_file(&film.path).unwrap();
+    correct_subtitles("second correction");
+    for (option, expected_count) in [
+        ("--subtitle=en=en.vtt", 1),
+        ("--remove-track=video:144p", 0),
+        ("--remove-track=video:144p", 0),
+        ("--subtitle=de=fr.vtt", 3),
+        ("--audio=de=de.wav", 12),
+        ("--name=Port", 0),
+    ] {
+        assert_eq!(
+            cluster.run_command(&["edit", title_id, option])["new_chunk_count"],
+            expected_count,
+            "{option}"
+        );
+    }
+    let title = get_title(&cluster);
+    assert_eq!(title["name"], "Port");
+    assert_eq!(
+        title["tracks"],
+        json!(["video", "audio", "subtitle:en", "subtitle:fr", "subtitle:de", "audio:de"])
+    );
+    assert!(download_subtitles(&cluster, title_id, "subtitle:en").contains("second correction"));
+    assert!(download_subtitles(&cluster, title_id, "subtitle:fr").contains("fr 2"));
+    let download = cluster.download_link(&cluster.grant_link(title_id, &[]), "download.mp4");
+    assert_eq!(hash_frames("", &download), film.frames);
+}
+
+#[test]
+fn revision_renames_a_raw_file_without_a_transfer() {
+    let cluster = Cluster::start(1, 3);
+    fs::write(cluster.get_path("master.bin"), "master").unwrap();
+    let upload = cluster.upload_file(&cluster.get_path("master.bin"), &["--raw"]);
+    let options = ["--raw", "--revision-of", &upload.title_id, "--name=Master"];
+    let renamed = cluster.upload_file(&cluster.get_path("master.bin"), &options);
+    assert_eq!((renamed.new_chunk_count, &get_title(&cluster)["name"]), (0, &json!("Master")));
+    assert_eq!(fs::read(cluster.download_link(&renamed.link, "download.bin")).unwrap(), b"master");
+}
+
+#[test]
+fn delete_asks_on_a_terminal_and_its_links_never_work_again() {
+    let cluster = Cluster::start(1, 3);
+    fs::write(cluster.get_path("master.bin"), "master").unwrap();
+    let upload = cluster.upload_file(&cluster.get_path("master.bin"), &["--raw"]);
+    for (answer, is_deleted) in [("\n", false), ("y\n", true)] {
+        let flags = rustix::pty::OpenptFlags::RDWR | rustix::pty::OpenptFlags::NOCTTY;
+        let mut terminal = fs::File::from(rustix::pty::openpt(flags).unwrap());
+        rustix::pty::unlockpt(&terminal).unwrap();
+        let input = Stdio::from(rustix::pty::ioctl_tiocgptpeer(&terminal, flags).unwrap());
+        terminal.write_all(answer.as_bytes()).unwrap();
+        let output =
+            cluster.create_command(&["delete", &upload.title_id]).stdin(input).output().unwrap();
+        assert_eq!(
+            (output.status.success(), get_title(&cluster).is_null()),
+            (is_deleted, is_deleted)
+        );
+    }
+    cluster.assert_failure(&["undelete", &upload.title_id], "no archive is enrolled");
+    let repeated = cluster.upload_file(&cluster.get_path("master.bin"), &["--raw"]);
+    cluster.download_link(&repeated.link, "download.bin");
+    cluster.assert_failure(&["download", &upload.link, "--output=denied.bin"], "deleted");
+}
+
+#[test]
+fn undelete_restores_a_title_from_the_archive_under_new_links() {
+    let cluster = Cluster::start_with(&["--routers=1", "--tabs=3", "--archive=archive"], &[]);
+    let (film, upload) = cluster.upload_film();
+    cluster.run_command(&["edit", &upload.title_id, "--name=Harbour"]);
+    assert_eq!(cluster.run_command(&["delete", &upload.title_id])["is_archive_pending"], false);
+    wait_until("the tabs have deleted the packs", || {
+        let mut entries = cluster.tabs.iter().flat_map(|tab| fs::read_dir(&tab.data_dir).unwrap());
+        entries
+            .all(|entry| parse_record_name(entry.unwrap().file_name().to_str().unwrap()).is_none())
+    });
+    assert_eq!(cluster.run_command(&["undelete"])["titles"][0]["name"], "Harbour");
+    let restored = cluster.run_command(&["undelete", &upload.title_id]);
+    let download = cluster.download_link(restored["link"].as_str().unwrap(), "download.mp4");
+    assert_eq!(hash_frames("", &download), film.frames);
+    cluster.assert_failure(&["download", &upload.link, "--output=denied.mp4"], "deleted");
+    wait_until("the tabs hold the title again", || {
+        cluster.run_command(&["status", &upload.title_id])["state"] == "safe"
+    });
+}
+
+#[test]
+fn frozen_title_cannot_be_granted_published_or_deleted() {
+    let cluster = Cluster::start(1, 3);
+    let title_id = &*cluster.upload_film().1.title_id;
+    let assert_frozen = |expected| {
+        for command in [
+            &["grant"][..],
+            &["publish", "--offer=film=1"],
+            &["delete", "--force"],
+            &["edit", "--name=x"],
+        ] {
+            cluster.assert_failure(&[command, &[title_id]].concat(), expected);
+        }
+    };
+    cluster.run_command(&["catalog", "takedown", title_id]);
+    assert_frozen("the operator has taken");
+    cluster.run_command(&["catalog", "takedown", title_id, "--lift"]);
+    let members = cluster.run_command(&["member", "list"]);
+    cluster.run_command(&["member", "remove", members["members"][0]["key"].as_str().unwrap()]);
+    assert_frozen("not an enrolled member");
+}
+
+#[test]
+fn owner_reaches_a_router_through_an_alias() {
+    let cluster = Cluster::start(1, 3);
+    let config = fs::read_to_string(cluster.get_config_path()).unwrap();
+    assert!(config.contains("ws://127.0.0.1"));
+    fs::write(cluster.get_config_path(), config.replace("ws://127.0.0.1", "ws://localhost"))
+        .unwrap();
+    fs::write(cluster.get_path("master.bin"), "master").unwrap();
+    assert_eq!(cluster.upload_file(&cluster.get_path("master.bin"), &["--raw"]).new_chunk_count, 1);
+}

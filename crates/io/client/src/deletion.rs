@@ -1,0 +1,195 @@
+//! The `delete` and `undelete` commands.
+
+use std::{
+    fmt::Write,
+    io::{self, IsTerminal},
+};
+
+use anyhow::{Context, bail, ensure};
+use blindcast_client_core::owner::UploadConfig;
+use blindcast_format::{MerkleRoot, TitleId, VerifiedHeader};
+use blindcast_keys::LinkIssuer;
+use blindcast_protocol::owner::{DeletedTitleSummary, Request, RequestError, Response};
+use blindcast_title::Metadata;
+use serde_json::json;
+
+use crate::{
+    ClientConfig, Report,
+    progress::ProgressDisplay,
+    request::{
+        create_mismatch_error, describe_archiving, execute_request, execute_withdrawal,
+        fetch_summary, open_title,
+    },
+    save::{create_report, create_upload_config, save_revision},
+    titles::format_name,
+};
+
+/// Returns the number of running paid rentals of a title, which only its storefront knows.
+pub type RentalCounter = fn(&ClientConfig, TitleId) -> anyhow::Result<u64>;
+
+#[derive(clap::Args)]
+pub struct DeleteOptions {
+    title_id: TitleId,
+    /// Do not ask for confirmation on a terminal
+    #[arg(long)]
+    yes: bool,
+    /// Delete even while paid rentals run, and do not ask
+    #[arg(long)]
+    force: bool,
+}
+
+#[derive(clap::Args)]
+pub struct UndeleteOptions {
+    /// Without it, the command lists the titles that can be restored
+    title_id: Option<TitleId>,
+    /// Which deletion of the title to undo, as the list shows it [default: the latest]
+    #[arg(long, value_name = "MERKLE_ROOT", requires = "title_id")]
+    root: Option<MerkleRoot>,
+}
+
+pub(crate) fn delete_title(
+    config: &ClientConfig,
+    options: DeleteOptions,
+    count_rentals: RentalCounter,
+) -> anyhow::Result<Report> {
+    let title = options.title_id;
+    let summary = fetch_summary(config, title)?;
+    let issuer = open_title(config, &summary)?;
+    if !options.force {
+        let rental_count = count_rentals(config, title).context(
+            "cannot ask the storefront for paid rentals; --force deletes without asking",
+        )?;
+        ensure!(
+            rental_count == 0,
+            "title {title} has {rental_count} running paid rentals: run `unpublish` and wait until they end, or pass --force"
+        );
+        if !options.yes && io::stdin().is_terminal() {
+            confirm_deletion(&Metadata::decode(&issuer.decrypt_metadata()?)?)?;
+        }
+    }
+    let mut state = config.state.open_title(title)?;
+    let request = Request::DeleteTitleVersion { title, updated: summary.updated };
+    let is_archived = match execute_withdrawal(config, request) {
+        // A deletion that is repeated after a failover finds no title.
+        Err(error) if error.downcast_ref() == Some(&RequestError::TitleNotFound(title)) => {
+            execute_request(config, Request::ConfirmCatalog).is_ok()
+        }
+        result => result?,
+    };
+    state.update_value(|state| {
+        state.epochs.record_revision(issuer.header.get_description().epoch);
+        state.epochs.pending_rotation = None;
+        state.deleted_roots.extend(summary.roots);
+    });
+    Ok(Report {
+        json: json!({ "title_id": title, "is_archive_pending": !is_archived }),
+        text: format!(
+            "Deleted title {title}. If the cluster has an archive, `undelete` restores it for 30 days.{}",
+            describe_archiving(is_archived)
+        ),
+    })
+}
+
+fn confirm_deletion(metadata: &Metadata) -> anyhow::Result<()> {
+    eprint!("Delete \"{}\"? All of its links stop working for good. [y/N] ", format_name(metadata));
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    ensure!(matches!(&*answer.trim().to_lowercase(), "y" | "yes"), "nothing was deleted");
+    Ok(())
+}
+
+/// A deleted title whose headers the configured owner signed.
+struct DeletedTitle {
+    summary: DeletedTitleSummary,
+    latest: VerifiedHeader,
+}
+
+fn fetch_deleted_titles(config: &ClientConfig) -> anyhow::Result<Vec<DeletedTitle>> {
+    let Response::DeletedTitles(mut summaries) =
+        execute_request(config, Request::ListDeletedTitles)?
+    else {
+        return Err(create_mismatch_error());
+    };
+    summaries.sort_by_key(|summary| (summary.remaining_retention, summary.deleted));
+    let owner = config.get_owner()?.derive_signing_key().get_public_key();
+    let verify_summary = |summary: DeletedTitleSummary| {
+        let mut latest = None;
+        for header in &summary.headers {
+            let header = latest.insert(VerifiedHeader::verify_signature(header.clone())?);
+            let title_id = summary.headers[0].get_unverified().description.title_id;
+            ensure!(
+                (header.get_owner(), header.get_title_id()) == (owner, title_id),
+                create_mismatch_error()
+            );
+        }
+        Ok(DeletedTitle { summary, latest: latest.ok_or_else(create_mismatch_error)? })
+    };
+    summaries.into_iter().map(verify_summary).collect()
+}
+
+pub(crate) fn undelete_title(
+    config: &ClientConfig,
+    options: UndeleteOptions,
+) -> anyhow::Result<Report> {
+    let titles = fetch_deleted_titles(config)?;
+    let Some(title) = options.title_id else { return list_deleted_titles(config, titles) };
+    let deleted = titles.into_iter().rfind(|DeletedTitle { latest, .. }| {
+        latest.get_title_id() == title && options.root.is_none_or(|root| root == latest.get_root())
+    });
+    let DeletedTitle { summary, latest } = deleted
+        .with_context(|| format!("title {title} is not among those that `undelete` lists"))?;
+    let (signing_key, mut parent) = (config.get_owner()?.derive_signing_key(), summary.parent);
+    let mut headers = Vec::new();
+    for header in summary.headers {
+        let mut header = header.get_unverified().clone();
+        header.description.parent = parent;
+        let header = signing_key.sign(header);
+        parent = Some(VerifiedHeader::verify_signature(header.clone())?.get_root());
+        headers.push(header);
+    }
+    execute_request(config, Request::Undelete { title, root: latest.get_root(), headers })?;
+
+    // An upload of the restored revision's source collects the receipts for its packs.
+    let upload = create_upload_config(config, title, latest.get_description().source_fingerprint)?;
+    let upload = UploadConfig { is_revision: true, ..upload };
+    let report_loss = || bail!("no archive has all of its packs: upload its source to heal it");
+    let saved = save_revision(config, upload, 0, &ProgressDisplay::new(), report_loss)
+        .with_context(|| {
+            format!("title {title} is in the catalog again, but not confirmed; see `status`")
+        })?;
+    let mut report = create_report(config, &saved)?;
+    report.text.insert_str(
+        0,
+        "Earlier links stay refused: run `grant`, and `publish --latest` for rentals.\n",
+    );
+    Ok(report)
+}
+
+fn list_deleted_titles(config: &ClientConfig, titles: Vec<DeletedTitle>) -> anyhow::Result<Report> {
+    let mut text = format!("{:32}  DAYS LEFT  {:64}  NAME", "TITLE ID", "MERKLE ROOT");
+    let mut entries = Vec::new();
+    for DeletedTitle { summary, latest } in titles {
+        let (title_id, root) = (latest.get_title_id(), latest.get_root());
+        let metadata = Metadata::decode(
+            &LinkIssuer::for_owner(config.get_owner()?, latest).decrypt_metadata()?,
+        )?;
+        let remaining_s = summary.remaining_retention.as_secs();
+        write!(
+            text,
+            "\n{title_id}  {:>9}  {root}  {}",
+            remaining_s / (24 * 3600),
+            format_name(&metadata)
+        )?;
+        entries.push(json!({
+            "title_id": title_id,
+            "name": metadata.name,
+            "merkle_root": root,
+            "deleted_at": summary.deleted.to_unix_seconds(),
+            "remaining_s": remaining_s,
+        }));
+    }
+    if entries.is_empty() {
+        text = "No deleted titles.".into();
+    }
+    Ok(Report { json: json!({ "titles": entries }), text })
+}

@@ -1,0 +1,82 @@
+//! The `edit` command.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use anyhow::ensure;
+use blindcast_client_core::owner::{Source, UploadConfig};
+use blindcast_format::TitleId;
+use blindcast_media::{PackageOptions, package_tracks};
+use blindcast_protocol::owner::RequestError;
+use blindcast_title::Metadata;
+
+use crate::{
+    ClientConfig, Report,
+    input::TrackFiles,
+    latest::{TrackRemovals, merge_tracks, save_on_latest},
+    progress::ProgressDisplay,
+    save::{create_report, create_upload_config, save_revision},
+    source::create_source,
+};
+
+#[derive(Clone, clap::Args)]
+#[command(mut_arg("renditions", |argument| argument.hide(true)))]
+#[command(mut_arg("no_renditions", |argument| argument.hide(true)))]
+#[command(mut_arg("name", |argument| argument.help("New name of the title")))]
+pub struct EditOptions {
+    pub(crate) title_id: TitleId,
+    #[command(flatten)]
+    pub(crate) package: PackageOptions,
+    #[command(flatten)]
+    pub(crate) removals: TrackRemovals,
+}
+
+pub(crate) fn edit_title(config: &ClientConfig, options: EditOptions) -> anyhow::Result<Report> {
+    let EditOptions { title_id, ref package, ref removals } = options;
+    ensure!(
+        package.renditions.is_empty() && !package.no_renditions,
+        "renditions are encoded from the video file: use `upload FILE --revision-of {title_id}`, or --remove-track"
+    );
+    let (owner, display) = (config.get_owner()?, ProgressDisplay::new());
+    let files = Arc::new(TrackFiles::open(package, owner, &display)?);
+    ensure!(
+        !files.0.is_empty() || !removals.names.is_empty() || package.name.is_some(),
+        "nothing to change: pass --name, --subtitle, --audio or --remove-track"
+    );
+    let changes =
+        (files.list_digests(), package.describe_settings(), BTreeSet::from_iter(&removals.names));
+    let fingerprint =
+        owner.compute_fingerprint(title_id, &postcard::to_vec(&("edit", changes, &package.name))?);
+    let saved = save_on_latest(config, title_id, |base, latest| {
+        let latest = latest.ok_or(RequestError::TitleNotFound(title_id))?;
+        let upload = create_upload_config(config, title_id, fingerprint)?;
+        let upload = UploadConfig { base: Some(base), is_revision: true, ..upload };
+        let (options, files, source_display) = (options.clone(), files.clone(), display.clone());
+        save_revision(config, upload, 0, &display, move || {
+            apply_edit(latest, options, &files, &source_display)
+        })
+    })?;
+    create_report(config, &saved)
+}
+
+fn apply_edit(
+    latest: Metadata,
+    options: EditOptions,
+    files: &TrackFiles,
+    display: &ProgressDisplay,
+) -> anyhow::Result<Source> {
+    let mut film = None;
+    if !files.0.is_empty() {
+        ensure!(
+            !latest.is_raw(),
+            "title {} is a raw file, which has no other tracks",
+            options.title_id
+        );
+        let film = film.insert(package_tracks(&latest, &options.package)?);
+        files.check_unchanged()?;
+        film.notes.iter().for_each(|note| display.print_note(note));
+    }
+    let added = film.as_ref().map_or(&[][..], |film| &film.metadata.tracks);
+    let tracks = merge_tracks(latest.tracks, added, &options.removals)?;
+    let name = options.package.name.unwrap_or(latest.name);
+    create_source(&Metadata { name, tracks, ..latest }, film)
+}
