@@ -290,6 +290,11 @@ fn client_configuration_manages_its_titles() {
     fixture.run_command(&format!("download {} --output=finished.bin", get_string(&upload["link"])));
     let read_file = |name| fs::read(fixture.get_path(name)).unwrap();
     assert!(read_file("finished.bin") == read_file("unfinished.bin"), "finished.bin differs");
+
+    let raw_id = get_string(&fixture.expected["raw_title_id"]);
+    let edit = fixture.run_command(&format!("edit {raw_id} --name=renamed"));
+    fixture.run_command(&format!("download {} --output=renamed.bin", get_string(&edit["link"])));
+    assert!(read_file("renamed.bin") == read_file("raw.bin"), "renamed.bin differs");
 }
 
 #[test]

@@ -101,6 +101,11 @@ pub enum Request {
         ticket: TicketId,
         delegation: Option<Box<Signed<Delegation>>>,
     },
+    /// From the delegate that `delegation` names. Refused if its title is frozen: its owner has
+    /// been removed, or it is taken down.
+    CheckOwner {
+        delegation: Box<Signed<Delegation>>,
+    },
     RevokeDelegate {
         title: TitleId,
         delegate: PublicKey,

@@ -39,6 +39,7 @@ pub(super) fn plan_action(
         Request::GetTitle { title } => return query::get_title(context, key, title),
         Request::GetStatus { title } => return query::get_status(context, key, title),
         Request::ListDeletedTitles => return query::list_deleted_titles(context, key),
+        Request::CheckOwner { ref delegation } => return check_owner(context, key, delegation),
         Request::ConfirmCatalog => {
             authorize_member(context, key)?;
             return Ok(Action::WaitForArchive { is_withdrawal: false });
@@ -166,6 +167,23 @@ fn authorize_delegate(
         return Err(RequestError::Refused(cause));
     }
     Ok(signed.get_signer())
+}
+
+/// Accepts an expired or revoked delegation too, so that an owner can still withdraw its listing.
+fn check_owner(
+    context: &Context,
+    key: PublicKey,
+    signed: &Signed<Delegation>,
+) -> Result<Action, RequestError> {
+    let delegation = signed.verify().ok().filter(|delegation| delegation.delegate == key);
+    let create_error =
+        || RequestError::Refused(format!("the delegation is invalid, or not for key {key}"));
+    let title = delegation.ok_or_else(create_error)?.title_id;
+    authorize_member(context, signed.get_signer())?;
+    if context.catalog.is_taken_down(title) {
+        return Err(convert_rejection(Rejection::TakenDown { title }));
+    }
+    Ok(Action::Respond(Response::Done))
 }
 
 /// Only its uploader knows the ID of a pack whose title has no revision yet.

@@ -53,6 +53,7 @@ pub(super) fn is_catalog_query(request: &Request) -> bool {
             | Request::ListTitles
             | Request::ListDeletedTitles
             | Request::ConfirmCatalog
+            | Request::CheckOwner { .. }
             | Request::GetTitle { .. }
             | Request::GetStatus { title: Some(_) }
             | Request::Announce { .. }

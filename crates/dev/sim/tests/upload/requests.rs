@@ -183,3 +183,25 @@ fn removed_member_can_neither_see_nor_change_its_title() {
         assert!(error.to_string().contains("not an enrolled member"), "{error}");
     }
 }
+
+#[test]
+fn delegate_learns_whether_its_title_is_frozen() {
+    let mut cluster = Cluster::start(6);
+    let saved = cluster.upload_film(&Film::default());
+    let delegate = SigningKey::from_seed(&[5; 32]);
+    let DelegatedTitle { delegation, .. } = DelegatedTitle::create(
+        &cluster.owner,
+        saved.revision.get_header(),
+        delegate.get_public_key(),
+        None,
+    );
+    for (command, is_frozen) in [
+        (Command::SetTakedown { title: TITLE, is_taken_down: true }, true),
+        (Command::SetTakedown { title: TITLE, is_taken_down: false }, false),
+        (Command::RemoveMember { key: delegation.get_signer() }, true),
+    ] {
+        cluster.world.commit(command).unwrap();
+        let request = Request::CheckOwner { delegation: delegation.clone().into() };
+        assert_eq!(cluster.send_request(&delegate, request).is_err(), is_frozen);
+    }
+}
