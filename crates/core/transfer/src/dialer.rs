@@ -23,6 +23,9 @@ const MIN_HANDSHAKE_RTT_COUNT: f64 = 3.0;
 /// Outgoing channels up to which copies open several to one source.
 const MAX_OUTGOING_COUNT: usize = 64;
 
+/// Further channels for copies of last replicas.
+const URGENT_CHANNEL_COUNT: usize = 16;
+
 /// A duration as a multiple of the round trip through the routers.
 #[derive(Debug, Default)]
 struct RelayRttRatio(Option<f64>);
@@ -114,6 +117,12 @@ impl Dialer {
             }
         });
         dialed.collect()
+    }
+
+    /// Returns how many further channels the copy of a last replica may open.
+    pub(crate) fn count_urgent_channels(&self) -> usize {
+        (MAX_OUTGOING_COUNT + URGENT_CHANNEL_COUNT)
+            .saturating_sub(self.channels.list_outgoing().count())
     }
 
     /// Returns how many further channels a copy may open to `peer`. If the peer was busy, asks it again.

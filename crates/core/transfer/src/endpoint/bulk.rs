@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use blindcast_format::{BlockRange, PackRef, VerifiedSlice};
-use blindcast_protocol::{Timestamp, transfer::TransferMessage};
+use blindcast_protocol::{Priority, Timestamp, transfer::TransferMessage};
 
 use super::Endpoint;
 use crate::{FetchId, cache::SliceCache};
@@ -86,7 +86,8 @@ impl Endpoint {
     }
 
     /// Doubles the channels to each source that has spare capacity, if `fetch` is slow although the
-    /// downlink is not saturated.
+    /// downlink is not saturated. Urgent repair precedes the copies that keep a source busy, so it
+    /// quadruples its channels to any source.
     pub(super) fn add_parallel_channels(&mut self, now: Timestamp, fetch: FetchId) {
         let is_saturated = self.get_download_status().is_saturated;
         let Some(active) = self.fetches.get_mut(&fetch).filter(|active| active.deadline.is_none())
@@ -94,12 +95,12 @@ impl Endpoint {
             return;
         };
         let current = Checkpoint { time: now, verified_bytes: active.verified_bytes };
-        if active.checkpoint.is_some_and(|previous| now - previous.time < MEASUREMENT_DURATION) {
+        if now - active.checkpoint.time < MEASUREMENT_DURATION {
             return;
         }
-        let previous = active.checkpoint.replace(current);
+        let previous = std::mem::replace(&mut active.checkpoint, current);
         self.measure_downlink_queue(now);
-        let (Some(previous), active) = (previous, &self.fetches[&fetch]) else { return };
+        let active = &self.fetches[&fetch];
         let bytes_per_s = (current.verified_bytes - previous.verified_bytes) as f64
             / (now - previous.time).as_secs_f64();
         let missing_bytes = active.total_bytes.saturating_sub(active.verified_bytes);
@@ -112,8 +113,10 @@ impl Endpoint {
             let peer = source.get_id();
             let count = self.dialer.channels.list_outgoing().filter(|(id, _)| *id == peer).count();
             if (1..MAX_SOURCE_CHANNEL_COUNT).contains(&count) {
-                let added_count =
-                    count.min(self.dialer.count_spare_channels(now, peer, &mut self.outbox));
+                let added_count = match active.priority {
+                    Priority::UrgentRepair => (3 * count).min(self.dialer.count_urgent_channels()),
+                    _ => count.min(self.dialer.count_spare_channels(now, peer, &mut self.outbox)),
+                };
                 let count = MAX_SOURCE_CHANNEL_COUNT.min(count + added_count);
                 self.dialer.connect(now, source, count, &self.sessions, &mut self.outbox);
             }

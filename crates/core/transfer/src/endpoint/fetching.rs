@@ -60,7 +60,8 @@ pub(super) struct ActiveFetch {
     pub(super) deadline: Option<Timestamp>,
     pub(super) total_bytes: u64,
     pub(super) verified_bytes: u64,
-    pub(super) checkpoint: Option<Checkpoint>,
+    pub(super) checkpoint: Checkpoint,
+    pub(super) priority: Priority,
     is_starved: bool,
     corrupt_count: usize,
     slices: Vec<VerifiedSlice>,
@@ -155,6 +156,7 @@ impl Endpoint {
     }
 
     pub fn set_fetch_priority(&mut self, fetch: FetchId, priority: Priority) {
+        self.fetches.entry(fetch).and_modify(|active| active.priority = priority);
         self.fetcher.set_priority(fetch, priority, &mut self.outbox);
     }
 
@@ -200,6 +202,7 @@ impl Endpoint {
         let missing_bytes: u64 =
             spec.units.iter().map(|unit| u64::from(unit.len() * BLOCK_LENGTH)).sum();
         let paths = self.build_paths(now, &sources, deadline, false);
+        let priority = spec.priority;
         let fetch = self.fetcher.start(now, spec, paths, &mut self.outbox);
         self.fetches.insert(
             fetch,
@@ -211,7 +214,8 @@ impl Endpoint {
                 corrupt_count: 0,
                 total_bytes: verified_bytes + missing_bytes,
                 verified_bytes,
-                checkpoint: None,
+                checkpoint: Checkpoint { time: now, verified_bytes },
+                priority,
                 slices,
             },
         );
