@@ -77,8 +77,7 @@ pub(crate) fn delete_title(
         result => result?,
     };
     state.update_value(|state| {
-        state.epochs.record_revision(issuer.header.get_description().epoch);
-        state.epochs.pending_rotation = None;
+        state.epochs.record_deletion(issuer.header.get_description());
         state.deleted_roots.extend(summary.roots);
     });
     Ok(Report {

@@ -1,12 +1,15 @@
 //! What a device remembers of a title's epochs, so that no router can make it reuse retired keys.
 
-use blindcast_format::Epoch;
+use blindcast_format::{Epoch, Fingerprint, RevisionDescription};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KnownEpochs {
     /// Lower epochs are retired.
     pub current: Epoch,
+    /// The source that opened `current`. If a restored catalog lacks that epoch, this source opens
+    /// it again, so that its links work again. `None` after a deletion.
+    pub current_source: Option<Fingerprint>,
     /// Lower epochs have been used.
     pub unused: Epoch,
     /// The epoch of a key rotation that is not confirmed. The next rotation finishes that one.
@@ -14,8 +17,24 @@ pub struct KnownEpochs {
 }
 
 impl KnownEpochs {
-    pub fn record_revision(&mut self, epoch: Epoch) {
-        self.current = self.current.max(epoch);
-        self.unused = self.unused.max(epoch.get_next());
+    pub fn record_revision(&mut self, description: &RevisionDescription) {
+        if description.epoch >= self.current {
+            (self.current, self.current_source) = (description.epoch, description.key_salt);
+        }
+        self.unused = self.unused.max(description.epoch.get_next());
+    }
+
+    pub fn record_deletion(&mut self, latest: &RevisionDescription) {
+        self.record_revision(latest);
+        (self.current_source, self.pending_rotation) = (None, None);
+    }
+
+    /// Returns the lowest epoch that `source` may open.
+    pub(crate) fn get_min_new_epoch(&self, source: Fingerprint) -> Epoch {
+        if self.current_source == Some(source) {
+            self.current
+        } else {
+            self.current.max(self.unused)
+        }
     }
 }

@@ -98,6 +98,25 @@ fn recut_and_rotation_get_fresh_keys_although_routers_hide_earlier_ones() {
     clusters[0].assert_distinct_keys(&uploads);
 }
 
+/// Each new cluster stands for a catalog that was restored from before the upload.
+#[test]
+fn repeated_upload_gets_its_root_back_unless_the_device_deleted_it() {
+    let upload_to_new_cluster = |known_epochs| {
+        let (mut cluster, film) = (Cluster::start(6), Film::default());
+        let config = UploadConfig { known_epochs, ..cluster.create_upload_config(&film) };
+        let uploader = cluster.start_configured_upload(&film, config);
+        let outcome = cluster.finish_upload(uploader);
+        (outcome.result.unwrap().revision.get_header().clone(), outcome.known_epochs)
+    };
+    let (header, mut known_epochs) = upload_to_new_cluster(KnownEpochs::default());
+    assert_eq!(upload_to_new_cluster(known_epochs).0, header);
+    known_epochs.record_deletion(header.get_description());
+    assert!(
+        upload_to_new_cluster(known_epochs).0.get_description().epoch
+            > header.get_description().epoch
+    );
+}
+
 #[test]
 fn owner_signs_nothing_for_another_cluster() {
     let (mut cluster, film) = (Cluster::start(6), Film::default());

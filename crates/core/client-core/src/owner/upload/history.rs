@@ -91,7 +91,7 @@ impl History {
                 latest.into()
             }
             _ => {
-                let epoch = self.get_unused_epoch().max(known.unused).max(known.current);
+                let epoch = self.get_unused_epoch().max(known.get_min_new_epoch(source));
                 KeyVersion { epoch, salt: Some(source) }
             }
         }
@@ -142,6 +142,6 @@ impl History {
     }
 }
 
-pub(super) fn get_epoch(revision: &Revision) -> Epoch {
+fn get_epoch(revision: &Revision) -> Epoch {
     revision.get_header().get_description().epoch
 }

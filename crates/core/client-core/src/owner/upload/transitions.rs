@@ -11,7 +11,7 @@ use blindcast_protocol::{
 use super::{
     SavedUpload, UploadError, UploadEvent, Uploader,
     hashing::HashPass,
-    history::{History, get_epoch},
+    history::History,
     pipeline::Pipeline,
     plan::Plan,
     requests::Purpose,
@@ -34,7 +34,7 @@ impl Uploader {
             self.known_epochs.pending_rotation = Some(bounds.min_epoch);
         }
         if let Some(latest) = history.0.revisions.last() {
-            self.known_epochs.record_revision(get_epoch(latest));
+            self.known_epochs.record_revision(latest.get_header().get_description());
         }
         self.archives.clone_from(&history.0.archives);
         match self.find_saved(&history) {
@@ -189,7 +189,7 @@ impl Uploader {
 
     /// Continues after the commit: where an archive is enrolled, success includes its receipts.
     pub(super) fn start_archiving(&mut self, now: Timestamp, upload: SavedUpload) {
-        self.known_epochs.record_revision(get_epoch(&upload.revision));
+        self.known_epochs.record_revision(upload.revision.get_header().get_description());
         if self.archives.is_empty() {
             return self.release_lease(now, Some(Ok(upload)));
         }
