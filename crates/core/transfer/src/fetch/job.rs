@@ -48,11 +48,8 @@ const BULK_POLICY: Policy = Policy {
     stall_timeout: Duration::from_secs(25),
 };
 
-/// Delay before the next request to a server that replied `Busy`.
-const BUSY_DELAY: Duration = Duration::from_millis(150);
-
-/// Delay before a viewer asks a relay again that refused for another reason.
-const RELAY_RETRY_DELAY: Duration = Duration::from_millis(400);
+/// Delay before the next request to a server whose refusal may be temporary.
+const RETRY_DELAY: Duration = Duration::from_millis(150);
 
 /// A peer that sent nothing for this long while other paths completed the fetch is reported: a
 /// holder during a seek, and any peer during playback, which allows for a cache's own fill.
@@ -282,25 +279,16 @@ impl Job {
         events: &mut VecDeque<FetchEvent>,
     ) {
         let state = &mut self.paths[path_index];
-        let fault = match reason {
-            RefusalReason::Busy | RefusalReason::Expired => {
-                state.paused_until = now + BUSY_DELAY;
-                return state.queue.clear();
-            }
-            // During a failover, a router may see the holder or the viewer's ticket a moment later.
-            RefusalReason::Missing | RefusalReason::Denied
-                if self.is_interactive
-                    && state.path.is_through_router
-                    && state.path.origin != ReadOrigin::Upstream =>
-            {
-                state.paused_until = now + RELAY_RETRY_DELAY;
-                return state.queue.clear();
-            }
-            RefusalReason::Missing if state.path.origin == ReadOrigin::Store => {
-                Some(SourceFault::Missing)
-            }
-            RefusalReason::Missing | RefusalReason::Denied => None,
-        };
+        let Path { is_through_router, origin, .. } = state.path;
+        // During a failover, a router may see the holder a moment later.
+        let is_relay_retried =
+            self.is_interactive && is_through_router && origin != ReadOrigin::Upstream;
+        if is_relay_retried || matches!(reason, RefusalReason::Busy | RefusalReason::Expired) {
+            state.paused_until = now + RETRY_DELAY;
+            return state.queue.clear();
+        }
+        let is_missing = reason == RefusalReason::Missing && origin == ReadOrigin::Store;
+        let fault = is_missing.then_some(SourceFault::Missing);
         self.fail_path(path_index, fault, outbox, events);
     }
 

@@ -12,7 +12,10 @@ use crate::access_link::CONGESTED_QUEUE_S;
 /// Seconds of queueing that are allowed at the downlink.
 const QUEUE_DURATION_S: f64 = 0.035;
 
-/// Factor by which a seek with a queue lowers the rate, and one without raises it.
+/// Seconds of delay that jitter alone explains.
+const EMPTY_QUEUE_S: f64 = 0.005;
+
+/// Factor by which a seek with a queue lowers the rate, and a sample without one raises it.
 const RATE_STEP_RATIO: f64 = 1.15;
 
 /// The window lets a seek finish in this time, which is half of P4's. A lower rate is either wrong
@@ -29,19 +32,20 @@ pub(super) struct ReceiveWindow {
 }
 
 impl ReceiveWindow {
+    /// A window that leaves the queue empty is too small, so a wrong rate lasts only a few samples.
     pub(super) fn record_queue(&mut self, queue_s: f64) {
         self.max_queue_s = self.max_queue_s.max(queue_s);
+        if let Some(bytes_per_s) = self.bytes_per_s.as_mut().filter(|_| queue_s < EMPTY_QUEUE_S) {
+            *bytes_per_s = (*bytes_per_s * RATE_STEP_RATIO).min(u32::MAX.into());
+        }
     }
 
     pub(super) fn record_seek(&mut self, bytes_per_s: f64) {
-        self.bytes_per_s = if std::mem::take(&mut self.max_queue_s) >= CONGESTED_QUEUE_S {
+        if std::mem::take(&mut self.max_queue_s) >= CONGESTED_QUEUE_S {
             // Slow start makes the mean rate of a seek understate the link's by up to half.
             let lowered = self.bytes_per_s.unwrap_or(0.0) / RATE_STEP_RATIO;
-            Some(lowered.clamp(bytes_per_s, 2.0 * bytes_per_s))
-        } else {
-            self.bytes_per_s
-                .map(|previous| bytes_per_s.max(previous * RATE_STEP_RATIO).min(u32::MAX.into()))
-        };
+            self.bytes_per_s = Some(lowered.clamp(bytes_per_s, 2.0 * bytes_per_s));
+        }
     }
 
     /// Returns the part of the window that a seek of `seek_bytes` has beside the other seeks.

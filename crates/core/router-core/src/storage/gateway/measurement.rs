@@ -4,7 +4,9 @@
 //! The tab sends bursts of padding, larger each time, until two have lasted long enough. A burst's
 //! rate is the lower of two estimates that overstate the uplink for different reasons: bytes over
 //! the time since the request, less a round trip that may be overstated, and bytes over the time
-//! since the first message, which may have been delayed. The highest such rate is the result.
+//! since the first message, which may have been delayed. On a long path, slow start and
+//! retransmissions lower both, but most messages still arrive at the spacing of the uplink. The
+//! highest of these rates is the result.
 
 use std::time::Duration;
 
@@ -32,6 +34,9 @@ const LONG_BURST_COUNT: u32 = 2;
 /// A burst is sized for this multiple of that duration, because earlier ones understate the rate.
 const BURST_MARGIN_FACTOR: f64 = 1.5;
 
+/// Messages that arrive closer together were probably read from the socket at once.
+const MIN_GAP_DURATION: Duration = Duration::from_millis(1);
+
 /// A tab that does not finish a burst in this time gets the rate of what it has sent.
 const BURST_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -51,7 +56,7 @@ const CONNECTIVITY_TEST_TIMEOUT: Duration = Duration::from_secs(8);
 struct Burst {
     length: u32,
     requested_at: Timestamp,
-    first_received_at: Timestamp,
+    received_at: [Timestamp; PADDING_MESSAGE_COUNT as usize],
     received_count: u32,
     /// Results of this burst and the earlier ones.
     max_kbit_s: u32,
@@ -59,6 +64,17 @@ struct Burst {
 }
 
 impl Burst {
+    /// Returns the rate that the median gap between messages shows, if a third of the gaps agree.
+    fn compute_spacing_kbit_s(&self) -> Option<u32> {
+        let mut gaps: Vec<_> = self.received_at.windows(2).map(|pair| pair[1] - pair[0]).collect();
+        gaps.retain(|gap| *gap >= MIN_GAP_DURATION);
+        gaps.sort_unstable();
+        let median = *gaps.get(gaps.len() / 2)?;
+        let agreeing_count = gaps.iter().filter(|gap| gap.abs_diff(median) <= median / 10).count();
+        (agreeing_count >= self.received_at.len() / 3)
+            .then(|| compute_rate(self.length / PADDING_MESSAGE_COUNT, median))
+    }
+
     fn estimate_kbit_s(&self, now: Timestamp) -> u32 {
         let byte_count = self.length / PADDING_MESSAGE_COUNT * (self.received_count + 1);
         // The factor allows for the round trip and slow start in the elapsed time.
@@ -164,25 +180,27 @@ impl Gateway {
         let Some(tab) = self.tabs.get_mut(&peer) else { return };
         let Some(burst) = &mut tab.measurement.burst else { return };
         let message_length = burst.length / PADDING_MESSAGE_COUNT;
-        burst.received_count += u32::from(length == message_length as usize);
+        if length != message_length as usize {
+            return;
+        }
+        burst.received_at[burst.received_count as usize] = scope.now;
+        burst.received_count += 1;
         let rtt =
             scope.network.get_session(tab.link).and_then(|session| session.rtt).unwrap_or_default();
         // The second term limits the effect of an overstated round-trip time.
         let elapsed = scope.now - burst.requested_at;
         let duration = elapsed.saturating_sub(rtt).max(elapsed / 3);
-        if burst.received_count == 1 {
-            burst.first_received_at = scope.now;
-        }
         if burst.received_count >= PADDING_MESSAGE_COUNT / 2 {
             let byte_count = message_length * burst.received_count;
             let arrival_kbit_s =
-                compute_rate(byte_count - message_length, scope.now - burst.first_received_at);
+                compute_rate(byte_count - message_length, scope.now - burst.received_at[0]);
             let kbit_s = compute_rate(byte_count, duration).min(arrival_kbit_s);
             burst.max_kbit_s = burst.max_kbit_s.max(kbit_s);
         }
         if burst.received_count < PADDING_MESSAGE_COUNT {
             return;
         }
+        burst.max_kbit_s = burst.max_kbit_s.max(burst.compute_spacing_kbit_s().unwrap_or(0));
         let min_duration = MIN_BURST_DURATION.max(2 * rtt);
         burst.long_burst_count +=
             u32::from(duration >= min_duration || burst.length == MAX_PADDING_LENGTH);
