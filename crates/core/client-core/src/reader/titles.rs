@@ -130,7 +130,13 @@ impl Reader {
         else {
             return;
         };
-        let Some(pending) = &mut title.pending else { return };
+        let Some(pending) = &mut title.pending else {
+            // A new router refuses a ticket that has ended since the title was opened.
+            if let Some(denial) = reply.err().filter(|denial| *denial != Denial::Unavailable) {
+                self.fail_reads(root, &denial.into());
+            }
+            return;
+        };
         let result = match (reply, title.header.clone()) {
             (Err(denial), _) => Err(denial.into()),
             (Ok(_), Some(header)) => Ok(header),
@@ -153,11 +159,15 @@ impl Reader {
         }
     }
 
-    fn fail_open(&mut self, root: MerkleRoot, error: ReadError) {
-        self.titles.remove(&root);
+    fn fail_reads(&mut self, root: MerkleRoot, error: &ReadError) {
         let reads: Vec<_> =
             self.reads.iter().filter(|(_, read)| read.root == root).map(|(&id, _)| id).collect();
         reads.into_iter().for_each(|read| self.fail_read(read, error.clone()));
+    }
+
+    fn fail_open(&mut self, root: MerkleRoot, error: ReadError) {
+        self.titles.remove(&root);
+        self.fail_reads(root, &error);
         self.events.push_back(ReaderEvent::OpenFailed { root, error });
     }
 
