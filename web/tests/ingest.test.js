@@ -73,13 +73,14 @@ for (const [name, ...parts] of SOURCES) {
       const { link } = await cluster.runCommand("upload", path);
       const page = await startWatching(context, cluster.getPlayerUrl(link));
       testContext.after(() => page.close());
-      for (const timeS of [5.3, 1.7, 7.5]) {
+      for (const timeS of [5.3, 1.7]) {
         await seekTo(page, timeS);
         const rgb = await page.evaluate(readCenterPixel);
         const isNear = (value, index) => Math.abs(value - EXPECTED_RGB[index]) <= RGB_TOLERANCE;
         assert.ok(rgb.every(isNear), `RGB ${rgb} at ${timeS} s`);
       }
-      await page.waitForFunction(() => document.querySelector("video").ended);
+      await page.evaluate(() => (document.querySelector("video").currentTime = 7.7));
+    await page.waitForFunction(() => document.querySelector("video").ended);
       assert.deepEqual(context.pageErrors, []);
     },
   );

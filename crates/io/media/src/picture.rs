@@ -194,7 +194,7 @@ impl PictureFormat {
         if color.needs_linear_conversion() {
             let tone_mapping = if color.is_hdr() { "tonemap=hable:desat=0," } else { "" };
             filters.push(format!(
-                "{},zscale={width}:{height}:t=linear:npl=100:m=gbr,format=gbrpf32le,zscale=p=bt709,\
+                "{},zscale=w={width}:h={height}:t=linear:npl=100:m=gbr,format=gbrpf32le,zscale=p=bt709,\
                  {tone_mapping}zscale=t=bt709:m=bt709:r=tv,format=yuv420p",
                 color.to_filter()
             ));

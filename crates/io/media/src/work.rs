@@ -1,4 +1,4 @@
-//! The directory in which finished steps of packaging wait for the upload to be saved.
+//! The directory in which an upload or a download keeps its finished work until it succeeds.
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -13,11 +13,11 @@ use tempfile::TempDir;
 
 use crate::MediaError;
 
-const NAME_PREFIX: &str = "blindcast-encoding-";
+const NAME_PREFIX: &str = ".blindcast-partial-";
 const SCRATCH_PREFIX: &str = "scratch-";
 const OWNER_ONLY_MODE: u32 = 0o700;
 
-/// The directory of an upload that nobody resumes for this long is deleted by a later upload.
+/// The directory of a command that nobody resumes for this long is deleted by a later one.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// Holds plaintext, so only its owner can read it.
@@ -41,8 +41,12 @@ impl Drop for Location {
 impl WorkDirectory {
     /// Creates a directory that is deleted on drop.
     pub fn create_temporary() -> io::Result<Self> {
+        Self::create_temporary_in(&std::env::temp_dir())
+    }
+
+    fn create_temporary_in(parent: &Path) -> io::Result<Self> {
         let permissions = fs::Permissions::from_mode(OWNER_ONLY_MODE);
-        let directory = tempfile::Builder::new().permissions(permissions).tempdir()?;
+        let directory = tempfile::Builder::new().permissions(permissions).tempdir_in(parent)?;
         Ok(Self(Arc::new(Location::Temporary(directory))))
     }
 
@@ -50,30 +54,31 @@ impl WorkDirectory {
     /// else in `/var/tmp`, which survives a reboot.
     pub fn open(fingerprint: &[u8]) -> io::Result<Self> {
         let parent = std::env::var_os("TMPDIR").unwrap_or_else(|| "/var/tmp".into());
-        Self::open_in(parent.as_ref(), fingerprint)
+        Self::open_in(parent.as_ref(), fingerprint).or_else(|_| Self::create_temporary())
     }
 
     /// Like `open`. Returns a temporary directory if the persistent one is unavailable, as it is
-    /// while another process uploads the same inputs.
+    /// while another process uses it.
     pub fn open_in(parent: &Path, fingerprint: &[u8]) -> io::Result<Self> {
         let open_persistent = || {
             let name = format!("{NAME_PREFIX}{}", blake3::hash(fingerprint));
             let path = std::path::absolute(parent)?.join(name);
-            DirBuilder::new().recursive(true).mode(OWNER_ONLY_MODE).create(&path)?;
+            // It exists already if an earlier run was interrupted.
+            let _ = DirBuilder::new().mode(OWNER_ONLY_MODE).create(&path);
             let _lock = lock_directory(&path)?;
             remove_children(&path, SCRATCH_PREFIX, |_| true);
             remove_children(parent, NAME_PREFIX, is_abandoned);
             io::Result::Ok(Self(Arc::new(Location::Persistent { path, _lock })))
         };
-        open_persistent().or_else(|_| Self::create_temporary())
+        open_persistent().or_else(|_| Self::create_temporary_in(parent))
     }
 
-    /// Deletes all results. Call it once the upload is saved, or if the inputs have changed.
+    /// Deletes all results. Call it after success, or if the inputs have changed.
     pub fn remove(&self) {
         let _ = fs::remove_dir_all(self.get_path());
     }
 
-    fn get_path(&self) -> &Path {
+    pub fn get_path(&self) -> &Path {
         match &*self.0 {
             Location::Temporary(directory) => directory.path(),
             Location::Persistent { path, .. } => path,
@@ -81,7 +86,7 @@ impl WorkDirectory {
     }
 
     /// Creates a directory for files that are not worth keeping across runs.
-    pub(crate) fn create_scratch(&self) -> io::Result<TempDir> {
+    pub fn create_scratch(&self) -> io::Result<TempDir> {
         tempfile::Builder::new().prefix(SCRATCH_PREFIX).tempdir_in(self.get_path())
     }
 

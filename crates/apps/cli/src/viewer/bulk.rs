@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use blindcast_client_core::reader::{ChunkPosition, ReadMode};
+use blindcast_client_core::reader::ChunkPosition;
 use blindcast_protocol::locate::MAX_LOCATE_CHUNK_COUNT;
 use blindcast_title::{OpenTitle, TrackKind};
 use tokio::task::JoinHandle;
@@ -39,45 +39,49 @@ impl Drop for PendingBatch {
     }
 }
 
-/// Passes the plaintext of each of `positions` to `consume_chunk`, in order.
+/// Passes the plaintext of each of `positions` from `start_index` on to `consume_chunk`, in order.
 ///
 /// `consume_chunk` may block, because the sessions run on the runtime's other threads.
 pub(super) async fn stream_chunks(
     session: &Session,
     config: &SessionConfig,
     positions: &[ChunkPosition],
+    start_index: usize,
     mut consume_chunk: impl FnMut(ChunkPosition, Vec<u8>) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let batches = split_batches(&session.title, positions);
-    let max_session_count = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
+    let batches = split_batches(&session.title, &positions[start_index..]);
+    let mut completed_count = start_index;
+    let mut max_session_count =
+        std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
     let mut sessions = vec![session.clone()];
     let (mut pending, mut completion_times) = (VecDeque::new(), Vec::<Instant>::new());
     for (index, batch) in batches.iter().enumerate() {
         completion_times.retain(|time| time.elapsed() < RATE_INTERVAL);
         let window = (WINDOW.start() + completion_times.len() / READ_COUNT_PER_WINDOW_STEP)
             .min(*WINDOW.end());
-        let session_count = window.div_ceil(READ_COUNT_PER_SESSION).min(max_session_count);
-        while sessions.len() < session_count {
-            sessions.push(Session::open(config.clone()).await?);
+        while sessions.len() < window.div_ceil(READ_COUNT_PER_SESSION).min(max_session_count) {
+            match Session::open(config.clone()).await {
+                Ok(session) => sessions.push(session),
+                // More sessions only add speed.
+                Err(_) => max_session_count = sessions.len(),
+            }
         }
+        let session_count = window.div_ceil(READ_COUNT_PER_SESSION).min(max_session_count);
         for next_index in index + pending.len()..batches.len().min(index + window) {
             let session = sessions[next_index % session_count].clone();
             let batch = batches[next_index].to_vec();
-            let read = async move {
-                let (chunks, report) = session.read_chunks(&batch, ReadMode::Download).await?;
-                tracing::debug!(?report, "read a batch");
-                Ok(chunks)
-            };
+            let read = async move { session.download_chunks(&batch).await };
             pending.push_back(PendingBatch(tokio::spawn(read)));
         }
         let mut next = pending.pop_front().expect("the current batch has been started");
         for (position, plaintext) in batch.iter().zip((&mut next.0).await??) {
             consume_chunk(*position, plaintext)?;
         }
+        completed_count += batch.len();
         completion_times.push(Instant::now());
         if batches.len() > 1 && std::io::stderr().is_terminal() {
             let end = if index + 1 == batches.len() { "\n" } else { "" };
-            eprint!("\rDownloading: {}%{end}", 100 * (index + 1) / batches.len());
+            eprint!("\rDownloading: {}%{end}", 100 * completed_count / positions.len());
         }
     }
     Ok(())

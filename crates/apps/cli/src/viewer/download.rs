@@ -1,7 +1,6 @@
 //! `blindcast download`: everything that a link grants, as one file.
 
 use std::{
-    io::Write,
     path::{Path, PathBuf},
     time::Instant,
 };
@@ -16,9 +15,12 @@ use serde::Serialize;
 
 use super::{
     bulk::stream_chunks,
+    journal::ChunkJournal,
     output::OutputFile,
     session::{LinkOptions, Session, SessionConfig},
 };
+
+const WRITE_FAILURE: &str = "cannot write beside the output file";
 
 #[derive(clap::Args)]
 pub(crate) struct DownloadOptions {
@@ -37,6 +39,8 @@ pub(crate) struct DownloadReport {
     output: String,
     tracks: Vec<String>,
     byte_count: u64,
+    /// Chunks that an earlier, interrupted run had received.
+    resumed_chunk_count: usize,
     elapsed_ms: u128,
 }
 
@@ -59,20 +63,29 @@ pub(crate) async fn run_download(
     let output = OutputFile::create(&options.output)?;
     let session = Session::open(config.clone()).await?;
     let mut tracks = select_tracks(&session.title, &options.tracks)?;
-    let download = Download { session: &session, config: &config, output: &output };
+    let root = session.title.get_header().get_root();
+    let journal = ChunkJournal::open(output.get_work_directory(), root).context(WRITE_FAILURE)?;
+    let mut download = Download {
+        session: &session,
+        config: &config,
+        output: &output,
+        journal,
+        resumed_chunk_count: 0,
+    };
     let extension = options.output.extension().unwrap_or_default().to_ascii_lowercase();
-    match extension.to_str() {
+    let byte_count = match extension.to_str() {
         _ if session.title.get_metadata().is_raw() => download.write_raw_file(&tracks).await?,
         Some("mp4" | "m4v" | "m4a") => download.write_film(&tracks, Container::Mp4).await?,
         Some("mkv" | "mka") => download.write_film(&tracks, Container::Matroska).await?,
         Some("vtt") => {
             tracks.retain(|(_, track)| track.is_subtitle());
-            download.write_subtitles(&tracks).await?;
+            download.write_subtitles(&tracks).await?
         }
         _ => bail!("output {:?} must end in .mp4, .mkv or .vtt", options.output),
-    }
+    };
     Ok(DownloadReport {
-        byte_count: output.commit()?,
+        byte_count,
+        resumed_chunk_count: download.resumed_chunk_count,
         output: options.output.display().to_string(),
         tracks: list_names(&tracks),
         elapsed_ms: started_at.elapsed().as_millis(),
@@ -107,8 +120,11 @@ struct Download<'a> {
     session: &'a Session,
     config: &'a SessionConfig,
     output: &'a OutputFile,
+    journal: ChunkJournal,
+    resumed_chunk_count: usize,
 }
 
+/// Each `write_` method commits the output and returns its length.
 impl Download<'_> {
     /// Returns the granted chunks of `tracks`, interleaved by time.
     fn list_positions(&self, tracks: &[IndexedTrack]) -> Vec<ChunkPosition> {
@@ -126,27 +142,40 @@ impl Download<'_> {
             chunks.push(plaintext);
             Ok(())
         };
-        stream_chunks(self.session, self.config, positions, collect_chunk).await?;
+        stream_chunks(self.session, self.config, positions, 0, collect_chunk).await?;
         Ok(chunks)
     }
 
-    fn write_bytes(&self, bytes: &[u8]) -> anyhow::Result<()> {
-        self.output.get_file().write_all(bytes).context("cannot write the output file")
+    /// Passes each of `positions` to `consume_chunk`, and reads only those that the journal lacks.
+    async fn resume_chunks(
+        &mut self,
+        positions: &[ChunkPosition],
+        mut consume_chunk: impl FnMut(ChunkPosition, Vec<u8>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let start = self.journal.replay_chunks(positions, &mut consume_chunk)?;
+        self.resumed_chunk_count = start;
+        let record_chunk = |position, plaintext: Vec<u8>| {
+            self.journal.append_chunk(position, &plaintext).context(WRITE_FAILURE)?;
+            consume_chunk(position, plaintext)
+        };
+        stream_chunks(self.session, self.config, positions, start, record_chunk)
+            .await
+            .context("the download is incomplete; run it again to resume")
     }
 
-    async fn write_raw_file(&self, tracks: &[IndexedTrack<'_>]) -> anyhow::Result<()> {
+    async fn write_raw_file(&mut self, tracks: &[IndexedTrack<'_>]) -> anyhow::Result<u64> {
         let positions = self.list_positions(tracks);
         let (granted, total) = (positions.len(), self.session.title.get_header().get_leaf_count());
         ensure!(granted == total, "the link grants only {granted} of the file's {total} chunks");
-        stream_chunks(self.session, self.config, &positions, |_, bytes| self.write_bytes(&bytes))
-            .await
+        self.resume_chunks(&positions, |_, _| Ok(())).await?;
+        self.output.commit_file(self.journal.get_data_path())
     }
 
-    async fn write_subtitles(&self, tracks: &[IndexedTrack<'_>]) -> anyhow::Result<()> {
+    async fn write_subtitles(&self, tracks: &[IndexedTrack<'_>]) -> anyhow::Result<u64> {
         match tracks {
             [_] => {
                 let segments = self.collect_chunks(&self.list_positions(tracks)).await?;
-                self.write_bytes(join_subtitle_segments(&segments)?.as_bytes())
+                self.output.commit_bytes(join_subtitle_segments(&segments)?.as_bytes())
             }
             [] => bail!("the link grants no subtitle track to write as .vtt"),
             _ => bail!(
@@ -157,10 +186,10 @@ impl Download<'_> {
     }
 
     async fn write_film(
-        &self,
+        &mut self,
         tracks: &[IndexedTrack<'_>],
         container: Container,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<u64> {
         let title = &self.session.title;
         let metadata = title.get_metadata();
         let (subtitle_tracks, tracks): (Vec<_>, Vec<_>) =
@@ -197,8 +226,9 @@ impl Download<'_> {
                 language: track.language.as_deref(),
             })
             .collect();
+        let output_path = self.output.get_temporary_path();
         let mut export = Export::start(&ExportRequest {
-            output_path: self.output.get_temporary_path(),
+            output_path: &output_path,
             container,
             name: &metadata.name,
             start_ms,
@@ -216,7 +246,8 @@ impl Download<'_> {
             shift_media_segment(&headers[index], &mut bytes, skipped_ms)?;
             Ok(export.write_segment(index, &bytes)?)
         };
-        stream_chunks(self.session, self.config, &positions, write_chunk).await?;
-        Ok(export.finish()?)
+        self.resume_chunks(&positions, write_chunk).await?;
+        export.finish()?;
+        self.output.commit_file(&output_path)
     }
 }

@@ -2,6 +2,7 @@
 
 mod bulk;
 mod download;
+mod journal;
 mod output;
 mod play;
 mod seek;

@@ -1,17 +1,18 @@
 //! An output file that appears under its name only when it is complete.
 
 use std::{
-    fs::{File, Permissions},
-    os::unix::fs::PermissionsExt,
+    fs,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, ensure};
-use tempfile::NamedTempFile;
+use blindcast_media::WorkDirectory;
+use tempfile::TempDir;
 
 /// Dropping it removes the temporary file and leaves an existing file untouched.
 pub(super) struct OutputFile {
-    temporary: NamedTempFile,
+    scratch: TempDir,
+    work: WorkDirectory,
     path: PathBuf,
 }
 
@@ -21,27 +22,38 @@ impl OutputFile {
         let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
         ensure!(path.is_file() || !path.exists(), "output {path:?} is not a regular file");
         let directory = path.parent().expect("only the root directory has no parent");
-        let default_permissions = Permissions::from_mode(0o666);
-        let temporary = tempfile::Builder::new()
-            .prefix(".blindcast-")
-            .permissions(path.metadata().map_or(default_permissions, |old| old.permissions()))
-            .tempfile_in(directory)
+        let name = path.file_name().unwrap_or_default().as_encoded_bytes();
+        let (scratch, work) = WorkDirectory::open_in(directory, name)
+            .and_then(|work| Ok((work.create_scratch()?, work)))
             .with_context(|| format!("cannot create output {path:?}"))?;
-        Ok(Self { temporary, path })
+        Ok(Self { scratch, work, path })
     }
 
-    pub(super) fn get_temporary_path(&self) -> &Path {
-        self.temporary.path()
+    pub(super) fn get_temporary_path(&self) -> PathBuf {
+        self.scratch.path().join("output")
     }
 
-    pub(super) fn get_file(&self) -> &File {
-        self.temporary.as_file()
+    /// Returns a directory beside the output, whose files remain until some run commits it.
+    pub(super) fn get_work_directory(&self) -> &Path {
+        self.work.get_path()
     }
 
-    /// Returns the file's length.
-    pub(super) fn commit(self) -> anyhow::Result<u64> {
-        let Self { temporary, path } = self;
-        let file = temporary.persist(&path).with_context(|| format!("cannot write {path:?}"))?;
-        Ok(file.metadata()?.len())
+    /// Makes `bytes` the output, and returns their length.
+    pub(super) fn commit_bytes(&self, bytes: &[u8]) -> anyhow::Result<u64> {
+        let path = self.get_temporary_path();
+        fs::write(&path, bytes).with_context(|| format!("cannot write {:?}", self.path))?;
+        self.commit_file(&path)
+    }
+
+    /// Moves `source`, which is within the work directory, to the output. Returns its length.
+    pub(super) fn commit_file(&self, source: &Path) -> anyhow::Result<u64> {
+        if let Ok(previous) = self.path.metadata() {
+            // Some file systems have no permissions.
+            let _ = fs::set_permissions(source, previous.permissions());
+        }
+        let length = source.metadata()?.len();
+        fs::rename(source, &self.path).with_context(|| format!("cannot write {:?}", self.path))?;
+        self.work.remove();
+        Ok(length)
     }
 }

@@ -1,12 +1,10 @@
 //! `blindcast seek`: one segment as a playable MP4.
 
 use std::{
-    io::Write,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
-use anyhow::Context;
 use blindcast_client_core::reader::ReadMode;
 use blindcast_packaging::{MuxTrack, mux_clip};
 use serde::Serialize;
@@ -82,11 +80,7 @@ pub(crate) async fn run_seek(
         .map(|(header, first_segment)| MuxTrack { header, first_segment, language: None })
         .collect();
     let clip = mux_clip(&tracks, target.times_ms.start)?;
-    output
-        .get_file()
-        .write_all(&clip)
-        .with_context(|| format!("cannot write {:?}", options.output))?;
-    output.commit()?;
+    output.commit_bytes(&clip)?;
 
     let to_ms = |duration: Duration| duration.as_micros() as f64 / 1000.0;
     Ok(SeekReport {

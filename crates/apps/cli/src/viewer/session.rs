@@ -4,6 +4,7 @@ use std::{
     collections::HashMap,
     path::Path,
     sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
@@ -17,9 +18,16 @@ use blindcast_native::{Driver, DriverConfig, Handle, get_time, parse_router_url}
 use blindcast_packaging::{
     TrackHeader, join_subtitle_segments, parse_initialization, shift_subtitle_segment,
 };
-use blindcast_protocol::{locate::MAX_LOCATE_CHUNK_COUNT, session::Role};
+use blindcast_protocol::{
+    locate::{Denial, MAX_LOCATE_CHUNK_COUNT},
+    session::Role,
+};
 use blindcast_title::OpenTitle;
 use tokio::sync::oneshot;
+
+/// How long a download repeats a read that fails for a reason that may pass.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(600);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(crate) struct LinkOptions {
@@ -47,19 +55,15 @@ impl SessionConfig {
         options: LinkOptions,
         config_path: Option<&Path>,
     ) -> anyhow::Result<Self> {
-        let LinkOptions { mut link, mut router_urls, mut is_relay_only } = options;
+        let LinkOptions { mut link, router_urls, is_relay_only } = options;
         if link == "-" {
             link = std::io::read_to_string(std::io::stdin()).context("cannot read the link")?;
         }
         let link = link.parse()?;
-        let mut driver = DriverConfig::default();
-        if router_urls.is_empty() {
-            let config = ClientConfig::load(config_path).context("no --router was given")?;
-            driver = config.create_driver_config()?;
-            router_urls = config.router_urls;
-            is_relay_only |= config.relay_only;
-        }
-        Ok(Self { link, router_urls, is_relay_only, driver })
+        let config = ClientConfig::load_with_routers(config_path, router_urls)?;
+        let (driver, is_relay_only) =
+            (config.create_driver_config()?, is_relay_only || config.relay_only);
+        Ok(Self { link, router_urls: config.router_urls, is_relay_only, driver })
     }
 }
 
@@ -152,6 +156,32 @@ impl Session {
         Ok((tokio::task::spawn_blocking(decrypt_chunks).await??, report))
     }
 
+    /// Like `read_chunks`, but waits for unreachable routers and holders to return.
+    pub(super) async fn download_chunks(
+        &self,
+        positions: &[ChunkPosition],
+    ) -> anyhow::Result<Vec<Vec<u8>>> {
+        let mut first_failure = None;
+        loop {
+            let error = match self.read_chunks(positions, ReadMode::Download).await {
+                Ok((chunks, report)) => {
+                    tracing::debug!(?report, "read a batch");
+                    return Ok(chunks);
+                }
+                Err(error) if error.downcast_ref().is_some_and(is_transient) => error,
+                Err(error) => return Err(error),
+            };
+            let failed_at = first_failure.get_or_insert_with(|| {
+                eprintln!("{error:#}; retrying for up to {RETRY_TIMEOUT:?}");
+                Instant::now()
+            });
+            if failed_at.elapsed() > RETRY_TIMEOUT {
+                return Err(error);
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
     /// Decrypts and parses the initialization segment of a video or audio track.
     pub(super) fn parse_track_header(&self, track: TrackIndex) -> anyhow::Result<TrackHeader> {
         parse_initialization(&self.title.decrypt_initialization(track)?)
@@ -163,7 +193,7 @@ impl Session {
         let mut shifted = Vec::new();
         for segments in self.title.list_excerpt_segments(track).chunks(MAX_LOCATE_CHUNK_COUNT) {
             let positions: Vec<_> = segments.iter().map(|segment| (track, segment.index)).collect();
-            let (chunks, _) = self.read_chunks(&positions, ReadMode::Download).await?;
+            let chunks = self.download_chunks(&positions).await?;
             for (segment, chunk) in segments.iter().zip(chunks) {
                 shifted.push(shift_subtitle_segment(&chunk, segment.skipped_ms)?);
             }
@@ -175,5 +205,13 @@ impl Session {
     pub(super) fn prepare_read(&self, position: ChunkPosition) {
         let root = self.title.get_header().get_root();
         self.handle.call(|reader, now| reader.prepare(now, root, &[position]));
+    }
+}
+
+fn is_transient(error: &ReadError) -> bool {
+    match error {
+        ReadError::Denied(denial) => matches!(denial, Denial::Unavailable | Denial::NotOpen),
+        ReadError::UpgradeRequired(_) => false,
+        _ => true,
     }
 }

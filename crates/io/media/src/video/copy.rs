@@ -117,7 +117,7 @@ fn remux_stream(film: &Film) -> Result<TrackPart, MediaError> {
     )?;
     let mut part = TrackPart::read(directory.path(), 0, scan.first_time - film.origin)?;
     check_frame_times(&part, decoded.times.iter().map(|time| time - film.origin))?;
-    // A browser cannot seek to a time that has audio but no frame.
+    // Media Source counts a time as buffered only if every track covers it.
     if film.origin + film.duration - scan.end_time > MAX_UNCOVERED_DURATION {
         let last = part.samples.last_mut().expect("a part has a sample");
         last.duration = (part.header.to_ticks(film.duration) - last.get_presentation_time()) as u32;

@@ -20,6 +20,7 @@ fn generate_three_spans(workspace: &Workspace) -> PathBuf {
 }
 
 fn open_work_directory(workspace: &Workspace) -> WorkDirectory {
+    std::fs::create_dir_all(workspace.get_path("work")).unwrap();
     WorkDirectory::open_in(&workspace.get_path("work"), b"fingerprint").unwrap()
 }
 

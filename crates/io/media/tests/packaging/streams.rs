@@ -49,8 +49,7 @@ fn encodes_other_video_and_says_why() {
     let workspace = Workspace::new();
     workspace.generate_source("plain.mp4", &format!("{VIDEO} {AUDIO} {H264}"));
     let hevc = "-c:v libx265 -preset ultrafast -x265-params log-level=none";
-    let hdr =
-        "-pix_fmt yuv420p10le -color_trc smpte2084 -color_primaries bt2020 -colorspace bt2020nc";
+    let hdr = "-pix_fmt yuv420p10le -vf setparams=color_trc=smpte2084:color_primaries=bt2020:colorspace=bt2020nc";
     let still = "-f lavfi -i testsrc2=s=160x90:r=1:d=1 -f lavfi -i sine=d=13";
     let open_groups = "-f lavfi -i testsrc2=s=160x90:r=25:d=12 -x264-params open-gop=1:keyint=49:bframes=3:b-adapt=0";
     let noise = "-f lavfi -i color=s=640x360:r=25:d=2,noise=alls=100:allf=t -preset ultrafast";
@@ -67,7 +66,7 @@ fn encodes_other_video_and_says_why() {
         ),
         (
             "hlg.mkv",
-            format!("{VIDEO} {H264} -color_trc arib-std-b67"),
+            format!("{VIDEO} {H264} -vf setparams=color_trc=arib-std-b67"),
             "tone-mapped",
             (160, 90),
             175,
