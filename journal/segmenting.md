@@ -5,6 +5,8 @@
 A seek must fetch a bounded number of bytes, a chapter key must open exactly one chapter, and two devices must produce the same
 chunks from one file. Sources have arbitrary keyframes, codecs and timestamps.
 
+[Ingest](ingest.md) later replaced the 10.5 s limit, the constant frame rate, the IDR pass and the detection of subtitle encodings.
+
 ## Who cuts
 
 - **ffmpeg's HLS or DASH muxer.** It cuts by duration only. It knows neither chapters nor a byte limit, and cuts audio at its own times.

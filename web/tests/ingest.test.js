@@ -20,6 +20,8 @@ const FILM = `${PICTURE} ${TONE} -t 8`;
 const HALF = `${PICTURE} ${TONE} -t 4`;
 const H264 = "-c:v libx264 -g 50";
 const OPEN_GOP = "-x264-params open-gop=1:b-adapt=0 -forced-idr 1";
+const TO_BT2020 =
+  "-vf format=gbrp,zscale=pin=709:tin=709:p=2020:t=709:m=2020_ncl:r=tv,format=yuv420p";
 const toMatrix = (name) => `-vf format=rgb24,scale=out_color_matrix=${name},format=yuv420p`;
 
 /** File name, then the ffmpeg options of each part. The parts' bytes are concatenated. */
@@ -37,6 +39,7 @@ const SOURCES = [
   ["full range.mp4", `${FILM} ${H264} -pix_fmt yuvj420p`],
   ["BT.709 at SD size.mp4", `${FILM} ${H264} ${toMatrix("bt709")} -colorspace bt709`],
   ["BT.601 matrix only.mp4", `${FILM} ${H264} -colorspace bt470bg`],
+  ["wide gamut.mp4", `${FILM} ${H264} ${TO_BT2020} -colorspace bt2020nc`],
   ["variable rate.mkv", `${FILM} -vf select='lt(t,4)+not(mod(n,4))' -fps_mode vfr -c:v ffv1`],
   ["stereo then 5.1.ts", `${HALF} ${H264} -c:a aac -ac 2`, `${HALF} ${H264} -c:a aac -ac 6`],
   ["4:3 then 16:9.ts", `${HALF} -aspect 4:3`, `${HALF} -aspect 16:9`],
@@ -80,7 +83,7 @@ for (const [name, ...parts] of SOURCES) {
         assert.ok(rgb.every(isNear), `RGB ${rgb} at ${timeS} s`);
       }
       await page.evaluate(() => (document.querySelector("video").currentTime = 7.7));
-    await page.waitForFunction(() => document.querySelector("video").ended);
+      await page.waitForFunction(() => document.querySelector("video").ended);
       assert.deepEqual(context.pageErrors, []);
     },
   );

@@ -10,6 +10,8 @@ pub enum MediaError {
     Unreadable { path: PathBuf, cause: io::Error },
     #[error("cannot run {program}: {cause}; install ffmpeg 5.1 or later")]
     MissingProgram { program: &'static str, cause: io::Error },
+    #[error("converting HDR or wide-gamut colors needs an ffmpeg with libzimg (the zscale filter)")]
+    MissingColorFilter,
     #[error("{program} failed while {action}: {diagnostics}")]
     ProgramFailed { program: &'static str, action: String, diagnostics: String },
     #[error("{path:?} is not a readable video file ({cause}); --raw stores any file unchanged")]

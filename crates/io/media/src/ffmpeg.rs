@@ -201,6 +201,9 @@ impl Process {
         if status.success() && !text.lines().any(is_write_error) {
             return Ok(text);
         }
+        if text.contains("No such filter: 'zscale'") {
+            return Err(MediaError::MissingColorFilter);
+        }
         let lines: Vec<_> = text.lines().map(strip_log_prefix).collect();
         let mut diagnostics = lines[lines.len().saturating_sub(4)..].join("; ");
         if diagnostics.is_empty() {

@@ -5,6 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// Below this share of a stage, the start-up of processes dominates the measured speed.
+const MIN_MEASURED_RATIO: f64 = 0.01;
+
 #[derive(Clone, Copy, Debug)]
 pub struct PackagingProgress {
     /// `Analyzing`, then `Encoding` unless every stream is copied.
@@ -66,7 +69,8 @@ impl<'a> ProgressTracker<'a> {
         let ratio = ((costs.measured + costs.resumed) / self.total_cost).min(1.0);
         let cost_per_second = costs.measured / self.started_at.elapsed().as_secs_f64();
         let remaining_s = (1.0 - ratio) * self.total_cost / cost_per_second;
-        let remaining = Duration::try_from_secs_f64(remaining_s).ok();
+        let is_measured = costs.measured >= self.total_cost * MIN_MEASURED_RATIO;
+        let remaining = Duration::try_from_secs_f64(remaining_s).ok().filter(|_| is_measured);
         (self.report_progress)(PackagingProgress { stage: self.stage, ratio, remaining });
     }
 }

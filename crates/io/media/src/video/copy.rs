@@ -88,7 +88,9 @@ fn check_timing(film: &Film) -> Result<(), String> {
         "it lacks presentation timestamps".into()
     } else if times[0] > film.origin {
         format!("it starts {:.1} s after the audio", to_seconds(times[0] - film.origin))
-    } else if max_duration > MAX_FRAME_DURATION || times.len() == 1 {
+    } else if times.len() == 1 {
+        format!("its only frame lasts {:.2} s", to_seconds(max_duration))
+    } else if max_duration > MAX_FRAME_DURATION {
         format!("one of its frames lasts {:.1} s", to_seconds(max_duration))
     } else if scan.get_mean_bit_s() > MAX_COPIED_BIT_S {
         let [actual, limit] =

@@ -75,7 +75,7 @@ fn encodes_other_video_and_says_why() {
         ("c.mp4", VIDEO.into(), "takes 7.0 s", (160, 90), 175),
         ("d.mp4", "-ss 1 -i plain.mp4 -an -c copy".into(), "edit list", (160, 90), 150),
         ("e.mp4", format!("{VIDEO} -s 160x96 -flags +ildct"), "interlaced", (170, 96), 175),
-        ("f.mp4", still.into(), "lasts 13.0 s", (160, 90), 130),
+        ("f.mp4", still.into(), "lasts 13.00 s", (160, 90), 130),
         ("g.mp4", format!("{noise} -crf 10"), "bit rate", (640, 360), 50),
         ("h.mkv", open_groups.into(), "open GOP", (160, 90), 300),
         ("a.dv", format!("{VIDEO} -t 0.4 -target pal-dv -aspect 4:3"), "dvvideo", (768, 576), 10),
