@@ -5,27 +5,18 @@
 //
 // Generated titles are not playable, so the player's worker reads and verifies without a video.
 
-import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
-import { dirname, join, resolve } from "node:path";
+import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { build } from "esbuild";
 
 import { openPage } from "../tests/support/browser.js";
-import { BINARY, Fixture, runProgram, stopProcess } from "../tests/support/fixture.js";
-import {
-  configureNetwork,
-  createNamespace,
-  launchInNamespace,
-  PLAYER_URL,
-  PUBLIC_IP,
-  servePages,
-} from "../tests/support/network.js";
+import { BINARY, Fixture, runProgram } from "../tests/support/fixture.js";
+import { launchInNamespace, PLAYER_URL, PUBLIC_IP, servePages } from "../tests/support/network.js";
 import { summarizeLatencies } from "../tests/support/usage.js";
-
-const SHAPER_BINARY = join(dirname(BINARY), "examples/tun_link");
+import { createShapedNamespace } from "./shaped-link.js";
 
 /** A document in the player's directory that runs no script and renders no frames. */
 const BLANK_PAGE_URL = `${PLAYER_URL}style.css`;
@@ -36,29 +27,6 @@ const PHASES = ["located_ms", "connected_ms", "first_slice_ms", "completed_ms"];
 /** The viewers of one browser share a link, so they seek in turn. */
 const SEEK_INTERVAL_S = 1.25;
 const VIEWERS_PER_LOAD = 12;
-
-async function createShapedNamespace(fixture, index, link) {
-  const namespace = await createNamespace(fixture);
-  const shape = [link.uplink_mbit_s, link.downlink_mbit_s, link.rtt_ms, link.loss_ratio];
-  const shaper = spawn(SHAPER_BINARY, [`inner${index}`, `outer${index}`, ...shape.map(String)], {
-    stdio: ["pipe", "pipe", "inherit"],
-  });
-  fixture.addCleanup(() => stopProcess(shaper));
-  await once(shaper.stdout, "data");
-  // Nodes must reply from the address that they announce, or Chromium repeats its first check.
-  await configureNetwork(`
-    ip link set inner${index} netns ${namespace}
-    ip link set outer${index} up
-    ip route add 10.220.${index}.0/24 dev outer${index} src ${PUBLIC_IP}`);
-  await configureNetwork(
-    `ip link set inner${index} up
-    ip address add 10.220.${index}.2/24 dev inner${index}
-    ip route add default dev inner${index}`,
-    namespace,
-  );
-  shaper.stdin.write("\n");
-  return namespace;
-}
 
 async function launchBrowser(fixture, index, link) {
   const namespace = await createShapedNamespace(fixture, index, link);

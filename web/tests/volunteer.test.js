@@ -153,6 +153,17 @@ test("a tab whose storage is evicted continues with a new store", async () => {
   await cluster.waitForTabCount(3);
 });
 
+test("a lower disk limit moves the packs to other tabs", async () => {
+  await uploadRandomFile(12_000_000);
+  await setLimit("Disk (GB)", "0.01");
+  await page.locator("#over-limit").waitFor();
+  cluster.startNativeTab("empty");
+  await waitUntil("the store is within its limit", () =>
+    page.evaluate(async () => (await navigator.storage.estimate()).usage < 10_100_000),
+  );
+  assert.equal((await cluster.runCommand("status")).under_replicated_pack_count, 0);
+});
+
 test("erasing deletes the store and withdraws the consent", async () => {
   await page.getByRole("button", { name: "Stop and erase" }).click();
   await page.getByRole("button", { name: "Erase", exact: true }).click();
@@ -161,7 +172,7 @@ test("erasing deletes the store and withdraws the consent", async () => {
     Array.fromAsync((await navigator.storage.getDirectory()).keys());
   assert.deepEqual(await page.evaluate(listDirectories), []);
   assert.equal(await page.evaluate(() => localStorage.length), 0);
-  await cluster.waitForTabCount(2);
+  await cluster.waitForTabCount(3);
   await page.reload();
   await page.getByRole("button", { name: "Start volunteering" }).waitFor();
 });
@@ -176,6 +187,6 @@ test("one script tag embeds the page on another site", async (t) => {
   const browser = await launchDefaultBrowser(cluster, "embedding");
   const site = await openDefaultPage(browser, `http://127.0.0.2:${server.address().port}/`);
   await giveConsent(await site.waitForFrame(cluster.urls.volunteer));
-  await cluster.waitForTabCount(3);
+  await cluster.waitForTabCount(4);
   assert.deepEqual(site.errors, []);
 });

@@ -33,9 +33,15 @@ export class Cluster extends Fixture {
     return JSON.parse(stdout);
   }
 
-  startNativeTab(name) {
+  startNativeTab(name, ...options) {
     const routers = this.routerUrls.flatMap((url) => ["--router", url]);
-    return this.spawnCommand("tab", "--data-dir", join(this.directory, name), ...routers);
+    return this.spawnCommand(
+      "tab",
+      "--data-dir",
+      join(this.directory, name),
+      ...routers,
+      ...options,
+    );
   }
 
   waitForTabCount(expectedCount) {

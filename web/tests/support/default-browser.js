@@ -6,18 +6,22 @@ import { join } from "node:path";
 import puppeteer from "puppeteer-core";
 
 import { CHROMIUM } from "./browser.js";
+import { forwardPort, getNamespaceLaunchOptions } from "./network.js";
 import { TIMEOUT_MS, waitUntil } from "./wait.js";
 
 const FIREFOX = process.env.FIREFOX_BINARY ?? "/usr/bin/firefox-esr";
 
-export async function launchDefaultBrowser(fixture, name, product = "chromium") {
+export async function launchDefaultBrowser(fixture, name, product = "chromium", namespace) {
   const userDataDir = join(fixture.directory, `profile-${name}`);
   const flags = ["--headless", "--no-sandbox", "--no-first-run", `--user-data-dir=${userDataDir}`];
+  const program = product === "firefox" ? FIREFOX : CHROMIUM;
   const browser = await puppeteer.launch({
     timeout: TIMEOUT_MS,
+    debuggingPort: namespace && (await forwardPort(fixture, namespace)),
+    ...(namespace ? getNamespaceLaunchOptions(program, namespace) : { executablePath: program }),
     ...(product === "firefox"
-      ? { browser: "firefox", executablePath: FIREFOX, userDataDir }
-      : { executablePath: CHROMIUM, ignoreDefaultArgs: true, args: flags }),
+      ? { browser: "firefox", userDataDir }
+      : { ignoreDefaultArgs: true, args: flags }),
   });
   fixture.addCleanup(() => browser.connected && browser.close());
   return browser;

@@ -2,7 +2,9 @@
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { createServer } from "node:net";
 import { join } from "node:path";
+import { pipeline } from "node:stream";
 
 import { CHROMIUM, launchProfile } from "./browser.js";
 import { runProgram, stopProcess } from "./fixture.js";
@@ -75,9 +77,32 @@ export async function servePages(fixture, namespace) {
   await once(child.stdout, "data");
 }
 
-export function launchInNamespace(fixture, name, namespace) {
-  return launchProfile(fixture, name, {
+/** Returns a loopback port whose connections are forwarded to the same port in `namespace`. */
+export async function forwardPort(fixture, namespace) {
+  const server = createServer((socket) => {
+    const script = `process.stdin.pipe(net.connect(${socket.localPort}, "127.0.0.1")).pipe(process.stdout)`;
+    const child = spawn("nsenter", [
+      "--net",
+      "--target",
+      namespace,
+      process.execPath,
+      "-e",
+      script,
+    ]);
+    pipeline(child.stdout, socket, child.stdin, () => child.kill());
+  }).listen(0, "127.0.0.1");
+  fixture.addCleanup(() => server.close());
+  await once(server, "listening");
+  return server.address().port;
+}
+
+export function getNamespaceLaunchOptions(program, namespace) {
+  return {
     executablePath: join(import.meta.dirname, "run-in-namespace"),
-    env: { ...process.env, NAMESPACE_PID: String(namespace), PROGRAM: CHROMIUM },
-  });
+    env: { ...process.env, NAMESPACE_PID: String(namespace), PROGRAM: program },
+  };
+}
+
+export function launchInNamespace(fixture, name, namespace) {
+  return launchProfile(fixture, name, getNamespaceLaunchOptions(CHROMIUM, namespace));
 }

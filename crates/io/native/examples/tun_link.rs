@@ -26,6 +26,9 @@ struct Options {
     downlink_mbit_s: f64,
     rtt_ms: f64,
     loss_ratio: f64,
+    /// Adds the whole RTT to the packets of peers too.
+    #[arg(long)]
+    unshaped_peers: bool,
 }
 
 fn is_from_router(packet: &[u8]) -> bool {
@@ -70,7 +73,8 @@ async fn main() -> anyhow::Result<()> {
                 wire.transmit(now, direction, LinkKind::DataChannel, packet.len() as u32)
         {
             // Peers delay what they send, but routers do not.
-            let is_delayed = direction == Direction::Uplink || is_from_router(packet);
+            let is_delayed =
+                direction == Direction::Uplink || options.unshaped_peers || is_from_router(packet);
             let release_time = get_release_time(if is_delayed { time + rtt / 2 } else { time });
             pending.insert((release_time, sequence), (target, packet.to_vec()));
         }
