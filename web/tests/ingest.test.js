@@ -21,7 +21,7 @@ const HALF = `${PICTURE} ${TONE} -t 4`;
 const H264 = "-c:v libx264 -g 50";
 const OPEN_GOP = "-x264-params open-gop=1:b-adapt=0 -forced-idr 1";
 const TO_BT2020 =
-  "-vf format=gbrp,zscale=pin=709:tin=709:p=2020:t=709:m=2020_ncl:r=tv,format=yuv420p";
+  "-vf format=gbrp,zscale=pin=709:tin=709:p=2020:t=709:m=2020_ncl:r=tv,format=yuv420p10";
 const toMatrix = (name) => `-vf format=rgb24,scale=out_color_matrix=${name},format=yuv420p`;
 
 /** File name, then the ffmpeg options of each part. The parts' bytes are concatenated. */
