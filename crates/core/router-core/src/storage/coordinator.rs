@@ -97,6 +97,7 @@ impl Coordinator {
         let (own_id, routers) =
             (scope.network.get_router_id(), scope.network.list_active_routers());
         self.needs_scan |= self.partitions.assign(own_id, routers);
+        self.surplus.retain(|serial| self.partitions.is_own(*serial));
         let live_routers: Vec<_> = scope.network.list_live_routers().collect();
         self.restart_tasks(scope, |gateway| !live_routers.contains(&gateway));
     }
@@ -387,16 +388,16 @@ impl Coordinator {
             return Ok(Destination::Node(archive));
         }
         let filter = self.scheduler.choose_filter(scope, pack, task);
+        let allows_reserved_space = may_evict(task);
+        if filter.is_none() && allows_reserved_space {
+            self.last_space_failure = Some(scope.now);
+        }
         let mut excluded = scope.directory.list_excluded(pack.serial);
-        if filter.is_none_or(|filter| filter.allows_shared_domain)
+        if filter.is_none_or(|filter| filter.allows_shared_domain && task.failure_count == 0)
             && let Some((holder, _)) = excluded
                 .find(|(holder, reason)| holder.is_counted() && *reason != Exclusion::OverQuota)
         {
             return Ok(Destination::Node(holder.address.id));
-        }
-        let allows_reserved_space = may_evict(task);
-        if filter.is_none() && allows_reserved_space {
-            self.last_space_failure = Some(scope.now);
         }
         let filter = filter.filter(|_| allows_reserved_space || !self.is_space_reserved);
         Ok(Destination::AnyTab(TabFilter {

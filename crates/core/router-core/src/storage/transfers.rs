@@ -1,5 +1,6 @@
 //! The copies in progress from each node and to each archive, as all coordinators report them.
 
+use blindcast_format::PeerId;
 use blindcast_protocol::{
     RouterId,
     mesh::{DirectoryUpdate, TabRecord, TransferKey},
@@ -32,6 +33,10 @@ impl Transfers {
     ) -> impl Iterator<Item = DirectoryUpdate> {
         let counts = self.by_coordinator.get(&coordinator).into_iter().flatten();
         counts.map(|(&key, &change)| DirectoryUpdate::AddTransfers { key, change })
+    }
+
+    pub(super) fn is_sending_expedited(&self, node: PeerId) -> bool {
+        self.totals.contains_key(&TransferKey { node, is_inbound: false, is_expedited: true })
     }
 
     /// Returns how many further transfers of the kind `key` the node `record` allows.

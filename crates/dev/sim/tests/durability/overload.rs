@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use blindcast_sim::AccessLink;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::fixture::{Cluster, seconds};
 
@@ -131,4 +132,36 @@ fn fills_a_new_tab_over_lossy_paths() {
     println!("{mbit_s} Mbit/s");
     assert!(mbit_s >= 60, "filled at {mbit_s} Mbit/s");
     assert_eq!(cluster.count_failed_attempts(), 0);
+}
+
+#[test]
+fn keeps_its_throughput_while_departures_outpace_it_and_then_drains_the_backlog() {
+    let (mut cluster, triples) = (Cluster::preload(3, 4, 250, 2 << 20), list_triples(30));
+    for tab in 0..30 {
+        cluster.start_holder(create_link(4.0), GIB / 16, |pack| {
+            triples[pack * 1237 % triples.len()].contains(&tab)
+        });
+    }
+    cluster.start_archive(create_link(15.0));
+    cluster.world.run_for(seconds(20));
+    // One departure per 2.5 s is six times the churn that takes 45% of the uplinks.
+    let mut random = StdRng::seed_from_u64(1);
+    let (mut copied_bytes, mut interval_bytes) = (0, Vec::new());
+    for _ in 0..4 {
+        for _ in 0..6 {
+            cluster.close_tabs(&[cluster.tabs[random.random_range(0..30)]]);
+            cluster.tabs.extend(cluster.world.start_tabs(1, create_link(4.0), GIB / 6));
+            cluster.world.run_for(seconds(5) / 2);
+        }
+        let total_bytes = cluster.sum_statistic(|repair| repair.copied_bytes);
+        interval_bytes.push(total_bytes - std::mem::replace(&mut copied_bytes, total_bytes));
+    }
+    println!("{interval_bytes:?}");
+    assert!(cluster.get_statistics(0).health.backlog_replica_count > 200);
+    let mut peak_bytes = 0;
+    for &bytes in &interval_bytes {
+        peak_bytes = bytes.max(peak_bytes);
+        assert!(5 * bytes >= 4 * peak_bytes, "{interval_bytes:?}");
+    }
+    cluster.wait_until(seconds(240), |counts| counts.iter().all(|count| *count >= 3));
 }

@@ -35,6 +35,11 @@ impl Lease {
         }
     }
 
+    /// Restarts the current step, because its sources were reserved for other copies.
+    pub(super) fn extend_step(&mut self, now: Timestamp) {
+        self.expiry = now + STEP_TIMEOUT;
+    }
+
     pub(super) fn is_due(&self, now: Timestamp) -> bool {
         self.next_renewal <= now
     }

@@ -54,6 +54,20 @@ impl Order {
         }
     }
 
+    /// Returns whether every source is sending copies that may take all of its uplink. An upload is
+    /// itself expedited, so it would excuse its own delay.
+    fn is_preempted(&self, scope: &Scope) -> bool {
+        let Some((_, Placement { sources: CopySources::Holders(holders), is_urgent: false, .. })) =
+            &self.placement
+        else {
+            return false;
+        };
+        scope.directory.get_pack(self.pack.serial).state == PackState::Saved
+            && holders
+                .iter()
+                .all(|holder| scope.directory.transfers.is_sending_expedited(holder.get_id()))
+    }
+
     fn send_to_tab(&self, scope: &mut Scope, link: LinkId, peer: PeerId) {
         let Some((_, placement)) = self.placement.as_ref().filter(|_| !self.is_written) else {
             return;
@@ -161,6 +175,9 @@ impl Gateway {
         let Some(tab) = self.tabs.get_mut(&peer) else { return };
         let (now, mut expired) = (scope.now, Vec::new());
         for order in tab.orders.iter_mut().filter(|order| order.lease.is_due(now)) {
+            if order.is_preempted(scope) {
+                order.lease.extend_step(now);
+            }
             if order.lease.try_renew(now) {
                 order.send_to_tab(scope, tab.link, peer);
             } else {
