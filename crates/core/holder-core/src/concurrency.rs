@@ -30,8 +30,8 @@ const SEND_INTERVAL: Duration = Duration::from_secs(8);
 /// Returns the count that follows `count`, of which `active_count` were in use.
 fn adjust_count(count: u8, active_count: usize, is_saturated: bool, max_count: u8) -> u8 {
     let next_count = if is_saturated {
-        count - count.div_ceil(8)
-    } else if 4 * active_count >= 3 * usize::from(count) {
+        count - count.div_ceil(16)
+    } else if 3 * active_count >= 2 * usize::from(count) {
         count.saturating_add(count.div_ceil(2))
     } else {
         count

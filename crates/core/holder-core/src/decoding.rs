@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use blindcast_format::{BLOCK_LENGTH, DecodedPart, PackRef, Payload, Reconstruction};
+use blindcast_format::{
+    BLOCK_LENGTH, BlockRange, DecodedPart, PackRef, Payload, PeerId, Reconstruction,
+};
 use blindcast_protocol::{
     Priority, RequestId, Timestamp, capability,
     signal::Source,
@@ -15,6 +17,9 @@ use crate::Tab;
 /// Rows in progress, and their bytes, which are held in memory.
 const MAX_FETCH_COUNT: usize = 32;
 const MAX_FETCH_BYTES: usize = 192 << 20;
+
+/// Rows in progress from one source, which all helpers of the stripe read.
+const MAX_SOURCE_ROW_COUNT: u32 = 2;
 
 /// Blocks of a row that justify the handshake with a further source.
 const BLOCKS_PER_SOURCE: u32 = 256;
@@ -36,6 +41,8 @@ enum Stage {
 #[derive(Clone, Default)]
 struct Row {
     sources: Vec<Source>,
+    /// Those that its fetch reads.
+    selected_sources: Vec<Source>,
     failure_count: u8,
     /// Its fetch failed, and resumes when the order is repeated.
     is_suspended: bool,
@@ -67,14 +74,7 @@ impl RowFetches {
 
     fn update_order(&mut self, now: Timestamp, order: DecodingOrder, endpoint: &mut Endpoint) {
         self.priority = order.priority;
-        let source_count = order.blocks.len().div_ceil(BLOCKS_PER_SOURCE) as usize;
-        for (row, mut sources) in self.rows.iter_mut().zip(order.sources) {
-            sources.sort_by_key(|source| {
-                (source.is_fallback, source.get_id() == endpoint.get_peer_id())
-            });
-            if row.failure_count == 0 {
-                sources.truncate(source_count);
-            }
+        for (row, sources) in self.rows.iter_mut().zip(order.sources) {
             (row.sources, row.is_suspended) = (sources, false);
         }
         for (fetch, _) in self.fetches.extract_if(.., |_, row| self.rows[*row].sources.is_empty()) {
@@ -82,8 +82,37 @@ impl RowFetches {
         }
         for (&fetch, &row) in &self.fetches {
             endpoint.set_fetch_priority(fetch, self.priority);
-            endpoint.replace_sources(now, fetch, self.rows[row].sources.clone());
+            let Row { sources, selected_sources, .. } = &mut self.rows[row];
+            let is_listed =
+                |used: &Source| sources.iter().any(|source| source.address == used.address);
+            if !selected_sources.iter().all(is_listed) {
+                selected_sources.clone_from(sources);
+                endpoint.replace_sources(now, fetch, sources.clone());
+            }
         }
+    }
+
+    fn count_rows(&self, source: &Source) -> u32 {
+        let in_use = self.fetches.values().flat_map(|row| &self.rows[*row].selected_sources);
+        in_use.filter(|used| used.get_id() == source.get_id()).count() as u32
+    }
+
+    /// Returns the sources of `row` with the most uplink per row in progress, or all after a failure.
+    fn select_sources(&self, row: usize, blocks: BlockRange, own_id: PeerId) -> Vec<Source> {
+        let mut sources = self.rows[row].sources.clone();
+        sources.sort_by_cached_key(|source| {
+            let row_count = self.count_rows(source);
+            let is_costly = !source.is_direct || source.get_id() == own_id;
+            (
+                source.is_fallback,
+                is_costly,
+                std::cmp::Reverse(source.uplink_kbit_s / (row_count + 1)),
+            )
+        });
+        if self.rows[row].failure_count == 0 {
+            sources.truncate(blocks.len().div_ceil(BLOCKS_PER_SOURCE) as usize);
+        }
+        sources
     }
 
     /// Returns the number of rows that have yet to arrive, or `None` if the available ones do not suffice.
@@ -96,14 +125,20 @@ impl RowFetches {
         // Slow rows start first, so that none trails. Tabs that share the stripe start at different rows.
         let offset = usize::from(endpoint.get_peer_id().0[0]) * required.len() / 256;
         required.rotate_left(offset);
-        required.sort_by_key(|row| self.rows[*row].sources[0].uplink_kbit_s.checked_ilog2());
+        required.sort_by_cached_key(|row| {
+            self.rows[*row].sources.iter().map(|source| source.uplink_kbit_s.checked_ilog2()).max()
+        });
         for &row in &required {
             let (pack, blocks) = self.reconstruction.get_input(row);
             if self.fetches.len() < self.max_fetch_count
                 && !self.rows[row].is_suspended
                 && self.fetches.values().all(|started| *started != row)
             {
-                let sources = self.rows[row].sources.clone();
+                let sources = self.select_sources(row, blocks, endpoint.get_peer_id());
+                if self.count_rows(&sources[0]) >= MAX_SOURCE_ROW_COUNT {
+                    continue;
+                }
+                self.rows[row].selected_sources.clone_from(&sources);
                 let request = FetchRequest { pack, blocks, sources, priority: self.priority };
                 self.fetches.insert(endpoint.start_fetch(now, request), row);
             }

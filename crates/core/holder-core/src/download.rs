@@ -114,7 +114,8 @@ impl Download {
         self.ranges[index].state = State::Fetched(payload);
     }
 
-    /// Returns false if the copy should end, because it has not advanced since its previous failure.
+    /// Returns false if the copy should end, because its sources fail and it has not advanced since
+    /// its previous failure. Sources that are only slow are left to the gateway's lease.
     pub(crate) fn fail_range(&mut self, index: usize, error: &FetchError) -> bool {
         let Range { pack, blocks, .. } = self.ranges[index];
         if matches!(error, FetchError::SourcesExhausted { .. })
@@ -131,6 +132,7 @@ impl Download {
         self.ranges[index].state = State::Failed;
         std::mem::replace(&mut self.fetched_bytes_at_failure, self.fetched_bytes)
             < self.fetched_bytes
+            || matches!(error, FetchError::Timeout { .. })
     }
 
     /// Returns the verified bytes so far.

@@ -33,9 +33,10 @@ use super::{
 };
 
 /// The delay of a task doubles from the first value: after failures up to the second, and after
-/// rejections, which transfer no byte, up to `SCAN_INTERVAL`.
+/// rejections, which transfer no byte, up to the third.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
+const MAX_REJECTION_DELAY: Duration = Duration::from_millis(300);
 
 /// Tasks of one class that a tick may examine without starting a copy.
 const MAX_FAILED_START_COUNT: u32 = 512;
@@ -174,7 +175,7 @@ impl Coordinator {
                 back_off(&mut task.failure_count, MAX_RETRY_DELAY)
             }
             PlacementOutcome::Busy | PlacementOutcome::NoSpace => {
-                back_off(&mut task.rejection_count, SCAN_INTERVAL)
+                back_off(&mut task.rejection_count, MAX_REJECTION_DELAY)
             }
         };
         if outcome == PlacementOutcome::NoSpace && may_evict(&task) {
@@ -481,7 +482,9 @@ fn postpone_task(now: Timestamp, task: &mut Task, obstacle: Obstacle) -> Wait {
     match obstacle {
         Obstacle::Saturated => Wait::Ready,
         Obstacle::Busy(keys) => Wait::Transfer(keys),
-        Obstacle::NoCredit => Wait::Until(now + back_off(&mut task.rejection_count, SCAN_INTERVAL)),
+        Obstacle::NoCredit => {
+            Wait::Until(now + back_off(&mut task.rejection_count, MAX_REJECTION_DELAY))
+        }
         Obstacle::DecodingRequested => {
             // Unless an offer arrives, the next request goes to another gateway.
             task.rejection_count = task.rejection_count.wrapping_add(1);

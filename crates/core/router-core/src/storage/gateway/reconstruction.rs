@@ -20,7 +20,7 @@ use crate::storage::{
     SCAN_INTERVAL, Scope,
     directory::create_source,
     pack_table::PackState,
-    partitions::{Partitions, mix_bits},
+    partitions::Partitions,
     sources::{is_lost, list_recoverable},
 };
 
@@ -217,16 +217,7 @@ impl Reconstruction {
             let is_usable =
                 |holder: &&TabRecord| holder.is_responsive && scope.is_reachable(holder.address);
             let mut holders: Vec<_> = directory.list_holders(row).filter(is_usable).collect();
-            // The random factor spreads the rows over holders with similar uplinks.
-            holders.sort_by_cached_key(|holder| {
-                let factor =
-                    64 + mix_bits(row.0 ^ share.request.0 << 32 ^ u64::from(holder.domain)) % 64;
-                std::cmp::Reverse((
-                    holder.is_counted(),
-                    holder.is_direct,
-                    factor * u64::from(holder.uplink_kbit_s),
-                ))
-            });
+            holders.sort_by_key(|holder| !holder.is_counted());
             holders.into_iter().take(REPLICA_COUNT).map(create_source).collect()
         };
         // Rows that delayed other copies would cause further losses, and so further rows.
