@@ -98,3 +98,31 @@ fn moves_packs_off_a_tab_whose_quota_was_lowered_once_there_is_space() {
     assert_eq!(cluster.world.list_stored_packs(tab).len(), 2);
     cluster.assert_directories_complete();
 }
+
+#[test]
+fn usage_counts_sent_bytes_and_not_those_queued_behind_the_upload_limit() {
+    const LIMIT_BYTES_PER_S: u64 = 50_000;
+    let mut cluster = Cluster::start_with_title(3, 6);
+    let (quota_bytes, upload_bytes_per_s) = (LARGE_QUOTA_BYTES, Some(LIMIT_BYTES_PER_S));
+    let limits = TabLimits { quota_bytes, upload_bytes_per_s, ..TabLimits::default() };
+    let departing_tab = cluster.find_fullest_tab();
+    cluster.tabs.retain(|tab| *tab != departing_tab);
+    for &tab in &cluster.tabs {
+        cluster.world.call_tab(tab, |tab, now| tab.set_limits(now, limits));
+    }
+    let list_sent_bytes = |Cluster { world, tabs, .. }: &mut Cluster| -> Vec<u64> {
+        tabs.iter()
+            .filter_map(|&tab| world.call_tab(tab, |tab, _| tab.get_usage().sent_bytes))
+            .collect()
+    };
+    let before = list_sent_bytes(&mut cluster);
+    cluster.world.control(departing_tab, Control::Stop { is_silent: false });
+    cluster.world.run_for(seconds(4));
+    let sent =
+        list_sent_bytes(&mut cluster).into_iter().zip(before).map(|(after, before)| after - before);
+    let max_bytes = sent.max().unwrap();
+    assert!(
+        (LIMIT_BYTES_PER_S..5 * LIMIT_BYTES_PER_S).contains(&max_bytes),
+        "sent {max_bytes} bytes"
+    );
+}
