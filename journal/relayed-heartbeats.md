@@ -27,6 +27,10 @@ These were compared on paper; only the chosen ones were built.
 Only withdrawals are relayed. A lifted takedown, or a title that was deleted and uploaded again, stays refused on a cut-off router until it
 reaches the leader.
 
+Tabs leave a minority router within seconds, so it usually gets no denial: in a split of real processes it opened a link that was revoked just
+after the split. The other routers and their tabs would have accepted its capabilities for ever, because they never forgot its clock. They now
+forget it after one capability lifetime without contact. Forgetting it at once would fail the reads in progress whenever a router dies.
+
 ## Evidence
 
 In `router-core/tests/relayed_heartbeats.rs` (virtual time), one tab of 3,000 forwards, and 600 revocations take effect within 25 s.

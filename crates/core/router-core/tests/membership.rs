@@ -7,7 +7,9 @@ use std::{collections::VecDeque, net::Ipv4Addr, sync::Arc, time::Duration};
 use blindcast_format::PublicKey;
 use blindcast_protocol::{
     Input, LinkId, Message, Node, Output, Timestamp,
+    capability::LIFETIME,
     mesh::{Batch, MeshMessage},
+    session::SessionMessage,
 };
 use blindcast_router_core::Router;
 use support::{START, create_catalog, create_config, open_session};
@@ -35,6 +37,8 @@ struct Cluster {
     /// The number of batches that each direction has delivered.
     batch_counts: Vec<u64>,
     paused_router: Option<usize>,
+    /// The number of clocks in the latest report of router 0 to a session.
+    reported_clock_count: usize,
     /// Models a backlog of directory updates ahead of every heartbeat.
     replaces_heartbeats_with_batches: bool,
 }
@@ -50,6 +54,7 @@ impl Cluster {
             links: Vec::new(),
             batch_counts: Vec::new(),
             paused_router: None,
+            reported_clock_count: 0,
             replaces_heartbeats_with_batches: false,
         };
         cluster.run_for(Duration::from_secs(2));
@@ -95,6 +100,16 @@ impl Cluster {
                     Input::Accepted { link: ends[1].1, remote_ip: Ipv4Addr::LOCALHOST.into() };
                 self.routers[ends[1].0].handle_input(self.now, input);
             }
+            Output::Send { link, message, .. } if link.0 == FIRST_SESSION => match message {
+                Message::Session(SessionMessage::Ping { sequence }) => {
+                    let message = SessionMessage::Pong { sequence }.into();
+                    self.routers[sender].handle_input(self.now, Input::Received { link, message });
+                }
+                Message::Clocks(clocks) if sender == 0 => {
+                    self.reported_clock_count = clocks.readings.len()
+                }
+                _ => {}
+            },
             Output::Send { link, mut message, .. } => {
                 let Some(direction) = find_direction(link) else { return };
                 if self.replaces_heartbeats_with_batches
@@ -149,6 +164,21 @@ fn one_paused_router_causes_no_further_view_changes() {
     let change_counts = [0, 1].map(|router| cluster.count_view_changes(router) - before[router]);
     assert_eq!(change_counts, [2, 2], "expected one death and one return");
     assert!(cluster.queues.iter().all(|queue| queue.len() < MESSAGES_PER_STEP));
+}
+
+/// A capability is refused if its clock is not in the report.
+#[test]
+fn capabilities_of_an_isolated_router_end_after_one_lifetime() {
+    let mut cluster = Cluster::start(1);
+    cluster.run_for(Duration::from_secs(40));
+    cluster.paused_router = Some(2);
+    cluster.run_for(LIFETIME - Duration::from_secs(2));
+    assert_eq!(cluster.reported_clock_count, 3);
+    cluster.run_for(Duration::from_secs(4));
+    assert_eq!(cluster.reported_clock_count, 2);
+    cluster.paused_router = None;
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.reported_clock_count, 3);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Issues read capabilities, and distributes the clocks on which they expire.
 //!
 //! Each router sends its clock to the other routers, and all clocks that it knows to its sessions.
+//! A capability on an unknown clock is refused.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -109,8 +110,26 @@ impl Network {
         }
     }
 
+    /// A router that has no contact with this one, directly or through tabs, may have missed
+    /// denials. Only the capabilities that it issued before the contact ended keep their lifetime.
+    fn expire_remote_clocks(&mut self, now: Timestamp) {
+        let mut clocks = std::mem::take(&mut self.issuer.remote_clocks);
+        clocks.retain(|router, (reading, received_at)| {
+            if self.is_router_alive_through_tabs(now, *router) {
+                (*reading, *received_at) = (reading.advance(now - *received_at), now);
+            }
+            let is_expired = now - *received_at >= LIFETIME;
+            if is_expired {
+                self.issuer.next_session_update = now;
+            }
+            !is_expired
+        });
+        self.issuer.remote_clocks = clocks;
+    }
+
     /// Called on every tick. Sessions are updated at the pace of cluster views.
     pub(super) fn distribute_clocks(&mut self, now: Timestamp) {
+        self.expire_remote_clocks(now);
         if self.issuer.next_session_update <= now {
             self.issuer.next_session_update = now + SESSION_INTERVAL;
             self.issuer.outdated_links = self.peer_links.values().copied().collect();
