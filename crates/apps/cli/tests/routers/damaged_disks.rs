@@ -1,6 +1,6 @@
 //! Routers whose disk is empty, old or copied.
 
-use std::thread::sleep;
+use std::{fs, thread::sleep};
 
 use rustix::process::Signal;
 
@@ -35,6 +35,18 @@ fn router_rejoins_with_an_empty_or_rolled_back_disk() {
     fixture.assert_recovery(3);
 }
 
+/// Waits until `router` refuses one more candidate, and fails if a leader is elected before that.
+fn wait_for_refused_vote(fixture: &Fixture, router: usize) {
+    let count_refusals = || {
+        fs::read_to_string(&fixture.routers[router].log).unwrap().matches("refused a vote").count()
+    };
+    let first_count = count_refusals();
+    wait_until("the router refuses a vote", || {
+        assert_eq!(fixture.find_leader(), None);
+        count_refusals() > first_count
+    });
+}
+
 /// Commits a title on two of three routers, then stops one of them and damages the other's disk.
 /// A vote of the damaged router would elect the third, which lacks the title.
 fn check_that_damaged_router_does_not_vote(damage: impl Fn(&Router, &Disk)) {
@@ -52,7 +64,9 @@ fn check_that_damaged_router_does_not_vote(damage: impl Fn(&Router, &Disk)) {
     damage(&fixture.routers[damaged], &old_disk);
     fixture.routers[damaged].start();
     fixture.routers[lagging].start();
+    wait_for_refused_vote(&fixture, damaged);
     sleep(OBSERVATION_TIME);
+    wait_for_refused_vote(&fixture, damaged);
     assert!(!fixture.list_statuses().is_empty());
     assert_eq!(fixture.find_leader(), None);
 

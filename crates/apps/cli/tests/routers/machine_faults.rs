@@ -25,6 +25,10 @@ fn routers_with_full_disks_keep_serving_and_recover() {
     set_limit(&fixture.routers[leader], Resource::Fsize, Some(0));
     fixture.save_file();
     fixture.routers[leader].wait_for_response("/health", "File too large");
+    // A failed write must leave files that open and have every acknowledged entry.
+    fixture.routers[leader].stop(Signal::KILL);
+    fixture.routers[leader].start_after("trap '' XFSZ", Stdio::null());
+    fixture.assert_recovery(3);
 
     fixture.routers.iter().for_each(|router| set_limit(router, Resource::Fsize, Some(0)));
     fixture.cluster.assert_failure(&["routers", "add", "9"], "the catalog is unavailable");
@@ -33,6 +37,14 @@ fn routers_with_full_disks_keep_serving_and_recover() {
     fixture.routers.iter().for_each(|router| set_limit(router, Resource::Fsize, None));
     fixture.save_file();
     fixture.assert_recovery(3);
+
+    // The retried writes must be on disk, and no router may have replaced its catalog.
+    fixture.routers.iter_mut().for_each(|router| router.stop(Signal::KILL));
+    fixture.routers.iter_mut().for_each(Router::start);
+    fixture.assert_recovery(3);
+    for router in &fixture.routers {
+        assert!(!router.config.data_directory.join("damaged-catalog.redb").exists());
+    }
 }
 
 #[test]

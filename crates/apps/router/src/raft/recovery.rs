@@ -146,6 +146,10 @@ impl Replica {
     }
 
     pub(super) fn admit_candidate(&self, request: &VoteRequest<TypeConfig>) -> anyhow::Result<()> {
+        self.check_candidate(request).inspect_err(|error| tracing::info!("refused a vote: {error}"))
+    }
+
+    fn check_candidate(&self, request: &VoteRequest<TypeConfig>) -> anyhow::Result<()> {
         self.admit_leader(&request.vote)?;
         if let Admission::CatchingUp(bound) = *self.admission.borrow() {
             let is_eligible = bound.is_vote_required && request.last_log_id >= bound.last_log_id;
