@@ -25,3 +25,15 @@ again. Each restore records the position from which it started, so a router can 
 not, the archive keeps its files and follows no further.
 
 One archive's acknowledgement confirms a command, so a restore waits for all enrolled archives: any one may be the furthest ahead.
+
+## Archives that a backup does not list
+
+The first version gave such an archive 5 s to connect, and otherwise served the backup. Every backup from before the upgrade lists no
+archive, so a slow start lost titles and revived revoked links, and the cluster went on serving them after the archive reported the conflict.
+
+| Option | Result |
+| --- | --- |
+| A longer wait | Any duration can be too short |
+| Merge the two logs when the archive returns | Both can change one title, and links are revived until then |
+| **Wait for one archived catalog, unless the operator declares that there is none** | A cluster without archives needs `--backup-only` |
+| **Refuse all sessions during a conflict** | Also covers a wrong declaration and a rollback of all routers. A holder of the archive token can stop delivery until it is retired |

@@ -42,7 +42,8 @@ async function startRouter() {
   }
   await rm(getPath("routers"), { recursive: true });
   const configOption = `--config-file=${getPath("router-0.toml")}`;
-  await cluster.runCommand("catalog", "restore", getPath("catalog.backup"), configOption);
+  const backupPath = getPath("catalog.backup");
+  await cluster.runCommand("catalog", "restore", backupPath, "--backup-only", configOption);
   cluster.spawnCommand("router", configOption);
   await cluster.runCommand("routers", "wait", "--timeout=2m");
   return `http://${address}/`;

@@ -118,7 +118,9 @@ impl Fixture {
     /// Deletes the routers' data directories and starts the routers from `backup_name`.
     fn restore_routers(&mut self, backup_name: &str) {
         fs::remove_dir_all(self.get_path("routers")).unwrap();
-        self.run_command(&format!("catalog restore {backup_name} --config-file=router-0.toml"));
+        self.run_command(&format!(
+            "catalog restore {backup_name} --backup-only --config-file=router-0.toml"
+        ));
         self.start_routers();
     }
 

@@ -208,7 +208,12 @@ impl Server {
                 && replica.find_leader().is_none();
             if replica.is_admitted() || is_stale_allowed {
                 let freshness = replica.assess_catalog().await?;
-                let is_usable = freshness == CatalogFreshness::Current || is_stale_allowed;
+                // The core tells peers of a conflict, which only the operator can end.
+                let is_usable = is_stale_allowed
+                    || matches!(
+                        freshness,
+                        CatalogFreshness::Current | CatalogFreshness::RolledBack
+                    );
                 if is_usable && self.is_registered()? {
                     return Ok(freshness);
                 }
@@ -217,14 +222,17 @@ impl Server {
         }
     }
 
-    /// Tells the core of each change of `freshness`, and returns once the catalog is current.
+    /// Tells the core of each change of `freshness`. Returns only after a failure.
     async fn track_freshness(
         &self,
         core: Handle<Router>,
         mut freshness: CatalogFreshness,
     ) -> anyhow::Result<()> {
-        while freshness != CatalogFreshness::Current {
+        loop {
             sleep(ASSESSMENT_INTERVAL).await;
+            if freshness == CatalogFreshness::Current && !self.replica.has_archive_conflict() {
+                continue;
+            }
             let previous = std::mem::replace(&mut freshness, self.replica.assess_catalog().await?);
             if freshness != previous {
                 tracing::info!(?freshness, "the catalog's freshness changed");
@@ -234,7 +242,6 @@ impl Server {
                 spawn_blocking(notify_core).await?;
             }
         }
-        Ok(())
     }
 
     async fn serve_peers(self: Arc<Self>, driver_config: DriverConfig) -> anyhow::Result<()> {

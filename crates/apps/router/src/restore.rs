@@ -36,6 +36,8 @@ pub(crate) struct PendingRestore {
     pub(crate) new_operator: Option<PublicKey>,
     /// Archives that are retired instead of awaited.
     pub(crate) skipped_archives: Vec<PublicKey>,
+    /// The restore may end although no archive has a catalog.
+    pub(crate) is_backup_sufficient: bool,
 }
 
 impl PendingRestore {

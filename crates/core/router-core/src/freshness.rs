@@ -1,4 +1,4 @@
-//! What a restarted router may do with a catalog that it has not brought up to date.
+//! What a router may do with a catalog that is not known to be up to date.
 
 /// What the host knows about the local catalog. See `journal/router-recovery.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,6 +11,9 @@ pub enum CatalogFreshness {
     /// A running router has a revision that it lacks. The router refuses tabs too, because it
     /// would neither list their replicas of that revision nor repair them.
     Outdated,
+    /// An archive has confirmed commands that the whole cluster lacks. The router ends all
+    /// sessions, because it would honor revoked links and assign serials that are in use.
+    RolledBack,
 }
 
 impl CatalogFreshness {
@@ -21,6 +24,10 @@ impl CatalogFreshness {
             Self::Unconfirmed => Some(
                 "the router has restarted and refuses viewers and owners until a leader confirms \
                  its catalog",
+            ),
+            Self::RolledBack => Some(
+                "an archive node has confirmed commands that the cluster lacks; the operator must \
+                 run `blindcast catalog restore`, or discard them with `blindcast archives retire`",
             ),
             Self::Outdated => Some(
                 "the router has restarted and refuses all sessions until a leader updates its \

@@ -1,15 +1,17 @@
 //! Clusters whose archive node follows the catalog's log.
 
-use std::fs;
+use std::{fs, thread::sleep};
 
 use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::{
-    fixture::Fixture,
+    fixture::{Fixture, OBSERVATION_TIME},
     router::Router,
     support::{ChildGuard, Cluster, Node, wait_until},
 };
+
+const CONFLICT_REASON: &str = "has confirmed commands";
 
 fn start_with_archive(router_count: usize) -> (Fixture, Node) {
     let routers = format!("--routers={router_count}");
@@ -25,7 +27,7 @@ fn restart_node(fixture: &Fixture, node: &Node) -> ChildGuard {
 }
 
 fn get_archive_status(fixture: &Fixture) -> Value {
-    fixture.cluster.run_command(&["archives", "list"])["archives"][0].take()
+    fixture.cluster.run_command(&["archives", "list"])["archives"][0].clone()
 }
 
 fn lose_routers(fixture: &mut Fixture) {
@@ -44,8 +46,7 @@ fn check_total_loss(restore_arguments: &[&str]) {
     let (mut fixture, archive) = start_with_archive(3);
     fixture.cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
     fixture.save_file();
-    let revoked_link = fixture.cluster.grant_link(&fixture.files[0].0.title_id, &[]);
-    fixture.cluster.run_command(&["revoke", &fixture.files[0].0.title_id, "--link", &revoked_link]);
+    let revoked_link = fixture.revoke_new_link();
     archive.send_signal(Signal::KILL);
     fixture.cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::KILL));
     lose_routers(&mut fixture);
@@ -73,6 +74,60 @@ fn restore_of_an_old_backup_loses_no_title_and_no_revocation() {
 #[test]
 fn restore_needs_no_backup() {
     check_total_loss(&[]);
+}
+
+fn start_archive(fixture: &Fixture) -> ChildGuard {
+    let cluster = &fixture.cluster;
+    let reply = cluster.run_command(&["catalog", "archive-token", &fixture.get_config_argument(0)]);
+    let url = cluster.routers[0].url.as_ref().unwrap();
+    let mut command = cluster.create_command(&["archive", "--store=archive", "--router", url]);
+    fs::write(cluster.get_path("archive.token"), reply["token"].as_str().unwrap()).unwrap();
+    ChildGuard(command.arg("--token-file=archive.token").spawn().unwrap())
+}
+
+/// Restores a backup that predates an archive, which is down and has a later title and a later
+/// revocation. Returns the revoked link too.
+fn restore_with_unlisted_archive(options: &[&str]) -> (Fixture, String) {
+    let mut fixture = Fixture::start(1);
+    fixture.cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
+    let archive = start_archive(&fixture);
+    wait_until("the archive is enrolled", || get_archive_status(&fixture)["is_online"] == true);
+    let revoked_link = fixture.revoke_new_link();
+    fixture.save_file();
+    drop(archive);
+    lose_routers(&mut fixture);
+    let restore = ["catalog", "restore", "catalog.backup", &fixture.get_config_argument(0)];
+    fixture.cluster.run_command(&[&restore, options].concat());
+    fixture.routers[0].start();
+    (fixture, revoked_link)
+}
+
+#[test]
+fn restore_waits_for_an_archive_that_the_backup_does_not_list() {
+    let (fixture, revoked_link) = restore_with_unlisted_archive(&[]);
+    fixture.routers[0].wait_for_response("/ready", "the restore waits");
+    sleep(OBSERVATION_TIME);
+    fixture.routers[0].wait_for_response("/ready", "--backup-only");
+    let _archive = start_archive(&fixture);
+    fixture.assert_recovery(1);
+    fixture.cluster.assert_failure(&["download", &revoked_link, "--output=revoked"], "revoked");
+}
+
+#[test]
+fn cluster_serves_nothing_while_an_enrolled_archive_has_commands_that_it_lacks() {
+    let (mut fixture, revoked_link) = restore_with_unlisted_archive(&["--backup-only"]);
+    fixture.files.pop();
+    fixture.assert_recovery(1);
+    let _archive = start_archive(&fixture);
+    fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
+    assert_eq!(fixture.list_statuses()[0]["statistics"]["network"]["session_count"], 0);
+    let cluster = &fixture.cluster;
+    cluster.assert_failure(&["download", &revoked_link, "--output=revoked"], CONFLICT_REASON);
+    cluster.assert_failure(&["catalog", "collect-unknown"], CONFLICT_REASON);
+
+    let status = get_archive_status(&fixture);
+    cluster.run_command(&["archives", "retire", status["key"].as_str().unwrap()]);
+    fixture.assert_recovery(1);
 }
 
 #[test]
@@ -107,8 +162,8 @@ fn archive_does_not_follow_a_cluster_that_was_rolled_back() {
     fixture.routers[0].write_disk(&old_disk);
     fixture.cluster.run_command(&["catalog", "confirm-directory", &argument]);
     fixture.routers[0].start();
-    fixture.cluster.run_command(&["routers", "wait"]);
-    wait_until("the conflict shows", || get_archive_status(&fixture)["is_conflicting"] == true);
+    fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
+    assert_eq!(get_archive_status(&fixture)["is_conflicting"], true);
 
     lose_routers(&mut fixture);
     fixture.cluster.run_command(&["catalog", "restore", &argument]);
@@ -128,7 +183,9 @@ fn restore_proceeds_without_a_lost_archive_only_on_request() {
     fixture.routers[0].start();
     fixture.routers[0].wait_for_response("/ready", &format!("--without-archive {key}"));
     fixture.routers[0].stop(Signal::TERM);
-    fixture.cluster.run_command(&[&restore[..], &["--without-archive", &key]].concat());
+    fixture
+        .cluster
+        .run_command(&[&restore[..], &["--without-archive", &key, "--backup-only"]].concat());
     fixture.routers[0].start();
     fixture.assert_recovery(1);
     fixture.save_file();

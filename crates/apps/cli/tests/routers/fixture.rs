@@ -58,6 +58,14 @@ impl Fixture {
         }
     }
 
+    /// Returns a revoked link to the first file.
+    pub(crate) fn revoke_new_link(&self) -> String {
+        let title_id = &self.files[0].0.title_id;
+        let link = self.cluster.grant_link(title_id, &["--expires=1h"]);
+        self.cluster.run_command(&["revoke", title_id, "--link", &link]);
+        link
+    }
+
     /// Returns the status of each router that answers.
     pub(crate) fn list_statuses(&self) -> Vec<Value> {
         let output = self.cluster.create_command(&["routers", "list"]).output().unwrap();

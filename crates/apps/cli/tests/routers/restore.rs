@@ -24,6 +24,7 @@ fn lost_operator_key_is_replaced_from_a_stopped_router() {
         "restore",
         "catalog.backup",
         "--replace-operator",
+        "--backup-only",
         &argument,
     ]);
     fixture.routers[0].start();
@@ -64,7 +65,13 @@ fn restored_catalog_serves_its_titles_and_keeps_later_packs() {
             .cluster
             .assert_failure(&["catalog", "restore", "damaged.backup", &argument], "the backup is");
     }
-    fixture.cluster.run_command(&["catalog", "restore", "catalog.backup", &argument]);
+    fixture.cluster.run_command(&[
+        "catalog",
+        "restore",
+        "catalog.backup",
+        "--backup-only",
+        &argument,
+    ]);
     fixture.routers[..2].iter_mut().for_each(Router::start);
     wait_until("two routers run", || fixture.list_statuses().len() == 2);
     fixture.cluster.assert_failure(&["router", &fixture.get_config_argument(2)], "was restored");

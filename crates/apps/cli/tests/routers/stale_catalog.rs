@@ -9,14 +9,6 @@ use crate::{
 };
 
 impl Fixture {
-    /// Returns a revoked link to the first file.
-    fn revoke_new_link(&self) -> String {
-        let title_id = &self.files[0].0.title_id;
-        let link = self.cluster.grant_link(title_id, &["--expires=1h"]);
-        self.cluster.run_command(&["revoke", title_id, "--link", &link]);
-        link
-    }
-
     fn find_first_holder(&self) -> Node {
         self.cluster.list_holders(&self.files[0].0.title_id)[0][0].clone()
     }

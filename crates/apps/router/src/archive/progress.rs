@@ -60,6 +60,13 @@ impl ArchiveProgress {
         statuses.collect()
     }
 
+    /// Returns whether an enrolled archive has confirmed commands that `catalog` lacks.
+    pub(crate) fn has_conflict(&self, catalog: &dyn CatalogView) -> bool {
+        self.list_statuses(catalog)
+            .iter()
+            .any(|archive| archive.is_conflicting && !archive.is_retired)
+    }
+
     /// Waits until an enrolled archive has stored entry `index`, unless none is enrolled.
     pub(crate) async fn wait_for_index(
         &self,

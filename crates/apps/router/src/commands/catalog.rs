@@ -40,6 +40,10 @@ pub enum CatalogCommand {
         /// Retire this archive node instead of waiting for its newer commands; repeat it for several
         #[arg(long = "without-archive", value_name = "KEY")]
         skipped_archives: Vec<PublicKey>,
+        /// Declare that the cluster has no surviving archive node, so that none is awaited but those
+        /// that the backup lists
+        #[arg(long, requires = "backup")]
+        backup_only: bool,
         /// Make the key in --operator-file, which is created if it is missing, the operator's
         #[arg(long)]
         replace_operator: bool,
@@ -127,16 +131,27 @@ impl CatalogCommand {
                     format!("Saved {} to {}.", ByteSize(length).display().si(), output.display());
                 Ok(Report { text, json: json!({ "length": length }) })
             }
-            Self::Restore { backup, skipped_archives, replace_operator, router } => {
+            Self::Restore { backup, skipped_archives, backup_only, replace_operator, router } => {
                 let config = RouterConfig::load(&router.config_file)?;
                 let new_operator = if replace_operator {
                     Some(load_or_create_operator(operator_path, &config).await?)
                 } else {
                     None
                 };
-                let choices = PendingRestore { new_operator, skipped_archives };
+                let choices = PendingRestore {
+                    new_operator,
+                    skipped_archives,
+                    is_backup_sufficient: backup_only,
+                };
                 Ok(match restore(&config, backup.as_deref(), &choices)? {
-                    Some(cluster) => report_cluster("Restored", cluster),
+                    Some(cluster) => {
+                        let mut report = report_cluster("Restored", cluster);
+                        if !backup_only {
+                            report.text += "\nIt first waits for an archive node. If the cluster \
+                                has none, repeat this command with --backup-only.";
+                        }
+                        report
+                    }
                     None => Report {
                         text: "Start this router and the archive nodes; the others join it."
                             .to_owned(),

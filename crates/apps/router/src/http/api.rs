@@ -165,6 +165,10 @@ async fn execute_command(
     Administrator(server): Administrator,
     Json(command): Json<Command>,
 ) -> ApiResult<Json<CommandReceipt>> {
+    if matches!(command, Command::CollectUnknownPacks) && server.replica.has_archive_conflict() {
+        let reason = "an archive node has confirmed commands that may have saved the unknown packs";
+        return Err(ApiError(StatusCode::CONFLICT, reason.to_owned()));
+    }
     server.replica.propose(command.clone()).await.map_err(to_api_error)?;
     tracing::info!(?command, "executed an operator command");
     Ok(Json(CommandReceipt {

@@ -59,8 +59,15 @@ fn compute_freshness(
 }
 
 impl Replica {
+    pub(crate) fn has_archive_conflict(&self) -> bool {
+        self.archives.has_conflict(&*self.store.catalog)
+    }
+
     pub(crate) async fn assess_catalog(&self) -> anyhow::Result<CatalogFreshness> {
         self.has_started_assessment.store(true, Ordering::SeqCst);
+        if self.has_archive_conflict() {
+            return Ok(CatalogFreshness::RolledBack);
+        }
         if self.is_admitted()
             && self.find_leader().is_some()
             && let Ok(Ok(_)) = timeout(ASSESSMENT_TIMEOUT, self.wait_for_barrier()).await

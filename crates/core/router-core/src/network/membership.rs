@@ -149,6 +149,12 @@ impl Network {
 
     pub(crate) fn set_catalog_freshness(&mut self, now: Timestamp, freshness: CatalogFreshness) {
         self.catalog_freshness = freshness;
+        if let (CatalogFreshness::RolledBack, Some(reason)) =
+            (freshness, freshness.describe_refusal())
+        {
+            let links: Vec<_> = self.peer_links.values().copied().collect();
+            links.into_iter().for_each(|link| self.refuse_link(link, reason));
+        }
         self.update_view(now);
     }
 
