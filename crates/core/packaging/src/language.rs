@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindcast_title::Track;
+use blindcast_title::{Track, TrackKind};
 use isolang::Language;
 
 /// ISO 639-2 bibliographic codes, which Matroska uses and `isolang` lacks, with their 639-1 codes.
@@ -60,6 +60,18 @@ pub fn create_label(language: Option<&str>, title: Option<&str>, default_label: 
         (_, Some(title)) => title.into(),
         (language, None) => language.unwrap_or_else(|| default_label.into()),
     }
+}
+
+/// Describes an audio or subtitle track by its language tag and its title in the source.
+pub fn describe_track(
+    name: String,
+    language: Option<&str>,
+    title: Option<&str>,
+    kind: TrackKind,
+) -> Track {
+    let default_label = if kind == TrackKind::Subtitle { "Subtitles" } else { "Audio" };
+    let label = create_label(language, title, default_label);
+    Track { name, label, language: language.map(convert_to_bcp47), kind }
 }
 
 /// HLS requires distinct names within the tracks of one kind.

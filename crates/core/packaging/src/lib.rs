@@ -3,12 +3,15 @@
 //! This crate chooses the segment boundaries and writes the CMAF boxes itself, so that every track
 //! is cut at the same times. It runs no encoder and builds for `wasm32`.
 
+pub mod checks;
 mod edit_list;
 mod error;
+pub mod ladder;
 pub mod language;
 pub mod mp4;
 mod mux;
 pub mod plan;
+pub mod schedule;
 pub mod subtitles;
 mod track;
 

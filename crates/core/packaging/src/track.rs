@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindcast_title::Timeline;
+use blindcast_title::{Timeline, Track, TrackKind};
 
 use crate::{
     MAX_SEGMENT_LENGTH, PackagingError, check_limit,
@@ -87,6 +87,18 @@ impl SegmentedTrack {
         let samples = &self.samples[self.get_sample_indices(segment)];
         let data_length: usize = samples.iter().map(|sample| sample.length as usize).sum();
         self.create_fragment_header(segment).len() + data_length
+    }
+
+    pub fn describe_video(
+        &self,
+        name: String,
+        [width, height]: [u32; 2],
+        timeline: &Timeline,
+    ) -> Result<Track, PackagingError> {
+        let (codec, peak_bit_s) =
+            (self.header.get_video_codec()?, self.measure_peak_bit_s(timeline)?);
+        let kind = TrackKind::Video { codec, peak_bit_s, width, height };
+        Ok(Track { name, label: format!("{}p", width.min(height)), language: None, kind })
     }
 
     /// Returns the bit rate of the densest segment. Fails if one exceeds `MAX_SEGMENT_LENGTH`.

@@ -5,7 +5,8 @@
 
 use blindcast_packaging::{
     SECOND,
-    plan::{MIN_SEGMENT_DURATION, Plan},
+    checks::{MAX_DRIFT, check_audio_timing},
+    plan::Plan,
     rescale, to_seconds,
 };
 use rayon::prelude::*;
@@ -27,15 +28,6 @@ const SAMPLE_RATE: i64 = 48_000;
 const FRAME_SAMPLE_COUNT: i64 = 1024;
 
 const BIT_S_PER_CHANNEL: u32 = 80_000;
-
-/// Audio has no renditions, so it must fit beside the smallest video on the slowest link.
-const MAX_COPIED_BIT_S: u32 = 550_000;
-
-/// A longer silence without packets stalls a browser's playback.
-const MAX_GAP: i64 = MIN_SEGMENT_DURATION * 4 / 5;
-
-/// Browsers play samples back to back and ignore their timestamps. This much error is inaudible.
-const MAX_DRIFT: i64 = SECOND / 50;
 
 /// Processes among which the encoded tracks are divided.
 const MAX_BATCH_COUNT: usize = 4;
@@ -231,8 +223,6 @@ fn check_copy(audio: &AudioStream, origin: i64, plan: &Plan) -> Result<&'static 
         ("opus", _) => "opus",
         (name, _) => return Err(format!("browsers do not all play {name} in MP4")),
     };
-    let last_start = plan.get_segment_starts().last().copied().unwrap_or(0);
-    let min_end = last_start + MAX_GAP.min((plan.get_duration() - last_start) / 2);
     let (start, end) = (scan.first_time - origin, scan.end_time - origin);
     // Other AAC layouts need a program configuration element, which Chromium rejects.
     let is_unusual = |(_, name): &&(u32, String)| !matches!(&**name, "mono" | "stereo" | "5.1");
@@ -242,17 +232,9 @@ fn check_copy(audio: &AudioStream, origin: i64, plan: &Plan) -> Result<&'static 
         format!("browsers do not all play {channel_count} channels as {name:?}")
     } else if let Some(error) = &decoded.error {
         format!("it is damaged ({error})")
-    } else if start > MAX_GAP || end < min_end {
-        let [start_s, end_s] = [start.max(0), end].map(to_seconds);
-        format!("it covers only {start_s:.1} s to {end_s:.1} s of the film")
-    } else if end > plan.get_duration() + MAX_GAP {
-        format!("its last {:.1} s are past the film's end", to_seconds(end - plan.get_duration()))
-    } else if decoded.max_drift > MAX_DRIFT {
-        format!("gaps or overlaps would shift it by up to {} ms", decoded.max_drift / 1000)
-    } else if scan.get_mean_bit_s() > MAX_COPIED_BIT_S {
-        format!("its {} kbit/s are too much for slow links", scan.get_mean_bit_s() / 1000)
     } else {
-        return Ok(codec);
+        let timing = check_audio_timing(start..end, decoded.max_drift, scan.get_mean_bit_s(), plan);
+        return timing.map(|()| codec);
     })
 }
 

@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, io, path::Path};
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_packaging::{
     PACKAGING_VERSION,
-    language::{convert_to_bcp47, create_label},
+    ladder::{EncodingTarget, Ladder},
+    language::describe_track,
     number_duplicate_labels,
     plan::{Plan, list_chapter_marks},
     subtitles::create_segment,
@@ -21,7 +22,7 @@ use crate::{
     source::{Source, check_track_count},
     spool::SpooledTrack,
     subtitles::{SubtitleTracks, add_embedded_tracks, read_files},
-    video::{EncodingTarget, Ladder, VideoEncoder, copy_video},
+    video::{VideoEncoder, copy_video},
 };
 
 /// Concurrent encoder processes. One that encodes 1080p and its renditions takes about 500 MB.
@@ -220,14 +221,14 @@ impl PackagedFilm {
     fn add_video_track(
         &mut self,
         name: String,
-        [width, height]: [u32; 2],
+        size: [u32; 2],
         samples: SpooledTrack,
     ) -> Result<(), MediaError> {
-        let peak_bit_s = samples.table.measure_peak_bit_s(&self.metadata.timeline)?;
-        let codec = samples.table.get_header().get_video_codec()?;
-        let kind = TrackKind::Video { codec, peak_bit_s, width, height };
-        let label = format!("{}p", width.min(height));
-        self.metadata.tracks.push(Track { name, label, language: None, kind });
+        self.metadata.tracks.push(samples.table.describe_video(
+            name,
+            size,
+            &self.metadata.timeline,
+        )?);
         self.tracks.push(TrackContent::Samples(samples));
         Ok(())
     }
@@ -242,9 +243,7 @@ impl PackagedFilm {
         let peak_bit_s = samples.table.measure_peak_bit_s(&self.metadata.timeline)?;
         let channel_count = channel_count as u8;
         let kind = TrackKind::Audio { codec: codec.into(), peak_bit_s, channel_count };
-        let label = create_label(language, title, "Audio");
-        let language = language.map(convert_to_bcp47);
-        self.metadata.tracks.push(Track { name, label, language, kind });
+        self.metadata.tracks.push(describe_track(name, language, title, kind));
         self.tracks.push(TrackContent::Samples(samples));
         Ok(())
     }
@@ -289,10 +288,8 @@ impl PackagedFilm {
                 note += &format!("; {late_count} left out, because they start after the film ends");
             }
             self.notes.push(note);
-            let language = track.language.as_deref();
-            let label = create_label(language, track.title.as_deref(), "Subtitles");
-            let (language, kind) = (language.map(convert_to_bcp47), TrackKind::Subtitle);
-            self.metadata.tracks.push(Track { name, label, language, kind });
+            let (language, title) = (track.language.as_deref(), track.title.as_deref());
+            self.metadata.tracks.push(describe_track(name, language, title, TrackKind::Subtitle));
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! The geometry and color of decoded frames, and the filters that normalize them.
 
+use blindcast_packaging::ladder::{fit_size, round_to_even};
 use serde::{Deserialize, Serialize};
 
 /// Color properties that browsers display correctly, by their names in ffmpeg.
@@ -208,14 +209,4 @@ impl PictureFormat {
         ));
         filters.join(",")
     }
-}
-
-fn round_to_even(side: f64) -> u32 {
-    ((side / 2.0).round() as u32).clamp(1, u32::MAX / 2) * 2
-}
-
-/// Returns the largest even size with the aspect ratio of `size` that fits within `bounds`.
-pub(crate) fn fit_size(size: [u32; 2], bounds: [u32; 2]) -> [u32; 2] {
-    let [horizontal, vertical] = [0, 1].map(|axis| f64::from(bounds[axis]) / f64::from(size[axis]));
-    size.map(|side| round_to_even(f64::from(side) * horizontal.min(vertical)))
 }

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fs::File, io::Read};
 
+use blindcast_packaging::schedule::Rational;
 use blindcast_packaging::{SECOND, language::is_language_tag, plan::SourceChapter, rescale};
 use serde::Deserialize;
 
@@ -65,33 +66,11 @@ pub(crate) struct Tags(BTreeMap<String, String>);
 #[serde(try_from = "String")]
 pub(crate) struct Seconds(pub(crate) i64);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "String")]
-pub(crate) struct Rational {
-    pub(crate) numerator: i64,
-    pub(crate) denominator: i64,
-}
-
 impl TryFrom<String> for Seconds {
     type Error = std::num::ParseFloatError;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
         Ok(Self((text.parse::<f64>()? * SECOND as f64).round() as i64))
-    }
-}
-
-impl TryFrom<String> for Rational {
-    type Error = std::num::ParseIntError;
-
-    fn try_from(text: String) -> Result<Self, Self::Error> {
-        let (numerator, denominator) = text.split_once('/').unwrap_or((&text, "1"));
-        Ok(Self { numerator: numerator.parse()?, denominator: denominator.parse()? })
-    }
-}
-
-impl Rational {
-    pub(crate) fn to_f64(self) -> f64 {
-        self.numerator as f64 / self.denominator.max(1) as f64
     }
 }
 

@@ -2,6 +2,7 @@
 
 use blindcast_packaging::{
     SECOND,
+    checks::check_video_timing,
     plan::{ChapterMark, Plan, list_keyframes},
     to_seconds,
 };
@@ -14,12 +15,6 @@ use crate::{
     source::{Film, VideoStream},
     spool::{SpooledTrack, TrackPart},
 };
-
-/// Above this mean, segments of the target duration would exceed `MAX_SEGMENT_LENGTH`.
-const MAX_COPIED_BIT_S: u32 = 12_000_000;
-
-/// Browsers decode several frames past a seek's target, and stall if the next ones are far away.
-const MAX_FRAME_DURATION: i64 = 5 * SECOND / 4;
 
 /// Audio frames commonly end this much after the video.
 const MAX_UNCOVERED_DURATION: i64 = SECOND / 10;
@@ -80,24 +75,12 @@ fn check_picture(VideoStream { stream, scan, decoded }: &VideoStream) -> Result<
 
 fn check_timing(film: &Film) -> Result<(), String> {
     let (scan, times) = (film.video.scan, &film.video.decoded.times);
-    let ends = times[1..].iter().copied().chain([film.origin + film.duration]);
-    let max_duration = ends.zip(times).map(|(end, start)| end - start).max().unwrap_or(0);
     Err(if scan.has_hidden_packets {
         "an edit list hides some of its frames".into()
     } else if scan.lacks_timestamps {
         "it lacks presentation timestamps".into()
-    } else if times[0] > film.origin {
-        format!("it starts {:.1} s after the audio", to_seconds(times[0] - film.origin))
-    } else if times.len() == 1 {
-        format!("its only frame lasts {:.2} s", to_seconds(max_duration))
-    } else if max_duration > MAX_FRAME_DURATION {
-        format!("one of its frames lasts {:.1} s", to_seconds(max_duration))
-    } else if scan.get_mean_bit_s() > MAX_COPIED_BIT_S {
-        let [actual, limit] =
-            [scan.get_mean_bit_s(), MAX_COPIED_BIT_S].map(|bit_s| f64::from(bit_s) / 1e6);
-        format!("its bit rate is {actual:.1} Mbit/s, above the limit of {limit}")
     } else {
-        return Ok(());
+        return check_video_timing(times, film.origin, film.duration, scan.get_mean_bit_s());
     })
 }
 

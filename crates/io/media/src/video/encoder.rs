@@ -8,21 +8,19 @@ use std::{collections::BTreeMap, ops::Range};
 
 use blindcast_packaging::{
     SECOND,
+    ladder::EncodingTarget,
     plan::{CutPoint, Plan, find_nearest},
+    schedule::{FrameSchedule, Rational},
     to_seconds,
 };
 use rayon::prelude::*;
 
-use super::{
-    ladder::EncodingTarget,
-    timing::{FrameSchedule, check_frame_times},
-};
+use super::timing::{check_frame_times, create_filters};
 use crate::{
     MediaError,
     decode::DecodedVideo,
     ffmpeg::Invocation,
     picture::PictureFormat,
-    probe::Rational,
     progress::ProgressTracker,
     source::Film,
     spool::{SpooledTrack, TrackPart},
@@ -77,12 +75,8 @@ impl<'a> VideoEncoder<'a> {
         self.main_format.get_display_size(self.film.video.stream.get_orientation())
     }
 
-    /// Returns every output frame, since the encoder can make any of them a keyframe.
     pub(crate) fn list_cut_points(&self) -> Vec<CutPoint> {
-        let indices = 0..=self.schedule.frames.len();
-        indices
-            .map(|index| CutPoint { time: self.schedule.get_frame_time(index), offset: 0 })
-            .collect()
+        self.schedule.list_cut_points()
     }
 
     /// Describes how an encoding looks different from the source.
@@ -281,9 +275,11 @@ impl<'a> VideoEncoder<'a> {
             let parity = if stream.field_order.starts_with('t') { "tff" } else { "bff" };
             filters.push(format!("bwdif=mode=send_frame:deint=all:parity={parity}"));
         }
-        filters.push(
-            self.schedule.create_filters(&self.schedule.frames[span.clone()], source_frames.start),
-        );
+        filters.push(create_filters(
+            self.schedule.tick_rate,
+            &self.schedule.frames[span.clone()],
+            source_frames.start,
+        ));
         let color = self.main_format.resolve_color().normalize();
         filters.push(format.create_conversion_filters(
             stream.get_orientation(),

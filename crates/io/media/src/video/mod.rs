@@ -2,9 +2,7 @@
 
 mod copy;
 mod encoder;
-mod ladder;
 mod timing;
 
 pub(crate) use copy::copy_video;
 pub(crate) use encoder::VideoEncoder;
-pub(crate) use ladder::{EncodingTarget, Ladder};

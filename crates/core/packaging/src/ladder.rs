@@ -1,8 +1,6 @@
 //! The sizes and bit rates at which video is encoded.
 
-use blindcast_packaging::{MAX_SEGMENT_LENGTH, SECOND, plan::Plan, rescale};
-
-use crate::picture::fit_size;
+use crate::{MAX_SEGMENT_LENGTH, SECOND, plan::Plan, rescale};
 
 /// Encoded pictures fit this box in either orientation; larger ones would exceed the segment limit.
 const MAX_LONG_SIDE: u32 = 1920;
@@ -28,12 +26,12 @@ const SMALL_SHORT_SIDES: [u32; 2] = [360, 240];
 const MIN_RATE_RATIO: f64 = 1.5;
 
 #[derive(Clone, Copy)]
-pub(crate) struct EncodingTarget {
-    pub(crate) size: [u32; 2],
-    pub(crate) peak_bit_s: u32,
+pub struct EncodingTarget {
+    pub size: [u32; 2],
+    pub peak_bit_s: u32,
 }
 
-pub(crate) struct Ladder {
+pub struct Ladder {
     /// Upright size of the source in square pixels.
     source_size: [u32; 2],
     /// The rate at which the longest segment reaches `MAX_SEGMENT_LENGTH`.
@@ -41,7 +39,7 @@ pub(crate) struct Ladder {
 }
 
 impl Ladder {
-    pub(crate) fn new(source_size: [u32; 2], plan: &Plan) -> Self {
+    pub fn new(source_size: [u32; 2], plan: &Plan) -> Self {
         // With a buffer of one second, a segment holds at most `peak_bit_s * (duration + 1 s)` bits.
         let longest = plan.boundaries.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0);
         let usable_bits = MAX_SEGMENT_LENGTH * 8 * 95 / 100;
@@ -64,14 +62,14 @@ impl Ladder {
         fit_size(self.source_size, bounds)
     }
 
-    pub(crate) fn create_main_target(&self) -> EncodingTarget {
+    pub fn create_main_target(&self) -> EncodingTarget {
         let size = self.scale_down(MAX_SHORT_SIDE);
         let peak_bit_s = (size[0] * size[1] * MAIN_BIT_S_PER_PIXEL).max(MIN_MAIN_BIT_S);
         EncodingTarget { size, peak_bit_s: peak_bit_s.min(self.max_bit_s) }
     }
 
     /// Returns `None` if the source is smaller than `short_side`.
-    pub(crate) fn create_rendition_target(&self, short_side: u32) -> Option<EncodingTarget> {
+    pub fn create_rendition_target(&self, short_side: u32) -> Option<EncodingTarget> {
         (short_side <= self.get_source_short_side()).then(|| EncodingTarget {
             size: self.scale_down(short_side),
             peak_bit_s: get_rendition_bit_s(short_side).min(self.max_bit_s),
@@ -80,7 +78,7 @@ impl Ladder {
 
     /// Returns the shorter sides of the renditions that make a film play on every link, largest
     /// first. `video_bit_s` is the peak of the main track.
-    pub(crate) fn list_default_sides(&self, video_bit_s: u32, audio_bit_s: u32) -> Vec<u32> {
+    pub fn list_default_sides(&self, video_bit_s: u32, audio_bit_s: u32) -> Vec<u32> {
         if video_bit_s + audio_bit_s <= SLOWEST_LINK_BIT_S {
             return Vec::new();
         }
@@ -96,6 +94,16 @@ impl Ladder {
 
 fn get_rendition_bit_s(short_side: u32) -> u32 {
     (short_side * short_side * RENDITION_BIT_S_FACTOR).max(MIN_RENDITION_BIT_S)
+}
+
+pub fn round_to_even(side: f64) -> u32 {
+    ((side / 2.0).round() as u32).clamp(1, u32::MAX / 2) * 2
+}
+
+/// Returns the largest even size with the aspect ratio of `size` that fits within `bounds`.
+pub fn fit_size(size: [u32; 2], bounds: [u32; 2]) -> [u32; 2] {
+    let [horizontal, vertical] = [0, 1].map(|axis| f64::from(bounds[axis]) / f64::from(size[axis]));
+    size.map(|side| round_to_even(f64::from(side) * horizontal.min(vertical)))
 }
 
 #[cfg(test)]
