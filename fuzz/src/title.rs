@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use blindcast_format::{Epoch, Manifest, SegmentIndex, TicketId, TrackHeader, TrackIndex};
 use blindcast_keys::{DelegatedTitle, Link, LinkIssuer, RootSecret, TrackSelection};
+use blindcast_protocol::invitation::InvitationLink;
 use blindcast_title::{
     Chapter, Metadata, OpenTitle, Playlists, Resource, SegmentFormat, Track, TrackKind,
 };
@@ -94,6 +95,7 @@ fn check_link(input: &[u8]) -> bool {
     for text in [String::from_utf8_lossy(input).into_owned(), BASE64URL_NOPAD.encode(input)] {
         is_accepted |= RootSecret::from_recovery_code(&text).is_ok();
         is_accepted |= text.parse::<DelegatedTitle>().is_ok();
+        is_accepted |= format!("#invitation={text}").parse::<InvitationLink>().is_ok();
         let Ok(link) = text.parse::<Link>() else { continue };
         assert_eq!(link.to_fragment().parse().as_ref(), Ok(&link));
         if let Ok(ticket) = link.ticket.verify(ISSUER.header.get_owner(), TITLE_ID, 0) {

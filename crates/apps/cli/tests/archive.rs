@@ -8,8 +8,10 @@ use std::{
     process::{Command, Stdio},
 };
 
+use blindcast_catalog::CatalogTime;
 use blindcast_format::{MerkleRoot, Revision};
-use blindcast_holder_core::store::{decode_manifest, format_manifest_name};
+use blindcast_holder_core::store::{decode_manifest, format_manifest_name, parse_record_name};
+use blindcast_router::OperatorClient;
 use rustix::process::Signal;
 use serde_json::Value;
 use support::{ChildGuard, Cluster, Node, create_command, wait_until};
@@ -32,9 +34,13 @@ fn wait_for_tab_counts(cluster: &Cluster, field: &str, expected: u64) {
     });
 }
 
-/// Loses every tab with its store, reads from a restarted archive, and repairs from it.
-/// Returns the title's root.
-fn check_recovery(location: &str, environment: &[(&str, &str)]) -> MerkleRoot {
+/// Loses every tab with its store, reads from a restarted archive, repairs from it, and deletes
+/// the title.
+fn check_recovery(
+    location: &str,
+    environment: &[(&str, &str)],
+    inspect_store: impl Fn(MerkleRoot),
+) {
     let arguments = ["--routers=3", "--tabs=5", "--tab-quota-mib=64", "--archive", location];
     let cluster = Cluster::start_with(&arguments, environment);
     let mut content = vec![0; FILE_LENGTH];
@@ -83,17 +89,29 @@ fn check_recovery(location: &str, environment: &[(&str, &str)]) -> MerkleRoot {
 
     let _archive_process = start_archive();
     wait_for_tab_counts(&cluster, "archived_pack_count", pack_count);
-    upload.merkle_root.parse().unwrap()
+    inspect_store(upload.merkle_root.parse().unwrap());
+
+    cluster.run_command(&["delete", &upload.title_id]);
+    let config = fs::read_to_string(cluster.get_path("cluster/operator.toml")).unwrap();
+    let operator = OperatorClient::from_config(&toml::from_str(&config).unwrap()).unwrap();
+    let end_of_retention = blindcast_catalog::Command::AdvanceClock { time: CatalogTime(1 << 62) };
+    tokio::runtime::Runtime::new().unwrap().block_on(operator.execute(&end_of_retention)).unwrap();
+    wait_for_tab_counts(&cluster, "archived_pack_count", 0);
+    wait_until("the archive has deleted the packs", || {
+        let mut entries = fs::read_dir(location).into_iter().flatten().flatten();
+        entries.all(|entry| parse_record_name(&entry.file_name().to_string_lossy()).is_none())
+    });
 }
 
 #[test]
 fn catalog_survives_on_directory() {
     let directory = tempfile::tempdir().unwrap();
-    let root = check_recovery(directory.path().to_str().unwrap(), &[]);
-    let manifest = fs::read(directory.path().join(format_manifest_name(&root))).unwrap();
-    let (_version, revision): (u8, Revision) =
-        postcard::from_bytes(decode_manifest(&manifest).unwrap()).unwrap();
-    assert_eq!(revision.get_header().get_root(), root);
+    check_recovery(directory.path().to_str().unwrap(), &[], |root| {
+        let manifest = fs::read(directory.path().join(format_manifest_name(&root))).unwrap();
+        let (_version, revision): (u8, Revision) =
+            postcard::from_bytes(decode_manifest(&manifest).unwrap()).unwrap();
+        assert_eq!(revision.get_header().get_root(), root);
+    });
 }
 
 #[test]
@@ -107,7 +125,7 @@ fn catalog_survives_in_s3_bucket() {
         ("AWS_ACCESS_KEY_ID", ACCESS_KEY),
         ("AWS_SECRET_ACCESS_KEY", SECRET_KEY),
     ];
-    check_recovery("s3://films/archive", &environment);
+    check_recovery("s3://films/archive", &environment, |_| ());
 
     fs::write(directory.path().join("token"), "00".repeat(32)).unwrap();
     let mut command = create_command();

@@ -1,10 +1,19 @@
-//! Edits, deletion and freezing of a released title, against real routers and tabs.
+//! An owner's commands, from joining to editing and deleting a title, against real routers and tabs.
 
 mod support;
 
-use std::{fs, io::Write, process::Stdio};
+use std::{
+    fs,
+    io::Write,
+    os::unix::fs::FileExt,
+    process::{Command, Stdio},
+    time::UNIX_EPOCH,
+};
 
+use blindcast_format::SigningKey;
 use blindcast_holder_core::store::parse_record_name;
+use blindcast_protocol::invitation::{Invitation, InvitationLink};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use support::{Cluster, Film, create_subtitles, hash_frames, run_program, wait_until};
 
@@ -167,4 +176,83 @@ fn owner_reaches_a_router_through_an_alias() {
         .unwrap();
     fs::write(cluster.get_path("master.bin"), "master").unwrap();
     assert_eq!(cluster.upload_file(&cluster.get_path("master.bin"), &["--raw"]).new_chunk_count, 1);
+}
+
+#[test]
+fn grant_counts_the_expiry_from_the_routers_clock() {
+    let cluster = Cluster::start(1, 3);
+    fs::write(cluster.get_path("master.bin"), "master").unwrap();
+    let upload = cluster.upload_file(&cluster.get_path("master.bin"), &["--raw"]);
+    let output = Command::new("faketime")
+        .args(["-m", "-f", "-3h", env!("CARGO_BIN_EXE_blindcast"), "--json", "grant"])
+        .args([&upload.title_id, "--expires=1h"])
+        .env("BLINDCAST_CONFIG", cluster.get_config_path())
+        .env("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        .output()
+        .unwrap();
+    let reply: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let now_s = UNIX_EPOCH.elapsed().unwrap().as_secs();
+    assert!((now_s + 3000..now_s + 3602).contains(&reply["expires_at"].as_u64().unwrap()));
+    cluster.download_link(reply["link"].as_str().unwrap(), "download.bin");
+}
+
+#[test]
+fn source_that_is_overwritten_after_its_hashing_is_not_saved() {
+    let cluster = Cluster::start(1, 3);
+    let (path, original) = (cluster.get_path("master.bin"), vec![1; 3 << 20]);
+    fs::write(&path, &original).unwrap();
+    // The command opens its first socket after the hashing, and then waits for the router.
+    cluster.routers[0].send_signal(Signal::STOP);
+    let mut command = cluster.create_command(&["upload", "--raw", "master.bin"]);
+    let upload = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("the upload has a socket", || {
+        let entries = fs::read_dir(format!("/proc/{}/fd", upload.id())).unwrap().flatten();
+        let mut targets = entries.flat_map(|entry| fs::read_link(entry.path()));
+        targets.any(|target| target.to_string_lossy().starts_with("socket:"))
+    });
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    let modified = file.metadata().unwrap().modified().unwrap();
+    file.write_all_at(&[2; 100], 2 << 20).unwrap();
+    file.set_modified(modified).unwrap();
+    cluster.routers[0].send_signal(Signal::CONT);
+    let output = upload.wait_with_output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && message.contains("changed during the upload"), "{message}");
+    assert!(get_title(&cluster).is_null());
+
+    fs::write(&path, &original).unwrap();
+    let link = cluster.upload_file(&path, &["--raw"]).link;
+    assert!(fs::read(cluster.download_link(&link, "download.bin")).unwrap() == original);
+}
+
+#[test]
+fn member_joins_by_invitation_and_protects_the_key_with_a_passphrase() {
+    let cluster = Cluster::start(1, 3);
+    let [link, expired_link] = ["--expires=1h", "--expires=0s"].map(|option| {
+        let reply = cluster.run_command(&["member", "invite", "--name=member", option]);
+        reply["link"].as_str().unwrap().to_owned()
+    });
+    let run_as_member = |passphrase: &str, arguments: &[&str]| {
+        let mut command = cluster.create_command(arguments);
+        command.env("BLINDCAST_CONFIG", "member.toml").env("BLINDCAST_PASSPHRASE", passphrase);
+        let output = command.env("BLINDCAST_NEW_PASSPHRASE", "second passphrase").output().unwrap();
+        let reply: Value = serde_json::from_slice(&output.stdout).unwrap();
+        if output.status.success() { Ok(reply) } else { Err(reply.to_string()) }
+    };
+    let error = run_as_member("first passphrase", &["join", &expired_link]).unwrap_err();
+    assert!(error.contains("has expired"), "{error}");
+    let key = run_as_member("first passphrase", &["join", &link]).unwrap();
+    let config = fs::read_to_string(cluster.get_path("member.toml")).unwrap();
+    assert!(!config.contains(&key["recovery_code"].as_str().unwrap()[..8]));
+    cluster.assert_failure(&["--config=other.toml", "join", &link], "already been used");
+    cluster.assert_failure(&["--config=other.toml", "join", &link[..90]], "incomplete");
+    let mut forged: InvitationLink = link.parse().unwrap();
+    let invitation = Invitation { id: [0; 16], ..forged.invitation.get_unverified().clone() };
+    forged.invitation = SigningKey::from_seed(&[1; 32]).sign(invitation);
+    cluster.assert_failure(&["--config=other.toml", "join", &forged.to_url("")], "not from this");
+
+    cluster.assert_failure(&["--config=member.toml", "list"], "BLINDCAST_PASSPHRASE");
+    run_as_member("first passphrase", &["passphrase"]).unwrap();
+    assert!(run_as_member("first passphrase", &["list"]).unwrap_err().contains("incorrect"));
+    run_as_member("second passphrase", &["upload", "--raw", "other.toml"]).unwrap();
 }

@@ -1,13 +1,13 @@
 //! Command dispatch, and the commands for the cluster, its members, routers and archives.
 
 use blindcast_format::{PackSerial, PublicKey};
-use blindcast_protocol::{WallTime, session::AccessDenial};
+use blindcast_protocol::{WallTime, invitation::Invitation, session::AccessDenial};
 
 use crate::{
     Archive, CatalogTime, Change, Cluster, Command, Member, Outcome, Rejection, RouterRecord,
     schema::{
         Archives, Clock, Clusters, CounterRow, Counters, Members, PackRow, Packs, RemovedRouters,
-        Routers, Takedowns, Titles, UnknownSerials,
+        Routers, Takedowns, Titles, UnknownSerials, UsedInvitations,
     },
     serials::record_removal,
     table::{StorageError, StorageResult, WriteTables},
@@ -88,13 +88,9 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
         match *command {
             Command::SetCluster(cluster) => self.set_cluster(cluster)?,
             Command::SetMember { key, ref name, quota_bytes } => {
-                check_limit("member name length", name.len(), MAX_TEXT_LENGTH)?;
-                self.update_member(key, |member| {
-                    member.name.clone_from(name);
-                    member.quota_bytes = quota_bytes;
-                    member.is_enrolled = true;
-                })?;
+                self.enroll_member(key, name, quota_bytes)?;
             }
+            Command::Join { key, ref invitation } => self.accept_invitation(key, invitation)?,
             Command::RemoveMember { key } => {
                 self.update_member(key, |member| member.is_enrolled = false)?;
             }
@@ -184,6 +180,27 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
             Some(_) => return Err(Rejection::ClusterMismatch.into()),
         }
         Ok(self.tables.insert::<Clusters>((), cluster)?)
+    }
+
+    fn enroll_member(&mut self, key: PublicKey, name: &str, quota_bytes: u64) -> ApplyResult {
+        check_limit("member name length", name.len(), MAX_TEXT_LENGTH)?;
+        Ok(self.update_member(key, |member| {
+            *member = Member { name: name.into(), quota_bytes, is_enrolled: true, ..*member };
+        })?)
+    }
+
+    fn accept_invitation(&mut self, key: PublicKey, invitation: &Invitation) -> ApplyResult {
+        match self.tables.get::<Members>(&key)? {
+            Some(member) if member.is_enrolled => return Ok(()),
+            // The key may be stolen, so only the operator can end the freeze of its titles.
+            Some(_) => return Err(Rejection::NotEnrolled { owner: key }.into()),
+            None => {}
+        }
+        if self.tables.get::<UsedInvitations>(&invitation.id)?.is_some() {
+            return Err(Rejection::InvitationUsed.into());
+        }
+        self.enroll_member(key, &invitation.name, invitation.quota_bytes)?;
+        Ok(self.tables.insert::<UsedInvitations>(invitation.id, ())?)
     }
 
     fn set_router(&mut self, router: &RouterRecord) -> ApplyResult {

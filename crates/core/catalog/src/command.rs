@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use blindcast_format::{
     MerkleRoot, PackId, PackRef, PackSerial, PublicKey, Revision, SignedHeader, TicketId, TitleId,
 };
-use blindcast_protocol::{RouterId, WallTime};
+use blindcast_protocol::{RouterId, WallTime, invitation::Invitation};
 use serde::{Deserialize, Serialize};
 
 use crate::{CatalogTime, Cluster, LivePack, RouterRecord};
@@ -160,6 +160,11 @@ pub enum Command {
     AllowArchive {
         key: PublicKey,
     },
+    /// Enrolls `key` and spends `invitation`, whose signature and expiry the proposer has checked.
+    Join {
+        key: PublicKey,
+        invitation: Invitation,
+    },
 }
 
 impl Command {
@@ -242,6 +247,13 @@ pub enum Rejection {
     ArchiveNotFound { key: PublicKey },
     #[error("the operator has retired archive {key}")]
     ArchiveRetired { key: PublicKey },
+    #[error(
+        "quota exceeded: archives keep {retained_bytes} bytes of your deleted titles, and all of \
+         your titles may take {limit_bytes}; wait until they expire, or ask for a larger quota"
+    )]
+    RetentionExceeded { retained_bytes: u64, limit_bytes: u64 },
+    #[error("the invitation has already been used: ask the operator for another")]
+    InvitationUsed,
 }
 
 /// An effect of a command that routers act on.

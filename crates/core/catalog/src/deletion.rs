@@ -9,19 +9,47 @@ use blindcast_format::{
 use blindcast_protocol::{WallTime, session::AccessDenial};
 
 use crate::{
-    CatalogTime, Change, DeletedTitle, Rejection, Title,
+    CatalogTime, Change, DeletedTitle, Member, Rejection, Title,
     apply::{ApplyResult, Transaction},
     schema::{
         Archives, DeletedTitles, OwnerTitles, PackRow, RetainedPacks, RevisionNumber,
         RevisionNumbers, Revisions, Titles, Tombstones,
     },
-    table::{StorageResult, WriteTables},
+    table::{StorageResult, TableKey, WriteTables},
 };
 
 /// Time for which archives keep a deleted title.
 pub const RETENTION_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
 
+/// Multiple of a member's quota that its live and deleted titles may take on an archive. A deletion
+/// therefore frees quota at once, and cycles of uploads and deletions still cannot fill an archive.
+const ARCHIVE_QUOTA_FACTOR: u64 = 2;
+
 impl<T: WriteTables> Transaction<'_, T> {
+    /// Refuses new packs. Purging early instead would let a stolen key destroy deleted titles.
+    pub(crate) fn check_retention(
+        &self,
+        owner: PublicKey,
+        member: &Member,
+        requested_bytes: u64,
+    ) -> ApplyResult {
+        if requested_bytes == 0 || !self.has_archive()? {
+            return Ok(());
+        }
+        let first = ((owner, TableKey::MIN), TableKey::MIN);
+        let rows = self.tables.list_while::<DeletedTitles>(&first, |key| key.0.0 == owner)?;
+        let retained_bytes = rows.iter().map(|(_, deleted)| deleted.record.stored_bytes).sum();
+        let limit_bytes = member.quota_bytes.saturating_mul(ARCHIVE_QUOTA_FACTOR);
+        if member.used_bytes + requested_bytes + retained_bytes > limit_bytes {
+            return Err(Rejection::RetentionExceeded { retained_bytes, limit_bytes }.into());
+        }
+        Ok(())
+    }
+
+    fn has_archive(&self) -> StorageResult<bool> {
+        Ok(self.tables.list_all::<Archives>()?.iter().any(|(_, archive)| !archive.is_retired))
+    }
+
     pub(crate) fn delete_title(
         &mut self,
         requester: PublicKey,
@@ -113,7 +141,7 @@ impl<T: WriteTables> Transaction<'_, T> {
         }
         let deleted = self.tables.get::<DeletedTitles>(&(scope, root))?;
         let deleted = deleted.ok_or(Rejection::TitleNotFound { title })?;
-        if self.tables.list_all::<Archives>()?.iter().all(|(_, archive)| archive.is_retired) {
+        if !self.has_archive()? {
             return Err(Rejection::NoArchive.into());
         }
         member.check_quota(deleted.record.stored_bytes)?;

@@ -44,6 +44,7 @@ impl<T: WriteTables> Transaction<'_, T> {
         };
         let requested_bytes = self.measure_new_packs(owner, title, reservations, &saved_packs)?;
         member.check_quota(requested_bytes)?;
+        self.check_retention(owner, &member, requested_bytes)?;
 
         let expires = self.compute_deadline(duration.min(MAX_LEASE_DURATION));
         self.tables.insert::<Leases>((owner, lease), LeaseRow { title, expires })?;

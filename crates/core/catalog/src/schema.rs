@@ -125,4 +125,5 @@ define_tables! {
     /// Every withdrawal of access since the migration, numbered from 0 in log order.
     Denials, denials: u64 => AccessDenial;
     DenialCount, denial_count: () => u64;
+    UsedInvitations, used_invitations: [u8; 16] => ();
 }

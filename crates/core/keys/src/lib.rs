@@ -3,6 +3,7 @@
 mod cipher;
 mod grant;
 mod link;
+mod passphrase;
 mod root;
 mod secret;
 mod tree;
@@ -10,5 +11,6 @@ mod tree;
 pub use cipher::{CIPHERTEXT_OVERHEAD, DecryptError};
 pub use grant::{Grant, GrantError, TrackSelection};
 pub use link::{DEFAULT_LINK_BASE, DecodeError, DelegatedTitle, Link, LinkIssuer};
+pub use passphrase::{PassphraseError, ProtectedSecret};
 pub use root::{RecoveryCodeError, RootSecret, SourceDigest, SourceHasher};
 pub use tree::{ChunkKey, InitializationKey, MetadataKey, RangeKey, TitleKey, TrackKey};

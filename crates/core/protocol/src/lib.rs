@@ -3,6 +3,7 @@
 pub mod archive;
 pub mod capability;
 pub mod health;
+pub mod invitation;
 pub mod locate;
 pub mod mesh;
 pub mod message;

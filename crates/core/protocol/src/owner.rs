@@ -12,7 +12,10 @@ use blindcast_format::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{PeerAddress, Priority, RequestId, WallTime, health::TitleState, storage::Receipt};
+use crate::{
+    PeerAddress, Priority, RequestId, WallTime, health::TitleState, invitation::Invitation,
+    storage::Receipt,
+};
 
 /// Bytes per part, which bounds the time for which a long request delays other messages.
 pub const MAX_PART_LENGTH: usize = 128 << 10;
@@ -124,6 +127,10 @@ pub enum Request {
         title: TitleId,
         root: MerkleRoot,
         headers: Vec<SignedHeader>,
+    },
+    /// Enrolls the caller. Succeeds without spending the invitation if it is a member already.
+    Join {
+        invitation: Box<Signed<Invitation>>,
     },
 }
 

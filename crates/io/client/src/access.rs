@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use anyhow::ensure;
+use blindcast_authoring::summary::{compute_expiry_s, issue_link, open_deliverable_title};
 use blindcast_format::{PublicKey, TicketId, TitleId};
-use blindcast_keys::{Link, LinkIssuer};
+use blindcast_keys::Link;
 use blindcast_protocol::owner::Request;
-use blindcast_title::Metadata;
 use serde_json::json;
 
 use crate::{
     ClientConfig, Report,
-    request::{describe_archiving, execute_withdrawal, fetch_summary, open_deliverable_title},
+    request::{describe_archiving, execute_withdrawal, fetch_summary},
 };
 
 /// Bytes of one command-line argument on Linux, which is how `download` and `play` take a link.
@@ -52,26 +52,13 @@ struct RevocationTarget {
     delegate: Option<PublicKey>,
 }
 
-/// Empty `tracks` or `chapters` select all.
-pub(crate) fn issue_link(
-    issuer: &LinkIssuer,
-    tracks: &[String],
-    chapters: &[usize],
-    expiry_s: Option<u64>,
-) -> anyhow::Result<Link> {
-    let selections =
-        Metadata::decode(&issuer.decrypt_metadata()?)?.select_grant(tracks, chapters)?;
-    Ok(issuer.issue_link(&selections, TicketId(rand::random()), expiry_s)?)
-}
-
 pub(crate) fn grant_link(config: &ClientConfig, options: GrantOptions) -> anyhow::Result<Report> {
     let GrantOptions { title_id, chapters, tracks, expires } = options;
     ensure!(expires != Some(Duration::ZERO), "--expires is zero: the link would never work");
     let summary = fetch_summary(config, title_id)?;
-    // Routers judge the expiry, so it counts from their clock. It is rounded up.
-    let expiry_s = expires.map(|duration| (summary.router_time + duration).0.div_ceil(1_000_000));
-    let link =
-        issue_link(&open_deliverable_title(config, &summary)?, &tracks, &chapters, expiry_s)?;
+    let expiry_s = expires.map(|lifetime| compute_expiry_s(&summary, lifetime));
+    let issuer = open_deliverable_title(config.get_owner()?, &summary)?;
+    let link = issue_link(&issuer, &tracks, &chapters, TicketId(rand::random()), expiry_s)?;
     let (claims, text) = (link.ticket.get_unverified_claims(), config.format_link(&link));
     ensure!(
         text.len() <= MAX_LINK_LENGTH,

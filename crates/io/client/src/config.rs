@@ -12,7 +12,7 @@ use blindcast_keys::{DEFAULT_LINK_BASE, Link, RootSecret};
 use blindcast_native::{DriverConfig, parse_router_url};
 use serde::{Deserialize, Serialize};
 
-use crate::state::DeviceState;
+use crate::{passphrase::LockedSecret, state::DeviceState};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -28,6 +28,9 @@ pub struct ClientConfig {
     /// Stored as its recovery code. A viewer needs none.
     #[serde(with = "recovery_code", skip_serializing_if = "Option::is_none")]
     pub root_secret: Option<RootSecret>,
+    /// Replaces `root_secret` once a passphrase is set.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub protected_secret: Option<LockedSecret>,
     #[serde(skip)]
     pub state: DeviceState,
 }
@@ -78,6 +81,10 @@ impl ClientConfig {
             let line = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
             anyhow!("invalid client configuration {name}, line {line}: {}", error.message())
         })?;
+        ensure!(
+            config.root_secret.is_none() || config.protected_secret.is_none(),
+            "{name} has both root_secret and protected_secret: expected one"
+        );
         if config.root_secret.is_some() && fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
             tracing::warn!("other users have access to the root secret in {name}: run chmod 600");
         }
@@ -96,7 +103,24 @@ impl ClientConfig {
         blindcast_process::files::write_file(&path, toml::to_string(self)?.as_bytes())
     }
 
+    /// An empty `passphrase` stores the secret unprotected.
+    pub(crate) fn set_owner(&mut self, secret: RootSecret, passphrase: &str) -> anyhow::Result<()> {
+        (self.root_secret, self.protected_secret) = match passphrase {
+            "" => (Some(secret), None),
+            _ => (None, Some(LockedSecret::create(secret, passphrase)?)),
+        };
+        Ok(())
+    }
+
+    pub fn has_owner(&self) -> bool {
+        self.root_secret.is_some() || self.protected_secret.is_some()
+    }
+
+    /// The first call asks for the passphrase, if the secret has one.
     pub fn get_owner(&self) -> anyhow::Result<&RootSecret> {
+        if let Some(secret) = &self.protected_secret {
+            return secret.unlock();
+        }
         let cause = "the client configuration has no root_secret: run `blindcast keygen`";
         self.root_secret.as_ref().context(cause)
     }

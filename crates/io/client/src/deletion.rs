@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
+use blindcast_authoring::summary::{create_mismatch_error, open_title, read_metadata};
 use blindcast_client_core::owner::UploadConfig;
 use blindcast_format::{MerkleRoot, TitleId, VerifiedHeader};
 use blindcast_keys::LinkIssuer;
@@ -16,10 +17,7 @@ use serde_json::json;
 use crate::{
     ClientConfig, Report,
     progress::ProgressDisplay,
-    request::{
-        create_mismatch_error, describe_archiving, execute_request, execute_withdrawal,
-        fetch_summary, open_title,
-    },
+    request::{describe_archiving, execute_request, execute_withdrawal, fetch_summary},
     save::{create_report, create_upload_config, save_revision},
     titles::format_name,
 };
@@ -54,7 +52,7 @@ pub(crate) fn delete_title(
 ) -> anyhow::Result<Report> {
     let title = options.title_id;
     let summary = fetch_summary(config, title)?;
-    let issuer = open_title(config, &summary)?;
+    let issuer = open_title(config.get_owner()?, &summary)?;
     if !options.force {
         let rental_count = count_rentals(config, title).context(
             "cannot ask the storefront for paid rentals; --force deletes without asking",
@@ -64,7 +62,7 @@ pub(crate) fn delete_title(
             "title {title} has {rental_count} running paid rentals: run `unpublish` and wait until they end, or pass --force"
         );
         if !options.yes && io::stdin().is_terminal() {
-            confirm_deletion(&Metadata::decode(&issuer.decrypt_metadata()?)?)?;
+            confirm_deletion(&read_metadata(&issuer)?)?;
         }
     }
     let mut state = config.state.open_title(title)?;
@@ -76,10 +74,7 @@ pub(crate) fn delete_title(
         }
         result => result?,
     };
-    state.update_value(|state| {
-        state.epochs.record_deletion(issuer.header.get_description());
-        state.deleted_roots.extend(summary.roots);
-    });
+    state.update_value(|state| state.record_deletion(&issuer.header, &summary.roots));
     Ok(Report {
         json: json!({ "title_id": title, "is_archive_pending": !is_archived }),
         text: format!(
@@ -169,9 +164,7 @@ fn list_deleted_titles(config: &ClientConfig, titles: Vec<DeletedTitle>) -> anyh
     let mut entries = Vec::new();
     for DeletedTitle { summary, latest } in titles {
         let (title_id, root) = (latest.get_title_id(), latest.get_root());
-        let metadata = Metadata::decode(
-            &LinkIssuer::for_owner(config.get_owner()?, latest).decrypt_metadata()?,
-        )?;
+        let metadata = read_metadata(&LinkIssuer::for_owner(config.get_owner()?, latest))?;
         let remaining_s = summary.remaining_retention.as_secs();
         write!(
             text,

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::ensure;
+use blindcast_authoring::revision::merge_tracks;
 use blindcast_client_core::owner::{Source, UploadConfig};
 use blindcast_format::TitleId;
 use blindcast_media::{PackageOptions, package_tracks};
@@ -12,7 +13,7 @@ use blindcast_title::Metadata;
 use crate::{
     ClientConfig, Report,
     input::TrackFiles,
-    latest::{TrackRemovals, merge_tracks, save_on_latest},
+    latest::{TrackRemovals, save_on_latest},
     progress::ProgressDisplay,
     save::{create_report, create_upload_config, save_revision},
     source::create_source,
@@ -76,7 +77,7 @@ fn apply_edit(
         film.notes.iter().for_each(|note| display.print_note(note));
     }
     let added = film.as_ref().map_or(&[][..], |film| &film.metadata.tracks);
-    let tracks = merge_tracks(latest.tracks, added, &options.removals)?;
+    let tracks = merge_tracks(latest.tracks, added, &options.removals.names)?;
     let name = options.package.name.unwrap_or(latest.name);
     create_source(&Metadata { name, tracks, ..latest }, film)
 }

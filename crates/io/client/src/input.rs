@@ -8,13 +8,11 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use blindcast_keys::{RootSecret, SourceDigest};
+use blindcast_authoring::identity::{BLOCK_LENGTH, HashedInput, InputHasher, InputKind};
+use blindcast_keys::RootSecret;
 use blindcast_media::PackageOptions;
 
 use crate::progress::ProgressDisplay;
-
-/// Bytes of a raw file's segment. Another length would prevent deduplication against saved revisions.
-pub(crate) const BLOCK_LENGTH: u64 = 1 << 20;
 
 /// The inode number and change time of a file. Unlike the modification time, no program sets them.
 pub(crate) type FileVersion = (u64, i64, i64);
@@ -22,20 +20,16 @@ pub(crate) type FileVersion = (u64, i64, i64);
 /// An open regular file that has been hashed.
 pub(crate) struct InputFile {
     pub(crate) path: PathBuf,
-    pub(crate) length: u64,
-    pub(crate) digest: SourceDigest,
+    pub(crate) content: HashedInput,
     pub(crate) version: FileVersion,
     file: File,
-    /// Of the bytes from which `digest` was computed.
-    block_hashes: Vec<blake3::Hash>,
 }
 
 impl InputFile {
-    /// The digest covers `domain` and the content.
     pub(crate) fn open(
         path: &Path,
         owner: &RootSecret,
-        domain: &[u8; 4],
+        kind: InputKind,
         display: &ProgressDisplay,
     ) -> anyhow::Result<Self> {
         let describe_failure = || format!("cannot read {}", path.display());
@@ -45,33 +39,25 @@ impl InputFile {
         let file = File::open(path).with_context(describe_failure)?;
         let metadata = file.metadata()?;
         let mut reader = display.wrap_file(&file, metadata.len());
-        let (mut hasher, mut block) =
-            (owner.create_source_hasher(), Vec::with_capacity(BLOCK_LENGTH as usize));
-        let (mut length, mut block_hashes) = (0, Vec::new());
-        hasher.update(domain);
-        while length == block_hashes.len() as u64 * BLOCK_LENGTH {
+        let mut hasher = InputHasher::new(owner, kind);
+        let mut block = Vec::with_capacity(BLOCK_LENGTH as usize);
+        let content = loop {
             block.clear();
-            let block_length = reader.by_ref().take(BLOCK_LENGTH).read_to_end(&mut block);
-            length += block_length.with_context(describe_failure)? as u64;
-            hasher.update(&block);
-            block_hashes.push(blake3::hash(&block));
-        }
+            let reading = reader.by_ref().take(BLOCK_LENGTH).read_to_end(&mut block);
+            reading.with_context(describe_failure)?;
+            if let Some(content) = hasher.add_block(&block) {
+                break content;
+            }
+        };
         drop(reader);
-        let (digest, version) = (hasher.finish(), get_version(&metadata));
-        Ok(Self { path: path.into(), length, digest, version, file, block_hashes })
-    }
-
-    /// Returns the length of each block. An empty file has one.
-    pub(crate) fn list_block_lengths(&self) -> impl Iterator<Item = u32> {
-        let indices = 0..self.length.div_ceil(BLOCK_LENGTH).max(1);
-        indices.map(|index| BLOCK_LENGTH.min(self.length - index * BLOCK_LENGTH) as u32)
+        Ok(Self { path: path.into(), content, version: get_version(&metadata), file })
     }
 
     /// Fills `buffer` with a whole block, and fails unless it is the one that was hashed.
     pub(crate) fn read_block(&self, index: usize, buffer: &mut [u8]) -> io::Result<()> {
-        if self.file.metadata()?.len() == self.length {
+        if self.file.metadata()?.len() == self.content.length {
             self.file.read_exact_at(buffer, index as u64 * BLOCK_LENGTH)?;
-            if blake3::hash(buffer) == self.block_hashes[index] {
+            if self.content.has_block(index, buffer) {
                 return Ok(());
             }
         }
@@ -88,7 +74,7 @@ impl InputFile {
     /// shows a change that was undone, and the hashes one that the file system did not record.
     pub(crate) fn check_unchanged(&self) -> io::Result<()> {
         let mut buffer = vec![0; BLOCK_LENGTH as usize];
-        for (index, length) in self.list_block_lengths().enumerate() {
+        for (index, length) in self.content.list_block_lengths().enumerate() {
             self.read_block(index, &mut buffer[..length as usize])?;
         }
         self.check_version()
@@ -113,11 +99,13 @@ impl TrackFiles {
         display: &ProgressDisplay,
     ) -> anyhow::Result<Self> {
         let mut files = Vec::new();
-        for (tracks, domain) in [(&options.subtitles, b"subt"), (&options.audio, b"audi")] {
+        for (tracks, kind) in
+            [(&options.subtitles, InputKind::Subtitles), (&options.audio, InputKind::Audio)]
+        {
             for track in tracks {
                 files.push((
                     track.language.clone(),
-                    InputFile::open(&track.path, owner, domain, display)?,
+                    InputFile::open(&track.path, owner, kind, display)?,
                 ));
             }
         }
@@ -126,7 +114,7 @@ impl TrackFiles {
     }
 
     pub(crate) fn list_digests(&self) -> Vec<(&str, [u8; 32])> {
-        self.0.iter().map(|(language, file)| (&**language, file.digest.0)).collect()
+        self.0.iter().map(|(language, file)| (&**language, file.content.digest.0)).collect()
     }
 
     pub(crate) fn check_unchanged(&self) -> io::Result<()> {
@@ -144,7 +132,8 @@ mod tests {
         let (file, owner) = (temporary.as_file(), RootSecret::from_bytes([1; 32]));
         file.set_len(2 * BLOCK_LENGTH + 5).unwrap();
         let input =
-            InputFile::open(temporary.path(), &owner, b"test", &ProgressDisplay::new()).unwrap();
+            InputFile::open(temporary.path(), &owner, InputKind::Raw, &ProgressDisplay::new())
+                .unwrap();
         input.check_unchanged().unwrap();
         let modified = file.metadata().unwrap().modified().unwrap();
         let overwrite_byte = |value| {

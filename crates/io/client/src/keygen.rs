@@ -1,16 +1,21 @@
-//! The `keygen` command.
+//! The `keygen`, `join` and `passphrase` commands.
 
 use std::{
     io::{self, IsTerminal},
     path::{Path, PathBuf},
 };
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use blindcast_keys::RootSecret;
 use blindcast_native::parse_router_url;
+use blindcast_protocol::{invitation::InvitationLink, owner::Request};
 use serde_json::json;
 
-use crate::{ClientConfig, Report};
+use crate::{
+    ClientConfig, Report,
+    passphrase::{NEW_PASSPHRASE_VARIABLE, PASSPHRASE_VARIABLE, read_new_passphrase},
+    request::execute_request,
+};
 
 #[derive(clap::Args)]
 pub struct KeygenOptions {
@@ -43,7 +48,7 @@ pub(crate) fn create_key(
     let mut config = match read_if_present(&path)? {
         Some(config) => {
             ensure!(
-                config.root_secret.is_none(),
+                !config.has_owner(),
                 "{} already has a root secret, and replacing it would lose its titles: \
                  name another file with --output",
                 path.display()
@@ -56,21 +61,65 @@ pub(crate) fn create_key(
         },
     };
     let secret = if options.restore { read_recovery_code()? } else { generate_root_secret() };
-    let (public_key, code) =
-        (secret.derive_signing_key().get_public_key(), secret.to_recovery_code());
-    config.root_secret = Some(secret);
+    config.set_owner(secret, &read_new_passphrase(PASSPHRASE_VARIABLE)?.unwrap_or_default())?;
     config.storefront_url = options.storefront_url.or(config.storefront_url);
     if !options.router_urls.is_empty() {
         config.router_urls = options.router_urls;
     }
     config.save(&path)?;
+    describe_key(&config, &path, "Public key, which the operator enrolls")
+}
+
+/// Creates a key unless the configuration has one, and enrolls it. A repeated run continues.
+pub(crate) fn join_cluster(link: &str, config_path: Option<&Path>) -> anyhow::Result<Report> {
+    let InvitationLink { invitation, router_urls, storefront_url } = link.parse()?;
+    let path = ClientConfig::resolve_path(config_path)?;
+    let mut config =
+        if path.exists() { ClientConfig::read_file(&path)? } else { ClientConfig::default() };
+    // Anyone can write a link, so it never redirects a configuration that is in use.
+    if !config.has_owner() || config.router_urls.is_empty() {
+        if !config.has_owner() {
+            let passphrase = read_new_passphrase(PASSPHRASE_VARIABLE)?.unwrap_or_default();
+            config.set_owner(generate_root_secret(), &passphrase)?;
+        }
+        config.router_urls = router_urls;
+        config.storefront_url = config.storefront_url.or(storefront_url);
+        config.save(&path)?;
+    }
+    config.state = ClientConfig::load(Some(&path))?.state;
+    execute_request(&config, Request::Join { invitation: invitation.into() })?;
+    describe_key(&config, &path, "You are a member, with the public key")
+}
+
+pub(crate) fn change_passphrase(config_path: Option<&Path>) -> anyhow::Result<Report> {
+    let path = ClientConfig::resolve_path(config_path)?;
+    let mut config = ClientConfig::read_file(&path)?;
+    let secret = config.get_owner()?.clone();
+    let passphrase = read_new_passphrase(NEW_PASSPHRASE_VARIABLE)?
+        .with_context(|| format!("use a terminal or set {NEW_PASSPHRASE_VARIABLE}"))?;
+    config.set_owner(secret, &passphrase)?;
+    config.save(&path)?;
+    let action = if passphrase.is_empty() { "Removed" } else { "Set" };
+    Ok(Report {
+        json: json!({ "has_passphrase": !passphrase.is_empty() }),
+        text: format!(
+            "{action} the passphrase of {}. The recovery code is unchanged.",
+            path.display()
+        ),
+    })
+}
+
+fn describe_key(config: &ClientConfig, path: &Path, key_heading: &str) -> anyhow::Result<Report> {
+    let secret = config.get_owner()?;
+    let (public_key, code) =
+        (secret.derive_signing_key().get_public_key(), secret.to_recovery_code());
     let (path, code) = (path.display().to_string(), code.as_str());
     let checked_key = public_key.to_checked_text();
     Ok(Report {
         json: json!({ "public_key": public_key, "recovery_code": code, "path": path }),
         text: format!(
             "Wrote {path}\n\n\
-             Public key, which the operator enrolls:\n  {checked_key}\n\n\
+             {key_heading}:\n  {checked_key}\n\n\
              Recovery code. Keep it offline: it is the only backup, and it opens all of your titles.\n  {code}"
         ),
     })

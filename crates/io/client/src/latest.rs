@@ -1,18 +1,13 @@
 //! A title's latest revision, which the next one keeps except for what a command names.
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
+use blindcast_authoring::revision::{MAX_ATTEMPT_COUNT, open_latest};
 use blindcast_client_core::owner::{BaseRevision, SavedUpload, UploadError};
 use blindcast_format::TitleId;
 use blindcast_protocol::owner::RequestError;
-use blindcast_title::{Metadata, Track};
+use blindcast_title::Metadata;
 
-use crate::{
-    ClientConfig,
-    request::{fetch_summary, open_title},
-};
-
-/// Each concurrent change of the title costs one attempt.
-const MAX_ATTEMPT_COUNT: usize = 16;
+use crate::{ClientConfig, request::fetch_summary};
 
 #[derive(Clone, Default, clap::Args)]
 pub(crate) struct TrackRemovals {
@@ -50,44 +45,14 @@ fn fetch_latest(
     config: &ClientConfig,
     title: TitleId,
 ) -> anyhow::Result<(BaseRevision, Option<Metadata>)> {
-    let issuer = match fetch_summary(config, title) {
+    match fetch_summary(config, title) {
         Err(error) if error.downcast_ref() == Some(&RequestError::TitleNotFound(title)) => {
-            return Ok(Default::default());
+            Ok(Default::default())
         }
-        summary => open_title(config, &summary?)?,
-    };
-    let root = issuer.header.get_root();
-    ensure!(
-        !config.state.open_title(title)?.value.deleted_roots.contains(&root),
-        "the router lists a revision of title {title} that this device deleted: run `delete` again"
-    );
-    let metadata = Metadata::decode(&issuer.decrypt_metadata()?)?;
-    let track_names = metadata.tracks.iter().map(|track| track.name.clone()).collect();
-    Ok((BaseRevision { root: Some(root), track_names }, Some(metadata)))
-}
-
-/// Replaces the tracks that have the name of an `added` one, appends the others, and removes some.
-pub(crate) fn merge_tracks(
-    mut tracks: Vec<Track>,
-    added: &[Track],
-    removals: &TrackRemovals,
-) -> anyhow::Result<Vec<Track>> {
-    for track in added {
-        match tracks.iter_mut().find(|other| other.name == track.name) {
-            Some(replaced) => replaced.clone_from(track),
-            None => tracks.push(track.clone()),
+        summary => {
+            let state = config.state.open_title(title)?.value;
+            let (base, metadata) = open_latest(config.get_owner()?, &summary?, &state)?;
+            Ok((base, Some(metadata)))
         }
     }
-    let names: Vec<_> = tracks.iter().map(|track| &*track.name).collect();
-    for name in &removals.names {
-        ensure!(
-            names.contains(&&**name),
-            "the title has no track {name:?}: its tracks are {}",
-            names.join(", ")
-        );
-        ensure!(name != names[0], "track {name:?} is the title's main track: use `delete`");
-    }
-    tracks.retain(|track| !removals.names.contains(&track.name));
-    blindcast_packaging::number_duplicate_labels(&mut tracks);
-    Ok(tracks)
 }

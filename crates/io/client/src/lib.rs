@@ -7,6 +7,7 @@ mod edit;
 mod input;
 mod keygen;
 mod latest;
+mod passphrase;
 mod progress;
 mod request;
 mod runner;
@@ -25,6 +26,7 @@ pub use crate::{
     config::ClientConfig,
     deletion::RentalCounter,
     keygen::generate_root_secret,
+    passphrase::LockedSecret,
     request::{fetch_title, send_request},
     runner::{RunnerConfig, run_upload},
     spool::FileSpool,
@@ -35,6 +37,10 @@ pub use crate::{
 pub enum Command {
     /// Create an owner's root secret, or restore it from its recovery code
     Keygen(keygen::KeygenOptions),
+    /// Become a member with an operator's invitation, and create a root secret if you have none
+    Join { invitation: String },
+    /// Set, change or remove the passphrase of your root secret
+    Passphrase,
     /// Encrypt a film or any file, and save it on three tabs
     Upload(upload::UploadOptions),
     /// Rename a title, or add, replace or remove tracks, with no video file
@@ -71,6 +77,8 @@ pub fn run(
     let load_config = || ClientConfig::load(config_path);
     let report = match command {
         Command::Keygen(options) => keygen::create_key(options, config_path)?,
+        Command::Join { invitation } => keygen::join_cluster(&invitation, config_path)?,
+        Command::Passphrase => keygen::change_passphrase(config_path)?,
         Command::Upload(options) => upload::upload_file(&load_config()?, options)?,
         Command::Grant(options) => access::grant_link(&load_config()?, options)?,
         Command::Revoke(options) => access::revoke_access(&load_config()?, options)?,

@@ -1,17 +1,16 @@
 //! Single requests to the cluster.
 
-use std::time::Duration;
-
-use anyhow::{anyhow, bail, ensure};
+use anyhow::bail;
+use blindcast_authoring::summary::{
+    REQUEST_TIMEOUT, create_mismatch_error, create_timeout_error, extract_summary,
+    open_deliverable_title,
+};
 use blindcast_client_core::owner::{ClientEvent, OwnerClient, OwnerClientConfig};
-use blindcast_format::{ClusterId, SigningKey, TitleId, VerifiedHeader};
+use blindcast_format::{ClusterId, SigningKey, TitleId};
 use blindcast_keys::LinkIssuer;
 use blindcast_protocol::owner::{Request, RequestError, Response, TitleSummary};
 
 use crate::ClientConfig;
-
-/// Covers a router failover followed by a leader election.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Sends `request` as `signing_key`, and repeats it across router failures until a timeout.
 ///
@@ -47,9 +46,7 @@ async fn send_to_cluster(
         }
     });
     let result = response.await.unwrap_or_else(|_| {
-        let cause = handle.call(|client, _| client.describe_delay());
-        let cause = cause.as_deref().unwrap_or("the router has not answered");
-        Err(anyhow!("no result within {} s: {cause}", REQUEST_TIMEOUT.as_secs()))
+        Err(create_timeout_error(handle.call(|client, _| client.describe_delay())))
     });
     *cluster = handle.call(|client, _| client.get_cluster_id());
     handle.shutdown().await;
@@ -90,45 +87,11 @@ pub(crate) fn describe_archiving(is_archived: bool) -> &'static str {
     "\nThis is in effect, but not archived yet: a restore of the catalog could undo it."
 }
 
-pub(crate) fn create_mismatch_error() -> anyhow::Error {
-    anyhow!("the router's response does not match the request")
-}
-
-/// Verifies that the configured owner signed the header of `summary`.
-pub(crate) fn open_title(
-    config: &ClientConfig,
-    summary: &TitleSummary,
-) -> anyhow::Result<LinkIssuer> {
-    let header = VerifiedHeader::verify_signature(summary.header.clone())?;
-    let issuer = LinkIssuer::for_owner(config.get_owner()?, header);
-    let is_own = issuer.header.get_owner() == issuer.signing_key.get_public_key();
-    ensure!(is_own, "title {} belongs to another owner", issuer.header.get_title_id());
-    Ok(issuer)
-}
-
 pub(crate) fn fetch_summary(config: &ClientConfig, title: TitleId) -> anyhow::Result<TitleSummary> {
-    let Response::Title(summary) = execute_request(config, Request::GetTitle { title })? else {
-        return Err(create_mismatch_error());
-    };
-    ensure!(summary.header.get_unverified().description.title_id == title, create_mismatch_error());
-    Ok(*summary)
-}
-
-/// Like [`open_title`], but fails if routers would refuse every link.
-pub(crate) fn open_deliverable_title(
-    config: &ClientConfig,
-    summary: &TitleSummary,
-) -> anyhow::Result<LinkIssuer> {
-    let issuer = open_title(config, summary)?;
-    ensure!(
-        !summary.is_taken_down,
-        "no link to title {} can work: the operator has taken the title down",
-        issuer.header.get_title_id()
-    );
-    Ok(issuer)
+    extract_summary(execute_request(config, Request::GetTitle { title })?, title)
 }
 
 /// Returns the issuer of links to the latest revision of `title`, unless it is frozen. Blocks.
 pub fn fetch_title(config: &ClientConfig, title: TitleId) -> anyhow::Result<LinkIssuer> {
-    open_deliverable_title(config, &fetch_summary(config, title)?)
+    open_deliverable_title(config.get_owner()?, &fetch_summary(config, title)?)
 }

@@ -1,96 +1,47 @@
-//! Raw files and packaged films as sources for the uploader.
+//! Files on disk and ffmpeg's output as sources for the uploader.
 
 use std::{io, sync::Arc};
 
-use anyhow::ensure;
-use blindcast_client_core::owner::{Source, SourceSegment, SourceTrack};
+use blindcast_authoring::source::{self, PackagedTracks};
+use blindcast_client_core::owner::Source;
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_media::PackagedFilm;
 use blindcast_title::Metadata;
 
 use crate::input::InputFile;
 
-/// Segments per key range of a raw file. A change of length re-encrypts only the last range.
-const RAW_RANGE_LENGTH: usize = 256;
-
-pub(crate) fn create_raw_source(input: Arc<InputFile>, name: Option<String>) -> Source {
+pub(crate) fn create_raw_source(input: &Arc<InputFile>, name: Option<String>) -> Source {
     let file_name = input.path.file_name().unwrap_or_default().to_string_lossy();
-    let metadata =
-        Metadata::describe_raw_file(name.unwrap_or_else(|| file_name.into()), input.length);
-    let segments: Vec<_> = input
-        .list_block_lengths()
-        .map(|length| SourceSegment { start_ms: 0, duration_ms: 0, length })
-        .collect();
-    let track = SourceTrack {
-        name: metadata.tracks[0].name.clone(),
-        initialization: Vec::new(),
-        range_lengths: segments.chunks(RAW_RANGE_LENGTH).map(|range| range.len() as u32).collect(),
-        segments,
-    };
-    let read_segment = move |_: TrackIndex, segment: SegmentIndex, buffer: &mut [u8]| {
-        input.read_block(segment.0 as usize, buffer)
-    };
-    Source {
-        metadata: metadata.encode(),
-        cut: Vec::new(),
-        tracks: vec![track],
-        reader: Arc::new(read_segment),
-    }
+    let name = name.unwrap_or_else(|| file_name.into());
+    let (metadata, file) = (Metadata::describe_raw_file(name, input.content.length), input.clone());
+    source::create_raw_source(&metadata, &input.content, move |index, buffer| {
+        file.read_block(index, buffer)
+    })
 }
 
-/// Returns the tracks of `metadata`: from `film` if it has them, and otherwise inherited.
 pub(crate) fn create_source(
     metadata: &Metadata,
     film: Option<PackagedFilm>,
 ) -> anyhow::Result<Source> {
-    let duration_ms = metadata.timeline.get_duration_ms();
-    ensure!(
-        duration_ms <= u32::MAX.into(),
-        "the film lasts {duration_ms} ms: expected at most {}",
-        u32::MAX
-    );
-    let (tracks, film_indices): (Vec<_>, Vec<_>) = (metadata.tracks.iter())
-        .map(|track| {
-            match film
-                .as_ref()
-                .and_then(|film| Some((film, film.metadata.find_track(&track.name)?)))
-            {
-                Some((film, index)) => (describe_track(film, index), Some(index)),
-                None => (SourceTrack::inherit(track.name.clone()), None),
-            }
-        })
-        .unzip();
-    // Range keys depend on segment indices. If those moved, an old key could open another chapter.
-    let chapter_ends = (0..metadata.chapters.len()).flat_map(|index| {
-        [metadata.get_chapter_times_ms(index).end, metadata.get_chapter_segments(index).end.into()]
-    });
-    let (cut, metadata) = (chapter_ends.flat_map(u64::to_le_bytes).collect(), metadata.encode());
-    let read_segment = move |track: TrackIndex, segment: SegmentIndex, buffer: &mut [u8]| {
-        let packaged = film.as_ref().zip(film_indices[usize::from(track.0)]);
-        let (film, track) =
-            packaged.ok_or_else(|| io::Error::other("an inherited track has no plaintext"))?;
-        film.read_segment(track, segment).map(|bytes| buffer.copy_from_slice(&bytes))
-    };
-    Ok(Source { metadata, cut, tracks, reader: Arc::new(read_segment) })
+    source::create_source(metadata, film.map(FilmTracks))
 }
 
-fn describe_track(film: &PackagedFilm, track_index: TrackIndex) -> SourceTrack {
-    let metadata = &film.metadata;
-    let track = &metadata.tracks[usize::from(track_index.0)];
-    let ranges =
-        (0..metadata.chapters.len()).map(|index| metadata.get_track_segments(track, index));
-    let describe_segment = |segment| {
-        let times_ms = metadata.get_segment_times_ms(track, segment);
-        SourceSegment {
-            start_ms: times_ms.start as u32,
-            duration_ms: (times_ms.end - times_ms.start) as u32,
-            length: film.get_segment_length(track_index, segment) as u32,
-        }
-    };
-    SourceTrack {
-        name: track.name.clone(),
-        initialization: film.get_initialization(track_index),
-        range_lengths: ranges.clone().map(|range| range.len() as u32).collect(),
-        segments: ranges.flatten().map(SegmentIndex).map(describe_segment).collect(),
+struct FilmTracks(PackagedFilm);
+
+impl PackagedTracks for FilmTracks {
+    fn get_metadata(&self) -> &Metadata {
+        &self.0.metadata
+    }
+
+    fn get_initialization(&self, track: TrackIndex) -> Vec<u8> {
+        self.0.get_initialization(track)
+    }
+
+    fn get_segment_length(&self, track: TrackIndex, segment: SegmentIndex) -> usize {
+        self.0.get_segment_length(track, segment)
+    }
+
+    fn read_segment(&self, track: TrackIndex, segment: SegmentIndex) -> io::Result<Vec<u8>> {
+        self.0.read_segment(track, segment)
     }
 }

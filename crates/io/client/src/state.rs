@@ -2,10 +2,10 @@
 
 use std::{fs, path::PathBuf};
 
-use blindcast_client_core::owner::KnownEpochs;
-use blindcast_format::{ClusterId, MerkleRoot, TitleId};
+use blindcast_authoring::revision::TitleState;
+use blindcast_format::{ClusterId, TitleId};
 use blindcast_process::files::{read_json, write_json};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Serialize, de::DeserializeOwned};
 
 /// Names the directory of the files' current format.
 const VERSION: &str = "v1";
@@ -14,12 +14,6 @@ const VERSION: &str = "v1";
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DeviceState {
     pub(crate) directory: Option<PathBuf>,
-}
-
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct TitleState {
-    pub(crate) epochs: KnownEpochs,
-    pub(crate) deleted_roots: Vec<MerkleRoot>,
 }
 
 /// A JSON file with one value.

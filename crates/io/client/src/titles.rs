@@ -2,16 +2,14 @@
 
 use std::fmt::Write;
 
+use blindcast_authoring::summary::{create_mismatch_error, open_title, read_metadata};
 use blindcast_format::TitleId;
 use blindcast_protocol::owner::{PackHolders, Request, Response, Status};
 use blindcast_title::Metadata;
 use indicatif::DecimalBytes;
 use serde_json::json;
 
-use crate::{
-    ClientConfig, Report,
-    request::{create_mismatch_error, execute_request, open_title},
-};
+use crate::{ClientConfig, Report, request::execute_request};
 
 /// A name comes from a file's tags, which must not control the terminal.
 pub(crate) fn format_name(metadata: &Metadata) -> String {
@@ -27,8 +25,8 @@ pub(crate) fn list_titles(config: &ClientConfig) -> anyhow::Result<Report> {
         format!("{:32}  {:>8}  {:>10}  {:>9}  NAME", "TITLE ID", "DURATION", "STORED", "REVISIONS");
     let mut titles = Vec::new();
     for summary in summaries {
-        let issuer = open_title(config, &summary)?;
-        let metadata = Metadata::decode(&issuer.decrypt_metadata()?)?;
+        let issuer = open_title(config.get_owner()?, &summary)?;
+        let metadata = read_metadata(&issuer)?;
         let (title_id, duration_ms) =
             (issuer.header.get_title_id(), metadata.timeline.get_duration_ms());
         let duration = match duration_ms / 1000 {

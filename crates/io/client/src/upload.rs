@@ -3,18 +3,22 @@
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 use anyhow::ensure;
+use blindcast_authoring::{
+    identity::{InputKind, UploadInputs},
+    revision::merge_tracks,
+    summary::read_metadata,
+};
 use blindcast_client_core::owner::{Source, UploadConfig};
 use blindcast_format::{Fingerprint, TitleId};
 use blindcast_keys::{LinkIssuer, RootSecret};
 use blindcast_media::{PackageOptions, Rendition, WorkDirectory, package_film};
 use blindcast_title::Metadata;
-use serde::Serialize;
 
 use crate::{
     ClientConfig, Report,
     edit::{EditOptions, edit_title},
     input::{InputFile, TrackFiles},
-    latest::{TrackRemovals, merge_tracks, save_on_latest},
+    latest::{TrackRemovals, save_on_latest},
     progress::ProgressDisplay,
     save::{create_report, create_upload_config, save_revision},
     source::{create_raw_source, create_source},
@@ -68,11 +72,17 @@ pub(crate) fn upload_file(config: &ClientConfig, options: UploadOptions) -> anyh
         let work = upload.open_work_directory(&package)?;
         let (source_upload, source_work) = (upload.clone(), work.clone());
         let create_source = move || source_upload.create_source(package, latest, &source_work);
-        save_revision(config, upload_config, upload.input.length, &upload.display, create_source)
-            .inspect(|_| work.remove())
+        save_revision(
+            config,
+            upload_config,
+            upload.input.content.length,
+            &upload.display,
+            create_source,
+        )
+        .inspect(|_| work.remove())
     })?;
     let issuer = LinkIssuer::for_owner(&upload.owner, saved.revision.get_header().clone());
-    let metadata = Metadata::decode(&issuer.decrypt_metadata()?)?;
+    let metadata = read_metadata(&issuer)?;
     if is_new_title {
         // Another device may have saved the file first.
         upload.check_identity(&metadata)?;
@@ -88,28 +98,26 @@ impl Upload {
     fn open(options: UploadOptions, owner: RootSecret) -> anyhow::Result<Self> {
         let display = ProgressDisplay::new();
         let track_files = TrackFiles::open(&options.package, &owner, &display)?;
-        // A master and the film that is packaged from it are two titles.
-        let domain = if options.raw { b"raw\0" } else { b"film" };
-        let input = Arc::new(InputFile::open(&options.file, &owner, domain, &display)?);
+        let kind = if options.raw { InputKind::Raw } else { InputKind::Film };
+        let input = Arc::new(InputFile::open(&options.file, &owner, kind, &display)?);
         // A write during the hashing would have made the digest that of a mixture.
         input.check_version()?;
-        let title_id = options.revision_of.unwrap_or(input.digest.to_title_id());
+        let title_id = options.revision_of.unwrap_or(input.content.digest.to_title_id());
         Ok(Self { options, owner, title_id, input, track_files, display })
     }
 
-    fn compute_fingerprint(&self, settings: impl Serialize) -> Fingerprint {
-        let content = (self.input.digest.0, self.track_files.list_digests(), settings);
-        let content = postcard::to_vec(&content).expect("digests and settings have an encoding");
-        self.owner.compute_fingerprint(self.title_id, &content)
+    fn get_inputs(&self) -> UploadInputs<'_> {
+        UploadInputs {
+            owner: &self.owner,
+            title_id: self.title_id,
+            digest: self.input.content.digest,
+            track_digests: self.track_files.list_digests(),
+        }
     }
 
-    /// Covers the content of the files and the explicit media options, but no name.
     fn compute_source_fingerprint(&self) -> Fingerprint {
         let UploadOptions { package, removals, .. } = &self.options;
-        self.compute_fingerprint((
-            package.describe_settings(),
-            BTreeSet::from_iter(&removals.names),
-        ))
+        self.get_inputs().compute_source_fingerprint(&package.describe_settings(), &removals.names)
     }
 
     /// Version 1 fingerprints covered the renditions and `--name`, and no other option existed.
@@ -122,9 +130,7 @@ impl Upload {
             return Vec::new();
         }
         let sizes: BTreeSet<_> = package.renditions.iter().map(|size| size.short_side).collect();
-        [None, latest.map(|latest| &latest.name)]
-            .map(|name| self.compute_fingerprint((&sizes, name)))
-            .into()
+        self.get_inputs().list_version_1_fingerprints(&sizes, latest.map(|latest| &*latest.name))
     }
 
     fn is_renaming(&self, saved: &Metadata) -> bool {
@@ -169,9 +175,11 @@ impl Upload {
         package
     }
 
-    /// The key has the file's version, because an interrupted run cannot have checked its input.
+    /// The key has the files' versions, because an interrupted run cannot have checked its input.
     fn open_work_directory(&self, package: &PackageOptions) -> anyhow::Result<WorkDirectory> {
-        let key = self.compute_fingerprint((package.describe_settings(), self.input.version));
+        let versions: Vec<_> = self.track_files.0.iter().map(|(_, file)| file.version).collect();
+        let settings = (package.describe_settings(), self.input.version, versions);
+        let key = self.get_inputs().compute_fingerprint(settings);
         Ok(WorkDirectory::open(&key.0)?)
     }
 
@@ -182,7 +190,7 @@ impl Upload {
         work: &WorkDirectory,
     ) -> anyhow::Result<Source> {
         if self.options.raw {
-            return Ok(create_raw_source(self.input.clone(), package.name));
+            return Ok(create_raw_source(&self.input, package.name));
         }
         let film = package_film(&self.input.path, &package, work, &|progress| {
             self.display.show_packaging(progress)
@@ -198,7 +206,7 @@ impl Upload {
             latest.as_ref().is_some_and(|latest| latest.timeline == film.metadata.timeline);
         let mut tracks = latest.map(|latest| latest.tracks).unwrap_or_default();
         tracks.retain(|track| !track.is_video() || is_packaged(&track.name));
-        let tracks = merge_tracks(tracks, &film.metadata.tracks, &self.options.removals)?;
+        let tracks = merge_tracks(tracks, &film.metadata.tracks, &self.options.removals.names)?;
         for track in tracks.iter().filter(|track| track.is_audio() && !is_packaged(&track.name)) {
             ensure!(
                 has_same_timeline,

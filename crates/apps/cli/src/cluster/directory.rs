@@ -147,7 +147,9 @@ impl ClusterDirectory {
             if path.exists() { ClientConfig::load(Some(&path))? } else { ClientConfig::default() };
         config.router_urls = self.list_router_urls();
         config.storefront_url = Some(self.get_storefront_url());
-        config.root_secret.get_or_insert_with(generate_root_secret);
+        if !config.has_owner() {
+            config.root_secret = Some(generate_root_secret());
+        }
         Ok(config)
     }
 

@@ -1,5 +1,7 @@
 //! `blindcast member`.
 
+use std::time::Duration;
+
 use anyhow::Context;
 use blindcast_catalog::Command;
 use blindcast_format::PublicKey;
@@ -24,6 +26,23 @@ pub enum MemberCommand {
         /// Size of one copy of everything that the owner may store [default for a new member: 500GB]
         #[arg(long, value_name = "SIZE")]
         quota: Option<ByteSize>,
+    },
+    /// Print a link with which one owner joins, in Studio or with `join`
+    Invite {
+        #[arg(long)]
+        name: String,
+        /// Size of one copy of everything that the owner may store [default: 500GB]
+        #[arg(long, value_name = "SIZE")]
+        quota: Option<ByteSize>,
+        /// Time until routers refuse the link
+        #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = humantime::parse_duration)]
+        expires: Duration,
+        /// Where Studio is served; without it, the link works only with `join`
+        #[arg(long, value_name = "URL", env = "BLINDCAST_STUDIO")]
+        studio_url: Option<String>,
+        /// The storefront that `join` writes to the client configuration
+        #[arg(long, value_name = "URL", env = "BLINDCAST_STOREFRONT")]
+        storefront_url: Option<String>,
     },
     /// Freeze a member's titles: they remain, and only the operator can change them
     Remove {
@@ -61,6 +80,13 @@ impl MemberCommand {
                 let receipt = client.set_member(key, &member.name, member.quota_bytes).await?;
                 let entry = MemberEntry { key, member };
                 Ok(Report { text: format_member(&entry), json: json!(entry) }.add_receipt(receipt))
+            }
+            Self::Invite { name, quota, expires, studio_url, storefront_url } => {
+                let quota_bytes = quota.unwrap_or(DEFAULT_QUOTA).0;
+                let link = client.create_invitation(name, quota_bytes, expires, storefront_url);
+                let text = link.to_url(studio_url.as_deref().unwrap_or("blindcast://join"));
+                let expires_at = link.invitation.get_unverified().expiry_s;
+                Ok(Report { json: json!({ "link": text, "expires_at": expires_at }), text })
             }
             Self::Remove { key } => {
                 find_member(key).with_context(|| format!("{key} is not a member"))?;

@@ -11,6 +11,7 @@ use blindcast_catalog::{Command, RouterRecord};
 use blindcast_format::{PublicKey, SigningKey, TitleId};
 use blindcast_native::get_wall_time;
 use blindcast_process::http::to_http_url;
+use blindcast_protocol::invitation::{Invitation, InvitationLink};
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
@@ -197,6 +198,20 @@ impl OperatorClient {
         quota_bytes: u64,
     ) -> anyhow::Result<CommandReceipt> {
         self.execute(&Command::SetMember { key, name: name.to_owned(), quota_bytes }).await
+    }
+
+    /// Signs an invitation. No router learns of it until it is used.
+    pub fn create_invitation(
+        &self,
+        name: String,
+        quota_bytes: u64,
+        lifetime: Duration,
+        storefront_url: Option<String>,
+    ) -> InvitationLink {
+        let expiry_s = (get_wall_time() + lifetime).to_unix_seconds();
+        let invitation =
+            self.key.sign(Invitation { id: rand::random(), name, quota_bytes, expiry_s });
+        InvitationLink { invitation, router_urls: self.router_urls.clone(), storefront_url }
     }
 
     /// A request that arrives late does not delete a later upload of `title`.

@@ -8,7 +8,7 @@ use blindcast_format::{
     Epoch, Manifest, MerkleRoot, PublicKey, Revision, RevisionDescription, Ticket, TicketClaims,
     TicketId,
 };
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{Timestamp, invitation::Invitation};
 
 use crate::{Fixture, OPERATOR, TITLE};
 
@@ -162,4 +162,39 @@ fn retired_archive_enrolls_again_only_if_allowed() {
     fixture.apply(Command::AllowArchive { key }).unwrap();
     enroll().unwrap();
     assert!(fixture.catalog.has_archive());
+}
+
+#[test]
+fn cycles_of_uploads_and_deletions_take_at_most_twice_the_quota_on_an_archive() {
+    let fixture = Fixture::new();
+    fixture.enroll(fixture.owner, 2);
+    fixture.apply(Command::EnrollArchive { key: ARCHIVE, name: String::new() }).unwrap();
+    for _ in 0..2 {
+        fixture.save_revision(&[1, 2]);
+        fixture.apply(fixture.create_deletion(fixture.owner)).unwrap();
+    }
+    assert!(matches!(fixture.reserve(1, &[1]), Err(Rejection::RetentionExceeded { .. })));
+    fixture.advance_clock(RETENTION_PERIOD + CLOCK_STEP);
+    fixture.save_revision(&[1, 2]);
+}
+
+#[test]
+fn invitation_enrolls_one_key_and_never_ends_a_freeze() {
+    let fixture = Fixture::new();
+    let join = |key, id| {
+        let invitation =
+            Invitation { id: [id; 16], name: "member".into(), quota_bytes: 5, expiry_s: 0 };
+        fixture.apply(Command::Join { key, invitation })
+    };
+    let [first, second] = [20, 21].map(|byte| PublicKey([byte; 32]));
+    join(first, 1).unwrap();
+    join(first, 1).expect("a repeated command succeeds");
+    assert_eq!(fixture.catalog.get_member(first).unwrap().quota_bytes, 5);
+    assert_eq!(join(second, 1), Err(Rejection::InvitationUsed));
+    fixture.apply(Command::RemoveMember { key: first }).unwrap();
+    assert_eq!(join(first, 1), Err(Rejection::InvitationUsed));
+
+    fixture.save_revision(&[1]);
+    fixture.apply(Command::RemoveMember { key: fixture.owner }).unwrap();
+    assert_eq!(join(fixture.owner, 2), Err(Rejection::NotEnrolled { owner: fixture.owner }));
 }

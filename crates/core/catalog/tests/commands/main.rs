@@ -245,7 +245,7 @@ fn denies_revoked_tickets_and_those_of_a_title_that_is_taken_down() {
     let tickets = [
         Ticket::issue(&fixture.key, None, create_claims(1)),
         Ticket::issue(&fixture.key, None, create_claims(2)),
-        Ticket::issue(&delegate, Some(fixture.key.sign(delegation)), create_claims(3)),
+        Ticket::issue(&delegate, Some(fixture.key.sign(delegation.clone())), create_claims(3)),
     ];
     let list_denials = || {
         tickets
@@ -264,6 +264,18 @@ fn denies_revoked_tickets_and_those_of_a_title_that_is_taken_down() {
     fixture.apply(Command::SetTakedown { title, is_taken_down: true }).unwrap();
     assert_eq!(list_denials()[1], Some(AccessError::TakenDown { title }));
     assert_eq!(fixture.reserve(3, &[2]), Err(Rejection::TakenDown { title }));
+
+    // A delegation names no root, so its revocation must outlive a deletion.
+    fixture.apply(Command::SetTakedown { title, is_taken_down: false }).unwrap();
+    fixture.apply(fixture.create_deletion(requester)).unwrap();
+    fixture.commit(1, &fixture.reserve(1, &[1]).unwrap()).unwrap();
+    let root = fixture.catalog.get_title(title).unwrap().revisions[0];
+    let claims = TicketClaims { root, ..create_claims(4) };
+    let ticket = Ticket::issue(&delegate, Some(fixture.key.sign(delegation)), claims);
+    assert_eq!(
+        fixture.catalog.check_ticket(fixture.now, &ticket).err(),
+        Some(AccessError::Revoked)
+    );
 }
 
 /// A replica on a disk that fails to read revisions.

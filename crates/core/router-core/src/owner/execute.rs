@@ -9,6 +9,7 @@ use blindcast_format::{
 };
 use blindcast_protocol::{
     PeerAddress,
+    invitation::Invitation,
     owner::{Holders, NewPack, Request, RequestError, RequestResult, Response},
     signal::Source,
 };
@@ -81,6 +82,9 @@ pub(super) fn plan_action(
             let (lease, revision) = (LeaseId(lease), revision.clone());
             Command::Commit { owner: key, lease, revision }
         }
+        Request::Join { ref invitation } => {
+            Command::Join { key, invitation: verify_invitation(context, invitation)? }
+        }
         Request::Release { lease } => {
             authorize_reader(context, key)?;
             Command::Release { owner: key, lease: LeaseId(lease) }
@@ -116,6 +120,20 @@ pub(super) fn is_operator(context: &Context, key: PublicKey) -> bool {
 pub(super) fn authorize_member(context: &Context, key: PublicKey) -> Result<Member, RequestError> {
     let member = context.catalog.get_member(key).filter(|member| member.is_enrolled);
     member.ok_or_else(|| convert_rejection(Rejection::NotEnrolled { owner: key }))
+}
+
+fn verify_invitation(
+    context: &Context,
+    signed: &Signed<Invitation>,
+) -> Result<Invitation, RequestError> {
+    let cause = match signed.verify().ok().filter(|_| is_operator(context, signed.get_signer())) {
+        None => "is not from this cluster's operator",
+        Some(invitation) if invitation.expiry_s <= context.wall_time.to_unix_seconds() => {
+            "has expired: ask the operator for another"
+        }
+        Some(invitation) => return Ok(invitation.clone()),
+    };
+    Err(RequestError::Refused(format!("the invitation {cause}")))
 }
 
 /// Accepts the operator and enrolled members.

@@ -1,0 +1,8 @@
+//! What the command line and Studio both do with an owner's titles, without I/O.
+//!
+//! Both derive a title's identity and its sources here, so one file is one title from either.
+
+pub mod identity;
+pub mod revision;
+pub mod source;
+pub mod summary;

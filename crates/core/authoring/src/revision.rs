@@ -1,0 +1,70 @@
+//! A title's latest revision, which the next one keeps except for what an edit names.
+
+use anyhow::ensure;
+use blindcast_client_core::owner::{BaseRevision, KnownEpochs};
+use blindcast_format::{MerkleRoot, VerifiedHeader};
+use blindcast_keys::RootSecret;
+use blindcast_protocol::owner::TitleSummary;
+use blindcast_title::{Metadata, Track};
+use serde::{Deserialize, Serialize};
+
+use crate::summary::{open_title, read_metadata};
+
+/// Attempts to save a revision. Each concurrent change of the title costs one.
+pub const MAX_ATTEMPT_COUNT: usize = 16;
+
+/// What a device remembers of a title, so that it need not trust routers for it.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct TitleState {
+    pub epochs: KnownEpochs,
+    deleted_roots: Vec<MerkleRoot>,
+}
+
+impl TitleState {
+    pub fn record_deletion(&mut self, latest: &VerifiedHeader, roots: &[MerkleRoot]) {
+        self.epochs.record_deletion(latest.get_description());
+        self.deleted_roots.extend(roots);
+    }
+}
+
+pub fn open_latest(
+    owner: &RootSecret,
+    summary: &TitleSummary,
+    state: &TitleState,
+) -> anyhow::Result<(BaseRevision, Metadata)> {
+    let issuer = open_title(owner, summary)?;
+    let (title, root) = (issuer.header.get_title_id(), issuer.header.get_root());
+    ensure!(
+        !state.deleted_roots.contains(&root),
+        "the router lists a revision of title {title} that this device deleted: delete it again"
+    );
+    let metadata = read_metadata(&issuer)?;
+    let track_names = metadata.tracks.iter().map(|track| track.name.clone()).collect();
+    Ok((BaseRevision { root: Some(root), track_names }, metadata))
+}
+
+/// Replaces the tracks that have the name of an `added` one, appends the others, and removes some.
+pub fn merge_tracks(
+    mut tracks: Vec<Track>,
+    added: &[Track],
+    removed_names: &[String],
+) -> anyhow::Result<Vec<Track>> {
+    for track in added {
+        match tracks.iter_mut().find(|other| other.name == track.name) {
+            Some(replaced) => replaced.clone_from(track),
+            None => tracks.push(track.clone()),
+        }
+    }
+    let names: Vec<_> = tracks.iter().map(|track| &*track.name).collect();
+    for name in removed_names {
+        ensure!(
+            names.contains(&&**name),
+            "the title has no track {name:?}: its tracks are {}",
+            names.join(", ")
+        );
+        ensure!(name != names[0], "track {name:?} is the title's main track: use `delete`");
+    }
+    tracks.retain(|track| !removed_names.contains(&track.name));
+    blindcast_packaging::number_duplicate_labels(&mut tracks);
+    Ok(tracks)
+}

@@ -1,0 +1,105 @@
+//! Raw files and packaged tracks as sources for the uploader.
+
+use std::{io, sync::Arc};
+
+use anyhow::ensure;
+use blindcast_client_core::owner::{Source, SourceSegment, SourceTrack};
+use blindcast_format::{SegmentIndex, TrackIndex};
+use blindcast_title::Metadata;
+
+use crate::identity::HashedInput;
+
+/// Segments per key range of a raw file. A change of length re-encrypts only the last range.
+const RAW_RANGE_LENGTH: usize = 256;
+
+/// Segmented tracks, which are numbered as in their own metadata.
+pub trait PackagedTracks: Send + Sync + 'static {
+    fn get_metadata(&self) -> &Metadata;
+    fn get_initialization(&self, track: TrackIndex) -> Vec<u8>;
+    fn get_segment_length(&self, track: TrackIndex, segment: SegmentIndex) -> usize;
+    fn read_segment(&self, track: TrackIndex, segment: SegmentIndex) -> io::Result<Vec<u8>>;
+}
+
+/// `read_block` fills a buffer with the block at an index, and checks it against `content`.
+pub fn create_raw_source(
+    metadata: &Metadata,
+    content: &HashedInput,
+    read_block: impl Fn(usize, &mut [u8]) -> io::Result<()> + Send + Sync + 'static,
+) -> Source {
+    let segments: Vec<_> = content
+        .list_block_lengths()
+        .map(|length| SourceSegment { start_ms: 0, duration_ms: 0, length })
+        .collect();
+    let track = SourceTrack {
+        name: metadata.tracks[0].name.clone(),
+        initialization: Vec::new(),
+        range_lengths: segments.chunks(RAW_RANGE_LENGTH).map(|range| range.len() as u32).collect(),
+        segments,
+    };
+    let read_segment = move |_: TrackIndex, segment: SegmentIndex, buffer: &mut [u8]| {
+        read_block(segment.0 as usize, buffer)
+    };
+    Source {
+        metadata: metadata.encode(),
+        cut: Vec::new(),
+        tracks: vec![track],
+        reader: Arc::new(read_segment),
+    }
+}
+
+/// Returns the tracks of `metadata`: from `film` if it has them, and otherwise inherited.
+pub fn create_source(
+    metadata: &Metadata,
+    film: Option<impl PackagedTracks>,
+) -> anyhow::Result<Source> {
+    let duration_ms = metadata.timeline.get_duration_ms();
+    ensure!(
+        duration_ms <= u32::MAX.into(),
+        "the film lasts {duration_ms} ms: expected at most {}",
+        u32::MAX
+    );
+    let (tracks, film_indices): (Vec<_>, Vec<_>) = (metadata.tracks.iter())
+        .map(|track| {
+            match film
+                .as_ref()
+                .and_then(|film| Some((film, film.get_metadata().find_track(&track.name)?)))
+            {
+                Some((film, index)) => (describe_track(film, index), Some(index)),
+                None => (SourceTrack::inherit(track.name.clone()), None),
+            }
+        })
+        .unzip();
+    // Range keys depend on segment indices. If those moved, an old key could open another chapter.
+    let chapter_ends = (0..metadata.chapters.len()).flat_map(|index| {
+        [metadata.get_chapter_times_ms(index).end, metadata.get_chapter_segments(index).end.into()]
+    });
+    let (cut, metadata) = (chapter_ends.flat_map(u64::to_le_bytes).collect(), metadata.encode());
+    let read_segment = move |track: TrackIndex, segment: SegmentIndex, buffer: &mut [u8]| {
+        let packaged = film.as_ref().zip(film_indices[usize::from(track.0)]);
+        let (film, track) =
+            packaged.ok_or_else(|| io::Error::other("an inherited track has no plaintext"))?;
+        film.read_segment(track, segment).map(|bytes| buffer.copy_from_slice(&bytes))
+    };
+    Ok(Source { metadata, cut, tracks, reader: Arc::new(read_segment) })
+}
+
+fn describe_track(film: &impl PackagedTracks, track_index: TrackIndex) -> SourceTrack {
+    let metadata = film.get_metadata();
+    let track = &metadata.tracks[usize::from(track_index.0)];
+    let ranges =
+        (0..metadata.chapters.len()).map(|index| metadata.get_track_segments(track, index));
+    let describe_segment = |segment| {
+        let times_ms = metadata.get_segment_times_ms(track, segment);
+        SourceSegment {
+            start_ms: times_ms.start as u32,
+            duration_ms: (times_ms.end - times_ms.start) as u32,
+            length: film.get_segment_length(track_index, segment) as u32,
+        }
+    };
+    SourceTrack {
+        name: track.name.clone(),
+        initialization: film.get_initialization(track_index),
+        range_lengths: ranges.clone().map(|range| range.len() as u32).collect(),
+        segments: ranges.flatten().map(SegmentIndex).map(describe_segment).collect(),
+    }
+}
