@@ -215,6 +215,8 @@ fn refuses_other_owners_and_invalid_listings() {
         ("--offer=film=3,50", "invalid amount"),
         ("--poster=poster.svg", "not a JPEG, PNG or WebP"),
         ("--currency=euro", "invalid currency"),
+        ("--currency=UDS", "invalid currency"),
+        ("--offer=film=3.505", "EUR has 2 decimals"),
     ] {
         cluster.assert_failure(&["publish", title_id, "--offer=chapters=1", option], expected);
     }
@@ -228,4 +230,64 @@ fn refuses_other_owners_and_invalid_listings() {
     for command in ["voucher", "rentals", "unpublish"] {
         cluster.assert_failure(&[command, title_id, "--config=other.toml"], "another owner");
     }
+}
+
+#[test]
+fn removed_member_changes_nothing_and_rentals_continue() {
+    let cluster = Cluster::start(1, 3);
+    let mut config =
+        blindcast_client::ClientConfig::load(Some(&cluster.get_config_path())).unwrap();
+    let member = config.root_secret.insert(blindcast_client::generate_root_secret());
+    let key = member.derive_signing_key().get_public_key().to_string();
+    config.save(&cluster.get_path("member.toml")).unwrap();
+    cluster.run_command(&["member", "add", &key]);
+    let film = support::Film::generate(&cluster.get_path(""));
+    let as_member = "--config=member.toml";
+    let title_id = &*cluster.upload_file(&film.path, &[as_member]).title_id;
+    cluster.run_command(&["publish", title_id, "--offer=film=free", as_member]);
+    let viewer = Viewer::new(&cluster, title_id);
+    assert_eq!(viewer.claim_offer("film", None), 200);
+
+    cluster.run_command(&["member", "remove", &key]);
+    for command in [&["publish"][..], &["voucher"], &["unpublish"], &["rentals", "--revoke=1"]] {
+        cluster.assert_failure(&[command, &[title_id, as_member]].concat(), "member");
+    }
+    cluster.run_command(&["seek", &viewer.fetch_link().unwrap(), "--time", "9", "-o", "clip.mp4"]);
+}
+
+#[test]
+fn answers_with_more_idle_connections_than_file_descriptors_and_logs_no_secret() {
+    let cluster = Cluster::start(1, 3);
+    let (_, upload) = cluster.upload_film();
+    let viewer = Viewer::new(&cluster, &upload.title_id);
+    let is_running = || viewer.client.get(viewer.base_url.join("healthz").unwrap()).send().is_ok();
+    cluster.storefront.send_signal(Signal::KILL);
+    wait_until("the storefront has stopped", || !is_running());
+    let (log_path, webhook_key) = (cluster.get_path("trace.log"), BASE64.encode(&WEBHOOK_KEY));
+    let mut command = std::process::Command::new("prlimit");
+    command.arg("--nofile=128").args(&cluster.storefront.command).arg("--log=trace");
+    command.arg(format!("--webhook-secret=whsec_{webhook_key}"));
+    let _storefront =
+        ChildGuard(command.stderr(std::fs::File::create(&log_path).unwrap()).spawn().unwrap());
+    wait_until("the storefront has started", is_running);
+
+    let address = ("127.0.0.1", viewer.base_url.port().unwrap());
+    let _idle_connections = [(); 200].map(|()| std::net::TcpStream::connect(address).unwrap());
+    cluster.run_command(&["publish", &upload.title_id, "--offer=film=1"]);
+    let vouchers = cluster.run_command(&["voucher", &upload.title_id]);
+    let code = vouchers["codes"][0].as_str().unwrap();
+    assert_eq!(viewer.claim_offer("film", Some(code)), 200);
+    let link = viewer.fetch_link().unwrap();
+    let log = std::fs::read_to_string(log_path).unwrap();
+    assert!(log.contains("the storefront is listening"));
+    for secret in [code, &link, &webhook_key, viewer.cookie.split_once('=').unwrap().1] {
+        assert!(!log.contains(secret), "{secret}");
+    }
+
+    cluster.routers[0].send_signal(Signal::STOP);
+    let fetch_health = || viewer.fetch_path("healthz").text().unwrap();
+    wait_until("the health check names the routers", || fetch_health().contains("routers"));
+    assert!(viewer.fetch_link().is_some());
+    cluster.routers[0].send_signal(Signal::CONT);
+    wait_until("the health check recovers", || fetch_health() == "ok");
 }

@@ -2,77 +2,77 @@
 
 use std::time::Duration;
 
-use blindcast_format::{SigningKey, TitleId, VerifiedHeader};
-use blindcast_keys::{DelegatedTitle, Link, LinkIssuer};
-use blindcast_title::Metadata;
+use blindcast_format::{TicketId, TitleId};
+use blindcast_keys::Link;
 
 use crate::{
-    error::{ApiError, ApiResult},
-    store::{Rental, Store, ViewerId},
+    error::ApiResult,
+    revision::RevisionId,
+    store::{Rental, Store, Version, ViewerId},
 };
 
-/// A delegated revision with its decrypted metadata.
-pub(crate) struct TitleIssuer {
-    pub(crate) issuer: LinkIssuer,
-    pub(crate) metadata: Metadata,
-}
-
-impl TitleIssuer {
-    pub(crate) fn open(delegated: &DelegatedTitle, signing_key: &SigningKey) -> ApiResult<Self> {
-        let issuer = LinkIssuer {
-            header: VerifiedHeader::verify_signature(delegated.header.clone())
-                .map_err(ApiError::invalid)?,
-            title_key: delegated.title_key.clone(),
-            signing_key: signing_key.clone(),
-            delegation: Some(delegated.delegation.clone()),
-        };
-        let plaintext = issuer.decrypt_metadata().map_err(ApiError::invalid)?;
-        Ok(Self { metadata: Metadata::decode(&plaintext).map_err(ApiError::invalid)?, issuer })
-    }
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AccessOptions {
+    /// How long a link outlives its rentals. The default is the film's duration.
+    pub(crate) grace: Option<Duration>,
+    /// The preferred version, if the viewer has several.
+    pub(crate) revision_id: Option<RevisionId>,
+    /// The ticket of the link that is playing. Its rentals remain usable during their grace period.
+    pub(crate) ticket_id: Option<TicketId>,
 }
 
 pub(crate) struct Access {
-    /// One link for all of `rentals`.
-    pub(crate) link: Option<Link>,
-    /// The active rentals, the latest one for each scope.
-    pub(crate) rentals: Vec<Rental>,
-    pub(crate) has_expired_rental: bool,
+    /// A link for one of `versions`, and that version's revision.
+    pub(crate) link: Option<(Link, RevisionId)>,
+    pub(crate) versions: Vec<Version>,
+    /// Expired and revoked rentals that no later or active one replaces, newest first.
+    pub(crate) ended_rentals: Vec<Rental>,
 }
 
-/// Issues a link for the viewer's active rentals of a title.
+/// Issues a link for the viewer's active rentals of a title. Writes nothing.
 ///
-/// An expired rental yields no link. A link that was issued in time outlives its rentals by
-/// `grace`, or by the film's duration, so that playback in progress can finish.
+/// A link outlives its rentals by the grace period, so that playback in progress can finish.
 pub(crate) fn issue_access(
     store: &Store,
-    signing_key: &SigningKey,
-    grace: Option<Duration>,
     viewer: ViewerId,
     title_id: TitleId,
+    options: AccessOptions,
 ) -> ApiResult<Access> {
-    let TitleIssuer { issuer, metadata } =
-        TitleIssuer::open(&store.get_title(title_id)?.delegated, signing_key)?;
-    let (mut rentals, ended): (Vec<_>, Vec<_>) = (store
-        .list_viewer_rentals(viewer, Some(title_id))?)
-    .into_iter()
-    .partition(|rental| rental.is_active(store.now_s));
-    let is_renewed =
-        |ended: &Rental| rentals.iter().any(|rental| rental.scope.includes(&ended.scope));
-    let has_expired_rental = ended.iter().any(|rental| !rental.is_revoked && !is_renewed(rental));
-    // The expiry of an extension depends on the rentals before it, so the ticket covers those too.
-    let ticket_id = store.record_ticket(viewer, &rentals)?;
-    rentals.sort_by(|a, b| a.scope.cmp(&b.scope).then(b.expires_at.cmp(&a.expires_at)));
-    rentals.dedup_by(|next, previous| next.scope == previous.scope);
-    // A later revision may lack a rented chapter or track.
-    let selections: Vec<_> =
-        rentals.iter().flat_map(|rental| rental.scope.select_grant(&metadata)).flatten().collect();
-    let earliest_expiry_s = rentals.iter().map(|rental| rental.expires_at).min();
-    let Some(expiry_s) = earliest_expiry_s.filter(|_| !selections.is_empty()) else {
-        return Ok(Access { link: None, rentals, has_expired_rental });
+    let rentals = store.list_viewer_rentals(viewer, Some(title_id))?;
+    let get_link_expiry = |rental: &Rental| -> ApiResult<u64> {
+        let duration_ms =
+            store.get_revision(rental.revision_id)?.metadata.timeline.get_duration_ms();
+        let grace_s = options.grace.map_or(duration_ms.div_ceil(1000), |grace| grace.as_secs());
+        Ok(rental.expires_at.saturating_add(grace_s))
     };
-    let duration_s = metadata.timeline.get_duration_ms().div_ceil(1000);
-    let expiry_s = expiry_s.saturating_add(grace.map_or(duration_s, |grace| grace.as_secs()));
-    let link =
-        issuer.issue_link(&selections, ticket_id, Some(expiry_s)).map_err(ApiError::internal)?;
-    Ok(Access { link: Some(link), rentals, has_expired_rental })
+    let (mut usable_rentals, mut ended_rentals) = (Vec::new(), Vec::new());
+    for rental in &rentals {
+        let is_playing = !rental.is_revoked && Some(rental.ticket_id) == options.ticket_id;
+        if rental.is_active(store.now_s) || (is_playing && store.now_s < get_link_expiry(rental)?) {
+            usable_rentals.push(rental.clone());
+        }
+        let is_replaced = rentals.iter().any(|other| {
+            (other.id > rental.id || other.is_active(store.now_s))
+                && other.scope.includes(&rental.scope)
+        });
+        if !is_replaced {
+            ended_rentals.push(rental.clone());
+        }
+    }
+    let versions = store.list_versions(&usable_rentals)?;
+    let preferred =
+        versions.iter().find(|version| Some(version.revision_id) == options.revision_id);
+    let link = preferred.or(versions.first()).map(|version| {
+        let is_extended = |rental: &&Rental| {
+            (version.rentals.iter()).any(|other| {
+                other.expires_at > rental.expires_at && other.scope.includes(&rental.scope)
+            })
+        };
+        let rentals = version.rentals.iter().filter(|rental| !is_extended(rental));
+        let earliest = rentals.min_by_key(|rental| rental.expires_at);
+        let earliest = earliest.expect("a version has a rental");
+        let link = version.issue_link(earliest.ticket_id, get_link_expiry(earliest)?);
+        link.map(|link| (link, version.revision_id))
+    });
+    Ok(Access { link: link.transpose()?, versions, ended_rentals })
 }

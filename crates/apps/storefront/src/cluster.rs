@@ -1,6 +1,9 @@
 //! The storefront's requests to routers: whether they deliver a title, and ticket revocation.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use blindcast_client::send_request;
 use blindcast_client_core::reader::{Denial, EndpointConfig, ReadError, Reader, ReaderEvent};
@@ -12,29 +15,24 @@ use blindcast_protocol::{
 };
 
 use crate::{
-    access::TitleIssuer,
     error::{ApiError, ApiResult},
-    server::Storefront,
+    revision::Revision,
+    state::Storefront,
     store::StoredTitle,
 };
 
-/// Seconds for which the routers' last answer about a title is trusted.
-const CHECK_VALIDITY_S: u64 = 5;
-
-/// Pause between background checks, each of which covers one title.
-const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// Age up to which the routers' answer about a title serves requests that spend nothing.
+pub(crate) const CHECK_VALIDITY: Duration = Duration::from_secs(5);
 
 /// A viewer waits this long for a check, and otherwise gets the previous answer.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
-
-const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
 
 impl Storefront {
     /// Opens the revision as a viewer would, and returns the routers' reason if they refuse.
     ///
     /// Acceptance proves that an enrolled owner saved the revision and delegated it to this key.
-    pub(crate) async fn find_denial(&self, title: &TitleIssuer) -> ApiResult<Option<String>> {
-        let link = title.issuer.issue_link(&[], TicketId(rand::random()), None);
+    pub(crate) async fn find_denial(&self, revision: &Revision) -> ApiResult<Option<String>> {
+        let link = revision.issuer.issue_link(&[], TicketId(rand::random()), None);
         let identity = SigningKey::from_seed(&rand::random());
         let router_urls = self.client_config.router_urls.clone();
         let config = EndpointConfig::new(router_urls, identity, Role::Client, rand::random());
@@ -59,37 +57,86 @@ impl Storefront {
         }
     }
 
-    /// Returns the title with the routers' recent answer. Of concurrent callers, one asks them.
-    async fn refresh_title(&self, title_id: TitleId) -> ApiResult<StoredTitle> {
-        let read_title = self.database.transact(move |store| {
-            let title = store.get_title(title_id)?;
-            let is_stale = title.checked_at.abs_diff(store.now_s) >= CHECK_VALIDITY_S;
-            if is_stale {
-                store.record_check(title_id)?;
+    /// Refuses changes to a title that is frozen: its owner has been removed, or it is taken down.
+    pub(crate) async fn check_owner(&self, revision: &Revision) -> ApiResult<()> {
+        let delegation = revision.issuer.delegation.clone().expect("a revision is delegated");
+        self.send_delegate_request(
+            revision,
+            Request::CheckOwner { delegation: Box::new(delegation) },
+        )
+        .await
+    }
+
+    /// A refusal, which is final, is [`ApiError::Withdrawn`].
+    async fn send_delegate_request(&self, revision: &Revision, request: Request) -> ApiResult<()> {
+        match send_request(&self.client_config, revision.issuer.signing_key.clone(), request).await
+        {
+            Err(error) if error.downcast_ref().is_none_or(RequestError::is_transient) => {
+                Err(ApiError::ClusterUnreachable(format!("{error:#}")))
             }
-            Ok((title, is_stale))
-        });
-        let (title, is_stale) = read_title.await?;
-        if !is_stale {
-            return Ok(title);
-        }
-        let issuer = TitleIssuer::open(&title.delegated, &self.signing_key)?;
-        match tokio::time::timeout(CHECK_TIMEOUT, self.find_denial(&issuer)).await {
-            Ok(Ok(denial)) if denial != title.denial => {
-                tracing::info!(%title_id, ?denial, "a title's availability changed");
-                let update = self.database.transact(move |store| {
-                    store.set_denial(&title, denial.as_deref())?;
-                    store.get_title(title_id)
-                });
-                update.await
-            }
-            _ => Ok(title),
+            Err(error) => Err(ApiError::Withdrawn(format!("{error:#}"))),
+            Ok(_) => Ok(()),
         }
     }
 
+    /// Returns a title and its revision on sale.
+    pub(crate) async fn read_revision(
+        &self,
+        title_id: TitleId,
+    ) -> ApiResult<(StoredTitle, Arc<Revision>)> {
+        let read = self.database.transact(move |store| {
+            let title = store.get_title(title_id)?;
+            store.get_revision(title.revision_id).map(|revision| (title, revision))
+        });
+        read.await
+    }
+
+    /// Returns the title with an answer that the routers gave at most `max_age` before this call.
+    /// Concurrent callers share one question.
+    pub(crate) async fn refresh_title(
+        &self,
+        title_id: TitleId,
+        max_age: Duration,
+    ) -> ApiResult<StoredTitle> {
+        let start = Instant::now();
+        let read_title = || self.database.transact(move |store| store.get_title(title_id));
+        let title = read_title().await?;
+        let check_time = self.lock_status().check_times.entry(title_id).or_default().clone();
+        let mut check_time = match check_time.try_lock() {
+            Ok(guard) => guard,
+            Err(_) if !max_age.is_zero() => return Ok(title),
+            Err(_) => check_time.lock().await,
+        };
+        if check_time.is_some_and(|time| time + max_age > start) {
+            drop(check_time);
+            return read_title().await;
+        }
+        let question_time = Instant::now();
+        let (title, revision) = self.read_revision(title_id).await?;
+        let answer = tokio::time::timeout(CHECK_TIMEOUT, self.find_denial(&revision)).await;
+        let answer = answer.unwrap_or_else(|_| {
+            Err(ApiError::ClusterUnreachable(format!("no answer within {CHECK_TIMEOUT:?}")))
+        });
+        self.lock_status().router_error = answer.as_ref().err().map(ApiError::to_string);
+        let denial = answer.unwrap_or_else(|_| title.denial.clone());
+        if denial != title.denial {
+            tracing::info!(%title_id, ?denial, "a title's availability changed");
+            let (denial, revision_id) = (denial.clone(), title.revision_id);
+            self.database
+                .transact(move |store| store.set_denial(title_id, revision_id, denial.as_deref()))
+                .await?;
+        }
+        *check_time = Some(question_time);
+        Ok(StoredTitle { denial, ..title })
+    }
+
     /// Refuses a title that was deleted or taken down, so that nobody rents what cannot play.
-    pub(crate) async fn get_available_title(&self, title_id: TitleId) -> ApiResult<StoredTitle> {
-        match self.refresh_title(title_id).await? {
+    pub(crate) async fn get_available_title(
+        &self,
+        title_id: TitleId,
+        max_age: Duration,
+    ) -> ApiResult<StoredTitle> {
+        match self.refresh_title(title_id, max_age).await? {
             StoredTitle { denial: Some(denial), .. } => Err(ApiError::Withdrawn(denial)),
             title => Ok(title),
         }
@@ -101,41 +148,16 @@ impl Storefront {
         for (title, ticket) in
             self.database.transact(|store| store.list_pending_revocations()).await?
         {
-            let stored = self.database.transact(move |store| store.get_title(title)).await?;
-            let delegation = Some(Box::new(stored.delegated.delegation));
+            let (_, revision) = self.read_revision(title).await?;
+            let delegation = revision.issuer.delegation.clone().map(Box::new);
             let request = Request::RevokeTicket { title, ticket, delegation };
-            match send_request(&self.client_config, self.signing_key.clone(), request).await {
-                Err(error) if error.downcast_ref().is_none_or(RequestError::is_transient) => {
-                    return Err(ApiError::ClusterUnreachable(format!("{error:#}")));
-                }
-                // A refusal is final: the title is gone, or the delegation has ended.
-                Err(error) => result = Err(ApiError::Withdrawn(format!("{error:#}"))),
-                Ok(_) => {}
+            match self.send_delegate_request(&revision, request).await {
+                // The title is gone, or the delegation has ended.
+                refusal @ Err(ApiError::Withdrawn(_)) => result = refusal,
+                outcome => outcome?,
             }
             self.database.transact(move |store| store.complete_revocation(ticket)).await?;
         }
         result
-    }
-
-    /// Retries revocations, checks titles in rotation and prunes old rows. Never returns.
-    pub(crate) async fn run_maintenance(self: Arc<Self>) {
-        let mut next_prune = tokio::time::Instant::now();
-        loop {
-            let result = async {
-                if next_prune <= tokio::time::Instant::now() {
-                    next_prune += PRUNE_INTERVAL;
-                    self.database.transact(|store| store.prune_rows()).await?;
-                }
-                self.send_revocations().await?;
-                match self.database.transact(|store| store.find_least_recently_checked()).await? {
-                    Some(title_id) => self.refresh_title(title_id).await.map(drop),
-                    None => Ok(()),
-                }
-            };
-            if let Err(error) = result.await {
-                tracing::warn!(?error, "storefront maintenance failed");
-            }
-            tokio::time::sleep(MAINTENANCE_INTERVAL).await;
-        }
     }
 }

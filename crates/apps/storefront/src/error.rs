@@ -5,9 +5,35 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
+use rusqlite::ErrorCode;
+use serde::{Deserialize, Serialize};
+
+/// Why a viewer's money or voucher was not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Conflict {
+    #[error("Your rental already includes this, so you were not charged.")]
+    AlreadyRented,
+    #[error(
+        "Your earlier payment includes this and is not confirmed yet, so you were not charged again."
+    )]
+    PaymentPending,
+    #[error("This offer has changed, so you were not charged. Check it and try again.")]
+    TermsChanged,
+    #[error(
+        "A rental needs a cookie, so you were not charged. Allow cookies for this site and try again."
+    )]
+    CookieRequired,
+    #[error("These subtitles are for another version of the film than the one that you rented.")]
+    OtherVersion,
+    #[error("You have rented too many separate chapters. Rent adjacent ones, or the whole film.")]
+    TooManyChapters,
+}
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum ApiError {
+    #[error(transparent)]
+    Conflict(#[from] Conflict),
     #[error("{0}")]
     Invalid(String),
     #[error("{0}")]
@@ -23,6 +49,8 @@ pub(crate) enum ApiError {
     ClusterUnreachable(String),
     #[error("The storefront is busy. Try again in a moment.")]
     Busy,
+    #[error("The storefront cannot use its database: {0}")]
+    Storage(String),
     /// The cause is logged, not sent.
     #[error("The storefront failed to handle the request.")]
     Internal(String),
@@ -42,7 +70,18 @@ impl ApiError {
 
 impl From<rusqlite::Error> for ApiError {
     fn from(error: rusqlite::Error) -> Self {
-        Self::internal(error)
+        match error.sqlite_error_code() {
+            Some(
+                ErrorCode::DiskFull
+                | ErrorCode::SystemIoFailure
+                | ErrorCode::ReadOnly
+                | ErrorCode::CannotOpen
+                | ErrorCode::DatabaseBusy
+                | ErrorCode::DatabaseCorrupt
+                | ErrorCode::NotADatabase,
+            ) => Self::Storage(error.to_string()),
+            _ => Self::internal(error),
+        }
     }
 }
 
@@ -54,7 +93,10 @@ impl IntoResponse for ApiError {
             Self::NotFound(_) => StatusCode::NOT_FOUND,
             Self::PaymentRequired => StatusCode::PAYMENT_REQUIRED,
             Self::Withdrawn(_) => StatusCode::GONE,
-            Self::ClusterUnreachable(_) | Self::Busy => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Conflict(_) => StatusCode::CONFLICT,
+            Self::ClusterUnreachable(_) | Self::Busy | Self::Storage(_) => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             Self::Internal(cause) => {
                 tracing::error!(cause, "a storefront request failed");
                 StatusCode::INTERNAL_SERVER_ERROR

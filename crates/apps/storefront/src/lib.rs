@@ -4,13 +4,20 @@
 //! router.
 
 mod access;
+mod clock;
 mod cluster;
 mod error;
 mod http;
 mod listing;
+mod listing_changes;
+mod maintenance;
+mod money;
 mod owner;
+mod revision;
 mod server;
+mod state;
 mod store;
+mod webhook;
 
 use std::{io::Write, path::Path};
 
@@ -21,7 +28,7 @@ pub use crate::owner::commands::count_running_paid_rentals;
 pub enum Command {
     /// Run the storefront until SIGTERM
     Storefront(server::ServerOptions),
-    /// Offer a title in the storefront, or replace its listing
+    /// Offer a title in the storefront, or change the named parts of its listing
     Publish(commands::PublishOptions),
     /// Withdraw a title's offers; current rentals continue
     Unpublish(commands::TitleOptions),

@@ -7,6 +7,8 @@ use blindcast_keys::TrackSelection;
 use blindcast_title::{Metadata, SelectError};
 use serde::{Deserialize, Serialize};
 
+use crate::money::{Amount, get_decimal_count};
+
 /// Characters. These two bound a catalog page, which reads whole listings.
 const MAX_NAME_LENGTH: usize = 500;
 const MAX_DESCRIPTION_LENGTH: usize = 20_000;
@@ -52,6 +54,10 @@ impl FromStr for Scope {
 }
 
 impl Scope {
+    pub(crate) fn is_playable(&self) -> bool {
+        !matches!(self, Self::Subtitle(_))
+    }
+
     pub(crate) fn includes(&self, other: &Self) -> bool {
         self == other || matches!((self, other), (Self::Film, Self::Chapter(_)))
     }
@@ -103,28 +109,6 @@ impl FromStr for OfferId {
     }
 }
 
-/// An amount in hundredths of a currency unit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Amount(pub(crate) u32);
-
-impl fmt::Display for Amount {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}.{:02}", self.0 / 100, self.0 % 100)
-    }
-}
-
-impl FromStr for Amount {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let (units, fraction) = text.split_once('.').unwrap_or((text, ""));
-        let digits = format!("{units}{fraction:0<2}");
-        let is_valid = !units.is_empty() && fraction.len() <= 2 && !digits.starts_with('+');
-        (digits.parse().ok().filter(|_| is_valid).map(Self))
-            .ok_or_else(|| format!("invalid amount {text:?}: expected a number such as 3.50"))
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Offer {
     pub(crate) scope: Scope,
@@ -135,6 +119,8 @@ pub(crate) struct Offer {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Listing {
     pub(crate) name: String,
+    #[serde(default)]
+    pub(crate) filmmaker: String,
     pub(crate) description: String,
     /// ISO 4217 code.
     pub(crate) currency: String,
@@ -157,19 +143,29 @@ impl Listing {
             format!("the description is longer than {MAX_DESCRIPTION_LENGTH} characters"),
         )?;
         check(
-            self.currency.len() == 3 && self.currency.bytes().all(|byte| byte.is_ascii_uppercase()),
-            format!("invalid currency {:?}: expected a code such as EUR", self.currency),
+            self.filmmaker.chars().count() <= MAX_NAME_LENGTH,
+            format!("the filmmaker's name is longer than {MAX_NAME_LENGTH} characters"),
         )?;
+        let decimal_count = get_decimal_count(&self.currency)?;
         check(
             (1..=MAX_RENTAL_PERIOD_S).contains(&self.rental_period_s),
             "the rental period must be between 1 second and 100 years".into(),
         )?;
         check(
-            !self.offers.is_empty() && self.offers.is_sorted_by(|a, b| a.scope < b.scope),
-            "expected at least one offer, and at most one for each scope".into(),
+            self.offers.iter().any(|offer| offer.scope.is_playable())
+                && self.offers.is_sorted_by(|a, b| a.scope < b.scope),
+            "expected an offer for the film or a chapter, such as --offer film=3.50".into(),
         )?;
         for offer in &self.offers {
             offer.scope.select_grant(metadata).map_err(|error| error.to_string())?;
+            if let Some(price) =
+                offer.price.filter(|price| price.to_minor_units(decimal_count).is_none())
+            {
+                let (price, currency) = (price.format_price(&self.currency), &self.currency);
+                return Err(format!(
+                    "invalid price {price}: {currency} has {decimal_count} decimals"
+                ));
+            }
         }
         Ok(())
     }
@@ -179,7 +175,7 @@ impl Listing {
     }
 
     pub(crate) fn format_price(&self, price: Option<Amount>) -> Option<String> {
-        price.map(|amount| format!("{amount} {}", self.currency))
+        price.map(|amount| amount.format_price(&self.currency))
     }
 }
 
@@ -193,19 +189,5 @@ pub(crate) fn detect_poster_type(bytes: &[u8]) -> Result<&'static str, String> {
         [0x89, b'P', b'N', b'G', ..] => Ok("image/png"),
         [b'R', b'I', b'F', b'F', _, _, _, _, b'W', b'E', b'B', b'P', ..] => Ok("image/webp"),
         _ => Err("the poster is not a JPEG, PNG or WebP image".into()),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn parses_amounts_exactly() {
-        let amounts = ["3", "3.5", "3.05", "0.99"].map(|text| text.parse::<Amount>().unwrap().0);
-        assert_eq!(amounts, [300, 350, 305, 99]);
-        for text in ["", "3,50", "1.234", "-1", "+1", ".5", "1e3", "1.2.3", "99999999999"] {
-            assert!(text.parse::<Amount>().is_err(), "{text}");
-        }
     }
 }

@@ -1,4 +1,4 @@
-//! The `storefront` command: options, shared state and the process's lifetime.
+//! The `storefront` command: its options and the process's lifetime.
 
 use std::{
     net::SocketAddr,
@@ -9,12 +9,13 @@ use std::{
 
 use anyhow::{Context, ensure};
 use blindcast_client::ClientConfig;
-use blindcast_format::SigningKey;
 use blindcast_native::{listen_for_termination, parse_router_url};
 use reqwest::Url;
 
 use crate::{
-    http::{WebhookSecret, create_router},
+    http::{create_router, serve_connections},
+    maintenance::run_maintenance,
+    state::Storefront,
     store::Database,
 };
 
@@ -23,9 +24,6 @@ const WORKER_THREAD_COUNT: usize = 2;
 
 /// Threads for database transactions, which run one at a time, and for reading pages.
 const MAX_BLOCKING_THREAD_COUNT: usize = 16;
-
-/// Time that requests in progress get after SIGTERM.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct ServerOptions {
@@ -55,22 +53,10 @@ pub struct ServerOptions {
     webhook_secret: Option<String>,
 }
 
-pub(crate) struct Storefront {
-    pub(crate) database: Database,
-    /// The key to which owners delegate.
-    pub(crate) signing_key: SigningKey,
-    pub(crate) client_config: ClientConfig,
-    pub(crate) is_https: bool,
-    pub(crate) grace: Option<Duration>,
-    pub(crate) checkout_url: Option<Url>,
-    pub(crate) webhook_secret: Option<WebhookSecret>,
-}
-
 pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> anyhow::Result<()> {
-    let client_config = if options.router_urls.is_empty() {
-        ClientConfig { root_secret: None, ..ClientConfig::load(config_path)? }
-    } else {
-        ClientConfig { router_urls: options.router_urls, ..ClientConfig::default() }
+    let client_config = ClientConfig {
+        root_secret: None,
+        ..ClientConfig::load_with_routers(config_path, options.router_urls)?
     };
     if let Some(directory) = &options.web_dir {
         ensure!(
@@ -79,15 +65,14 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         );
     }
     let webhook_secret = options.webhook_secret.as_deref().map(str::parse).transpose()?;
-    let (database, signing_key) = Database::open(&options.data_dir)?;
     let storefront = Arc::new(Storefront {
-        database,
-        signing_key,
+        database: Database::open(&options.data_dir)?,
         client_config,
         is_https: options.public_url.is_some_and(|url| url.scheme() == "https"),
         grace: options.grace,
         checkout_url: options.checkout_url,
         webhook_secret,
+        status: Default::default(),
     });
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(WORKER_THREAD_COUNT)
@@ -105,15 +90,12 @@ async fn serve_requests(
     let termination = listen_for_termination()?;
     let listener = (tokio::net::TcpListener::bind(address).await)
         .with_context(|| format!("cannot listen on {address}"))?;
-    let public_key = storefront.signing_key.get_public_key();
+    let public_key =
+        storefront.database.transact(|store| Ok(store.signing_key.get_public_key())).await?;
     tracing::info!(address = %listener.local_addr()?, %public_key, "the storefront is listening");
-    tokio::spawn(storefront.clone().run_maintenance());
-    let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
-    let server = axum::serve(listener, create_router(storefront, web_directory))
-        .with_graceful_shutdown(async move { drop(stop_receiver.await) });
-    let server = tokio::spawn(server.into_future());
-    termination.await;
-    drop(stop_sender);
-    let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, server).await;
-    Ok(())
+    let routes = create_router(storefront.clone(), web_directory);
+    tokio::select! {
+        result = serve_connections(listener, routes, termination) => Ok(result?),
+        () = run_maintenance(storefront) => Ok(()),
+    }
 }

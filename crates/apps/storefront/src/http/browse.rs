@@ -13,11 +13,11 @@ use serde_json::{Value, json};
 
 use super::{SharedState, parse_id};
 use crate::{
-    access::TitleIssuer,
+    cluster::CHECK_VALIDITY,
     error::{ApiError, ApiResult},
     listing::{Offer, OfferId, Scope, detect_poster_type},
-    server::Storefront,
-    store::StoredTitle,
+    state::Storefront,
+    store::{Store, StoredTitle},
 };
 
 /// Fills the last row of a grid of 2, 3, 4 or 6 columns.
@@ -27,6 +27,7 @@ const PAGE_TITLE_COUNT: usize = 48;
 pub(super) struct TitleSummary {
     id: TitleId,
     name: String,
+    filmmaker: String,
     poster_url: Option<String>,
     /// The lowest price of the film or of a chapter; `None` if one is free.
     lowest_price: Option<String>,
@@ -35,11 +36,11 @@ pub(super) struct TitleSummary {
 impl From<&StoredTitle> for TitleSummary {
     fn from(title: &StoredTitle) -> Self {
         let StoredTitle { id, listing, published_at, .. } = title;
-        let offers =
-            listing.offers.iter().filter(|offer| !matches!(offer.scope, Scope::Subtitle(_)));
+        let offers = listing.offers.iter().filter(|offer| offer.scope.is_playable());
         Self {
             id: *id,
             name: listing.name.clone(),
+            filmmaker: listing.filmmaker.clone(),
             poster_url: title
                 .has_poster
                 .then(|| format!("/api/titles/{id}/poster?v={published_at}")),
@@ -72,28 +73,40 @@ pub(super) async fn get_title(
     State(storefront): SharedState,
     Path(title_id): Path<String>,
 ) -> ApiResult<Json<Value>> {
-    let title = storefront.get_available_title(parse_id(&title_id, "title")?).await?;
-    describe_title(&storefront, &title).map(Json)
+    let title =
+        storefront.get_available_title(parse_id(&title_id, "title")?, CHECK_VALIDITY).await?;
+    let database = storefront.database.clone();
+    database.transact(move |store| describe_title(&storefront, store, &title)).await.map(Json)
 }
 
-pub(super) fn describe_title(storefront: &Storefront, title: &StoredTitle) -> ApiResult<Value> {
-    let metadata = TitleIssuer::open(&title.delegated, &storefront.signing_key)?.metadata;
-    let list_labels = |has_kind: fn(&Track) -> bool| -> Vec<_> {
-        metadata.tracks.iter().filter(|track| has_kind(track)).map(|track| &track.label).collect()
+pub(super) fn describe_title(
+    storefront: &Storefront,
+    store: &Store,
+    title: &StoredTitle,
+) -> ApiResult<Value> {
+    let metadata = &store.get_revision(title.revision_id)?.metadata;
+    let list_labels = |is_included: &dyn Fn(&Track) -> bool| -> Vec<_> {
+        metadata
+            .tracks
+            .iter()
+            .filter(|track| is_included(track))
+            .map(|track| &track.label)
+            .collect()
     };
     let offers = title.listing.offers.iter().filter(|_| title.is_listed);
     let offers: Vec<_> =
-        offers.map(|offer| describe_offer(storefront, title, &metadata, offer)).collect();
+        offers.map(|offer| describe_offer(storefront, title, metadata, offer)).collect();
     let TitleSummary { id, name, poster_url, .. } = title.into();
     Ok(json!({
         "id": id,
         "name": name,
+        "filmmaker": title.listing.filmmaker,
         "description": title.listing.description,
         "poster_url": poster_url,
         "duration_s": metadata.timeline.get_duration_ms() / 1000,
         "chapter_count": metadata.chapters.len(),
-        "audio_labels": list_labels(Track::is_audio),
-        "subtitle_labels": list_labels(Track::is_subtitle),
+        "audio_labels": list_labels(&Track::is_audio),
+        "subtitle_labels": list_labels(&|track| title.get_offer(&Scope::Subtitle(track.name.clone())).is_ok()),
         "rental_period_s": title.listing.rental_period_s,
         "offers": offers,
     }))
@@ -121,6 +134,7 @@ fn describe_offer(
         "label": offer.scope.create_label(metadata),
         "scope": scope,
         "price": title.listing.format_price(offer.price),
+        "terms": title.hash_terms(offer),
         "checkout_url": is_payable.then(|| format!("/api/offers/{id}/checkout")),
     })
 }

@@ -1,6 +1,8 @@
 //! Routes and the headers of every response.
 
 mod browse;
+mod health;
+mod listener;
 mod owner;
 mod payment;
 mod rent;
@@ -16,14 +18,14 @@ use axum::{
     response::Response,
     routing::{get, post},
 };
-pub(crate) use payment::WebhookSecret;
+pub(crate) use listener::serve_connections;
 use serde_json::{Value, json};
 use tower_http::{services::ServeDir, timeout::TimeoutLayer};
 
 use crate::{
     error::{ApiError, ApiResult},
     listing::MAX_POSTER_LENGTH,
-    server::Storefront,
+    state::Storefront,
 };
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; \
@@ -45,7 +47,7 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
     let owner_route =
         post(owner::handle_request).layer(DefaultBodyLimit::max(MAX_OWNER_BODY_LENGTH));
     let router = Router::new()
-        .route("/healthz", get(async || "ok"))
+        .route("/healthz", get(health::get_health))
         .route("/config.json", get(get_config))
         .route("/api/titles", get(browse::list_titles))
         .route("/api/titles/{title}", get(browse::get_title))
@@ -53,7 +55,10 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         .route("/api/titles/{title}/access", get(rent::get_access))
         .route("/api/rentals", get(rent::list_rentals))
         .route("/api/offers/{offer}/claim", post(rent::claim_offer))
-        .route("/api/offers/{offer}/checkout", get(payment::start_checkout))
+        .route(
+            "/api/offers/{offer}/checkout",
+            get(payment::start_checkout).delete(payment::cancel_checkout),
+        )
         .route("/api/webhooks/payment", post(payment::handle_event))
         .route("/api/owner", owner_route);
     let router = match web_directory {
@@ -84,9 +89,11 @@ async fn add_headers(mut response: Response) -> Response {
 }
 
 async fn get_config(State(storefront): SharedState) -> Json<Value> {
+    // A player with a link needs only the routers, so it works without the database.
+    let public_key = storefront.database.transact(|store| Ok(store.signing_key.get_public_key()));
     Json(json!({
         "router_urls": storefront.client_config.router_urls,
-        "public_key": storefront.signing_key.get_public_key(),
+        "public_key": public_key.await.ok(),
     }))
 }
 

@@ -6,13 +6,13 @@ use serde_json::{Value, json};
 
 use super::{SharedState, browse::describe_title};
 use crate::{
-    access::TitleIssuer,
     error::{ApiError, ApiResult},
     get_unix_seconds,
     listing::{OfferId, detect_poster_type},
     owner::{Action, MAX_VOUCHER_COUNT, OwnerRequest, Publication, decode_request},
-    server::Storefront,
-    store::{Store, StoredTitle},
+    revision::Revision,
+    state::Storefront,
+    store::{Payment, Store},
 };
 
 /// Seconds by which a request's time may differ from the clock.
@@ -25,28 +25,41 @@ pub(super) async fn handle_request(
     let signed = decode_request(&body).map_err(ApiError::Invalid)?;
     let request = signed.verify().map_err(|error| ApiError::Forbidden(error.to_string()))?.clone();
     let OwnerRequest { storefront: addressee, created_at, nonce, title_id, action } = request;
-    if addressee != storefront.signing_key.get_public_key() {
-        return Err(ApiError::Forbidden("the request is for another storefront".into()));
-    }
     if let skew_s @ CLOCK_TOLERANCE_S.. = created_at.abs_diff(get_unix_seconds()) {
         return Err(ApiError::Forbidden(format!("your clock is {skew_s} s off the storefront's")));
     }
     let signer = signed.get_signer();
-    if let Action::Publish(publication) = &action {
-        check_publication(&storefront, signer, title_id, publication).await?;
+    let authorize_request = move |store: &Store| {
+        if addressee != store.signing_key.get_public_key() {
+            return Err(ApiError::Forbidden("the request is for another storefront".into()));
+        }
+        let current = store.find_current_revision(title_id)?;
+        if current.as_ref().is_some_and(|current| current.issuer.header.get_owner() != signer) {
+            return Err(ApiError::Forbidden("the title belongs to another owner".into()));
+        }
+        Ok(current)
+    };
+    let current = storefront.database.transact(authorize_request).await?;
+    let mut is_restoration = false;
+    match (&action, &current) {
+        (Action::Publish(publication), _) => {
+            is_restoration =
+                check_publication(&storefront, signer, title_id, publication, current.as_deref())
+                    .await?;
+        }
+        (Action::GetSummary, _) => {}
+        (_, None) => return Err(ApiError::NotFound("title")),
+        (action, Some(_)) if action.is_read_only() => {}
+        (_, Some(current)) => storefront.check_owner(current).await?,
     }
     let is_revocation = matches!(action, Action::RevokeRental { .. });
     let state = storefront.clone();
     let apply_request = storefront.database.transact(move |store| {
-        store.record_nonce(nonce)?;
-        match store.get_title(title_id) {
-            Ok(StoredTitle { delegated, .. }) if delegated.header.get_signer() == signer => {}
-            Ok(_) => return Err(ApiError::Forbidden("the title belongs to another owner".into())),
-            Err(ApiError::NotFound(_))
-                if matches!(action, Action::Publish(_) | Action::CountPaidRentals) => {}
-            Err(error) => return Err(error),
+        authorize_request(store)?;
+        if !action.is_read_only() {
+            store.record_nonce(nonce)?;
         }
-        apply_action(&state, store, title_id, action)
+        apply_action(&state, store, title_id, action, is_restoration)
     });
     let reply = apply_request.await?;
     if is_revocation {
@@ -55,20 +68,35 @@ pub(super) async fn handle_request(
     Ok(Json(reply))
 }
 
+/// Returns whether the publication replaces a revision that the routers no longer deliver.
 async fn check_publication(
     storefront: &Storefront,
     signer: PublicKey,
     title_id: TitleId,
     publication: &Publication,
-) -> ApiResult<()> {
-    let title = TitleIssuer::open(&publication.delegated, &storefront.signing_key)?;
-    let header = &title.issuer.header;
+    current: Option<&Revision>,
+) -> ApiResult<bool> {
+    publication.poster.as_deref().map(detect_poster_type).transpose().map_err(ApiError::Invalid)?;
+    let signing_key = storefront.database.transact(|store| Ok(store.signing_key.clone())).await?;
+    let added = publication
+        .delegated
+        .as_ref()
+        .map(|delegated| Revision::open(delegated, &signing_key))
+        .transpose()?;
+    let revision = added.as_ref().or(current).ok_or(ApiError::NotFound("title"))?;
+    let header = &revision.issuer.header;
     if (header.get_owner(), header.get_title_id()) != (signer, title_id) {
         return Err(ApiError::Forbidden("only a title's owner may publish it".into()));
     }
-    publication.listing.validate(&title.metadata).map_err(ApiError::Invalid)?;
-    publication.poster.as_deref().map(detect_poster_type).transpose().map_err(ApiError::Invalid)?;
-    storefront.find_denial(&title).await?.map_or(Ok(()), |denial| Err(ApiError::Withdrawn(denial)))
+    if let Some(denial) = storefront.find_denial(revision).await? {
+        let hint = if added.is_none() { "; after `undelete`, pass --latest" } else { "" };
+        return Err(ApiError::Withdrawn(denial + hint));
+    }
+    storefront.check_owner(revision).await?;
+    match current.filter(|_| added.is_some()) {
+        Some(replaced) => Ok(storefront.find_denial(replaced).await?.is_some()),
+        None => Ok(false),
+    }
 }
 
 fn apply_action(
@@ -76,12 +104,14 @@ fn apply_action(
     store: &Store,
     title_id: TitleId,
     action: Action,
+    is_restoration: bool,
 ) -> ApiResult<Value> {
     Ok(match action {
         Action::Publish(publication) => {
-            let Publication { delegated, listing, poster } = *publication;
-            store.save_title(title_id, &delegated, &listing, poster.as_deref())?;
-            describe_title(storefront, &store.get_title(title_id)?)?
+            let Publication { delegated, changes, poster } = *publication;
+            store.publish_title(title_id, delegated.as_ref(), changes, is_restoration)?;
+            poster.map(|image| store.set_poster(title_id, &image)).transpose()?;
+            describe_title(storefront, store, &store.get_title(title_id)?)?
         }
         Action::Unpublish => {
             store.unlist_title(title_id)?;
@@ -99,8 +129,19 @@ fn apply_action(
                 (0..count).map(|_| store.create_voucher(&offer)).collect::<Result<_, _>>()?;
             json!({ "offer": offer.to_string(), "codes": codes })
         }
-        Action::CountPaidRentals => json!({ "count": store.count_paid_rentals(title_id)? }),
-        Action::ListRentals => json!({ "rentals": store.list_title_rentals(title_id)? }),
+        Action::GetSummary => {
+            let root = store
+                .find_current_revision(title_id)?
+                .map(|current| current.issuer.header.get_root());
+            json!({ "merkle_root": root, "paid_rental_count": store.count_paid_rentals(title_id)? })
+        }
+        Action::ListRentals => {
+            let refunds = store.list_due_refunds(Some(title_id))?.into_iter().map(|order| {
+                let Payment { order_id, amount, currency } = order.payment;
+                json!({ "order": order_id, "price": amount.format_price(&currency), "reason": order.refund_reason })
+            });
+            json!({ "rentals": store.list_title_rentals(title_id)?, "due_refunds": refunds.collect::<Vec<_>>() })
+        }
         Action::RevokeRental { rental_id } => {
             store.revoke_rental(title_id, rental_id)?;
             json!({ "revoked": rental_id })

@@ -1,73 +1,29 @@
-//! Checkout, and the payment provider's webhook, which is signed as Standard Webhooks specifies.
+//! Checkout, and the payment provider's webhook.
 
-use std::str::FromStr;
+use std::time::Duration;
 
 use axum::{
+    Json,
     body::Bytes,
-    extract::{Path, State},
+    extract::{Path, Query, State},
     http::{HeaderMap, StatusCode},
-    response::Redirect,
+    response::{IntoResponse, Redirect, Response},
 };
 use axum_extra::extract::CookieJar;
-use data_encoding::BASE64;
-use hmac::{Hmac, KeyInit, Mac};
 use serde::Deserialize;
-use sha2::Sha256;
+use serde_json::{Value, json};
 
-use super::{SharedState, parse_id, session::identify_viewer};
+use super::{
+    SharedState, parse_id,
+    session::{identify_buyer, identify_viewer, is_from_browser},
+};
 use crate::{
     error::{ApiError, ApiResult},
     get_unix_seconds,
     listing::OfferId,
+    state::Storefront,
     store::Payment,
 };
-
-/// Seconds by which an event's timestamp may differ from the clock.
-const TIMESTAMP_TOLERANCE_S: u64 = 300;
-
-/// Bytes; the minimum of Standard Webhooks.
-const MIN_SECRET_LENGTH: usize = 24;
-
-pub(crate) struct WebhookSecret(Hmac<Sha256>);
-
-#[derive(Debug, thiserror::Error)]
-#[error("the webhook secret must be whsec_ and at least {MIN_SECRET_LENGTH} bytes in base64")]
-pub(crate) struct InvalidSecret;
-
-impl FromStr for WebhookSecret {
-    type Err = InvalidSecret;
-
-    fn from_str(text: &str) -> Result<Self, InvalidSecret> {
-        let encoded = text.trim().strip_prefix("whsec_").ok_or(InvalidSecret)?;
-        let key =
-            BASE64.decode(encoded.as_bytes()).ok().filter(|key| key.len() >= MIN_SECRET_LENGTH);
-        key.and_then(|key| Hmac::new_from_slice(&key).ok()).map(Self).ok_or(InvalidSecret)
-    }
-}
-
-impl WebhookSecret {
-    fn verify_event(&self, headers: &HeaderMap, body: &[u8], now_s: u64) -> ApiResult<()> {
-        let get_header = |name| {
-            let value = headers.get(name).and_then(|value| value.to_str().ok());
-            value.ok_or_else(|| ApiError::Forbidden(format!("the {name} header is missing")))
-        };
-        let (id, timestamp) = (get_header("webhook-id")?, get_header("webhook-timestamp")?);
-        let mac = self.0.clone().chain_update(format!("{id}.{timestamp}.")).chain_update(body);
-        // During a rotation of the secret, the provider sends several signatures.
-        let is_signed = (get_header("webhook-signature")?.split(' '))
-            .filter_map(|entry| BASE64.decode(entry.strip_prefix("v1,")?.as_bytes()).ok())
-            .any(|signature| mac.clone().verify_slice(&signature).is_ok());
-        if !is_signed {
-            return Err(ApiError::Forbidden("the webhook signature is invalid".into()));
-        }
-        if !timestamp.parse().is_ok_and(|sent_s| now_s.abs_diff(sent_s) <= TIMESTAMP_TOLERANCE_S) {
-            let cause =
-                format!("webhook-timestamp {timestamp} is not near the current time {now_s}");
-            return Err(ApiError::Forbidden(cause));
-        }
-        Ok(())
-    }
-}
 
 #[derive(Deserialize)]
 #[serde(tag = "type")]
@@ -81,26 +37,83 @@ enum Event {
     Other,
 }
 
+#[derive(Deserialize)]
+pub(super) struct CheckoutQuery {
+    /// The `terms` of the offer that the viewer saw.
+    terms: Option<String>,
+}
+
 /// Creates an order and sends the viewer to the payment page.
+///
+/// After a refusal a browser goes to the title's page, which shows the cause and the current offers.
 pub(super) async fn start_checkout(
     State(storefront): SharedState,
     Path(offer): Path<String>,
-    jar: CookieJar,
+    Query(CheckoutQuery { terms }): Query<CheckoutQuery>,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
+    let offer: OfferId = parse_id(&offer, "offer")?;
+    let page_url = format!("/?title={}", offer.title_id);
+    match create_checkout(&storefront, offer, terms, &headers).await {
+        Err(ApiError::Conflict(conflict)) if is_from_browser(&headers) => {
+            let url =
+                format!("{page_url}&refusal={}", json!(conflict).as_str().unwrap_or_default());
+            Ok(Redirect::to(&url).into_response())
+        }
+        Err(ApiError::NotFound(_) | ApiError::Withdrawn(_)) if is_from_browser(&headers) => {
+            Ok(Redirect::to(&page_url).into_response())
+        }
+        result => Ok(result.into_response()),
+    }
+}
+
+async fn create_checkout(
+    storefront: &Storefront,
+    offer: OfferId,
+    terms: Option<String>,
+    headers: &HeaderMap,
 ) -> ApiResult<(CookieJar, Redirect)> {
     let mut url = storefront.checkout_url.clone().ok_or(ApiError::NotFound("payment page"))?;
-    let offer: OfferId = parse_id(&offer, "offer")?;
-    let (viewer, jar) = identify_viewer(&storefront, jar);
-    let title = storefront.get_available_title(offer.title_id).await?;
+    let (viewer, jar) = identify_buyer(storefront, headers)?;
+    let title = storefront.get_available_title(offer.title_id, Duration::ZERO).await?;
     let description = format!("{} ({})", title.listing.name, offer.scope);
-    let payment =
-        storefront.database.transact(move |store| store.create_order(viewer, &offer)).await?;
+    let create_order = storefront.database.transact(move |store| {
+        store.get_title(offer.title_id)?.check_terms(&offer.scope, terms.as_deref())?;
+        store.create_order(viewer, &offer)
+    });
+    let payment = create_order.await?;
     url.query_pairs_mut().extend_pairs([
         ("order", payment.order_id),
-        ("amount", payment.amount.to_string()),
+        ("amount", payment.amount.format_number(&payment.currency)),
         ("currency", payment.currency),
         ("description", description),
     ]);
     Ok((jar, Redirect::to(url.as_str())))
+}
+
+/// Ends the wait for a payment that the viewer has abandoned.
+pub(super) async fn cancel_checkout(
+    State(storefront): SharedState,
+    Path(offer): Path<String>,
+    jar: CookieJar,
+) -> ApiResult<Json<Value>> {
+    let offer: OfferId = parse_id(&offer, "offer")?;
+    let (viewer, _) = identify_viewer(&storefront, jar);
+    let cancel_orders = storefront.database.transact(move |store| {
+        let orders = store.list_pending_orders(viewer, offer.title_id)?;
+        let mut orders = orders.iter().filter(|order| order.offer == offer);
+        orders.try_for_each(|order| store.cancel_order(&order.payment.order_id))
+    });
+    cancel_orders.await.map(|()| Json(json!({})))
+}
+
+/// Asks the routers first, so that a payment for a deleted title starts no rental.
+async fn settle_payment(storefront: &Storefront, payment: Payment) -> ApiResult<()> {
+    let order_id = payment.order_id.clone();
+    let title_id =
+        storefront.database.transact(move |store| store.get_order_title(&order_id)).await?;
+    storefront.refresh_title(title_id, Duration::ZERO).await?;
+    storefront.database.transact(move |store| store.settle_order(&payment)).await
 }
 
 pub(super) async fn handle_event(
@@ -110,14 +123,15 @@ pub(super) async fn handle_event(
 ) -> ApiResult<StatusCode> {
     let secret = storefront.webhook_secret.as_ref().ok_or(ApiError::NotFound("webhook"))?;
     secret.verify_event(&headers, &body, get_unix_seconds())?;
-    let event = serde_json::from_slice(&body).map_err(ApiError::invalid)?;
-    let apply_event = storefront.database.transact(move |store| match event {
+    match serde_json::from_slice(&body).map_err(ApiError::invalid)? {
         Event::Succeeded { order, amount, currency } => {
             let amount = amount.parse().map_err(ApiError::Invalid)?;
-            store.settle_order(&Payment { order_id: order, amount, currency })
+            settle_payment(&storefront, Payment { order_id: order, amount, currency }).await?;
         }
-        Event::Refunded { order } => store.refund_order(&order),
-        Event::Other => Ok(()),
-    });
-    apply_event.await.map(|()| StatusCode::NO_CONTENT)
+        Event::Refunded { order } => {
+            storefront.database.transact(move |store| store.refund_order(&order)).await?
+        }
+        Event::Other => {}
+    }
+    Ok(StatusCode::NO_CONTENT)
 }

@@ -4,17 +4,27 @@ use std::collections::BTreeMap;
 
 use axum::{
     Json,
-    extract::{Path, State, rejection::JsonRejection},
+    extract::{Path, Query, State, rejection::JsonRejection},
+    http::HeaderMap,
 };
 use axum_extra::extract::CookieJar;
+use blindcast_format::TitleId;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{SharedState, browse::TitleSummary, parse_id, session::identify_viewer};
+use super::{
+    SharedState,
+    browse::TitleSummary,
+    parse_id,
+    session::{identify_buyer, identify_viewer},
+};
 use crate::{
-    access::issue_access,
-    error::{ApiError, ApiResult},
-    listing::OfferId,
+    access::{AccessOptions, issue_access},
+    cluster::CHECK_VALIDITY,
+    error::{ApiError, ApiResult, Conflict},
+    listing::{OfferId, Scope},
+    revision::RevisionId,
+    store::{Rental, Store, ViewerId},
 };
 
 type ViewerResponse = ApiResult<(CookieJar, Json<Value>)>;
@@ -22,71 +32,152 @@ type ViewerResponse = ApiResult<(CookieJar, Json<Value>)>;
 #[derive(Deserialize)]
 pub(super) struct Claim {
     voucher: Option<String>,
+    /// The `terms` of the offer that the viewer saw.
+    terms: Option<String>,
 }
 
 /// Requires a JSON body, which a form on another site cannot send.
 pub(super) async fn claim_offer(
     State(storefront): SharedState,
     Path(offer): Path<String>,
-    jar: CookieJar,
+    headers: HeaderMap,
     claim: Result<Json<Claim>, JsonRejection>,
 ) -> ViewerResponse {
-    let Json(Claim { voucher }) = claim.map_err(ApiError::invalid)?;
+    let Json(Claim { voucher, terms }) = claim.map_err(ApiError::invalid)?;
     let offer: OfferId = parse_id(&offer, "offer")?;
-    let (viewer, jar) = identify_viewer(&storefront, jar);
-    storefront.get_available_title(offer.title_id).await?;
-    let database = &storefront.database;
-    database.transact(move |store| store.claim_offer(viewer, &offer, voucher.as_deref())).await?;
-    Ok((jar, Json(json!({}))))
+    let (viewer, jar) = identify_buyer(&storefront, &headers)?;
+    let max_age = if voucher.is_some() { std::time::Duration::ZERO } else { CHECK_VALIDITY };
+    storefront.get_available_title(offer.title_id, max_age).await?;
+    let claim = storefront.database.transact(move |store| {
+        store.get_title(offer.title_id)?.check_terms(&offer.scope, terms.as_deref())?;
+        store.claim_offer(viewer, &offer, voucher.as_deref())
+    });
+    claim.await.map(|()| (jar, Json(json!({}))))
+}
+
+#[derive(Deserialize)]
+pub(super) struct AccessQuery {
+    revision: Option<RevisionId>,
+    ticket: Option<String>,
+    /// Why a checkout has sent the viewer back to the title's page.
+    refusal: Option<Conflict>,
 }
 
 pub(super) async fn get_access(
     State(storefront): SharedState,
     Path(title_id): Path<String>,
+    Query(query): Query<AccessQuery>,
     jar: CookieJar,
 ) -> ViewerResponse {
     let title_id = parse_id(&title_id, "title")?;
     let (viewer, jar) = identify_viewer(&storefront, jar);
-    storefront.get_available_title(title_id).await?;
-    let (signing_key, grace) = (storefront.signing_key.clone(), storefront.grace);
-    let access = (storefront.database)
-        .transact(move |store| issue_access(store, &signing_key, grace, viewer, title_id))
+    storefront.get_available_title(title_id, CHECK_VALIDITY).await?;
+    let options = AccessOptions {
+        grace: storefront.grace,
+        revision_id: query.revision,
+        ticket_id: query.ticket.and_then(|text| text.parse().ok()),
+    };
+    let mut body = storefront
+        .database
+        .transact(move |store| describe_access(store, viewer, title_id, options))
         .await?;
-    let entitlements: Vec<_> = (access.rentals.into_iter())
-        .map(|rental| {
-            let offer = OfferId { title_id, scope: rental.scope };
-            json!({ "offer": offer.to_string(), "expires_at": rental.expires_at })
-        })
-        .collect();
-    let link = access.link.as_ref();
-    let body = json!({
-        "link": link.map(|link| link.to_fragment()),
-        "expires_at": link.and_then(|link| link.ticket.get_unverified_claims().expiry_s),
-        "expired": access.has_expired_rental,
-        "entitlements": entitlements,
-    });
+    body["refusal"] = json!(query.refusal.map(|conflict| conflict.to_string()));
     Ok((jar, Json(body)))
 }
 
-/// Lists the titles of which the viewer has an active rental.
+/// Returns the latest expiry for each scope.
+fn describe_entitlements(rentals: &[Rental]) -> Vec<Value> {
+    let mut rentals: Vec<_> = rentals.iter().collect();
+    rentals.sort_by(|a, b| a.scope.cmp(&b.scope).then(b.expires_at.cmp(&a.expires_at)));
+    rentals.dedup_by(|next, previous| next.scope == previous.scope);
+    let describe_rental = |rental: &Rental| {
+        let offer = OfferId { title_id: rental.title_id, scope: rental.scope.clone() };
+        json!({ "offer": offer.to_string(), "expires_at": rental.expires_at })
+    };
+    rentals.into_iter().map(describe_rental).collect()
+}
+
+fn create_label(store: &Store, rental: &Rental) -> ApiResult<String> {
+    Ok(rental.scope.create_label(&store.get_revision(rental.revision_id)?.metadata))
+}
+
+fn get_state(store: &Store, rental: &Rental) -> ApiResult<&'static str> {
+    Ok(match (rental.is_active(store.now_s), rental.is_revoked) {
+        (true, _) => "active",
+        (false, false) => "expired",
+        (false, true) if store.is_rental_refunded(rental.id)? => "refunded",
+        (false, true) => "revoked",
+    })
+}
+
+fn describe_rental(store: &Store, rental: &Rental) -> ApiResult<Value> {
+    let (label, state) = (create_label(store, rental)?, get_state(store, rental)?);
+    Ok(json!({ "label": label, "state": state, "expires_at": rental.expires_at }))
+}
+
+fn describe_access(
+    store: &Store,
+    viewer: ViewerId,
+    title_id: TitleId,
+    options: AccessOptions,
+) -> ApiResult<Value> {
+    let access = issue_access(store, viewer, title_id, options)?;
+    let active_rentals = store.list_active_rentals(viewer, title_id)?;
+    let current_rentals =
+        store.filter_rentals(&active_rentals, store.get_title(title_id)?.revision_id)?;
+    let mut versions = Vec::new();
+    for version in access.versions.iter().filter(|version| version.find_playable_rental().is_some())
+    {
+        let playable = || version.rentals.iter().filter(|rental| rental.scope.is_playable());
+        versions.push(json!({
+            "revision": version.revision_id,
+            "is_on_sale": playable().all(|rental| current_rentals.contains(rental)),
+            "rentals": playable().map(|rental| describe_rental(store, rental)).collect::<ApiResult<Vec<_>>>()?,
+        }));
+    }
+    let ended = access.ended_rentals.iter().map(|rental| describe_rental(store, rental));
+    let pending = store.list_pending_orders(viewer, title_id)?;
+    let refunds = store.list_due_refunds(Some(title_id))?;
+    let claims = access.link.as_ref().map(|(link, _)| link.ticket.get_unverified_claims());
+    Ok(json!({
+        "link": access.link.as_ref().map(|(link, _)| link.to_fragment()),
+        "revision": access.link.as_ref().map(|(_, revision_id)| revision_id),
+        "ticket": claims.map(|claims| claims.id.to_string()),
+        "expires_at": claims.and_then(|claims| claims.expiry_s),
+        "expired": access.ended_rentals.iter().any(|rental| !rental.is_revoked),
+        "entitlements": describe_entitlements(&current_rentals),
+        "versions": versions,
+        "ended_rentals": ended.collect::<ApiResult<Vec<_>>>()?,
+        "pending_offers": pending.iter().map(|order| order.offer.to_string()).collect::<Vec<_>>(),
+        "is_refund_due": refunds.iter().any(|order| order.viewer == viewer),
+    }))
+}
+
+/// Lists the viewer's titles, each with the rental that says how long the viewer can watch it.
 pub(super) async fn list_rentals(State(storefront): SharedState, jar: CookieJar) -> ViewerResponse {
     let (viewer, jar) = identify_viewer(&storefront, jar);
     let list_titles = storefront.database.transact(move |store| {
-        let mut expiries = BTreeMap::new();
-        let rentals = store.list_viewer_rentals(viewer, None)?;
-        for rental in rentals.iter().filter(|rental| rental.is_active(store.now_s)) {
-            let expires_at = expiries.entry(rental.title_id).or_insert(0);
-            *expires_at = rental.expires_at.max(*expires_at);
-        }
-        let mut entries = Vec::new();
-        for (title_id, expires_at) in expiries {
-            let title = store.get_title(title_id)?;
-            if title.denial.is_none() {
-                entries
-                    .push(json!({ "title": TitleSummary::from(&title), "expires_at": expires_at }));
+        let mut rentals = store.list_viewer_rentals(viewer, None)?;
+        rentals.sort_by_key(|rental| {
+            let is_active = rental.is_active(store.now_s);
+            (
+                rental.scope.is_playable(),
+                is_active.then_some((rental.scope == Scope::Film, rental.expires_at)),
+                rental.id,
+            )
+        });
+        let (mut active, mut ended) = (Vec::new(), Vec::new());
+        for (title_id, rental) in
+            rentals.iter().map(|rental| (rental.title_id, rental)).collect::<BTreeMap<_, _>>()
+        {
+            let (title, mut entry) = (store.get_title(title_id)?, describe_rental(store, rental)?);
+            entry["title"] = json!(TitleSummary::from(&title));
+            if title.denial.is_some() && rental.is_active(store.now_s) {
+                entry["state"] = json!("unavailable");
             }
+            if entry["state"] == "active" { &mut active } else { &mut ended }.push(entry);
         }
-        Ok(entries)
+        Ok(json!({ "rentals": active, "ended_rentals": ended }))
     });
-    Ok((jar, Json(json!({ "rentals": list_titles.await? }))))
+    Ok((jar, Json(list_titles.await?)))
 }

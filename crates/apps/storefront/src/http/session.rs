@@ -1,8 +1,13 @@
 //! Anonymous viewers. A random token in a cookie is a viewer's whole identity.
 
+use axum::http::{HeaderMap, header};
 use axum_extra::extract::cookie::{Cookie, CookieJar, SameSite};
 
-use crate::{server::Storefront, store::ViewerId};
+use crate::{
+    error::{ApiResult, Conflict},
+    state::Storefront,
+    store::ViewerId,
+};
 
 const COOKIE_NAME: &str = "blindcast_viewer";
 
@@ -18,4 +23,22 @@ pub(super) fn identify_viewer(storefront: &Storefront, jar: CookieJar) -> (Viewe
         .secure(storefront.is_https)
         .permanent();
     (ViewerId(blake3::derive_key("blindcast v1 viewer", &token)), jar.add(cookie))
+}
+
+/// Returns whether a browser sent the request. Other clients get their cookie with any response.
+pub(super) fn is_from_browser(headers: &HeaderMap) -> bool {
+    headers.get(header::USER_AGENT).is_some_and(|value| value.as_bytes().starts_with(b"Mozilla/"))
+}
+
+/// Like [`identify_viewer`], but refuses a browser without a cookie. Every page sets one before it
+/// shows an offer, so such a browser blocks cookies and would lose its rental.
+pub(super) fn identify_buyer(
+    storefront: &Storefront,
+    headers: &HeaderMap,
+) -> ApiResult<(ViewerId, CookieJar)> {
+    let jar = CookieJar::from_headers(headers);
+    if is_from_browser(headers) && jar.get(COOKIE_NAME).is_none() {
+        return Err(Conflict::CookieRequired.into());
+    }
+    Ok(identify_viewer(storefront, jar))
 }

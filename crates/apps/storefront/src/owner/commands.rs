@@ -10,16 +10,14 @@ use anyhow::Context;
 use blindcast_client::{ClientConfig, fetch_title};
 use blindcast_format::TitleId;
 use blindcast_keys::DelegatedTitle;
-use blindcast_title::Metadata;
 use reqwest::Url;
 use serde_json::{Value, json};
 
-use super::{
-    Action, MAX_VOUCHER_COUNT, Publication,
-    client::StorefrontClient,
-    offers::{OfferArgument, expand_offers},
+use super::{Action, MAX_VOUCHER_COUNT, Publication, client::StorefrontClient};
+use crate::{
+    listing::{MAX_POSTER_LENGTH, Scope, detect_poster_type},
+    listing_changes::ListingChanges,
 };
-use crate::listing::{Listing, MAX_POSTER_LENGTH, Scope, detect_poster_type};
 
 const URL_VARIABLE: &str = "BLINDCAST_STOREFRONT";
 
@@ -40,22 +38,12 @@ pub struct TitleOptions {
 pub struct PublishOptions {
     #[command(flatten)]
     title: TitleOptions,
-    /// SCOPE is film, chapter:N, chapters, subtitle:LANG or subtitles; PRICE is a number or free
-    #[arg(long = "offer", value_name = "SCOPE=PRICE", required = true)]
-    offers: Vec<OfferArgument>,
-    /// ISO 4217 code of the prices
-    #[arg(long, value_name = "CODE", default_value = "EUR")]
-    currency: String,
-    /// How long a rental lasts
-    #[arg(long, value_name = "DURATION", default_value = "48h", value_parser = humantime::parse_duration)]
-    rental_period: Duration,
-    /// Name in the catalog [default: the title's name]
+    /// Put the title's latest revision on sale, as the first `publish` does
     #[arg(long)]
-    name: Option<String>,
-    /// Plain text for the title's page
-    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
-    description: String,
-    /// JPEG, PNG or WebP image, best in the proportions 2:3 [default: keep the current poster]
+    latest: bool,
+    #[command(flatten)]
+    changes: ListingChanges,
+    /// JPEG, PNG or WebP image, best in the proportions 2:3
     #[arg(long, value_name = "FILE")]
     poster: Option<PathBuf>,
 }
@@ -109,26 +97,25 @@ pub(crate) fn publish_title(
         .transpose()?;
     let TitleOptions { title_id, storefront } = options.title;
     let issuer = fetch_title(&config, title_id)?;
-    let metadata = Metadata::decode(&issuer.decrypt_metadata()?)?;
-    let listing = Listing {
-        name: options.name.unwrap_or_else(|| metadata.name.clone()),
-        description: options.description,
-        currency: options.currency.to_ascii_uppercase(),
-        rental_period_s: options.rental_period.as_secs(),
-        offers: expand_offers(options.offers, &metadata),
-    };
-    listing.validate(&metadata).map_err(anyhow::Error::msg)?;
-    let offer_count = listing.offers.len();
     let client = StorefrontClient::connect(&config, storefront)?;
+    let published_root = client.send_action(title_id, Action::GetSummary)?["merkle_root"].take();
+    let is_latest_published = published_root == json!(issuer.header.get_root());
+    // The storefront gets the key of a revision only when that revision goes on sale.
+    let is_released = !is_latest_published && (options.latest || published_root.is_null());
+    let owner = config.get_owner()?;
     let delegated =
-        DelegatedTitle::create(config.get_owner()?, &issuer.header, client.public_key, None);
-    let publication = Box::new(Publication { delegated, listing, poster });
+        is_released.then(|| DelegatedTitle::create(owner, &issuer.header, client.public_key, None));
+    let publication = Box::new(Publication { delegated, changes: options.changes, poster });
     let mut json = client.send_action(title_id, Action::Publish(publication))?;
     let url = format!("{}?title={title_id}", client.url);
     json["url"] = json!(url);
     json["delegate"] = json!(client.public_key);
-    let text =
+    let offer_count = list_items(&json, "offers").count();
+    let mut text =
         format!("Published at {url}\nOffers: {offer_count}\nDelegate key: {}", client.public_key);
+    if !is_latest_published && !is_released {
+        text += "\nThe title has a later revision, which stays private. --latest puts it on sale.";
+    }
     Ok(Report { json, text })
 }
 
@@ -172,6 +159,11 @@ pub(crate) fn manage_rentals(
             ["scope", "source"].map(|key| rental[key].as_str().unwrap_or_default());
         rows.push(format_row([&rental["id"].to_string(), scope, source, end]));
     }
+    for refund in list_items(&json, "due_refunds") {
+        let [order, price, reason] =
+            ["order", "price", "reason"].map(|key| refund[key].as_str().unwrap_or_default());
+        rows.push(format!("Refund due ({reason}): {price} for order {order}"));
+    }
     Ok(Report { text: rows.join("\n"), json })
 }
 
@@ -188,6 +180,6 @@ pub fn count_running_paid_rentals(config: &ClientConfig, title_id: TitleId) -> a
         return Ok(0);
     }
     let client = StorefrontClient::connect(config, url)?;
-    let reply = client.send_action(title_id, Action::CountPaidRentals)?;
-    reply["count"].as_u64().context("the storefront's reply has no count")
+    let reply = client.send_action(title_id, Action::GetSummary)?;
+    reply["paid_rental_count"].as_u64().context("the storefront's reply has no paid_rental_count")
 }

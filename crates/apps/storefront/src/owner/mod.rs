@@ -2,15 +2,14 @@
 
 mod client;
 pub(crate) mod commands;
-mod offers;
 
 use blindcast_format::{PublicKey, Signable, Signed, TitleId};
 use blindcast_keys::DelegatedTitle;
 use serde::{Deserialize, Serialize};
 
-use crate::listing::{Listing, Scope};
+use crate::{listing::Scope, listing_changes::ListingChanges};
 
-const REQUEST_VERSION: u8 = 1;
+const REQUEST_VERSION: u8 = 2;
 
 /// Codes per request.
 pub(crate) const MAX_VOUCHER_COUNT: u32 = 100_000;
@@ -33,16 +32,29 @@ impl Signable for OwnerRequest {
 pub(crate) enum Action {
     Publish(Box<Publication>),
     Unpublish,
-    CreateVouchers { scope: Scope, count: u32 },
+    CreateVouchers {
+        scope: Scope,
+        count: u32,
+    },
     ListRentals,
-    RevokeRental { rental_id: u64 },
-    CountPaidRentals,
+    RevokeRental {
+        rental_id: u64,
+    },
+    /// Returns the root on sale, if any, and the number of active rentals that were paid for.
+    GetSummary,
+}
+
+impl Action {
+    pub(crate) fn is_read_only(&self) -> bool {
+        matches!(self, Self::ListRentals | Self::GetSummary)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Publication {
-    pub(crate) delegated: DelegatedTitle,
-    pub(crate) listing: Listing,
+    /// `None` keeps the revision on sale.
+    pub(crate) delegated: Option<DelegatedTitle>,
+    pub(crate) changes: ListingChanges,
     /// `None` keeps the current poster.
     pub(crate) poster: Option<Vec<u8>>,
 }

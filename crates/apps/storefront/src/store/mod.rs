@@ -1,115 +1,63 @@
 //! The SQLite database. Each request is one transaction, which is on disk before it is answered.
 
+mod database;
 mod orders;
 mod rentals;
+mod search;
 #[cfg(test)]
 mod tests;
 mod titles;
+mod versions;
+mod vouchers;
 
-use std::{
-    fs::{DirBuilder, OpenOptions},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
-    path::Path,
-    str::FromStr,
-    sync::{Arc, Mutex},
-};
+use std::{cell::RefCell, collections::BTreeMap, str::FromStr, sync::Arc};
 
-use anyhow::{Context, bail};
 use blindcast_format::SigningKey;
+pub(crate) use database::Database;
 pub(crate) use orders::Payment;
 pub(crate) use rentals::{Rental, ViewerId};
-use rusqlite::{Connection, Row, Transaction, TransactionBehavior};
+use rusqlite::{Row, Transaction};
 pub(crate) use titles::StoredTitle;
-use tokio::sync::Semaphore;
+pub(crate) use versions::Version;
 
-use crate::error::{ApiError, ApiResult};
+use crate::{
+    error::{ApiError, ApiResult},
+    revision::{Revision, RevisionId},
+};
 
-const SCHEMA_VERSION: u32 = 1;
-
-/// Seconds for which unpaid orders, expired free rentals and request nonces are kept.
+/// Seconds of uptime for which unpaid orders, expired free rentals and request nonces are kept.
 const RETENTION_S: u64 = 90 * 24 * 3600;
-
-/// A few seconds of work. Further requests are refused at once instead of timing out.
-const MAX_QUEUED_TRANSACTION_COUNT: usize = 4096;
-
-#[derive(Clone)]
-pub(crate) struct Database {
-    connection: Arc<Mutex<Connection>>,
-    queue_slots: Arc<Semaphore>,
-}
 
 /// The database during one transaction.
 pub(crate) struct Store<'a> {
     transaction: Transaction<'a>,
+    /// The key to which owners delegate.
+    pub(crate) signing_key: &'a SigningKey,
     pub(crate) now_s: u64,
+    /// Whether an earlier transaction has had a storage error since the last successful write.
+    has_failed: bool,
+    /// The revisions that this transaction has verified and decrypted.
+    revision_cache: RefCell<BTreeMap<RevisionId, Arc<Revision>>>,
 }
 
-impl Database {
-    /// Returns the database in `directory` and the storefront's signing key. Creates both if new.
-    pub(crate) fn open(directory: &Path) -> anyhow::Result<(Self, SigningKey)> {
-        let path = directory.join("storefront.sqlite");
-        let open_file = || {
-            // The file holds title keys. SQLite gives its journals the same permissions.
-            DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-            OpenOptions::new().create(true).append(true).mode(0o600).open(&path)?;
-            Self::initialize(Connection::open(&path)?)
-        };
-        open_file().with_context(|| format!("cannot open {path:?}"))
-    }
-
-    fn initialize(mut connection: Connection) -> anyhow::Result<(Self, SigningKey)> {
-        connection.execute_batch(
-            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON;",
-        )?;
-        let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        match transaction.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))? {
-            0 => {
-                transaction.execute_batch(include_str!("schema.sql"))?;
-                transaction
-                    .execute("INSERT INTO identity VALUES (?)", [rand::random::<[u8; 32]>()])?;
-                transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
-            }
-            SCHEMA_VERSION => {}
-            actual => bail!("unsupported schema version {actual}: expected {SCHEMA_VERSION}"),
+impl<'a> Store<'a> {
+    fn new(transaction: Transaction<'a>, signing_key: &'a SigningKey, now_s: u64) -> Self {
+        Self {
+            transaction,
+            signing_key,
+            now_s,
+            has_failed: false,
+            revision_cache: RefCell::default(),
         }
-        let seed = transaction.query_row("SELECT seed FROM identity", [], |row| row.get(0))?;
-        transaction.commit()?;
-        let connection = Arc::new(Mutex::new(connection));
-        let queue_slots = Arc::new(Semaphore::new(MAX_QUEUED_TRANSACTION_COUNT));
-        Ok((Self { connection, queue_slots }, SigningKey::from_seed(&seed)))
     }
 
-    /// Runs `operation` in a transaction, which an error rolls back.
-    pub(crate) async fn transact<T: Send + 'static>(
-        &self,
-        operation: impl FnOnce(&Store) -> ApiResult<T> + Send + 'static,
-    ) -> ApiResult<T> {
-        // The task holds the slot, because it stays queued when its request is dropped.
-        let slot = self.queue_slots.clone().try_acquire_owned().map_err(|_| ApiError::Busy)?;
-        let database = self.clone();
-        let run_transaction = move || {
-            let _slot = slot;
-            database.transact_at(crate::get_unix_seconds(), operation)
-        };
-        tokio::task::spawn_blocking(run_transaction).await.map_err(ApiError::internal)?
-    }
-
-    fn transact_at<T>(
-        &self,
-        now_s: u64,
-        operation: impl FnOnce(&Store) -> ApiResult<T>,
-    ) -> ApiResult<T> {
-        // A panic rolls its transaction back, so the connection remains usable.
-        let mut connection =
-            self.connection.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
-        let store = Store { transaction: connection.transaction()?, now_s };
-        let value = operation(&store)?;
-        store.transaction.commit()?;
+    /// Commits if `operation` succeeds.
+    fn run_operation<T>(self, operation: impl FnOnce(&Store) -> ApiResult<T>) -> ApiResult<T> {
+        let value = operation(&self)?;
+        self.transaction.commit()?;
         Ok(value)
     }
-}
 
-impl Store<'_> {
     fn execute(&self, sql: &str, parameters: impl rusqlite::Params) -> ApiResult<usize> {
         Ok(self.transaction.prepare_cached(sql)?.execute(parameters)?)
     }
@@ -124,20 +72,28 @@ impl Store<'_> {
     }
 
     pub(crate) fn record_nonce(&self, nonce: [u8; 16]) -> ApiResult<()> {
-        match self.execute("INSERT OR IGNORE INTO nonces VALUES (?, ?)", (nonce, self.now_s))? {
+        match self
+            .execute("INSERT OR IGNORE INTO nonces VALUES (?, ?, NULL)", (nonce, self.now_s))?
+        {
             0 => Err(ApiError::Forbidden("the request has been sent before".into())),
             _ => Ok(()),
         }
     }
 
-    /// Deletes old rows of the kinds that anyone can create at no cost.
-    pub(crate) fn prune_rows(&self) -> ApiResult<()> {
-        for sql in [
-            "DELETE FROM nonces WHERE created_at < ?",
-            "DELETE FROM orders WHERE rental_id IS NULL AND NOT is_refunded AND created_at < ?",
-            "DELETE FROM rentals WHERE source = 'free' AND expires_at < ?",
+    /// Adds `elapsed_s` to the uptime, and deletes old rows of the kinds that cost nothing to create.
+    pub(crate) fn prune_rows(&self, elapsed_s: u64) -> ApiResult<()> {
+        self.execute("UPDATE clock SET uptime_s = uptime_s + ?", [elapsed_s])?;
+        let is_expired = format!("source = 'free' AND expires_at < {}", self.now_s);
+        for (table, is_obsolete) in [
+            ("nonces", "TRUE"),
+            ("orders", "paid_at IS NULL AND refunded_at IS NULL"),
+            ("rentals", &is_expired),
         ] {
-            self.execute(sql, [self.now_s.saturating_sub(RETENTION_S)])?;
+            self.transaction.execute_batch(&format!(
+                "UPDATE {table} SET obsolete_since = iif({is_obsolete}, uptime_s, NULL) FROM clock
+                    WHERE ({is_obsolete}) = (obsolete_since IS NULL);
+                DELETE FROM {table} WHERE obsolete_since <= (SELECT uptime_s FROM clock) - {RETENTION_S}"
+            ))?;
         }
         Ok(())
     }

@@ -1,12 +1,20 @@
 //! Orders: a viewer's intent to pay, which the payment provider's events settle.
 //!
-//! Events may repeat and may arrive in any order. An order yields at most one rental.
+//! Events may repeat and may arrive in any order. A payment yields either one rental or a refund.
+
+use blindcast_format::TitleId;
+use rusqlite::Row;
 
 use super::{Store, ViewerId, parse_column};
 use crate::{
-    error::{ApiError, ApiResult},
-    listing::{Amount, OfferId},
+    error::{ApiError, ApiResult, Conflict},
+    listing::OfferId,
+    money::Amount,
+    revision::RevisionId,
 };
+
+/// Seconds for which an unpaid order counts as a payment in progress.
+const PENDING_DURATION_S: u64 = 24 * 3600;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Payment {
@@ -15,14 +23,40 @@ pub(crate) struct Payment {
     pub(crate) currency: String,
 }
 
-struct Order {
-    viewer: ViewerId,
-    offer: OfferId,
-    amount: Amount,
-    currency: String,
+pub(crate) struct Order {
+    pub(crate) payment: Payment,
+    pub(crate) offer: OfferId,
+    /// `duplicate` or `unavailable` if the payment must be returned.
+    pub(crate) refund_reason: Option<String>,
+    pub(crate) viewer: ViewerId,
+    revision_id: RevisionId,
     rental_period_s: u64,
     rental_id: Option<u64>,
-    is_refunded: bool,
+    paid_at: Option<u64>,
+    refunded_at: Option<u64>,
+}
+
+impl Order {
+    fn from_row(row: &Row) -> ApiResult<Self> {
+        Ok(Self {
+            payment: Payment {
+                order_id: row.get("id")?,
+                amount: Amount(row.get("amount")?),
+                currency: row.get("currency")?,
+            },
+            offer: OfferId {
+                title_id: parse_column(row, "title_id")?,
+                scope: parse_column(row, "scope")?,
+            },
+            refund_reason: row.get("refund_reason")?,
+            viewer: ViewerId(row.get("viewer")?),
+            revision_id: row.get("revision_id")?,
+            rental_period_s: row.get("rental_period_s")?,
+            rental_id: row.get("rental_id")?,
+            paid_at: row.get("paid_at")?,
+            refunded_at: row.get("refunded_at")?,
+        })
+    }
 }
 
 impl Store<'_> {
@@ -31,14 +65,21 @@ impl Store<'_> {
         let title = self.get_title(offer.title_id)?;
         let price = title.get_offer(&offer.scope)?.price;
         let amount = price.ok_or_else(|| ApiError::invalid("This offer is free."))?;
+        if !self.list_covering_rentals(viewer, offer, title.revision_id)?.is_empty() {
+            return Err(Conflict::AlreadyRented.into());
+        }
+        self.check_purchase(viewer, offer, title.revision_id)?;
         let (order_id, listing) = (hex::encode(rand::random::<[u8; 16]>()), title.listing);
         self.execute(
-            "INSERT INTO orders VALUES (?, ?, ?, ?, ?, ?, ?, ?, NULL, 0)",
+            "INSERT INTO orders
+                (id, viewer, title_id, scope, revision_id, amount, currency, rental_period_s, created_at)
+                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
             (
                 &order_id,
                 viewer.0,
                 offer.title_id.to_string(),
                 offer.scope.to_string(),
+                title.revision_id,
                 amount.0,
                 &listing.currency,
                 listing.rental_period_s,
@@ -48,48 +89,109 @@ impl Store<'_> {
         Ok(Payment { order_id, amount, currency: listing.currency })
     }
 
+    /// Refuses money or a voucher for what a payment in progress includes, or what would not play.
+    pub(super) fn check_purchase(
+        &self,
+        viewer: ViewerId,
+        offer: &OfferId,
+        revision_id: RevisionId,
+    ) -> ApiResult<()> {
+        let orders = self.list_pending_orders(viewer, offer.title_id)?;
+        if orders.iter().any(|order| order.offer.scope.includes(&offer.scope)) {
+            return Err(Conflict::PaymentPending.into());
+        }
+        self.check_playability(viewer, offer, revision_id)
+    }
+
+    pub(crate) fn list_pending_orders(
+        &self,
+        viewer: ViewerId,
+        title_id: TitleId,
+    ) -> ApiResult<Vec<Order>> {
+        let sql = "SELECT * FROM orders WHERE viewer = ? AND title_id = ? AND created_at > ?
+            AND paid_at IS NULL AND refunded_at IS NULL AND NOT is_canceled";
+        let start_s = self.now_s as i64 - PENDING_DURATION_S as i64;
+        self.query_rows(sql, (viewer.0, title_id.to_string(), start_s), Order::from_row)
+    }
+
+    /// Lets the viewer pay again. The order still accepts its payment.
+    pub(crate) fn cancel_order(&self, order_id: &str) -> ApiResult<()> {
+        self.execute("UPDATE orders SET is_canceled = 1 WHERE id = ?", [order_id]).map(drop)
+    }
+
     fn get_order(&self, order_id: &str) -> ApiResult<Order> {
         let mut orders =
-            self.query_rows("SELECT * FROM orders WHERE id = ?", [order_id], |row| {
-                let (title_id, scope) =
-                    (parse_column(row, "title_id")?, parse_column(row, "scope")?);
-                Ok(Order {
-                    viewer: ViewerId(row.get("viewer")?),
-                    offer: OfferId { title_id, scope },
-                    amount: Amount(row.get("amount")?),
-                    currency: row.get("currency")?,
-                    rental_period_s: row.get("rental_period_s")?,
-                    rental_id: row.get("rental_id")?,
-                    is_refunded: row.get("is_refunded")?,
-                })
-            })?;
+            self.query_rows("SELECT * FROM orders WHERE id = ?", [order_id], Order::from_row)?;
         orders.pop().ok_or(ApiError::NotFound("order"))
+    }
+
+    pub(crate) fn get_order_title(&self, order_id: &str) -> ApiResult<TitleId> {
+        Ok(self.get_order(order_id)?.offer.title_id)
     }
 
     pub(crate) fn settle_order(&self, payment: &Payment) -> ApiResult<()> {
         let order = self.get_order(&payment.order_id)?;
+        let expected = &order.payment;
         // The viewer can edit the checkout URL, so the amount that was paid must be checked.
-        if payment.amount != order.amount || !payment.currency.eq_ignore_ascii_case(&order.currency)
+        if payment.amount != expected.amount
+            || !payment.currency.eq_ignore_ascii_case(&expected.currency)
         {
+            let [expected, actual] =
+                [expected, payment].map(|payment| payment.amount.format_price(&payment.currency));
             return Err(ApiError::Invalid(format!(
-                "payment mismatch: expected {} {}, actual {} {}",
-                order.amount, order.currency, payment.amount, payment.currency
+                "payment mismatch: expected {expected}, actual {actual}"
             )));
         }
-        if order.rental_id.is_some() || order.is_refunded {
+        if order.paid_at.is_some() {
             return Ok(());
         }
-        let rental_id =
-            self.add_rental(order.viewer, &order.offer, "payment", order.rental_period_s)?;
-        let sql = "UPDATE orders SET rental_id = ? WHERE id = ?";
-        self.execute(sql, (rental_id, &payment.order_id)).map(drop)
+        let Order { viewer, offer, revision_id, .. } = &order;
+        let (rental_id, refund_reason) = if order.refunded_at.is_some() {
+            (None, None)
+        } else if !self.is_revision_deliverable(offer.title_id, *revision_id)? {
+            (None, Some("unavailable"))
+        } else if !self.list_covering_rentals(*viewer, offer, *revision_id)?.is_empty() {
+            (None, Some("duplicate"))
+        } else {
+            (
+                Some(self.add_rental(
+                    *viewer,
+                    offer,
+                    *revision_id,
+                    "payment",
+                    order.rental_period_s,
+                )?),
+                None,
+            )
+        };
+        let sql = "UPDATE orders SET paid_at = ?, rental_id = ?, refund_reason = ? WHERE id = ?";
+        self.execute(sql, (self.now_s, rental_id, refund_reason, &payment.order_id)).map(drop)
     }
 
     pub(crate) fn refund_order(&self, order_id: &str) -> ApiResult<()> {
         let order = self.get_order(order_id)?;
-        self.execute("UPDATE orders SET is_refunded = 1 WHERE id = ?", [order_id])?;
+        let sql = "UPDATE orders SET refunded_at = coalesce(refunded_at, ?) WHERE id = ?";
+        self.execute(sql, (self.now_s, order_id))?;
         order
             .rental_id
             .map_or(Ok(()), |rental_id| self.revoke_rental(order.offer.title_id, rental_id))
+    }
+
+    /// Marks the payments of a title's active rentals as due for a refund, or unmarks them.
+    pub(super) fn set_unavailability_refunds(
+        &self,
+        title_id: TitleId,
+        is_due: bool,
+    ) -> ApiResult<()> {
+        let sql = "UPDATE orders SET refund_reason = iif(?, 'unavailable', NULL) WHERE rental_id IN
+            (SELECT id FROM rentals WHERE title_id = ? AND NOT is_revoked AND expires_at > ?)";
+        self.execute(sql, (is_due, title_id.to_string(), self.now_s)).map(drop)
+    }
+
+    /// Returns the payments that must be returned, for one title or for all.
+    pub(crate) fn list_due_refunds(&self, title_id: Option<TitleId>) -> ApiResult<Vec<Order>> {
+        let sql = "SELECT * FROM orders WHERE refund_reason IS NOT NULL AND refunded_at IS NULL
+            AND (?1 IS NULL OR title_id = ?1) ORDER BY paid_at";
+        self.query_rows(sql, [title_id.map(|id| id.to_string())], Order::from_row)
     }
 }

@@ -1,4 +1,6 @@
-//! Published titles and their posters.
+//! Published titles, their revisions and their posters.
+
+use std::sync::Arc;
 
 use blindcast_format::TitleId;
 use blindcast_keys::DelegatedTitle;
@@ -6,21 +8,20 @@ use rusqlite::Row;
 
 use super::{Store, parse_column};
 use crate::{
-    error::{ApiError, ApiResult},
+    error::{ApiError, ApiResult, Conflict},
     listing::{Listing, Offer, Scope},
+    listing_changes::ListingChanges,
+    revision::{Revision, RevisionId},
 };
-
-const SELECT_TITLES: &str =
-    "SELECT *, id IN (SELECT title_id FROM posters) AS has_poster FROM titles";
 
 pub(crate) struct StoredTitle {
     pub(crate) id: TitleId,
-    pub(crate) delegated: DelegatedTitle,
+    /// The revision on sale.
+    pub(crate) revision_id: RevisionId,
     pub(crate) listing: Listing,
     pub(crate) is_listed: bool,
     pub(crate) has_poster: bool,
     pub(crate) denial: Option<String>,
-    pub(crate) checked_at: u64,
     pub(crate) published_at: u64,
 }
 
@@ -29,12 +30,11 @@ impl StoredTitle {
         let listing: String = row.get("listing")?;
         Ok(Self {
             id: parse_column(row, "id")?,
-            delegated: parse_column(row, "delegated_title")?,
+            revision_id: row.get("revision_id")?,
             listing: serde_json::from_str(&listing).map_err(ApiError::internal)?,
             is_listed: row.get("is_listed")?,
             has_poster: row.get("has_poster")?,
             denial: row.get("denial")?,
-            checked_at: row.get("checked_at")?,
             published_at: row.get("published_at")?,
         })
     }
@@ -42,55 +42,164 @@ impl StoredTitle {
     pub(crate) fn get_offer(&self, scope: &Scope) -> ApiResult<&Offer> {
         self.listing.find_offer(scope).filter(|_| self.is_listed).ok_or(ApiError::NotFound("offer"))
     }
+
+    /// Returns a value that changes with the price, period or content of `offer`.
+    pub(crate) fn hash_terms(&self, offer: &Offer) -> String {
+        let price = self.listing.format_price(offer.price).unwrap_or_default();
+        let terms = format!("{} {} {price}", self.revision_id, self.listing.rental_period_s);
+        blake3::hash(terms.as_bytes()).to_hex()[..16].into()
+    }
+
+    /// Refuses an offer that has changed since the viewer saw it with `terms`.
+    pub(crate) fn check_terms(&self, scope: &Scope, terms: Option<&str>) -> ApiResult<()> {
+        let current = self.hash_terms(self.get_offer(scope)?);
+        terms
+            .is_none_or(|terms| terms == current)
+            .then_some(())
+            .ok_or(Conflict::TermsChanged.into())
+    }
 }
 
 impl Store<'_> {
-    /// Adds or replaces a title that the routers have just accepted. `None` keeps its poster.
-    pub(crate) fn save_title(
-        &self,
-        id: TitleId,
-        delegated: &DelegatedTitle,
-        listing: &Listing,
-        poster: Option<&[u8]>,
-    ) -> ApiResult<()> {
-        let search_text = format!("{}\n{}", listing.name, listing.description).to_lowercase();
-        let listing = serde_json::to_string(listing).map_err(ApiError::internal)?;
-        self.execute(
-            "INSERT INTO titles VALUES (?1, ?2, ?3, ?4, 1, NULL, ?5, ?5) ON CONFLICT DO UPDATE SET
-                delegated_title = ?2, listing = ?3, search_text = ?4, is_listed = 1, denial = NULL,
-                checked_at = ?5, published_at = ?5",
-            (id.to_string(), delegated.to_text(), listing, search_text, self.now_s),
+    pub(crate) fn get_revision(&self, id: RevisionId) -> ApiResult<Arc<Revision>> {
+        if let Some(revision) = self.revision_cache.borrow().get(&id) {
+            return Ok(revision.clone());
+        }
+        let sql = "SELECT delegated_title FROM revisions WHERE id = ?";
+        let mut rows = self.query_rows(sql, [id], |row| parse_column(row, "delegated_title"))?;
+        let delegated = rows.pop().ok_or(ApiError::NotFound("revision"))?;
+        let revision = Arc::new(Revision::open(&delegated, self.signing_key)?);
+        self.revision_cache.borrow_mut().insert(id, revision.clone());
+        Ok(revision)
+    }
+
+    /// Stores a revision that the routers have just accepted, and moves to it the rentals and
+    /// orders that lose nothing by that.
+    fn add_revision(&self, title_id: TitleId, delegated: &DelegatedTitle) -> ApiResult<RevisionId> {
+        let sql = "INSERT INTO revisions (title_id, delegated_title) VALUES (?, ?) RETURNING id";
+        let id = self.transaction.query_row(
+            sql,
+            (title_id.to_string(), delegated.to_text()),
+            |row| row.get(0),
         )?;
-        if let Some(image) = poster {
-            self.execute("REPLACE INTO posters VALUES (?, ?)", (id.to_string(), image))?;
+        let revision = self.get_revision(id)?;
+        let sql = "SELECT revision_id, scope FROM rentals WHERE title_id = ?1
+            UNION SELECT revision_id, scope FROM orders WHERE title_id = ?1";
+        let groups: Vec<(RevisionId, Scope)> =
+            self.query_rows(sql, [title_id.to_string()], |row| {
+                Ok((row.get("revision_id")?, parse_column(row, "scope")?))
+            })?;
+        for (rented_id, scope) in groups {
+            if revision.preserves_rental(&*self.get_revision(rented_id)?, &scope) {
+                self.move_rentals(title_id, &scope, rented_id, id)?;
+            }
+        }
+        Ok(id)
+    }
+
+    fn move_rentals(
+        &self,
+        title_id: TitleId,
+        scope: &Scope,
+        source: RevisionId,
+        target: RevisionId,
+    ) -> ApiResult<()> {
+        for table in ["rentals", "orders"] {
+            let sql = format!(
+                "UPDATE {table} SET revision_id = ? WHERE (title_id, scope, revision_id) = (?, ?, ?)"
+            );
+            self.execute(&sql, (target, title_id.to_string(), scope.to_string(), source))?;
         }
         Ok(())
+    }
+
+    /// Handles a title that was deleted and now exists again as `revision_id`: no earlier revision
+    /// is deliverable, so the rentals that could not move end, and their refunds stay due.
+    fn retire_revisions(&self, title_id: TitleId, revision_id: RevisionId) -> ApiResult<()> {
+        let sql = "UPDATE revisions SET is_deleted = 1 WHERE title_id = ? AND id != ?";
+        self.execute(sql, (title_id.to_string(), revision_id))?;
+        self.set_unavailability_refunds(title_id, true)?;
+        let sql =
+            "SELECT id FROM rentals WHERE title_id = ? AND revision_id != ? AND expires_at > ?";
+        let ids = self.query_rows(sql, (title_id.to_string(), revision_id, self.now_s), |row| {
+            Ok(row.get(0)?)
+        })?;
+        ids.into_iter().try_for_each(|id| self.revoke_rental(title_id, id))
+    }
+
+    pub(super) fn is_revision_deliverable(
+        &self,
+        title_id: TitleId,
+        revision_id: RevisionId,
+    ) -> ApiResult<bool> {
+        let sql = "SELECT denial IS NULL AND NOT is_deleted FROM titles, revisions
+            WHERE titles.id = ? AND revisions.id = ?";
+        Ok(self
+            .transaction
+            .query_row(sql, (title_id.to_string(), revision_id), |row| row.get(0))?)
+    }
+
+    /// Applies `changes` and lists the title, which the routers have just accepted.
+    ///
+    /// `delegated` replaces the revision on sale. `is_restoration` says that the routers no longer
+    /// deliver the replaced one.
+    pub(crate) fn publish_title(
+        &self,
+        id: TitleId,
+        delegated: Option<&DelegatedTitle>,
+        changes: ListingChanges,
+        is_restoration: bool,
+    ) -> ApiResult<()> {
+        let (current_id, listing) =
+            self.find_title(id)?.map(|title| (title.revision_id, title.listing)).unzip();
+        let added_id = delegated.map(|delegated| self.add_revision(id, delegated)).transpose()?;
+        let revision_id = added_id.or(current_id).ok_or(ApiError::NotFound("title"))?;
+        let revision = self.get_revision(revision_id)?;
+        let is_recut =
+            !revision.has_same_cut(&*self.get_revision(current_id.unwrap_or(revision_id))?);
+        let listing = changes.apply_to_listing(listing, &revision.metadata, is_recut);
+        if is_restoration {
+            self.retire_revisions(id, revision_id)?;
+        }
+        self.save_title(id, revision_id, &listing.map_err(ApiError::Invalid)?)
+    }
+
+    fn save_title(&self, id: TitleId, revision_id: RevisionId, listing: &Listing) -> ApiResult<()> {
+        let search_text = format!("{}\n{}", listing.name, listing.description).to_lowercase();
+        let listing = serde_json::to_string(listing).map_err(ApiError::internal)?;
+        let sql =
+            "DELETE FROM search_index WHERE rowid = (SELECT revision_id FROM titles WHERE id = ?)";
+        self.execute(sql, [id.to_string()])?;
+        self.execute(
+            "INSERT INTO titles (id, revision_id, listing, search_text, is_listed, published_at)
+                VALUES (?1, ?2, ?3, ?4, 1, ?5) ON CONFLICT DO UPDATE SET
+                revision_id = ?2, listing = ?3, search_text = ?4, is_listed = 1, published_at = ?5",
+            (id.to_string(), revision_id, listing, search_text, self.now_s),
+        )?;
+        self.set_denial(id, revision_id, None)?;
+        self.index_title(&self.get_title(id)?)
     }
 
     pub(crate) fn unlist_title(&self, id: TitleId) -> ApiResult<()> {
         self.execute("UPDATE titles SET is_listed = 0 WHERE id = ?", [id.to_string()]).map(drop)
     }
 
-    pub(crate) fn get_title(&self, id: TitleId) -> ApiResult<StoredTitle> {
-        let sql = format!("{SELECT_TITLES} WHERE id = ?");
-        let mut titles = self.query_rows(&sql, [id.to_string()], StoredTitle::from_row)?;
-        titles.pop().ok_or(ApiError::NotFound("title"))
+    pub(crate) fn find_title(&self, id: TitleId) -> ApiResult<Option<StoredTitle>> {
+        let sql =
+            "SELECT *, id IN (SELECT title_id FROM posters) AS has_poster FROM titles WHERE id = ?";
+        Ok(self.query_rows(sql, [id.to_string()], StoredTitle::from_row)?.pop())
     }
 
-    /// Returns available titles whose name or description contains `query`, newest first.
-    pub(crate) fn search_titles(
-        &self,
-        query: &str,
-        offset: u32,
-        limit: usize,
-    ) -> ApiResult<Vec<StoredTitle>> {
-        let sql = format!(
-            "{SELECT_TITLES} WHERE id IN (
-                SELECT id FROM titles WHERE is_listed AND denial IS NULL AND instr(search_text, ?)
-                ORDER BY published_at DESC, id LIMIT ? OFFSET ?
-            ) ORDER BY published_at DESC, id"
-        );
-        self.query_rows(&sql, (query.trim().to_lowercase(), limit, offset), StoredTitle::from_row)
+    pub(crate) fn get_title(&self, id: TitleId) -> ApiResult<StoredTitle> {
+        self.find_title(id)?.ok_or(ApiError::NotFound("title"))
+    }
+
+    pub(crate) fn find_current_revision(&self, id: TitleId) -> ApiResult<Option<Arc<Revision>>> {
+        self.find_title(id)?.map(|title| self.get_revision(title.revision_id)).transpose()
+    }
+
+    pub(crate) fn set_poster(&self, id: TitleId, image: &[u8]) -> ApiResult<()> {
+        self.execute("REPLACE INTO posters VALUES (?, ?)", (id.to_string(), image)).map(drop)
     }
 
     pub(crate) fn get_poster(&self, id: TitleId) -> ApiResult<Vec<u8>> {
@@ -99,19 +208,24 @@ impl Store<'_> {
         images.pop().ok_or(ApiError::NotFound("poster"))
     }
 
-    pub(crate) fn find_least_recently_checked(&self) -> ApiResult<Option<TitleId>> {
-        let sql = "SELECT id FROM titles ORDER BY checked_at LIMIT 1";
-        Ok(self.query_rows(sql, [], |row| parse_column(row, "id"))?.pop())
+    /// Returns the title whose ID follows `previous`, or the first one for `None`.
+    pub(crate) fn find_next_title(&self, previous: Option<TitleId>) -> ApiResult<Option<TitleId>> {
+        let sql = "SELECT id FROM titles WHERE id > ? ORDER BY id LIMIT 1";
+        let previous = previous.map(|id| id.to_string()).unwrap_or_default();
+        Ok(self.query_rows(sql, [previous], |row| parse_column(row, "id"))?.pop())
     }
 
-    pub(crate) fn record_check(&self, id: TitleId) -> ApiResult<()> {
-        let sql = "UPDATE titles SET checked_at = ? WHERE id = ?";
-        self.execute(sql, (self.now_s, id.to_string())).map(drop)
-    }
-
-    /// Has no effect if the owner has published other keys since `checked` was read.
-    pub(crate) fn set_denial(&self, checked: &StoredTitle, denial: Option<&str>) -> ApiResult<()> {
-        let sql = "UPDATE titles SET denial = ? WHERE id = ? AND delegated_title = ?";
-        self.execute(sql, (denial, checked.id.to_string(), checked.delegated.to_text())).map(drop)
+    /// Records the routers' answer about `revision_id`, unless another revision is on sale by now.
+    pub(crate) fn set_denial(
+        &self,
+        id: TitleId,
+        revision_id: RevisionId,
+        denial: Option<&str>,
+    ) -> ApiResult<()> {
+        let sql = "UPDATE titles SET denial = ? WHERE id = ? AND revision_id = ?";
+        match self.execute(sql, (denial, id.to_string(), revision_id))? {
+            0 => Ok(()),
+            _ => self.set_unavailability_refunds(id, denial.is_some()),
+        }
     }
 }

@@ -225,7 +225,11 @@ fn get_segment_window(title: &OpenTitle, chapters: Range<usize>) -> Range<u32> {
 }
 
 fn convert_error(error: ReadError) -> JsValue {
-    let name = if matches!(error, ReadError::Denied(_)) { "DeniedError" } else { "NetworkError" };
+    let name = match error {
+        ReadError::Denied(_) => "DeniedError",
+        ReadError::UpgradeRequired(_) => "UpgradeRequiredError",
+        _ => "NetworkError",
+    };
     create_named_error(name, &error.to_string())
 }
 

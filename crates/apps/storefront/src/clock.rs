@@ -1,0 +1,89 @@
+//! Detects steps of the wall clock by comparing it with monotonic time.
+
+/// Seconds by which the two clocks may drift apart between samples.
+const STEP_TOLERANCE_S: i64 = 60;
+
+/// Seconds for which the health check reports a step that has not been reversed.
+const REPORT_DURATION_S: u64 = 3600;
+
+#[derive(Clone, Copy)]
+pub(crate) struct ClockSample {
+    pub(crate) wall_s: u64,
+    pub(crate) monotonic_s: u64,
+    pub(crate) latest_rental_id: u64,
+}
+
+impl ClockSample {
+    fn get_offset_s(self) -> i64 {
+        self.wall_s as i64 - self.monotonic_s as i64
+    }
+}
+
+/// A period in which the wall clock was behind, and which has just ended.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct ClockLag {
+    pub(crate) lag_s: u64,
+    /// The newest rental before the period.
+    pub(crate) previous_rental_id: u64,
+    /// The highest value that the clock can have shown in the period.
+    pub(crate) end_s: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct ClockMonitor {
+    latest: Option<ClockSample>,
+    /// The last sample before the latest step, unless that step has been reversed.
+    before_step: Option<ClockSample>,
+}
+
+impl ClockMonitor {
+    pub(crate) fn record_sample(&mut self, sample: ClockSample) -> Option<ClockLag> {
+        let previous = self.latest.replace(sample)?;
+        let step_s = sample.get_offset_s() - previous.get_offset_s();
+        if step_s.abs() <= STEP_TOLERANCE_S {
+            return None;
+        }
+        tracing::warn!(step_s, "the wall clock has stepped");
+        let reversed = (self.before_step.take()).filter(|before| {
+            (sample.get_offset_s() - before.get_offset_s()).abs() <= STEP_TOLERANCE_S
+        });
+        self.before_step = reversed.is_none().then_some(previous);
+        let lag_s = step_s.try_into().ok()?;
+        Some(ClockLag {
+            lag_s,
+            previous_rental_id: reversed?.latest_rental_id,
+            end_s: sample.wall_s + 1 - lag_s,
+        })
+    }
+
+    /// Returns the seconds of a recent step that has not been reversed.
+    pub(crate) fn get_recent_step_s(&self) -> Option<i64> {
+        let (before, latest) = (self.before_step?, self.latest?);
+        (latest.monotonic_s - before.monotonic_s < REPORT_DURATION_S)
+            .then(|| latest.get_offset_s() - before.get_offset_s())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reports_a_step_until_it_is_reversed_and_returns_only_lags() {
+        let mut monitor = ClockMonitor::default();
+        let mut record_sample = |monotonic_s, offset_s: u64| {
+            let sample = ClockSample {
+                wall_s: monotonic_s + offset_s,
+                monotonic_s,
+                latest_rental_id: monotonic_s,
+            };
+            (monitor.record_sample(sample), monitor.get_recent_step_s())
+        };
+        assert_eq!(record_sample(1, 5000), (None, None));
+        assert_eq!(record_sample(2, 9000), (None, Some(4000)));
+        assert_eq!(record_sample(3, 5000), (None, None));
+        assert_eq!(record_sample(4, 2000), (None, Some(-3000)));
+        let lag = ClockLag { lag_s: 3000, previous_rental_id: 3, end_s: 2006 };
+        assert_eq!(record_sample(5, 5000), (Some(lag), None));
+    }
+}

@@ -1,0 +1,149 @@
+//! What one `publish` command changes in a listing. Everything that it does not name is kept.
+
+use std::{collections::BTreeMap, str::FromStr, time::Duration};
+
+use blindcast_title::Metadata;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    listing::{Listing, Offer, Scope},
+    money::Amount,
+};
+
+const DEFAULT_CURRENCY: &str = "EUR";
+const DEFAULT_RENTAL_PERIOD_S: u64 = 48 * 3600;
+
+#[derive(Clone, Serialize, Deserialize)]
+enum ScopePattern {
+    EveryChapter,
+    EverySubtitle,
+    One(Scope),
+}
+
+/// The `--offer SCOPE=PRICE` argument.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct OfferChange {
+    pattern: ScopePattern,
+    /// `None` withdraws the offer, and 0 makes it free.
+    price: Option<Amount>,
+}
+
+impl FromStr for OfferChange {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (scope, price) = text
+            .split_once('=')
+            .ok_or("expected SCOPE=PRICE, such as film=3.50 or chapters=free")?;
+        let pattern = match scope {
+            "chapters" => ScopePattern::EveryChapter,
+            "subtitles" => ScopePattern::EverySubtitle,
+            _ => ScopePattern::One(scope.parse()?),
+        };
+        let price = match price {
+            "none" => None,
+            "free" => Some(Amount(0)),
+            _ => Some(price.parse()?),
+        };
+        Ok(Self { pattern, price })
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize, clap::Args)]
+pub(crate) struct ListingChanges {
+    /// SCOPE is film, chapter:N, chapters, subtitle:LANG or subtitles; PRICE is a number, free, or none to withdraw the offer
+    #[arg(long = "offer", value_name = "SCOPE=PRICE")]
+    pub(crate) offers: Vec<OfferChange>,
+    /// ISO 4217 code of the prices [initially: EUR]
+    #[arg(long, value_name = "CODE")]
+    pub(crate) currency: Option<String>,
+    /// How long a rental lasts [initially: 48h]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub(crate) rental_period: Option<Duration>,
+    /// Name in the catalog [initially: the title's name]
+    #[arg(long)]
+    pub(crate) name: Option<String>,
+    /// Who made the film
+    #[arg(long, value_name = "NAME")]
+    pub(crate) filmmaker: Option<String>,
+    /// Plain text for the title's page
+    #[arg(long, value_name = "TEXT")]
+    pub(crate) description: Option<String>,
+}
+
+/// Expands `chapters` and `subtitles`. A change for one chapter or track overrides them.
+fn expand_offers(
+    mut changes: Vec<OfferChange>,
+    metadata: &Metadata,
+) -> BTreeMap<Scope, Option<Amount>> {
+    changes.sort_by_key(|change| matches!(change.pattern, ScopePattern::One(_)));
+    let mut prices = BTreeMap::new();
+    for OfferChange { pattern, price } in changes {
+        let scopes = match pattern {
+            ScopePattern::EveryChapter => {
+                (1..=metadata.chapters.len()).map(Scope::Chapter).collect()
+            }
+            ScopePattern::EverySubtitle => (metadata.tracks.iter())
+                .filter(|track| track.is_subtitle())
+                .map(|track| Scope::Subtitle(track.name.clone()))
+                .collect(),
+            ScopePattern::One(scope) => vec![scope],
+        };
+        prices.extend(scopes.into_iter().map(|scope| (scope, price)));
+    }
+    prices
+}
+
+impl ListingChanges {
+    /// Returns the valid listing of the revision with `metadata`. `is_recut` says that its chapters
+    /// differ from those that `current` was written for.
+    pub(crate) fn apply_to_listing(
+        self,
+        current: Option<Listing>,
+        metadata: &Metadata,
+        is_recut: bool,
+    ) -> Result<Listing, String> {
+        let current = current.unwrap_or_else(|| Listing {
+            name: metadata.name.clone(),
+            filmmaker: String::new(),
+            description: String::new(),
+            currency: DEFAULT_CURRENCY.into(),
+            rental_period_s: DEFAULT_RENTAL_PERIOD_S,
+            offers: Vec::new(),
+        });
+        let currency = self.currency.as_ref().unwrap_or(&current.currency).to_ascii_uppercase();
+        let mut prices = expand_offers(self.offers, metadata);
+        for Offer { scope, price } in current.offers {
+            if prices.contains_key(&scope) || scope.select_grant(metadata).is_err() {
+                continue;
+            }
+            // A kept offer must keep its meaning.
+            if is_recut && matches!(scope, Scope::Chapter(_)) {
+                return Err(format!(
+                    "the chapters have changed, so {scope} needs a new price: pass --offer chapters=PRICE, or chapters=none"
+                ));
+            }
+            if price.is_some() && currency != current.currency {
+                return Err(format!(
+                    "the price of {scope} is in {}: pass --offer {scope}=PRICE in {currency}",
+                    current.currency
+                ));
+            }
+            prices.insert(scope, price.or(Some(Amount(0))));
+        }
+        let offers = prices.into_iter().filter_map(|(scope, price)| {
+            Some(Offer { scope, price: Some(price?).filter(|amount| amount.0 > 0) })
+        });
+        let listing = Listing {
+            name: self.name.unwrap_or(current.name),
+            filmmaker: self.filmmaker.unwrap_or(current.filmmaker),
+            description: self.description.unwrap_or(current.description),
+            currency,
+            rental_period_s: self
+                .rental_period
+                .map_or(current.rental_period_s, |period| period.as_secs()),
+            offers: offers.collect(),
+        };
+        listing.validate(metadata).map(|()| listing)
+    }
+}

@@ -1,0 +1,62 @@
+//! A revision that an owner has delegated, and what a rental of another revision means in it.
+
+use blindcast_format::{SigningKey, VerifiedHeader};
+use blindcast_keys::{DelegatedTitle, LinkIssuer};
+use blindcast_title::{Metadata, Track};
+
+use crate::{
+    error::{ApiError, ApiResult},
+    listing::Scope,
+};
+
+/// The key of a revision in the database. A later publication has a higher one.
+pub(crate) type RevisionId = u32;
+
+pub(crate) struct Revision {
+    pub(crate) issuer: LinkIssuer,
+    pub(crate) metadata: Metadata,
+}
+
+impl Revision {
+    pub(crate) fn open(delegated: &DelegatedTitle, signing_key: &SigningKey) -> ApiResult<Self> {
+        let issuer = LinkIssuer {
+            header: VerifiedHeader::verify_signature(delegated.header.clone())
+                .map_err(ApiError::invalid)?,
+            title_key: delegated.title_key.clone(),
+            signing_key: signing_key.clone(),
+            delegation: Some(delegated.delegation.clone()),
+        };
+        let plaintext = issuer.decrypt_metadata().map_err(ApiError::invalid)?;
+        Ok(Self { metadata: Metadata::decode(&plaintext).map_err(ApiError::invalid)?, issuer })
+    }
+
+    /// Returns whether a chapter number means the same in both revisions.
+    ///
+    /// Chapters of equal length can be reordered without a change of times, but their titles move.
+    pub(crate) fn has_same_cut(&self, other: &Self) -> bool {
+        let get_cut = |revision: &Self| revision.issuer.header.get_description().cut_fingerprint;
+        let other_chapters = &other.metadata.chapters;
+        let has_moved_chapter = (self.metadata.chapters.iter().zip(other_chapters))
+            .filter(|(chapter, counterpart)| chapter.title != counterpart.title)
+            .any(|(chapter, _)| other_chapters.iter().any(|other| other.title == chapter.title));
+        get_cut(self) == get_cut(other) && !has_moved_chapter
+    }
+
+    /// Returns whether a rental of `scope` in `rented` also unlocks `scope` in this revision.
+    pub(crate) fn accepts_rental(&self, rented: &Self, scope: &Scope) -> bool {
+        match scope {
+            Scope::Film | Scope::Chapter(_) => self.has_same_cut(rented),
+            Scope::Subtitle(track) => self.metadata.find_track(track).is_some(),
+        }
+    }
+
+    /// Returns whether a rental of `scope` loses nothing if it moves from `rented` to this revision.
+    pub(crate) fn preserves_rental(&self, rented: &Self, scope: &Scope) -> bool {
+        let has_track = |rented: &Track| {
+            (self.metadata.tracks.iter())
+                .any(|track| (&track.name, &track.language) == (&rented.name, &rented.language))
+        };
+        let mut audio_tracks = rented.metadata.tracks.iter().filter(|track| track.is_audio());
+        self.accepts_rental(rented, scope) && (!scope.is_playable() || audio_tracks.all(has_track))
+    }
+}

@@ -1,0 +1,39 @@
+//! What the storefront's requests and background jobs share.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
+};
+
+use blindcast_client::ClientConfig;
+use blindcast_format::TitleId;
+use reqwest::Url;
+
+use crate::{clock::ClockMonitor, store::Database, webhook::WebhookSecret};
+
+pub(crate) struct Storefront {
+    pub(crate) database: Database,
+    pub(crate) client_config: ClientConfig,
+    pub(crate) is_https: bool,
+    pub(crate) grace: Option<Duration>,
+    pub(crate) checkout_url: Option<Url>,
+    pub(crate) webhook_secret: Option<WebhookSecret>,
+    pub(crate) status: Mutex<Status>,
+}
+
+/// Observations that need not survive a restart.
+#[derive(Default)]
+pub(crate) struct Status {
+    /// When the latest question to the routers about each title started. Locked while it is open.
+    pub(crate) check_times: BTreeMap<TitleId, Arc<tokio::sync::Mutex<Option<Instant>>>>,
+    /// Why the latest such question got no answer.
+    pub(crate) router_error: Option<String>,
+    pub(crate) clock: ClockMonitor,
+}
+
+impl Storefront {
+    pub(crate) fn lock_status(&self) -> MutexGuard<'_, Status> {
+        self.status.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

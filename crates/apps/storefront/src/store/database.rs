@@ -1,0 +1,166 @@
+//! The database file: opening, migration, transactions and recovery from disk faults.
+
+use std::{
+    fs::{self, DirBuilder, OpenOptions},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, PoisonError},
+};
+
+use anyhow::{Context, ensure};
+use blindcast_format::SigningKey;
+use rusqlite::{Connection, OpenFlags, TransactionBehavior, config::DbConfig};
+use tokio::sync::Semaphore;
+
+use super::{Store, parse_column};
+use crate::error::{ApiError, ApiResult};
+
+/// Element `n` converts schema version `n` to `n + 1`.
+const MIGRATIONS: [&str; 2] = [include_str!("migrations/1.sql"), include_str!("migrations/2.sql")];
+
+/// A few seconds of work. Further requests are refused at once instead of timing out.
+const MAX_QUEUED_TRANSACTION_COUNT: usize = 4096;
+
+/// Free bytes below which the health check reports a full disk.
+const MIN_FREE_LENGTH: u64 = 1 << 20;
+
+struct OpenFile {
+    connection: Connection,
+    signing_key: SigningKey,
+    /// Device and inode.
+    file_id: (u64, u64),
+    /// Whether a transaction has had a storage error since the last successful write.
+    has_failed: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Database {
+    path: Arc<PathBuf>,
+    /// `None` while the file is unavailable.
+    file: Arc<Mutex<Option<OpenFile>>>,
+    queue_slots: Arc<Semaphore>,
+}
+
+fn get_file_id(path: &Path) -> std::io::Result<(u64, u64)> {
+    fs::metadata(path).map(|metadata| (metadata.dev(), metadata.ino()))
+}
+
+impl OpenFile {
+    /// Opens an existing file and migrates it.
+    fn open(path: &Path) -> anyhow::Result<Self> {
+        let file_id = get_file_id(path).context("the file is missing; is its volume mounted?")?;
+        let mut connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        connection.execute_batch(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON;
+            PRAGMA temp_store = MEMORY;",
+        )?;
+        let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let version: usize =
+            transaction.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        let latest = MIGRATIONS.len();
+        ensure!(
+            version <= latest,
+            "unsupported schema version {version}: expected at most {latest}"
+        );
+        MIGRATIONS[version..].iter().try_for_each(|sql| transaction.execute_batch(sql))?;
+        if version == 0 {
+            transaction.execute("INSERT INTO identity VALUES (?)", [rand::random::<[u8; 32]>()])?;
+        }
+        let seed = transaction.query_row("SELECT seed FROM identity", [], |row| row.get(0))?;
+        let signing_key = SigningKey::from_seed(&seed);
+        Store::new(transaction, &signing_key, 0).run_operation(|store| {
+            if version < latest {
+                store.query_rows("SELECT id FROM titles", [], |row| {
+                    store.index_title(&store.get_title(parse_column(row, "id")?)?)
+                })?;
+                store.transaction.pragma_update(None, "user_version", latest)?;
+            }
+            Ok(())
+        })?;
+        Ok(Self { connection, signing_key, file_id, has_failed: false })
+    }
+}
+
+impl Database {
+    /// Opens the database in `directory`. Creates it, with a new signing key, if there is none.
+    pub(crate) fn open(directory: &Path) -> anyhow::Result<Self> {
+        let path = directory.join("storefront.sqlite");
+        let open_file = || {
+            // The file holds title keys. SQLite gives its journals the same permissions.
+            DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+            OpenOptions::new().create(true).append(true).mode(0o600).open(&path)?;
+            OpenFile::open(&path)
+        };
+        let file = open_file().with_context(|| format!("cannot open {path:?}"))?;
+        Ok(Self {
+            path: Arc::new(path),
+            file: Arc::new(Mutex::new(Some(file))),
+            queue_slots: Arc::new(Semaphore::new(MAX_QUEUED_TRANSACTION_COUNT)),
+        })
+    }
+
+    /// Runs `operation` in a transaction, which an error rolls back.
+    pub(crate) async fn transact<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Store) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        // The task holds the slot, because it stays queued when its request is dropped.
+        let slot = self.queue_slots.clone().try_acquire_owned().map_err(|_| ApiError::Busy)?;
+        let database = self.clone();
+        let run_transaction = move || {
+            let _slot = slot;
+            database.transact_at(crate::get_unix_seconds(), operation)
+        };
+        tokio::task::spawn_blocking(run_transaction).await.map_err(ApiError::internal)?
+    }
+
+    pub(super) fn transact_at<T>(
+        &self,
+        now_s: u64,
+        operation: impl FnOnce(&Store) -> ApiResult<T>,
+    ) -> ApiResult<T> {
+        // A panic rolls its transaction back, so the connection remains usable.
+        let mut guard = self.file.lock().unwrap_or_else(PoisonError::into_inner);
+        let file = self.reopen_file(&mut guard)?;
+        let change_count = file.connection.total_changes();
+        let store = Store {
+            has_failed: file.has_failed,
+            ..Store::new(file.connection.transaction()?, &file.signing_key, now_s)
+        };
+        let result = store.run_operation(operation);
+        match &result {
+            Err(ApiError::Storage(_)) => file.has_failed = true,
+            Ok(_) if file.connection.total_changes() != change_count => file.has_failed = false,
+            _ => {}
+        }
+        result
+    }
+
+    /// Returns the file that is at the path now. A write to any other would be lost at a restart.
+    fn reopen_file<'a>(&self, file: &'a mut Option<OpenFile>) -> ApiResult<&'a mut OpenFile> {
+        if let Some(stale) = file.take_if(|file| get_file_id(&self.path).ok() != Some(file.file_id))
+        {
+            // A checkpoint would end by deleting the log at the path, which is another file's.
+            stale.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        }
+        let opened = file.take().map_or_else(|| OpenFile::open(&self.path), Ok);
+        Ok(file.insert(opened.map_err(|error| ApiError::Storage(format!("{error:#}")))?))
+    }
+
+    /// Fails with the cause if the database cannot be read or written.
+    pub(crate) async fn check_health(&self) -> ApiResult<()> {
+        let path = self.path.clone();
+        let check = self.transact(move |store| {
+            let volume = rustix::fs::statvfs(&*path)
+                .map_err(|error| ApiError::Storage(error.to_string()))?;
+            if volume.f_blocks > 0
+                && volume.f_bavail.saturating_mul(volume.f_frsize) < MIN_FREE_LENGTH
+            {
+                return Err(ApiError::Storage("its disk is full".into()));
+            }
+            // Only a write shows that a fault has ended.
+            if store.has_failed { store.record_nonce(rand::random()) } else { Ok(()) }
+        });
+        check.await
+    }
+}

@@ -1,0 +1,184 @@
+//! Rental rules in virtual time.
+
+mod faults;
+mod payments;
+mod publishing;
+mod rentals;
+
+use std::time::Duration;
+
+use blindcast_format::{
+    ChunkId, Epoch, Fingerprint, Manifest, RevisionDescription, Segment, SegmentIndex, TitleId,
+    TrackHeader, TrackIndex,
+};
+use blindcast_keys::{DelegatedTitle, RootSecret};
+use blindcast_title::{Chapter, Metadata, Track, TrackKind};
+
+use super::*;
+use crate::{
+    access::{Access, AccessOptions, issue_access},
+    error::Conflict,
+    listing::OfferId,
+    listing_changes::ListingChanges,
+    money::Amount,
+};
+
+const TITLE_ID: TitleId = TitleId([1; 16]);
+const VIEWER: ViewerId = ViewerId([2; 32]);
+const OTHER_VIEWER: ViewerId = ViewerId([3; 32]);
+const PERIOD_S: u64 = 100;
+const GRACE_S: u64 = 30;
+
+struct Fixture {
+    database: Database,
+    directory: tempfile::TempDir,
+}
+
+fn parse_offer(scope: &str) -> OfferId {
+    OfferId { title_id: TITLE_ID, scope: scope.parse().unwrap() }
+}
+
+fn change_offers(offers: &str) -> ListingChanges {
+    let offers = offers.split_whitespace().map(|text| text.parse().unwrap()).collect();
+    ListingChanges { offers, ..Default::default() }
+}
+
+/// Returns a title with two chapters of one segment, a video track and a subtitle track.
+fn create_title(
+    delegate: &SigningKey,
+    cut: u8,
+    chapter_titles: [&str; 2],
+    subtitle: &str,
+) -> DelegatedTitle {
+    let video = TrackKind::Video { codec: "avc1".into(), peak_bit_s: 1, width: 2, height: 2 };
+    let tracks = [("video", video), (subtitle, TrackKind::Subtitle)].map(|(name, kind)| Track {
+        name: name.into(),
+        label: name.into(),
+        language: None,
+        kind,
+    });
+    let chapters = [0, 1].map(|index| Chapter {
+        title: chapter_titles[index as usize].into(),
+        first_segment: SegmentIndex(index),
+    });
+    let metadata = Metadata {
+        name: "Film".into(),
+        packaging_version: 1,
+        timeline: vec![2000; 2].into(),
+        chapters: chapters.into(),
+        tracks: tracks.into(),
+    };
+    let owner = RootSecret::from_bytes([4; 32]);
+    let title_key = owner.derive_title_key(TITLE_ID, Epoch(0), None);
+    let create_track_header = |track: &Track| {
+        let key = title_key.derive_track_key(&track.name).derive_initialization_key();
+        TrackHeader { range_lengths: vec![1, 1], initialization: key.encrypt(&[]).into() }
+    };
+    let description = RevisionDescription {
+        title_id: TITLE_ID,
+        parent: None,
+        epoch: Epoch(0),
+        key_salt: None,
+        source_fingerprint: Fingerprint::default(),
+        cut_fingerprint: Fingerprint([cut; 16]),
+        tracks: metadata.tracks.iter().map(create_track_header).collect(),
+        metadata: title_key.derive_metadata_key().encrypt(&metadata.encode()).into(),
+    };
+    let segment = Segment { start_ms: 0, duration_ms: 2000, length: 1, chunk_id: ChunkId([0; 32]) };
+    let manifest =
+        Manifest::sign(&owner.derive_signing_key(), description, vec![segment; 4]).unwrap();
+    DelegatedTitle::create(&owner, manifest.get_header(), delegate.get_public_key(), None)
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let fixture =
+            Self { database: Database::open(&directory.path().join("data")).unwrap(), directory };
+        let changes = ListingChanges {
+            rental_period: Some(Duration::from_secs(PERIOD_S)),
+            ..change_offers("film=3.50 chapter:2=free subtitle:fr=free")
+        };
+        fixture.publish_revision(0, ["Act 1", "Act 2"], "subtitle:fr", changes).unwrap();
+        fixture
+    }
+
+    fn publish_revision(
+        &self,
+        cut: u8,
+        chapter_titles: [&str; 2],
+        subtitle: &str,
+        changes: ListingChanges,
+    ) -> ApiResult<()> {
+        self.database.transact_at(0, |store| {
+            let title = create_title(store.signing_key, cut, chapter_titles, subtitle);
+            let is_restoration =
+                store.find_title(TITLE_ID)?.is_some_and(|title| title.denial.is_some());
+            store.publish_title(TITLE_ID, Some(&title), changes, is_restoration)
+        })
+    }
+
+    fn change_listing(&self, changes: ListingChanges) -> ApiResult<()> {
+        self.database.transact_at(0, |store| store.publish_title(TITLE_ID, None, changes, false))
+    }
+
+    fn set_denial(&self, denial: Option<&str>) {
+        self.transact(|store| {
+            store.set_denial(TITLE_ID, store.get_title(TITLE_ID)?.revision_id, denial)
+        });
+    }
+
+    fn create_order(&self, scope: &str) -> ApiResult<Payment> {
+        self.database.transact_at(0, |store| store.create_order(VIEWER, &parse_offer(scope)))
+    }
+
+    fn pay_offer(&self, scope: &str) -> Payment {
+        let payment = self.create_order(scope).unwrap();
+        self.transact(|store| store.settle_order(&payment));
+        payment
+    }
+
+    fn list_refund_reasons(&self) -> Vec<String> {
+        let orders = self.transact(|store| store.list_due_refunds(Some(TITLE_ID)));
+        orders.into_iter().filter_map(|order| order.refund_reason).collect()
+    }
+
+    fn transact<T>(&self, operation: impl FnOnce(&Store) -> ApiResult<T>) -> T {
+        self.database.transact_at(0, operation).unwrap()
+    }
+
+    fn claim_offer(
+        &self,
+        now_s: u64,
+        viewer: ViewerId,
+        scope: &str,
+        code: Option<&str>,
+    ) -> ApiResult<()> {
+        self.database
+            .transact_at(now_s, |store| store.claim_offer(viewer, &parse_offer(scope), code))
+    }
+
+    fn get_access(&self, now_s: u64) -> Access {
+        self.get_access_with(now_s, AccessOptions::default())
+    }
+
+    fn get_access_with(&self, now_s: u64, options: AccessOptions) -> Access {
+        let options = AccessOptions { grace: Some(Duration::from_secs(GRACE_S)), ..options };
+        self.database
+            .transact_at(now_s, |store| issue_access(store, VIEWER, TITLE_ID, options))
+            .unwrap()
+    }
+
+    fn get_claims(&self, now_s: u64) -> blindcast_format::TicketClaims {
+        self.get_access(now_s).link.unwrap().0.ticket.get_unverified_claims().clone()
+    }
+
+    /// Returns which of the video's two chapters and the subtitles the viewer has keys for.
+    fn list_unlocked(&self, now_s: u64) -> [bool; 3] {
+        let link = self.get_access(now_s).link;
+        [(0, 0), (0, 1), (1, 0)].map(|(track, segment)| {
+            let (track, segment) = (TrackIndex(track), SegmentIndex(segment));
+            link.as_ref().is_some_and(|(link, _)| link.grant.allows(track, segment))
+        })
+    }
+}

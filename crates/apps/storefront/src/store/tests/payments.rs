@@ -1,0 +1,63 @@
+use super::*;
+
+#[test]
+fn settles_an_order_once_whatever_the_order_of_events() {
+    let fixture = Fixture::new();
+    let create_order =
+        || fixture.transact(|store| store.create_order(VIEWER, &parse_offer("film")));
+    let refunded = create_order();
+    fixture.transact(|store| store.refund_order(&refunded.order_id));
+    fixture.transact(|store| store.settle_order(&refunded));
+    let paid = create_order();
+    let underpaid = Payment { amount: Amount(1), ..paid.clone() };
+    assert!(fixture.database.transact_at(0, |store| store.settle_order(&underpaid)).is_err());
+    assert_eq!(fixture.list_unlocked(0), [false; 3]);
+
+    (0..3).for_each(|_| fixture.transact(|store| store.settle_order(&paid)));
+    assert_eq!(fixture.transact(|store| store.list_title_rentals(TITLE_ID)).len(), 1);
+    assert_eq!(fixture.list_unlocked(0), [true, true, false]);
+}
+
+#[test]
+fn takes_neither_money_nor_a_voucher_for_what_is_pending_or_rented() {
+    let fixture = Fixture::new();
+    fixture.change_listing(change_offers("chapter:1=1")).unwrap();
+    let code = fixture.transact(|store| store.create_voucher(&parse_offer("chapter:1")));
+    let assert_refusals = |expected: Conflict| {
+        assert_eq!(fixture.create_order("film"), Err(expected.into()));
+        assert_eq!(fixture.create_order("chapter:1"), Err(expected.into()));
+        assert_eq!(fixture.claim_offer(0, VIEWER, "chapter:1", Some(&code)), Err(expected.into()));
+    };
+    let payment = fixture.create_order("film").unwrap();
+    assert_refusals(Conflict::PaymentPending);
+    fixture.transact(|store| store.settle_order(&payment));
+    assert_refusals(Conflict::AlreadyRented);
+    fixture.claim_offer(0, OTHER_VIEWER, "chapter:1", Some(&code)).unwrap();
+}
+
+#[test]
+fn second_payment_after_a_cancellation_is_due_for_a_refund() {
+    let fixture = Fixture::new();
+    let canceled = fixture.create_order("film").unwrap();
+    fixture.transact(|store| store.cancel_order(&canceled.order_id));
+    fixture.pay_offer("film");
+    fixture.transact(|store| store.settle_order(&canceled));
+    assert_eq!(fixture.list_refund_reasons(), ["duplicate"]);
+    fixture.transact(|store| store.refund_order(&canceled.order_id));
+    assert!(fixture.list_refund_reasons().is_empty());
+    assert_eq!(fixture.get_claims(0).expiry_s, Some(PERIOD_S + 1 + GRACE_S));
+}
+
+#[test]
+fn payments_are_due_for_a_refund_while_their_title_is_unavailable() {
+    let fixture = Fixture::new();
+    let late = fixture.transact(|store| store.create_order(OTHER_VIEWER, &parse_offer("film")));
+    fixture.pay_offer("film");
+    fixture.set_denial(Some("taken down"));
+    fixture.transact(|store| store.settle_order(&late));
+    assert_eq!(fixture.list_refund_reasons(), ["unavailable"; 2]);
+    fixture.set_denial(None);
+    fixture.transact(|store| store.settle_order(&late));
+    assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
+    assert_eq!(fixture.transact(|store| store.count_paid_rentals(TITLE_ID)), 1);
+}

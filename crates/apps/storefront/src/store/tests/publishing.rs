@@ -1,0 +1,137 @@
+use super::*;
+use crate::listing::Listing;
+
+/// Returns the labels of the rentals in each of the viewer's versions.
+fn list_version_labels(fixture: &Fixture) -> Vec<String> {
+    let join_labels = |version: &Version| {
+        let labels = version
+            .rentals
+            .iter()
+            .map(|rental| rental.scope.create_label(&version.revision.metadata));
+        labels.collect::<Vec<_>>().join(", ")
+    };
+    fixture.get_access(0).versions.iter().map(join_labels).collect()
+}
+
+#[test]
+fn changes_only_the_named_parts_of_a_listing() {
+    let fixture = Fixture::new();
+    let get_listing = || fixture.transact(|store| store.get_title(TITLE_ID)).listing;
+    let change_to_yen = |offers| {
+        let (currency, description) = (Some("jpy".into()), Some("Winter".into()));
+        fixture.change_listing(ListingChanges { currency, description, ..change_offers(offers) })
+    };
+    for (offers, expected) in [("", "is in EUR"), ("film=3.50", "JPY has 0 decimals")] {
+        assert!(change_to_yen(offers).unwrap_err().to_string().contains(expected));
+    }
+    change_to_yen("film=500").unwrap();
+    let previous = get_listing();
+    fixture.change_listing(change_offers("film=600 subtitles=none")).unwrap();
+    let Listing { offers, .. } = get_listing();
+    assert_eq!(
+        offers.iter().map(|offer| offer.price).collect::<Vec<_>>(),
+        [Some(Amount(600_000)), None]
+    );
+    assert_eq!(get_listing(), Listing { offers, ..previous });
+}
+
+#[test]
+fn rentals_and_open_orders_keep_their_chapter_after_a_recut() {
+    // The second case reorders chapters of equal length.
+    for cut in [1, 0] {
+        let fixture = Fixture::new();
+        fixture.change_listing(change_offers("chapters=1")).unwrap();
+        let payment = fixture.create_order("chapter:2").unwrap();
+        let publish = |offers| {
+            fixture.publish_revision(cut, ["Act 2", "Act 1"], "subtitle:de", change_offers(offers))
+        };
+        assert!(publish("").unwrap_err().to_string().contains("the chapters have changed"));
+        publish("chapters=1 subtitles=1").unwrap();
+        fixture.transact(|store| store.settle_order(&payment));
+        assert_eq!(list_version_labels(&fixture), ["2. Act 2"]);
+        assert_eq!(fixture.create_order("subtitle:de"), Err(Conflict::OtherVersion.into()));
+        fixture.pay_offer("chapter:2");
+        assert_eq!(list_version_labels(&fixture), ["2. Act 1", "2. Act 2"]);
+        let options = AccessOptions { revision_id: Some(1), ..Default::default() };
+        assert_eq!(fixture.get_access_with(0, options).link.unwrap().1, 1);
+    }
+}
+
+#[test]
+fn rentals_follow_an_edit_unless_it_removes_their_track() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    fixture.claim_offer(0, VIEWER, "subtitle:fr", None).unwrap();
+    for subtitle in ["subtitle:fr", "subtitle:de"] {
+        fixture.publish_revision(0, ["Act 1", "Act II"], subtitle, change_offers("")).unwrap();
+        assert_eq!(fixture.get_access(0).link.unwrap().1, 2);
+        assert_eq!(list_version_labels(&fixture), ["subtitle:fr subtitles, Whole film"]);
+    }
+}
+
+#[test]
+fn restored_title_resumes_rentals_of_its_cut_and_refunds_the_others() {
+    for (cut, refund_count) in [(0, 0), (1, 1)] {
+        let fixture = Fixture::new();
+        fixture.pay_offer("film");
+        fixture.set_denial(Some("deleted"));
+        fixture
+            .publish_revision(
+                cut,
+                ["Act 1", "Act 2"],
+                "subtitle:fr",
+                change_offers("chapters=none"),
+            )
+            .unwrap();
+        assert_eq!(fixture.list_refund_reasons().len(), refund_count);
+        assert_eq!(fixture.get_access(0).link.map(|(_, id)| id), (cut == 0).then_some(2));
+    }
+}
+
+#[test]
+fn search_ignores_accents_case_apostrophes_and_word_order_and_ranks_names_first() {
+    let fixture = Fixture::new();
+    let names = [
+        "Art",
+        "Amélie",
+        "São Paulo",
+        "Winter in the Harbour",
+        "L’Avventura",
+        "Smørrebrød",
+        "となりのトトロ",
+        "The Art of War",
+        "Artists",
+        "Heart",
+    ];
+    for (index, name) in names.into_iter().enumerate() {
+        let changes = ListingChanges {
+            name: Some(name.into()),
+            description: Some("Art art".into()),
+            ..change_offers("film=1")
+        };
+        let publish = |store: &Store| {
+            let title = create_title(store.signing_key, 0, ["", ""], "subtitle:fr");
+            store.publish_title(TitleId([10 + index as u8; 16]), Some(&title), changes, false)
+        };
+        fixture.database.transact_at(1 + index as u64, publish).unwrap();
+    }
+    let search_names = |query: &str| -> Vec<_> {
+        let titles = fixture.transact(|store| store.search_titles(query, 0, 3));
+        titles.into_iter().map(|title| title.listing.name).collect()
+    };
+    assert_eq!(search_names("art"), ["Art", "The Art of War", "Artists"]);
+    assert_eq!(search_names(""), ["Heart", "Artists", "The Art of War"]);
+    for (query, index) in [
+        ("AMELIE", 1),
+        ("Ame\u{301}lie", 1),
+        ("sao paulo", 2),
+        ("harbour \"wint", 3),
+        ("l'avventura", 4),
+        ("avventura", 4),
+        ("smorre", 5),
+        ("トトロ", 6),
+    ] {
+        assert_eq!(search_names(query), [names[index]], "{query}");
+    }
+    assert!(search_names("* OR (").is_empty());
+}

@@ -1,0 +1,101 @@
+use super::*;
+
+#[test]
+fn expires_each_rental_separately_and_grants_grace_only_to_issued_links() {
+    let fixture = Fixture::new();
+    assert_eq!(fixture.claim_offer(0, VIEWER, "film", None), Err(ApiError::PaymentRequired));
+    assert_eq!(fixture.claim_offer(0, VIEWER, "chapter:1", None), Err(ApiError::NotFound("offer")));
+    fixture.claim_offer(0, VIEWER, "chapter:2", None).unwrap();
+    fixture.claim_offer(50, VIEWER, "chapter:2", None).unwrap();
+    fixture.claim_offer(50, VIEWER, "subtitle:fr", None).unwrap();
+    assert_eq!(fixture.list_unlocked(PERIOD_S), [false, true, true]);
+    assert_eq!(fixture.get_claims(PERIOD_S).expiry_s, Some(PERIOD_S + 1 + GRACE_S));
+    assert_eq!(fixture.list_unlocked(PERIOD_S + 1), [false, false, true]);
+    let access = fixture.get_access(PERIOD_S + 51);
+    assert!(access.link.is_none() && access.ended_rentals.len() == 2);
+}
+
+#[test]
+fn redeems_a_voucher_once() {
+    let fixture = Fixture::new();
+    let codes =
+        [(); 2].map(|()| fixture.transact(|store| store.create_voucher(&parse_offer("film"))));
+    let other_code = fixture.transact(|store| store.create_voucher(&parse_offer("chapter:2")));
+    for code in ["AAAA-AAAA-AAAA-AAAA", "", &other_code] {
+        assert!(fixture.claim_offer(0, VIEWER, "film", Some(code)).is_err());
+    }
+    let retyped = codes[0].to_lowercase().replace('-', " ");
+    fixture.claim_offer(0, VIEWER, "film", Some(&retyped)).unwrap();
+    fixture.claim_offer(1, VIEWER, "film", Some(&codes[0])).unwrap();
+    assert!(fixture.claim_offer(1, OTHER_VIEWER, "film", Some(&codes[0])).is_err());
+    assert_eq!(fixture.list_unlocked(PERIOD_S), [true, true, false]);
+    assert!(fixture.claim_offer(PERIOD_S + 1, VIEWER, "film", Some(&codes[0])).is_err());
+
+    fixture.claim_offer(2, VIEWER, "film", Some(&codes[1])).unwrap();
+    assert_eq!(fixture.get_claims(2).expiry_s, Some(2 * PERIOD_S + 1 + GRACE_S));
+}
+
+#[test]
+fn revocation_takes_its_period_back_from_later_extensions() {
+    let fixture = Fixture::new();
+    for _ in 0..3 {
+        let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
+        fixture.claim_offer(0, VIEWER, "film", Some(&code)).unwrap();
+    }
+    let ticket_id = fixture.get_claims(0).id;
+    for (rental_id, period_count) in [(2, 2), (2, 2), (1, 1)] {
+        fixture.transact(|store| store.revoke_rental(TITLE_ID, rental_id));
+        assert_eq!(fixture.get_claims(0).expiry_s, Some(period_count * PERIOD_S + 1 + GRACE_S));
+    }
+    let pending = fixture.transact(|store| store.list_pending_revocations());
+    assert!(pending.contains(&(TITLE_ID, ticket_id)));
+}
+
+#[test]
+fn rental_of_the_film_renews_an_expired_chapter() {
+    let fixture = Fixture::new();
+    let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
+    fixture.claim_offer(0, VIEWER, "chapter:2", None).unwrap();
+    fixture.claim_offer(2 * PERIOD_S, VIEWER, "film", Some(&code)).unwrap();
+    assert!(fixture.get_access(2 * PERIOD_S).ended_rentals.is_empty());
+}
+
+#[test]
+fn revokes_every_ticket_that_covered_a_rental() {
+    let fixture = Fixture::new();
+    let get_ticket_id = || fixture.get_claims(0).id;
+    let expected = ["chapter:2", "subtitle:fr"].map(|scope| {
+        fixture.claim_offer(0, VIEWER, scope, None).unwrap();
+        (TITLE_ID, get_ticket_id())
+    });
+    fixture.transact(|store| store.revoke_rental(TITLE_ID, 1));
+    let pending = fixture.transact(|store| store.list_pending_revocations());
+    assert!(expected.iter().all(|ticket| pending.contains(ticket)));
+    assert!(!expected.contains(&(TITLE_ID, get_ticket_id())));
+    assert_eq!(fixture.list_unlocked(0), [false, false, true]);
+}
+
+#[test]
+fn counts_only_active_rentals_that_were_paid_for() {
+    let fixture = Fixture::new();
+    let count_rentals =
+        |now_s| fixture.database.transact_at(now_s, |store| store.count_paid_rentals(TITLE_ID));
+    fixture.claim_offer(0, OTHER_VIEWER, "chapter:2", None).unwrap();
+    let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
+    fixture.claim_offer(0, VIEWER, "film", Some(&code)).unwrap();
+    assert_eq!([0, PERIOD_S + 1].map(count_rentals), [Ok(1), Ok(0)]);
+}
+
+#[test]
+fn link_in_its_grace_period_gains_a_subtitle_and_keeps_its_expiry() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    let claims = fixture.get_claims(0);
+    fixture.claim_offer(PERIOD_S + 5, VIEWER, "subtitle:fr", None).unwrap();
+    let options = AccessOptions { ticket_id: Some(claims.id), ..Default::default() };
+    let get_link = |now_s| fixture.get_access_with(now_s, options).link.unwrap().0;
+    let link = get_link(PERIOD_S + 5);
+    assert!(link.grant.has_track(TrackIndex(0)) && link.grant.has_track(TrackIndex(1)));
+    assert_eq!(link.ticket.get_unverified_claims().expiry_s, claims.expiry_s);
+    assert!(!get_link(PERIOD_S + 1 + GRACE_S).grant.has_track(TrackIndex(0)));
+}

@@ -1,0 +1,114 @@
+//! The versions of a title that a viewer's rentals unlock. A link names one revision, so a viewer
+//! who has rented parts of two cuts has two versions.
+
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
+
+use blindcast_format::{MAX_TICKET_RANGE_COUNT, TicketId};
+use blindcast_keys::{Grant, Link, LinkIssuer, TrackSelection};
+
+use super::{Rental, Store, ViewerId};
+use crate::{
+    error::{ApiError, ApiResult, Conflict},
+    listing::OfferId,
+    revision::{Revision, RevisionId},
+};
+
+pub(crate) struct Version {
+    pub(crate) revision_id: RevisionId,
+    pub(crate) revision: Arc<Revision>,
+    /// The rentals that apply to the revision; at least one.
+    pub(crate) rentals: Vec<Rental>,
+}
+
+impl Version {
+    fn list_selections(&self) -> Vec<TrackSelection> {
+        let select_grant = |rental: &Rental| rental.scope.select_grant(&self.revision.metadata);
+        self.rentals.iter().flat_map(select_grant).flatten().collect()
+    }
+
+    pub(crate) fn issue_link(&self, ticket_id: TicketId, expiry_s: u64) -> ApiResult<Link> {
+        (self.revision.issuer.issue_link(&self.list_selections(), ticket_id, Some(expiry_s)))
+            .map_err(ApiError::internal)
+    }
+
+    fn count_ranges(&self) -> ApiResult<usize> {
+        let LinkIssuer { title_key, header, .. } = &self.revision.issuer;
+        let grant = Grant::derive(title_key, header, &self.list_selections());
+        Ok(grant.map_err(ApiError::internal)?.list_ranges(header).len())
+    }
+
+    /// Returns the ID of the newest rental of the film or of a chapter.
+    pub(crate) fn find_playable_rental(&self) -> Option<u64> {
+        self.rentals
+            .iter()
+            .filter(|rental| rental.scope.is_playable())
+            .map(|rental| rental.id)
+            .max()
+    }
+}
+
+impl Store<'_> {
+    /// Returns those of `rentals` that unlock their scope in the revision `revision_id`.
+    pub(crate) fn filter_rentals(
+        &self,
+        rentals: &[Rental],
+        revision_id: RevisionId,
+    ) -> ApiResult<Vec<Rental>> {
+        let revision = self.get_revision(revision_id)?;
+        let mut accepted = Vec::new();
+        for rental in rentals {
+            if revision.accepts_rental(&*self.get_revision(rental.revision_id)?, &rental.scope) {
+                accepted.push(rental.clone());
+            }
+        }
+        Ok(accepted)
+    }
+
+    /// Returns the versions that `rentals` need. The one that was rented last comes first.
+    pub(crate) fn list_versions(&self, rentals: &[Rental]) -> ApiResult<Vec<Version>> {
+        let mut versions = Vec::new();
+        for revision_id in rentals.iter().map(|rental| rental.revision_id).collect::<BTreeSet<_>>()
+        {
+            let rentals = self.filter_rentals(rentals, revision_id)?;
+            versions.push(Version {
+                revision_id,
+                revision: self.get_revision(revision_id)?,
+                rentals,
+            });
+        }
+        // In a tie the older revision wins, because it has a track that the newer one has lost.
+        versions.sort_by_key(|version| {
+            Reverse((version.find_playable_rental(), version.rentals.len()))
+        });
+        let mut covered_ids = BTreeSet::new();
+        versions.retain(|version| {
+            version.rentals.iter().filter(|rental| covered_ids.insert(rental.id)).count() > 0
+        });
+        Ok(versions)
+    }
+
+    /// Refuses an offer that the viewer could not play together with their active rentals.
+    pub(super) fn check_playability(
+        &self,
+        viewer: ViewerId,
+        offer: &OfferId,
+        revision_id: RevisionId,
+    ) -> ApiResult<()> {
+        let mut rentals = self.list_active_rentals(viewer, offer.title_id)?;
+        let Some(newest) = rentals.first().cloned() else { return Ok(()) };
+        let added = Rental { id: newest.id + 1, scope: offer.scope.clone(), revision_id, ..newest };
+        rentals.push(added.clone());
+        let versions = self.list_versions(&rentals)?;
+        for version in versions.iter().filter(|version| version.rentals.contains(&added)) {
+            if version.find_playable_rental().is_none()
+                && versions[0].find_playable_rental().is_some()
+            {
+                return Err(Conflict::OtherVersion.into());
+            }
+            if version.count_ranges()? > MAX_TICKET_RANGE_COUNT {
+                return Err(Conflict::TooManyChapters.into());
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,92 @@
+//! Rentals that start without a payment: free offers and vouchers.
+
+use data_encoding::BASE32_NOPAD;
+
+use super::{Store, StoredTitle, ViewerId, parse_column};
+use crate::{
+    error::{ApiError, ApiResult, Conflict},
+    listing::{OfferId, Scope},
+};
+
+/// Ignores case and separators, and reads digits that base 32 lacks as the letters they resemble.
+fn hash_voucher_code(code: &str) -> [u8; 32] {
+    let code = code.to_uppercase().replace('0', "O").replace('1', "I").replace('8', "B");
+    let code: String = code.chars().filter(char::is_ascii_alphanumeric).collect();
+    blake3::derive_key("blindcast v1 voucher code", code.as_bytes())
+}
+
+impl Store<'_> {
+    /// Rents a free offer, or any offer with a voucher. Repeating a claim has no further effect.
+    pub(crate) fn claim_offer(
+        &self,
+        viewer: ViewerId,
+        offer: &OfferId,
+        voucher: Option<&str>,
+    ) -> ApiResult<()> {
+        let title = self.get_title(offer.title_id)?;
+        let (revision_id, period_s) = (title.revision_id, title.listing.rental_period_s);
+        match (title.get_offer(&offer.scope)?.price, voucher) {
+            (None, _) if self.find_active_expiry(viewer, offer, revision_id)?.is_some() => Ok(()),
+            (None, _) => {
+                self.check_playability(viewer, offer, revision_id)?;
+                self.add_rental(viewer, offer, revision_id, "free", period_s).map(drop)
+            }
+            (Some(_), Some(code)) => self.redeem_voucher(viewer, offer, code, &title),
+            (Some(_), None) => Err(ApiError::PaymentRequired),
+        }
+    }
+
+    fn redeem_voucher(
+        &self,
+        viewer: ViewerId,
+        offer: &OfferId,
+        code: &str,
+        title: &StoredTitle,
+    ) -> ApiResult<()> {
+        let code_hash = hash_voucher_code(code);
+        let sql = "SELECT vouchers.title_id, vouchers.scope, rental_id IS NOT NULL AS is_used,
+                coalesce(viewer = ?2 AND expires_at > ?3 AND NOT is_revoked, 0) AS is_repeated
+            FROM vouchers LEFT JOIN rentals ON id = rental_id WHERE code_hash = ?1";
+        let mut vouchers = self.query_rows(sql, (code_hash, viewer.0, self.now_s), |row| {
+            let (title_id, scope) = (parse_column(row, "title_id")?, parse_column(row, "scope")?);
+            Ok((OfferId { title_id, scope }, row.get("is_used")?, row.get("is_repeated")?))
+        })?;
+        let refuse = |cause: &str| Err(ApiError::Forbidden(format!("This voucher code {cause}.")));
+        match vouchers.pop() {
+            None => refuse("is not valid"),
+            Some((own_offer, _, _)) if own_offer.title_id != offer.title_id => {
+                refuse("is for a different film")
+            }
+            Some((OfferId { scope, .. }, _, _)) if scope != offer.scope => refuse(&match scope {
+                Scope::Film => "is for the whole film".into(),
+                Scope::Chapter(number) => format!("is for chapter {number}"),
+                Scope::Subtitle(track) => format!("is for the track {track}"),
+            }),
+            Some((_, _, true)) => Ok(()),
+            Some((_, true, _)) => refuse("has already been used"),
+            Some((_, false, _)) => {
+                let (revision_id, period_s) = (title.revision_id, title.listing.rental_period_s);
+                // A voucher extends a rental of the same offer, but would add nothing to a wider one.
+                let rentals = self.list_covering_rentals(viewer, offer, revision_id)?;
+                if rentals.iter().any(|rental| rental.scope != offer.scope) {
+                    return Err(Conflict::AlreadyRented.into());
+                }
+                self.check_purchase(viewer, offer, revision_id)?;
+                let rental_id = self.add_rental(viewer, offer, revision_id, "voucher", period_s)?;
+                let sql = "UPDATE vouchers SET rental_id = ? WHERE code_hash = ?";
+                self.execute(sql, (rental_id, code_hash)).map(drop)
+            }
+        }
+    }
+
+    /// Returns a new code of 80 random bits, such as `K7QD-M2XA-PLR4-WZ6T`.
+    pub(crate) fn create_voucher(&self, offer: &OfferId) -> ApiResult<String> {
+        let text = BASE32_NOPAD.encode(&rand::random::<[u8; 10]>());
+        let code = [&text[..4], &text[4..8], &text[8..12], &text[12..]].join("-");
+        self.execute(
+            "INSERT INTO vouchers VALUES (?, ?, ?, NULL)",
+            (hash_voucher_code(&code), offer.title_id.to_string(), offer.scope.to_string()),
+        )?;
+        Ok(code)
+    }
+}
