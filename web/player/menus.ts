@@ -8,6 +8,7 @@ import type { TrackSelection } from "./stream";
 export interface MenuListener {
   handleTracksChanged(tracks: TrackSelection): void;
   handleLockedSubtitle(track: TrackView): void;
+  isSubtitleOffered(track: TrackView): boolean;
   handleChapter(startS: number): void;
 }
 
@@ -56,7 +57,7 @@ export class Menus {
           "button",
           { type: "button", onclick: () => this.#listener.handleChapter(chapter.start_s) },
           createElement("span", { className: "chapter-number" }, String(index + 1)),
-          createElement("span", { className: "chapter-title" }, chapter.title),
+          createElement("span", { className: "chapter-title", dir: "auto" }, chapter.title),
           chapter.is_unlocked
             ? ""
             : createElement("span", { className: "badge warning" }, "Locked"),
@@ -95,7 +96,8 @@ export class Menus {
   /** Hides a menu that offers no choice. `emptyLabel` names the option that selects no track. */
   #fillMenu(menu: HTMLSelectElement, kind: TrackView["kind"], emptyLabel?: string): void {
     const tracks = this.#tracks.filter(
-      (track) => track.kind === kind && (kind === "subtitle" || isUnlocked(track)),
+      (track) =>
+        track.kind === kind && (isUnlocked(track) || this.#listener.isSubtitleOffered(track)),
     );
     const options = tracks.map((track) => {
       const label = isUnlocked(track) ? track.label : `${track.label} (locked)`;

@@ -26,7 +26,7 @@ export function findChapter(title: TitleView, timeS: number): number {
 
 export class Playback {
   readonly #video: HTMLVideoElement;
-  readonly #handleDenial: () => void;
+  readonly #handleLoadError: (error: Error) => void;
   readonly #firstFrameTimer: FirstFrameTimer;
   #title: TitleView;
   #viewer?: Remote<Viewer>;
@@ -37,10 +37,10 @@ export class Playback {
   #isPlayRequested = false;
   #stallStartMs?: number;
 
-  constructor(video: HTMLVideoElement, title: TitleView, handleDenial: () => void) {
+  constructor(video: HTMLVideoElement, title: TitleView, handleLoadError: (error: Error) => void) {
     this.#video = video;
     this.#title = title;
-    this.#handleDenial = handleDenial;
+    this.#handleLoadError = handleLoadError;
     this.#firstFrameTimer = new FirstFrameTimer(video);
     this.#targetS = title.chapters.find((chapter) => chapter.is_unlocked)?.start_s ?? 0;
     video.onended = () => this.#continueAfterStream();
@@ -181,7 +181,7 @@ export class Playback {
       offsetS: chapters[start]?.start_s ?? 0,
       startS,
       tracks: this.#tracks,
-      handleDenial: this.#handleDenial,
+      handleLoadError: this.#handleLoadError,
     });
   }
 

@@ -5,14 +5,15 @@ import type { Remote } from "comlink";
 import type { TitleView, Viewer } from "../generated/viewer";
 import { getElement, setText } from "../shared/dom";
 import { formatBytes, formatError, formatTime } from "../shared/format";
+import { OfferDialog } from "../shared/offer-dialog";
+import { describeRentalState } from "../shared/rental-text";
 import {
-  type Access,
-  fetchAccess,
-  fetchListing,
-  hasNewRental,
-  type Listing,
+  fetchTitleState,
   type OfferScope,
-} from "./access";
+  type TitleState,
+  watchTitleState,
+} from "../shared/rentals";
+import { scheduleUpgrade } from "../shared/upgrade";
 import { attachControls } from "./controls";
 import { Menus } from "./menus";
 import { type OverlayContent, renderOverlay } from "./overlay";
@@ -21,9 +22,22 @@ import { getConnectionMode, initializePreferences } from "./preferences";
 import { Scrubber } from "./scrubber";
 import { Session } from "./session";
 import { Subtitles } from "./subtitles";
-import { closeOffers, showOffers } from "./unlock";
 
 const RENDER_INTERVAL_MS = 200;
+
+/** With `title`, the storefront issues the link. Otherwise the URL fragment is the link. */
+const parameters = new URLSearchParams(location.search);
+const titleId = parameters.get("title");
+
+/** What the page passes to itself when it reloads for a new wire version. */
+interface ReloadState {
+  ticket: string | null;
+  positionS: number | undefined;
+  isPlaying: boolean;
+}
+
+const reloadState = history.state as ReloadState | null;
+history.replaceState(null, "");
 
 export class Player {
   readonly #video = getElement("video", HTMLVideoElement);
@@ -39,18 +53,25 @@ export class Player {
         `Unlock subtitles: ${label}`,
         (scope) => scope.kind === "subtitle" && scope.track === name,
       ),
+    isSubtitleOffered: ({ name }) =>
+      this.#state?.listing.offers.some(
+        ({ scope }) => scope.kind === "subtitle" && scope.track === name,
+      ) ?? false,
     handleChapter: (startS) => this.#seek(startS),
   });
-  #listing?: Listing;
-  #access?: Access;
+  readonly #dialog = new OfferDialog(() => this.#refresh());
+  #state?: TitleState;
+  /** Undefined until it is known whether the viewer has a link. */
+  #link?: string | null;
+  /** The ticket of the link that has played, with which its rentals get their grace period. */
+  #playedTicket = reloadState?.ticket ?? null;
   #session?: Session;
   /** The session's viewer, from the first play or seek. */
   #viewer?: Remote<Viewer>;
   #title?: TitleView;
   #playback?: Playback;
   /** Until the first play or seek only routers are contacted, so relay-only mode can be chosen. */
-  #isActivated = false;
-  #hasPlayed = false;
+  #isActivated = reloadState?.isPlaying ?? false;
   #error?: string;
   #latestRefresh = Promise.resolve();
 
@@ -60,8 +81,12 @@ export class Player {
       handleSeekBy: (offsetS) => this.#seek((this.#playback?.getTime() ?? 0) + offsetS),
     });
     initializePreferences(() => void this.#refresh());
-    // A payment in another tab may have unlocked something.
-    addEventListener("focus", () => this.#listing && void this.#refresh());
+    if (titleId !== null) {
+      watchTitleState(
+        () => this.#state,
+        () => this.#refresh(),
+      );
+    }
     for (const type of ["seeking", "seeked", "playing", "pause", "waiting", "ended", "error"]) {
       this.#video.addEventListener(type, () => this.#render());
     }
@@ -87,42 +112,29 @@ export class Player {
     this.#render();
   }
 
-  /**
-   * Fetches the current link and opens it. Calls run one at a time and never reject.
-   *
-   * The link of playback in progress outlives its rental by a grace period. It is replaced after
-   * that rental has expired only if `isLinkObsolete`, or if the viewer has rented something else.
-   */
-  #refresh({ isLinkObsolete = false } = {}): Promise<void> {
+  /** Fetches the current link and opens it. Calls run one at a time and never reject. */
+  #refresh(): Promise<void> {
     this.#latestRefresh = this.#latestRefresh.then(async () => {
       try {
-        await this.#applyAccess(isLinkObsolete);
+        await this.#applyAccess();
         this.#error = undefined;
       } catch (error) {
         this.#error = formatError(error);
+        this.#reloadIfOutdated(error);
       }
       this.#render();
     });
     return this.#latestRefresh;
   }
 
-  async #applyAccess(isLinkObsolete: boolean): Promise<void> {
+  async #applyAccess(): Promise<void> {
     const mode = this.#isActivated ? getConnectionMode() : "relay";
     // The old mode ends first, so that a storefront outage cannot delay relay-only mode.
     if (this.#session?.mode !== mode) {
       this.#closeSession();
     }
-    this.#listing ??= await fetchListing();
-    this.#renderHeading();
-    const fetched = await fetchAccess();
-    const hasRented = this.#access !== undefined && hasNewRental(this.#access, fetched);
-    if (hasRented) {
-      closeOffers();
-    }
-    const isInGracePeriod = fetched.expired && this.#hasPlayed && !isLinkObsolete && !hasRented;
-    const access = isInGracePeriod && this.#access?.link ? this.#access : fetched;
-    if (access.link === null) {
-      this.#access = access;
+    this.#link = titleId === null ? location.hash.slice(1) || null : await this.#fetchLink(titleId);
+    if (this.#link === null) {
       this.#closeSession();
       return;
     }
@@ -131,13 +143,52 @@ export class Player {
       this.#closeSession();
     });
     const session = this.#session;
-    this.#applyTitle(await session.open(access.link));
-    this.#access = access;
+    this.#applyTitle(await session.open(this.#link));
     if (this.#isActivated && this.#viewer === undefined && mode === getConnectionMode()) {
       this.#viewer = await session.viewer;
-      this.#hasPlayed = true;
       this.#playback?.setViewer(this.#viewer);
     }
+    if (this.#viewer !== undefined) {
+      this.#playedTicket = this.#state?.access.ticket ?? null;
+    }
+  }
+
+  /** During a storefront outage, returns the previous link. */
+  async #fetchLink(titleId: string): Promise<string | null> {
+    const previous = this.#state;
+    const query = { revision: parameters.get("revision"), ticket: this.#playedTicket };
+    const fetched = fetchTitleState(titleId, query);
+    this.#state = await (previous === undefined ? fetched : fetched.catch(() => previous));
+    // Track indices and segments belong to one revision.
+    if (this.#state.access.revision !== previous?.access.revision) {
+      this.#closeSession();
+    }
+    this.#dialog.setState(this.#state);
+    this.#renderHeading();
+    return this.#state.access.versions.length > 0 ? this.#state.access.link : null;
+  }
+
+  #reloadIfOutdated(error: unknown): void {
+    const getState = (): ReloadState => ({
+      ticket: this.#playedTicket,
+      positionS: this.#playback?.getTime() ?? reloadState?.positionS,
+      isPlaying: this.#playback?.isPlayRequested() ?? reloadState?.isPlaying ?? false,
+    });
+    if (error instanceof Error && error.name === "UpgradeRequiredError") {
+      scheduleUpgrade({ configUrl: "../config.json", getState });
+    }
+  }
+
+  #createPlayback(title: TitleView): Playback {
+    const playback = new Playback(this.#video, title, (error) => {
+      this.#reloadIfOutdated(error);
+      if (error.name === "DeniedError") {
+        void this.#refresh();
+      }
+    });
+    playback.seek(reloadState?.positionS ?? playback.getTime());
+    playback.setPlaying(this.#isActivated);
+    return playback;
   }
 
   #applyTitle(title: TitleView): void {
@@ -148,11 +199,7 @@ export class Player {
       return;
     }
     this.#title = title;
-    this.#playback ??= new Playback(
-      this.#video,
-      title,
-      () => void this.#refresh({ isLinkObsolete: true }),
-    );
+    this.#playback ??= this.#createPlayback(title);
     this.#menus.setTitle(title);
     this.#playback.setTitle(title);
     this.#scrubber.setTitle(title);
@@ -169,16 +216,15 @@ export class Player {
   }
 
   #showOffers(heading: string, isRelevant: (scope: OfferScope) => boolean): void {
-    const offers = this.#listing?.offers.filter(({ scope }) => isRelevant(scope)) ?? [];
-    showOffers(heading, offers, () => this.#refresh({ isLinkObsolete: true }));
+    this.#dialog.showOffers(heading, ({ scope }) => isRelevant(scope));
   }
 
   #renderHeading(): void {
-    const name = this.#listing?.name ?? this.#title?.name;
+    const name = this.#state?.listing.name ?? this.#title?.name;
     if (name !== undefined) {
       document.title = `${name} · Blindcast`;
       setText("name", name);
-      setText("description", this.#listing?.description ?? "");
+      setText("description", this.#state?.listing.description ?? "");
     }
   }
 
@@ -212,7 +258,7 @@ export class Player {
       const detail = formatSentence(this.#error);
       return { kind: "error", heading: "This film cannot be played", detail, action: retry };
     }
-    if (this.#access?.link === null) {
+    if (this.#link === null) {
       return this.#describeMissingAccess();
     }
     switch (status.kind) {
@@ -236,34 +282,55 @@ export class Player {
   #restartSession(): void {
     this.#error = undefined;
     this.#latestRefresh = this.#latestRefresh.then(() => this.#closeSession());
-    void this.#refresh({ isLinkObsolete: true });
+    void this.#refresh();
   }
 
   #describeMissingAccess(): OverlayContent {
-    if (this.#listing === undefined) {
+    if (this.#state === undefined) {
       const detail =
         "Open a film's link, including the part after '#', or choose one of our films.";
       return { kind: "message", heading: "No film is selected", detail };
     }
     const run = () => this.#showOffers("Rent this film", ({ kind }) => kind !== "subtitle");
-    const heading = this.#access?.expired
-      ? "Your rental has expired"
-      : "Rent this film to watch it";
-    return { kind: "message", heading, action: { label: "See offers", run } };
+    const action = { label: "See offers", run };
+    const {
+      ended_rentals: [ended],
+      pending_offers: pendingOffers,
+    } = this.#state.access;
+    if (pendingOffers.length > 0) {
+      return { kind: "message", heading: "Your payment is not confirmed yet", action };
+    }
+    if (ended === undefined) {
+      return { kind: "message", heading: "Rent this film to watch it", action };
+    }
+    const heading = `Your rental has ${ended.state === "expired" ? "expired" : "ended"}`;
+    return { kind: "message", heading, detail: `${describeRentalState(ended)}.`, action };
   }
 
   #describeLockedChapter(chapterIndex: number): OverlayContent {
     const number = chapterIndex + 1;
     const heading = `Chapter ${number} is locked`;
-    if (this.#listing === undefined) {
+    if (this.#state === undefined) {
       return { kind: "message", heading, detail: "Your link does not include this chapter." };
+    }
+    const { access, listing } = this.#state;
+    if (!access.versions.find(({ revision }) => revision === access.revision)?.is_on_sale) {
+      const detail = "This version of the film is no longer on offer.";
+      const run = () => location.assign(`../?title=${listing.id}`);
+      return {
+        kind: "message",
+        heading,
+        detail,
+        action: { label: "See the current version", run },
+      };
     }
     const run = () =>
       this.#showOffers(
         `Unlock chapter ${number}`,
         (scope) => scope.kind === "film" || (scope.kind === "chapter" && scope.chapter === number),
       );
-    const detail = this.#access?.expired ? "One of your rentals of this film has expired." : "";
+    const detail =
+      access.ended_rentals.length > 0 ? "One of your rentals of this film has ended." : "";
     return { kind: "message", heading, detail, action: { label: "See offers", run } };
   }
 }

@@ -30,7 +30,8 @@ export interface StreamOptions {
   offsetS: number;
   startS: number;
   tracks: TrackSelection;
-  handleDenial: () => void;
+  /** Called once for each kind of error that a load gets. */
+  handleLoadError: (error: Error) => void;
 }
 
 /** Throws if this browser cannot play a `Stream`. */
@@ -140,9 +141,9 @@ export class Stream {
   }
 
   selectTracks(tracks: TrackSelection): void {
-    const isVideoChanged = tracks.video !== this.#tracks.video;
+    const previousLevel = this.#findSelectedLevel();
     this.#tracks = tracks;
-    if (isVideoChanged) {
+    if (this.#findSelectedLevel() !== previousLevel) {
       this.#hls.nextLevel = this.#findSelectedLevel();
     }
     this.#applyAudioTrack();
@@ -158,16 +159,18 @@ export class Stream {
       this.#loadErrors.delete(loader);
       return;
     }
-    const isNewDenial = error.name === "DeniedError" && !this.#loadErrors.has(loader);
+    const isNew = error.name !== this.#loadErrors.get(loader)?.name;
     this.#loadErrors.set(loader, error);
-    if (isNewDenial) {
-      this.#options.handleDenial();
+    if (isNew) {
+      this.#options.handleLoadError(error);
     }
   }
 
   /** Returns -1, the value for adaptive selection, if no rendition is selected. */
   #findSelectedLevel(): number {
-    return this.#hls.levels.findIndex(({ uri }) => parseTrackIndex(uri) === this.#tracks.video);
+    // Without video, the levels are the audio tracks.
+    const selected = [this.#tracks.video, this.#tracks.audio];
+    return this.#hls.levels.findIndex(({ uri }) => selected.includes(parseTrackIndex(uri)));
   }
 
   #applyAudioTrack(): void {

@@ -18,6 +18,11 @@ export async function fetchJson<T>(url: string, options?: RequestInit): Promise<
   })) as T;
 }
 
+export function postJson<T>(url: string, body: object): Promise<T> {
+  const headers = { "Content-Type": "application/json" };
+  return fetchJson(url, { method: "POST", headers, body: JSON.stringify(body) });
+}
+
 /** Returns the `router_urls` of the configuration file at `url`. */
 export async function fetchRouterUrls(url: string): Promise<string[]> {
   const { router_urls: routerUrls } = await fetchJson<{ router_urls?: unknown }>(url);

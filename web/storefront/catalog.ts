@@ -2,9 +2,12 @@
 
 import { createElement, getElement } from "../shared/dom";
 import { fetchJson } from "../shared/http";
-import { createPoster, formatExpiry, showError, type TitleHeading } from "./common";
+import { describeRentalState } from "../shared/rental-text";
+import type { Rental } from "../shared/rentals";
+import { createPoster, showError, type TitleHeading } from "./common";
 
 interface TitleSummary extends TitleHeading {
+  filmmaker: string;
   /** Display text, or null if the film or a chapter is free. */
   lowest_price: string | null;
 }
@@ -14,25 +17,29 @@ interface TitlePage {
   next_offset: number | null;
 }
 
-interface Rentals {
-  rentals: { title: TitleSummary; expires_at: number }[];
-}
+type Rentals = Record<"rentals" | "ended_rentals", (Rental & { title: TitleSummary })[]>;
 
 export async function showCatalog(query: string): Promise<void> {
   getElement("query", HTMLInputElement).value = query;
-  const [{ rentals }, titleCount] = await Promise.all([
-    fetchJson<Rentals>("api/rentals"),
+  const [, titleCount] = await Promise.all([
+    query === "" ? showRentals() : undefined,
     appendTitles(query, 0),
   ]);
-  getElement("rented-titles", HTMLElement).append(
-    ...rentals.map(({ title, expires_at }) => createCard(title, formatExpiry(expires_at))),
-  );
-  getElement("rented", HTMLElement).hidden = rentals.length === 0 || query !== "";
   const emptyState = getElement("no-titles", HTMLElement);
   emptyState.hidden = titleCount > 0;
   emptyState.textContent =
     query === "" ? "No film has been published yet." : `No film matches “${query}”.`;
   getElement("catalog", HTMLElement).hidden = false;
+}
+
+async function showRentals(): Promise<void> {
+  const reply = await fetchJson<Rentals>("api/rentals");
+  const rentals = [...reply.rentals, ...reply.ended_rentals];
+  getElement("rented-titles", HTMLElement).replaceChildren(
+    ...rentals.map((rental) => createCard(rental.title, rental.label, describeRentalState(rental))),
+  );
+  getElement("rented", HTMLElement).hidden = rentals.length === 0;
+  onpageshow = ({ persisted }) => persisted && void showRentals().catch(showError);
 }
 
 /** Appends one page of titles and returns their count. */
@@ -42,6 +49,7 @@ async function appendTitles(query: string, offset: number): Promise<number> {
   const cards = page.titles.map((title) =>
     createCard(
       title,
+      title.filmmaker,
       title.lowest_price === null ? "Start for free" : `From ${title.lowest_price}`,
     ),
   );
@@ -60,13 +68,15 @@ async function appendTitles(query: string, offset: number): Promise<number> {
   return cards.length;
 }
 
-function createCard(title: TitleSummary, caption: string): HTMLElement {
+function createCard(title: TitleSummary, ...captions: string[]): HTMLElement {
   const link = createElement(
     "a",
     { href: `?title=${title.id}` },
     createPoster(title),
-    createElement("h3", {}, title.name),
-    createElement("span", { className: "muted small" }, caption),
+    createElement("h3", { dir: "auto" }, title.name),
+    ...captions.map((caption) =>
+      createElement("p", { className: "muted small", dir: "auto" }, caption),
+    ),
   );
   return createElement("li", {}, link);
 }

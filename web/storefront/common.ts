@@ -28,8 +28,3 @@ export function createPoster(title: TitleHeading): HTMLElement {
   const [initial = ""] = title.name.trim();
   return createElement("div", { className: "poster", ariaHidden: "true" }, initial.toUpperCase());
 }
-
-export function formatExpiry(unixSeconds: number): string {
-  const format = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
-  return `Until ${format.format(unixSeconds * 1000)}`;
-}

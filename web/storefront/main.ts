@@ -3,12 +3,21 @@
 import { getElement, removeScriptError } from "../shared/dom";
 import { showCatalog } from "./catalog";
 import { showError } from "./common";
-import { showTitle } from "./title";
+import { TitlePage } from "./title";
 
 const parameters = new URLSearchParams(location.search);
 const titleId = parameters.get("title");
 
 removeScriptError();
-void (titleId === null ? showCatalog(parameters.get("query") ?? "") : showTitle(titleId))
+void (
+  titleId === null
+    ? showCatalog(parameters.get("query") ?? "")
+    : new TitlePage(titleId).refresh(parameters.get("refusal"))
+)
   .catch(showError)
   .finally(() => (getElement("loading", HTMLElement).hidden = true));
+// A reload must not repeat the message of a refused checkout.
+if (parameters.has("refusal")) {
+  parameters.delete("refusal");
+  history.replaceState(null, "", `?${parameters.toString()}`);
+}

@@ -1,138 +1,203 @@
 // One title's page: its description, its offers and the viewer's rentals of it.
 
-import { type Access, claimOffer, type Listing, type Offer } from "../player/access";
-import { closeOffers, showOffers } from "../player/unlock";
 import { createElement, getElement, setText } from "../shared/dom";
-import { formatTime } from "../shared/format";
-import { fetchJson } from "../shared/http";
-import { createPoster, formatExpiry, showError, type TitleHeading } from "./common";
-
-interface TitleDetails extends Listing, TitleHeading {
-  duration_s: number;
-  chapter_count: number;
-  audio_labels: string[];
-  subtitle_labels: string[];
-  rental_period_s: number;
-}
+import { formatError, formatTime } from "../shared/format";
+import { OfferDialog } from "../shared/offer-dialog";
+import {
+  describeOffer,
+  describeRentalState,
+  formatDate,
+  formatPeriod,
+} from "../shared/rental-text";
+import {
+  claimOffer,
+  fetchTitleState,
+  findExpiry,
+  findPendingOffer,
+  type Listing,
+  type Offer,
+  type Rental,
+  type TitleState,
+  watchTitleState,
+} from "../shared/rentals";
+import { createPoster, showError } from "./common";
 
 const GROUP_HEADINGS = { film: "Film", chapter: "Chapters", subtitle: "Subtitles" };
 
-export async function showTitle(titleId: string): Promise<void> {
-  const url = `api/titles/${encodeURIComponent(titleId)}`;
-  const title = await fetchJson<TitleDetails>(url);
-  let shownState = "";
-  const refreshOffers = async () => {
-    const access = await fetchJson<Access>(`${url}/access`);
+export class TitlePage {
+  readonly #titleId: string;
+  readonly #dialog = new OfferDialog(() => this.refresh());
+  #state?: TitleState;
+  #renderedKey = "";
+  #latestRefresh = Promise.resolve();
+
+  constructor(titleId: string) {
+    this.#titleId = titleId;
+    watchTitleState(
+      () => this.#state,
+      () => this.refresh(),
+    );
+  }
+
+  /** Fetches and shows the state. Calls run one at a time and never reject. */
+  refresh(refusal: string | null = null): Promise<void> {
+    this.#latestRefresh = this.#latestRefresh
+      .then(async () => this.#render(await fetchTitleState(this.#titleId, { refusal })))
+      .catch(showError);
+    return this.#latestRefresh;
+  }
+
+  #render(state: TitleState): void {
+    this.#state = state;
+    this.#dialog.setState(state);
+    setText("error", "");
     // Rebuilding unchanged rows would take the keyboard focus away.
-    const state = JSON.stringify([access.entitlements, access.expired]);
-    if (state !== shownState) {
-      shownState = state;
-      closeOffers();
-      renderOffers(title, access, refreshOffers);
+    const key = JSON.stringify([state.listing, { ...state.access, refusal: null }]);
+    if (key === this.#renderedKey) {
+      return;
     }
-  };
-  renderSummary(title);
-  await refreshOffers();
-  getElement("title", HTMLElement).hidden = false;
-  // A payment completes in another tab.
-  addEventListener("focus", () => void refreshOffers().catch(showError));
+    const watchLink = getElement("watch", HTMLAnchorElement);
+    const wasLocked = this.#renderedKey !== "" && watchLink.hidden;
+    this.#renderedKey = key;
+    renderSummary(state.listing);
+    renderRentals(state);
+    this.#renderOffers(state);
+    getElement("title", HTMLElement).hidden = false;
+    if (wasLocked) {
+      watchLink.focus();
+    }
+  }
+
+  #renderOffers(state: TitleState): void {
+    const groups = Object.entries(GROUP_HEADINGS).flatMap(([kind, heading]) => {
+      const rows = state.listing.offers
+        .filter((offer) => offer.scope.kind === kind)
+        .map((offer) => this.#createOfferRow(state, offer));
+      const list = createElement("ul", { className: "offer-list" }, ...rows);
+      const section = createElement(
+        "section",
+        { className: "card" },
+        createElement("h2", {}, heading),
+        list,
+      );
+      return rows.length > 0 ? [section] : [];
+    });
+    getElement("offer-groups", HTMLElement).replaceChildren(...groups);
+  }
+
+  #createOfferRow(state: TitleState, offer: Offer): HTMLElement {
+    const label = createElement(
+      "span",
+      { className: "offer-label" },
+      createElement("bdi", {}, offer.label),
+      createElement("small", { className: "muted" }, describeOffer(state.listing, offer)),
+    );
+    const row = createElement("li", {}, label);
+    const expiry = findExpiry(state, offer);
+    if (expiry !== undefined) {
+      row.append(createElement("span", { className: "badge ok" }, `Until ${formatDate(expiry)}`));
+      return row;
+    }
+    const verb = offer.scope.kind === "subtitle" ? "Unlock" : "Rent";
+    const isPending = offer.price !== null && findPendingOffer(state, offer) !== undefined;
+    const text = isPending ? "Payment pending" : verb;
+    const className = offer.scope.kind === "film" && !isPending ? "button primary" : "button";
+    const button = createElement(
+      "button",
+      { className, ariaLabel: `${text} ${offer.label}` },
+      text,
+    );
+    const notice = createElement("p", { className: "notice danger", role: "alert" });
+    button.onclick = () => {
+      if (offer.price === null) {
+        claimOffer(offer, undefined)
+          .then(
+            () => this.refresh(),
+            (error: unknown) => {
+              notice.textContent = formatError(error);
+              return this.refresh();
+            },
+          )
+          .catch(showError);
+      } else {
+        this.#dialog.showOffers(`${verb}: ${state.listing.name}`, ({ id }) => id === offer.id);
+      }
+    };
+    row.append(
+      createElement("span", { className: "muted" }, offer.price ?? "Free"),
+      button,
+      notice,
+    );
+    return row;
+  }
 }
 
-function renderSummary(title: TitleDetails): void {
+function renderSummary(listing: Listing): void {
   const listLabels = (heading: string, labels: string[]) =>
     labels.length > 0 ? [`${heading}: ${labels.join(", ")}`] : [];
-  document.title = `${title.name} · Blindcast`;
-  getElement("title-poster", HTMLElement).append(createPoster(title));
-  setText("title-name", title.name);
-  setText("title-description", title.description);
-  const chapters = title.chapter_count > 1 ? ` · ${title.chapter_count} chapters` : "";
-  setText("title-facts", formatTime(title.duration_s) + chapters);
-  const audioLabels = title.audio_labels.filter((label) => label !== "Audio");
+  document.title = `${listing.name} · Blindcast`;
+  getElement("title-poster", HTMLElement).replaceChildren(createPoster(listing));
+  setText("title-name", listing.name);
+  setText("title-filmmaker", listing.filmmaker);
+  setText("title-description", listing.description);
+  const chapters = listing.chapter_count > 1 ? ` · ${listing.chapter_count} chapters` : "";
+  setText("title-facts", formatTime(listing.duration_s) + chapters);
+  const audioLabels = listing.audio_labels.filter((label) => label !== "Audio");
   const languages = [
     ...listLabels("Audio", audioLabels),
-    ...listLabels("Subtitles", title.subtitle_labels),
+    ...listLabels("Subtitles", listing.subtitle_labels),
   ];
   setText("title-languages", languages.join(" · "));
   setText(
     "terms",
-    title.offers.length > 0
-      ? `A rental lasts ${formatPeriod(title.rental_period_s)} and stays with this browser.`
-      : "This film is no longer on offer.",
-  );
-  getElement("watch", HTMLAnchorElement).href = `player/?title=${title.id}`;
-}
-
-function formatPeriod(seconds: number): string {
-  const units = [
-    ["day", 86_400],
-    ["hour", 3600],
-    ["minute", 60],
-  ] as const;
-  const [unit, length] = units.find(([, length]) => seconds % length === 0) ?? ["second", 1];
-  return new Intl.NumberFormat("en", { style: "unit", unit, unitDisplay: "long" }).format(
-    seconds / length,
+    listing.offers.length > 0
+      ? `A rental lasts ${formatPeriod(listing.rental_period_s)}.`
+      : "The filmmaker no longer offers this film. Rentals that have started run to their end.",
   );
 }
 
-function renderOffers(
-  title: TitleDetails,
-  access: Access,
-  refreshOffers: () => Promise<void>,
-): void {
-  const expiries = new Map(access.entitlements.map((entry) => [entry.offer, entry.expires_at]));
-  const filmExpiry = expiries.get(`${title.id}:film`);
-  const canWatch = [...expiries.keys()].some((offer) => !offer.includes(":subtitle:"));
-  const watchLink = getElement("watch", HTMLAnchorElement);
-  const handleClaimed = async () => {
-    await refreshOffers();
-    watchLink.focus();
-  };
-  const groups = Object.entries(GROUP_HEADINGS).flatMap(([kind, heading]) => {
-    const rows = title.offers
-      .filter((offer) => offer.scope.kind === kind)
-      .map((offer) => {
-        const expiry = expiries.get(offer.id) ?? (kind === "chapter" ? filmExpiry : undefined);
-        return createOfferRow(offer, expiry, handleClaimed);
-      });
-    const list = createElement("ul", { className: "offer-list" }, ...rows);
-    const section = createElement(
-      "section",
-      { className: "card" },
-      createElement("h2", {}, heading),
-      list,
-    );
-    return rows.length > 0 ? [section] : [];
-  });
-  getElement("offer-groups", HTMLElement).replaceChildren(...groups);
-  getElement("expired", HTMLElement).hidden = !access.expired;
-  watchLink.hidden = !canWatch;
-}
-
-function createOfferRow(
-  offer: Offer,
-  expiry: number | undefined,
-  handleClaimed: () => Promise<void>,
-): HTMLElement {
-  const row = createElement(
-    "li",
+function createRentalLine(rental: Rental): HTMLElement {
+  return createElement(
+    "p",
     {},
-    createElement("span", { className: "offer-label" }, offer.label),
+    createElement("bdi", {}, rental.label),
+    `: ${describeRentalState(rental)}.`,
   );
-  if (expiry !== undefined) {
-    row.append(createElement("span", { className: "badge ok" }, formatExpiry(expiry)));
-    return row;
-  }
-  const verb = offer.scope.kind === "subtitle" ? "Unlock" : "Rent";
-  const className = offer.scope.kind === "film" ? "button primary" : "button";
-  const button = createElement("button", { className, ariaLabel: `${verb} ${offer.label}` }, verb);
-  button.onclick = () => {
-    getElement("error", HTMLElement).textContent = "";
-    if (offer.price === null) {
-      claimOffer(offer, undefined).then(handleClaimed).catch(showError);
+}
+
+function renderRentals({ listing, access }: TitleState): void {
+  const notices: HTMLElement[] = [];
+  const addNotice = (className: string, ...children: (Node | string)[]) =>
+    notices.push(createElement("div", { className: `notice ${className}` }, ...children));
+  const playerUrl = `player/?title=${listing.id}`;
+  const watchLink = getElement("watch", HTMLAnchorElement);
+  const current = access.versions.find((version) => version.is_on_sale);
+  watchLink.hidden = current === undefined;
+  for (const [index, version] of access.versions.entries()) {
+    const href = index === 0 ? playerUrl : `${playerUrl}&revision=${version.revision}`;
+    if (version === current) {
+      watchLink.href = href;
     } else {
-      showOffers(`${verb} for ${offer.price}`, [offer], handleClaimed);
+      const text =
+        "The film has changed since you rented it. You keep the version that you rented.";
+      const link = createElement("a", { href }, "Watch your version");
+      addNotice("ok", text, ...version.rentals.map(createRentalLine), link);
     }
-  };
-  row.append(createElement("span", { className: "muted" }, offer.price ?? "Free"), button);
-  return row;
+  }
+  if (access.refusal !== null) {
+    addNotice("danger", access.refusal);
+  }
+  if (access.pending_offers.length > 0) {
+    addNotice("", "Your payment is not confirmed yet. This page updates as soon as it is.");
+  }
+  if (access.is_refund_due) {
+    addNotice(
+      "warning",
+      "One of your payments for this film gave you no rental. It will be refunded.",
+    );
+  }
+  if (access.ended_rentals.length > 0) {
+    addNotice("warning", ...access.ended_rentals.map(createRentalLine));
+  }
+  getElement("notices", HTMLElement).replaceChildren(...notices);
 }

@@ -23,6 +23,7 @@ import {
   PUBLIC_IP,
   servePages,
 } from "./support/network.js";
+import { routeToNewerRouter } from "./support/newer-router.js";
 import { getTime, seekTo, startWatching, waitForPlayback } from "./support/player.js";
 import { waitUntil } from "./support/wait.js";
 
@@ -46,6 +47,13 @@ function measureTone() {
   const levels = new Float32Array(window.analyser.frequencyBinCount);
   window.analyser.getFloatFrequencyData(levels);
   return (levels.indexOf(Math.max(...levels)) * window.analyser.context.sampleRate) / 8192;
+}
+
+function waitForTone(page, expectedHz) {
+  return waitUntil(
+    `${expectedHz} Hz plays`,
+    async () => Math.abs((await page.evaluate(measureTone)) - expectedHz) < 20,
+  );
 }
 
 before(async () => {
@@ -88,18 +96,34 @@ test("the keyboard plays, pauses and seeks", async () => {
 
 test("the menus switch the audio track and the rendition", async () => {
   const page = await startWatching(context, url);
-  const waitForTone = (expectedHz) =>
-    waitUntil(
-      `${expectedHz} Hz plays`,
-      async () => Math.abs((await page.evaluate(measureTone)) - expectedHz) < 20,
-    );
-  await waitForTone(440);
+  await waitForTone(page, 440);
   await page.getByLabel("Audio").selectOption({ index: 1 });
-  await waitForTone(880);
+  await waitForTone(page, 880);
   await page.getByLabel("Quality").selectOption("video:144p");
   await waitForHeight(page, 144);
   await page.getByLabel("Quality").selectOption("video");
   await waitForHeight(page, 360);
+});
+
+test("an audio-only link plays the track that the menu names", async () => {
+  const { link } = await cluster.runCommand("grant", film.title_id, "--track=audio");
+  const page = await openPage(context, cluster.getPlayerUrl(link));
+  await page.getByRole("button", { name: "Start watching" }).click();
+  await page.waitForFunction(() => document.querySelector("video").currentTime > 5);
+  assert.equal(await page.getByLabel("Audio").inputValue(), "audio");
+  await waitForTone(page, 440);
+  await page.getByLabel("Audio").selectOption({ index: 1 });
+  await waitForTone(page, 880);
+});
+
+test("the page reloads itself for a later wire version, and keeps its position", async (t) => {
+  const page = await startWatching(context, url);
+  await seekTo(page, 50);
+  await routeToNewerRouter(t, context);
+  await Promise.all([page.waitForEvent("load"), page.getByLabel("Direct, and share").click()]);
+  await waitForPlayback(page);
+  assert.ok((await getTime(page)) > 50);
+  await page.getByLabel(/^\s*Direct\s+Fastest/).check();
 });
 
 test("a burst of seeks ends at the last target", async () => {

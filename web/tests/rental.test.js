@@ -105,7 +105,7 @@ before(async () => {
   });
   context.on("request", (request) => httpRequests.push(request.url() + (request.postData() ?? "")));
   context.on("response", async (response) => {
-    const link = response.url().endsWith("/access") ? (await response.json()).link : null;
+    const link = response.url().includes("/access") ? (await response.json()).link : null;
     receivedLinks.push(...(link === null ? [] : [link]));
   });
   page = await openPage(context, getPlayerUrl());

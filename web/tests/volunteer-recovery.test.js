@@ -1,13 +1,11 @@
 // The volunteer page in a private window, and when its router restarts or is upgraded.
 
 import assert from "node:assert/strict";
-import { createHash } from "node:crypto";
-import { once } from "node:events";
-import { createServer } from "node:http";
 import { after, before, test } from "node:test";
 
 import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
+import { routeToNewerRouter } from "./support/newer-router.js";
 import {
   getText,
   giveConsent,
@@ -42,21 +40,8 @@ test("the page retries each file that its router does not deliver", async () => 
 });
 
 test("the page reloads itself when the routers have a later wire version", async (t) => {
-  const router = createServer().listen(0, "127.0.0.1");
-  t.after(() => router.close());
-  router.on("upgrade", (request, socket) => {
-    const key = `${request.headers["sec-websocket-key"]}258EAFA5-E914-47DA-95CA-C5AB0DC85B11`;
-    const accept = createHash("sha1").update(key).digest("base64");
-    socket.on("error", () => {}).resume();
-    socket.write("HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\n");
-    socket.write(`Connection: Upgrade\r\nSec-WebSocket-Accept: ${accept}\r\n\r\n`);
-    // A binary WebSocket message with one control frame, whose message has wire version 255.
-    socket.end(Buffer.from([0x82, 6, 0x10, 1, 0, 0, 0, 255]));
-  });
-  await once(router, "listening");
   const context = await launchProfile(cluster, "upgrade");
-  const json = { router_urls: [`ws://127.0.0.1:${router.address().port}`] };
-  await context.route("**/config.json", (route) => route.fulfill({ json }), { times: 1 });
+  await routeToNewerRouter(t, context);
   const page = await openPage(context, cluster.urls.volunteer);
   const reload = page.waitForEvent("load");
   await page.getByRole("button", { name: "Start volunteering" }).click();

@@ -1,10 +1,10 @@
 // The volunteer page. Nothing connects or is stored before the volunteer consents.
 
 import { getElement, removeScriptError, setText } from "../shared/dom";
+import { scheduleUpgrade } from "../shared/upgrade";
 import { formatError } from "../shared/format";
 import { eraseStore, Session } from "./session";
 import { eraseSettings, loadSettings, saveSettings } from "./settings";
-import { scheduleUpgrade } from "./upgrade";
 import { renderState, showError } from "./view";
 
 const REFRESH_INTERVAL_MS = 500;
@@ -22,7 +22,8 @@ async function refreshView(): Promise<void> {
   }
   renderState(state, loadSettings());
   if (state?.kind === "running" && state.status.is_upgrade_required) {
-    scheduleUpgrade();
+    // The jitter spreads the reloads of all volunteers, which share the routers' uplinks.
+    scheduleUpgrade({ configUrl: "config.json", maxJitterMs: 10_000 });
   }
   if (state?.kind === "running" && state.status.is_store_cleared) {
     // A new session starts with an empty store, unless the consent was cleared too.

@@ -1,0 +1,124 @@
+// A title's offers and the viewer's rentals of it, as the storefront's API reports them.
+
+import { fetchJson, postJson } from "./http";
+
+const PAYMENT_POLL_INTERVAL_MS = 2000;
+
+export type OfferScope =
+  | { kind: "film" }
+  | { kind: "chapter"; chapter: number; duration_s: number }
+  | { kind: "subtitle"; track: string };
+
+export interface Offer {
+  id: string;
+  label: string;
+  scope: OfferScope;
+  /** Display text, or null for a free offer. */
+  price: string | null;
+  /** Sent with a purchase, which the storefront refuses if the offer has changed. */
+  terms: string;
+  checkout_url: string | null;
+}
+
+export interface Listing {
+  id: string;
+  name: string;
+  filmmaker: string;
+  description: string;
+  poster_url: string | null;
+  duration_s: number;
+  chapter_count: number;
+  audio_labels: string[];
+  subtitle_labels: string[];
+  rental_period_s: number;
+  offers: Offer[];
+}
+
+export interface Rental {
+  label: string;
+  state: "active" | "expired" | "refunded" | "revoked" | "unavailable";
+  /** Unix seconds. */
+  expires_at: number;
+}
+
+export interface Access {
+  /** One link to everything that the viewer may watch of `revision`. */
+  link: string | null;
+  revision: number | null;
+  /** Identifies the link. A request with it includes the rentals that are in their grace period. */
+  ticket: string | null;
+  /** The active rentals that apply to the revision on sale. */
+  entitlements: { offer: string; expires_at: number }[];
+  /** The cuts of the film that the viewer can play. */
+  versions: { revision: number; is_on_sale: boolean; rentals: Rental[] }[];
+  ended_rentals: Rental[];
+  /** The offers whose payment has started and is not confirmed. */
+  pending_offers: string[];
+  is_refund_due: boolean;
+  /** The message for the `refusal` parameter. */
+  refusal: string | null;
+}
+
+export interface TitleState {
+  listing: Listing;
+  access: Access;
+}
+
+export async function fetchTitleState(
+  titleId: string,
+  parameters: Partial<Record<"revision" | "ticket" | "refusal", string | null>>,
+): Promise<TitleState> {
+  const url = `/api/titles/${encodeURIComponent(titleId)}`;
+  const query = new URLSearchParams(
+    Object.entries(parameters).flatMap(([name, value]) => (value ? [[name, value]] : [])),
+  ).toString();
+  const [listing, access] = await Promise.all([
+    fetchJson<Listing>(url),
+    fetchJson<Access>(`${url}/access${query && `?${query}`}`),
+  ]);
+  return { listing, access };
+}
+
+/** Calls `refresh` whenever another tab or the payment provider may have changed the state. */
+export function watchTitleState(
+  getState: () => TitleState | undefined,
+  refresh: () => Promise<void>,
+): void {
+  addEventListener("focus", () => void refresh());
+  addEventListener("pageshow", ({ persisted }) => persisted && void refresh());
+  const pollPayment = async () => {
+    if (!document.hidden && getState()?.access.pending_offers.length) {
+      await refresh();
+    }
+    setTimeout(() => void pollPayment(), PAYMENT_POLL_INTERVAL_MS);
+  };
+  void pollPayment();
+}
+
+/** Returns the IDs of the offers that unlock all of `offer`, its own included. */
+function listCoveringOffers({ listing }: TitleState, offer: Offer): string[] {
+  return offer.scope.kind === "chapter" ? [offer.id, `${listing.id}:film`] : [offer.id];
+}
+
+/** Returns when the viewer's access to `offer` ends, if the viewer has it. */
+export function findExpiry(state: TitleState, offer: Offer): number | undefined {
+  const ids = listCoveringOffers(state, offer);
+  const entries = state.access.entitlements.filter((entry) => ids.includes(entry.offer));
+  return entries.length > 0 ? Math.max(...entries.map((entry) => entry.expires_at)) : undefined;
+}
+
+/** Returns the ID of the offer whose unconfirmed payment includes `offer`. */
+export function findPendingOffer(state: TitleState, offer: Offer): string | undefined {
+  return listCoveringOffers(state, offer).find((id) => state.access.pending_offers.includes(id));
+}
+
+export async function claimOffer(offer: Offer, voucher: string | undefined): Promise<void> {
+  await postJson(`/api/offers/${encodeURIComponent(offer.id)}/claim`, {
+    voucher,
+    terms: offer.terms,
+  });
+}
+
+export async function cancelCheckout(offerId: string): Promise<void> {
+  await fetchJson(`/api/offers/${encodeURIComponent(offerId)}/checkout`, { method: "DELETE" });
+}
