@@ -1,6 +1,7 @@
 //! Chooses the rate up to which repair may load one direction of an access link.
 //!
-//! The rate falls while the link has a queue. Otherwise it grows while it is in use: slowly near
+//! The rate falls while the link has a queue. Otherwise it grows while it is in use or below the known
+//! capacity: slowly near
 //! the rate at which the last queue formed, and faster with the distance from it, as in CUBIC.
 
 use std::time::Duration;
@@ -21,9 +22,12 @@ const MAX_OVERSHOOT_S: f64 = 0.015;
 /// Bounds of one increase, as a share of the rate.
 const INCREASE_RANGE: (f64, f64) = (0.015, 0.15);
 
+/// Seconds after which a larger window has reached the link, through sources that speed up.
+const WINDOW_RESPONSE_S: f64 = 0.6;
+
 /// A decrease drains the queue in this many seconds, and is within these shares of the rate.
 const DRAIN_DURATION_S: f64 = 0.3;
-const DECREASE_RANGE: (f64, f64) = (0.05, 0.5);
+const DECREASE_RANGE: (f64, f64) = (0.08, 0.35);
 
 /// Share of the capacity that repair keeps beside other traffic.
 const MIN_SHARE: f64 = 0.15;
@@ -32,7 +36,10 @@ const MIN_SHARE: f64 = 0.15;
 const MIN_CAPACITY: f64 = 100_000.0;
 
 /// Use of the rate from which the rate is the limit.
-const SATURATION_RATIO: f64 = 0.85;
+pub(super) const SATURATION_RATIO: f64 = 0.85;
+
+/// Use of the rate from which more demand would gain nothing.
+const FULL_USE_RATIO: f64 = 0.97;
 
 /// Seconds in which the capacity follows a lower rate. A standing queue is probably other traffic,
 /// which rarely lasts as long as the second value.
@@ -47,10 +54,14 @@ pub(super) struct RateController {
     /// In the latest interval.
     pub(super) rate: f64,
     pub(super) is_saturated: bool,
+    /// For how long the limit has been in full use.
+    pub(super) full_duration: Duration,
     /// The rate at which the latest congestion began.
     congestion_rate: f64,
     /// The previous sample, while the link is congested.
     queue_s: Option<f64>,
+    /// The right window depends on the sources, so an unused one shrinks. An unused rate stays valid.
+    is_window: bool,
 }
 
 impl RateController {
@@ -62,14 +73,16 @@ impl RateController {
             capacity,
             rate: 0.0,
             is_saturated: false,
+            full_duration: Duration::ZERO,
             congestion_rate: capacity,
             queue_s: None,
+            is_window: false,
         }
     }
 
-    /// Returns a controller for a link whose capacity is probably far above `min_capacity`.
-    pub(super) fn with_lower_bound(min_capacity: f64) -> Self {
-        Self { congestion_rate: f64::INFINITY, ..Self::new(min_capacity) }
+    /// Returns a controller for a window, which starts far below the capacity.
+    pub(super) fn for_window(min_capacity: f64) -> Self {
+        Self { congestion_rate: f64::INFINITY, is_window: true, ..Self::new(min_capacity) }
     }
 
     /// Returns whether the latest rate was as high as `limit` allows.
@@ -93,6 +106,8 @@ impl RateController {
             [INCREASE_RANGE.1, INCREASE_RANGE.0].map(|ratio| MAX_OVERSHOOT_S / ratio);
         self.rate = byte_count as f64 / interval_s.max(short_s / 2.0);
         self.is_saturated = self.reaches(self.limit);
+        let is_full = self.rate >= FULL_USE_RATIO * self.limit;
+        self.full_duration = if is_full { self.full_duration + interval } else { Duration::ZERO };
         let frame_s = f64::from(BLOCK_LENGTH) / self.capacity;
         let get_level = |queue: &QueueDelay| {
             queue.delay_s / (TARGET_DELAY_S + frame_s.max(2.0 * queue.jitter_s))
@@ -105,35 +120,51 @@ impl RateController {
             self.capacity = self.capacity.max(MIN_CAPACITY);
         }
         let next_s = if queues.iter().all(is_high) {
-            let is_lowered = self.decrease_limit(queues[0].delay_s);
+            let queue_s = queues.iter().map(|queue| queue.delay_s).fold(f64::MAX, f64::min);
+            let is_lowered = self.decrease_limit(queues[0].delay_s, queue_s);
             if is_lowered { DRAIN_DURATION_S } else { long_s }
         } else if is_high(&queues[0]) {
             short_s
-        } else if queues.iter().any(is_high) || !self.is_saturated {
-            self.queue_s.take().map_or(long_s, |_| short_s)
-        } else if queues.iter().all(|queue| get_level(queue) > WARNING_LEVEL) {
-            self.queue_s = None;
-            DRAIN_DURATION_S
         } else {
             self.queue_s = None;
-            MAX_OVERSHOOT_S / self.increase_limit(rtt)
+            if !self.is_saturated && self.is_window {
+                let min_limit = (MIN_SHARE * self.capacity).max(self.rate / SATURATION_RATIO);
+                self.limit = (self.limit * SATURATION_RATIO).max(min_limit);
+                long_s
+            } else if !self.is_saturated && self.limit >= SATURATION_RATIO * self.capacity {
+                long_s
+            } else if queues.iter().any(is_high)
+                || queues.iter().all(|queue| get_level(queue) > WARNING_LEVEL)
+            {
+                DRAIN_DURATION_S
+            } else {
+                MAX_OVERSHOOT_S / self.increase_limit(rtt)
+            }
         };
         let is_filling =
             self.is_saturated && (WARNING_LEVEL..=1.0).contains(&get_level(&queues[0]));
         Duration::from_secs_f64(if is_filling { next_s.min(DRAIN_DURATION_S) } else { next_s })
     }
 
-    /// Returns whether the limit is still above its minimum.
-    fn decrease_limit(&mut self, queue_s: f64) -> bool {
-        let (previous_s, rate) = (self.queue_s.replace(queue_s), self.rate.min(self.limit));
-        if previous_s.is_none() {
-            self.congestion_rate = rate.max(1.0);
+    /// Returns whether other traffic holds the limit down.
+    pub(super) fn is_yielding(&self) -> bool {
+        self.queue_s.is_some() || self.limit < self.capacity / 2.0
+    }
+
+    /// Returns whether the limit is still above its minimum. One decrease is small, because a late
+    /// event loop looks like a queue too, and a queue that persists causes more of them.
+    fn decrease_limit(&mut self, latest_queue_s: f64, min_queue_s: f64) -> bool {
+        let previous_s = self.queue_s.replace(latest_queue_s);
+        if previous_s.is_none() && self.is_saturated {
+            self.congestion_rate = self.limit;
         }
         let min_limit = MIN_SHARE * self.capacity;
         let is_draining =
-            previous_s.is_some_and(|previous_s| queue_s < previous_s - TARGET_DELAY_S);
+            previous_s.is_some_and(|previous_s| latest_queue_s < previous_s - TARGET_DELAY_S);
         if !is_draining {
-            let decrease = (queue_s / DRAIN_DURATION_S).clamp(DECREASE_RANGE.0, DECREASE_RANGE.1);
+            let decrease =
+                (min_queue_s / DRAIN_DURATION_S).clamp(DECREASE_RANGE.0, DECREASE_RANGE.1);
+            let rate = self.rate.clamp(SATURATION_RATIO * self.limit, self.limit);
             self.limit = (rate * (1.0 - decrease)).max(min_limit);
         }
         self.is_saturated = true;
@@ -143,7 +174,9 @@ impl RateController {
     /// Returns the increase as a share of the limit.
     fn increase_limit(&mut self, rtt: Duration) -> f64 {
         let distance = (self.limit / self.congestion_rate - 1.0).abs();
-        let max_increase = MAX_OVERSHOOT_S / rtt.as_secs_f64();
+        let is_delayed = self.is_window && self.limit > self.congestion_rate;
+        let max_increase =
+            MAX_OVERSHOOT_S / if is_delayed { WINDOW_RESPONSE_S } else { rtt.as_secs_f64() };
         let increase = (distance / 2.0).min(max_increase).clamp(INCREASE_RANGE.0, INCREASE_RANGE.1);
         // The queue of the latest increases may not have been sampled yet.
         self.capacity = self.capacity.max(self.rate.min(self.limit) / (1.0 + 2.0 * increase));

@@ -13,7 +13,20 @@ use std::time::Duration;
 
 use blindcast_protocol::{EgressRate, LinkId, Priority, Timestamp, transfer::EchoReply};
 
-use self::{controller::RateController, delay::DelayEstimator};
+use self::{
+    controller::{RateController, SATURATION_RATIO},
+    delay::DelayEstimator,
+};
+use crate::fetch::RequestLimits;
+
+/// The downlink's controller sets a window. Its rates are outstanding bytes over this many seconds.
+const WINDOW_DURATION_S: f64 = 0.1;
+
+/// A window that is full for this long has grown to the capacity of the link.
+const MIN_SATURATION_DURATION: Duration = Duration::from_secs(3);
+
+/// Seconds over which the received rate is averaged.
+const AVERAGING_DURATION_S: f64 = 1.0;
 
 /// Share of the uplink at which viewers are served. The rest keeps the modem's queue empty, which
 /// would otherwise delay the handshakes of seeks.
@@ -23,7 +36,8 @@ const PACED_UPLINK_SHARE: f64 = 0.92;
 /// cost a seek a retransmission timeout (journal/uplink-pacing.md).
 const SEEK_LEAD: Duration = Duration::from_millis(25);
 
-/// Share of repair's uplink rate that the acknowledgements of its downloads may take.
+/// Share of repair's uplink rate that the acknowledgements of its downloads may take while it
+/// yields.
 const MAX_ACKNOWLEDGEMENT_SHARE: f64 = 0.5;
 
 /// Time after which an unanswered echo is followed by the next.
@@ -42,8 +56,14 @@ pub struct RateLimits {
     pub download_bytes_per_s: Option<u64>,
 }
 
-/// Bytes that a node has sent, and that it has requested, since it started.
-pub(crate) type ByteCounts = [u64; 2];
+/// Totals since the node started.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Counters {
+    pub(crate) sent_bytes: u64,
+    pub(crate) received_bytes: u64,
+    /// The integral of repair's outstanding bytes over time, in byte-seconds.
+    pub(crate) window_occupancy: f64,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct AccessLink {
@@ -53,8 +73,9 @@ pub(crate) struct AccessLink {
     /// By session, the one with the latest reply first.
     delays: Vec<(LinkId, DelayEstimator)>,
     /// The start of the current interval, or `None` while the node is idle.
-    interval_start: Option<(Timestamp, ByteCounts)>,
+    interval_start: Option<(Timestamp, Counters)>,
     has_transfer: bool,
+    received_bytes_per_s: f64,
     echo_at: Option<Timestamp>,
     /// The session and time of the latest echo.
     last_echo: Option<(LinkId, Timestamp)>,
@@ -65,7 +86,7 @@ impl AccessLink {
     pub(crate) fn start(&mut self, uplink_bytes_per_s: u64) {
         let capacity = uplink_bytes_per_s as f64;
         self.controllers =
-            Some([RateController::new(capacity), RateController::with_lower_bound(capacity)]);
+            Some([RateController::new(capacity), RateController::for_window(capacity)]);
     }
 
     pub(crate) fn get_uplink_bytes_per_s(&self) -> Option<u64> {
@@ -96,12 +117,17 @@ impl AccessLink {
                 self.controllers.is_none() && self.get_downlink_queue_s() >= CONGESTED_QUEUE_S;
             return DownloadStatus { bytes_per_s: 0, is_saturated };
         };
-        let limits = [self.get_repair_download_limit(), self.limits.download_bytes_per_s];
-        let is_limited = limits.into_iter().flatten().any(|limit| downlink.reaches(limit as f64));
-        DownloadStatus {
-            bytes_per_s: downlink.rate as u64,
-            is_saturated: downlink.is_saturated || is_limited,
-        }
+        let limits = self.get_request_limits();
+        let mut rates = [limits.total_bytes_per_s, limits.repair_bytes_per_s].into_iter().flatten();
+        let is_limited =
+            rates.any(|limit| self.received_bytes_per_s >= SATURATION_RATIO * limit as f64);
+        let is_saturated = is_limited || downlink.full_duration >= MIN_SATURATION_DURATION;
+        DownloadStatus { bytes_per_s: self.received_bytes_per_s as u64, is_saturated }
+    }
+
+    /// Returns a lower bound of a tab's downlink rate.
+    pub(crate) fn estimate_downlink_bytes_per_s(&self) -> Option<u64> {
+        Some(self.get_uplink_bytes_per_s()?.max(self.received_bytes_per_s as u64))
     }
 
     pub(crate) fn get_egress_rate(&self) -> EgressRate {
@@ -122,19 +148,27 @@ impl AccessLink {
         EgressRate { repair_bytes_per_s: repair.min(rate.wire_bytes_per_s), ..rate }
     }
 
-    pub(crate) fn get_repair_download_limit(&self) -> Option<u64> {
-        let [uplink, downlink] = self.controllers.as_ref()?;
+    pub(crate) fn get_request_limits(&self) -> RequestLimits {
+        let limits = RequestLimits {
+            total_bytes_per_s: self.limits.download_bytes_per_s,
+            ..RequestLimits::default()
+        };
+        let Some([uplink, downlink]) = &self.controllers else { return limits };
         let acknowledged = MAX_ACKNOWLEDGEMENT_SHARE
             * uplink.limit
             * EgressRate::BYTES_PER_ACKNOWLEDGEMENT_BYTE as f64;
-        Some(downlink.limit.min(acknowledged) as u64)
+        RequestLimits {
+            repair_bytes_per_s: uplink.is_yielding().then_some(acknowledged as u64),
+            repair_window_bytes: Some((downlink.limit * WINDOW_DURATION_S) as u64),
+            ..limits
+        }
     }
 
     /// Records that the node sends or receives blocks.
-    pub(crate) fn record_transfer(&mut self, now: Timestamp, byte_counts: ByteCounts) {
+    pub(crate) fn record_transfer(&mut self, now: Timestamp, counters: Counters) {
         self.has_transfer = true;
         if self.controllers.is_some() && self.interval_start.is_none() {
-            self.interval_start = Some((now, byte_counts));
+            self.interval_start = Some((now, counters));
             self.echo_at = Some(now + FIRST_ECHO_DELAY);
         }
     }
@@ -171,7 +205,7 @@ impl AccessLink {
         now: Timestamp,
         link: LinkId,
         reply: EchoReply,
-        byte_counts: ByteCounts,
+        counters: Counters,
     ) -> bool {
         let Some(index) = self.delays.iter().position(|(session, _)| *session == link) else {
             return false;
@@ -184,15 +218,19 @@ impl AccessLink {
         else {
             return false;
         };
-        let (started_at, start_counts) = std::mem::replace(start, (now, byte_counts));
+        let (started_at, start) = std::mem::replace(start, (now, counters));
+        let elapsed_s = (now - started_at).as_secs_f64();
+        let received_bytes = (counters.received_bytes - start.received_bytes) as f64;
+        self.received_bytes_per_s = (self.received_bytes_per_s * AVERAGING_DURATION_S
+            + received_bytes)
+            / (AVERAGING_DURATION_S + elapsed_s);
+        let byte_counts = [
+            counters.sent_bytes.saturating_sub(start.sent_bytes),
+            ((counters.window_occupancy - start.window_occupancy) / WINDOW_DURATION_S) as u64,
+        ];
         let intervals = controllers.iter_mut().enumerate().map(|(index, controller)| {
             let queues: Vec<_> = self.delays.iter().map(|(_, delay)| delay.queues[index]).collect();
-            controller.update(
-                byte_counts[index].saturating_sub(start_counts[index]),
-                now - started_at,
-                now - reply.sent_at,
-                &queues,
-            )
+            controller.update(byte_counts[index], now - started_at, now - reply.sent_at, &queues)
         });
         self.echo_at = intervals.min().map(|interval| now.max(reply.sent_at + interval));
         true

@@ -22,6 +22,8 @@ struct Home {
     upload_ms: Range<u64>,
     /// Added to every second echo of the first router.
     router_delay_ms: u64,
+    /// Added to all echoes for half a second of every ten, as by a busy event loop.
+    spike_ms: u64,
 }
 
 const HOME: Home = Home {
@@ -32,6 +34,7 @@ const HOME: Home = Home {
     buffer_ms: 500.0,
     upload_ms: 0..0,
     router_delay_ms: 0,
+    spike_ms: 0,
 };
 
 #[derive(Debug)]
@@ -52,13 +55,15 @@ fn run_home(home: &Home, period_ms: Range<u64>) -> Outcome {
     let (mut sent_bytes, mut queue_ms, mut upload_window) = (0.0, 0.0, 10.0 * PACKET_LENGTH);
     let (mut replies, mut samples, mut recovered_ms) = (VecDeque::new(), Vec::new(), 0);
     for now_ms in 0..period_ms.end {
-        let (now, counts) = (get_time(now_ms), [sent_bytes as u64, 0]);
+        let (now, counts) =
+            (get_time(now_ms), Counters { sent_bytes: sent_bytes as u64, ..Counters::default() });
         link.record_transfer(now, counts);
         for session in echo_links.drain(..).chain(link.handle_timeout(now)) {
             let router_ms = u64::from(session == SESSIONS[0] && now_ms > 0 && rng.random())
                 * home.router_delay_ms;
+            let spike_ms = u64::from(now_ms % 10_000 >= 9_500) * home.spike_ms;
             let mut draw_delay_ms = || home.rtt_ms / 2 + rng.random_range(0..=home.jitter_ms);
-            let remote_ms = now_ms + queue_ms as u64 + router_ms + draw_delay_ms();
+            let remote_ms = now_ms + queue_ms as u64 + router_ms + spike_ms + draw_delay_ms();
             let reply = EchoReply {
                 sent_at: now,
                 remote_time: get_time(remote_ms),
@@ -123,8 +128,12 @@ fn recovers_from_a_first_measurement_during_an_upload() {
 }
 
 #[test]
-fn jitter_and_one_busy_router_are_not_congestion() {
-    for home in [Home { jitter_ms: 30, ..HOME }, Home { router_delay_ms: 400, ..HOME }] {
+fn jitter_spikes_and_one_busy_router_are_not_congestion() {
+    for home in [
+        Home { jitter_ms: 30, ..HOME },
+        Home { spike_ms: 60, ..HOME },
+        Home { router_delay_ms: 400, ..HOME },
+    ] {
         let outcome = run_home(&home, 0..300_000);
         assert!(outcome.repair_share > 0.8, "{home:?}: {outcome:?}");
     }

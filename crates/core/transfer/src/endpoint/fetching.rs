@@ -28,8 +28,8 @@ const FILL_HEDGE_DELAY: Duration = Duration::from_millis(700);
 const TARGET_UNIT_COUNT: u32 = 12;
 const UNIT_BLOCK_COUNT_RANGE: (u32, u32) = (4, 64);
 
-/// A paced unit takes about this long on the downlink, which bounds the queue that it causes there.
-const PACED_UNIT_DURATION: Duration = Duration::from_millis(15);
+/// A unit takes about this long on a tab's downlink, which bounds the queue that it causes there.
+const PACED_UNIT_DURATION: Duration = Duration::from_millis(5);
 
 /// A unit takes about this long on a source's idle uplink, so that a busy one still shows progress.
 const SOURCE_UNIT_DURATION: Duration = Duration::from_millis(150);
@@ -116,8 +116,10 @@ impl Endpoint {
 
     /// Returns the blocks per unit of a fetch that reads holders and is not a seek.
     fn choose_unit_length(&self, blocks: BlockRange, holders: &[Source]) -> u32 {
-        let downlink =
-            self.access_link.get_repair_download_limit().map(|limit| (limit, PACED_UNIT_DURATION));
+        let downlink = self
+            .access_link
+            .estimate_downlink_bytes_per_s()
+            .map(|rate| (rate, PACED_UNIT_DURATION));
         let uplinks =
             holders.iter().map(|source| (source.get_payload_bytes_per_s(), SOURCE_UNIT_DURATION));
         let lengths = uplinks.chain(downlink).map(|(bytes_per_s, duration)| {

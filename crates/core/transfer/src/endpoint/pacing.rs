@@ -8,7 +8,7 @@ use blindcast_protocol::{
 };
 
 use super::{Endpoint, EndpointEvent};
-use crate::{DownloadStatus, RateLimits, access_link::ByteCounts};
+use crate::{DownloadStatus, RateLimits, access_link::Counters};
 
 /// Factor by which the estimate of the uplink must change to be reported. All routers learn of it.
 const REPORTED_UPLINK_RATIO: f64 = 1.25;
@@ -36,12 +36,17 @@ impl Endpoint {
         self.access_link.get_uplink_bytes_per_s()
     }
 
+    /// Returns whether the uplink, a limit or the household's traffic bounds what repair sends.
+    pub fn is_uplink_saturated(&self) -> bool {
+        self.access_link.is_uplink_saturated()
+    }
+
     pub fn get_download_status(&self) -> DownloadStatus {
         self.access_link.get_download_status()
     }
 
     pub(super) fn record_transfer(&mut self, now: Timestamp) {
-        self.access_link.record_transfer(now, self.get_byte_counts());
+        self.access_link.record_transfer(now, self.get_counters(now));
     }
 
     pub(super) fn measure_new_sessions(&mut self, now: Timestamp) {
@@ -78,7 +83,7 @@ impl Endpoint {
             }
             return;
         }
-        if !self.access_link.handle_echo(now, link, reply, self.get_byte_counts()) {
+        if !self.access_link.handle_echo(now, link, reply, self.get_counters(now)) {
             return self.fetcher.record_downlink_queue(self.access_link.get_downlink_queue_s());
         }
         self.apply_rates();
@@ -92,14 +97,17 @@ impl Endpoint {
         }
     }
 
-    fn get_byte_counts(&self) -> ByteCounts {
-        [self.sent_wire_bytes, self.fetcher.get_requested_bytes()]
+    fn get_counters(&self, now: Timestamp) -> Counters {
+        Counters {
+            sent_bytes: self.sent_wire_bytes,
+            received_bytes: self.totals.received_bytes,
+            window_occupancy: self.fetcher.get_window_occupancy(now),
+        }
     }
 
     fn apply_rates(&mut self) {
-        let (link, rate) = (&self.access_link, self.access_link.get_egress_rate());
-        self.fetcher
-            .set_rate_limits(link.limits.download_bytes_per_s, link.get_repair_download_limit());
+        self.fetcher.set_request_limits(self.access_link.get_request_limits());
+        let rate = self.access_link.get_egress_rate();
         if self.egress_rate.replace(rate) != Some(rate) {
             self.outbox.push(Output::SetEgressRate(rate));
         }

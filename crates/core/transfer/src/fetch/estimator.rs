@@ -76,9 +76,9 @@ impl PathEstimator {
         self.recent_bytes / self.recent_duration_s
     }
 
-    /// Returns the requested bytes that keep the sender busy, even if its rate doubles.
-    pub(super) fn get_pipeline_bytes(&self) -> f64 {
-        self.get_bytes_per_s() * (2.0 * self.latency_s.unwrap_or(self.rtt_s) + SCHEDULING_DELAY_S)
+    /// Returns the requested bytes that keep the sender busy, even if its rate grows by `gain`.
+    pub(super) fn get_pipeline_bytes(&self, gain: f64) -> f64 {
+        self.get_bytes_per_s() * (gain * self.latency_s.unwrap_or(self.rtt_s) + SCHEDULING_DELAY_S)
     }
 
     /// Returns how many of `requested_bytes` can be in the network at once. A congestion window
@@ -116,6 +116,6 @@ mod tests {
         let mut estimator = PathEstimator::new(Duration::from_millis(20), 1_000_000);
         let latency = Duration::from_millis(300);
         (0..4).for_each(|_| estimator.record_delivery(100_000.0, latency, latency));
-        assert!(estimator.get_pipeline_bytes() > 200_000.0, "{estimator:?}");
+        assert!(estimator.get_pipeline_bytes(2.0) > 200_000.0, "{estimator:?}");
     }
 }

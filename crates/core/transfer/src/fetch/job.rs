@@ -72,6 +72,8 @@ pub(super) struct Job {
     first_direct_request_at: Option<Timestamp>,
     /// This fetch's part of the receive window.
     flight_bytes: u64,
+    /// This fetch's part of the pacer's window.
+    pub(super) repair_bytes: u64,
     /// Since when a request has waited for the pacer.
     pub(super) paced_since: Option<Timestamp>,
     is_pathless: bool,
@@ -95,6 +97,7 @@ impl Job {
             starved_at: now,
             first_direct_request_at: None,
             flight_bytes: 0,
+            repair_bytes: 0,
             paced_since: None,
             is_pathless: false,
             tick_at: now,
@@ -352,12 +355,14 @@ impl Job {
         events.push_back(FetchEvent::Completed { fetch: self.id, report: self.report });
     }
 
-    /// Fails stalled paths, sends the next requests and moves `tick_at` past `now`.
+    /// Fails stalled paths, sends the next requests and moves `tick_at` past `now`. `has_turn` is
+    /// false if another fetch is ahead of this one at the pacer.
     pub(super) fn advance(
         &mut self,
         now: Timestamp,
         window: &mut ReceiveWindow,
         pacer: &mut RequestPacer,
+        has_turn: bool,
         outbox: &mut Outbox,
         events: &mut VecDeque<FetchEvent>,
     ) {
@@ -373,7 +378,7 @@ impl Job {
             self.tick_at = now + policy.tolerance;
         }
 
-        let requests = self.choose_requests(now, window, pacer);
+        let requests = self.choose_requests(now, window, pacer, has_turn);
         self.send_requests(now, requests, outbox);
         let has_path = self.has_path();
         let is_idle = now - self.progress_at.max(self.starved_at) >= policy.starvation_interval;
@@ -393,14 +398,19 @@ impl Job {
         now: Timestamp,
         window: &mut ReceiveWindow,
         pacer: &mut RequestPacer,
+        has_turn: bool,
     ) -> Vec<(usize, u32)> {
-        if self.paced_since.is_some() {
+        let queued =
+            self.paths.iter().flat_map(|state| &state.queue).filter(|_| self.priority.is_repair());
+        let queued_bytes = queued
+            .map(|request| u64::from(self.units[request.unit_index as usize].get_byte_count()));
+        pacer.replace_outstanding(&mut self.repair_bytes, queued_bytes.sum());
+        if !has_turn || pacer.get_ready_time(self.priority).is_none_or(|ready_at| ready_at > now) {
+            self.paced_since.get_or_insert(now);
             if self.paths.iter().all(|state| state.queue.is_empty()) {
                 self.progress_at = now;
             }
-            if pacer.get_ready_time(self.priority) > now {
-                return Vec::new();
-            }
+            return Vec::new();
         }
         self.release_window(window);
         let share = self.uses_window().then(|| {
@@ -424,6 +434,7 @@ impl Job {
                 now,
                 self.priority,
                 self.units[unit_index as usize].get_byte_count(),
+                &mut self.repair_bytes,
             )
         });
         self.paced_since = first_paced_index.map(|_| now);

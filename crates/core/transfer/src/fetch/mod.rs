@@ -21,6 +21,7 @@ use blindcast_protocol::{
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::pacer::RequestLimits;
 pub use self::path::{Affinity, Path};
 use self::{estimator::PathEstimator, job::Job, pacer::RequestPacer, window::ReceiveWindow};
 pub use blindcast_protocol::transfer::SourceFault;
@@ -154,17 +155,13 @@ impl Fetcher {
         }
     }
 
-    /// Limits the requests of all fetches together, and those of repair.
-    pub(crate) fn set_rate_limits(
-        &mut self,
-        total_bytes_per_s: Option<u64>,
-        repair_bytes_per_s: Option<u64>,
-    ) {
-        self.pacer.set_limits(total_bytes_per_s, repair_bytes_per_s);
+    pub(crate) fn set_request_limits(&mut self, limits: RequestLimits) {
+        self.pacer.set_limits(limits);
     }
 
-    pub(crate) fn get_requested_bytes(&self) -> u64 {
-        self.pacer.requested_bytes
+    /// Returns the integral of repair's outstanding bytes over time, in byte-seconds.
+    pub(crate) fn get_window_occupancy(&self, now: Timestamp) -> f64 {
+        self.pacer.get_occupancy(now)
     }
 
     pub(crate) fn set_probed_downlink(&mut self, bytes_per_s: f64) {
@@ -192,6 +189,7 @@ impl Fetcher {
     pub fn cancel(&mut self, fetch: FetchId, outbox: &mut Outbox) {
         if let Some(mut job) = self.jobs.remove(&fetch) {
             job.release_window(&mut self.window);
+            self.pacer.replace_outstanding(&mut job.repair_bytes, 0);
             self.paced.remove(&fetch);
             self.timers.remove(&(job.tick_at, fetch));
             job.cancel_requests(outbox);
@@ -248,6 +246,7 @@ impl Fetcher {
             _ => {}
         }
         self.advance(now, fetch, outbox);
+        self.advance_paced_fetches(now, outbox);
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp, outbox: &mut Outbox) {
@@ -256,18 +255,26 @@ impl Fetcher {
         {
             self.advance(now, fetch, outbox);
         }
-        while let Some((ready_at, fetch)) = self.find_next_paced()
+        self.advance_paced_fetches(now, outbox);
+    }
+
+    fn advance_paced_fetches(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        while let Some((ready_at, fetch)) = self.get_next_turn()
             && ready_at <= now
         {
             self.advance(now, fetch, outbox);
         }
     }
 
-    /// Returns the fetch whose turn at the pacer is next, and the time of that turn.
-    fn find_next_paced(&self) -> Option<(Timestamp, FetchId)> {
+    /// Returns the fetch that is first at the pacer: by priority, then in the order of arrival.
+    fn find_first_paced(&self) -> Option<(Priority, Timestamp, FetchId)> {
         let jobs = self.paced.iter().map(|fetch| (&self.jobs[fetch], *fetch));
-        let (job, fetch) = jobs.min_by_key(|(job, _)| (job.priority, job.paced_since))?;
-        Some((self.pacer.get_ready_time(job.priority), fetch))
+        jobs.filter_map(|(job, fetch)| Some((job.priority, job.paced_since?, fetch))).min()
+    }
+
+    fn get_next_turn(&self) -> Option<(Timestamp, FetchId)> {
+        let (priority, _, fetch) = self.find_first_paced()?;
+        Some((self.pacer.get_ready_time(priority)?, fetch))
     }
 
     pub fn poll_event(&mut self) -> Option<FetchEvent> {
@@ -275,7 +282,7 @@ impl Fetcher {
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        let timers = self.timers.first().copied().into_iter().chain(self.find_next_paced());
+        let timers = self.timers.first().copied().into_iter().chain(self.get_next_turn());
         timers.map(|(time, _)| time).min()
     }
 
@@ -300,6 +307,8 @@ impl Fetcher {
     }
 
     fn advance(&mut self, now: Timestamp, fetch: FetchId, outbox: &mut Outbox) {
+        self.pacer.update_occupancy(now);
+        let first_paced = self.find_first_paced();
         let job = self.jobs.get_mut(&fetch).expect("timers and callers name only active fetches");
         if job.is_complete() {
             if let Some(bytes_per_s) = job.measure_seek_rate(now) {
@@ -308,8 +317,10 @@ impl Fetcher {
             job.report_completion(now, &mut self.events);
             return self.cancel(fetch, outbox);
         }
+        let has_turn = first_paced
+            .is_none_or(|(priority, _, first)| first == fetch || job.priority < priority);
         let previous_tick_at = job.tick_at;
-        job.advance(now, &mut self.window, &mut self.pacer, outbox, &mut self.events);
+        job.advance(now, &mut self.window, &mut self.pacer, has_turn, outbox, &mut self.events);
         if job.paced_since.is_some() {
             self.paced.insert(fetch);
         } else {

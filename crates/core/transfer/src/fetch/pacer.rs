@@ -1,4 +1,7 @@
-//! Paces a tab's requests, and so the replies on its downlink.
+//! Limits a tab's requests, and so the replies on its downlink.
+//!
+//! Sources answer after different delays, so paced requests still arrive in bursts. Only a window on
+//! the outstanding bytes bounds the downlink's queue (journal/household-yield.md).
 
 use std::time::Duration;
 
@@ -24,32 +27,56 @@ impl TokenBucket {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RequestLimits {
+    pub(crate) total_bytes_per_s: Option<u64>,
+    pub(crate) repair_bytes_per_s: Option<u64>,
+    pub(crate) repair_window_bytes: Option<u64>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct RequestPacer {
     total: TokenBucket,
     repair: TokenBucket,
-    pub(super) requested_bytes: u64,
+    window_bytes: Option<u64>,
+    /// Requested for repair and not delivered.
+    outstanding_bytes: u64,
+    /// The integral of that over time in byte-seconds, up to the timestamp.
+    occupancy: (f64, Timestamp),
 }
 
 impl RequestPacer {
-    pub(super) fn set_limits(
-        &mut self,
-        total_bytes_per_s: Option<u64>,
-        repair_bytes_per_s: Option<u64>,
-    ) {
-        if self.total.bytes_per_s != total_bytes_per_s {
-            self.total = TokenBucket { bytes_per_s: total_bytes_per_s, ..TokenBucket::default() };
+    pub(super) fn set_limits(&mut self, limits: RequestLimits) {
+        if self.total.bytes_per_s != limits.total_bytes_per_s {
+            self.total =
+                TokenBucket { bytes_per_s: limits.total_bytes_per_s, ..TokenBucket::default() };
         }
-        self.repair.bytes_per_s = repair_bytes_per_s;
+        self.repair.bytes_per_s = limits.repair_bytes_per_s;
+        self.window_bytes = limits.repair_window_bytes;
     }
 
-    /// Returns the time from which a request of `priority` may be sent.
-    pub(super) fn get_ready_time(&self, priority: Priority) -> Timestamp {
-        if priority.is_repair() {
-            self.total.busy_until.max(self.repair.busy_until)
-        } else {
-            self.total.busy_until
+    pub(super) fn get_occupancy(&self, now: Timestamp) -> f64 {
+        self.occupancy.0 + self.outstanding_bytes as f64 * (now - self.occupancy.1).as_secs_f64()
+    }
+
+    pub(super) fn update_occupancy(&mut self, now: Timestamp) {
+        self.occupancy = (self.get_occupancy(now), now);
+    }
+
+    /// Replaces one fetch's part of the outstanding bytes.
+    pub(super) fn replace_outstanding(&mut self, counted_bytes: &mut u64, byte_count: u64) {
+        self.outstanding_bytes += byte_count;
+        self.outstanding_bytes -= std::mem::replace(counted_bytes, byte_count);
+    }
+
+    /// Returns the time from which a request of `priority` may be sent, unless the window is full.
+    pub(super) fn get_ready_time(&self, priority: Priority) -> Option<Timestamp> {
+        if !priority.is_repair() {
+            return Some(self.total.busy_until);
         }
+        let has_room =
+            self.window_bytes.is_none_or(|window_bytes| self.outstanding_bytes < window_bytes);
+        has_room.then(|| self.total.busy_until.max(self.repair.busy_until))
     }
 
     /// Returns whether `byte_count` bytes may be requested now, and if so charges them.
@@ -58,14 +85,15 @@ impl RequestPacer {
         now: Timestamp,
         priority: Priority,
         byte_count: u32,
+        counted_bytes: &mut u64,
     ) -> bool {
-        if self.get_ready_time(priority) > now {
+        if self.get_ready_time(priority).is_none_or(|ready_at| ready_at > now) {
             return false;
         }
-        self.requested_bytes += u64::from(byte_count);
         self.total.charge(now, byte_count);
         if priority.is_repair() {
             self.repair.charge(now, byte_count);
+            self.replace_outstanding(counted_bytes, *counted_bytes + u64::from(byte_count));
         }
         true
     }

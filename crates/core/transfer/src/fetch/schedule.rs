@@ -19,12 +19,17 @@ use super::{
 /// Paths within their probe timeout that may have one unit outstanding at once.
 const MAX_COPY_COUNT: usize = 2;
 
-/// Units that a path may always have outstanding, so that it is never idle for a round trip.
+/// Units that a viewer's path may always have outstanding, so that it is never idle for a round trip.
 const MIN_QUEUE_LENGTH: usize = 2;
 
 /// Bytes that a viewer's fetch requests at once when there is no choice of path. Bounds the
 /// server's queue.
 const MAX_SINGLE_PATH_BYTES: f64 = 4.0 * 1024.0 * 1024.0;
+
+/// Growth per round trip that a path's requests allow. Requests that wait at a source are outside the
+/// network, and would arrive together if it sped up, so a copy keeps few of them.
+const INTERACTIVE_PIPELINE_GAIN: f64 = 2.0;
+const BULK_PIPELINE_GAIN: f64 = 1.25;
 
 /// Share of a unit's remaining time that a duplicate or a reserved path must save.
 const MIN_GAIN_RATIO: f64 = 0.25;
@@ -233,8 +238,13 @@ impl Planner<'_> {
         let candidate = &mut self.candidates[index];
         let (estimator, unit_bytes) =
             (&candidate.state.estimator, f64::from(unit.get_byte_count()));
+        let (gain, min_queue_length) = if self.input.is_interactive {
+            (INTERACTIVE_PIPELINE_GAIN, MIN_QUEUE_LENGTH)
+        } else {
+            (BULK_PIPELINE_GAIN, 1)
+        };
         let pipeline_bytes =
-            if is_only_path { MAX_SINGLE_PATH_BYTES } else { estimator.get_pipeline_bytes() };
+            if is_only_path { MAX_SINGLE_PATH_BYTES } else { estimator.get_pipeline_bytes(gain) };
         let added_bytes = estimator.bound_flight_bytes(candidate.planned_bytes + unit_bytes)
             - estimator.bound_flight_bytes(candidate.planned_bytes);
         // A unit is as long as the queue of a slow link, so the window is rounded to the nearest one.
@@ -244,7 +254,7 @@ impl Planner<'_> {
             });
         candidate.can_request &= has_window
             && (candidate.planned_bytes < pipeline_bytes
-                || candidate.queue_length < MIN_QUEUE_LENGTH
+                || candidate.queue_length < min_queue_length
                 || candidate.is_owner(unit));
         candidate.planned_bytes += unit_bytes;
         if candidate.can_request {

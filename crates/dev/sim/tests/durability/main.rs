@@ -6,6 +6,7 @@ mod damage;
 mod deletion;
 mod failover;
 mod fixture;
+mod home_link;
 mod households;
 mod overload;
 mod reconstruction;
