@@ -82,7 +82,8 @@ fn decodes_other_encodings_only_if_they_are_named() {
         }
         for result in package_both(vec![format!("{language}={name}").parse().unwrap()]) {
             let segments = read_segments(&result.unwrap(), &format!("subtitle:{language}"));
-            assert!(join_subtitle_segments(&segments).unwrap().ends_with(&format!("0\n{text}\n")));
+            let expected = format!("WEBVTT\n\n00:00:01.000 --> 00:00:02.000\n{text}\n");
+            assert_eq!(join_subtitle_segments(&segments).unwrap(), expected);
         }
     }
     let utf32: Vec<_> = format!("\u{feff}{SRT}")
