@@ -57,8 +57,13 @@ pub fn package_film(
     let pool = pool.build().map_err(io::Error::other)?;
     let input = Input::open(path, work)?;
     let mut files = TrackFiles::read(options, work)?;
-    let film = pool.install(|| package_source(input, options, &mut files, report_progress))?;
-    film.add_track_files(files, report_progress)
+    let film = pool.install(|| package_source(input, options, &mut files, report_progress));
+    film.and_then(|film| film.add_track_files(files, report_progress)).inspect_err(|error| {
+        // A later run must not resume from the step that was refused.
+        if matches!(error, MediaError::Mismatch(_)) {
+            work.remove();
+        }
+    })
 }
 
 /// Packages the subtitle and audio files of `options` for the existing title that `metadata`
