@@ -32,8 +32,10 @@ impl Tab {
             return;
         }
         state.counter = counter;
-        let retry_at =
-            state.last_conflict.map_or(now, |time| time + CONFLICT_RETRY_INTERVAL).max(now);
+        // Each new session registers at once, so conflicts also arrive while a retry is pending.
+        let retry_at = state.retry_at.unwrap_or_else(|| {
+            state.last_conflict.map_or(now, |time| time + CONFLICT_RETRY_INTERVAL).max(now)
+        });
         (state.last_conflict, state.retry_at) = (Some(retry_at), Some(retry_at));
         self.gateway = None;
         self.retry_registration(now);

@@ -60,8 +60,10 @@ fn stops_at_the_volume_limit_and_within_the_quota() {
 
 #[test]
 fn registers_again_after_a_copy_of_its_store_has_run() {
-    for seed in 0..8 {
-        let mut cluster = Cluster::start(6, 0, 0);
+    for seed in 0..24 {
+        // With three routers, the two processes keep replacing each other's sessions.
+        let router_count = if seed < 8 { 6 } else { 3 };
+        let mut cluster = Cluster::start(router_count, 0, 0);
         let specification = TabSpecification {
             index: Some(0),
             seed: [seed; 32],
