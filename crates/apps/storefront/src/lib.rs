@@ -8,14 +8,12 @@ mod clock;
 mod cluster;
 mod error;
 mod http;
-mod listing;
-mod listing_changes;
 mod maintenance;
-mod money;
 mod owner;
 mod revision;
 mod server;
 mod state;
+mod statement;
 mod store;
 mod webhook;
 
@@ -36,6 +34,8 @@ pub enum Command {
     Voucher(commands::VoucherOptions),
     /// List a title's rentals, or revoke one
     Rentals(commands::RentalOptions),
+    /// Print each member's earnings of a month as CSV, on the storefront's machine
+    Statement(statement::StatementOptions),
 }
 
 pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyhow::Result<()> {
@@ -45,6 +45,7 @@ pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyho
         Command::Unpublish(options) => commands::unpublish_title(options, config_path)?,
         Command::Voucher(options) => commands::create_vouchers(options, config_path)?,
         Command::Rentals(options) => commands::manage_rentals(options, config_path)?,
+        Command::Statement(options) => statement::create_statement(options)?,
     };
     let text = if is_json { report.json.to_string() } else { report.text };
     Ok(writeln!(std::io::stdout(), "{text}")?)

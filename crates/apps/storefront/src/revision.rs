@@ -2,12 +2,10 @@
 
 use blindcast_format::{SigningKey, VerifiedHeader};
 use blindcast_keys::{DelegatedTitle, LinkIssuer};
+use blindcast_listing::Scope;
 use blindcast_title::{Metadata, Track};
 
-use crate::{
-    error::{ApiError, ApiResult},
-    listing::Scope,
-};
+use crate::error::{ApiError, ApiResult};
 
 /// The key of a revision in the database. A later publication has a higher one.
 pub(crate) type RevisionId = u32;

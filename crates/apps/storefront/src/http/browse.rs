@@ -7,6 +7,7 @@ use axum::{
     response::IntoResponse,
 };
 use blindcast_format::TitleId;
+use blindcast_listing::{Offer, OfferId, Scope, detect_poster_type};
 use blindcast_title::{Metadata, Track};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -15,7 +16,6 @@ use super::{SharedState, parse_id};
 use crate::{
     cluster::CHECK_VALIDITY,
     error::{ApiError, ApiResult},
-    listing::{Offer, OfferId, Scope, detect_poster_type},
     state::Storefront,
     store::{Store, StoredTitle},
 };
@@ -28,7 +28,7 @@ pub(super) struct TitleSummary {
     id: TitleId,
     name: String,
     filmmaker: String,
-    poster_url: Option<String>,
+    pub(super) poster_url: Option<String>,
     /// The lowest price of the film or of a chapter; `None` if one is free.
     lowest_price: Option<String>,
 }
@@ -101,6 +101,7 @@ pub(super) fn describe_title(
         "id": id,
         "name": name,
         "filmmaker": title.listing.filmmaker,
+        "credits": title.listing.credits,
         "description": title.listing.description,
         "poster_url": poster_url,
         "duration_s": metadata.timeline.get_duration_ms() / 1000,

@@ -18,13 +18,13 @@ use axum::{
     response::Response,
     routing::{get, post},
 };
+use blindcast_listing::MAX_POSTER_LENGTH;
 pub(crate) use listener::serve_connections;
 use serde_json::{Value, json};
 use tower_http::{services::ServeDir, timeout::TimeoutLayer};
 
 use crate::{
     error::{ApiError, ApiResult},
-    listing::MAX_POSTER_LENGTH,
     state::Storefront,
 };
 
@@ -48,7 +48,7 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         post(owner::handle_request).layer(DefaultBodyLimit::max(MAX_OWNER_BODY_LENGTH));
     let router = Router::new()
         .route("/healthz", get(health::get_health))
-        .route("/config.json", get(get_config))
+        .route("/config.json", get(get_config).layer(middleware::map_response(allow_any_origin)))
         .route("/api/titles", get(browse::list_titles))
         .route("/api/titles/{title}", get(browse::get_title))
         .route("/api/titles/{title}/poster", get(browse::get_poster))
@@ -60,7 +60,7 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
             get(payment::start_checkout).delete(payment::cancel_checkout),
         )
         .route("/api/webhooks/payment", post(payment::handle_event))
-        .route("/api/owner", owner_route);
+        .route("/api/owner", owner_route.layer(middleware::map_response(allow_any_origin)));
     let router = match web_directory {
         Some(directory) => router.fallback_service(ServeDir::new(directory)),
         None => router.fallback(async || {
@@ -72,6 +72,14 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         .layer(TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, REQUEST_TIMEOUT))
         .layer(middleware::map_response(add_headers))
         .with_state(storefront)
+}
+
+/// Lets Studio, on its own origin, call the routes that use no cookie.
+async fn allow_any_origin(mut response: Response) -> Response {
+    response
+        .headers_mut()
+        .insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
+    response
 }
 
 async fn add_headers(mut response: Response) -> Response {

@@ -2,17 +2,22 @@
 
 use axum::{Json, body::Bytes, extract::State};
 use blindcast_format::{PublicKey, TitleId};
+use blindcast_listing::{
+    Action, MAX_VOUCHER_COUNT, OfferId, OwnerRequest, Publication, decode_request,
+    detect_poster_type,
+};
 use serde_json::{Value, json};
 
-use super::{SharedState, browse::describe_title};
+use super::{
+    SharedState,
+    browse::{TitleSummary, describe_title},
+};
 use crate::{
     error::{ApiError, ApiResult},
     get_unix_seconds,
-    listing::{OfferId, detect_poster_type},
-    owner::{Action, MAX_VOUCHER_COUNT, OwnerRequest, Publication, decode_request},
     revision::Revision,
     state::Storefront,
-    store::{Payment, Store},
+    store::{Earnings, Payment, Store, StoredTitle},
 };
 
 /// Seconds by which a request's time may differ from the clock.
@@ -133,18 +138,53 @@ fn apply_action(
             let root = store
                 .find_current_revision(title_id)?
                 .map(|current| current.issuer.header.get_root());
-            json!({ "merkle_root": root, "paid_rental_count": store.count_paid_rentals(title_id)? })
+            let title = store.find_title(title_id)?;
+            json!({
+                "merkle_root": root,
+                "paid_rental_count": store.count_paid_rentals(title_id)?,
+                "is_listed": title.as_ref().is_some_and(|title| title.is_listed),
+                "listing": title.as_ref().map(describe_listing),
+            })
         }
         Action::ListRentals => {
             let refunds = store.list_due_refunds(Some(title_id))?.into_iter().map(|order| {
                 let Payment { order_id, amount, currency } = order.payment;
                 json!({ "order": order_id, "price": amount.format_price(&currency), "reason": order.refund_reason })
             });
-            json!({ "rentals": store.list_title_rentals(title_id)?, "due_refunds": refunds.collect::<Vec<_>>() })
+            let earnings = store.list_earnings(Some(title_id))?.into_iter().map(describe_earnings);
+            json!({
+                "rentals": store.list_title_rentals(title_id)?,
+                "due_refunds": refunds.collect::<Vec<_>>(),
+                "earnings": earnings.collect::<Vec<_>>(),
+            })
         }
         Action::RevokeRental { rental_id } => {
             store.revoke_rental(title_id, rental_id)?;
             json!({ "revoked": rental_id })
         }
+    })
+}
+
+/// Returns the listing in the form in which its owner edits it.
+fn describe_listing(title: &StoredTitle) -> Value {
+    let offers = title.listing.offers.iter().map(|offer| {
+        let amount = offer.price.map(|price| price.format_number(&title.listing.currency));
+        json!({ "scope": offer.scope.to_string(), "amount": amount })
+    });
+    let mut listing = json!(title.listing);
+    listing["offers"] = offers.collect();
+    listing["poster_url"] = json!(TitleSummary::from(title).poster_url);
+    listing
+}
+
+fn describe_earnings(Earnings { month, currency, totals, .. }: Earnings) -> Value {
+    let [gross, refunded, net] = totals.format_amounts(&currency);
+    json!({
+        "month": month,
+        "currency": currency,
+        "payment_count": totals.payment_count,
+        "gross": gross,
+        "refunded": refunded,
+        "net": net,
     })
 }

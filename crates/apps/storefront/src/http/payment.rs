@@ -10,6 +10,7 @@ use axum::{
     response::{IntoResponse, Redirect, Response},
 };
 use axum_extra::extract::CookieJar;
+use blindcast_listing::OfferId;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -20,7 +21,6 @@ use super::{
 use crate::{
     error::{ApiError, ApiResult},
     get_unix_seconds,
-    listing::OfferId,
     state::Storefront,
     store::Payment,
 };

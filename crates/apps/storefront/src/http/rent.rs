@@ -9,6 +9,7 @@ use axum::{
 };
 use axum_extra::extract::CookieJar;
 use blindcast_format::TitleId;
+use blindcast_listing::{OfferId, Scope};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -22,7 +23,6 @@ use crate::{
     access::{AccessOptions, issue_access},
     cluster::CHECK_VALIDITY,
     error::{ApiError, ApiResult, Conflict},
-    listing::{OfferId, Scope},
     revision::RevisionId,
     store::{Rental, Store, ViewerId},
 };

@@ -5,11 +5,10 @@ use std::{net::IpAddr, time::Duration};
 use anyhow::{Context, bail, ensure};
 use blindcast_client::ClientConfig;
 use blindcast_format::{PublicKey, SigningKey, TitleId};
+use blindcast_listing::{Action, OwnerRequest, encode_request};
 use reqwest::{Certificate, Client, RequestBuilder, Url, redirect::Policy};
 use serde_json::Value;
 use tokio::runtime::Runtime;
-
-use super::{Action, OwnerRequest, encode_request};
 
 /// Longer than the storefront's own timeout, so that its answer arrives first.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);

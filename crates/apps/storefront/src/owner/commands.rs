@@ -10,14 +10,14 @@ use anyhow::Context;
 use blindcast_client::{ClientConfig, fetch_title};
 use blindcast_format::TitleId;
 use blindcast_keys::DelegatedTitle;
+use blindcast_listing::{
+    Action, ListingChanges, MAX_POSTER_LENGTH, MAX_VOUCHER_COUNT, Publication, Scope,
+    detect_poster_type,
+};
 use reqwest::Url;
 use serde_json::{Value, json};
 
-use super::{Action, MAX_VOUCHER_COUNT, Publication, client::StorefrontClient};
-use crate::{
-    listing::{MAX_POSTER_LENGTH, Scope, detect_poster_type},
-    listing_changes::ListingChanges,
-};
+use super::client::StorefrontClient;
 
 const URL_VARIABLE: &str = "BLINDCAST_STOREFRONT";
 
@@ -158,6 +158,11 @@ pub(crate) fn manage_rentals(
         let [scope, source] =
             ["scope", "source"].map(|key| rental[key].as_str().unwrap_or_default());
         rows.push(format_row([&rental["id"].to_string(), scope, source, end]));
+    }
+    for earnings in list_items(&json, "earnings") {
+        let [month, net, refunded, currency] = ["month", "net", "refunded", "currency"]
+            .map(|key| earnings[key].as_str().unwrap_or_default());
+        rows.push(format!("Earned in {month}: {net} {currency}, after refunds of {refunded}"));
     }
     for refund in list_items(&json, "due_refunds") {
         let [order, price, reason] =

@@ -15,6 +15,8 @@ use tokio::sync::Semaphore;
 use super::{Store, parse_column};
 use crate::error::{ApiError, ApiResult};
 
+const FILE_NAME: &str = "storefront.sqlite";
+
 /// Element `n` converts schema version `n` to `n + 1`.
 const MIGRATIONS: [&str; 2] = [include_str!("migrations/1.sql"), include_str!("migrations/2.sql")];
 
@@ -84,14 +86,17 @@ impl OpenFile {
 impl Database {
     /// Opens the database in `directory`. Creates it, with a new signing key, if there is none.
     pub(crate) fn open(directory: &Path) -> anyhow::Result<Self> {
-        let path = directory.join("storefront.sqlite");
-        let open_file = || {
-            // The file holds title keys. SQLite gives its journals the same permissions.
-            DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-            OpenOptions::new().create(true).append(true).mode(0o600).open(&path)?;
-            OpenFile::open(&path)
-        };
-        let file = open_file().with_context(|| format!("cannot open {path:?}"))?;
+        let path = directory.join(FILE_NAME);
+        // The file holds title keys. SQLite gives its journals the same permissions.
+        (DirBuilder::new().recursive(true).mode(0o700).create(directory))
+            .and_then(|()| OpenOptions::new().create(true).append(true).mode(0o600).open(&path))
+            .with_context(|| format!("cannot open {path:?}"))?;
+        Self::open_existing(directory)
+    }
+
+    pub(crate) fn open_existing(directory: &Path) -> anyhow::Result<Self> {
+        let path = directory.join(FILE_NAME);
+        let file = OpenFile::open(&path).with_context(|| format!("cannot open {path:?}"))?;
         Ok(Self {
             path: Arc::new(path),
             file: Arc::new(Mutex::new(Some(file))),
@@ -114,7 +119,7 @@ impl Database {
         tokio::task::spawn_blocking(run_transaction).await.map_err(ApiError::internal)?
     }
 
-    pub(super) fn transact_at<T>(
+    pub(crate) fn transact_at<T>(
         &self,
         now_s: u64,
         operation: impl FnOnce(&Store) -> ApiResult<T>,

@@ -1,6 +1,7 @@
 //! The SQLite database. Each request is one transaction, which is on disk before it is answered.
 
 mod database;
+mod earnings;
 mod orders;
 mod rentals;
 mod search;
@@ -14,6 +15,7 @@ use std::{cell::RefCell, collections::BTreeMap, str::FromStr, sync::Arc};
 
 use blindcast_format::SigningKey;
 pub(crate) use database::Database;
+pub(crate) use earnings::{Earnings, Totals};
 pub(crate) use orders::Payment;
 pub(crate) use rentals::{Rental, ViewerId};
 use rusqlite::{Row, Transaction};

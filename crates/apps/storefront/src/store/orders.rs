@@ -3,13 +3,12 @@
 //! Events may repeat and may arrive in any order. A payment yields either one rental or a refund.
 
 use blindcast_format::TitleId;
+use blindcast_listing::{Amount, OfferId};
 use rusqlite::Row;
 
 use super::{Store, ViewerId, parse_column};
 use crate::{
     error::{ApiError, ApiResult, Conflict},
-    listing::OfferId,
-    money::Amount,
     revision::RevisionId,
 };
 
@@ -169,7 +168,18 @@ impl Store<'_> {
     }
 
     pub(crate) fn refund_order(&self, order_id: &str) -> ApiResult<()> {
+        self.record_refunds(order_id, self.get_order(order_id)?.payment.amount)
+    }
+
+    /// Records that at least `total` has been returned. A refund of the whole amount ends the rental.
+    pub(crate) fn record_refunds(&self, order_id: &str, total: Amount) -> ApiResult<()> {
         let order = self.get_order(order_id)?;
+        let sql = "INSERT INTO refunds SELECT ?1, ?2 - coalesce(sum(amount), 0) AS addition, ?3
+            FROM refunds WHERE order_id = ?1 HAVING addition > 0";
+        self.execute(sql, (order_id, total.min(order.payment.amount).0, self.now_s))?;
+        if total < order.payment.amount {
+            return Ok(());
+        }
         let sql = "UPDATE orders SET refunded_at = coalesce(refunded_at, ?) WHERE id = ?";
         self.execute(sql, (self.now_s, order_id))?;
         order

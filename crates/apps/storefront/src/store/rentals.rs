@@ -1,13 +1,13 @@
 //! Rentals and the tickets that cover them.
 
 use blindcast_format::{TicketId, TitleId};
+use blindcast_listing::{OfferId, Scope};
 use rusqlite::Row;
 use serde::Serialize;
 
 use super::{Store, parse_column};
 use crate::{
     error::{ApiError, ApiResult},
-    listing::{OfferId, Scope},
     revision::RevisionId,
 };
 

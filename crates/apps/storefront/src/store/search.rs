@@ -25,9 +25,12 @@ fn create_index_text(text: &str) -> String {
 impl Store<'_> {
     pub(super) fn index_title(&self, title: &StoredTitle) -> ApiResult<()> {
         let listing = &title.listing;
-        let [name, filmmaker, description] =
-            [&listing.name, &listing.filmmaker, &listing.description]
-                .map(|text| create_index_text(text));
+        let [name, filmmaker, description] = [
+            &listing.name,
+            &listing.filmmaker,
+            &format!("{}\n{}", listing.description, listing.credits),
+        ]
+        .map(|text| create_index_text(text));
         let sql =
             "REPLACE INTO search_index (rowid, name, filmmaker, description) VALUES (?, ?, ?, ?)";
         self.execute(sql, (title.revision_id, name, filmmaker, description)).map(drop)

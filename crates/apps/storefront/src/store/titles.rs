@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use blindcast_format::TitleId;
 use blindcast_keys::DelegatedTitle;
+use blindcast_listing::{Listing, ListingChanges, Offer, Scope};
 use rusqlite::Row;
 
 use super::{Store, parse_column};
 use crate::{
     error::{ApiError, ApiResult, Conflict},
-    listing::{Listing, Offer, Scope},
-    listing_changes::ListingChanges,
     revision::{Revision, RevisionId},
 };
 

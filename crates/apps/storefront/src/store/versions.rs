@@ -5,11 +5,11 @@ use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use blindcast_format::{MAX_TICKET_RANGE_COUNT, TicketId};
 use blindcast_keys::{Grant, Link, LinkIssuer, TrackSelection};
+use blindcast_listing::OfferId;
 
 use super::{Rental, Store, ViewerId};
 use crate::{
     error::{ApiError, ApiResult, Conflict},
-    listing::OfferId,
     revision::{Revision, RevisionId},
 };
 

@@ -1,12 +1,10 @@
 //! Rentals that start without a payment: free offers and vouchers.
 
+use blindcast_listing::{OfferId, Scope};
 use data_encoding::BASE32_NOPAD;
 
 use super::{Store, StoredTitle, ViewerId, parse_column};
-use crate::{
-    error::{ApiError, ApiResult, Conflict},
-    listing::{OfferId, Scope},
-};
+use crate::error::{ApiError, ApiResult, Conflict};
 
 /// Ignores case and separators, and reads digits that base 32 lacks as the letters they resemble.
 fn hash_voucher_code(code: &str) -> [u8; 32] {

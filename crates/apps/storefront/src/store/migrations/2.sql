@@ -37,6 +37,7 @@ UPDATE titles SET listing = json_set(listing, '$.offers', json((
 -- The viewer has said that they did not pay. A payment still settles the order.
 ALTER TABLE orders ADD is_canceled INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE orders ADD paid_at INTEGER;
+-- When the whole amount had been returned.
 ALTER TABLE orders ADD refunded_at INTEGER;
 -- Why the payment must be returned.
 ALTER TABLE orders ADD refund_reason TEXT CHECK (refund_reason IN ('duplicate', 'unavailable'));
@@ -46,6 +47,15 @@ ALTER TABLE orders DROP is_refunded;
 CREATE INDEX orders_by_viewer ON orders (viewer, title_id);
 CREATE INDEX orders_by_title ON orders (title_id);
 CREATE INDEX due_refunds ON orders (paid_at) WHERE refund_reason IS NOT NULL AND refunded_at IS NULL;
+
+-- Each whole or partial refund.
+CREATE TABLE refunds (
+    order_id TEXT NOT NULL REFERENCES orders ON DELETE CASCADE,
+    amount INTEGER NOT NULL,
+    created_at INTEGER NOT NULL
+) STRICT;
+CREATE INDEX refunds_by_order ON refunds (order_id);
+INSERT INTO refunds SELECT id, amount, refunded_at FROM orders WHERE refunded_at IS NOT NULL;
 
 -- Seconds for which the storefront has run. Retention counts these, so a clock step deletes nothing.
 CREATE TABLE clock (uptime_s INTEGER NOT NULL) STRICT;

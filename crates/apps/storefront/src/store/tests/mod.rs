@@ -12,15 +12,13 @@ use blindcast_format::{
     TrackHeader, TrackIndex,
 };
 use blindcast_keys::{DelegatedTitle, RootSecret};
+use blindcast_listing::{Amount, ListingChanges, OfferId};
 use blindcast_title::{Chapter, Metadata, Track, TrackKind};
 
 use super::*;
 use crate::{
     access::{Access, AccessOptions, issue_access},
     error::Conflict,
-    listing::OfferId,
-    listing_changes::ListingChanges,
-    money::Amount,
 };
 
 const TITLE_ID: TitleId = TitleId([1; 16]);

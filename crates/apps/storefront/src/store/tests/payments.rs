@@ -61,3 +61,28 @@ fn payments_are_due_for_a_refund_while_their_title_is_unavailable() {
     assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
     assert_eq!(fixture.transact(|store| store.count_paid_rentals(TITLE_ID)), 1);
 }
+
+#[test]
+fn statement_books_each_refund_once_in_its_own_month_and_keeps_names_as_text() {
+    let fixture = Fixture::new();
+    let (name, filmmaker) = (Some("=1+1, \"Été\"".into()), Some(" @me".into()));
+    fixture.change_listing(ListingChanges { name, filmmaker, ..Default::default() }).unwrap();
+    let payment = fixture.pay_offer("film");
+    for (day, total) in [(1, 1000), (2, 500), (40, 3500), (70, 3500)] {
+        let record = |store: &Store| store.record_refunds(&payment.order_id, Amount(total));
+        fixture.database.transact_at(day * 86_400, record).unwrap();
+    }
+    let format_statement = |month, member| {
+        let rows = fixture.transact(|store| crate::statement::list_rows(store, month, member));
+        crate::statement::format_csv(rows).unwrap()
+    };
+    let january = format_statement("1970-01", None);
+    assert!(january.contains(r#","'=1+1, ""Été""","' @me","EUR",1,3.50,1.00,2.50"#), "{january}");
+    assert!(
+        format_statement("1970-02", None).ends_with(r#""total","","","EUR",0,0.00,2.50,-2.50"#)
+    );
+    let other_member = Some(SigningKey::from_seed(&[0; 32]).get_public_key());
+    for text in [format_statement("1970-03", None), format_statement("1970-01", other_member)] {
+        assert_eq!(text.lines().count(), 1);
+    }
+}

@@ -1,5 +1,6 @@
+use blindcast_listing::Listing;
+
 use super::*;
-use crate::listing::Listing;
 
 /// Returns the labels of the rentals in each of the viewer's versions.
 fn list_version_labels(fixture: &Fixture) -> Vec<String> {

@@ -13,10 +13,10 @@ const MAX_DIGIT_COUNT: usize = 12;
 
 /// An amount in thousandths of a currency unit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Amount(pub(crate) u64);
+pub struct Amount(pub u64);
 
 /// Returns the decimals of the currency `code`, which must be one that viewers can pay in.
-pub(crate) fn get_decimal_count(code: &str) -> Result<u32, String> {
+pub fn get_decimal_count(code: &str) -> Result<u32, String> {
     let currency = Currency::from_code(code).filter(|currency| currency.flags().is_empty());
     (currency.and_then(Currency::exponent).map(u32::from))
         .filter(|count| *count <= DECIMAL_COUNT)
@@ -26,14 +26,19 @@ pub(crate) fn get_decimal_count(code: &str) -> Result<u32, String> {
 }
 
 impl Amount {
+    /// `decimal_count` is at most 3.
+    pub fn from_minor_units(count: u64, decimal_count: u32) -> Self {
+        Self(count.saturating_mul(10_u64.pow(DECIMAL_COUNT - decimal_count)))
+    }
+
     /// Returns the amount in units of `decimal_count` decimals, or `None` if that would round it.
-    pub(crate) fn to_minor_units(self, decimal_count: u32) -> Option<u64> {
+    pub fn to_minor_units(self, decimal_count: u32) -> Option<u64> {
         let divisor = 10_u64.pow(DECIMAL_COUNT - decimal_count);
         self.0.is_multiple_of(divisor).then_some(self.0 / divisor)
     }
 
     /// Formats the number with the decimals of `currency`. It adds decimals instead of rounding.
-    pub(crate) fn format_number(self, currency: &str) -> String {
+    pub fn format_number(self, currency: &str) -> String {
         let decimal_count = (get_decimal_count(currency).unwrap_or(2)..DECIMAL_COUNT)
             .find(|count| self.to_minor_units(*count).is_some())
             .unwrap_or(DECIMAL_COUNT);
@@ -41,7 +46,7 @@ impl Amount {
         text[..text.len() - (DECIMAL_COUNT - decimal_count) as usize].trim_end_matches('.').into()
     }
 
-    pub(crate) fn format_price(self, currency: &str) -> String {
+    pub fn format_price(self, currency: &str) -> String {
         format!("{} {currency}", self.format_number(currency))
     }
 }

@@ -14,14 +14,14 @@ const MAX_NAME_LENGTH: usize = 500;
 const MAX_DESCRIPTION_LENGTH: usize = 20_000;
 
 /// Bytes. A poster is one database row and one request body.
-pub(crate) const MAX_POSTER_LENGTH: usize = 8 << 20;
+pub const MAX_POSTER_LENGTH: usize = 8 << 20;
 
 /// Long enough for a permanent sale, and short enough that an expiry remains a valid date.
 const MAX_RENTAL_PERIOD_S: u64 = 100 * 366 * 24 * 3600;
 
 /// What one offer unlocks. The text forms are `film`, `chapter:2` and `subtitle:fr`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Scope {
+pub enum Scope {
     /// Video and audio, without subtitles.
     Film,
     /// Video and audio of the chapter with this number, from 1.
@@ -54,18 +54,15 @@ impl FromStr for Scope {
 }
 
 impl Scope {
-    pub(crate) fn is_playable(&self) -> bool {
+    pub fn is_playable(&self) -> bool {
         !matches!(self, Self::Subtitle(_))
     }
 
-    pub(crate) fn includes(&self, other: &Self) -> bool {
+    pub fn includes(&self, other: &Self) -> bool {
         self == other || matches!((self, other), (Self::Film, Self::Chapter(_)))
     }
 
-    pub(crate) fn select_grant(
-        &self,
-        metadata: &Metadata,
-    ) -> Result<Vec<TrackSelection>, SelectError> {
+    pub fn select_grant(&self, metadata: &Metadata) -> Result<Vec<TrackSelection>, SelectError> {
         let media_tracks = metadata.tracks.iter().filter(|track| !track.is_subtitle());
         let names: Vec<_> = media_tracks.map(|track| track.name.clone()).collect();
         match self {
@@ -75,7 +72,7 @@ impl Scope {
         }
     }
 
-    pub(crate) fn create_label(&self, metadata: &Metadata) -> String {
+    pub fn create_label(&self, metadata: &Metadata) -> String {
         let label = match self {
             Self::Film => Some("Whole film".into()),
             Self::Chapter(number) => (metadata.chapters.get(number.wrapping_sub(1)))
@@ -89,9 +86,9 @@ impl Scope {
 
 /// Names an offer in URLs. It stays the same when a listing is replaced.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct OfferId {
-    pub(crate) title_id: TitleId,
-    pub(crate) scope: Scope,
+pub struct OfferId {
+    pub title_id: TitleId,
+    pub scope: Scope,
 }
 
 impl fmt::Display for OfferId {
@@ -110,27 +107,29 @@ impl FromStr for OfferId {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Offer {
-    pub(crate) scope: Scope,
+pub struct Offer {
+    pub scope: Scope,
     /// `None` for a free offer.
-    pub(crate) price: Option<Amount>,
+    pub price: Option<Amount>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Listing {
-    pub(crate) name: String,
+pub struct Listing {
+    pub name: String,
     #[serde(default)]
-    pub(crate) filmmaker: String,
-    pub(crate) description: String,
+    pub filmmaker: String,
+    pub description: String,
+    #[serde(default)]
+    pub credits: String,
     /// ISO 4217 code.
-    pub(crate) currency: String,
-    pub(crate) rental_period_s: u64,
+    pub currency: String,
+    pub rental_period_s: u64,
     /// Ordered by scope, one for each.
-    pub(crate) offers: Vec<Offer>,
+    pub offers: Vec<Offer>,
 }
 
 impl Listing {
-    pub(crate) fn validate(&self, metadata: &Metadata) -> Result<(), String> {
+    pub fn validate(&self, metadata: &Metadata) -> Result<(), String> {
         let check = |is_valid: bool, cause: String| if is_valid { Ok(()) } else { Err(cause) };
         check(!metadata.is_raw(), "a raw file cannot be played, so it cannot be published".into())?;
         let name_length = self.name.trim().chars().count();
@@ -145,6 +144,10 @@ impl Listing {
         check(
             self.filmmaker.chars().count() <= MAX_NAME_LENGTH,
             format!("the filmmaker's name is longer than {MAX_NAME_LENGTH} characters"),
+        )?;
+        check(
+            self.credits.chars().count() <= MAX_DESCRIPTION_LENGTH,
+            format!("the credits are longer than {MAX_DESCRIPTION_LENGTH} characters"),
         )?;
         let decimal_count = get_decimal_count(&self.currency)?;
         check(
@@ -170,17 +173,17 @@ impl Listing {
         Ok(())
     }
 
-    pub(crate) fn find_offer(&self, scope: &Scope) -> Option<&Offer> {
+    pub fn find_offer(&self, scope: &Scope) -> Option<&Offer> {
         self.offers.iter().find(|offer| offer.scope == *scope)
     }
 
-    pub(crate) fn format_price(&self, price: Option<Amount>) -> Option<String> {
+    pub fn format_price(&self, price: Option<Amount>) -> Option<String> {
         price.map(|amount| amount.format_price(&self.currency))
     }
 }
 
 /// Returns the media type of a poster. SVG is refused, because it can carry scripts.
-pub(crate) fn detect_poster_type(bytes: &[u8]) -> Result<&'static str, String> {
+pub fn detect_poster_type(bytes: &[u8]) -> Result<&'static str, String> {
     if bytes.len() > MAX_POSTER_LENGTH {
         return Err(format!("the poster is larger than {MAX_POSTER_LENGTH} bytes"));
     }

@@ -22,7 +22,7 @@ enum ScopePattern {
 
 /// The `--offer SCOPE=PRICE` argument.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct OfferChange {
+pub struct OfferChange {
     pattern: ScopePattern,
     /// `None` withdraws the offer, and 0 makes it free.
     price: Option<Amount>,
@@ -50,25 +50,28 @@ impl FromStr for OfferChange {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize, clap::Args)]
-pub(crate) struct ListingChanges {
+pub struct ListingChanges {
     /// SCOPE is film, chapter:N, chapters, subtitle:LANG or subtitles; PRICE is a number, free, or none to withdraw the offer
     #[arg(long = "offer", value_name = "SCOPE=PRICE")]
-    pub(crate) offers: Vec<OfferChange>,
+    pub offers: Vec<OfferChange>,
     /// ISO 4217 code of the prices [initially: EUR]
     #[arg(long, value_name = "CODE")]
-    pub(crate) currency: Option<String>,
+    pub currency: Option<String>,
     /// How long a rental lasts [initially: 48h]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-    pub(crate) rental_period: Option<Duration>,
+    pub rental_period: Option<Duration>,
     /// Name in the catalog [initially: the title's name]
     #[arg(long)]
-    pub(crate) name: Option<String>,
+    pub name: Option<String>,
     /// Who made the film
     #[arg(long, value_name = "NAME")]
-    pub(crate) filmmaker: Option<String>,
+    pub filmmaker: Option<String>,
     /// Plain text for the title's page
     #[arg(long, value_name = "TEXT")]
-    pub(crate) description: Option<String>,
+    pub description: Option<String>,
+    /// Cast and crew, as plain text
+    #[arg(long, value_name = "TEXT")]
+    pub credits: Option<String>,
 }
 
 /// Expands `chapters` and `subtitles`. A change for one chapter or track overrides them.
@@ -97,7 +100,7 @@ fn expand_offers(
 impl ListingChanges {
     /// Returns the valid listing of the revision with `metadata`. `is_recut` says that its chapters
     /// differ from those that `current` was written for.
-    pub(crate) fn apply_to_listing(
+    pub fn apply_to_listing(
         self,
         current: Option<Listing>,
         metadata: &Metadata,
@@ -107,6 +110,7 @@ impl ListingChanges {
             name: metadata.name.clone(),
             filmmaker: String::new(),
             description: String::new(),
+            credits: String::new(),
             currency: DEFAULT_CURRENCY.into(),
             rental_period_s: DEFAULT_RENTAL_PERIOD_S,
             offers: Vec::new(),
@@ -138,6 +142,7 @@ impl ListingChanges {
             name: self.name.unwrap_or(current.name),
             filmmaker: self.filmmaker.unwrap_or(current.filmmaker),
             description: self.description.unwrap_or(current.description),
+            credits: self.credits.unwrap_or(current.credits),
             currency,
             rental_period_s: self
                 .rental_period

@@ -1,0 +1,133 @@
+//! The `statement` command: what each member has earned in a month.
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use blindcast_format::PublicKey;
+use serde::Serialize;
+
+use crate::{
+    error::ApiResult,
+    owner::commands::Report,
+    store::{Database, Store, Totals},
+};
+
+const COLUMNS: [&str; 10] = [
+    "month",
+    "member",
+    "title_id",
+    "name",
+    "filmmaker",
+    "currency",
+    "payment_count",
+    "gross",
+    "refunded",
+    "net",
+];
+
+#[derive(clap::Args)]
+pub struct StatementOptions {
+    /// Calendar month in UTC, such as 2027-01
+    #[arg(value_parser = parse_month)]
+    month: String,
+    /// The storefront's data directory; the storefront may be running
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Public key of one member [default: all members]
+    #[arg(long, value_name = "KEY")]
+    member: Option<PublicKey>,
+}
+
+fn parse_month(text: &str) -> Result<String, &'static str> {
+    let start = humantime::parse_rfc3339(&format!("{text}-01T00:00:00Z"));
+    start.map(|_| text.to_owned()).map_err(|_| "expected a month such as 2027-01")
+}
+
+/// The fields are in the order of [`COLUMNS`].
+#[derive(Serialize)]
+pub(crate) struct StatementRow {
+    month: String,
+    member: String,
+    /// `total` for the sum of a member's titles in one currency.
+    title_id: String,
+    name: String,
+    filmmaker: String,
+    currency: String,
+    payment_count: u64,
+    gross: String,
+    refunded: String,
+    net: String,
+}
+
+pub(crate) fn list_rows(
+    store: &Store,
+    month: &str,
+    member: Option<PublicKey>,
+) -> ApiResult<Vec<StatementRow>> {
+    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for earnings in
+        store.list_earnings(None)?.into_iter().filter(|earnings| earnings.month == month)
+    {
+        let title = store.get_title(earnings.title_id)?;
+        let owner = store.get_revision(title.revision_id)?.issuer.header.get_owner();
+        if member.is_none_or(|member| member == owner) {
+            let labels = [title.id.to_string(), title.listing.name, title.listing.filmmaker];
+            groups
+                .entry((owner.to_string(), earnings.currency))
+                .or_default()
+                .push((labels, earnings.totals));
+        }
+    }
+    let mut rows = Vec::new();
+    for ((member, currency), mut entries) in groups {
+        let mut sum = Totals::default();
+        entries.iter().for_each(|(_, totals)| sum.add_totals(*totals));
+        entries.push((["total", "", ""].map(String::from), sum));
+        rows.extend(entries.into_iter().map(|([title_id, name, filmmaker], totals)| {
+            let [gross, refunded, net] = totals.format_amounts(&currency);
+            let (month, member, currency) = (month.to_owned(), member.clone(), currency.clone());
+            let payment_count = totals.payment_count;
+            StatementRow {
+                month,
+                member,
+                title_id,
+                name,
+                filmmaker,
+                currency,
+                payment_count,
+                gross,
+                refunded,
+                net,
+            }
+        }));
+    }
+    Ok(rows)
+}
+
+/// Adds an apostrophe to text that a spreadsheet would run as a formula.
+fn escape_formula(text: &mut String) {
+    if text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']) {
+        text.insert(0, '\'');
+    }
+}
+
+pub(crate) fn format_csv(rows: Vec<StatementRow>) -> anyhow::Result<String> {
+    // Without a byte order mark, Excel reads UTF-8 in the system's legacy encoding.
+    let mut writer = (csv::WriterBuilder::new().has_headers(false))
+        .quote_style(csv::QuoteStyle::NonNumeric)
+        .from_writer(Vec::from("\u{feff}"));
+    writer.write_record(COLUMNS)?;
+    for mut row in rows {
+        escape_formula(&mut row.name);
+        escape_formula(&mut row.filmmaker);
+        writer.serialize(row)?;
+    }
+    Ok(String::from_utf8(writer.into_inner()?)?.trim_end().to_owned())
+}
+
+pub(crate) fn create_statement(options: StatementOptions) -> anyhow::Result<Report> {
+    let rows = Database::open_existing(&options.data_dir)?
+        .transact_at(crate::get_unix_seconds(), |store| {
+            list_rows(store, &options.month, options.member)
+        })?;
+    Ok(Report { json: serde_json::json!({ "rows": rows }), text: format_csv(rows)? })
+}

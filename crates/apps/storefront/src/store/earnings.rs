@@ -1,0 +1,69 @@
+//! Payments and refunds by calendar month, in UTC.
+
+use blindcast_format::TitleId;
+use blindcast_listing::Amount;
+
+use super::{Store, parse_column};
+use crate::error::ApiResult;
+
+/// A refund counts in the month in which it was made, so a past month never changes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Totals {
+    pub(crate) payment_count: u64,
+    gross: u64,
+    refunded: u64,
+}
+
+impl Totals {
+    pub(crate) fn add_totals(&mut self, other: Self) {
+        self.payment_count += other.payment_count;
+        self.gross += other.gross;
+        self.refunded += other.refunded;
+    }
+
+    /// Returns the gross, refunded and net amounts. The net amount may be negative.
+    pub(crate) fn format_amounts(self, currency: &str) -> [String; 3] {
+        let [gross, refunded, net] =
+            [self.gross, self.refunded, self.gross.abs_diff(self.refunded)]
+                .map(|amount| Amount(amount).format_number(currency));
+        [gross, refunded, if self.gross < self.refunded { format!("-{net}") } else { net }]
+    }
+}
+
+pub(crate) struct Earnings {
+    pub(crate) title_id: TitleId,
+    /// Such as `2027-01`.
+    pub(crate) month: String,
+    pub(crate) currency: String,
+    pub(crate) totals: Totals,
+}
+
+impl Store<'_> {
+    /// Returns the earnings of one title or of all, newest month first.
+    pub(crate) fn list_earnings(&self, title_id: Option<TitleId>) -> ApiResult<Vec<Earnings>> {
+        let condition = if title_id.is_some() { "title_id = ?1" } else { "?1 IS NULL" };
+        let sql = format!(
+            "SELECT title_id, strftime('%Y-%m', time, 'unixepoch') AS month, currency,
+                sum(gross > 0) AS payment_count, sum(gross) AS gross, sum(refunded) AS refunded
+            FROM (
+                SELECT title_id, currency, paid_at AS time, amount AS gross, 0 AS refunded
+                FROM orders WHERE paid_at IS NOT NULL AND {condition}
+                UNION ALL
+                SELECT title_id, currency, max(paid_at, refunds.created_at), 0, refunds.amount
+                FROM orders JOIN refunds ON id = order_id WHERE paid_at IS NOT NULL AND {condition}
+            ) GROUP BY month, title_id, currency ORDER BY month DESC"
+        );
+        self.query_rows(&sql, [title_id.map(|id| id.to_string())], |row| {
+            Ok(Earnings {
+                title_id: parse_column(row, "title_id")?,
+                month: row.get("month")?,
+                currency: row.get("currency")?,
+                totals: Totals {
+                    payment_count: row.get("payment_count")?,
+                    gross: row.get("gross")?,
+                    refunded: row.get("refunded")?,
+                },
+            })
+        })
+    }
+}

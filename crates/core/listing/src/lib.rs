@@ -1,0 +1,13 @@
+//! Listings, prices and the requests that owners send to a storefront. Does no I/O.
+
+mod changes;
+mod listing;
+mod money;
+mod request;
+
+pub use changes::{ListingChanges, OfferChange};
+pub use listing::{Listing, MAX_POSTER_LENGTH, Offer, OfferId, Scope, detect_poster_type};
+pub use money::{Amount, get_decimal_count};
+pub use request::{
+    Action, MAX_VOUCHER_COUNT, OwnerRequest, Publication, decode_request, encode_request,
+};
