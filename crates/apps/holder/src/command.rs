@@ -62,6 +62,9 @@ pub struct ArchiveArguments {
     /// Most pack bytes to store [default: no limit]
     #[arg(long, value_name = "GIB")]
     quota_gib: Option<u32>,
+    /// Most gigabytes to send for repair in 24 hours; viewers are not limited [default: no limit]
+    #[arg(long, value_name = "GB", value_parser = parse_positive_number)]
+    daily_refill_gb: Option<f64>,
     /// Most GET requests a day with which a bucket is sampled for damage
     #[arg(long, value_name = "COUNT", default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..))]
     scrub_requests_per_day: u32,
@@ -141,7 +144,12 @@ async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
         config.scrub_sample_interval = directory
             .is_none()
             .then(|| DAY * REQUEST_COUNT_PER_SAMPLE / arguments.scrub_requests_per_day);
-        config.archive = Some(ArchiveConfig { token, manifests });
+        config.archive = Some(ArchiveConfig {
+            token,
+            manifests,
+            is_store_redundant: directory.is_none(),
+            daily_refill_bytes: arguments.daily_refill_gb.map(|gb| (gb * 1e9) as u64),
+        });
         let follower =
             CatalogFollower::new(objects, arguments.store.clone(), &config, &driver_config)?;
         Ok(OpenNode { config, store, tasks: JoinSet::from_iter([follower.follow_catalog()]) })

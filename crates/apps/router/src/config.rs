@@ -10,6 +10,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use blindcast_catalog::RouterRecord;
 use blindcast_process::http::to_http_url;
 use blindcast_protocol::RouterId;
+use blindcast_router_core::ReplicationMode;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::Secret;
@@ -33,6 +34,8 @@ pub struct RouterConfig {
     pub web_directory: Option<PathBuf>,
     /// PEM file of certificate authorities that are trusted in addition to the system's.
     pub trusted_certificates_file: Option<PathBuf>,
+    #[serde(default)]
+    pub replication: ReplicationMode,
     pub tls: Option<TlsConfig>,
     #[serde(default)]
     pub limits: Limits,
@@ -85,6 +88,7 @@ impl RouterConfig {
             uplink_mbit_s: None,
             web_directory: None,
             trusted_certificates_file: None,
+            replication: ReplicationMode::Full,
             tls: None,
             limits: Limits::default(),
         }

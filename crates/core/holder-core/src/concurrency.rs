@@ -18,8 +18,7 @@ const MAX_SEND_LIMIT: u8 = 40;
 /// A node may always send as many copies as each get this share of its uplink.
 const NOMINAL_COPY_BYTES_PER_S: u64 = 500_000;
 
-/// Payload rate, as a share of the uplink, from which the uplink is saturated.
-const SATURATED_UPLINK_PERCENT: u64 = 75;
+const BUDGET_PERIOD: Duration = Duration::from_secs(24 * 3600);
 
 /// Covers the handshake and slow start of the copies that the previous step added.
 const RECEIVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -66,42 +65,75 @@ impl ReceiveLimit {
 pub(crate) struct SendLimit {
     count: u8,
     interval_start: Timestamp,
-    earlier_sent_bytes: u64,
     /// Packs that repair has read since `interval_start`.
     active_packs: BTreeSet<PackSerial>,
+    interval_bytes: u64,
+    /// Reads since then that found the uplink saturated, less the others.
+    saturation_balance: i32,
+    /// Bytes that repair may read per `BUDGET_PERIOD`.
+    budget_bytes: Option<u64>,
+    period_end: Timestamp,
+    period_bytes: u64,
 }
 
 impl SendLimit {
-    pub(crate) fn get_count(&self, uplink_bytes_per_s: u64) -> u8 {
-        let count = (uplink_bytes_per_s / NOMINAL_COPY_BYTES_PER_S).max(self.count.into());
-        count.clamp(MIN_COUNT.into(), MAX_SEND_LIMIT.into()) as u8
+    pub(crate) fn new(budget_bytes: Option<u64>) -> Self {
+        Self { budget_bytes, ..Self::default() }
     }
 
-    /// Records a read for repair. `sent_bytes` counts all payload since the tab started. Returns
-    /// whether the count changed.
+    pub(crate) fn get_count(&self, uplink_bytes_per_s: u64) -> u8 {
+        let count = (uplink_bytes_per_s / NOMINAL_COPY_BYTES_PER_S).max(self.count.into());
+        let count = count.clamp(MIN_COUNT.into(), MAX_SEND_LIMIT.into()) as u8;
+        if self.poll_timeout().is_some() { 0 } else { count }
+    }
+
+    /// Returns when the exhausted budget is renewed.
+    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
+        self.budget_bytes.filter(|budget| self.period_bytes >= *budget).map(|_| self.period_end)
+    }
+
+    /// Returns whether an exhausted budget was renewed.
+    pub(crate) fn renew_budget(&mut self, now: Timestamp) -> bool {
+        let is_renewed = self.poll_timeout().is_some_and(|end| end <= now);
+        if self.period_end <= now {
+            (self.period_end, self.period_bytes) = (now + BUDGET_PERIOD, 0);
+        }
+        is_renewed
+    }
+
+    /// Records a read of `byte_count` bytes for repair.
     pub(crate) fn record_read(
         &mut self,
         now: Timestamp,
         serial: PackSerial,
-        sent_bytes: u64,
+        byte_count: u64,
         uplink_bytes_per_s: u64,
-    ) -> bool {
+        is_saturated: bool,
+    ) {
+        self.renew_budget(now);
+        self.period_bytes += byte_count;
+        self.interval_bytes += byte_count;
         self.active_packs.insert(serial);
-        let (elapsed, previous) = (now - self.interval_start, self.get_count(uplink_bytes_per_s));
+        self.saturation_balance += if is_saturated { 1 } else { -1 };
+        let elapsed = now - self.interval_start;
         if elapsed < SEND_INTERVAL {
-            return false;
+            return;
         }
         // An interval that ends in a long pause says nothing about the link.
         if elapsed < 2 * SEND_INTERVAL {
-            let bytes_per_s = sent_bytes.saturating_sub(self.earlier_sent_bytes) * 1000
-                / elapsed.as_millis() as u64;
-            let is_saturated = 100 * bytes_per_s >= SATURATED_UPLINK_PERCENT * uplink_bytes_per_s;
-            self.count =
-                adjust_count(previous, self.active_packs.len(), is_saturated, MAX_SEND_LIMIT);
+            let count = self.get_count(uplink_bytes_per_s);
+            // A very slow uplink sends too few frames for the endpoint's short samples.
+            let is_full = self.interval_bytes as f64
+                >= 0.75 * uplink_bytes_per_s as f64 * elapsed.as_secs_f64();
+            self.count = adjust_count(
+                count,
+                self.active_packs.len(),
+                is_full || self.saturation_balance > 0,
+                MAX_SEND_LIMIT,
+            );
         }
-        (self.interval_start, self.earlier_sent_bytes) = (now, sent_bytes);
+        (self.interval_start, self.saturation_balance, self.interval_bytes) = (now, 0, 0);
         self.active_packs.clear();
-        self.get_count(uplink_bytes_per_s) != previous
     }
 }
 
@@ -134,19 +166,35 @@ mod tests {
 
     #[test]
     fn send_limit_fills_the_uplink_with_copies_that_their_paths_limit() {
-        let (mut limit, mut sent_bytes, uplink) = (SendLimit::default(), 0, 3_750_000);
+        let (mut limit, uplink) = (SendLimit::default(), 3_750_000);
         assert_eq!(limit.get_count(uplink), 7);
         for time_s in 1..200 {
-            for serial in 0..limit.get_count(uplink).into() {
-                sent_bytes += 125_000;
+            let count = limit.get_count(uplink).into();
+            for serial in (0..count).map(PackSerial) {
                 limit.record_read(
                     Timestamp::from_seconds(time_s),
-                    PackSerial(serial),
-                    sent_bytes,
+                    serial,
+                    0,
                     uplink,
+                    count * 187_500 >= uplink,
                 );
             }
         }
-        assert!((20..=30).contains(&limit.get_count(uplink)));
+        assert!((18..=30).contains(&limit.get_count(uplink)));
+    }
+
+    #[test]
+    fn sends_no_copy_from_the_end_of_the_budget_until_the_next_day() {
+        let (mut limit, start) = (SendLimit::new(Some(1000)), Timestamp::from_seconds(50));
+        for expected in [MIN_COUNT, 0] {
+            limit.record_read(start, PackSerial(0), 500, 0, false);
+            assert_eq!(limit.get_count(0), expected);
+        }
+        assert_eq!(limit.poll_timeout(), Some(start + BUDGET_PERIOD));
+        assert!(
+            !limit.renew_budget(start + BUDGET_PERIOD / 2)
+                && limit.renew_budget(start + BUDGET_PERIOD)
+        );
+        assert_eq!(limit.get_count(0), MIN_COUNT);
     }
 }

@@ -71,9 +71,14 @@ pub struct TabLimits {
 }
 
 /// Makes the node an archive: it stores every saved pack and manifest, and is never counted.
+#[derive(Default)]
 pub struct ArchiveConfig {
     /// Derived from the cluster secret.
     pub token: [u8; 32],
     /// Manifests in the store.
     pub manifests: Vec<MerkleRoot>,
+    /// The store keeps several copies itself, as a bucket does.
+    pub is_store_redundant: bool,
+    /// Bytes that repair may read in 24 hours. Reads by viewers are neither counted nor limited.
+    pub daily_refill_bytes: Option<u64>,
 }

@@ -81,6 +81,10 @@ impl Tab {
             status,
             uplink_kbit_s: self.statistics.uplink_kbit_s,
             archive_token: self.archive.as_ref().map(|archive| archive.token),
+            is_store_redundant: self
+                .archive
+                .as_ref()
+                .is_some_and(|archive| archive.is_store_redundant),
             inventory: if self.archive.is_some() {
                 Vec::new()
             } else {

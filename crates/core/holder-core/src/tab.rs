@@ -88,7 +88,9 @@ impl Tab {
             verifications: Verifications::default(),
             decoding: None,
             receive_limit: ReceiveLimit::new(now),
-            send_limit: SendLimit::default(),
+            send_limit: SendLimit::new(
+                config.archive.as_ref().and_then(|archive| archive.daily_refill_bytes),
+            ),
             limits: config.limits,
             is_paused: false,
             volume: VolumeMeter { usage: config.usage, ..VolumeMeter::default() },
@@ -216,9 +218,12 @@ impl Tab {
         }
     }
 
-    fn record_repair_read(&mut self, now: Timestamp, serial: PackSerial) {
-        let sent_bytes = self.endpoint.get_totals().served_bytes.iter().sum();
-        if self.send_limit.record_read(now, serial, sent_bytes, self.get_usable_uplink()) {
+    fn record_repair_read(&mut self, now: Timestamp, serial: PackSerial, byte_count: u64) {
+        let (uplink, is_saturated) =
+            (self.get_usable_uplink(), self.endpoint.is_uplink_saturated());
+        let previous_count = self.send_limit.get_count(uplink);
+        self.send_limit.record_read(now, serial, byte_count, uplink, is_saturated);
+        if self.send_limit.get_count(uplink) != previous_count {
             self.report_status();
         }
     }
@@ -235,7 +240,11 @@ impl Tab {
                     if self.inventory.contains(&pack) =>
                 {
                     if token.get_priority() > Priority::Playback {
-                        self.record_repair_read(now, pack.serial);
+                        self.record_repair_read(
+                            now,
+                            pack.serial,
+                            blocks.to_byte_range(pack.length).len() as u64,
+                        );
                     }
                     self.events.push_back(TabEvent::read_slice(
                         ReadPurpose::Peer(token),
@@ -339,6 +348,9 @@ impl Node for Tab {
     fn handle_timeout(&mut self, now: Timestamp) {
         self.endpoint.handle_timeout(now);
         self.check_orders(now);
+        if self.send_limit.renew_budget(now) {
+            self.report_status();
+        }
         self.retry_registration(now);
         self.start_due_retry(now);
         self.expire_write_failure(now);
@@ -372,6 +384,7 @@ impl Node for Tab {
             self.store_health.poll_timeout(),
             self.registration.retry_at,
             self.poll_order_timeout(),
+            self.send_limit.poll_timeout(),
             self.retries.poll_timeout(),
             self.scrub.poll_timeout().filter(|_| self.is_serving()),
         ];

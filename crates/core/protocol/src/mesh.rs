@@ -44,7 +44,7 @@ pub struct Batch {
     pub requests: Vec<RouterRequest>,
 }
 
-/// Receivers ignore an update other than `Register` and `AddTransfers` unless its sender is the tab's gateway.
+/// Receivers ignore an update of a registered tab unless its sender is the tab's gateway.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DirectoryUpdate {
     /// Replaces the tab's record and inventory, unless the directory has a higher counter.
@@ -78,6 +78,13 @@ pub enum DirectoryUpdate {
     AddTransfers {
         key: TransferKey,
         change: i16,
+    },
+    /// Viewers requested bytes of a group of packs from the sender.
+    AddDemand {
+        group: u64,
+        byte_count: u64,
+        /// `byte_count` is the sender's decayed sum over all routers, from a snapshot.
+        is_total: bool,
     },
 }
 
@@ -116,6 +123,8 @@ pub struct TabRecord {
     pub receive_limit: u8,
     pub is_direct: bool,
     pub is_archive: bool,
+    /// See `Registration::is_store_redundant`.
+    pub is_store_redundant: bool,
     /// False while the tab is silent or paused.
     pub is_responsive: bool,
     /// False while the tab is on probation after failed challenges or an unverified inventory.
@@ -221,6 +230,8 @@ pub enum RouterRequest {
         tab: PeerId,
         serial: PackSerial,
         nonce: DeletionNonce,
+        /// The freed space is kept for packs that no archive has.
+        is_reserved: bool,
     },
 }
 
@@ -245,10 +256,12 @@ pub struct TaskId {
     pub archive: Option<PeerId>,
 }
 
-/// A source of a pack that is not a holder.
+/// A source of a pack that is not a holder, or a claim on its replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Offer {
     Uploader(Source),
+    /// An uploader waits for receipts, so the pack is copied like an upload and is not evicted.
+    Pin,
     /// `Parts` follows.
     Decoding,
     Parts(Vec<(PackRef, Source)>),

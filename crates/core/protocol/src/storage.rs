@@ -183,6 +183,8 @@ pub struct Registration {
     pub uplink_kbit_s: Option<u32>,
     /// Proves that the operator runs this node as an archive.
     pub archive_token: Option<[u8; 32]>,
+    /// The store keeps several copies itself, as a bucket does.
+    pub is_store_redundant: bool,
     pub inventory: Vec<PackSerial>,
 }
 

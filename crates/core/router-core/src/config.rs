@@ -3,9 +3,23 @@
 use std::time::Duration;
 
 use blindcast_protocol::RouterId;
+use serde::{Deserialize, Serialize};
 
 /// Sizes the cache and the relay limits if no uplink is configured: 1 Gbit/s.
 const DEFAULT_UPLINK_BYTES_PER_S: u64 = 125_000_000;
+
+/// Which archived packs the tabs keep. All routers should have the same value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicationMode {
+    /// Three replicas of every pack that fits.
+    #[default]
+    Full,
+    /// Only the most watched packs, which saves most of the volunteers' traffic. It is not the
+    /// default because the archives then serve the other packs and hold their only copies. It
+    /// affects packs that two archives or a bucket have. See `journal/archive-tier.md`.
+    Demand,
+}
 
 #[derive(Clone)]
 pub struct RouterConfig {
@@ -24,6 +38,7 @@ pub struct RouterConfig {
     pub max_requests_per_s: u32,
     /// Whether the sessions of one client network also share rate limits.
     pub has_address_limits: bool,
+    pub replication: ReplicationMode,
 }
 
 impl RouterConfig {
@@ -37,6 +52,7 @@ impl RouterConfig {
             max_session_count: 100_000,
             max_requests_per_s: 2000,
             has_address_limits: true,
+            replication: ReplicationMode::Full,
         }
     }
 

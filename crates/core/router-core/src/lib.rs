@@ -23,7 +23,7 @@ mod storage;
 mod title_health;
 
 pub use allowance::Allowance;
-pub use config::{RouterConfig, derive_archive_token};
+pub use config::{ReplicationMode, RouterConfig, derive_archive_token};
 pub use context::{CatalogToken, RouterEvent};
 pub use delivery::{DeliveryStatistics, HotTitle, SEEK_LATENCY_BOUNDS_MS};
 pub use freshness::CatalogFreshness;

@@ -157,6 +157,11 @@ impl Router {
             .or(network.is_degraded().then_some(degradation))
     }
 
+    /// Adds demand for a pack, as if viewers had requested `byte_count` bytes of it.
+    pub fn record_demand(&mut self, serial: blindcast_format::PackSerial, byte_count: u64) {
+        self.shared.storage.record_demand(serial, byte_count);
+    }
+
     pub fn get_pack_health(&self, serial: blindcast_format::PackSerial) -> crate::PackHealth {
         self.shared.storage.get_pack_health(serial)
     }

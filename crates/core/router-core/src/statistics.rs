@@ -84,7 +84,8 @@ pub struct CapacityStatistics {
     pub free_bytes: u64,
     /// Three replicas of every saved or reserved pack.
     pub required_bytes: u64,
-    /// Quota less `required_bytes` and the share that repair needs. Uploads stop at 0.
+    /// Quota less three replicas of every unarchived pack, and less the share that repair needs.
+    /// Uploads stop at 0.
     pub headroom_bytes: i64,
     /// Time until the headroom is 0 at its recent rate of decline; `None` if it is not declining.
     pub exhaustion_s: Option<u64>,

@@ -110,6 +110,7 @@ impl LoadTab {
             status: self.get_status(),
             uplink_kbit_s: self.uplink_kbit_s,
             archive_token: None,
+            is_store_redundant: false,
             inventory: self.inventory.iter().copied().collect(),
         })));
     }

@@ -37,12 +37,14 @@ const MAX_SAMPLE_COUNT: usize = 90;
 pub(super) struct Capacity {
     pub(super) statistics: CapacityStatistics,
     pub(super) mean_pack_length: u32,
-    /// Replicas whose space the packs with one replica need.
+    /// Replicas whose space the unarchived packs with one replica need.
     pub(super) space_deficit: u64,
     /// The free space is kept for those packs.
     pub(super) is_space_reserved: bool,
     /// Some missing replicas do not fit, or little space is left.
     pub(super) is_space_low: bool,
+    /// Three replicas of every pack do not fit.
+    pub(super) is_catalog_too_large: bool,
     samples: VecDeque<(Timestamp, i64)>,
 }
 
@@ -55,6 +57,7 @@ impl Default for Capacity {
             space_deficit: 0,
             is_space_reserved: false,
             is_space_low: false,
+            is_catalog_too_large: false,
             samples: VecDeque::new(),
         }
     }
@@ -68,7 +71,13 @@ impl Capacity {
         let totals = scope.catalog.get_totals();
         let required_bytes = totals.pack_bytes * REPLICA_COUNT as u64;
         let usable_bytes = quota_bytes / 100 * (100 - REPAIR_RESERVE_PERCENT);
-        let headroom_bytes = usable_bytes as i64 - required_bytes as i64;
+        let saved = scope.directory.get_packs().get_totals(PackState::Saved);
+        // Archived packs make room for others. The directory has no lengths, so they count as average.
+        let unarchived_count = totals.pack_count.saturating_sub(saved.archived_counts.iter().sum());
+        let unarchived_bytes = u128::from(required_bytes) * u128::from(unarchived_count)
+            / u128::from(totals.pack_count.max(1));
+        let headroom_bytes = usable_bytes as i64 - unarchived_bytes as i64;
+        self.is_catalog_too_large = required_bytes > usable_bytes;
         let recommended_pack_length =
             recommend_pack_length(scope.list_loads().map(|load| load.median_quota_bytes));
         self.statistics = CapacityStatistics {
@@ -87,12 +96,12 @@ impl Capacity {
         self.mean_pack_length =
             mean_length.map_or(recommended_pack_length, |mean| mean as u32).max(1);
 
-        let counts =
-            scope.directory.get_packs().get_totals(PackState::Saved).counts_by_replica_count;
+        let counts = saved.counts_by_replica_count;
+        let endangered_count = counts[1] - saved.archived_counts[1];
         let free_pack_count: u64 = scope.list_loads().map(|load| load.direct.free_pack_count).sum();
         // The factors allow for free space that is on a pack's own holder, or too short for it.
-        self.space_deficit = (2 * counts[1]).saturating_sub(free_pack_count);
-        self.is_space_reserved = free_pack_count < 4 * counts[1];
+        self.space_deficit = (2 * endangered_count).saturating_sub(free_pack_count);
+        self.is_space_reserved = free_pack_count < 4 * endangered_count;
         self.is_space_low = free_bytes < quota_bytes / 100 * LOW_SPACE_PERCENT
             || free_pack_count < 3 * counts[0] + 2 * counts[1] + counts[2];
     }

@@ -16,7 +16,7 @@ use blindcast_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use super::{Scope, partitions::Partitions};
+use super::{Scope, pack_table::PackState, partitions::Partitions};
 use crate::deadlines::DeadlineQueue;
 
 /// Period at which offers and failed probes are repeated.
@@ -191,6 +191,15 @@ impl Confirmations {
                 RouterRequest::Offer { serial: pack.serial, offer: Offer::Uploader(uploader) },
             );
         }
+        if scope.directory.get_pack(pack.serial).state == PackState::Saved
+            && confirmation.holders != Holders::TabsOrArchive
+            && let Some(router) = partitions.get_coordinator(pack.serial)
+        {
+            scope.send_request(
+                router,
+                RouterRequest::Offer { serial: pack.serial, offer: Offer::Pin },
+            );
+        }
         let mut required_count = REPLICA_COUNT;
         if confirmation.holders == Holders::Archive || holders.len() < REPLICA_COUNT {
             let mut archives = confirmation.list_archives(scope);
@@ -283,6 +292,7 @@ impl Confirmation {
             ConfirmationError::NoReplica
         } else if replica_count < REPLICA_COUNT
             && count_open_tabs(scope, self.pack) <= replica_count
+            && !has_evictable_replica(scope)
         {
             ConfirmationError::NoSpace
         } else {
@@ -291,6 +301,10 @@ impl Confirmation {
         };
         if scope.now - self.last_feasible >= SHORTAGE_TIMEOUT { Err(shortage) } else { Ok(()) }
     }
+}
+
+fn has_evictable_replica(scope: &Scope) -> bool {
+    scope.directory.get_packs().get_totals(PackState::Saved).archived_counts[1..] != [0; 4]
 }
 
 /// Estimates the number of tabs that have space for `pack`, its holders included.

@@ -6,6 +6,7 @@
 //! replica arrives sooner that way, and the third is then read from two sources.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeSet, VecDeque},
     time::Duration,
 };
@@ -24,13 +25,15 @@ use blindcast_protocol::{
 
 use super::{
     SCAN_INTERVAL, Scope,
+    directory::Directory,
     pack_table::PackState,
     partitions::Partitions,
-    queue::{Attempt, Rank, Task, TaskQueue, Wait},
+    queue::{Attempt, ESSENTIAL_VALUE, Rank, Task, TaskQueue, Wait},
     risk::{Risk, assess_risk, compute_queue_advance},
     scheduler::GatewayScheduler,
     sources::{SourceChoice, Sources},
 };
+use crate::ReplicationMode;
 
 /// The delay of a task doubles from the first value: after failures up to the second, and after
 /// rejections, which transfer no byte, up to the third.
@@ -51,6 +54,9 @@ const EVALUATIONS_PER_TICK: usize = 16_384;
 /// Failed attempts after which one tab decodes a stripe alone.
 const MAX_SHARED_FAILURE_COUNT: u8 = 2;
 
+/// Time after an eviction in which its space is not refilled with packs of about the same value.
+const EVICTION_MEMORY: Duration = Duration::from_secs(30);
+
 /// Why a task did not start.
 enum Obstacle {
     /// No task of its class can start in this tick.
@@ -64,6 +70,7 @@ enum Obstacle {
 
 #[derive(Default)]
 pub(super) struct Coordinator {
+    mode: ReplicationMode,
     partitions: Partitions,
     scheduler: GatewayScheduler,
     sources: Sources,
@@ -78,7 +85,11 @@ pub(super) struct Coordinator {
     unevaluated: VecDeque<PackSerial>,
     /// Packs that had a surplus or excluded replica when they last changed.
     pub(super) surplus: BTreeSet<PackSerial>,
-    /// When a pack with under two replicas last fitted on no tab.
+    /// The values of the copies that have found no space since the last scan.
+    space_requests: Vec<i16>,
+    /// The time of the latest evictions of archived packs, and the highest value among them.
+    pub(super) last_eviction: Option<(Timestamp, i16)>,
+    /// When an unarchived pack with under two replicas last fitted on no tab.
     pub(super) last_space_failure: Option<Timestamp>,
     pub(super) mean_pack_length: u32,
     /// The free space is kept for packs with under two replicas.
@@ -86,6 +97,20 @@ pub(super) struct Coordinator {
 }
 
 impl Coordinator {
+    pub(super) fn new(mode: ReplicationMode) -> Self {
+        Self { mode, ..Self::default() }
+    }
+
+    pub(super) fn is_pinned(&self, serial: PackSerial) -> bool {
+        self.sources.is_pinned(serial)
+    }
+
+    /// Returns the values of the copies that found no space, and of `ready_count` that lack a slot.
+    pub(super) fn take_space_requests(&mut self, ready_count: usize) -> Vec<i16> {
+        [std::mem::take(&mut self.space_requests), self.queue.list_ready_values(ready_count)]
+            .concat()
+    }
+
     pub(super) fn get_task_count(&self) -> u64 {
         self.queue.list_tasks().len() as u64
     }
@@ -178,8 +203,8 @@ impl Coordinator {
                 back_off(&mut task.rejection_count, MAX_REJECTION_DELAY)
             }
         };
-        if outcome == PlacementOutcome::NoSpace && may_evict(&task) {
-            self.last_space_failure = Some(scope.now);
+        if outcome == PlacementOutcome::NoSpace {
+            self.request_space(scope.now, &task);
         }
         self.queue.insert_task(id, Task { wait: Wait::Until(scope.now + delay), ..task });
     }
@@ -190,8 +215,11 @@ impl Coordinator {
         self.scheduler.refill_credits(scope, coordinator_count as u32);
         self.requested_stripes.clear();
         self.update_archives(scope);
+        self.update_popularity(scope);
         if allows_repair {
             self.continue_scan(scope);
+        } else {
+            self.space_requests.clear();
         }
         for serial in self.sources.handle_tick(scope.now, coordinator_count) {
             self.evaluate_pack(scope, serial);
@@ -204,6 +232,33 @@ impl Coordinator {
             }
             previous = Some(first);
         }
+    }
+
+    fn update_popularity(&mut self, scope: &mut Scope) {
+        let popularity = &mut scope.directory.popularity;
+        let previous_cutoff = popularity.cutoff_level;
+        let updates = popularity.update_levels(scope.now, &mut self.unevaluated);
+        self.needs_scan |=
+            self.mode == ReplicationMode::Demand && popularity.cutoff_level != previous_cutoff;
+        updates.into_iter().for_each(|update| scope.publish_update(update));
+    }
+
+    /// Returns the risk and the value of the next copy, or `None` if the pack needs none.
+    fn assess_task(&self, directory: &Directory, id: TaskId) -> Option<(Risk, i16)> {
+        let entry = directory.get_pack(id.serial);
+        let risk = assess_risk(entry.state, entry.health, id.archive.is_some())?;
+        let risk = if self.sources.is_pinned(id.serial) { risk.min(Risk::Unsaved) } else { risk };
+        if risk != Risk::Archived || id.archive.is_some() {
+            return Some((risk, ESSENTIAL_VALUE));
+        }
+        let value = directory.popularity.get_value(id.serial, entry.get_replica_count() + 1);
+        let is_left_to_archives = self.mode == ReplicationMode::Demand
+            && value < directory.popularity.cutoff_level
+            && (entry.health.archive_count >= 2
+                || directory.list_holders(id.serial).any(|holder| {
+                    holder.is_archive && holder.is_reliable() && holder.is_store_redundant
+                }));
+        (!is_left_to_archives).then_some((risk, value))
     }
 
     fn update_archives(&mut self, scope: &mut Scope) {
@@ -259,16 +314,17 @@ impl Coordinator {
                     || !directory.get_sources(serial).is_empty()
             }
         };
-        let risk = assess_risk(entry.state, entry.health, id.archive.is_some());
-        let Some(risk) = risk.filter(|_| is_possible) else {
+        let Some((risk, value)) = self.assess_task(directory, id).filter(|_| is_possible) else {
             return previous
                 .into_iter()
                 .for_each(|mut task| self.cancel_attempt(scope, id, &mut task));
         };
         let task = match previous {
-            Some(task) if (task.rank.risk, task.health) == (risk, entry.health) => {
-                Task { rank: Rank { is_deferred: false, ..task.rank }, wait: Wait::Ready, ..task }
-            }
+            Some(task) if (task.rank.risk, task.health) == (risk, entry.health) => Task {
+                rank: Rank { value: Reverse(value), is_deferred: false, ..task.rank },
+                wait: Wait::Ready,
+                ..task
+            },
             previous => {
                 let min_uplink =
                     directory.list_counted(serial).map(|holder| holder.uplink_kbit_s).min();
@@ -278,6 +334,7 @@ impl Coordinator {
                     rank: Rank {
                         risk,
                         is_for_tab: id.archive.is_none(),
+                        value: Reverse(value),
                         is_deferred: false,
                         start_us,
                     },
@@ -388,10 +445,21 @@ impl Coordinator {
         if let Some(archive) = id.archive {
             return Ok(Destination::Node(archive));
         }
-        let filter = self.scheduler.choose_filter(scope, pack, task);
-        let allows_reserved_space = may_evict(task);
-        if filter.is_none() && allows_reserved_space {
-            self.last_space_failure = Some(scope.now);
+        if self.last_eviction.is_some_and(|(time, value)| {
+            scope.now - time < EVICTION_MEMORY && task.rank.value.0 <= value
+        }) {
+            return Err(Obstacle::Saturated);
+        }
+        let mut filter = self.scheduler.choose_filter(scope, pack, task);
+        if filter.is_none_or(|filter| filter.is_relay_only) && task.rank.risk == Risk::Archived {
+            // Relayed copies would spend the routers' egress on packs that are safe.
+            if !self.scheduler.has_any_space(pack) {
+                return Err(Obstacle::Saturated);
+            }
+            filter = None;
+        }
+        if filter.is_none() {
+            self.request_space(scope.now, task);
         }
         let mut excluded = scope.directory.list_excluded(pack.serial);
         if filter.is_none_or(|filter| filter.allows_shared_domain && task.failure_count == 0)
@@ -400,11 +468,22 @@ impl Coordinator {
         {
             return Ok(Destination::Node(holder.address.id));
         }
-        let filter = filter.filter(|_| allows_reserved_space || !self.is_space_reserved);
+        let filter = filter.filter(|_| may_evict(task) || !self.is_space_reserved);
+        let allows_reserved_space =
+            may_evict(task) || (task.rank.risk != Risk::Archived && !self.archives.is_empty());
         Ok(Destination::AnyTab(TabFilter {
             allows_reserved_space,
             ..filter.ok_or(Obstacle::Infeasible)?
         }))
+    }
+
+    fn request_space(&mut self, now: Timestamp, task: &Task) {
+        if task.rank.is_for_tab && usize::from(task.health.replica_count) < REPLICA_COUNT {
+            self.space_requests.push(task.rank.value.0);
+        }
+        if may_evict(task) {
+            self.last_space_failure = Some(now);
+        }
     }
 
     /// Removes the holders without a free transfer from `sources`, and returns the copy's transfers.
@@ -473,9 +552,9 @@ fn is_urgent(task: &Task) -> bool {
         || (task.rank.risk != Risk::Unsaved && task.health.replica_count == 1)
 }
 
-/// Returns whether another pack's third replica gives way to the task.
+/// Returns whether an unarchived pack's third replica gives way to the task.
 fn may_evict(task: &Task) -> bool {
-    task.rank.is_for_tab && task.rank.risk != Risk::Unsaved && task.health.replica_count < 2
+    task.rank.is_for_tab && task.rank.risk < Risk::Unsaved && task.health.replica_count < 2
 }
 
 fn postpone_task(now: Timestamp, task: &mut Task, obstacle: Obstacle) -> Wait {

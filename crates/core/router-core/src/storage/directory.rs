@@ -15,7 +15,7 @@ use blindcast_protocol::{
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::pack_table::{Contribution, PackEntry, PackState, PackTable, TabIndex};
-use super::transfers::Transfers;
+use super::{popularity::Popularity, transfers::Transfers};
 use crate::TabCounts;
 
 /// Sources per pack that are given to readers and tabs.
@@ -50,6 +50,7 @@ pub(super) struct Directory {
     /// Packs whose state or number of counted holders changed. The consumer drains it.
     pub(super) changed_packs: Vec<PackSerial>,
     pub(super) transfers: Transfers,
+    pub(super) popularity: Popularity,
 }
 
 impl Directory {
@@ -138,11 +139,18 @@ impl Directory {
         });
         let excluded = (self.list_excluded(serial))
             .map(|(record, _)| Source { is_fallback: true, ..create_source(record) });
-        holders.into_iter().map(create_source).chain(excluded).take(MAX_SOURCE_COUNT).collect()
+        // Archives are the ordinary sources of a pack that no tab holds.
+        let has_replica = self.get_pack(serial).get_replica_count() > 0;
+        let describe_holder = |record: &TabRecord| Source {
+            is_fallback: if has_replica { !record.is_counted() } else { !record.is_reliable() },
+            ..create_source(record)
+        };
+        holders.into_iter().map(describe_holder).chain(excluded).take(MAX_SOURCE_COUNT).collect()
     }
 
     pub(super) fn count_tabs(&self) -> TabCounts {
-        let archived_pack_count = self.packs.get_totals(PackState::Saved).archived_count;
+        let archived_pack_count =
+            self.packs.get_totals(PackState::Saved).archived_counts.iter().sum();
         let mut counts = TabCounts { archived_pack_count, ..TabCounts::default() };
         for TabEntry { record, .. } in self.list_tabs() {
             if !record.is_responsive {
@@ -214,6 +222,9 @@ impl Directory {
             DirectoryUpdate::AddTransfers { key, change } => {
                 return self.transfers.add_transfers(origin, *key, *change);
             }
+            DirectoryUpdate::AddDemand { group, byte_count, is_total } => {
+                return self.popularity.add_demand(*group, *byte_count, *is_total);
+            }
             DirectoryUpdate::SetRecord(record) => record.address.id,
             DirectoryUpdate::Add { tab, .. }
             | DirectoryUpdate::Remove { tab, .. }
@@ -240,7 +251,9 @@ impl Directory {
                 self.detached.insert(peer);
             }
             DirectoryUpdate::Depart { .. } => self.remove_tab(peer),
-            DirectoryUpdate::Register { .. } | DirectoryUpdate::AddTransfers { .. } => {}
+            DirectoryUpdate::Register { .. }
+            | DirectoryUpdate::AddTransfers { .. }
+            | DirectoryUpdate::AddDemand { .. } => {}
         }
     }
 

@@ -13,6 +13,7 @@ mod pack_table;
 mod partitions;
 mod placement;
 mod pool;
+mod popularity;
 mod preload;
 mod queue;
 mod replication;
@@ -133,7 +134,7 @@ impl Storage {
                 statistics: RepairStatistics::default(),
             },
             gateway: Gateway::new(config),
-            coordinator: Coordinator::default(),
+            coordinator: Coordinator::new(config.replication),
             synchronization: Synchronization::new(now),
             confirmations: Confirmations::default(),
             trimmer: Trimmer::new(config),
@@ -145,6 +146,11 @@ impl Storage {
     /// Returns the counted holders, fastest first, and then the fallback sources.
     pub(crate) fn get_sources(&self, serial: PackSerial) -> Vec<Source> {
         self.shared.directory.get_sources(serial)
+    }
+
+    /// Records that a viewer requested `byte_count` bytes of a pack.
+    pub(crate) fn record_demand(&mut self, serial: PackSerial, byte_count: u64) {
+        self.shared.directory.popularity.record_request(serial, byte_count);
     }
 
     pub(crate) fn get_pack_health(&self, serial: PackSerial) -> PackHealth {
@@ -212,9 +218,11 @@ impl Storage {
         self.capacity.statistics
     }
 
-    /// Returns whether a shortage of tabs or space is real, and not an effect of failed routers.
+    /// Returns whether a shortage of tabs or space is real, and not an effect of failed routers or stores.
     pub(crate) fn is_view_complete(&self, now: Timestamp) -> bool {
-        self.synchronization.is_view_complete(now)
+        // Tabs whose stores fail reads return when they pass challenges again.
+        let tabs = self.get_tab_counts();
+        self.synchronization.is_view_complete(now) && tabs.probation_count <= tabs.counted_count
     }
 
     pub(crate) fn get_repair_statistics(&self) -> RepairStatistics {
@@ -339,6 +347,7 @@ impl Storage {
                 snapshot.extend(
                     scope.directory.transfers.create_snapshot(scope.network.get_router_id()),
                 );
+                snapshot.extend(scope.directory.popularity.create_snapshot());
                 scope.replication.open_stream(scope.now, scope.network, router, snapshot);
             }
             NetworkEvent::LinkClosed { sender: Sender::Router(router), .. } => {
@@ -475,8 +484,8 @@ impl Storage {
             RouterRequest::Probe { request, tab, pack, kind } => {
                 self.gateway.start_probe(scope, (from, request), tab, pack, kind);
             }
-            RouterRequest::Delete { tab, serial, nonce } => {
-                self.gateway.forward_deletion(scope, tab, serial, nonce);
+            RouterRequest::Delete { tab, serial, nonce, is_reserved } => {
+                self.gateway.forward_deletion(scope, tab, serial, nonce, is_reserved);
             }
         }
     }

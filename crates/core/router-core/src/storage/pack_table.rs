@@ -9,8 +9,8 @@ use rustc_hash::FxHashMap;
 /// Entries per page. Serials are sequential, but jump after a catalog restore.
 const PAGE_LENGTH: usize = 4096;
 
-/// Holders stored in an entry: three, and a silent one whose replacement has arrived.
-const INLINE_HOLDER_COUNT: usize = 4;
+/// Holders stored in an entry: three tabs and two archives.
+const INLINE_HOLDER_COUNT: usize = 5;
 
 /// Index of a tab in the directory.
 pub(super) type TabIndex = u32;
@@ -78,7 +78,8 @@ pub(super) struct PackTotals {
     pub(super) counts_by_replica_count: [u64; 5],
     /// Packs with under 3 failure domains, of which one has several replicas.
     pub(super) shared_domain_count: u64,
-    pub(super) archived_count: u64,
+    /// The part of `counts_by_replica_count` that an archive has.
+    pub(super) archived_counts: [u64; 5],
 }
 
 impl PackTotals {
@@ -86,7 +87,7 @@ impl PackTotals {
         let add = |count: &mut u64| *count = count.saturating_add_signed(change);
         add(&mut self.counts_by_replica_count[usize::from(health.replica_count.min(4))]);
         if health.archive_count > 0 {
-            add(&mut self.archived_count);
+            add(&mut self.archived_counts[usize::from(health.replica_count.min(4))]);
         }
         if health.domain_count < health.replica_count.min(REPLICA_COUNT as u8) {
             add(&mut self.shared_domain_count);

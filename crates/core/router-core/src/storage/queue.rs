@@ -1,6 +1,6 @@
 //! A coordinator's tasks, indexed by what each one waits for.
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use blindcast_protocol::{
     RequestId, RouterId, Timestamp,
@@ -10,12 +10,17 @@ use rustc_hash::FxHashMap;
 
 use super::{pack_table::PackHealth, risk::Risk};
 
+/// Exceeds the value of every replica of an archived pack.
+pub(super) const ESSENTIAL_VALUE: i16 = i16::MAX;
+
 /// The position of a task in the queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
     /// With `is_for_tab`, the task's class. A class that cannot proceed does not hold up the next.
     pub(super) risk: Risk,
     pub(super) is_for_tab: bool,
+    /// What viewers gain from a copy of an archived pack; `ESSENTIAL_VALUE` for any other copy.
+    pub(super) value: Reverse<i16>,
     /// The task found no source or space. Such tasks take turns behind the others.
     pub(super) is_deferred: bool,
     /// Microseconds: the time at which the task began to wait, less its advance.
@@ -51,7 +56,12 @@ impl Task {
     /// A copy in progress gets its new sources even while no other task of its class can start.
     fn get_ready_rank(&self) -> Rank {
         match self.attempt {
-            Some(_) => Rank { is_deferred: false, start_us: i64::MIN, ..self.rank },
+            Some(_) => Rank {
+                value: Reverse(i16::MAX),
+                is_deferred: false,
+                start_us: i64::MIN,
+                ..self.rank
+            },
             None => self.rank,
         }
     }
@@ -102,12 +112,30 @@ impl TaskQueue {
         Some(task)
     }
 
+    /// Returns the values of the first `count` copies to tabs of each class that wait for their turn.
+    pub(super) fn list_ready_values(&self, count: usize) -> Vec<i16> {
+        let classes =
+            std::iter::successors(self.find_ready(None), |first| self.find_ready(Some(*first)));
+        let tasks = classes.filter(|(rank, _)| rank.is_for_tab).flat_map(|first| {
+            self.ready.range(first..).take(count).filter(move |(rank, _)| rank.risk == first.0.risk)
+        });
+        tasks
+            .filter(|(_, id)| self.tasks[id].attempt.is_none())
+            .map(|(rank, _)| rank.value.0)
+            .collect()
+    }
+
     /// Returns the first ready task whose class follows that of `skipped`.
     pub(super) fn find_ready(&self, skipped: Option<(Rank, TaskId)>) -> Option<(Rank, TaskId)> {
         match skipped {
             None => self.ready.first().copied(),
             Some((rank, id)) => {
-                let end = Rank { is_deferred: true, start_us: i64::MAX, ..rank };
+                let end = Rank {
+                    value: Reverse(i16::MIN),
+                    is_deferred: true,
+                    start_us: i64::MAX,
+                    ..rank
+                };
                 self.ready.range((end, id)..).next().copied()
             }
         }

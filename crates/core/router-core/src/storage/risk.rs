@@ -21,8 +21,8 @@ pub(super) enum Risk {
     Unsaved,
     /// Several departures would lose the pack.
     Unarchived,
-    /// Only the failure of an archive could lose the pack.
-    Archived { domain_count: u8 },
+    /// Only the failure of an archive could lose the pack, so demand orders its copies.
+    Archived,
 }
 
 /// Returns the risk that one more copy lowers, or `None` if the pack needs none. `is_for_archive`
@@ -43,7 +43,7 @@ pub(super) fn assess_risk(
         (PackState::Saved, 0, 0) => Risk::Lost,
         (PackState::Saved, 0, 1) => Risk::LastDomain,
         (PackState::Saved, 0, _) => Risk::Unarchived,
-        (PackState::Saved, ..) => Risk::Archived { domain_count },
+        (PackState::Saved, ..) => Risk::Archived,
     };
     is_needed.then_some(risk)
 }

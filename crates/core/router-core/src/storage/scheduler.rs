@@ -43,6 +43,11 @@ impl GatewayScheduler {
         self.loads.iter().any(|(_, load)| load.credit > 0)
     }
 
+    /// Returns whether any direct tab, even a holder, has space for `pack`.
+    pub(super) fn has_any_space(&self, pack: PackRef) -> bool {
+        self.loads.iter().any(|(_, load)| load.direct.emptiest_tabs[0].1 >= u64::from(pack.length))
+    }
+
     /// Returns the strictest filter that a tab with space for `pack` passes.
     pub(super) fn choose_filter(
         &self,

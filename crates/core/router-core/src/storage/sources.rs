@@ -54,7 +54,8 @@ impl Sources {
             (Offer::Uploader(known), Offer::Uploader(uploader)) => {
                 known.get_id() != uploader.get_id()
             }
-            (Offer::Uploader(_), _) | (_, Offer::Uploader(_)) => true,
+            (Offer::Pin, Offer::Pin) => false,
+            (Offer::Uploader(_) | Offer::Pin, _) | (_, Offer::Uploader(_) | Offer::Pin) => true,
             _ => *sender != from,
         });
         offers.insert(0, (from, offer, now + OFFER_LIFETIME));
@@ -81,6 +82,10 @@ impl Sources {
         self.offers.contains_key(&serial)
     }
 
+    pub(super) fn is_pinned(&self, serial: PackSerial) -> bool {
+        self.offers.get(&serial).into_iter().flatten().any(|(_, offer, _)| *offer == Offer::Pin)
+    }
+
     pub(super) fn discard_parts(&mut self, scope: &mut Scope, serial: PackSerial) {
         let Some(offers) = self.offers.get_mut(&serial) else { return };
         for (gateway, ..) in offers.extract_if(.., |(_, offer, _)| matches!(offer, Offer::Parts(_)))
@@ -100,6 +105,7 @@ impl Sources {
         for (_, offer, _) in self.offers.get(&serial).into_iter().flatten() {
             match offer {
                 Offer::Uploader(source) => uploaders.push(*source),
+                Offer::Pin => {}
                 Offer::Decoding => is_decoding = true,
                 Offer::Parts(offered) => parts.clone_from(offered),
             }

@@ -5,6 +5,9 @@
 //! holders that precede it have passed a challenge, so the first holders in that order are never
 //! deleted, whatever the coordinators believe. The tab issues a nonce before the challenges and
 //! honors it only briefly, so a paused coordinator cannot act on old evidence.
+//!
+//! An archived pack may go below two replicas once an archive passes too. Its last replica needs
+//! whole-pack receipts from two archives, or from the only one that is enrolled.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -15,12 +18,15 @@ use blindcast_protocol::{
     mesh::{Exclusion, ProbeKind, ProbeOutcome, RouterRequest, TabRecord},
     storage::{DeletionNonce, REPLICA_COUNT},
 };
-use rand::seq::IteratorRandom;
+use rand::{
+    RngExt,
+    seq::{IteratorRandom, SliceRandom},
+};
 use rustc_hash::FxHashMap;
 
 use super::{
     Scope, capacity::Capacity, coordinator::Coordinator, directory::Directory,
-    pack_table::PackState,
+    pack_table::PackState, popularity::select_evictions, queue::ESSENTIAL_VALUE,
 };
 use crate::RouterConfig;
 
@@ -33,17 +39,25 @@ const DELETION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Duration of a space deficit after which third replicas are deleted.
 const EVICTION_DELAY: Duration = Duration::from_secs(3);
 
+/// Tabs per replica that a scan evicts. A tab refills the space within a few seconds.
+const TABS_PER_EVICTION: usize = 8;
+
+/// Last replicas that one coordinator evicts per scan. The archives read each one whole.
+const MAX_LAST_EVICTION_COUNT: usize = 8;
+
 struct Plan {
     serial: PackSerial,
     target: PeerAddress,
+    /// Holders that must pass a challenge, or sign a receipt if `is_last`.
     retained: Vec<PeerAddress>,
+    is_last: bool,
+    /// See `RouterRequest::Delete`.
+    is_reserved: bool,
 }
 
 struct Deletion {
     pack: PackRef,
-    target: PeerAddress,
-    /// Holders that must pass a challenge.
-    retained: Vec<PeerAddress>,
+    plan: Plan,
     nonce: Option<DeletionNonce>,
     pending_probe_count: usize,
     expiry: Timestamp,
@@ -91,6 +105,26 @@ impl Trimmer {
             .filter(|plan| !self.deletions.contains_key(&(plan.serial, plan.target.id)))
             .take(MAX_DELETION_COUNT)
             .collect();
+        let max_count = directory.get_tab_count()
+            / TABS_PER_EVICTION
+            / coordinator.get_partitions().get_router_count().max(1);
+        let max_count = max_count.clamp(MAX_LAST_EVICTION_COUNT, MAX_DELETION_COUNT);
+        // While everything fits, a copy that waits for a slot gets one soon.
+        let mut requests =
+            coordinator.take_space_requests(max_count * usize::from(capacity.is_catalog_too_large));
+        requests.sort_unstable_by_key(|value| std::cmp::Reverse(*value));
+        requests.truncate(max_count.min(requests.len()).saturating_sub(plans.len()));
+        let evictions = self.plan_archived_evictions(scope, coordinator, requests);
+        let directory = &*scope.directory;
+        let get_value = |plan: &Plan| {
+            directory
+                .popularity
+                .get_value(plan.serial, directory.get_pack(plan.serial).get_replica_count())
+        };
+        if let Some(value) = evictions.iter().map(get_value).max() {
+            coordinator.last_eviction = Some((scope.now, value));
+        }
+        plans.extend(evictions);
         if plans.is_empty()
             && self.deletions.is_empty()
             && capacity.is_space_low
@@ -111,10 +145,70 @@ impl Trimmer {
                 packs.map(|(serial, _)| serial).sample(scope.random, share.min(MAX_DELETION_COUNT));
             let plan_eviction =
                 |serial| self.plan_deletion(directory, serial, None, REPLICA_COUNT - 1);
-            plans.extend(serials.into_iter().filter_map(plan_eviction));
+            plans.extend(
+                serials
+                    .into_iter()
+                    .filter_map(plan_eviction)
+                    .map(|plan| Plan { is_reserved: true, ..plan }),
+            );
             self.deficit_since = None;
         }
         plans.into_iter().for_each(|plan| self.start_deletion(scope, plan));
+    }
+
+    /// Plans evictions of archived packs for the waiting copies whose values are `requests`.
+    fn plan_archived_evictions(
+        &self,
+        scope: &mut Scope,
+        coordinator: &Coordinator,
+        requests: Vec<i16>,
+    ) -> Vec<Plan> {
+        let directory = &*scope.directory;
+        if requests.is_empty() || directory.list_archives().next().is_none() {
+            return Vec::new();
+        }
+        let archives =
+            scope.catalog.list_archives().into_iter().filter(|(_, archive)| !archive.is_retired);
+        let enrolled: Vec<_> = archives.map(|(key, _)| key.to_peer_id()).collect();
+        let count_required =
+            |replica_count| if replica_count == 1 { enrolled.len().clamp(1, 2) } else { 1 };
+        let packs = directory.get_packs().list_live().filter(|(serial, entry)| {
+            entry.state == PackState::Saved
+                && entry.get_replica_count() > 0
+                && usize::from(entry.health.archive_count)
+                    >= count_required(entry.get_replica_count())
+                && coordinator.get_partitions().is_own(*serial)
+                && !coordinator.is_pinned(*serial)
+        });
+        let mut candidates: Vec<_> = packs
+            .map(|(serial, entry)| {
+                (
+                    directory.popularity.get_value(serial, entry.get_replica_count()),
+                    (serial, entry.get_replica_count()),
+                )
+            })
+            .collect();
+        // At random, because the space that one deletion frees may be on an unsuitable tab.
+        candidates.shuffle(scope.random);
+        let mut last_count = 0;
+        let plan_eviction = |(request, (serial, replica_count))| {
+            let mut plan = self.plan_deletion(directory, serial, None, replica_count - 1)?;
+            let holders = directory.list_holders(serial).filter(|holder| {
+                holder.is_archive && holder.is_reliable() && enrolled.contains(&holder.address.id)
+            });
+            let archives: Vec<_> = holders.map(|holder| holder.address).collect();
+            plan.retained.extend(
+                archives
+                    .get(..count_required(replica_count))?
+                    .iter()
+                    .filter(|_| replica_count < REPLICA_COUNT),
+            );
+            (plan.is_last, plan.is_reserved) = (replica_count == 1, request == ESSENTIAL_VALUE);
+            last_count += usize::from(plan.is_last);
+            let is_new = !self.deletions.contains_key(&(serial, plan.target.id));
+            (is_new && (!plan.is_last || last_count <= MAX_LAST_EVICTION_COUNT)).then_some(plan)
+        };
+        select_evictions(requests, candidates).into_iter().filter_map(plan_eviction).collect()
     }
 
     /// Plans the deletion of a pack's excluded replicas, and of one surplus replica.
@@ -158,7 +252,7 @@ impl Trimmer {
         let mut holders = spread_domains(holders, |holder| holder.domain);
         let target = excluded.or_else(|| holders.pop())?.address;
         let retained = holders.get(..retained_count)?.iter().map(|holder| holder.address).collect();
-        Some(Plan { serial, target, retained })
+        Some(Plan { serial, target, retained, is_last: false, is_reserved: false })
     }
 
     pub(super) fn handle_probe_outcome(
@@ -173,15 +267,24 @@ impl Trimmer {
             (ProbeOutcome::DeletionNonce(nonce), None) => {
                 deletion.nonce = Some(nonce);
                 let pack = deletion.pack;
-                for holder in deletion.retained.clone() {
-                    self.send_probe(scope, key.1, holder, pack, ProbeKind::Challenge);
+                let kind = match deletion.plan.is_last {
+                    true => ProbeKind::Receipt { nonce: scope.random.random() },
+                    false => ProbeKind::Challenge,
+                };
+                for holder in deletion.plan.retained.clone() {
+                    self.send_probe(scope, key.1, holder, pack, kind);
                 }
             }
-            (ProbeOutcome::Passed, Some(nonce)) => {
+            (ProbeOutcome::Passed, _) if deletion.plan.is_last => {}
+            (ProbeOutcome::Passed | ProbeOutcome::Receipt(_), Some(nonce)) => {
                 deletion.pending_probe_count -= 1;
                 if deletion.pending_probe_count == 0 {
-                    let PeerAddress { id: tab, gateway, .. } = deletion.target;
-                    scope.send_request(gateway, RouterRequest::Delete { tab, serial, nonce });
+                    let PeerAddress { id: tab, gateway, .. } = deletion.plan.target;
+                    let is_reserved = deletion.plan.is_reserved;
+                    scope.send_request(
+                        gateway,
+                        RouterRequest::Delete { tab, serial, nonce, is_reserved },
+                    );
                     scope.statistics.deleted_replica_count += 1;
                     // Retained for one more scan, in which the directory learns of the deletion.
                     deletion.expiry = scope.now + super::SCAN_INTERVAL;
@@ -192,13 +295,13 @@ impl Trimmer {
         }
     }
 
-    fn start_deletion(&mut self, scope: &mut Scope, Plan { serial, target, retained }: Plan) {
+    fn start_deletion(&mut self, scope: &mut Scope, plan: Plan) {
+        let Plan { serial, target, .. } = plan;
         let PackStatus::Live(live) = scope.catalog.get_pack(serial) else { return };
         let deletion = Deletion {
             pack: live.pack,
-            target,
-            pending_probe_count: retained.len(),
-            retained,
+            pending_probe_count: plan.retained.len(),
+            plan,
             nonce: None,
             expiry: scope.now + DELETION_TIMEOUT,
         };

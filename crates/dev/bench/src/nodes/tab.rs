@@ -61,7 +61,7 @@ pub(super) async fn run_archive(context: &ProcessContext, archive: usize) -> any
     let token = blindcast_router_core::derive_archive_token(
         derive_cluster_secret(scenario.seed).as_bytes(),
     );
-    config.archive = Some(ArchiveConfig { token, manifests: Vec::new() });
+    config.archive = Some(ArchiveConfig { token, ..Default::default() });
     let follower =
         CatalogFollower::new(objects, context.name.to_string(), &config, &DriverConfig::default())?;
     tokio::spawn(follower.follow_catalog());

@@ -250,8 +250,11 @@ impl Application for TabApplication {
         self.writes.clear();
         self.last_sample = TabStatistics::default();
         self.last_egress_sample = (environment.context.now, 0);
-        let archive =
-            ArchiveConfig { token: self.archive_token, manifests: self.manifests.clone() };
+        let archive = ArchiveConfig {
+            token: self.archive_token,
+            manifests: self.manifests.clone(),
+            ..Default::default()
+        };
         let seed = seed ^ environment.context.now.0;
         let config = TabConfig {
             cluster: self.cluster,

@@ -111,11 +111,21 @@ impl Cluster {
         tab
     }
 
+    pub(crate) fn start_enrolled_archive(&mut self, seed: u8) -> ActorId {
+        let key = blindcast_testkit::workload::derive_identity(&[seed; 32]).0.get_public_key();
+        self.world.commit(Command::EnrollArchive { key, name: seed.to_string() }).unwrap();
+        self.start_seeded_archive(get_link(), seed)
+    }
+
     /// Starts an archive node that has the preloaded packs.
     pub(crate) fn start_archive(&mut self, access_link: AccessLink) -> ActorId {
+        self.start_seeded_archive(access_link, 255)
+    }
+
+    fn start_seeded_archive(&mut self, access_link: AccessLink, seed: u8) -> ActorId {
         let archive = self.world.add_tab(TabSpecification {
             index: None,
-            seed: [255; 32],
+            seed: [seed; 32],
             access_link,
             quota_bytes: u64::MAX,
             behavior: Behavior::Honest,

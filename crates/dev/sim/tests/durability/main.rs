@@ -8,6 +8,7 @@ mod failover;
 mod fixture;
 mod home_link;
 mod households;
+mod night;
 mod overload;
 mod reconstruction;
 mod repair;

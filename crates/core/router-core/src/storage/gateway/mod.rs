@@ -195,9 +195,7 @@ impl Gateway {
                 self.remove_holding(scope, peer, serial);
             }
             TabMessage::CopyProgress { serial, byte_count } => {
-                for order in tab.orders.iter_mut().filter(|order| order.pack.serial == serial) {
-                    order.lease.record_progress(scope.now, byte_count);
-                }
+                self.record_progress(scope, peer, serial, byte_count);
             }
             TabMessage::Decoding { request, status } => {
                 self.reconstructions.record_status(scope.now, peer, request, status)

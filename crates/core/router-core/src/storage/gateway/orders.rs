@@ -6,6 +6,7 @@ use blindcast_catalog::PackStatus;
 use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     LinkId, Priority, RequestId, RouterId, Timestamp,
+    capability::RENEWAL_INTERVAL,
     mesh::{Destination, DirectoryUpdate, Placement, PlacementOutcome, RouterRequest, TaskId},
     storage::{CopyFailure, CopyOrder, CopySources, GatewayMessage},
 };
@@ -29,6 +30,7 @@ pub(super) struct Order {
     pub(super) pack: PackRef,
     /// With its coordinator. `None` for a copy that another gateway ordered.
     placement: Option<(RouterId, Placement)>,
+    started: Timestamp,
     pub(super) lease: Lease,
     is_relayed: bool,
     /// The tab has reported the pack as stored, and a challenge is pending.
@@ -47,6 +49,7 @@ impl Order {
         Self {
             pack,
             placement: None,
+            started: now,
             lease,
             is_relayed: false,
             is_written: false,
@@ -167,6 +170,28 @@ impl Gateway {
     pub(super) fn abort_orders(&mut self, scope: &mut Scope, peer: PeerId) {
         for serial in self.list_orders(peer, |order| !order.is_written) {
             self.abort_order(scope, peer, serial);
+        }
+    }
+
+    pub(super) fn record_progress(
+        &mut self,
+        scope: &mut Scope,
+        peer: PeerId,
+        serial: PackSerial,
+        byte_count: u64,
+    ) {
+        let mut orders = self.tabs.get_mut(&peer).into_iter().flat_map(|tab| &mut tab.orders);
+        let Some(order) = orders.find(|order| order.pack.serial == serial) else { return };
+        order.lease.record_progress(scope.now, byte_count);
+        // Holders that do not count may never answer, and parity waits for the first attempt to fail.
+        if let Some((_, Placement { sources: CopySources::Holders(holders), failure_count: 0, .. })) =
+            &order.placement
+            && holders.iter().all(|holder| holder.is_fallback)
+            && byte_count == 0
+            && scope.now - order.started >= RENEWAL_INTERVAL
+        {
+            self.send_to_tab(scope, peer, GatewayMessage::CancelCopy { serial });
+            self.handle_copy_failure(scope, peer, serial, CopyFailure::Sources);
         }
     }
 

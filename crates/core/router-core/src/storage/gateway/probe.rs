@@ -6,7 +6,7 @@ use blindcast_format::{PackRef, PackSerial, PeerId, Signed};
 use blindcast_protocol::{
     RequestId, RouterId,
     mesh::{ProbeKind, ProbeOutcome, RouterRequest},
-    storage::{DeletionNonce, GatewayMessage, REPLICA_COUNT, Receipt},
+    storage::{DeletionNonce, GatewayMessage, Receipt},
 };
 
 use super::{
@@ -15,7 +15,7 @@ use super::{
 };
 use crate::storage::Scope;
 
-/// Time for which the space of an evicted third replica is kept for packs with under two replicas.
+/// Time for which the space of an evicted replica is kept for the packs that caused the eviction.
 /// It covers several retries of their coordinators.
 const RESERVATION_DURATION: Duration = Duration::from_secs(10);
 
@@ -122,9 +122,9 @@ impl Gateway {
         peer: PeerId,
         serial: PackSerial,
         nonce: DeletionNonce,
+        is_reserved: bool,
     ) {
-        let is_eviction = scope.directory.get_pack(serial).get_replica_count() <= REPLICA_COUNT;
-        if let Some(tab) = self.tabs.get_mut(&peer).filter(|_| is_eviction) {
+        if let Some(tab) = self.tabs.get_mut(&peer).filter(|_| is_reserved) {
             tab.reservation_end = scope.now + RESERVATION_DURATION;
         }
         self.send_to_tab(scope, peer, GatewayMessage::Delete { serial, nonce });

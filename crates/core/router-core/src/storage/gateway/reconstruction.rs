@@ -9,6 +9,7 @@ use std::time::Duration;
 use blindcast_format::{BlockRange, PackRef, PackSerial, PeerId, Stripe};
 use blindcast_protocol::{
     LinkId, Priority, RequestId, Timestamp,
+    capability::RENEWAL_INTERVAL,
     mesh::{Offer, RouterRequest, TabRecord},
     storage::{DecodingOrder, DecodingStatus, GatewayMessage, REPLICA_COUNT},
 };
@@ -53,6 +54,7 @@ struct Reconstruction {
     replica_counts: Vec<usize>,
     /// Further helpers that may replace failed ones.
     replacement_count: usize,
+    started: Timestamp,
     next_offer: Timestamp,
     finished_at: Option<Timestamp>,
 }
@@ -114,6 +116,7 @@ impl Reconstructions {
             shares,
             replacement_count,
             replica_counts: Vec::new(),
+            started: scope.now,
             next_offer: scope.now,
             finished_at: None,
         };
@@ -220,8 +223,11 @@ impl Reconstruction {
             holders.sort_by_key(|holder| !holder.is_counted());
             holders.into_iter().take(REPLICA_COUNT).map(create_source).collect()
         };
-        // Rows that delayed other copies would cause further losses, and so further rows.
-        let priority = Priority::Bulk;
+        // Rows first yield to the last replicas of the same departure. They go on yielding in a
+        // cluster so small that every source has many rows to send.
+        let is_urgent = scope.now - self.started >= RENEWAL_INTERVAL
+            && directory.get_tab_count() >= self.stripe.data.len();
+        let priority = if is_urgent { Priority::UrgentRepair } else { Priority::Bulk };
         let order = DecodingOrder {
             request: share.request,
             stripe: self.stripe.clone(),

@@ -25,7 +25,7 @@ impl LocalTab {
             address: PeerAddress { standby: self.status.standby, ..self.record.address },
             uplink_kbit_s: self.measurement.uplink_kbit_s.unwrap_or(0).min(limit),
             rtt_ms: self.measurement.rtt_ms,
-            send_limit: self.status.capacity.send_limit.max(1),
+            send_limit: self.status.capacity.send_limit.max(u8::from(!self.record.is_archive)),
             receive_limit: match self.record.is_archive {
                 true => u8::from(is_inventory_complete) * self.get_slot_count() as u8,
                 false => 1,
@@ -46,8 +46,14 @@ impl Gateway {
         peer: PeerId,
         registration: Registration,
     ) {
-        let Registration { counter, status, uplink_kbit_s, archive_token, inventory } =
-            registration;
+        let Registration {
+            counter,
+            status,
+            uplink_kbit_s,
+            archive_token,
+            is_store_redundant,
+            inventory,
+        } = registration;
         let Some(session) = scope.network.get_session(link) else { return };
         let domain =
             derive_domain(Some(session.remote_ip).filter(|_| self.has_client_addresses), peer);
@@ -95,6 +101,7 @@ impl Gateway {
             receive_limit: 0,
             is_direct: true,
             is_archive,
+            is_store_redundant,
             is_responsive: true,
             is_trusted,
         };

@@ -1,0 +1,192 @@
+//! How much viewers watch each pack, and so what a replica of an archived pack is worth.
+//!
+//! One pack is requested too rarely to estimate that. Consecutive serials mostly belong to one title,
+//! so demand is summed over groups of them. See `journal/archive-tier.md`.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use blindcast_format::PackSerial;
+use blindcast_protocol::{Timestamp, mesh::DirectoryUpdate, storage::REPLICA_COUNT};
+
+/// Serials per group: about half of a film.
+const GROUP_LENGTH: u64 = 128;
+
+/// Long enough to remember the evening through the night.
+const HALF_LIFE: Duration = Duration::from_secs(6 * 3600);
+
+const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A level is a logarithm of demand: this many levels double it.
+pub(super) const LEVELS_PER_DOUBLING: i16 = 2;
+
+/// Demand that is indistinguishable from none.
+const MIN_DEMAND_BYTES: f64 = 1e6;
+
+/// A third replica is worth an eighth of the first two. Those keep a pack on tabs through churn,
+/// whereas a single replica must soon be read from an archive again.
+const THIRD_REPLICA_DISCOUNT: i16 = 3 * LEVELS_PER_DOUBLING;
+
+/// Share of the demand that tabs serve with `ReplicationMode::Demand`.
+const TAB_DEMAND_SHARE: f64 = 0.8;
+
+#[derive(Clone, Copy, Default)]
+struct Group {
+    byte_count: f64,
+    level: i16,
+}
+
+#[derive(Default)]
+pub(super) struct Popularity {
+    groups: BTreeMap<u64, Group>,
+    /// Bytes that viewers have requested from this router since the last update.
+    unpublished_bytes: BTreeMap<u64, u64>,
+    last_update: Timestamp,
+    /// The level of the least watched group among those that make up `TAB_DEMAND_SHARE`.
+    pub(super) cutoff_level: i16,
+}
+
+impl Popularity {
+    pub(super) fn record_request(&mut self, serial: PackSerial, byte_count: u64) {
+        *self.unpublished_bytes.entry(serial.0 / GROUP_LENGTH).or_default() += byte_count;
+    }
+
+    pub(super) fn add_demand(&mut self, group: u64, byte_count: u64, is_total: bool) {
+        let known = &mut self.groups.entry(group).or_default().byte_count;
+        *known = if is_total { known.max(byte_count as f64) } else { *known + byte_count as f64 };
+    }
+
+    pub(super) fn create_snapshot(&self) -> impl Iterator<Item = DirectoryUpdate> {
+        self.groups.iter().map(|(&group, known)| DirectoryUpdate::AddDemand {
+            group,
+            byte_count: known.byte_count as u64,
+            is_total: true,
+        })
+    }
+
+    /// Returns the worth, in levels, of the replica that brings the pack to `replica_count`.
+    pub(super) fn get_value(&self, serial: PackSerial, replica_count: usize) -> i16 {
+        let level = self.groups.get(&(serial.0 / GROUP_LENGTH)).map_or(0, |group| group.level);
+        match replica_count {
+            ..REPLICA_COUNT => level,
+            REPLICA_COUNT => level - THIRD_REPLICA_DISCOUNT,
+            _ => -2 * THIRD_REPLICA_DISCOUNT,
+        }
+    }
+
+    /// Adds the packs whose values changed to `changed_packs`. Returns the updates to publish.
+    pub(super) fn update_levels(
+        &mut self,
+        now: Timestamp,
+        changed_packs: &mut impl Extend<PackSerial>,
+    ) -> Vec<DirectoryUpdate> {
+        if now - self.last_update < UPDATE_INTERVAL {
+            return Vec::new();
+        }
+        let elapsed = now - std::mem::replace(&mut self.last_update, now);
+        let decay = (-elapsed.min(2 * UPDATE_INTERVAL).div_duration_f64(HALF_LIFE)).exp2();
+        self.groups.retain(|index, group| {
+            group.byte_count *= decay;
+            let level =
+                f64::from(LEVELS_PER_DOUBLING) * (1.0 + group.byte_count / MIN_DEMAND_BYTES).log2();
+            // The margin keeps a steady demand from reordering its packs again and again.
+            if (level - f64::from(group.level)).abs() > 0.75 {
+                group.level = level.round() as i16;
+                changed_packs.extend(
+                    (0..GROUP_LENGTH).map(|offset| PackSerial(index * GROUP_LENGTH + offset)),
+                );
+            }
+            level > 0.1
+        });
+        self.cutoff_level = find_cutoff_level(self.groups.values().copied().collect());
+        let requests = std::mem::take(&mut self.unpublished_bytes).into_iter();
+        requests
+            .map(|(group, byte_count)| DirectoryUpdate::AddDemand {
+                group,
+                byte_count,
+                is_total: false,
+            })
+            .collect()
+    }
+}
+
+/// Returns at least 1, so that packs without demand are below it.
+fn find_cutoff_level(mut groups: Vec<Group>) -> i16 {
+    groups.sort_by_key(|group| group.level);
+    let mut remaining_bytes =
+        (1.0 - TAB_DEMAND_SHARE) * groups.iter().map(|group| group.byte_count).sum::<f64>();
+    let first_kept = groups.into_iter().find(|group| {
+        remaining_bytes -= group.byte_count;
+        remaining_bytes < 0.0
+    });
+    first_kept.map_or(1, |group| group.level.max(1))
+}
+
+/// Returns the replicas that give way to the waiting copies of `waiting_values`: the least valuable
+/// `candidates`, each for a separate copy of at least twice its value, with that copy's value.
+pub(super) fn select_evictions<T>(
+    mut waiting_values: Vec<i16>,
+    mut candidates: Vec<(i16, T)>,
+) -> Vec<(i16, T)> {
+    waiting_values.sort_unstable_by_key(|value| std::cmp::Reverse(*value));
+    candidates.sort_by_key(|(value, _)| *value);
+    let pairs = waiting_values.into_iter().zip(candidates);
+    pairs
+        .take_while(|(waiting, (value, _))| *waiting >= value + LEVELS_PER_DOUBLING)
+        .map(|(waiting, (_, replica))| (waiting, replica))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn evictions_gain_value_and_end_without_a_cycle() {
+        let mut random = StdRng::seed_from_u64(1);
+        for _ in 0..500 {
+            let [mut waiting, mut stored] = [(); 2].map(|()| {
+                Vec::from_iter(
+                    (0..random.random_range(0..20)).map(|_| random.random_range(-6..12i16)),
+                )
+            });
+            let select = |waiting: &[i16], stored: &[i16]| {
+                select_evictions(waiting.to_vec(), stored.iter().copied().zip(0usize..).collect())
+            };
+            let (evictions, mut lowest) = (select(&waiting, &stored), stored.clone());
+            lowest.sort_unstable();
+            assert!(
+                evictions
+                    .iter()
+                    .map(|(_, index)| stored[*index])
+                    .eq(lowest.into_iter().take(evictions.len()))
+            );
+            for (value, index) in evictions {
+                assert!(value > stored[index]);
+                let position = waiting.iter().position(|other| *other == value).unwrap();
+                std::mem::swap(&mut waiting[position], &mut stored[index]);
+            }
+            assert_eq!(select(&waiting, &stored), []);
+        }
+    }
+
+    #[test]
+    fn cutoff_keeps_the_groups_with_most_of_the_demand_and_levels_decay() {
+        let (mut popularity, mut changed) = (Popularity::default(), Vec::new());
+        let get_bytes = |group: u64| 100_000_000_000 / (group + 1);
+        (0..400).for_each(|group| popularity.add_demand(group, get_bytes(group), false));
+        popularity.update_levels(Timestamp::from_seconds(5), &mut changed);
+        let is_kept = |group: &u64| {
+            popularity.get_value(PackSerial(group * GROUP_LENGTH), 2) >= popularity.cutoff_level
+        };
+        let share = (0..400).filter(is_kept).map(get_bytes).sum::<u64>() as f64
+            / (0..400).map(get_bytes).sum::<u64>() as f64;
+        assert!((0.8..0.86).contains(&share), "{share}");
+        let level = popularity.get_value(PackSerial(0), 1);
+        for time_s in (10..HALF_LIFE.as_secs()).step_by(5) {
+            popularity.update_levels(Timestamp::from_seconds(time_s), &mut changed);
+        }
+        assert!((1..=2).contains(&(level - popularity.get_value(PackSerial(0), 1))));
+    }
+}
