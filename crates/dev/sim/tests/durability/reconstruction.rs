@@ -133,3 +133,16 @@ fn helpers_drop_their_parts_when_their_gateway_fails() {
     cluster.wait_until(seconds(20), |counts| counts.iter().all(|count| *count >= 3));
     assert_tabs_idle(&mut cluster);
 }
+
+#[test]
+fn reconstructs_two_packs_whose_only_holders_stall() {
+    let mut cluster = Cluster::start(3, 80, LARGE_QUOTA_BYTES);
+    let (revision, holders) = (cluster.save_title(1, 20), cluster.list_holders());
+    for tab in [3, 4].into_iter().flat_map(|row| &holders[&revision.packs[row].serial]) {
+        cluster.world.set_behavior(*tab, blindcast_testkit::plan::Behavior::Stall);
+        cluster.tabs.retain(|other| other != tab);
+    }
+    // An unprompted audit takes up to 90 s.
+    cluster.wait_for_three_replicas(seconds(125));
+    assert_eq!(cluster.sum_statistic(|repair| repair.failed_reconstruction_count), 0);
+}

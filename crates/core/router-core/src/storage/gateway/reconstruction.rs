@@ -49,6 +49,7 @@ struct Share {
 struct Reconstruction {
     stripe: Stripe,
     targets: Vec<PackSerial>,
+    needs_untrusted_rows: bool,
     shares: Vec<Share>,
     /// Of each row, at the previous tick.
     replica_counts: Vec<usize>,
@@ -90,8 +91,14 @@ impl Reconstructions {
             is_lost(directory, row)
                 && directory.list_holders(row).all(|holder| !holder.is_responsive)
         };
-        let targets =
-            list_recoverable(directory, &stripe, |row| row == serial || is_unreadable(row));
+        let mut targets =
+            list_recoverable(directory, &stripe, |row| row == serial || is_lost(directory, row));
+        // Holders on probation may never answer, so their rows are read only if the others do not suffice.
+        let needs_untrusted_rows = !targets.contains(&serial);
+        if needs_untrusted_rows {
+            targets =
+                list_recoverable(directory, &stripe, |row| row == serial || is_unreadable(row));
+        }
         // While many packs are lost, the helpers are better spent on separate stripes.
         let lost_count =
             directory.get_packs().get_totals(PackState::Saved).counts_by_replica_count[0] as usize;
@@ -116,6 +123,7 @@ impl Reconstructions {
             shares,
             replacement_count,
             replica_counts: Vec::new(),
+            needs_untrusted_rows,
             started: scope.now,
             next_offer: scope.now,
             finished_at: None,
@@ -217,8 +225,11 @@ impl Reconstruction {
         let (directory, rows) =
             (&*scope.directory, self.stripe.list_packs().map(|pack| pack.serial));
         let list_sources = |row: PackSerial| {
-            let is_usable =
-                |holder: &&TabRecord| holder.is_responsive && scope.is_reachable(holder.address);
+            let is_usable = |holder: &&TabRecord| {
+                holder.is_responsive
+                    && (holder.is_trusted || self.needs_untrusted_rows)
+                    && scope.is_reachable(holder.address)
+            };
             let mut holders: Vec<_> = directory.list_holders(row).filter(is_usable).collect();
             holders.sort_by_key(|holder| !holder.is_counted());
             holders.into_iter().take(REPLICA_COUNT).map(create_source).collect()
