@@ -39,9 +39,6 @@ const DELETION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Duration of a space deficit after which third replicas are deleted.
 const EVICTION_DELAY: Duration = Duration::from_secs(3);
 
-/// Tabs per replica that a scan evicts. A tab refills the space within a few seconds.
-const TABS_PER_EVICTION: usize = 8;
-
 /// Last replicas that one coordinator evicts per scan. The archives read each one whole.
 const MAX_LAST_EVICTION_COUNT: usize = 8;
 
@@ -105,9 +102,9 @@ impl Trimmer {
             .filter(|plan| !self.deletions.contains_key(&(plan.serial, plan.target.id)))
             .take(MAX_DELETION_COUNT)
             .collect();
-        let max_count = directory.get_tab_count()
-            / TABS_PER_EVICTION
-            / coordinator.get_partitions().get_router_count().max(1);
+        // A tab refills at most about one replica per scan.
+        let max_count =
+            directory.get_tab_count() / coordinator.get_partitions().get_router_count().max(1);
         let max_count = max_count.clamp(MAX_LAST_EVICTION_COUNT, MAX_DELETION_COUNT);
         // While everything fits, a copy that waits for a slot gets one soon.
         let mut requests =
