@@ -44,6 +44,15 @@ export class ChannelPool {
     return channel;
   }
 
+  /** Replaces the spare offers, whose addresses may be those of an earlier network. */
+  renewSpareOffers(): void {
+    if (this.#spareOffers.size > 0) {
+      this.#spareOffers.forEach((channel) => channel.close());
+      this.#spareOffers.clear();
+      this.#scheduleRefill(REFILL_DELAY_MS, this.#spareOfferCount);
+    }
+  }
+
   createAnswer(offerSdp: string): Channel {
     return this.#createChannel(offerSdp);
   }

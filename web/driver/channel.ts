@@ -12,7 +12,7 @@ const GATHERING_TIMEOUT_MS = 1000;
 const CLOSE_DELAY_MS = 250;
 
 export interface ChannelListener extends SocketListener {
-  /** An answer is reported twice: at once, and with its candidates. */
+  /** An answer is reported at once. Every description is reported with each new public address. */
   handleDescribed(sdp: string): void;
 }
 
@@ -83,6 +83,11 @@ export class Channel implements Socket {
 
   handleCandidates(sdp: string, isSufficient: boolean): void {
     if (this.#isGathered) {
+      // Another address family, or the second mapping of a symmetric NAT.
+      if (sdp.split("typ srflx").length > this.#sdp.split("typ srflx").length) {
+        this.#sdp = sdp;
+        this.#listener?.handleDescribed(sdp);
+      }
       return;
     }
     const isFirst = this.#sdp === "";

@@ -86,9 +86,6 @@ export class Connections {
       // Further candidates come from slower STUN servers or other interfaces.
       const isSufficient = isComplete || (types.has("host") && types.has("srflx"));
       this.#listener?.handleCandidates(id, connection.localDescription?.sdp ?? "", isSufficient);
-      if (isSufficient) {
-        connection.onicecandidate = null;
-      }
     };
     connection.onicecandidate = ({ candidate }) => {
       types.add(candidate?.type ?? null);

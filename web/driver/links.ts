@@ -40,6 +40,7 @@ export class Links implements Host {
   }
 
   connect(id: number, url: string): void {
+    this.#channels.renewSpareOffers();
     this.#links.set(id, undefined);
     try {
       this.#links.set(id, openWebSocket(url, this.#createListener(id)));

@@ -118,14 +118,17 @@ fn catalog_survives_on_directory() {
 fn catalog_survives_in_s3_bucket() {
     let executable = find_or_install_seaweedfs();
     let directory = tempfile::tempdir().unwrap();
-    let (_server, endpoint) = start_seaweedfs(&executable, directory.path());
+    let (_server, endpoint, filer) = start_seaweedfs(&executable, directory.path());
     let environment = [
         ("AWS_ENDPOINT", endpoint.as_str()),
         ("AWS_ALLOW_HTTP", "true"),
         ("AWS_ACCESS_KEY_ID", ACCESS_KEY),
         ("AWS_SECRET_ACCESS_KEY", SECRET_KEY),
     ];
-    check_recovery("s3://films/archive", &environment, |_| ());
+    std::thread::scope(|scope| {
+        scope.spawn(|| check_recovery("s3://films/archive", &environment, |_| ()));
+        check_temporary_not_found(&filer, &environment);
+    });
 
     fs::write(directory.path().join("token"), "00".repeat(32)).unwrap();
     let mut command = create_command();
@@ -137,6 +140,23 @@ fn catalog_survives_in_s3_bucket() {
         message.contains("cannot open store s3://films/archive") && message.contains("403"),
         "{message}"
     );
+}
+
+/// Without any viewer, the archive notices that its objects answer 404, and later that they are back.
+fn check_temporary_not_found(filer: &str, environment: &[(&str, &str)]) {
+    let arguments = ["--routers=1", "--tabs=3", "--archive=s3://films/outage"];
+    let cluster = Cluster::start_with(&arguments, environment);
+    fs::write(cluster.get_path("master.bin"), [1; 1000]).unwrap();
+    let upload = cluster.upload_file(&cluster.get_path("master.bin"), &["--raw"]);
+    let pack_count = cluster.run_command(&["status"])["pack_count"].as_u64().unwrap();
+    wait_for_tab_counts(&cluster, "archived_pack_count", pack_count);
+    cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::KILL));
+    for (from, to, expected) in [("outage", "hidden", 0), ("hidden", "outage", pack_count)] {
+        let url = format!("{filer}/buckets/films/{to}?mv.from=/buckets/films/{from}");
+        reqwest::blocking::Client::new().post(url).send().unwrap().error_for_status().unwrap();
+        wait_for_tab_counts(&cluster, "archived_pack_count", expected);
+    }
+    assert_eq!(fs::read(cluster.download_link(&upload.link, "output.bin")).unwrap(), [1; 1000]);
 }
 
 fn find_or_install_seaweedfs() -> PathBuf {
@@ -159,8 +179,9 @@ fn find_or_install_seaweedfs() -> PathBuf {
     installed
 }
 
-/// Returns the server, which listens only on loopback and has a bucket `films`, and its endpoint.
-fn start_seaweedfs(executable: &Path, directory: &Path) -> (ChildGuard, String) {
+/// Returns the server, which listens only on loopback and has a bucket `films`, its S3 endpoint
+/// and the URL of its file API.
+fn start_seaweedfs(executable: &Path, directory: &Path) -> (ChildGuard, String, String) {
     let identities = serde_json::json!({ "identities": [{
         "name": "test",
         "credentials": [{ "accessKey": ACCESS_KEY, "secretKey": SECRET_KEY }],
@@ -187,5 +208,5 @@ fn start_seaweedfs(executable: &Path, directory: &Path) -> (ChildGuard, String) 
         upload.is_ok_and(|response| response.status().is_success())
             && client.get(&endpoint).send().is_ok()
     });
-    (server, endpoint)
+    (server, endpoint, filer)
 }

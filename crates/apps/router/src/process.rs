@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, anyhow, bail};
 use blindcast_catalog::{CatalogView, Rejection};
-use blindcast_native::{DriverConfig, Handle, serve_stun};
+use blindcast_native::{DriverConfig, Handle, bind_udp_socket, serve_stun};
 use blindcast_router_core::{CatalogFreshness, Router};
 use tokio::{
     net::UdpSocket,
@@ -93,7 +93,7 @@ pub(crate) async fn start_router_in_mode(
     let store = prepare_store(&config, mode, &mut listener, &faults).await?;
     let address = config.listen_address;
     let stun_socket =
-        UdpSocket::bind(address).await.with_context(|| format!("cannot bind UDP {address}"))?;
+        bind_udp_socket(address).with_context(|| format!("cannot bind UDP {address}"))?;
     tracing::info!(id = config.id.0, %address, disk = ?store.initial_state, "starting the router");
     let replica = Replica::start(config, store, faults).await?;
     if let Some(shaper) = &driver_config.shaper {

@@ -7,6 +7,7 @@ pub mod invitation;
 pub mod locate;
 pub mod mesh;
 pub mod message;
+pub mod nat;
 pub mod node;
 pub mod owner;
 pub mod session;

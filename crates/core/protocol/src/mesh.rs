@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     PeerAddress, RequestId, RouterId,
+    nat::NatProfile,
     signal::Source,
     storage::{CopySources, DeletionNonce, REPLICA_COUNT, Receipt},
 };
@@ -122,6 +123,7 @@ pub struct TabRecord {
     /// Concurrent copies for which a coordinator names the node. 0 while an archive takes none.
     pub receive_limit: u8,
     pub is_direct: bool,
+    pub nat: NatProfile,
     pub is_archive: bool,
     /// See `Registration::is_store_redundant`.
     pub is_store_redundant: bool,

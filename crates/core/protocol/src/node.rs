@@ -56,7 +56,7 @@ pub enum Input {
         link: LinkId,
         remote_ip: IpAddr,
     },
-    /// The local description that `CreateOffer` or `AcceptOffer` requested. An answer may be
+    /// The local description that `CreateOffer` or `AcceptOffer` requested. It may be
     /// described again with more candidates, so that the handshake need not wait for STUN.
     Described {
         link: LinkId,

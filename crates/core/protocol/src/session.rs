@@ -9,9 +9,10 @@ use std::{
 };
 
 use blindcast_format::{ClusterId, PeerId, PublicKey, Signable, Signed, TicketId, TitleId};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Timestamp;
+use crate::{Timestamp, nat::NatProfile};
 
 /// Identifies a router across restarts and disk replacements. It is also its Raft node ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -97,6 +98,10 @@ pub enum SessionMessage {
         routers: Vec<RouterId>,
         heartbeat: Box<Signed<RouterHeartbeat>>,
     },
+    /// From a peer, whenever its measurement changes.
+    Nat(NatProfile),
+    /// From a router, and ignored. It fills the first packet of a reply.
+    Padding(Bytes),
 }
 
 /// What a router tells those that it cannot reach. The signing key derives from the cluster secret.

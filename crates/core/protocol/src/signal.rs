@@ -6,7 +6,7 @@ use blindcast_format::PeerId;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::PeerAddress;
+use crate::{PeerAddress, nat::NatProfile};
 
 /// Converts the `kbit_s` rates of wire messages to bytes per second.
 pub const BYTES_PER_KBIT: u64 = 125;
@@ -14,7 +14,7 @@ pub const BYTES_PER_KBIT: u64 = 125;
 /// Stands in for an uplink that has not been measured.
 const ASSUMED_UPLINK_KBIT_S: u32 = 30_000;
 
-/// An offer or answer with all of its candidates, in an encoding that only drivers interpret.
+/// An offer or answer with all of its candidates, in the encoding of `blindcast_transport::Description`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionDescription(pub Bytes);
 
@@ -56,6 +56,7 @@ pub struct Source {
     pub rtt_ms: u16,
     /// False if data channels to this peer are known to fail.
     pub is_direct: bool,
+    pub nat: NatProfile,
     /// True for a source of last resort: a suspected holder or an archive node.
     pub is_fallback: bool,
 }

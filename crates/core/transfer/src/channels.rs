@@ -11,7 +11,7 @@ use blindcast_protocol::{
 use crate::sessions::Sessions;
 
 /// Allows for a lost DTLS or SCTP handshake packet, which is retransmitted after a second.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// An unanswered offer is sent through both routers after this time, and again whenever its age has
 /// doubled: a busy router needs longer to notice that the next router on the route has failed.
@@ -26,6 +26,9 @@ const MAX_IDLE_OUTGOING_COUNT: usize = 24;
 
 /// A prepared offer that was given to a router is not used elsewhere for this long.
 const LEND_DURATION: Duration = Duration::from_secs(1);
+
+/// A NAT may drop the mapping of a prepared offer without any sign.
+const OFFER_LIFETIME: Duration = Duration::from_secs(120);
 
 #[derive(Debug)]
 enum Kind {
@@ -145,6 +148,7 @@ impl Channels {
         let kind = Kind::Prepared { lent_until: Timestamp::default() };
         self.channels
             .insert(link, Channel { kind, description: None, is_open: false, active_at: now });
+        self.schedule_check(now + OFFER_LIFETIME);
         link
     }
 
@@ -158,11 +162,17 @@ impl Channels {
         if now < self.prepare_at {
             return;
         }
-        let prepared =
-            self.channels.values().filter(|channel| matches!(channel.kind, Kind::Prepared { .. }));
-        for _ in prepared.count()..offer_count {
+        for _ in self.list_prepared().count()..offer_count {
             self.create_offer(now, outbox);
         }
+    }
+
+    pub(crate) fn list_prepared(&self) -> impl DoubleEndedIterator<Item = LinkId> {
+        let prepared = self
+            .channels
+            .iter()
+            .filter(|(_, channel)| matches!(channel.kind, Kind::Prepared { .. }));
+        prepared.map(|(&link, _)| link)
     }
 
     /// Returns the offers that a router may forward to peers of its choice.
@@ -418,7 +428,9 @@ impl Channels {
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for (&link, channel) in &mut self.channels {
             let timeout = match &mut channel.kind {
-                Kind::Prepared { .. } => continue,
+                Kind::Prepared { lent_until } => {
+                    OFFER_LIFETIME.max(*lent_until - channel.active_at)
+                }
                 Kind::Outgoing { .. } if channel.is_open => {
                     if is_used(link) {
                         channel.active_at = now;
@@ -460,7 +472,7 @@ impl Channels {
 }
 
 /// Sends on `preferred_link` if that session still exists, and otherwise on the best one for `to`.
-fn send_signal(
+pub(crate) fn send_signal(
     sessions: &Sessions,
     preferred_link: Option<LinkId>,
     to: PeerAddress,

@@ -8,13 +8,15 @@ use std::time::Duration;
 use blindcast_format::PeerId;
 use blindcast_protocol::{
     LinkId, Outbox, Timestamp,
-    signal::Source,
+    nat::NatBehavior,
+    signal::{SessionDescription, Source},
     transfer::{EchoReply, TransferMessage},
 };
 use rustc_hash::FxHashMap;
 
 use crate::{
-    channels::Channels, failures::RecentFailures, reachability::Reachability, sessions::Sessions,
+    channels::Channels, failures::RecentFailures, nat_detector::NatDetector,
+    reachability::Reachability, sessions::Sessions,
 };
 
 /// Round trips from an answer to an open channel, until one is measured: ICE, DTLS and SCTP.
@@ -25,6 +27,9 @@ const MAX_OUTGOING_COUNT: usize = 64;
 
 /// Further channels for copies of last replicas.
 const URGENT_CHANNEL_COUNT: usize = 16;
+
+/// Keeps the handshake of a viewer's NAT test out of its first seek.
+const CLIENT_FILTER_TEST_DELAY: Duration = Duration::from_secs(3);
 
 /// A duration as a multiple of the round trip through the routers.
 #[derive(Debug, Default)]
@@ -59,6 +64,7 @@ pub(crate) struct DialedChannel {
 pub(crate) struct Dialer {
     pub(crate) channels: Channels,
     pub(crate) reachability: Reachability,
+    pub(crate) nat: NatDetector,
     pub(crate) unreachable_peers: RecentFailures,
     measurements: FxHashMap<LinkId, ChannelMeasurement>,
     rtt_ratio: RelayRttRatio,
@@ -66,10 +72,11 @@ pub(crate) struct Dialer {
 }
 
 impl Dialer {
-    pub(crate) fn new(idle_timeout: Duration, is_relay_only: bool) -> Self {
+    pub(crate) fn new(idle_timeout: Duration, is_relay_only: bool, is_tab: bool) -> Self {
         Self {
             channels: Channels::new(idle_timeout),
             reachability: Reachability::new(is_relay_only),
+            nat: NatDetector::new(if is_tab { Duration::ZERO } else { CLIENT_FILTER_TEST_DELAY }),
             unreachable_peers: RecentFailures::default(),
             measurements: FxHashMap::default(),
             rtt_ratio: RelayRttRatio::default(),
@@ -86,6 +93,7 @@ impl Dialer {
     pub(crate) fn can_connect(&self, now: Timestamp, source: &Source) -> bool {
         self.is_direct()
             && source.is_direct
+            && source.nat.can_connect(self.nat.profile)
             && !self.unreachable_peers.contains(now, source.get_id())
     }
 
@@ -149,6 +157,28 @@ impl Dialer {
         0
     }
 
+    /// Returns the prepared offers that a change of the public address has made useless.
+    pub(crate) fn handle_described(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        description: SessionDescription,
+        sessions: &Sessions,
+        outbox: &mut Outbox,
+    ) -> Vec<LinkId> {
+        let has_moved = self.nat.handle_described(now, link, &description, sessions, outbox);
+        self.channels.handle_described(link, description, sessions, outbox);
+        if self.nat.profile.ipv4 == NatBehavior::Symmetric {
+            // STUN has shown that UDP works, although most probes would fail.
+            self.reachability.handle_channel_opened();
+        }
+        if !has_moved {
+            return Vec::new();
+        }
+        self.unreachable_peers = RecentFailures::default();
+        self.channels.list_prepared().filter(|other| *other < link).collect()
+    }
+
     /// Returns false if `link` is not a data channel.
     pub(crate) fn handle_opened(
         &mut self,
@@ -156,6 +186,7 @@ impl Dialer {
         link: LinkId,
         outbox: &mut Outbox,
     ) -> bool {
+        self.nat.handle_opened(link, outbox);
         if !self.channels.handle_opened(now, link) {
             return false;
         }

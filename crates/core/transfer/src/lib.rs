@@ -11,6 +11,7 @@ mod dialer;
 mod endpoint;
 mod failures;
 mod fetch;
+mod nat_detector;
 mod paths;
 mod proxy;
 mod reachability;

@@ -36,8 +36,12 @@ impl Reachability {
         Self { is_direct, phase: Phase::Idle, probe_interval: MIN_PROBE_INTERVAL, failure_count: 0 }
     }
 
+    /// A new session may be on another network, so it also ends the wait after a failed probe.
     pub(crate) fn handle_session_started(&mut self, now: Timestamp) {
-        if self.is_direct.is_none() && matches!(self.phase, Phase::Idle) {
+        if matches!(
+            (self.is_direct, &self.phase),
+            (None, Phase::Idle) | (Some(false), Phase::Waiting { .. })
+        ) {
             self.phase = Phase::Waiting { until: now };
         }
     }

@@ -315,7 +315,10 @@ impl Consensus {
                 replica.is_partitioned = control != Control::Heal
             }
             Control::SetWallClockOffset { seconds } => replica.wall_clock_offset_s = seconds,
-            Control::DamageDisk | Control::Sample | Control::SetReadsFailing(_) => {}
+            Control::DamageDisk
+            | Control::Sample
+            | Control::MoveToHousehold(_)
+            | Control::SetReadsFailing(_) => {}
         }
         context.send(replica.host, context.now + self.latency, Signal::Control(control));
     }

@@ -224,6 +224,9 @@ impl<A: Application> Host<A> {
                 self.application.set_reads_failing(context, is_failing)
             }
             (Control::SetWallClockOffset { seconds }, _) => self.wall_clock_offset_s = seconds,
+            (Control::MoveToHousehold(index), Some(process)) => {
+                process.interface.set_household(index)
+            }
             (Control::Pause, Some(process)) => process.is_paused = true,
             (Control::Resume, Some(process)) if process.is_paused => {
                 process.is_paused = false;

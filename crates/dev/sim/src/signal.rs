@@ -53,6 +53,8 @@ pub enum Control {
     Resume,
     Partition(Direction),
     Heal,
+    /// Gives a running host the public address of a household. Its connections stay open.
+    MoveToHousehold(u8),
     /// Sets the host's wall clock ahead of the true time, or behind it.
     SetWallClockOffset {
         seconds: i32,

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::Context as _;
-use blindcast_native::{bind_listener, get_time};
+use blindcast_native::{bind_listener, get_time, select_congestion_control};
 use blindcast_process::http::ROUTER_IDLE_TIMEOUT;
 use hyper::{
     Request,
@@ -71,6 +71,9 @@ impl Listener {
         let address = config.listen_address;
         let listener =
             bind_listener(address).with_context(|| format!("cannot bind TCP {address}"))?;
+        if let Err(error) = select_congestion_control(&listener) {
+            tracing::warn!(%error, "BBR is unavailable, so seeks are slower; run `modprobe tcp_bbr`");
+        }
         let tls = config.tls.clone().map(ReloadingAcceptor::new).transpose()?;
         Ok(Self { listener, tls, limiter, faults, spare_descriptor: None })
     }
@@ -122,6 +125,7 @@ impl Listener {
             let (stream, address) = self.listener.accept().await?;
             let ip = address.ip().to_canonical();
             if let Some(permit) = self.limiter.acquire_permit(get_time(), ip) {
+                select_congestion_control(&stream).ok();
                 break (CountedStream { stream, _permit: permit }, ip);
             }
         };

@@ -48,8 +48,14 @@ pub(super) fn build_paths(
     };
     if let ReadOrigin::Relay(address) = origin {
         // There is no choice of path, so its speed is irrelevant.
-        let source =
-            Source { address, uplink_kbit_s: 0, rtt_ms: 0, is_direct: false, is_fallback: false };
+        let source = Source {
+            address,
+            uplink_kbit_s: 0,
+            rtt_ms: 0,
+            is_direct: false,
+            nat: Default::default(),
+            is_fallback: false,
+        };
         let Some(link) = context.network.find_route(&address) else { return Vec::new() };
         let is_local = context.network.get_peer_link(address.id) == Some(link);
         return vec![create_path(link, if is_local { ReadOrigin::Store } else { origin }, &source)];

@@ -44,6 +44,7 @@ impl Delivery {
             root: locate.root,
             link,
             viewer,
+            nat: context.network.get_nat(link),
             current_lanes: &locate.lanes,
             excluded_peers: &locate.excluded_peers,
             holders: &located.packs[hot_index].holders,

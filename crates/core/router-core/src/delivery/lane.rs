@@ -6,6 +6,7 @@ use blindcast_format::{MerkleRoot, PeerId, TitleId};
 use blindcast_protocol::{
     LinkId, Timestamp,
     locate::{LANE_COUNT, LocateMessage},
+    nat::NatProfile,
     signal::Source,
 };
 
@@ -34,6 +35,7 @@ pub(super) struct LaneRequest<'a> {
     pub(super) root: MerkleRoot,
     pub(super) link: LinkId,
     pub(super) viewer: PeerId,
+    pub(super) nat: NatProfile,
     pub(super) current_lanes: &'a [Option<PeerId>],
     pub(super) excluded_peers: &'a [PeerId],
     /// Holders of the hot pack. Their uplinks are needed to fill the caches.
@@ -45,8 +47,9 @@ pub(super) struct LaneRequest<'a> {
 }
 
 impl LaneRequest<'_> {
-    pub(super) fn allows(&self, cache: PeerId) -> bool {
-        cache != self.viewer && !self.excluded_peers.contains(&cache)
+    pub(super) fn allows(&self, cache: &Source) -> bool {
+        let id = cache.get_id();
+        id != self.viewer && self.nat.can_connect(cache.nat) && !self.excluded_peers.contains(&id)
     }
 }
 
@@ -114,7 +117,7 @@ pub(super) fn find_least_loaded_cache(caches: &[Cache], request: &LaneRequest) -
         (cache.viewers.len() + 1) as f64 / cache.source.get_payload_bytes_per_s() as f64
     };
     let candidates = caches.iter().enumerate().filter(|(_, cache)| {
-        cache.viewers.len() < MAX_OVERLOADED_VIEWER_COUNT && request.allows(cache.source.get_id())
+        cache.viewers.len() < MAX_OVERLOADED_VIEWER_COUNT && request.allows(&cache.source)
     });
     let best = candidates.min_by(|left, right| get_load(left.1).total_cmp(&get_load(right.1)));
     best.map(|(index, _)| index)
@@ -130,7 +133,6 @@ pub(super) fn find_cache(
 ) -> Option<usize> {
     let lane_bytes_per_s = request.playback_bytes_per_s as f64 / LANE_COUNT as f64;
     let has_room = |cache: &Cache| {
-        let id = cache.source.get_id();
         let capacity = (UPLINK_SHARE * cache.source.get_payload_bytes_per_s() as f64
             / lane_bytes_per_s)
             .min(MAX_VIEWER_COUNT as f64);
@@ -139,7 +141,7 @@ pub(super) fn find_cache(
                 cache.seeks_until - now <= MAX_SEEK_BACKLOG + slack
                     && cache.busy_until - now <= MAX_BACKLOG + slack
             })
-            && request.allows(id)
+            && request.allows(&cache.source)
     };
     let candidates = caches.iter().enumerate().filter(|(_, cache)| has_room(cache));
     let get_load = |cache: &Cache| {

@@ -7,7 +7,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::{BlockRange, MerkleRoot, PackSerial, PeerId, TitleId};
-use blindcast_protocol::{PeerAddress, Timestamp, locate::LANE_COUNT, signal::Source};
+use blindcast_protocol::{
+    PeerAddress, Timestamp, locate::LANE_COUNT, nat::NatBehavior, signal::Source,
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -76,9 +78,14 @@ impl Lanes {
 
     pub(super) fn add_sharer(&mut self, context: &Context, id: PeerId, rtt_ms: u16) {
         let address = PeerAddress { id, gateway: context.network.get_router_id(), standby: None };
+        let nat = context
+            .network
+            .get_peer_link(id)
+            .map(|link| context.network.get_nat(link))
+            .unwrap_or_default();
         self.sharers.insert(
             id,
-            Source { address, uplink_kbit_s: 0, rtt_ms, is_direct: true, is_fallback: false },
+            Source { address, uplink_kbit_s: 0, rtt_ms, is_direct: true, nat, is_fallback: false },
         );
     }
 
@@ -204,7 +211,7 @@ impl Lanes {
             context.storage.list_cache_tabs().chain(self.sharers.values().copied()).filter(
                 |source| {
                     let id = source.get_id();
-                    request.allows(id) && !self.unavailable.contains_key(&id)
+                    request.allows(source) && !self.unavailable.contains_key(&id)
                 },
             );
         let mut ranked: Vec<_> = candidates
@@ -218,7 +225,13 @@ impl Lanes {
                 let seek_s = SEEK_RTT_COUNT * source.get_rtt().as_secs_f64() + transfer_s;
                 // A sharing viewer's uplink is not measured, and its own playback has priority.
                 (
-                    (is_holder, source.uplink_kbit_s == 0, (seek_s * 1e6) as u64, source.get_id()),
+                    (
+                        is_holder,
+                        source.nat.ipv4 == NatBehavior::Symmetric,
+                        source.uplink_kbit_s == 0,
+                        (seek_s * 1e6) as u64,
+                        source.get_id(),
+                    ),
                     source,
                 )
             })

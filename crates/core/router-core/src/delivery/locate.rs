@@ -8,6 +8,7 @@ use blindcast_protocol::{
         Demand, Denial, Locate, LocateMessage, Located, MAX_LOCATE_CHUNK_COUNT,
         MAX_LOCATE_PEER_COUNT, PackSources, ReadMode, get_chunk_blocks, list_block_ranges,
     },
+    nat::NatProfile,
     signal::{SignalBody, SignalMessage, Source},
 };
 
@@ -37,7 +38,10 @@ impl Delivery {
                 );
             }
         };
-        let targets = choose_offer_targets(&locate, &located);
+        let targets = choose_offer_targets(&locate, &located, context.network.get_nat(link));
+        if locate.mode == ReadMode::Seek {
+            context.network.pad_reply(link);
+        }
         located.forwarded_offers =
             locate.offers.iter().map(|offer| offer.id).zip(targets.iter().copied()).collect();
         context.network.send_control(link, LocateMessage::Located(Box::new(located)));
@@ -137,9 +141,12 @@ impl Delivery {
 
 /// Returns the addressee of each offer: every new source once, and for a seek or a prepared one,
 /// further channels to the holders whose uplinks are furthest from full.
-fn choose_offer_targets(locate: &Locate, located: &Located) -> Vec<PeerAddress> {
+fn choose_offer_targets(locate: &Locate, located: &Located, nat: NatProfile) -> Vec<PeerAddress> {
     let is_useful = |source: &&Source| {
-        source.is_direct && !source.is_fallback && !locate.excluded_peers.contains(&source.get_id())
+        source.is_direct
+            && source.nat.can_connect(nat)
+            && !source.is_fallback
+            && !locate.excluded_peers.contains(&source.get_id())
     };
     let mut targets: Vec<PeerAddress> =
         located.lanes.iter().flatten().filter(is_useful).map(|source| source.address).collect();

@@ -6,6 +6,7 @@ use blindcast_format::PeerId;
 use blindcast_protocol::{
     LinkId, PeerAddress,
     locate::LocateMessage,
+    nat::NatBehavior,
     session::Role,
     signal::{SessionDescription, SignalBody, SignalMessage, Source},
 };
@@ -73,8 +74,11 @@ impl ProbeTargets {
                 ^ u128::from_le_bytes(peer.0)
                 ^ u128::from(context.now.0) << 112
         };
+        // Most peers would take a failure with a symmetric NAT for a lack of UDP.
+        let is_suitable =
+            |source: &Source| source.get_id() != peer && source.nat.ipv4 != NatBehavior::Symmetric;
         let mut targets: Vec<Source> = Vec::new();
-        for source in context.storage.list_cache_tabs().filter(|source| source.get_id() != peer) {
+        for source in context.storage.list_cache_tabs().filter(is_suitable) {
             let index = targets.partition_point(|target| {
                 get_distance(target.get_id()) < get_distance(source.get_id())
             });
@@ -84,14 +88,17 @@ impl ProbeTargets {
         let gateway = context.network.get_router_id();
         self.unverified_tabs
             .retain(|id| *id != peer && context.network.get_peer_link(*id).is_some());
-        let unverified = self.unverified_tabs.iter().take(PROBE_TARGET_COUNT - targets.len());
-        targets.extend(unverified.map(|&id| Source {
-            address: PeerAddress { id, gateway, standby: None },
-            uplink_kbit_s: 0,
-            rtt_ms: 0,
-            is_direct: true,
-            is_fallback: false,
-        }));
+        let unverified = self.unverified_tabs.iter().filter_map(|&id| {
+            Some(Source {
+                address: PeerAddress { id, gateway, standby: None },
+                uplink_kbit_s: 0,
+                rtt_ms: 0,
+                is_direct: true,
+                nat: context.network.get_nat(context.network.get_peer_link(id)?),
+                is_fallback: false,
+            })
+        });
+        targets.extend(unverified.filter(is_suitable).take(PROBE_TARGET_COUNT - targets.len()));
         if context.network.get_session(link).is_some_and(|session| session.role == Role::Tab) {
             self.unverified_tabs.push_front(peer);
             self.unverified_tabs.truncate(2 * PROBE_TARGET_COUNT);

@@ -6,9 +6,11 @@ use blindcast_format::{PeerId, Signed};
 use blindcast_protocol::{
     LinkId, Message, Timestamp,
     locate::LocateMessage,
+    nat::NatProfile,
     session::{Hello, Role, SessionMessage},
     transfer::TransferMessage,
 };
+use bytes::Bytes;
 
 use super::{
     Link, Network, NetworkEvent, Sender, quotas::LOCATES_PER_S, redirects::RedirectBackoff,
@@ -39,12 +41,16 @@ const TAB_RATE_FACTOR: u32 = 4;
 /// Sessions that are told of a changed view in one tick: about 40 Mbit/s with 12 routers.
 pub(super) const VIEW_COUNT_PER_TICK: usize = 700;
 
+/// Fills two TCP segments on any Internet path.
+static REPLY_PADDING: [u8; 2920] = [0; _];
+
 pub(crate) struct Session {
     pub(crate) peer: PeerId,
     pub(crate) role: Role,
     pub(crate) remote_ip: IpAddr,
     /// Lowest recent round-trip time; `None` until the first pong.
     pub(crate) rtt: Option<Duration>,
+    pub(crate) nat: NatProfile,
     is_monitored: bool,
     /// The value in the latest `SessionMessage::PingInterval`.
     ping_interval: Duration,
@@ -69,6 +75,17 @@ impl Network {
             self.send_ping(now, link);
             self.schedule_check(link, now + MONITORED_PING_INTERVAL_STEP);
         }
+    }
+
+    pub(crate) fn get_nat(&self, link: LinkId) -> NatProfile {
+        self.get_session(link).map(|session| session.nat).unwrap_or_default()
+    }
+
+    /// Call it before a short reply that blocks will follow. Linux's BBR takes no RTT sample from a
+    /// short packet, so after 10 idle seconds it would hold the blocks to four packets per round trip
+    /// (journal/router-sockets.md).
+    pub(crate) fn pad_reply(&mut self, link: LinkId) {
+        self.send_control(link, SessionMessage::Padding(Bytes::from_static(&REPLY_PADDING)));
     }
 
     pub(super) fn open_session(
@@ -102,6 +119,7 @@ impl Network {
             role,
             remote_ip,
             rtt: None,
+            nat: NatProfile::default(),
             is_monitored: false,
             ping_interval: PING_INTERVAL,
             is_silent: false,
@@ -144,6 +162,9 @@ impl Network {
             let sample = now - session.last_ping;
             session.rtt = Some(session.rtt.map_or(sample, |rtt| sample.min(rtt + rtt / 32)));
         }
+        if let Message::Session(SessionMessage::Nat(nat)) = message {
+            session.nat = nat;
+        }
         if std::mem::take(&mut session.is_silent) {
             self.events.push_back(NetworkEvent::SilenceChanged { link, is_silent: false });
             self.schedule_check(link, now + MONITORED_PING_INTERVAL_STEP);
@@ -152,7 +173,7 @@ impl Network {
             Message::Session(SessionMessage::Ping { sequence }) => {
                 self.send_control(link, SessionMessage::Pong { sequence });
             }
-            Message::Session(SessionMessage::Pong { .. }) => {}
+            Message::Session(SessionMessage::Pong { .. } | SessionMessage::Nat(_)) => {}
             Message::Session(SessionMessage::Relay { heartbeat, .. }) => {
                 self.handle_relayed_heartbeat(now, link, &heartbeat);
             }

@@ -229,7 +229,14 @@ fn describe_uploader(context: &Context, caller: Caller, address: PeerAddress) ->
         .and_then(|session| session.rtt)
         .unwrap_or_default();
     let rtt_ms = rtt.as_millis().try_into().unwrap_or(u16::MAX);
-    Source { address, uplink_kbit_s: 0, rtt_ms, is_direct: true, is_fallback: false }
+    Source {
+        address,
+        uplink_kbit_s: 0,
+        rtt_ms,
+        is_direct: true,
+        nat: context.network.get_nat(caller.link),
+        is_fallback: false,
+    }
 }
 
 fn convert_pack(

@@ -353,6 +353,7 @@ pub(super) fn create_source(record: &TabRecord) -> Source {
         uplink_kbit_s: record.uplink_kbit_s,
         rtt_ms: record.rtt_ms,
         is_direct: record.is_direct,
+        nat: record.nat,
         is_fallback: !record.is_counted(),
     }
 }

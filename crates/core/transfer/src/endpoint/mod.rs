@@ -16,7 +16,8 @@ use blindcast_protocol::{
     Timestamp,
     locate::LocateMessage,
     message::VersionMismatch,
-    session::Role,
+    nat::NatProfile,
+    session::{Role, SessionMessage},
     signal::{OfferId, PreparedOffer, Source},
     transfer::{SourceFault, TransferMessage},
 };
@@ -159,7 +160,7 @@ pub struct Endpoint {
     faulty_peers: RecentFailures,
     /// The values in the latest events.
     reported_address: Option<PeerAddress>,
-    reported_reachability: Option<bool>,
+    reported_reachability: (Option<bool>, NatProfile),
     reported_uplink_bytes_per_s: Option<u64>,
     totals: TransferTotals,
     outbox: Outbox,
@@ -179,7 +180,7 @@ impl Endpoint {
             is_serving: true,
             prepared_offer_count: 0,
             sessions: Sessions::new(config.router_urls, config.identity, config.role, rng),
-            dialer: Dialer::new(idle_timeout, config.is_relay_only),
+            dialer: Dialer::new(idle_timeout, config.is_relay_only, config.role == Role::Tab),
             is_tab: config.role == Role::Tab,
             access_link: AccessLink::default(),
             egress_rate: None,
@@ -196,7 +197,7 @@ impl Endpoint {
             fetches: BTreeMap::new(),
             faulty_peers: RecentFailures::default(),
             reported_address: None,
-            reported_reachability: None,
+            reported_reachability: Default::default(),
             reported_uplink_bytes_per_s: None,
             totals: TransferTotals::default(),
             outbox: Outbox::default(),
@@ -367,6 +368,7 @@ impl Endpoint {
                 }
             }
             (Message::Signal(signal), Some(_)) => {
+                self.dialer.nat.handle_signal(&signal, &mut self.outbox);
                 let is_accepting = self.is_serving && !self.is_relay_only;
                 let rejected = self.dialer.channels.handle_signal(
                     now,
@@ -383,6 +385,8 @@ impl Endpoint {
                     for target in targets {
                         self.dialer.connect(now, &target, 1, &self.sessions, &mut self.outbox);
                     }
+                } else {
+                    self.dialer.nat.handle_targets(now, &targets, &mut self.outbox);
                 }
             }
             (Message::Locate(LocateMessage::SetParent(parent)), Some(_)) => self.parent = parent,
@@ -390,6 +394,17 @@ impl Endpoint {
                 self.events.push_back(EndpointEvent::Message { router, message })
             }
             (_, None) => {}
+        }
+    }
+
+    pub fn get_nat(&self) -> NatProfile {
+        self.dialer.nat.profile
+    }
+
+    fn report_nat(&mut self) {
+        let nat = self.get_nat();
+        for session in self.sessions.list().iter().filter(|_| nat != NatProfile::default()) {
+            self.outbox.send_control(session.link, SessionMessage::Nat(nat));
         }
     }
 
@@ -417,10 +432,22 @@ impl Endpoint {
             self.dialer.reachability.handle_session_started(now);
             self.measure_new_sessions(now);
             self.refresh_paths(now);
+            self.report_nat();
+            // The description of its replacement shows whether the public address has changed.
+            let offer = self.dialer.channels.list_prepared().next_back();
+            if address.is_some()
+                && self.dialer.nat.suspect_move()
+                && let Some(link) = offer
+            {
+                self.close_channel(now, link);
+            }
         }
-        if let Some(is_direct) = self.dialer.reachability.is_direct
-            && self.reported_reachability.replace(is_direct) != Some(is_direct)
-        {
+        let reachability = (self.get_reachability(), self.get_nat());
+        let previous = std::mem::replace(&mut self.reported_reachability, reachability);
+        if previous.1 != reachability.1 {
+            self.report_nat();
+        }
+        if let Some(is_direct) = reachability.0.filter(|_| previous != reachability) {
             self.events.push_back(EndpointEvent::ReachabilityChanged { is_direct });
         }
         self.process_fetch_events(now);
@@ -438,12 +465,15 @@ impl Node for Endpoint {
         match input {
             Input::Accepted { link, .. } => self.outbox.push(Output::Close { link }),
             Input::Described { link, description } => {
-                self.dialer.channels.handle_described(
+                for link in self.dialer.handle_described(
+                    now,
                     link,
                     description,
                     &self.sessions,
                     &mut self.outbox,
-                );
+                ) {
+                    self.close_channel(now, link);
+                }
             }
             Input::Opened { link } => {
                 if self.dialer.handle_opened(now, link, &mut self.outbox) {
@@ -468,7 +498,9 @@ impl Node for Endpoint {
         {
             self.close_channel(now, link);
         }
-        if self.dialer.reachability.handle_timeout(now) {
+        if self.dialer.reachability.handle_timeout(now)
+            | self.dialer.nat.handle_timeout(now, &mut self.outbox)
+        {
             self.send_to_gateway(Priority::Control, LocateMessage::FindProbeTargets);
         }
         if let Some(link) = self.access_link.handle_timeout(now) {
@@ -500,6 +532,7 @@ impl Node for Endpoint {
             self.sessions.poll_timeout(),
             self.dialer.channels.poll_timeout(),
             self.dialer.reachability.poll_timeout(),
+            self.dialer.nat.poll_timeout(),
             self.fetcher.poll_timeout(),
             self.access_link.poll_timeout(),
             self.retained_blocks.expires_at,

@@ -181,7 +181,7 @@ impl Sessions {
                 let other = others.find(|session| routers.contains(&session.router))?;
                 outbox.send_control(other.link, message);
             }
-            SessionMessage::Hello(_) => {}
+            SessionMessage::Hello(_) | SessionMessage::Nat(_) | SessionMessage::Padding(_) => {}
         }
         None
     }
@@ -313,12 +313,17 @@ impl Sessions {
         self.sessions.iter().any(|session| session.router == router)
     }
 
+    /// Uses the gateway and the next live router. Two servers reveal a symmetric NAT.
     fn update_stun_servers(&mut self, view: &ClusterView, outbox: &mut Outbox) {
-        let find_address = |session: &Session| {
-            view.routers.iter().find(|info| info.id == session.router)?.stun_address.clone()
+        let gateway = self.sessions.first().map(|session| session.router);
+        let Some(index) = view.routers.iter().position(|info| Some(info.id) == gateway) else {
+            return;
         };
-        let addresses: Vec<String> =
-            self.sessions.iter().take(1).filter_map(find_address).collect();
+        let (earlier, later) = view.routers.split_at(index);
+        let routers =
+            later.iter().chain(earlier).filter(|info| info.is_live || Some(info.id) == gateway);
+        let addresses: Vec<_> =
+            routers.filter_map(|info| info.stun_address.clone()).take(2).collect();
         if addresses != self.stun_addresses {
             self.stun_addresses.clone_from(&addresses);
             outbox.push(Output::SetStunServers { addresses });

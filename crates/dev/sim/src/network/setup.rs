@@ -37,6 +37,10 @@ const CHANNEL_SETUP_LOSS_ROUND_TRIPS: u32 = 2;
 const MAX_BURST_PACKET_COUNT: u32 = 16;
 
 impl Interface {
+    pub(crate) fn set_household(&mut self, index: u8) {
+        self.modem.access_link.household = Some(index);
+    }
+
     pub(super) fn connect(&mut self, context: &mut Context<'_>, link: LinkId, url: &str) {
         let Some(host) = url.strip_prefix(URL_PREFIX).and_then(|number| number.parse().ok()) else {
             return self
@@ -185,6 +189,7 @@ impl Interface {
         let link = self.links.get_mut(&id).expect("the link is being set up");
         let route = Route::new(&self.internet, &mut self.modem, link.kind, caller.access_link);
         let algorithm = match link.kind {
+            LinkKind::WebSocket if self.modem.access_link.is_router => Algorithm::Bbr,
             LinkKind::WebSocket => Algorithm::Cubic,
             _ if self.modem.access_link.has_native_sctp => Algorithm::NativeSctp,
             _ => Algorithm::Sctp,

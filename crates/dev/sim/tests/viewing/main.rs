@@ -4,6 +4,7 @@ mod bulk;
 mod capabilities;
 mod failover;
 mod fixture;
+mod nat;
 mod packet_loss;
 mod peer;
 mod premiere;

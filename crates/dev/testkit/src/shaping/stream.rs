@@ -62,8 +62,12 @@ impl TcpStream {
     pub(super) fn new(wire: SharedWire, direction: Direction, latencies: [Duration; 2]) -> Self {
         let mut directions = [Direction::Uplink, Direction::Downlink];
         directions.rotate_left(direction as usize);
+        let algorithm = match direction {
+            Direction::Uplink => Algorithm::Cubic,
+            Direction::Downlink => Algorithm::Bbr,
+        };
         Self {
-            flow: Flow::new(Algorithm::Cubic, latencies.iter().sum(), 1),
+            flow: Flow::new(algorithm, latencies.iter().sum(), 1),
             path: TcpPath { wire, directions, latencies, opened_at: None },
         }
     }

@@ -3,6 +3,7 @@
 //! All links share the result, so an offer or an answer costs no STUN request.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
     task::{Context, Poll},
     time::Duration,
@@ -16,9 +17,11 @@ use super::stun::BindingRequest;
 /// Exceeds a usual round trip, and bounds how long the first description waits.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Attempts of one refresh. Descriptions wait for those of the first refresh only.
+/// Attempts of one refresh. Descriptions wait for those of the first refresh, and after `restart`.
 const ATTEMPT_COUNT: u32 = 3;
-const SERVERS_PER_ATTEMPT: usize = 2;
+
+/// Two routers in two address families.
+const SERVERS_PER_ATTEMPT: usize = 4;
 
 /// Below the 30 s after which common NATs drop a UDP mapping.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(20);
@@ -32,8 +35,10 @@ pub(super) struct Gatherer {
     attempt_count: u32,
     deadline: Option<Timestamp>,
     has_finished_once: bool,
-    /// Indexed by whether the address is IPv6.
-    reflexive_addresses: [Option<SocketAddr>; 2],
+    /// Each server that has answered `request`, and the address that it saw.
+    responses: BTreeMap<SocketAddr, SocketAddr>,
+    /// Of the latest answered refresh. A symmetric NAT shows each server another one.
+    reflexive_addresses: BTreeSet<SocketAddr>,
 }
 
 impl Gatherer {
@@ -45,6 +50,14 @@ impl Gatherer {
             if self.list_addresses().next().is_none() {
                 self.deadline = None;
             }
+        }
+    }
+
+    /// Makes the next description wait for a refresh, because the node may be on another network.
+    pub(super) fn restart(&mut self) {
+        if self.has_servers() {
+            (self.attempt_count, self.has_finished_once) = (0, false);
+            self.deadline = self.deadline.and(Some(Timestamp::default()));
         }
     }
 
@@ -62,7 +75,7 @@ impl Gatherer {
     }
 
     pub(super) fn list_addresses(&self) -> impl Iterator<Item = SocketAddr> {
-        self.reflexive_addresses.into_iter().flatten()
+        self.reflexive_addresses.iter().copied()
     }
 
     pub(super) fn get_deadline(&self) -> Option<Timestamp> {
@@ -93,6 +106,7 @@ impl Gatherer {
         }
         if self.attempt_count == 0 {
             self.request = None;
+            self.responses.clear();
         } else {
             let shift = SERVERS_PER_ATTEMPT % self.servers.len();
             self.servers.rotate_left(shift);
@@ -107,13 +121,16 @@ impl Gatherer {
         self.servers.contains(&address)
     }
 
-    pub(super) fn handle_response(&mut self, now: Timestamp, datagram: &[u8]) {
-        if let Some(address) =
+    pub(super) fn handle_response(&mut self, now: Timestamp, server: SocketAddr, datagram: &[u8]) {
+        let Some(address) =
             self.request.as_ref().and_then(|request| request.read_response(datagram))
-        {
-            self.reflexive_addresses[usize::from(address.is_ipv6())] = Some(address);
-            self.finish_refresh(now);
-        }
+        else {
+            return;
+        };
+        self.responses.insert(server, address);
+        self.reflexive_addresses = self.responses.values().copied().collect();
+        // Descriptions wait for one response. Later ones add to the addresses.
+        self.finish_refresh(now);
     }
 
     fn finish_refresh(&mut self, now: Timestamp) {

@@ -18,6 +18,7 @@ use blindcast_transport::{
     Candidate, CandidateAddress, CandidateKind, Description, shaping::Direction,
 };
 pub use stun::serve_stun;
+pub use udp::bind_udp_socket;
 
 use self::{gatherer::Gatherer, table::ChannelTable, udp::DatagramSocket};
 use crate::{DriverConfig, clock::find_earliest, context::LinkContext};
@@ -71,6 +72,7 @@ impl Channels {
 
     /// Records the local address of a WebSocket as a host candidate.
     pub(crate) fn add_local_ip(&mut self, ip: IpAddr) {
+        self.gatherer.restart();
         let bound_ip = self.socket.as_ref().map(|socket| socket.get_local_address().ip());
         let is_bound_to_all = bound_ip.or(self.bind_ip).is_none_or(|ip| ip.is_unspecified());
         if is_bound_to_all && !self.host_ips.contains(&ip) {
@@ -148,7 +150,7 @@ impl Channels {
                 if datagram.first().is_some_and(|byte| *byte > 3) {
                     self.table.handle_dtls(context, source, datagram);
                 } else if self.gatherer.is_server(source) {
-                    self.gatherer.handle_response(context.now, datagram);
+                    self.gatherer.handle_response(context.now, source, datagram);
                 } else {
                     self.table.handle_stun(context, source, datagram);
                 }

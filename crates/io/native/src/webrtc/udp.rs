@@ -4,7 +4,7 @@ use std::{
     cell::RefCell,
     collections::VecDeque,
     io::{self, IoSliceMut},
-    net::{IpAddr, Ipv4Addr, SocketAddr},
+    net::{IpAddr, SocketAddr},
     task::{Context, Poll},
 };
 
@@ -15,7 +15,7 @@ use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 use tokio::{io::Interest, net::UdpSocket};
 
-use crate::{clock::find_earliest, context::LinkContext};
+use crate::{clock::find_earliest, context::LinkContext, dual_stack::bind_dual_stack};
 
 /// Bytes. With segmentation offload, one buffer holds many datagrams of one peer.
 const BATCH_LENGTH: usize = 64 * 1024;
@@ -123,12 +123,7 @@ pub(super) struct DatagramSocket {
 impl DatagramSocket {
     /// The unspecified IPv6 address also receives IPv4, and stands for it on a host without IPv6.
     pub(super) fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = match bind_socket(address) {
-            Err(_) if address.is_ipv6() && address.ip().is_unspecified() => {
-                bind_socket((Ipv4Addr::UNSPECIFIED, address.port()).into())
-            }
-            result => result,
-        }?;
+        let socket = bind_dual_stack(address, bind_socket)?;
         let state = UdpSocketState::new((&socket).into())?;
         let socket = UdpSocket::from_std(socket.into())?;
         let local_address = socket.local_addr()?;
@@ -242,6 +237,13 @@ fn pop_shaped_datagrams(context: &LinkContext, direction: Direction) -> Vec<(Soc
         .shaper
         .as_ref()
         .map_or(Vec::new(), |shaper| shaper.pop_datagrams(context.now, direction))
+}
+
+/// Binds the socket of a STUN server. `[::]` serves both IP versions, whatever the system's default.
+pub fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = bind_dual_stack(address, bind_socket)?;
+    socket.set_nonblocking(true)?;
+    UdpSocket::from_std(socket.into())
 }
 
 fn bind_socket(address: SocketAddr) -> io::Result<Socket> {

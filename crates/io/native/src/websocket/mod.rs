@@ -22,7 +22,7 @@ use blindcast_protocol::{Input, LinkId, Timestamp};
 use futures_util::{future::BoxFuture, task::AtomicWaker};
 use rustc_hash::FxHashMap;
 pub(crate) use socket::{BoxedSocket, upgrade_request};
-pub use socket::{bind_listener, wait_for_shaped_path};
+pub use socket::{bind_listener, select_congestion_control, wait_for_shaped_path};
 
 use self::{accepted::Client, socket::Dialer, stream::FrameStream, turns::Turns};
 use crate::{

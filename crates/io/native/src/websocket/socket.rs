@@ -4,6 +4,7 @@ use std::{
     future::ready,
     io,
     net::{IpAddr, SocketAddr},
+    os::fd::AsFd,
     pin::Pin,
     sync::{Arc, OnceLock},
     time::Duration,
@@ -17,6 +18,8 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_tungstenite::{Connector, tungstenite};
+
+use crate::dual_stack::bind_dual_stack;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -48,15 +51,30 @@ pub(crate) type BoxedSocket = Pin<Box<dyn FrameSocket>>;
 
 /// Binds a router's listener. Accepted connections inherit its low-latency socket options.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = create_tcp_socket(address)?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
+    bind_dual_stack(address, |address| {
+        let socket = create_tcp_socket(address)?;
+        if address.is_ipv6() {
+            SockRef::from(&socket).set_only_v6(false)?;
+        }
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    })
+}
+
+/// Selects BBR, which keeps its rate through random loss and idleness (journal/router-sockets.md).
+/// An accepted connection needs its own call, because a route's setting overrides the listener's.
+pub fn select_congestion_control(socket: &impl AsFd) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    SockRef::from(socket).set_tcp_congestion(b"bbr")?;
+    Ok(())
 }
 
 fn create_tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_nodelay(true)?;
+    // A kernel without BBR keeps its default.
+    select_congestion_control(&socket).ok();
     // Unsent bytes in the kernel cannot be overtaken by a more urgent message.
     #[cfg(target_os = "linux")]
     SockRef::from(&socket).set_tcp_notsent_lowat(2 * MAX_FRAME_LENGTH as u32)?;

@@ -274,6 +274,7 @@ impl Gateway {
         let archive = self.archives.get(&peer);
         let record =
             tab.derive_record(archive.is_some_and(|archive| archive.is_inventory_complete));
+        let record = TabRecord { nat: scope.network.get_nat(tab.link), ..record };
         if record != tab.record {
             if record.is_direct != tab.record.is_direct {
                 self.pools[usize::from(!tab.record.is_direct)].set(peer, 0);

@@ -100,6 +100,7 @@ impl Gateway {
             send_limit: 0,
             receive_limit: 0,
             is_direct: true,
+            nat: Default::default(),
             is_archive,
             is_store_redundant,
             is_responsive: true,

@@ -1,5 +1,6 @@
 //! Models of the congestion control of Linux and of Chromium. Windows count packets.
 
+mod bbr;
 mod cubic;
 mod sctp;
 
@@ -11,6 +12,8 @@ use blindcast_protocol::Timestamp;
 pub enum Algorithm {
     /// TCP with Linux's defaults.
     Cubic,
+    /// TCP as routers send it.
+    Bbr,
     /// A data channel with Chromium's parameters.
     Sctp,
     /// A data channel of the native driver, which detects losses as TCP does.
@@ -41,6 +44,7 @@ impl Algorithm {
     /// `rtt` is that of the path with empty queues.
     pub(super) fn create_controller(self, rtt: Duration) -> Box<dyn Controller> {
         match self {
+            Self::Bbr => Box::new(bbr::Bbr::new(rtt)),
             Self::Cubic => Box::new(cubic::Cubic::new(rtt)),
             Self::Sctp => Box::new(sctp::Sctp::new(&sctp::CHROMIUM)),
             Self::NativeSctp => Box::new(sctp::Sctp::new(&sctp::NATIVE)),

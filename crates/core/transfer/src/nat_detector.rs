@@ -1,0 +1,213 @@
+//! Measures this peer's [`NatProfile`] with what browsers allow: STUN and ICE.
+//!
+//! Local descriptions show the address families and the mapping, since each has the address that
+//! two STUN servers saw. The filter test offers a channel to a tab and discards the candidates of
+//! the answer, so the channel opens only if the NAT admits a stranger. See `journal/nat-pairing.md`.
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
+
+use blindcast_format::PeerId;
+use blindcast_protocol::{
+    LinkId, Outbox, Output, PeerAddress, Timestamp,
+    nat::{NatBehavior, NatProfile},
+    signal::{OfferId, SessionDescription, SignalBody, SignalMessage, Source},
+};
+use blindcast_transport::{Candidate, CandidateAddress, CandidateKind, Description};
+use rustc_hash::FxHashSet;
+
+use crate::{
+    channels::{OPEN_TIMEOUT, send_signal},
+    sessions::Sessions,
+};
+
+/// Requests for a target, after which the filter stays unknown. A small cluster has no stranger.
+const MAX_ATTEMPT_COUNT: u32 = 4;
+
+#[derive(Debug)]
+struct FilterTest {
+    link: LinkId,
+    target: PeerAddress,
+    is_answered: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct NatDetector {
+    pub(crate) profile: NatProfile,
+    /// Time from the first description to the filter test.
+    test_delay: Duration,
+    public_ips: Vec<IpAddr>,
+    /// The next description is compared with `public_ips`.
+    is_move_suspected: bool,
+    attempt_count: u32,
+    /// The end of the current attempt, and the start of the next.
+    deadline: Option<Timestamp>,
+    test: Option<FilterTest>,
+    /// Peers for which the filter of a shared socket may be open already.
+    contacted_peers: FxHashSet<PeerId>,
+}
+
+impl NatDetector {
+    pub(crate) fn new(test_delay: Duration) -> Self {
+        Self { test_delay, ..Self::default() }
+    }
+
+    /// Call it for each new session, which is the first sign of another network. Returns whether a
+    /// new description is needed.
+    pub(crate) fn suspect_move(&mut self) -> bool {
+        self.is_move_suspected = !self.public_ips.is_empty();
+        self.is_move_suspected
+    }
+
+    /// Takes every local description. Returns true if the peer's public address has changed.
+    pub(crate) fn handle_described(
+        &mut self,
+        now: Timestamp,
+        link: LinkId,
+        description: &SessionDescription,
+        sessions: &Sessions,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let Ok(mut description) = Description::decode(description) else { return false };
+        let addresses: Vec<_> =
+            description.candidates.iter().filter_map(get_public_address).collect();
+        let has_moved = self.record_addresses(&addresses, outbox);
+        self.profile.has_ipv6 |= addresses.iter().any(SocketAddr::is_ipv6);
+        if has_several_mappings(&description.candidates) {
+            self.profile.ipv4 = NatBehavior::Symmetric;
+        } else if self.profile.ipv4 == NatBehavior::Unknown
+            && addresses.iter().any(SocketAddr::is_ipv4)
+        {
+            (self.profile.ipv4, self.deadline) =
+                (NatBehavior::Restricted, Some(now + self.test_delay));
+        }
+        if let Some(test) = self.test.as_ref().filter(|test| test.link == link) {
+            description.candidates.retain(|candidate| {
+                get_public_address(candidate).is_some_and(|address| address.is_ipv4())
+            });
+            if !description.candidates.is_empty() {
+                let body = SignalBody::Offer(description.encode());
+                send_signal(sessions, None, test.target, OfferId(link.0), body, outbox);
+            }
+        }
+        has_moved
+    }
+
+    /// Starts the measurement again, and returns true, if `addresses` confirm a suspected move.
+    fn record_addresses(&mut self, addresses: &[SocketAddr], outbox: &mut Outbox) -> bool {
+        let ips: Vec<_> = addresses.iter().map(SocketAddr::ip).collect();
+        let has_moved = !ips.is_empty()
+            && std::mem::take(&mut self.is_move_suspected)
+            && ips.iter().any(|ip| !self.public_ips.contains(ip));
+        if has_moved {
+            self.end_test(false, outbox);
+            *self = Self::new(self.test_delay);
+        }
+        if ips.len() >= self.public_ips.len() {
+            self.public_ips = ips;
+        }
+        has_moved
+    }
+
+    /// Starts the filter test if one is due and one of `targets` suits it.
+    pub(crate) fn handle_targets(
+        &mut self,
+        now: Timestamp,
+        targets: &[Source],
+        outbox: &mut Outbox,
+    ) {
+        let target = targets.iter().find(|target| {
+            target.nat.ipv4 != NatBehavior::Unknown
+                && !self.contacted_peers.contains(&target.get_id())
+        });
+        if let (Some(target), None, Some(_), 1..) =
+            (target, &self.test, self.deadline, self.attempt_count)
+        {
+            let link = outbox.allocate_link();
+            outbox.push(Output::CreateOffer { link });
+            self.test = Some(FilterTest { link, target: target.address, is_answered: false });
+            self.deadline = Some(now + OPEN_TIMEOUT);
+        }
+    }
+
+    /// Takes every signal. [`crate::channels::Channels`] ignores those of the filter test.
+    pub(crate) fn handle_signal(&mut self, signal: &SignalMessage, outbox: &mut Outbox) {
+        if let (Some(test), SignalBody::Answer(answer)) = (&mut self.test, &signal.body)
+            && (signal.offer.0, signal.from.id) == (test.link.0, test.target.id)
+        {
+            if let Ok(answer) = Description::decode(answer) {
+                test.is_answered = true;
+                let answer = Description { candidates: Vec::new(), ..answer }.encode();
+                outbox.push(Output::AcceptAnswer { link: test.link, answer });
+            }
+        } else if self.deadline.is_some() {
+            self.contacted_peers.insert(signal.from.id);
+        }
+    }
+
+    pub(crate) fn handle_opened(&mut self, link: LinkId, outbox: &mut Outbox) {
+        let Some(test) = self.test.as_ref().filter(|test| test.link == link) else { return };
+        let is_conclusive = !self.contacted_peers.contains(&test.target.id);
+        if is_conclusive && self.profile.ipv4 == NatBehavior::Restricted {
+            self.profile.ipv4 = NatBehavior::Open;
+        }
+        self.end_test(is_conclusive, outbox);
+    }
+
+    fn end_test(&mut self, is_last: bool, outbox: &mut Outbox) {
+        if let Some(FilterTest { link, .. }) = self.test.take() {
+            outbox.push(Output::Close { link });
+        }
+        if is_last {
+            (self.deadline, self.contacted_peers) = Default::default();
+        }
+    }
+
+    /// Returns whether to ask the gateway for targets.
+    pub(crate) fn handle_timeout(&mut self, now: Timestamp, outbox: &mut Outbox) -> bool {
+        let Some(deadline) = self.deadline.as_mut().filter(|deadline| **deadline <= now) else {
+            return false;
+        };
+        *deadline = now + OPEN_TIMEOUT * (1 << self.attempt_count);
+        self.attempt_count += 1;
+        let is_last = self.profile.ipv4 != NatBehavior::Restricted
+            || self.attempt_count > MAX_ATTEMPT_COUNT
+            || self.test.as_ref().is_some_and(|test| test.is_answered);
+        self.end_test(is_last, outbox);
+        !is_last
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
+        self.deadline
+    }
+}
+
+/// Returns the candidate's address if other networks can reach it.
+fn get_public_address(candidate: &Candidate) -> Option<SocketAddr> {
+    let CandidateAddress::Ip(address) = candidate.address else { return None };
+    let is_public = match address.ip() {
+        _ if candidate.kind == CandidateKind::ServerReflexive => true,
+        IpAddr::V4(ip) => {
+            // Shared address space (RFC 6598), and protocol assignments (RFC 6890).
+            let is_translated = matches!(ip.octets(), [100, 64..128, ..] | [192, 0, 0, _]);
+            !(is_translated || ip.is_private() || ip.is_loopback() || ip.is_link_local())
+        }
+        IpAddr::V6(ip) => matches!(ip.segments()[0], 0x2000..0x4000),
+    };
+    is_public.then_some(address)
+}
+
+/// Returns whether STUN servers saw more IPv4 ports than the peer has local IPv4 sockets. A browser
+/// that hides its local addresses uses only one interface.
+fn has_several_mappings(candidates: &[Candidate]) -> bool {
+    let count_ipv4 = |kind| {
+        let is_ipv4 = |address| matches!(address, CandidateAddress::Ip(SocketAddr::V4(_)));
+        candidates
+            .iter()
+            .filter(|candidate| candidate.kind == kind && is_ipv4(candidate.address))
+            .count()
+    };
+    count_ipv4(CandidateKind::ServerReflexive) > count_ipv4(CandidateKind::Host).max(1)
+}

@@ -1,0 +1,93 @@
+//! Peers measure their NATs, and notice when their public address changes.
+
+use std::time::Duration;
+
+use blindcast_format::SigningKey;
+use blindcast_protocol::{
+    nat::{NatBehavior, NatProfile},
+    session::Role,
+};
+use blindcast_sim::{AccessLink, Control, NodeHandle, World, WorldConfig};
+use blindcast_testkit::network::Nat;
+use blindcast_transfer::{Endpoint, EndpointConfig};
+
+const SETTLING_TIME: Duration = Duration::from_secs(30);
+
+/// Tabs are behind NATs of every kind.
+fn start_world() -> World {
+    let mut world = World::new(WorldConfig::new(1, 3));
+    for nat in [Nat::Symmetric, Nat::PortRestricted, Nat::PortRestricted, Nat::Open] {
+        world.start_tabs(12, AccessLink { nat, ..AccessLink::new(40.0, 20.0) }, 64 << 20);
+    }
+    world.run_for(SETTLING_TIME);
+    world
+}
+
+fn start_viewer(world: &mut World, index: u8, link: AccessLink) -> NodeHandle<Endpoint> {
+    let urls = world.get_router_urls();
+    let create_endpoint = move |now| {
+        let identity = SigningKey::from_seed(&[index; 32]);
+        Endpoint::new(EndpointConfig::new(urls.clone(), identity, Role::Client, index.into()), now)
+    };
+    world.spawn(link, create_endpoint, |_, _, _| None)
+}
+
+#[test]
+fn measured_profiles_predict_which_pairs_connect() {
+    let mut world = start_world();
+    let kinds = [
+        (Nat::Absent, NatBehavior::Open),
+        (Nat::Open, NatBehavior::Open),
+        (Nat::PortRestricted, NatBehavior::Restricted),
+        (Nat::Symmetric, NatBehavior::Symmetric),
+    ];
+    let peers = [false, true].map(|has_ipv6| {
+        kinds.map(|(nat, ipv4)| {
+            (
+                AccessLink { nat, has_ipv6, ..AccessLink::new(40.0, 20.0) },
+                NatProfile { ipv4, has_ipv6 },
+            )
+        })
+    });
+    for (index, &(link, expected)) in (0..).zip(peers.as_flattened()) {
+        let viewer = start_viewer(&mut world, index, link);
+        world.run_for(SETTLING_TIME);
+        let actual = world.call(viewer, |endpoint, _| (endpoint.get_nat(), endpoint.is_direct()));
+        assert_eq!(actual, (expected, true));
+        for (other_link, other) in peers.as_flattened() {
+            let has_path = link.can_connect_over_ipv4(other_link, [true; 2])
+                || link.can_connect_over_ipv6(other_link);
+            assert_eq!(expected.can_connect(*other), has_path, "{expected:?} and {other:?}");
+        }
+    }
+}
+
+#[test]
+fn prepared_offers_are_replaced_when_they_are_old_or_the_address_changes() {
+    let mut world = start_world();
+    let link = AccessLink { nat: Nat::PortRestricted, ..AccessLink::new(40.0, 20.0) };
+    let viewer = start_viewer(&mut world, 0, link);
+    world.run_for(SETTLING_TIME);
+    world.call(viewer, |endpoint, now| endpoint.set_prepared_offer_count(now, 4));
+    let list_offers_after = |world: &mut World, duration| {
+        world.run_for(duration);
+        let offers = world.call(viewer, |endpoint, now| endpoint.lend_offers(now));
+        assert_eq!(offers.len(), 4);
+        offers
+    };
+    let first = list_offers_after(&mut world, SETTLING_TIME);
+    let second = list_offers_after(&mut world, Duration::from_secs(100));
+    assert!(second[0].id > first[3].id);
+
+    let restart_routers = |world: &mut World| {
+        for control in [Control::Stop { is_silent: false }, Control::Start] {
+            world.list_routers().into_iter().for_each(|router| world.control(router, control));
+            world.run_for(Duration::from_secs(1));
+        }
+        list_offers_after(world, SETTLING_TIME)
+    };
+    let third = restart_routers(&mut world);
+    assert_eq!(third[..3], second[..3], "new sessions from the same address keep the offers");
+    world.control(viewer.host, Control::MoveToHousehold(1));
+    assert!(restart_routers(&mut world)[0].id > third[3].id);
+}
