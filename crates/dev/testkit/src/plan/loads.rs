@@ -60,7 +60,8 @@ impl LoadPlanner<'_> {
             let title = popularity.sample(&mut self.rng) as usize - 1;
             for seeks in seeks.chunks(if load.cold_start { 1 } else { seeks.len() }) {
                 let viewer = self.add_viewer(title, load.play_s, load.buffer_s, seeks.to_vec());
-                viewer.open_duration = load.cold_start.then_some(Duration::ZERO);
+                viewer.open_duration =
+                    (load.cold_start || load.open_at_first_seek).then_some(Duration::ZERO);
             }
         }
     }

@@ -205,6 +205,9 @@ pub struct SeekLoad {
     pub cold_start: bool,
     /// How far viewers read ahead of the playhead.
     pub buffer_s: Option<f64>,
+    /// Each viewer connects at its first seek, as a page does that plays at once.
+    #[serde(default)]
+    pub open_at_first_seek: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
