@@ -15,7 +15,7 @@ use crate::{
         ContentPool, CustomApplication, RouterApplication, TabApplication, TabSpecification,
     },
     consensus::{Consensus, ConsensusSignal},
-    engine::{ActorId, Engine},
+    engine::{ActorId, Engine, Grouping},
     host::{Application, Environment, Host},
     network::{AccessLink, MIN_LATENCY, format_url, get_latency},
     signal::{Control, START_TIME, Signal},
@@ -62,10 +62,13 @@ impl World {
         let router_latency =
             get_latency(&Default::default(), &config.router_link, &config.router_link);
         let peer_latency = (config.min_peer_rtt / 2).max(MIN_LATENCY);
-        let mut engine = Engine::new(START_TIME, config.thread_count.max(1), |from, to| {
-            let is_between_routers = from.max(to) < router_shard_count;
-            if is_between_routers { router_latency } else { peer_latency }
-        });
+        let consensus = ActorId(config.router_count as u32);
+        let grouping = Grouping { last_shared_actor: consensus, lookahead: peer_latency };
+        let mut engine =
+            Engine::new(START_TIME, config.thread_count.max(1), grouping, |from, to| {
+                let is_between_routers = from.max(to) < router_shard_count;
+                if is_between_routers { router_latency } else { peer_latency }
+            });
         let routers: Vec<_> = (0..config.router_count as u32).map(ActorId).collect();
         let router_urls: Arc<[String]> = routers.iter().copied().map(format_url).collect();
         let cluster_secret = derive_seed(config.seed, "cluster secret", &[]);
@@ -84,7 +87,6 @@ impl World {
                 .result
                 .expect("the catalog has no cluster yet");
         }
-        let consensus = ActorId(config.router_count as u32);
         for (index, &host) in routers.iter().enumerate() {
             let (_, seed) = derive_identity(&derive_seed(config.seed, "router", &[index as u64]));
             let router_config = RouterConfig {

@@ -19,6 +19,7 @@ use std::{
 use blindcast_protocol::Timestamp;
 use blindcast_testkit::{Event, EventKind};
 
+pub(crate) use self::queue::Grouping;
 use self::queue::{Envelope, Queue};
 
 /// Bits of a signal's order that hold the sender's send count.
@@ -149,13 +150,14 @@ impl<S: Send + 'static> Engine<S> {
     pub(crate) fn new(
         now: Timestamp,
         shard_count: usize,
+        grouping: Grouping,
         get_lookahead: impl Fn(usize, usize) -> Duration,
     ) -> Self {
         let create_shard = |shard| Shard {
             actors: Vec::new(),
             io: ShardIo {
                 shard,
-                queue: Queue::new(),
+                queue: Queue::new(grouping),
                 outboxes: (0..shard_count).map(|_| Vec::new()).collect(),
                 history: Vec::new(),
             },

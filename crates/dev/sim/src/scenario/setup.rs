@@ -43,6 +43,9 @@ const WARM_UP_DURATION_PER_TAB: Duration = Duration::from_millis(75);
 /// Tabs per thread below which synchronization costs more than another thread gains.
 const TABS_PER_THREAD: usize = 1250;
 
+/// The same for the quota of the tabs that depart, which approximates the traffic of repair.
+const DEPARTING_BYTES_PER_S_PER_THREAD: f64 = 250e6;
+
 impl<'a> Run<'a> {
     /// Returns a run at the start of its measured period.
     pub(super) fn set_up(
@@ -78,7 +81,7 @@ impl<'a> Run<'a> {
             // One core is left to the evaluator.
             thread_count: options
                 .thread_count
-                .unwrap_or((scenario.tabs.count / TABS_PER_THREAD).min(core_count - 1))
+                .unwrap_or(estimate_thread_count(scenario).min(core_count - 1))
                 .max(1),
             min_peer_rtt: compute_min_peer_rtt(scenario).min(SUCCESSOR_DELAY),
         };
@@ -274,4 +277,10 @@ fn compute_min_peer_rtt(scenario: &Scenario) -> Duration {
     let rtt_ms = scenario.links.iter().map(|link| link.rtt_ms).fold(f64::INFINITY, f64::min);
     let ratio = (2.0 * scenario.network.peer_rtt_ratio.min).min(1.0);
     Duration::from_millis((rtt_ms * ratio) as u64).saturating_sub(Duration::from_micros(2))
+}
+
+fn estimate_thread_count(Scenario { tabs, .. }: &Scenario) -> usize {
+    let bytes_per_s =
+        tabs.count as f64 * tabs.get_quota_bytes() as f64 / tabs.lifetime.get_mean_s();
+    (tabs.count / TABS_PER_THREAD).max((bytes_per_s / DEPARTING_BYTES_PER_S_PER_THREAD) as usize)
 }

@@ -250,8 +250,9 @@ fn add_router_faults(
             duration_s: Some(duration_s),
         };
         // Erasing a majority of the disks loses the catalog, which only a backup restores. A wiped
-        // router stays empty while a lagging one leaves the cluster without a quorum.
-        let may_wipe = count == 1 && profile != FaultProfile::LaggingCatalog;
+        // router stays empty while a lagging one, or a split, leaves the cluster without a quorum.
+        let is_split = scenario.faults.iter().any(|fault| matches!(fault, Fault::SplitRouters(_)));
+        let may_wipe = count == 1 && !is_split && profile != FaultProfile::LaggingCatalog;
         let kinds =
             [Fault::KillRouter, Fault::PauseRouter, Fault::PartitionRouter, Fault::WipeRouter];
         scenario.faults.push(kinds[rng.random_range(0..if may_wipe { 4 } else { 3 })](fault));

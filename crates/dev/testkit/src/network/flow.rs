@@ -15,6 +15,10 @@ use super::congestion::{Acknowledgement, Algorithm, Controller};
 /// Bursts whose acknowledgements are no further apart become one, so that they do not fragment.
 const MERGE_INTERVAL: Duration = Duration::from_millis(2);
 
+/// A flow that has sent this many packets and has had a loss merges bursts over half an RTT. Its
+/// losses set its rate, and it would otherwise take most of a simulation's time.
+const MIN_COARSE_PACKET_COUNT: u64 = 300;
+
 pub trait Path {
     /// Sends a burst of `length` bytes in `packet_count` packets.
     fn transmit(&mut self, now: Timestamp, length: u32, packet_count: u32) -> Transmission;
@@ -271,9 +275,14 @@ impl<T> Flow<T> {
         if let Some(last) = self.bursts.back_mut() {
             burst.acknowledgement_time = burst.acknowledgement_time.max(last.acknowledgement_time);
             let length = last.fragment.length + burst.fragment.length;
-            let is_adjacent = last.send_time == burst.send_time
-                || burst.acknowledgement_time - last.acknowledgement_time <= MERGE_INTERVAL;
-            if is_adjacent && length <= self.max_burst_length {
+            let is_coarse = self.total_packet_count >= MIN_COARSE_PACKET_COUNT
+                && self.last_reduction_time != Timestamp::default();
+            let half_rtt = (burst.acknowledgement_time - burst.send_time) / 2;
+            let max_gap = if is_coarse { half_rtt } else { MERGE_INTERVAL };
+            let gap = (burst.acknowledgement_time - last.acknowledgement_time)
+                * (last.send_time != burst.send_time).into();
+            if gap <= max_gap && length <= self.max_burst_length {
+                last.acknowledgement_time += gap * burst.fragment.length / length;
                 last.fragment = Fragment { length, ..burst.fragment };
                 last.total_packet_count = burst.total_packet_count;
                 return;
