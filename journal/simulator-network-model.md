@@ -11,15 +11,34 @@ latency, which is a matter of a few round trips of slow start, closely enough to
 | --- | --- | --- |
 | Packets | about 40,000 (estimate) | yes |
 | One event per congestion window | about 300 more than below (estimate) | yes |
-| **Messages on a fluid uplink, with the window computed per message** | about 110, measured, control messages included | yes |
+| **Frames from the product's scheduler, in bursts of packets** | over 1,000 (one per 16 KiB frame) | yes, and the scheduler's own faults |
+| Messages on a fluid uplink, with the window computed per message | about 110, measured, control messages included | yes |
 | Whole transfers at a fixed rate | a few | no; and the real fetch scheduler could not run |
 
-Only the third was built. When a message reaches the head of its link, a loop plays the congestion window forward without any
+The fluid model was built first. It had its own perfect priorities and rate caps, so it could not show a fault of the multiplexer or
+the pacer, and it was 17% too fast under heavy repair. Frames replaced it. They agree with `bench` within 10% at p50 and p90 on
+`internet.toml` ([internet-baseline.md](internet-baseline.md)), and they cost CPU time, measured on a busy machine:
+
+| CPU seconds | Fluid | Frames |
+| --- | --- | --- |
+| `peak.toml` | 7 | 22 |
+| `lossy.toml`, 200 s | 44 (9 million signals) | 428 (98 million signals) |
+
+On 100 s of `night.toml` with 300 tabs, merging the bursts of long lossy flows gave 39.6 instead of 40.2 CPU seconds, far less than
+expected. Running each host's signals together within the lookahead gave 34.7, with an identical report. The profile is then flat: 40% is
+the harness, 9% the multiplexer, 5 to 8% Ed25519, and the rest other product code. No change to the network model alone can therefore
+gain more than a factor of two.
+
+The rest of this entry describes the fluid model.
+
+## The fluid model
+
+When a message reaches the head of its link, a loop plays the congestion window forward without any
 event and yields the time that the message would take alone. That becomes the rate cap of a flow, and flows share the uplink.
 A first sketch took the larger of the slow start time and the bandwidth time, which is too low when a transfer leaves slow start
 halfway, so the loop also knows the path's bottleneck.
 
-## Calibration
+### Calibration
 
 Single transfers, 40 ms and 100 Mbit/s, agreed with the native driver within 10% on a fresh channel as soon as the constants were
 right: 10 initial packets, growth by half per round trip, 3 round trips of handshake. My first constants (4 packets, doubling,
@@ -45,7 +64,7 @@ These three were measured together, not one by one. The last row was a wrong gue
 of the median, and it changed nothing. It stayed because it is what the transport does. The remainder is unexplained; the simulator
 charges no CPU time, and those `bench` runs started their seeks up to 5 ms late.
 
-## Where it misled
+### Where it misled
 
 At the first commit that ran everything, `sim peak.toml` showed no stalls on seven seeds, and `bench` stalled 44% of the time:
 there the caches fell behind, viewers turned to the routers, and the routers saturated for the rest of the premiere. The simulator
