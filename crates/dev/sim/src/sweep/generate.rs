@@ -252,9 +252,9 @@ fn add_router_faults(
         // Erasing a majority of the disks loses the catalog, which only a backup restores. A wiped
         // router stays empty while a lagging one, or a split, leaves the cluster without a quorum.
         let is_split = scenario.faults.iter().any(|fault| matches!(fault, Fault::SplitRouters(_)));
-        let may_wipe = count == 1 && !is_split && profile != FaultProfile::LaggingCatalog;
-        let kinds =
-            [Fault::KillRouter, Fault::PauseRouter, Fault::PartitionRouter, Fault::WipeRouter];
+        let may_wipe = count == 1 && profile != FaultProfile::LaggingCatalog;
+        let wipe = if is_split { Fault::KillRouter } else { Fault::WipeRouter };
+        let kinds = [Fault::KillRouter, Fault::PauseRouter, Fault::PartitionRouter, wipe];
         scenario.faults.push(kinds[rng.random_range(0..if may_wipe { 4 } else { 3 })](fault));
         if count == router_count {
             add_seeks(scenario, seeks_from_s..at_s - IN_FLIGHT_S);
