@@ -131,8 +131,11 @@ fn reconstruction_avoids_rows_whose_holders_are_on_probation() {
 #[test]
 fn randomized_faults_break_no_promise() {
     use FaultProfile::*;
-    let list_seeds =
-        |profile| (0..).filter(move |seed| FaultProfile::from_seed(*seed) == profile).take(3);
+    let list_seeds = |profile| {
+        // An archive serves a viewer in only about 40% of that profile's seeds.
+        let seed_count = if profile == Archives { 10 } else { 3 };
+        (0..).filter(move |seed| FaultProfile::from_seed(*seed) == profile).take(seed_count)
+    };
     let later_seeds =
         [LaggingCatalog, DamagedReplicas, Archives, Withdrawals, MachineFaults, WideAreaNetwork]
             .into_iter()
