@@ -1,5 +1,6 @@
 //! Data formats that need no decryption key. Routers, tabs and clients all depend on this crate.
 
+mod chunk_tree;
 mod code;
 mod description;
 mod field;
@@ -20,6 +21,7 @@ mod slice;
 mod stripe;
 mod ticket;
 
+pub use chunk_tree::{ChunkTree, PartMismatch, VerifiedPart, VerifiedTree};
 pub use code::ParityCode;
 pub use description::{Epoch, Fingerprint, RevisionDescription, TrackHeader};
 pub use header::{

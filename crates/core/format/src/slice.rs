@@ -71,7 +71,7 @@ impl BlockRange {
     }
 
     /// Returns the children of a subtree that has at least two blocks.
-    fn get_children(self) -> (Self, Self) {
+    pub(crate) fn get_children(self) -> (Self, Self) {
         let middle = self.start + self.len().next_power_of_two() / 2;
         (Self { end: middle, ..self }, Self { start: middle, ..self })
     }
@@ -211,7 +211,7 @@ fn locate_bytes(
     get_offset(blocks.start)..get_offset(blocks.end)
 }
 
-fn hash_subtree(subtree: BlockRange, bytes: &[u8]) -> ChainingValue {
+pub(crate) fn hash_subtree(subtree: BlockRange, bytes: &[u8]) -> ChainingValue {
     let offset = u64::from(subtree.start) * u64::from(BLOCK_LENGTH);
     blake3::Hasher::new().set_input_offset(offset).update(bytes).finalize_non_root()
 }

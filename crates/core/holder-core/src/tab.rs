@@ -270,7 +270,10 @@ impl Tab {
                 } if Some(router) == self.gateway => {
                     self.handle_gateway_message(now, message);
                 }
-                EndpointEvent::Message { .. } | EndpointEvent::FetchStarved { .. } => {}
+                EndpointEvent::Message { .. }
+                | EndpointEvent::FetchStarved { .. }
+                | EndpointEvent::FetchProgressed { .. }
+                | EndpointEvent::HelloSent { .. } => {}
                 EndpointEvent::FetchCompleted { fetch, payload, report } => {
                     self.complete_fetch(
                         now,

@@ -1,10 +1,10 @@
 //! Opening a title and locating its chunks.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use blindcast_format::{
-    BlockRange, LocatedChunk, MerkleRoot, PackRef, PackSerial, PeerId, SegmentIndex, SignedHeader,
-    Ticket, TrackIndex,
+    BlockRange, ChunkId, ChunkTree, LocatedChunk, MerkleRoot, PackRef, PackSerial, PeerId,
+    SegmentIndex, SignedHeader, Ticket, TrackIndex,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use crate::{
     PeerAddress, Priority, RequestId,
     capability::SignedCapability,
     signal::{OfferId, PreparedOffer, Source},
-    transfer::SourceFault,
+    transfer::{ReadOrigin, SourceFault},
 };
 
 /// Chunks per request.
@@ -122,6 +122,31 @@ pub enum LocateMessage {
         is_router_slow: bool,
     },
     ProbePadding(Bytes),
+    /// From a router to a holder, or to that holder's router. The reply, if any, is `ChunkTree`.
+    ReadChunkTree(Box<TreeRequest>),
+    /// Follows `Located` for a seek, so that the viewer can verify the start of a long chunk.
+    ChunkTree(Arc<ChunkTree>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TreeRequest {
+    pub holder: PeerAddress,
+    pub pack: PackRef,
+    pub offset: u32,
+    pub length: u32,
+    pub chunk_id: ChunkId,
+}
+
+/// Blocks that a router sends behind `Located`, as if the viewer had read them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Push {
+    /// Names the blocks in `Data`, `Refuse` and `Cancel`.
+    pub request: RequestId,
+    pub pack: PackRef,
+    /// One of the request's block ranges, and how many of its first units are sent.
+    pub blocks: BlockRange,
+    pub unit_count: u32,
+    pub origin: ReadOrigin,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,6 +175,9 @@ pub struct Locate {
     pub root: MerkleRoot,
     pub chunks: Vec<ChunkPosition>,
     pub mode: ReadMode,
+    /// Asks the router to send the start of a seek itself. The value is the share of the bytes that
+    /// the viewer needs for its first frame.
+    pub urgent_percent: Option<u8>,
     /// The router forwards these to the sources that are not in `excluded_peers`.
     pub offers: Vec<PreparedOffer>,
     /// Peers to which the reader has a channel, or which it avoids.
@@ -169,6 +197,7 @@ pub struct Located {
     /// Replacements for the request's lanes, by lane index.
     pub lanes: Vec<Option<Source>>,
     pub forwarded_offers: Vec<(OfferId, PeerAddress)>,
+    pub pushes: Vec<Push>,
     /// A seek may relay the bytes that its data channels would deliver later than this.
     pub seek_deadline: Duration,
 }

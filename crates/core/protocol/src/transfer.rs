@@ -52,7 +52,7 @@ pub struct Read {
     /// Successive reads of one fetch share this ID, so that one `Cancel` ends them all.
     pub request: RequestId,
     pub pack: PackRef,
-    /// Disjoint, ascending ranges. The server sends each as one slice, or as several if it has them in parts.
+    /// Disjoint ranges in the order of need. The server sends each as one slice, or as several if it has them in parts.
     pub slices: Vec<BlockRange>,
     pub priority: Priority,
     pub origin: ReadOrigin,
@@ -61,15 +61,17 @@ pub struct Read {
 }
 
 impl Read {
-    /// Returns whether the slices are ascending parts of the pack within the size limits.
+    /// Returns whether the slices are disjoint parts of the pack within the size limits.
     pub fn is_valid(&self) -> bool {
+        let mut ascending = self.slices.clone();
+        ascending.sort_unstable();
         let pack_blocks = self.pack.get_all_blocks();
         self.priority != Priority::Control
             && self.slices.len() <= MAX_READ_BLOCK_COUNT as usize
             && self.slices.iter().all(|&blocks| {
                 pack_blocks.contains(blocks) && blocks.len() <= MAX_SLICE_BLOCK_COUNT
             })
-            && self.slices.is_sorted_by(|left, right| left.end <= right.start)
+            && ascending.is_sorted_by(|left, right| left.end <= right.start)
             && self.get_block_count() <= MAX_READ_BLOCK_COUNT
     }
 
@@ -85,6 +87,8 @@ pub enum ReadOrigin {
     Store,
     /// A router reads from this peer.
     Relay(PeerAddress),
+    /// A router reads from whichever holders deliver first.
+    Holders,
     /// A router reads from any holder, and a caching peer from its parent, once for all readers.
     Upstream,
     /// `Upstream`, from a reader that has another path. A router whose uplink is busy refuses it.

@@ -156,8 +156,16 @@ fn viewer_requests_wait_in_order_for_the_job_that_loads_their_revision() {
         .send(SESSION, LocateMessage::Open { request: RequestId(1), ticket, needs_header: false });
     let (offers, excluded_peers, lanes) = Default::default();
     let (request, chunks) = (RequestId(2), vec![(track, SegmentIndex(0))]);
-    let locate =
-        Locate { request, root, chunks, mode: ReadMode::Download, offers, excluded_peers, lanes };
+    let locate = Locate {
+        request,
+        root,
+        chunks,
+        mode: ReadMode::Download,
+        urgent_percent: None,
+        offers,
+        excluded_peers,
+        lanes,
+    };
     fixture.send(SESSION, LocateMessage::Locate(Box::new(locate)));
     fixture.run_job();
     assert!(matches!(

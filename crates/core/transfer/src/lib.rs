@@ -20,7 +20,8 @@ mod sessions;
 pub use access_link::{DownloadStatus, RateLimits};
 pub use authorization::{Issuers, ReadAuthorizer};
 pub use endpoint::{
-    Endpoint, EndpointConfig, EndpointEvent, FetchError, FetchRequest, ReadToken, TransferTotals,
+    Endpoint, EndpointConfig, EndpointEvent, FetchError, FetchRequest, ReadToken, SeekRequest,
+    TransferTotals, list_seek_units,
 };
 pub use fetch::{
     Affinity, FetchEvent, FetchId, FetchReport, FetchSpec, Fetcher, Path, SourceFault,

@@ -119,10 +119,26 @@ impl PathBuilder<'_> {
             bytes_per_s: source.get_payload_bytes_per_s() / channels.len() as u64,
             expected_open_at: channel.expected_open_at,
             reserved_until: Timestamp::default(),
+            is_persistent: false,
             affinity: affinity.clone(),
             shared_uplink: None,
         };
         channels.iter().map(create_path).collect()
+    }
+}
+
+/// Returns the path on which the router of `session` pushes blocks from `origin`.
+pub(crate) fn build_push_path(
+    session: &Session,
+    origin: ReadOrigin,
+    holders: &[Source],
+    reserved_until: Timestamp,
+) -> Path {
+    let holder_rtt = holders.iter().map(Source::get_rtt).min().unwrap_or_default();
+    Path {
+        origin,
+        rtt: session.rtt + holder_rtt,
+        ..build_router_path(session, None, reserved_until)
     }
 }
 
@@ -141,6 +157,7 @@ fn build_router_path(
         bytes_per_s: source.map_or(u64::MAX, Source::get_payload_bytes_per_s),
         expected_open_at: None,
         reserved_until,
+        is_persistent: false,
         affinity: None,
         shared_uplink: None,
     }

@@ -23,6 +23,8 @@ struct Waiter {
     request: RequestId,
     priority: Priority,
     missing: Vec<BlockRange>,
+    /// The blocks that keep `priority`, if the others follow at `Priority::Prefill`.
+    urgent: Option<Vec<BlockRange>>,
 }
 
 #[derive(Debug)]
@@ -101,8 +103,21 @@ impl Proxy {
         read: Read,
         outbox: &mut Outbox,
     ) -> Option<UpstreamRead> {
+        self.handle_split_read(link, read, usize::MAX, outbox)
+    }
+
+    /// Like [`Self::handle_read`], but the slices after the first `urgent_count` yield to the starts
+    /// of other seeks.
+    pub fn handle_split_read(
+        &mut self,
+        link: Option<LinkId>,
+        read: Read,
+        urgent_count: usize,
+        outbox: &mut Outbox,
+    ) -> Option<UpstreamRead> {
         let Read { request, pack, slices, priority, origin, capability } = read;
-        let mut waiter = Waiter { link, request, priority, missing: Vec::new() };
+        let urgent = slices.get(..urgent_count).map(<[_]>::to_vec);
+        let mut waiter = Waiter { link, request, priority, missing: Vec::new(), urgent };
         for blocks in slices {
             let gaps = self.cache.read(pack, blocks, |slice| send_slice(&waiter, slice, outbox));
             waiter.missing.extend(gaps);
@@ -118,7 +133,6 @@ impl Proxy {
             fill.missing.iter().for_each(|&blocks| subtract_blocks(&mut units, blocks, |_| {}));
         }
         flight.waiters.push(waiter);
-        units.sort_unstable();
         (!units.is_empty()).then_some(UpstreamRead { pack, origin, priority, units, capability })
     }
 
@@ -221,8 +235,16 @@ impl Proxy {
 
 fn send_slice(waiter: &Waiter, slice: VerifiedSlice, outbox: &mut Outbox) {
     let Some(link) = waiter.link else { return };
+    let is_urgent = waiter
+        .urgent
+        .as_ref()
+        .is_none_or(|urgent| urgent.iter().any(|blocks| blocks.contains(slice.get_blocks())));
     let data = TransferMessage::Data { request: waiter.request, slice: slice.into_slice() };
-    outbox.send(link, waiter.priority, data);
+    outbox.send(
+        link,
+        if is_urgent { waiter.priority } else { waiter.priority.max(Priority::Prefill) },
+        data,
+    );
 }
 
 fn is_waiting_for(waiter: &Waiter, fill: &Fill) -> bool {
@@ -243,10 +265,13 @@ fn subtract_blocks(
     mut visit_removed: impl FnMut(BlockRange),
 ) {
     while let Some(index) = ranges.iter().position(|range| !range.intersect(blocks).is_empty()) {
-        let range = ranges.swap_remove(index);
+        let range = ranges[index];
         visit_removed(range.intersect(blocks));
         let remainders =
             [BlockRange { end: blocks.start, ..range }, BlockRange { start: blocks.end, ..range }];
-        ranges.extend(remainders.into_iter().filter(|remainder| !remainder.is_empty()));
+        ranges.splice(
+            index..=index,
+            remainders.into_iter().filter(|remainder| !remainder.is_empty()),
+        );
     }
 }

@@ -22,6 +22,7 @@ fn create_channel(peer: u8) -> Path {
         bytes_per_s: 1_000_000,
         expected_open_at: None,
         reserved_until: Timestamp::default(),
+        is_persistent: false,
         affinity: None,
         shared_uplink: None,
     }

@@ -123,6 +123,7 @@ impl Session {
         tokio::spawn(driver.run(move |_, _, event| match event {
             ReaderEvent::TitleOpened { header } => drop(complete_open(Ok(header))),
             ReaderEvent::OpenFailed { error, .. } => drop(complete_open(Err(error))),
+            ReaderEvent::ReadProgressed { .. } => {}
             ReaderEvent::ReadCompleted { read, chunks, report } => {
                 reads.complete_read(read, Ok((chunks, report)));
             }

@@ -107,6 +107,7 @@ fn create_locate(ticket: &Ticket, mode: ReadMode, offer_count: u64) -> Message {
             .collect(),
         mode,
         offers: (0..offer_count).map(create_offer).collect(),
+        urgent_percent: None,
         excluded_peers: Vec::new(),
         lanes: vec![None; offer_count as usize],
     };

@@ -71,6 +71,7 @@ impl LoadViewer {
             chunks: (0..TRACK_COUNT as u16).map(|track| (TrackIndex(track), segment)).collect(),
             mode: if is_seek { ReadMode::Seek } else { ReadMode::Playback },
             offers: (0..LANE_COUNT as u64).filter(|_| is_seek).map(create_offer).collect(),
+            urgent_percent: None,
             excluded_peers: Vec::new(),
             lanes: self.lanes.clone(),
         };

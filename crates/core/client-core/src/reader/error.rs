@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use blindcast_format::{ChunkIdMismatch, HeaderError, ProofError};
+use blindcast_format::{ChunkIdMismatch, HeaderError, PartMismatch, ProofError};
 use blindcast_protocol::{RouterId, locate::Denial, message::VersionMismatch};
 use blindcast_transfer::FetchError;
 
@@ -42,4 +42,6 @@ pub enum ReplyError {
     Proof(#[from] ProofError),
     #[error(transparent)]
     Chunk(#[from] ChunkIdMismatch),
+    #[error(transparent)]
+    Part(#[from] PartMismatch),
 }

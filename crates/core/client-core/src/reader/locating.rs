@@ -24,19 +24,23 @@ impl Reader {
             return self.fail_read(read, Denial::NotOpen.into());
         };
         active.locate_at = Some(now + RETRY_INTERVAL);
-        let mut routers = self.endpoint.list_routers();
+        let mut routers = self.endpoint.list_request_routers();
         // A router whose reply failed verification is asked again only if there is no other.
         if routers.iter().any(|router| Some(*router) != active.distrusted_router) {
             routers.retain(|router| Some(*router) != active.distrusted_router);
         }
-        if routers.is_empty() || title.header.is_none() {
+        if routers.is_empty() {
             return;
         }
         let router = routers[active.report.locate_count as usize % routers.len()];
-        if active.report.locate_count == 0 {
-            let rtt = self.endpoint.get_gateway_rtt().unwrap_or_default();
-            let margin =
-                if active.mode == ReadMode::Seek { SEEK_HEDGE_MARGIN } else { RETRY_INTERVAL };
+        if let Some(rtt) =
+            self.endpoint.get_gateway_rtt().filter(|_| active.report.locate_count == 0)
+        {
+            let margin = if active.options.mode == ReadMode::Seek {
+                SEEK_HEDGE_MARGIN
+            } else {
+                RETRY_INTERVAL
+            };
             active.locate_at = Some(now + rtt.mul_f64(1.25) + margin);
         }
         if active.offers.is_empty() && active.parts.is_empty() {
@@ -62,7 +66,8 @@ impl Reader {
             request: RequestId(read.0),
             root: active.root,
             chunks: active.positions.clone(),
-            mode: active.mode,
+            mode: active.options.mode,
+            urgent_percent: active.parts.is_empty().then_some(active.options.urgent_percent),
             offers: active.offers.clone(),
             excluded_peers: connected_peers
                 .into_iter()
@@ -81,7 +86,7 @@ impl Reader {
 
     /// Repeats the requests that were never sent, or whose router is gone.
     pub(crate) fn resend_lost_locates(&mut self, now: Timestamp) {
-        let routers = self.endpoint.list_routers();
+        let routers = self.endpoint.list_request_routers();
         let waiting = self.reads.iter().filter(|(_, active)| active.locate_at.is_some());
         let lost = waiting.filter(|(_, active)| {
             active.asked_router.is_none_or(|(router, _)| !routers.contains(&router))
@@ -122,12 +127,18 @@ impl Reader {
         if !matches!(denial, Denial::NotOpen | Denial::Unavailable) {
             return self.fail_read(read, denial.into());
         }
-        active.last_error = Some(denial.into());
+        (active.last_error, active.asked_router) = (Some(denial.into()), None);
         let root = active.root;
         self.reopen_title(now, root, router);
     }
 
-    pub(crate) fn handle_located(&mut self, now: Timestamp, router: RouterId, located: Located) {
+    /// Removes from `located` the pushes that the read uses.
+    pub(crate) fn handle_located(
+        &mut self,
+        now: Timestamp,
+        router: RouterId,
+        located: &mut Located,
+    ) {
         let read = ReadId(located.request.0);
         let Some(active) = self.reads.get_mut(&read).filter(|active| active.locate_at.is_some())
         else {
@@ -146,7 +157,7 @@ impl Reader {
         (active.locate_at, active.renew_at) = (None, Some(now + RENEWAL_INTERVAL));
         self.endpoint.add_capability(now, located.capability.clone());
         match active.start_fetches(now, router, header, located, &title.lanes, &mut self.endpoint) {
-            Ok(()) if active.mode == ReadMode::Prepare => self.cancel(read),
+            Ok(()) if active.options.mode == ReadMode::Prepare => self.cancel(read),
             Ok(()) => {}
             Err(cause) => self.retry_read(now, read, ReadError::from_reply(router, cause)),
         }

@@ -4,6 +4,7 @@
 mod downlink_probe;
 mod error;
 mod locating;
+mod progress;
 mod read;
 mod titles;
 
@@ -12,10 +13,11 @@ use std::{
     time::Duration,
 };
 
-use blindcast_format::{MerkleRoot, Ticket, VerifiedChunk, VerifiedHeader};
+use blindcast_format::{MerkleRoot, Ticket, VerifiedChunk, VerifiedHeader, VerifiedPart};
 pub use blindcast_protocol::locate::{ChunkPosition, Denial, ReadMode};
 use blindcast_protocol::{
     Input, Message, Node, Output, Priority, RequestId, RouterId, Timestamp, locate::LocateMessage,
+    transfer::TransferMessage,
 };
 use blindcast_transfer::{Endpoint, EndpointEvent};
 pub use blindcast_transfer::{EndpointConfig, TransferTotals};
@@ -31,6 +33,24 @@ const PREPARED_OFFER_COUNT: usize = 12;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReadId(pub u64);
 
+/// Reads whose best rate is the downlink's. A slow source or an outage lowers only some of them.
+const RATE_SAMPLE_COUNT: usize = 3;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReadOptions {
+    pub mode: ReadMode,
+    /// For playback: bytes that data channels would deliver later than this are relayed.
+    pub deadline: Option<Duration>,
+    /// For a seek: the share of the bytes that the first frame needs.
+    pub urgent_percent: u8,
+}
+
+impl ReadOptions {
+    pub fn new(mode: ReadMode) -> Self {
+        Self { mode, deadline: None, urgent_percent: 0 }
+    }
+}
+
 #[derive(Debug)]
 pub enum ReaderEvent {
     /// Answers each [`Reader::open_title`], unless `OpenFailed` does.
@@ -40,6 +60,12 @@ pub enum ReaderEvent {
     OpenFailed {
         root: MerkleRoot,
         error: ReadError,
+    },
+    /// The next bytes of the chunk at `index` of a seek. They cover every chunk before `ReadCompleted`.
+    ReadProgressed {
+        read: ReadId,
+        index: usize,
+        part: VerifiedPart,
     },
     /// `chunks` are in the order of the request.
     ReadCompleted {
@@ -79,6 +105,8 @@ pub struct Reader {
     titles: BTreeMap<MerkleRoot, Title>,
     reads: BTreeMap<ReadId, ActiveRead>,
     downlink_probe: DownlinkProbe,
+    /// Bytes per second during the latest reads.
+    rate_samples: VecDeque<f64>,
     last_request: u64,
     events: VecDeque<ReaderEvent>,
 }
@@ -93,6 +121,7 @@ impl Reader {
             titles: BTreeMap::new(),
             reads: BTreeMap::new(),
             downlink_probe: DownlinkProbe::default(),
+            rate_samples: VecDeque::new(),
             last_request: 0,
             events: VecDeque::new(),
         }
@@ -100,6 +129,23 @@ impl Reader {
 
     pub fn get_endpoint(&self) -> &Endpoint {
         &self.endpoint
+    }
+
+    /// Returns the delivery rate of all paths together, once a read has measured it.
+    pub fn get_downlink_bytes_per_s(&self) -> Option<f64> {
+        self.rate_samples.iter().copied().reduce(f64::max)
+    }
+
+    fn record_rate(&mut self, bytes_per_s: f64) {
+        self.rate_samples.truncate(RATE_SAMPLE_COUNT - 1);
+        self.rate_samples.push_front(bytes_per_s);
+    }
+
+    /// Lets a reader that started as relay-only open data channels, and sets whether it shares.
+    pub fn allow_peers(&mut self, now: Timestamp, is_caching: bool) {
+        self.endpoint.allow_peers(now, is_caching);
+        self.offer_sharing();
+        self.process_endpoint_events(now);
     }
 
     /// Opens the ticket's revision. For an open revision it replaces the ticket, and reads go on.
@@ -115,8 +161,18 @@ impl Reader {
         chunks: &[ChunkPosition],
         mode: ReadMode,
     ) -> ReadId {
+        self.read_with_options(now, root, chunks, ReadOptions::new(mode))
+    }
+
+    pub fn read_with_options(
+        &mut self,
+        now: Timestamp,
+        root: MerkleRoot,
+        chunks: &[ChunkPosition],
+        options: ReadOptions,
+    ) -> ReadId {
         let read = ReadId(self.allocate_request().0);
-        self.reads.insert(read, ActiveRead::new(now, root, chunks.to_vec(), mode));
+        self.reads.insert(read, ActiveRead::new(now, root, chunks.to_vec(), options));
         self.send_locate(now, read);
         self.process_endpoint_events(now);
         read
@@ -141,7 +197,7 @@ impl Reader {
     }
 
     fn fail_read(&mut self, read: ReadId, error: ReadError) {
-        if self.reads.get(&read).is_some_and(|active| active.mode != ReadMode::Prepare) {
+        if self.reads.get(&read).is_some_and(|active| active.options.mode != ReadMode::Prepare) {
             self.events.push_back(ReaderEvent::ReadFailed { read, error });
         }
         self.cancel(read);
@@ -162,7 +218,7 @@ impl Reader {
         }
         while let Some(event) = self.endpoint.poll_event() {
             match event {
-                EndpointEvent::SessionsChanged { .. } => {
+                EndpointEvent::SessionsChanged { .. } | EndpointEvent::HelloSent { .. } => {
                     self.open_titles_on_new_routers(now);
                     self.resend_lost_locates(now);
                     self.offer_sharing();
@@ -174,6 +230,7 @@ impl Reader {
                 EndpointEvent::FetchCompleted { fetch, payload, report } => {
                     self.handle_fetch_completed(now, fetch, &payload, report)
                 }
+                EndpointEvent::FetchProgressed { fetch } => self.handle_fetch_progress(now, fetch),
                 EndpointEvent::FetchStarved { fetch } => {
                     self.find_read(fetch).into_iter().for_each(|read| self.send_locate(now, read));
                 }
@@ -206,7 +263,14 @@ impl Reader {
             LocateMessage::OpenRefused { request, denial } => {
                 self.handle_opened(now, router, request, Err(denial))
             }
-            LocateMessage::Located(located) => self.handle_located(now, router, *located),
+            LocateMessage::Located(mut located) => {
+                self.handle_located(now, router, &mut located);
+                for push in located.pushes {
+                    let cancel = TransferMessage::Cancel { request: push.request };
+                    self.endpoint.send_to_router(router, Priority::Control, cancel);
+                }
+            }
+            LocateMessage::ChunkTree(tree) => self.handle_chunk_tree(now, &tree),
             LocateMessage::LocateRefused { request, denial } => {
                 self.handle_denial(now, router, ReadId(request.0), denial)
             }

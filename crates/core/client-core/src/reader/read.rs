@@ -13,9 +13,12 @@ use blindcast_protocol::{
     },
     signal::{PreparedOffer, Source},
 };
-use blindcast_transfer::{Endpoint, FetchId, FetchReport, SourceSet};
+use blindcast_transfer::{Endpoint, FetchId, FetchReport, SeekRequest, SourceSet};
 
-use crate::reader::{ReadError, ReadId, ReadReport, Reader, ReaderEvent, ReplyError};
+use crate::reader::{
+    ReadError, ReadId, ReadOptions, ReadReport, Reader, ReaderEvent, ReplyError,
+    progress::ChunkProgress,
+};
 
 /// Bounds the deadline that a router names for a seek.
 const MAX_SEEK_DEADLINE: Duration = Duration::from_millis(1200);
@@ -27,28 +30,31 @@ const PLAYBACK_DEADLINE: Duration = Duration::from_millis(1500);
 const INTERACTIVE_RETRY_DURATION: Duration = Duration::from_secs(6);
 const DOWNLOAD_RETRY_DURATION: Duration = Duration::from_secs(20);
 
+/// The rate of a shorter read shows only the round-trip time.
+const MIN_RATE_SAMPLE_BYTES: u64 = 64 * 1024;
+
 /// One block range of one pack, and the chunks in it.
 #[derive(Debug)]
-struct Span {
+pub(crate) struct Span {
     pack: PackRef,
     blocks: BlockRange,
     /// Index in the read, leaf and byte offset in the pack.
-    chunks: Vec<(usize, VerifiedLeaf, u32)>,
+    pub(crate) chunks: Vec<(usize, VerifiedLeaf, u32)>,
 }
 
 #[derive(Debug)]
 pub(crate) struct Part {
-    fetch: FetchId,
-    span: Span,
+    pub(crate) fetch: FetchId,
+    pub(crate) span: Span,
     /// The router that named the location.
-    router: RouterId,
+    pub(crate) router: RouterId,
 }
 
 #[derive(Debug)]
 pub(crate) struct ActiveRead {
     pub(crate) root: MerkleRoot,
     pub(crate) positions: Vec<ChunkPosition>,
-    pub(crate) mode: ReadMode,
+    pub(crate) options: ReadOptions,
     started_at: Timestamp,
     pub(crate) fails_at: Timestamp,
     /// When to send the next locate request. `None` while no reply is needed.
@@ -61,6 +67,10 @@ pub(crate) struct ActiveRead {
     pub(crate) offers: Vec<PreparedOffer>,
     pub(crate) parts: Vec<Part>,
     chunks: Vec<Option<VerifiedChunk>>,
+    /// Of each chunk of a seek. Empty for other reads.
+    pub(crate) progress: Vec<ChunkProgress>,
+    /// What the endpoint had received when the fetches started.
+    earlier_received_bytes: u64,
     pub(crate) last_error: Option<ReadError>,
     pub(crate) report: ReadReport,
 }
@@ -70,8 +80,10 @@ impl ActiveRead {
         now: Timestamp,
         root: MerkleRoot,
         positions: Vec<ChunkPosition>,
-        mode: ReadMode,
+        options: ReadOptions,
     ) -> Self {
+        let mode = options.mode;
+        let progress_count = if mode == ReadMode::Seek { positions.len() } else { 0 };
         let retry_duration = if mode == ReadMode::Download {
             DOWNLOAD_RETRY_DURATION
         } else {
@@ -80,8 +92,10 @@ impl ActiveRead {
         Self {
             root,
             chunks: vec![None; positions.len()],
+            progress: vec![ChunkProgress::default(); progress_count],
+            earlier_received_bytes: 0,
             positions,
-            mode,
+            options,
             started_at: now,
             fails_at: now + retry_duration,
             locate_at: None,
@@ -109,7 +123,7 @@ impl ActiveRead {
         now: Timestamp,
         router: RouterId,
         header: &VerifiedHeader,
-        located: Located,
+        located: &mut Located,
         lanes: &[Option<Source>],
         endpoint: &mut Endpoint,
     ) -> Result<(), ReplyError> {
@@ -127,29 +141,44 @@ impl ActiveRead {
             });
             return Ok(());
         }
+        self.earlier_received_bytes = endpoint.get_totals().received_bytes;
         self.report.located = now - self.started_at;
-        for span in self.list_missing_spans(header, &located)? {
+        for span in self.list_missing_spans(header, located)? {
             let sources = get_sources(&span.pack);
             self.report.is_cached |= sources.is_hot;
-            let deadline = match self.mode {
+            let Span { pack, blocks, .. } = span;
+            let fetch = match self.options.mode {
                 ReadMode::Seek => {
-                    Some(self.started_at + located.seek_deadline.min(MAX_SEEK_DEADLINE))
+                    let push = located
+                        .pushes
+                        .extract_if(.., |push| (push.pack, push.blocks) == (pack, blocks))
+                        .next();
+                    let deadline = self.started_at + located.seek_deadline.min(MAX_SEEK_DEADLINE);
+                    let (chunks, push) =
+                        (&located.chunks, push.as_ref().map(|push| (router, push)));
+                    endpoint.start_seek(
+                        now,
+                        SeekRequest { pack, blocks, chunks, sources, deadline, push },
+                    )
                 }
-                ReadMode::Playback => Some(self.started_at + PLAYBACK_DEADLINE),
-                ReadMode::Download => None,
+                mode @ (ReadMode::Playback | ReadMode::Download) => {
+                    let deadline = (mode == ReadMode::Playback).then(|| {
+                        self.started_at + self.options.deadline.unwrap_or(PLAYBACK_DEADLINE)
+                    });
+                    endpoint.start_fetch_with_deadline(
+                        now,
+                        pack,
+                        blocks,
+                        mode.get_priority(),
+                        sources,
+                        deadline,
+                    )
+                }
                 ReadMode::Prepare => {
                     endpoint.connect_sources(now, &sources);
                     continue;
                 }
             };
-            let fetch = endpoint.start_fetch_with_deadline(
-                now,
-                span.pack,
-                span.blocks,
-                self.mode.get_priority(),
-                sources,
-                deadline,
-            );
             self.parts.push(Part { fetch, span, router });
         }
         Ok(())
@@ -239,15 +268,30 @@ impl Reader {
         if let Err(error) = active.complete_part(fetch, payload, report) {
             return self.retry_read(now, read, error);
         }
+        for (index, (progress, chunk)) in active.progress.iter_mut().zip(&active.chunks).enumerate()
+        {
+            let part = chunk.as_ref().and_then(|chunk| progress.release_remainder(chunk));
+            self.events.extend(part.map(|part| ReaderEvent::ReadProgressed { read, index, part }));
+        }
         if active.parts.is_empty() {
             let chunks = active.chunks.drain(..).flatten().collect();
             let report = ReadReport { completed: now - active.started_at, ..active.report };
-            if active.mode == ReadMode::Seek {
+            if active.options.mode == ReadMode::Seek {
                 let latency_ms = report.completed.as_millis().try_into().unwrap_or(u16::MAX);
                 self.endpoint.send_to_gateway(
                     Priority::Control,
                     LocateMessage::SeekCompleted { latency_ms },
                 );
+            }
+            // Concurrent reads count too. Slices complete in bursts, which the second term allows for.
+            let received_bytes =
+                self.endpoint.get_totals().received_bytes - active.earlier_received_bytes;
+            let duration = report
+                .completed
+                .saturating_sub(report.first_slice)
+                .max(report.completed.saturating_sub(report.located) / 2);
+            if received_bytes >= MIN_RATE_SAMPLE_BYTES && !duration.is_zero() {
+                self.record_rate(received_bytes as f64 / duration.as_secs_f64());
             }
             self.cancel(read);
             self.events.push_back(ReaderEvent::ReadCompleted { read, chunks, report });

@@ -96,7 +96,7 @@ impl Reader {
     pub(crate) fn open_titles_on_new_routers(&mut self, now: Timestamp) {
         let check_at =
             now + 2 * self.endpoint.get_gateway_rtt().unwrap_or_default() + OPEN_REPLY_MARGIN;
-        let routers = self.endpoint.list_routers();
+        let routers = self.endpoint.list_request_routers();
         for title in self.titles.values_mut() {
             for &router in routers.iter().filter(|router| !title.routers.contains(router)) {
                 let (ticket, needs_header) =

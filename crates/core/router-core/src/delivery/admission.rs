@@ -83,7 +83,7 @@ impl Delivery {
     }
 
     /// Checks the limits, and lowers the priority of an excessive read.
-    fn admit_session_read(
+    pub(super) fn admit_session_read(
         &mut self,
         context: &mut Context,
         link: LinkId,

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use blindcast_protocol::Timestamp;
 
+use crate::Allowance;
+
 /// Bytes that the router may send for each byte that its viewers request.
 const EGRESS_SHARE: f64 = 0.07;
 
@@ -33,6 +35,14 @@ pub(super) const MAX_IDLE_BACKLOG: Duration = Duration::from_millis(100);
 /// Bounds the reservations, which canceled reads do not return.
 const MAX_RESERVATION: Duration = Duration::from_millis(600);
 
+/// Reserved egress up to which a router pushes the starts of seeks.
+const MAX_PUSH_BACKLOG: Duration = Duration::from_millis(200);
+
+/// Share of the uplink for the parts of seeks that are not urgent, and seconds of it that may be
+/// used at once.
+const SPARE_UPLINK_SHARE: f64 = 0.05;
+const SPARE_BURST_DURATION_S: f64 = 4.0;
+
 pub(super) struct EgressBudget {
     uplink_bytes_per_s: f64,
     /// From 0 to 1.
@@ -41,6 +51,7 @@ pub(super) struct EgressBudget {
     busy_until: Timestamp,
     /// When the credit so far would have accrued at the highest rate.
     earned_until: Timestamp,
+    spare: Allowance,
 }
 
 impl EgressBudget {
@@ -48,6 +59,7 @@ impl EgressBudget {
         Self {
             uplink_bytes_per_s: uplink_bytes_per_s as f64,
             credit: 0.5,
+            spare: Allowance::default(),
             busy_until: Timestamp::default(),
             earned_until: Timestamp::default(),
         }
@@ -76,6 +88,23 @@ impl EgressBudget {
     pub(super) fn reserve_egress(&mut self, now: Timestamp, byte_count: u32) {
         let duration = Duration::from_secs_f64(f64::from(byte_count) / self.uplink_bytes_per_s);
         self.busy_until = (self.busy_until.max(now) + duration).min(now + MAX_RESERVATION);
+    }
+
+    /// Returns the most bytes to push for one seek.
+    pub(super) fn get_push_length(&self, now: Timestamp) -> usize {
+        (MAX_PUSH_BACKLOG.saturating_sub(self.busy_until - now).as_secs_f64()
+            * self.uplink_bytes_per_s) as usize
+    }
+
+    /// Returns whether to push `byte_count` bytes that are not urgent.
+    pub(super) fn try_spend_spare(&mut self, now: Timestamp, byte_count: usize) -> bool {
+        let bytes_per_s = SPARE_UPLINK_SHARE * self.uplink_bytes_per_s;
+        self.spare.try_spend(
+            now,
+            byte_count as f64,
+            bytes_per_s,
+            bytes_per_s * SPARE_BURST_DURATION_S,
+        )
     }
 
     pub(super) fn is_idle(&self, now: Timestamp) -> bool {

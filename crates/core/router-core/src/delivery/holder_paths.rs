@@ -43,8 +43,18 @@ pub(super) fn build_paths(
         bytes_per_s: source.get_payload_bytes_per_s(),
         expected_open_at: None,
         reserved_until: Timestamp::default(),
+        is_persistent: true,
         affinity: None,
         shared_uplink: None,
+    };
+    let create_shortest_path = |source: &Source| {
+        let link = context.network.find_route(&source.address)?;
+        let is_local = context.network.get_peer_link(source.get_id()) == Some(link);
+        Some(create_path(
+            link,
+            if is_local { ReadOrigin::Store } else { ReadOrigin::Relay(source.address) },
+            source,
+        ))
     };
     if let ReadOrigin::Relay(address) = origin {
         // There is no choice of path, so its speed is irrelevant.
@@ -56,14 +66,15 @@ pub(super) fn build_paths(
             nat: Default::default(),
             is_fallback: false,
         };
-        let Some(link) = context.network.find_route(&address) else { return Vec::new() };
-        let is_local = context.network.get_peer_link(address.id) == Some(link);
-        return vec![create_path(link, if is_local { ReadOrigin::Store } else { origin }, &source)];
+        return Vec::from_iter(create_shortest_path(&source));
     }
     let uplink_bytes_per_s = context.network.get_uplink_bytes_per_s();
     let mut holders = context.storage.get_sources(pack.serial);
     if !is_starved && holders.iter().any(|holder| !holder.is_fallback) {
         holders.retain(|holder| !holder.is_fallback);
+    }
+    if origin == ReadOrigin::Holders {
+        return holders.iter().filter_map(create_shortest_path).collect();
     }
     holders.sort_by_key(Source::get_id);
     // Both routers of a holder carry a part of its share, which spreads their egress.

@@ -1,6 +1,6 @@
 //! Answers a reader's request with proofs and sources, and forwards its offers to those sources.
 
-use blindcast_format::{BlockRange, LocatedChunk, PackRef, PeerId};
+use blindcast_format::{BLOCK_LENGTH, BlockRange, LocatedChunk, PackRef, PeerId};
 use blindcast_protocol::{
     LinkId, PeerAddress,
     capability::ReadGrant,
@@ -11,8 +11,9 @@ use blindcast_protocol::{
     nat::NatProfile,
     signal::{SignalBody, SignalMessage, Source},
 };
+use blindcast_transfer::UNIT_BLOCK_COUNT;
 
-use super::Delivery;
+use super::{Delivery, chunk_trees::list_tree_requests};
 use crate::{context::Context, network::Sender};
 
 /// A new channel delivers this much in four round trips, so a further one would gain little.
@@ -38,6 +39,10 @@ impl Delivery {
                 );
             }
         };
+        let urgent_percent = locate.urgent_percent.filter(|_| locate.mode == ReadMode::Seek);
+        let (pushes, tree_requests) = urgent_percent.map_or_else(Default::default, |percent| {
+            (self.plan_pushes(context, link, percent, &mut located), list_tree_requests(&located))
+        });
         let targets = choose_offer_targets(&locate, &located, context.network.get_nat(link));
         if locate.mode == ReadMode::Seek {
             context.network.pad_reply(link);
@@ -45,6 +50,10 @@ impl Delivery {
         located.forwarded_offers =
             locate.offers.iter().map(|offer| offer.id).zip(targets.iter().copied()).collect();
         context.network.send_control(link, LocateMessage::Located(Box::new(located)));
+        self.chunk_trees.send_trees(context, link, &tree_requests);
+        for (read, urgent_count) in pushes {
+            self.relay.push_blocks(context, link, read, urgent_count);
+        }
         let from =
             PeerAddress { id: peer, gateway: context.network.get_router_id(), standby: None };
         for (offer, to) in locate.offers.into_iter().zip(targets) {
@@ -88,6 +97,9 @@ impl Delivery {
         for &(pack, blocks) in &spans {
             let holders = context.storage.get_sources(pack.serial);
             if matches!(locate.mode, ReadMode::Seek | ReadMode::Playback) {
+                context
+                    .storage
+                    .record_demand(pack.serial, blocks.to_byte_range(pack.length).len() as u64);
                 let is_seek = locate.mode == ReadMode::Seek;
                 let demand = Demand {
                     serial: pack.serial,
@@ -125,6 +137,7 @@ impl Delivery {
             capability: context.network.issue_capability(context.now, grant),
             lanes: Vec::new(),
             forwarded_offers: Vec::new(),
+            pushes: Vec::new(),
             seek_deadline,
         };
         if !locate.lanes.is_empty() {
@@ -158,7 +171,9 @@ fn choose_offer_targets(locate: &Locate, located: &Located, nat: NatProfile) -> 
             holders.push((source, 1));
         }
     }
-    let byte_count = count_bytes(&located.chunks);
+    let pushed_bytes: u32 =
+        located.pushes.iter().map(|push| push.unit_count * UNIT_BLOCK_COUNT * BLOCK_LENGTH).sum();
+    let byte_count = count_bytes(&located.chunks).saturating_sub(pushed_bytes.into());
     let is_seek = matches!(locate.mode, ReadMode::Seek | ReadMode::Prepare);
     let channel_count = if is_seek {
         locate.offers.len().min((byte_count / MIN_CHANNEL_BYTES) as usize)

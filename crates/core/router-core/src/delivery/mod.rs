@@ -4,6 +4,7 @@ mod access;
 mod admission;
 mod announce;
 mod budget;
+mod chunk_trees;
 mod downlink_probe;
 mod heat;
 mod holder_paths;
@@ -11,6 +12,7 @@ mod hot;
 mod lane;
 mod lanes;
 mod locate;
+mod push;
 mod relay;
 mod signaling;
 
@@ -25,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::lanes::HotTitle;
 use self::{
-    access::Access, admission::SessionAllowances, announce::Announcements,
+    access::Access, admission::SessionAllowances, announce::Announcements, chunk_trees::ChunkTrees,
     downlink_probe::ProbeQueue, heat::Heat, lanes::Lanes, relay::Relay, signaling::ProbeTargets,
 };
 use crate::{CatalogToken, RouterConfig, context::Context, network::Sender};
@@ -66,6 +68,7 @@ pub(crate) struct Delivery {
     allowances: FxHashMap<LinkId, SessionAllowances>,
     announcements: Announcements,
     probes: ProbeQueue,
+    chunk_trees: ChunkTrees,
     heat: Heat,
     lanes: Lanes,
     probe_targets: ProbeTargets,
@@ -82,6 +85,7 @@ impl Delivery {
             authorizer: ReadAuthorizer::default(),
             allowances: FxHashMap::default(),
             announcements: Announcements::default(),
+            chunk_trees: ChunkTrees::default(),
             probes: ProbeQueue::new(uplink_bytes_per_s),
             heat: Heat::default(),
             lanes: Lanes::new(uplink_bytes_per_s),
@@ -109,6 +113,12 @@ impl Delivery {
             }
             (Message::Locate(LocateMessage::Announce { root }), Sender::Router(_)) => {
                 self.warm_premiere(context, root)
+            }
+            (Message::Locate(LocateMessage::ReadChunkTree(request)), Sender::Router(_)) => {
+                self.chunk_trees.send_trees(context, link, &[*request])
+            }
+            (Message::Locate(LocateMessage::ChunkTree(tree)), _) => {
+                self.chunk_trees.handle_tree(context, tree)
             }
             (Message::Locate(message), Sender::Peer(peer)) => match message {
                 LocateMessage::Open { request, ticket, needs_header } => {
@@ -173,6 +183,7 @@ impl Delivery {
         if self.sweep_at <= context.now {
             self.sweep_at = context.now + SWEEP_INTERVAL;
             self.heat.remove_expired(context.now);
+            self.chunk_trees.remove_expired(context.now);
             self.lanes.remove_expired(context.now);
             self.announcements.remove_expired(context.now);
         }

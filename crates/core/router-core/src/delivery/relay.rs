@@ -60,9 +60,21 @@ impl Relay {
         self.flush(context);
     }
 
+    /// Serves an admitted read whose slices after the first `urgent_count` yield to other seeks.
+    pub(super) fn push_blocks(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        read: Read,
+        urgent_count: usize,
+    ) {
+        self.serve_read(context, Some(link), read, urgent_count);
+        self.flush(context);
+    }
+
     /// Starts to fill the cache, for readers whose requests are a round trip away.
     pub(super) fn prefetch(&mut self, context: &mut Context, read: Read) {
-        self.serve_read(context, None, read);
+        self.serve_read(context, None, read, usize::MAX);
         self.flush(context);
     }
 
@@ -84,7 +96,7 @@ impl Relay {
 
     fn dispatch(&mut self, context: &Context, link: LinkId, message: TransferMessage) {
         match message {
-            TransferMessage::Read(read) => self.serve_read(context, Some(link), *read),
+            TransferMessage::Read(read) => self.serve_read(context, Some(link), *read, usize::MAX),
             TransferMessage::Cancel { request } => {
                 let fills = self.proxy.cancel_reads(link, Some(request), &mut self.outbox);
                 self.cancel_fills(fills);
@@ -93,8 +105,16 @@ impl Relay {
         }
     }
 
-    fn serve_read(&mut self, context: &Context, link: Option<LinkId>, read: Read) {
-        if let Some(upstream) = self.proxy.handle_read(link, read, &mut self.outbox) {
+    fn serve_read(
+        &mut self,
+        context: &Context,
+        link: Option<LinkId>,
+        read: Read,
+        urgent_count: usize,
+    ) {
+        if let Some(upstream) =
+            self.proxy.handle_split_read(link, read, urgent_count, &mut self.outbox)
+        {
             let paths = build_paths(context, &upstream.pack, upstream.origin, false);
             let spec = upstream.to_fetch_spec();
             let fetch = self.fetcher.start(context.now, spec, paths, &mut self.outbox);

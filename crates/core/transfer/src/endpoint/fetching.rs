@@ -6,6 +6,7 @@ use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef, Payload, VerifiedSlice
 use blindcast_protocol::{
     Priority, Timestamp,
     capability::SignedCapability,
+    locate::Push,
     signal::Source,
     transfer::{RefusalReason, SourceFault},
 };
@@ -64,7 +65,8 @@ pub(super) struct ActiveFetch {
     pub(super) priority: Priority,
     is_starved: bool,
     corrupt_count: usize,
-    slices: Vec<VerifiedSlice>,
+    pub(super) slices: Vec<VerifiedSlice>,
+    pub(super) is_reporting_progress: bool,
 }
 
 impl Endpoint {
@@ -109,7 +111,7 @@ impl Endpoint {
         let capability = self.capabilities.find(pack.serial, blocks);
         let spec =
             FetchSpec { pack, units, priority, is_interactive: deadline.is_some(), capability };
-        let fetch = self.register_fetch(now, spec, sources, deadline, slices);
+        let fetch = self.register_fetch(now, (spec, None), sources, deadline, slices);
         self.process_changes(now);
         fetch
     }
@@ -186,15 +188,20 @@ impl Endpoint {
         let deadline = if is_racing { now } else { now + FILL_HEDGE_DELAY };
         let lanes = self.parent.map(Some).into_iter().collect();
         let sources = SourceSet { holders: Vec::new(), lanes, is_hot: true };
-        let fetch =
-            self.register_fetch(now, read.to_fetch_spec(), sources, Some(deadline), Vec::new());
+        let fetch = self.register_fetch(
+            now,
+            (read.to_fetch_spec(), None),
+            sources,
+            Some(deadline),
+            Vec::new(),
+        );
         self.proxy.register_fill(fetch, read);
     }
 
-    fn register_fetch(
+    pub(super) fn register_fetch(
         &mut self,
         now: Timestamp,
-        spec: FetchSpec,
+        (spec, push): (FetchSpec, Option<(Path, &Push)>),
         sources: SourceSet,
         deadline: Option<Timestamp>,
         slices: Vec<VerifiedSlice>,
@@ -205,10 +212,12 @@ impl Endpoint {
             spec.units.iter().map(|unit| u64::from(unit.len() * BLOCK_LENGTH)).sum();
         let paths = self.build_paths(now, &sources, deadline, false);
         let priority = spec.priority;
-        let fetch = self.fetcher.start(now, spec, paths, &mut self.outbox);
+        let fetch = self.fetcher.create_job(now, spec, push);
+        self.fetcher.add_paths(now, fetch, paths, &mut self.outbox);
         self.fetches.insert(
             fetch,
             ActiveFetch {
+                is_reporting_progress: false,
                 pack,
                 sources,
                 deadline,
@@ -299,6 +308,9 @@ impl Endpoint {
             }
             active.verified_bytes += slice.get_payload().len() as u64;
             active.slices.push(slice);
+            self.events.extend(
+                active.is_reporting_progress.then_some(EndpointEvent::FetchProgressed { fetch }),
+            );
         }
     }
 

@@ -3,6 +3,7 @@
 mod bulk;
 mod fetching;
 mod pacing;
+mod seeking;
 mod serving;
 
 use std::{
@@ -27,6 +28,7 @@ use serde::Serialize;
 use self::{bulk::RetainedBlocks, fetching::ActiveFetch};
 pub use self::{
     fetching::{FetchError, FetchRequest},
+    seeking::{SeekRequest, list_seek_units},
     serving::ReadToken,
 };
 use crate::{
@@ -35,6 +37,7 @@ use crate::{
     authorization::{CapabilityStore, ReportedClocks},
     dialer::Dialer,
     failures::RecentFailures,
+    reachability::Reachability,
     sessions::Sessions,
 };
 
@@ -56,6 +59,8 @@ pub struct EndpointConfig {
     pub is_relay_only: bool,
     /// Serves hot content from memory when a router sends readers here.
     pub is_caching: bool,
+    /// Tries `router_urls` in their order. Otherwise the order is random, which balances the routers.
+    pub is_url_order_kept: bool,
 }
 
 impl EndpointConfig {
@@ -67,6 +72,7 @@ impl EndpointConfig {
             seed,
             is_relay_only: false,
             is_caching: role == Role::Tab,
+            is_url_order_kept: false,
         }
     }
 }
@@ -76,6 +82,10 @@ pub enum EndpointEvent {
     /// The gateway or the standby changed. `address` is `None` while there is no session.
     SessionsChanged {
         address: Option<PeerAddress>,
+    },
+    /// Requests to `router` may follow the hello, a round trip before the first session starts.
+    HelloSent {
+        router: RouterId,
     },
     SessionRefused {
         reason: String,
@@ -98,6 +108,10 @@ pub enum EndpointEvent {
         fetch: FetchId,
         payload: Payload,
         report: FetchReport,
+    },
+    /// A seek has further verified blocks.
+    FetchProgressed {
+        fetch: FetchId,
     },
     /// The fetch has made no progress for a while. More sources would help.
     FetchStarved {
@@ -203,6 +217,7 @@ impl Endpoint {
             outbox: Outbox::default(),
             events: VecDeque::new(),
         };
+        endpoint.sessions.is_url_order_kept = config.is_url_order_kept;
         endpoint.sessions.connect(now, &mut endpoint.outbox);
         endpoint.process_changes(now);
         endpoint
@@ -219,6 +234,23 @@ impl Endpoint {
     /// Returns the gateway, then the standby.
     pub fn list_routers(&self) -> Vec<RouterId> {
         self.sessions.list().iter().map(|session| session.router).collect()
+    }
+
+    /// Like [`Self::list_routers`], but before the first session returns the router that has the hello.
+    pub fn list_request_routers(&self) -> Vec<RouterId> {
+        self.sessions
+            .get_first_greeted()
+            .map_or_else(|| self.list_routers(), |(router, _)| vec![router])
+    }
+
+    /// Ends `EndpointConfig::is_relay_only`, and replaces `EndpointConfig::is_caching`.
+    pub fn allow_peers(&mut self, now: Timestamp, is_caching: bool) {
+        self.is_caching = is_caching;
+        if std::mem::take(&mut self.is_relay_only) {
+            self.dialer.reachability = Reachability::new(false);
+            self.dialer.reachability.handle_session_started(now);
+        }
+        self.process_changes(now);
     }
 
     pub fn get_cluster_id(&self) -> Option<ClusterId> {
@@ -275,7 +307,9 @@ impl Endpoint {
         message: impl Into<Message>,
     ) -> bool {
         let session = self.sessions.list().iter().find(|session| session.router == router);
-        session.map(|session| self.outbox.send(session.link, priority, message)).is_some()
+        let greeted = self.sessions.get_first_greeted().filter(|greeted| greeted.0 == router);
+        let link = session.map(|session| session.link).or(greeted.map(|(_, link)| link));
+        link.map(|link| self.outbox.send(link, priority, message)).is_some()
     }
 
     pub fn push_output(&mut self, output: Output) {
@@ -334,7 +368,13 @@ impl Endpoint {
         let router = self.sessions.record_traffic(now, link);
         match (message, router) {
             (Message::Session(message), _) => {
+                let is_challenge = matches!(message, SessionMessage::Challenge { .. });
                 let refusal = self.sessions.handle_message(now, link, message, &mut self.outbox);
+                let greeted = self
+                    .sessions
+                    .get_first_greeted()
+                    .filter(|greeted| is_challenge && greeted.1 == link);
+                self.events.extend(greeted.map(|(router, _)| EndpointEvent::HelloSent { router }));
                 self.events.extend(refusal.map(|reason| EndpointEvent::SessionRefused { reason }));
             }
             (Message::Incompatible(mismatch), _) => {
@@ -388,6 +428,9 @@ impl Endpoint {
                 } else {
                     self.dialer.nat.handle_targets(now, &targets, &mut self.outbox);
                 }
+            }
+            (Message::Locate(LocateMessage::ReadChunkTree(request)), Some(_)) => {
+                self.handle_tree_request(link, &request)
             }
             (Message::Locate(LocateMessage::SetParent(parent)), Some(_)) => self.parent = parent,
             (message, Some(router)) => {

@@ -1,8 +1,9 @@
 //! Answers reads from the owner's store or from the memory cache.
 
-use blindcast_format::{BLOCK_LENGTH, BlockRange, Slice};
+use blindcast_format::{BLOCK_LENGTH, BlockRange, ChunkTree, MAX_CHUNK_LENGTH, Slice};
 use blindcast_protocol::{
     LinkId, Priority, RequestId, Timestamp,
+    locate::{LocateMessage, TreeRequest},
     transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 
@@ -22,6 +23,8 @@ pub struct ReadToken {
     request: RequestId,
     priority: Priority,
     block_count: u32,
+    /// The offset in the slice, and the length, of a chunk whose tree is sent instead of the slice.
+    chunk: Option<(u32, u32)>,
 }
 
 impl ReadToken {
@@ -33,13 +36,19 @@ impl ReadToken {
 impl Endpoint {
     /// Sends `slice`, or reports the pack as missing if it is `None`.
     pub fn complete_read(&mut self, token: ReadToken, slice: Option<Slice>) {
-        let ReadToken { link, request, priority, block_count } = token;
+        let ReadToken { link, request, priority, block_count, chunk } = token;
         self.pending_block_count -= u64::from(block_count);
-        match slice {
-            Some(slice) => {
+        match (slice, chunk) {
+            (Some(slice), Some((offset, length))) => {
+                let end = slice.payload.len().min((offset + length) as usize);
+                let tree = ChunkTree::build(&slice.payload.slice(end.min(offset as usize)..end));
+                self.outbox.send_control(link, LocateMessage::ChunkTree(tree.into()));
+            }
+            (None, Some(_)) => {}
+            (Some(slice), None) => {
                 self.outbox.send(link, priority, TransferMessage::Data { request, slice });
             }
-            None => self.refuse_read(link, request, RefusalReason::Missing),
+            (None, None) => self.refuse_read(link, request, RefusalReason::Missing),
         }
     }
 
@@ -72,7 +81,13 @@ impl Endpoint {
                 self.pending_block_count += u64::from(read.get_block_count());
                 let Read { request, pack, priority, .. } = read;
                 let create_event = |blocks: BlockRange| {
-                    let token = ReadToken { link, request, priority, block_count: blocks.len() };
+                    let token = ReadToken {
+                        link,
+                        request,
+                        priority,
+                        block_count: blocks.len(),
+                        chunk: None,
+                    };
                     EndpointEvent::ReadRequested { token, pack, blocks }
                 };
                 self.events.extend(read.slices.into_iter().map(create_event));
@@ -89,9 +104,10 @@ impl Endpoint {
                     self.start_fill(now, upstream_read);
                 }
             }
-            ReadOrigin::Upstream | ReadOrigin::UpstreamIfIdle | ReadOrigin::Relay(_) => {
-                self.refuse_read(link, read.request, RefusalReason::Denied)
-            }
+            ReadOrigin::Upstream
+            | ReadOrigin::UpstreamIfIdle
+            | ReadOrigin::Relay(_)
+            | ReadOrigin::Holders => self.refuse_read(link, read.request, RefusalReason::Denied),
         }
     }
 
@@ -110,6 +126,23 @@ impl Endpoint {
         }
         let reader = self.dialer.channels.get_peer(link).ok_or(RefusalReason::Denied)?;
         self.authorizer.authorize_read(now, &self.clocks, (link, reader), read)
+    }
+
+    /// `link` must be a router's.
+    pub(super) fn handle_tree_request(&mut self, link: LinkId, request: &TreeRequest) {
+        let TreeRequest { pack, offset, length, .. } = *request;
+        let blocks = BlockRange::cover(offset..offset.saturating_add(length));
+        if self.is_serving && length <= MAX_CHUNK_LENGTH && pack.get_all_blocks().contains(blocks) {
+            self.pending_block_count += u64::from(blocks.len());
+            let token = ReadToken {
+                link,
+                request: RequestId(0),
+                priority: Priority::Seek,
+                block_count: blocks.len(),
+                chunk: Some((offset % BLOCK_LENGTH, length)),
+            };
+            self.events.push_back(EndpointEvent::ReadRequested { token, pack, blocks });
+        }
     }
 
     pub(super) fn handle_prefetch(&mut self, now: Timestamp, read: Read) {

@@ -6,6 +6,7 @@ use blindcast_format::{PackRef, PeerId, Slice};
 use blindcast_protocol::{
     LinkId, Outbox, Priority, Timestamp,
     capability::SignedCapability,
+    locate::Push,
     transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 
@@ -158,7 +159,16 @@ impl Job {
         if !path.is_through_router && path.expected_open_at.is_none() {
             self.report.first_channel_delay.get_or_insert(now - self.started_at);
         }
-        self.paths.push(PathState::new(now, path, estimator));
+        let request = create_request_id(self.id, self.paths.len());
+        self.paths.push(PathState::new(now, path, request, estimator));
+    }
+
+    pub(super) fn add_pushed_path(&mut self, now: Timestamp, path: Path, push: &Push) {
+        let mut state = PathState::new(now, path, push.request, None);
+        state.is_pushed = true;
+        (0..push.unit_count.min(self.units.len() as u32))
+            .for_each(|unit_index| state.record_request(now, unit_index));
+        self.paths.push(state);
     }
 
     pub(super) fn open_link(&mut self, now: Timestamp, link: LinkId) {
@@ -218,13 +228,17 @@ impl Job {
         events: &mut VecDeque<FetchEvent>,
     ) {
         let blocks = slice.blocks;
-        let unit_index = self.units.partition_point(|unit| unit.blocks.end <= blocks.start);
-        let is_requested =
-            self.units.get(unit_index).is_some_and(|unit| unit.blocks.contains(blocks));
+        let queued = self.paths[path_index].queue.iter().map(|request| request.unit_index as usize);
+        let found_index = queued
+            .clone()
+            .chain(0..self.units.len())
+            .find(|index| self.units[*index].blocks.contains(blocks));
+        let (is_requested, unit_index) =
+            (found_index.is_some(), found_index.or(queued.min()).unwrap_or(0));
         let Some(slice) = is_requested.then(|| slice.verify(&self.pack).ok()).flatten() else {
             // A router verifies what it relays, so its invalid slice is not the holder's fault.
             let is_holder_at_fault = !self.paths[path_index].path.is_through_router;
-            let blocks = self.units[unit_index.min(self.units.len() - 1)].blocks;
+            let blocks = self.units[unit_index].blocks;
             let fault = is_holder_at_fault.then_some(SourceFault::Corrupt { blocks });
             return self.fail_path(path_index, fault, outbox, events);
         };
@@ -319,7 +333,7 @@ impl Job {
     fn cancel_path(&self, path_index: usize, outbox: &mut Outbox) {
         let state = &self.paths[path_index];
         if !state.queue.is_empty() {
-            let request = create_request_id(self.id, path_index);
+            let request = state.request;
             outbox.send_control(state.path.link, TransferMessage::Cancel { request });
         }
     }
@@ -466,7 +480,7 @@ impl Job {
             }
             batch.iter().for_each(|&(_, unit_index)| state.record_request(now, unit_index));
             let read = Read {
-                request: create_request_id(self.id, path_index),
+                request: state.request,
                 pack: self.pack,
                 slices: batch
                     .iter()

@@ -16,6 +16,7 @@ use blindcast_format::{BlockRange, PackRef, PeerId, VerifiedSlice};
 use blindcast_protocol::{
     LinkId, Outbox, Priority, RequestId, Timestamp,
     capability::SignedCapability,
+    locate::Push,
     transfer::{ReadOrigin, TransferMessage},
 };
 use rustc_hash::FxHashMap;
@@ -41,7 +42,7 @@ pub struct FetchId(pub u64);
 #[derive(Debug)]
 pub struct FetchSpec {
     pub pack: PackRef,
-    /// Disjoint, ascending ranges. Each is requested as one slice.
+    /// Disjoint ranges in the order of need. Each is requested as one slice.
     pub units: Vec<BlockRange>,
     pub priority: Priority,
     /// Whether a viewer waits, which justifies duplicate requests for small gains.
@@ -101,6 +102,8 @@ pub struct Fetcher {
     pacer: RequestPacer,
     /// The fetches that wait for the pacer.
     paced: BTreeSet<FetchId>,
+    /// The fetch and the path index of each request that a router started.
+    pushes: FxHashMap<(LinkId, RequestId), (FetchId, usize)>,
     last_fetch: u64,
 }
 
@@ -112,10 +115,27 @@ impl Fetcher {
         paths: Vec<Path>,
         outbox: &mut Outbox,
     ) -> FetchId {
+        let fetch = self.create_job(now, spec, None);
+        self.add_paths(now, fetch, paths, outbox);
+        fetch
+    }
+
+    /// Creates a fetch that requests nothing before [`Self::add_paths`]. Its first units may already
+    /// be on their way over a path.
+    pub(crate) fn create_job(
+        &mut self,
+        now: Timestamp,
+        spec: FetchSpec,
+        push: Option<(Path, &Push)>,
+    ) -> FetchId {
         self.last_fetch += 1;
         let fetch = FetchId(self.last_fetch);
-        self.jobs.insert(fetch, Job::new(now, fetch, spec));
-        self.add_paths(now, fetch, paths, outbox);
+        let mut job = Job::new(now, fetch, spec);
+        if let Some((path, push)) = push {
+            self.pushes.insert((path.link, push.request), (fetch, 0));
+            job.add_pushed_path(now, path, push);
+        }
+        self.jobs.insert(fetch, job);
         fetch
     }
 
@@ -191,6 +211,7 @@ impl Fetcher {
             job.release_window(&mut self.window);
             self.pacer.replace_outstanding(&mut job.repair_bytes, 0);
             self.paced.remove(&fetch);
+            self.pushes.retain(|_, (pushed, _)| *pushed != fetch);
             self.timers.remove(&(job.tick_at, fetch));
             job.cancel_requests(outbox);
         }
@@ -227,8 +248,10 @@ impl Fetcher {
         else {
             return;
         };
-        let fetch = FetchId(request.0 >> PATH_INDEX_BIT_COUNT);
-        let path_index = (request.0 % (1 << PATH_INDEX_BIT_COUNT)) as usize;
+        let (fetch, path_index) = self.pushes.get(&(link, request)).copied().unwrap_or((
+            FetchId(request.0 >> PATH_INDEX_BIT_COUNT),
+            (request.0 % (1 << PATH_INDEX_BIT_COUNT)) as usize,
+        ));
         let Some(job) = self.jobs.get_mut(&fetch) else { return };
         let Some(path) = job.get_path(path_index).filter(|path| path.link == link) else { return };
         match reply {

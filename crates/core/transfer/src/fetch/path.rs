@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use blindcast_format::{BlockRange, PeerId};
-use blindcast_protocol::{LinkId, Timestamp, transfer::ReadOrigin};
+use blindcast_protocol::{LinkId, RequestId, Timestamp, transfer::ReadOrigin};
 
 use super::{UNIT_BLOCK_COUNT, estimator::PathEstimator};
 
@@ -45,6 +45,9 @@ pub struct Path {
     pub expected_open_at: Option<Timestamp>,
     /// The path takes a unit only if paths with an earlier value would deliver it after this time.
     pub reserved_until: Timestamp,
+    /// The link outlives fetches and may have a large congestion window, so the first requests
+    /// are sized by `bytes_per_s`.
+    pub is_persistent: bool,
     pub affinity: Option<Affinity>,
     /// The holder whose uplink this path shares with other paths of the fetch.
     pub shared_uplink: Option<PeerId>,
@@ -60,6 +63,9 @@ pub(super) struct UnitRequest {
 #[derive(Debug)]
 pub(super) struct PathState {
     pub(super) path: Path,
+    pub(super) request: RequestId,
+    /// The router started the request, so its bytes cost no more than those of a channel.
+    pub(super) is_pushed: bool,
     pub(super) is_failed: bool,
     /// The path failed only because its peer left the sources, so it may be added again.
     pub(super) is_removed: bool,
@@ -98,10 +104,17 @@ impl Forecast {
 }
 
 impl PathState {
-    pub(super) fn new(now: Timestamp, path: Path, estimator: Option<PathEstimator>) -> Self {
+    pub(super) fn new(
+        now: Timestamp,
+        path: Path,
+        request: RequestId,
+        estimator: Option<PathEstimator>,
+    ) -> Self {
         Self {
             estimator: estimator.unwrap_or_else(|| PathEstimator::new(path.rtt, path.bytes_per_s)),
             path,
+            request,
+            is_pushed: false,
             is_failed: false,
             is_removed: false,
             paused_until: Timestamp::default(),
@@ -114,6 +127,17 @@ impl PathState {
 
     pub(super) fn is_usable(&self, now: Timestamp) -> bool {
         !self.is_failed && self.paused_until <= now
+    }
+
+    /// Returns the requested bytes that keep the sender busy, even if its rate grows by `gain`.
+    pub(super) fn get_pipeline_bytes(&self, gain: f64) -> f64 {
+        let is_unmeasured = self.path.is_persistent && self.delivered_bytes == 0;
+        let speedup = if is_unmeasured {
+            self.path.bytes_per_s as f64 / self.estimator.get_bytes_per_s()
+        } else {
+            1.0
+        };
+        speedup.max(1.0) * self.estimator.get_pipeline_bytes(gain)
     }
 
     pub(super) fn record_request(&mut self, now: Timestamp, unit_index: u32) {

@@ -192,7 +192,11 @@ impl Planner<'_> {
                 let arrival_s = forecast.predict_arrival_s(planned_bytes);
                 outstanding.extend((unit.missing_mask != 0).then_some(Outstanding {
                     unit_index: request.unit_index,
-                    best: Choice { arrival_s, reserved_s, candidate_index: None },
+                    best: Choice {
+                        arrival_s,
+                        reserved_s: if state.is_pushed { f64::MIN } else { reserved_s },
+                        candidate_index: None,
+                    },
                     copy_count: 1,
                     timed_out_count: forecast.is_timed_out.into(),
                 }));
@@ -243,8 +247,11 @@ impl Planner<'_> {
         } else {
             (BULK_PIPELINE_GAIN, 1)
         };
-        let pipeline_bytes =
-            if is_only_path { MAX_SINGLE_PATH_BYTES } else { estimator.get_pipeline_bytes(gain) };
+        let pipeline_bytes = if is_only_path {
+            MAX_SINGLE_PATH_BYTES
+        } else {
+            candidate.state.get_pipeline_bytes(gain)
+        };
         let added_bytes = estimator.bound_flight_bytes(candidate.planned_bytes + unit_bytes)
             - estimator.bound_flight_bytes(candidate.planned_bytes);
         // A unit is as long as the queue of a slow link, so the window is rounded to the nearest one.

@@ -54,6 +54,7 @@ pub(crate) struct Sessions {
     closed_links: Vec<LinkId>,
     stun_addresses: Vec<String>,
     pub(crate) cluster_id: Option<ClusterId>,
+    pub(crate) is_url_order_kept: bool,
     last_error: Option<String>,
     /// The latest refusal since a session started. It explains more than a later connection error.
     last_refusal: Option<String>,
@@ -83,6 +84,7 @@ impl Sessions {
             closed_links: Vec::new(),
             stun_addresses: Vec::new(),
             cluster_id: None,
+            is_url_order_kept: false,
             last_error: None,
             last_refusal: None,
             required_upgrade: None,
@@ -101,6 +103,13 @@ impl Sessions {
 
     pub(crate) fn list(&self) -> &[Session] {
         &self.sessions
+    }
+
+    /// Returns the attempt that sent its hello first, unless there is a session.
+    pub(crate) fn get_first_greeted(&self) -> Option<(RouterId, LinkId)> {
+        let attempts = self.attempts.iter().filter(|_| self.sessions.is_empty());
+        let greeted = attempts.filter_map(|attempt| Some((attempt.hello?, attempt.link)));
+        greeted.min_by_key(|((_, hello_at), _)| *hello_at).map(|((router, _), link)| (router, link))
     }
 
     pub(crate) fn get_address(&self) -> Option<PeerAddress> {
@@ -428,7 +437,9 @@ impl Sessions {
         {
             urls.retain(|(_, is_across_split)| *is_across_split);
         }
-        let Some((url, _)) = urls.choose(&mut self.rng).cloned() else { return false };
+        let is_ordered = self.is_url_order_kept && self.last_error.is_none();
+        let chosen = if is_ordered { urls.first() } else { urls.choose(&mut self.rng) };
+        let Some((url, _)) = chosen.cloned() else { return false };
         self.open_link(now, url, None, outbox);
         true
     }

@@ -144,9 +144,25 @@ impl Cluster {
         reader: NodeHandle<Reader>,
         positions: &[ChunkPosition],
     ) -> Result<Duration, ReadError> {
+        let mut expected_chunks = vec![None; positions.len()];
         let event = self.world.run_until(TIMEOUT, |world| {
             let mut events = world.take_events(reader).into_iter().map(|(_, event)| event);
-            events.find(|event| !matches!(event, ReaderEvent::TitleOpened { .. }))
+            events.find(|event| {
+                if let ReaderEvent::ReadProgressed { index, part, .. } = event {
+                    assert!(
+                        self.title.is_expected_part(
+                            positions[*index],
+                            part,
+                            &mut expected_chunks[*index]
+                        ),
+                        "P3 (a wrong part was released)"
+                    );
+                }
+                !matches!(
+                    event,
+                    ReaderEvent::TitleOpened { .. } | ReaderEvent::ReadProgressed { .. }
+                )
+            })
         });
         match event {
             Some(ReaderEvent::ReadCompleted { chunks, report, .. }) => {

@@ -57,6 +57,7 @@ impl Peer {
             chunks: vec![position],
             mode: ReadMode::Download,
             offers: Vec::new(),
+            urgent_percent: None,
             excluded_peers: Vec::new(),
             lanes: Vec::new(),
         };

@@ -8,6 +8,7 @@ use std::{
 use blindcast_client_core::reader::{ChunkPosition, Denial, ReadError, ReaderEvent};
 use blindcast_format::{
     PackRef, PackSerial, Payload, Revision, Stripe, TicketId, TrackIndex, VerifiedChunk,
+    VerifiedPart,
 };
 use blindcast_keys::{Link, LinkIssuer, TrackSelection};
 use serde::{Deserialize, Serialize};
@@ -98,19 +99,41 @@ impl SavedTitle {
             .then_some(EventKind::SavedTitleNotFound { title: self.content.title })
     }
 
-    fn is_expected(
+    fn generate_plaintext(&self, (track, segment): ChunkPosition) -> Vec<u8> {
+        let tracks = self.tracks.get_or_init(|| self.content.generate_tracks());
+        let content = &tracks[usize::from(track.0)].segments[segment.0 as usize];
+        let mut plaintext = vec![0; content.length as usize];
+        self.content.fill_plaintext(track, segment, content, &mut plaintext);
+        plaintext
+    }
+
+    /// Compares `part` with the ciphertext of the source, which `expected_chunk` keeps between calls.
+    pub fn is_expected_part(
         &self,
         position @ (track, segment): ChunkPosition,
-        chunk: &VerifiedChunk,
+        part: &VerifiedPart,
+        expected_chunk: &mut Option<Payload>,
     ) -> bool {
+        let expected = expected_chunk.get_or_insert_with(|| {
+            if part.get_payload().as_bytes().is_none() {
+                let (pack, bytes) = self.get_extent(position);
+                return Payload::model(&pack.id, bytes);
+            }
+            let key = self.link.grant.derive_chunk_key(self.revision.get_header(), track, segment);
+            let key = key.expect("the link grants every track");
+            Payload::Bytes(key.encrypt(segment, &self.generate_plaintext(position)).into())
+        });
+        let start = part.get_offset() as usize;
+        let end = start + part.get_payload().len();
+        end <= expected.len() && expected.slice(start..end) == *part.get_payload()
+    }
+
+    fn is_expected(&self, position: ChunkPosition, chunk: &VerifiedChunk) -> bool {
         if chunk.get_payload().as_bytes().is_none() {
             let (pack, bytes) = self.get_extent(position);
             return *chunk.get_payload() == Payload::model(&pack.id, bytes);
         }
-        let tracks = self.tracks.get_or_init(|| self.content.generate_tracks());
-        let content = &tracks[usize::from(track.0)].segments[segment.0 as usize];
-        let mut expected = vec![0; content.length as usize];
-        self.content.fill_plaintext(track, segment, content, &mut expected);
+        let expected = self.generate_plaintext(position);
         self.link
             .grant
             .decrypt_chunk(self.revision.get_header(), chunk)

@@ -70,7 +70,9 @@ impl Verifier {
                 let (read, chunks) = match event {
                     ReaderEvent::ReadCompleted { read, chunks, .. } => (read, Some(chunks)),
                     ReaderEvent::ReadFailed { read, .. } => (read, None),
-                    ReaderEvent::TitleOpened { .. } | ReaderEvent::OpenFailed { .. } => continue,
+                    ReaderEvent::TitleOpened { .. }
+                    | ReaderEvent::OpenFailed { .. }
+                    | ReaderEvent::ReadProgressed { .. } => continue,
                 };
                 for (_, positions) in
                     self.active_reads.extract_if(.., |(active, _)| *active == read)

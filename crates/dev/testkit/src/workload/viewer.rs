@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use blindcast_client_core::reader::{
     ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode, ReadReport, Reader, ReaderEvent,
 };
-use blindcast_format::{BlockRange, SegmentIndex, VerifiedChunk};
+use blindcast_format::{BlockRange, Payload, SegmentIndex, VerifiedChunk, VerifiedPart};
 use blindcast_protocol::{Input, Node, Output, Timestamp};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -39,6 +39,8 @@ struct Seek {
     read: SegmentRead,
     scheduled_at: Timestamp,
     playable: PlayableTime,
+    /// The ciphertext of the source, by chunk.
+    expected_chunks: Vec<Option<Payload>>,
 }
 
 /// Seeks are open loop: one starts on time even if an earlier one has not ended.
@@ -144,7 +146,8 @@ impl Viewer {
         let duration = Duration::from_millis(segments[segment.0 as usize].duration_ms.into());
         let playable = PlayableTime::new(lengths, duration);
         let read = self.read_segment(now, segment, ReadMode::Seek);
-        self.seeks.push(Seek { read, scheduled_at, playable });
+        let expected_chunks = vec![None; self.title.content.get_played_tracks().len()];
+        self.seeks.push(Seek { read, scheduled_at, playable, expected_chunks });
     }
 
     fn count_needed_bytes(&mut self, read: SegmentRead, is_complete: bool) {
@@ -173,6 +176,9 @@ impl Viewer {
                 match event {
                     ReaderEvent::TitleOpened { .. } => self.is_open = true,
                     ReaderEvent::OpenFailed { .. } => self.reopen_at = Some(now + REOPEN_DELAY),
+                    ReaderEvent::ReadProgressed { read, index, part } => {
+                        self.record_part(now, read, index, &part)
+                    }
                     ReaderEvent::ReadCompleted { read, chunks, report } => {
                         self.finish_read(now, read, Ok((chunks, report)))
                     }
@@ -199,6 +205,19 @@ impl Viewer {
             } else {
                 return self.finish_if_idle(now);
             }
+        }
+    }
+
+    fn record_part(&mut self, now: Timestamp, read: ReadId, index: usize, part: &VerifiedPart) {
+        let Some(seek) = self.seeks.iter_mut().find(|seek| seek.read.id == read) else { return };
+        let (start, segment) = (part.get_offset(), seek.read.segment);
+        seek.playable.add_range(now, index, start..start + part.get_payload().len() as u32);
+        let track = self.title.content.get_played_tracks()[index];
+        if !self.title.is_expected_part((track, segment), part, &mut seek.expected_chunks[index]) {
+            self.record(
+                now,
+                EventKind::WrongBytesRead { title: self.title.content.title, track, segment },
+            );
         }
     }
 

@@ -26,6 +26,7 @@ impl Waiters {
         match event {
             ReaderEvent::TitleOpened { header } => self.finish_open(header.get_root(), Ok(header)),
             ReaderEvent::OpenFailed { root, error } => self.finish_open(root, Err(error)),
+            ReaderEvent::ReadProgressed { .. } => {}
             ReaderEvent::ReadCompleted { read, chunks, report } => {
                 self.finish_read(read, Ok((chunks, report)));
             }
