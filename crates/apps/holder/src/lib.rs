@@ -9,6 +9,7 @@ mod location;
 mod monitor;
 mod pack_store;
 mod process;
+mod range_cache;
 mod store;
 mod store_verification;
 mod volume;

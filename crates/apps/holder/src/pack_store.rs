@@ -14,11 +14,11 @@ use blindcast_holder_core::store::{
 };
 use blindcast_holder_core::{TabConfig, TabLimits, Usage};
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{FutureExt, TryStreamExt};
 use object_store::{ObjectStoreExt, PutPayload, path::Path};
 use tokio::task::spawn_blocking;
 
-use crate::{Location, Store, StoreError};
+use crate::{Location, Store, StoreError, range_cache::RangeCache};
 
 /// How much of each record is checked when a store opens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +69,8 @@ pub struct PackStore {
     /// The content of the identity file, which tells this store from whatever replaces it.
     identity_file: Bytes,
     read_failure: Mutex<ReadFailure>,
+    /// Used only for a bucket.
+    range_cache: RangeCache,
 }
 
 #[derive(Default)]
@@ -86,8 +88,12 @@ impl PackStore {
         check: InventoryCheck,
         identity_seed: [u8; 32],
     ) -> anyhow::Result<(Self, Inventory)> {
-        let mut store =
-            Self { location, identity_file: Bytes::new(), read_failure: Mutex::default() };
+        let mut store = Self {
+            location,
+            identity_file: Bytes::new(),
+            read_failure: Mutex::default(),
+            range_cache: RangeCache::default(),
+        };
         let inventory = store
             .load_inventory(check, identity_seed)
             .await
@@ -211,6 +217,17 @@ impl PackStore {
         let plan = SlicePlan::new(pack, blocks)?;
         let path = Path::from(format_record_name(&pack));
         let ranges = [plan.get_prefix_range(), plan.get_payload_range()];
+        if self.get_directory().is_none() {
+            let fetch = |range| self.location.objects.get_range(&path, range).map(Result::ok);
+            let [prefix, payload] =
+                ranges.clone().map(|range| self.range_cache.read_range(pack, range, fetch));
+            // After a failure, the direct read below finds the cause.
+            if let (Some(prefix), Some(payload)) = tokio::join!(prefix, payload)
+                && let Ok(slice) = plan.assemble(&prefix, payload)
+            {
+                return Ok(slice);
+            }
+        }
         match self.location.objects.get_ranges(&path, &ranges).await {
             Ok(parts) => (plan.assemble(&parts[0], parts[1].clone()))
                 .map_err(|error| StoreError::Damaged(error.to_string())),
@@ -265,6 +282,7 @@ impl Store for PackStore {
     }
 
     async fn delete_pack(&self, pack: PackRef) -> Result<(), StoreError> {
+        self.range_cache.forget_pack(pack);
         match self.location.objects.delete(&Path::from(format_record_name(&pack))).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(error.into()),
