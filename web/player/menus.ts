@@ -3,6 +3,7 @@
 import type { TitleView, TrackView } from "../generated/viewer";
 import { createElement, getElement } from "../shared/dom";
 import { formatTime } from "../shared/format";
+import type { TrackNames } from "./progress";
 import type { TrackSelection } from "./stream";
 
 export interface MenuListener {
@@ -26,6 +27,7 @@ export class Menus {
   #subtitleTrack?: TrackView;
   /** A locked track that the viewer chose. It is shown as soon as it is unlocked. */
   #requestedSubtitleName?: string;
+  #preferredAudioName?: string;
 
   constructor(listener: MenuListener) {
     this.#listener = listener;
@@ -42,6 +44,16 @@ export class Menus {
 
   getSubtitleTrack(): TrackView | undefined {
     return this.#subtitleTrack;
+  }
+
+  getTrackNames(): TrackNames {
+    return { audio: this.#audio.value, subtitle: this.#subtitles.value };
+  }
+
+  /** Takes effect in the first `setTitle`. */
+  preferTracks(names: TrackNames | null): void {
+    this.#preferredAudioName = names?.audio;
+    this.#requestedSubtitleName = names?.subtitle;
   }
 
   setTitle(title: TitleView): void {
@@ -101,7 +113,12 @@ export class Menus {
     );
     const options = tracks.map((track) => {
       const label = isUnlocked(track) ? track.label : `${track.label} (locked)`;
-      return new Option(label, track.name, false, track.name === menu.value);
+      return new Option(
+        label,
+        track.name,
+        false,
+        track.name === (menu.value || this.#preferredAudioName),
+      );
     });
     menu.replaceChildren(
       ...(emptyLabel === undefined ? [] : [new Option(emptyLabel, "")]),

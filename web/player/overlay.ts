@@ -2,22 +2,33 @@
 
 import { getElement, setText } from "../shared/dom";
 
+interface OverlayAction {
+  label: string;
+  run: () => void;
+}
+
 export interface OverlayContent {
   kind: "loading" | "start" | "message" | "error";
   heading?: string;
   detail?: string;
-  action?: { label: string; run: () => void };
+  action?: OverlayAction;
+  alternative?: OverlayAction;
 }
 
 const overlay = getElement("overlay", HTMLElement);
-const button = getElement("overlay-action", HTMLButtonElement);
+
+function renderButton(id: string, action: OverlayAction | undefined): void {
+  const button = getElement(id, HTMLButtonElement);
+  setText(id, action?.label ?? "");
+  button.hidden = action === undefined;
+  button.onclick = action?.run ?? null;
+}
 
 export function renderOverlay(content: OverlayContent | undefined): void {
   overlay.hidden = content === undefined;
   overlay.dataset.kind = content?.kind ?? "";
   setText("overlay-heading", content?.heading ?? "");
   setText("overlay-detail", content?.detail ?? "");
-  setText("overlay-action", content?.action?.label ?? "");
-  button.hidden = content?.action === undefined;
-  button.onclick = content?.action?.run ?? null;
+  renderButton("overlay-action", content?.action);
+  renderButton("overlay-alternative", content?.alternative);
 }

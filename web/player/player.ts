@@ -3,22 +3,25 @@
 import type { Remote } from "comlink";
 
 import type { TitleView, Viewer } from "../generated/viewer";
+import { applyBranding, setPageName } from "../shared/branding";
 import { getElement, setText } from "../shared/dom";
-import { formatBytes, formatError, formatTime } from "../shared/format";
+import { formatBytes, formatTime } from "../shared/format";
 import { OfferDialog } from "../shared/offer-dialog";
-import { describeRentalState } from "../shared/rental-text";
-import {
-  fetchTitleState,
-  type OfferScope,
-  type TitleState,
-  watchTitleState,
-} from "../shared/rentals";
+import { fetchTitleState, type TitleState, watchTitleState } from "../shared/rentals";
 import { scheduleUpgrade } from "../shared/upgrade";
 import { attachControls } from "./controls";
 import { Menus } from "./menus";
+import {
+  describeError,
+  describeLockedChapter,
+  describeMissingAccess,
+  formatSentence,
+  isDenial,
+} from "./messages";
 import { type OverlayContent, renderOverlay } from "./overlay";
 import { findChapter, Playback } from "./playback";
 import { getConnectionMode, initializePreferences } from "./preferences";
+import { findResumeTime, loadProgress, saveProgress } from "./progress";
 import { Scrubber } from "./scrubber";
 import { Session } from "./session";
 import { Subtitles } from "./subtitles";
@@ -45,13 +48,15 @@ export class Player {
   readonly #scrubber = new Scrubber({
     handleSeek: (timeS) => this.#seek(timeS),
     handleHover: (timeS) => this.#playback?.prepareSeek(timeS),
+    isPlaying: () => this.#playback?.isPlayRequested() ?? false,
+    resumePlayback: () => this.#playback?.setPlaying(true),
   });
   readonly #menus = new Menus({
     handleTracksChanged: (tracks) => this.#playback?.selectTracks(tracks),
     handleLockedSubtitle: ({ name, label }) =>
-      this.#showOffers(
+      this.#dialog.showOffers(
         `Unlock subtitles: ${label}`,
-        (scope) => scope.kind === "subtitle" && scope.track === name,
+        ({ scope }) => scope.kind === "subtitle" && scope.track === name,
       ),
     isSubtitleOffered: ({ name }) =>
       this.#state?.listing.offers.some(
@@ -73,6 +78,8 @@ export class Player {
   /** Until the first play or seek only routers are contacted, so relay-only mode can be chosen. */
   #isActivated = reloadState?.isPlaying ?? false;
   #error?: string;
+  #loadError?: Error;
+  #resumeS?: number;
   #latestRefresh = Promise.resolve();
 
   constructor() {
@@ -92,6 +99,7 @@ export class Player {
     }
     setInterval(() => this.#render(), RENDER_INTERVAL_MS);
     void this.#refresh();
+    applyBranding();
   }
 
   #togglePlay(): void {
@@ -119,7 +127,7 @@ export class Player {
         await this.#applyAccess();
         this.#error = undefined;
       } catch (error) {
-        this.#error = formatError(error);
+        this.#error = describeError(error);
         this.#reloadIfOutdated(error);
       }
       this.#render();
@@ -182,11 +190,14 @@ export class Player {
   #createPlayback(title: TitleView): Playback {
     const playback = new Playback(this.#video, title, (error) => {
       this.#reloadIfOutdated(error);
-      if (error.name === "DeniedError") {
+      this.#loadError = error;
+      if (isDenial(error)) {
         void this.#refresh();
       }
     });
-    playback.seek(reloadState?.positionS ?? playback.getTime());
+    this.#resumeS = findResumeTime(title);
+    this.#menus.preferTracks(loadProgress(title));
+    playback.seek(reloadState?.positionS ?? this.#resumeS ?? playback.getTime());
     playback.setPlaying(this.#isActivated);
     return playback;
   }
@@ -215,14 +226,10 @@ export class Player {
     this.#subtitles.update(undefined, undefined, 0);
   }
 
-  #showOffers(heading: string, isRelevant: (scope: OfferScope) => boolean): void {
-    this.#dialog.showOffers(heading, ({ scope }) => isRelevant(scope));
-  }
-
   #renderHeading(): void {
     const name = this.#state?.listing.name ?? this.#title?.name;
     if (name !== undefined) {
-      document.title = `${name} · Blindcast`;
+      setPageName(name);
       setText("name", name);
       setText("description", this.#state?.listing.description ?? "");
     }
@@ -232,7 +239,8 @@ export class Player {
     const content = this.#describeOverlay();
     renderOverlay(content);
     const subtitleError = this.#subtitles.getError();
-    const warning = this.#error ?? (subtitleError && `subtitles failed to load: ${subtitleError}`);
+    const warning =
+      this.#error ?? (subtitleError && "the subtitles cannot be loaded at the moment");
     setText("warning", content?.kind === "error" || !warning ? "" : formatSentence(warning));
     if (this.#playback === undefined || this.#title === undefined) {
       return;
@@ -242,6 +250,9 @@ export class Player {
     getElement("play", HTMLElement).ariaLabel = this.#playback.isPlayRequested() ? "Pause" : "Play";
     setText("time", `${formatTime(timeS)} / ${formatTime(this.#title.duration_s)}`);
     this.#scrubber.render(timeS);
+    if (this.#isActivated) {
+      saveProgress(this.#title, this.#menus.getTrackNames(), timeS);
+    }
     this.#menus.markCurrentChapter(chapterIndex);
     this.#subtitles.update(this.#viewer, this.#menus.getSubtitleTrack(), chapterIndex);
     void this.#viewer?.getTransfers().then((transfers) => {
@@ -259,7 +270,7 @@ export class Player {
       return { kind: "error", heading: "This film cannot be played", detail, action: retry };
     }
     if (this.#link === null) {
-      return this.#describeMissingAccess();
+      return describeMissingAccess(this.#state, this.#dialog);
     }
     switch (status.kind) {
       case "ready":
@@ -267,16 +278,41 @@ export class Player {
       case "loading":
         return { kind: "loading", detail: "Loading" };
       case "idle":
-        return this.#isActivated
-          ? { kind: "loading", detail: "Loading" }
-          : { kind: "start", action: { label: "Start watching", run: () => this.#togglePlay() } };
+        return this.#isActivated ? { kind: "loading", detail: "Loading" } : this.#describeStart();
       case "locked":
         return this.#describeLockedChapter(status.chapterIndex);
       case "failed": {
-        const detail = formatSentence(status.message) + (status.isRetrying ? " Retrying." : "");
+        const cause =
+          this.#loadError?.message === status.message ? this.#loadError : status.message;
+        const detail = describeError(cause) + (status.isRetrying ? " Retrying." : "");
         return { kind: "error", heading: "Playback stopped", detail, action: retry };
       }
     }
+  }
+
+  #describeStart(): OverlayContent {
+    const run = () => this.#togglePlay();
+    if (this.#resumeS === undefined) {
+      return { kind: "start", action: { label: "Start watching", run } };
+    }
+    return {
+      kind: "start",
+      action: { label: `Resume at ${formatTime(this.#resumeS)}`, run },
+      alternative: { label: "Start watching from the beginning", run: () => this.#playFromStart() },
+    };
+  }
+
+  #describeLockedChapter(chapterIndex: number): OverlayContent {
+    const content = describeLockedChapter(this.#state, this.#dialog, chapterIndex + 1);
+    const alternative = { label: "Watch again", run: () => this.#playFromStart() };
+    return this.#title?.chapters[chapterIndex - 1]?.is_unlocked
+      ? { ...content, alternative }
+      : content;
+  }
+
+  #playFromStart(): void {
+    this.#seek(this.#title?.chapters.find((chapter) => chapter.is_unlocked)?.start_s ?? 0);
+    this.#playback?.setPlaying(true);
   }
 
   #restartSession(): void {
@@ -284,57 +320,4 @@ export class Player {
     this.#latestRefresh = this.#latestRefresh.then(() => this.#closeSession());
     void this.#refresh();
   }
-
-  #describeMissingAccess(): OverlayContent {
-    if (this.#state === undefined) {
-      const detail =
-        "Open a film's link, including the part after '#', or choose one of our films.";
-      return { kind: "message", heading: "No film is selected", detail };
-    }
-    const run = () => this.#showOffers("Rent this film", ({ kind }) => kind !== "subtitle");
-    const action = { label: "See offers", run };
-    const {
-      ended_rentals: [ended],
-      pending_offers: pendingOffers,
-    } = this.#state.access;
-    if (pendingOffers.length > 0) {
-      return { kind: "message", heading: "Your payment is not confirmed yet", action };
-    }
-    if (ended === undefined) {
-      return { kind: "message", heading: "Rent this film to watch it", action };
-    }
-    const heading = `Your rental has ${ended.state === "expired" ? "expired" : "ended"}`;
-    return { kind: "message", heading, detail: `${describeRentalState(ended)}.`, action };
-  }
-
-  #describeLockedChapter(chapterIndex: number): OverlayContent {
-    const number = chapterIndex + 1;
-    const heading = `Chapter ${number} is locked`;
-    if (this.#state === undefined) {
-      return { kind: "message", heading, detail: "Your link does not include this chapter." };
-    }
-    const { access, listing } = this.#state;
-    if (!access.versions.find(({ revision }) => revision === access.revision)?.is_on_sale) {
-      const detail = "This version of the film is no longer on offer.";
-      const run = () => location.assign(`../?title=${listing.id}`);
-      return {
-        kind: "message",
-        heading,
-        detail,
-        action: { label: "See the current version", run },
-      };
-    }
-    const run = () =>
-      this.#showOffers(
-        `Unlock chapter ${number}`,
-        (scope) => scope.kind === "film" || (scope.kind === "chapter" && scope.chapter === number),
-      );
-    const detail =
-      access.ended_rentals.length > 0 ? "One of your rentals of this film has ended." : "";
-    return { kind: "message", heading, detail, action: { label: "See offers", run } };
-  }
-}
-
-function formatSentence(message: string): string {
-  return message.charAt(0).toUpperCase() + message.slice(1) + (message.endsWith(".") ? "" : ".");
 }

@@ -6,11 +6,16 @@ import { formatTime } from "../shared/format";
 import { findChapter } from "./playback";
 
 /** The pointer must rest this long before it causes traffic. */
-const DWELL_MS = 80;
+const DWELL_MS = 40;
+
+/** A touch that moves less than this is a tap. */
+const TAP_TOLERANCE_PX = 8;
 
 export interface ScrubberListener {
   handleSeek(timeS: number): void;
   handleHover(timeS: number): void;
+  isPlaying(): boolean;
+  resumePlayback(): void;
 }
 
 export class Scrubber {
@@ -20,35 +25,59 @@ export class Scrubber {
   #title?: TitleView;
   #dwellTimer?: number;
   #isDragging = false;
-  #lastSeekS?: number;
+  /** A touch seeks only once it is known not to be a vertical swipe. */
+  #touch?: { x: number; y: number; kind: "tap" | "drag" | "swipe" };
 
   constructor(listener: ScrubberListener) {
     const input = this.#input;
-    const seek = () => {
+    let wasPlaying = false;
+    const endDrag = () => {
+      // Reaching the end during the drag has ended playback.
+      if (
+        this.#isDragging &&
+        wasPlaying &&
+        !listener.isPlaying() &&
+        input.valueAsNumber < Number(input.max)
+      ) {
+        listener.resumePlayback();
+      }
+      this.#isDragging = false;
+      this.#touch = undefined;
+    };
+    input.onpointerdown = ({ pointerType, clientX: x, clientY: y }) => {
       clearTimeout(this.#dwellTimer);
-      if (!this.#isDragging || input.valueAsNumber !== this.#lastSeekS) {
-        this.#lastSeekS = input.valueAsNumber;
+      this.#isDragging = true;
+      this.#touch = pointerType === "touch" ? { x, y, kind: "tap" } : undefined;
+      wasPlaying = listener.isPlaying();
+    };
+    input.oninput = () => {
+      if ((this.#touch?.kind ?? "drag") === "drag") {
         listener.handleSeek(input.valueAsNumber);
       }
     };
-    input.onpointerdown = () => {
-      this.#isDragging = true;
-      this.#lastSeekS = undefined;
-    };
-    input.oninput = () => {
-      // The press seeks at once. A drag seeks again whenever it rests, and when it ends.
-      if (this.#isDragging && this.#lastSeekS !== undefined) {
-        this.#startDwell(seek);
-      } else {
-        seek();
-      }
-    };
     input.onpointerup = input.onpointercancel = () => {
-      if (this.#isDragging && this.#lastSeekS !== undefined) {
-        seek();
+      if (this.#touch === undefined) {
+        endDrag();
       }
-      this.#isDragging = false;
     };
+    // Touch events continue while the page scrolls, whereas pointer events end.
+    const classifyTouch = ({ touches: [point] }: TouchEvent) => {
+      if (this.#touch?.kind === "tap" && point !== undefined) {
+        const distanceX = Math.abs(point.clientX - this.#touch.x);
+        const distanceY = Math.abs(point.clientY - this.#touch.y);
+        if (Math.max(distanceX, distanceY) >= TAP_TOLERANCE_PX) {
+          this.#touch.kind = distanceX > distanceY ? "drag" : "swipe";
+        }
+      }
+    };
+    input.addEventListener("touchmove", classifyTouch, { passive: true });
+    input.addEventListener("touchcancel", endDrag);
+    input.addEventListener("touchend", () => {
+      if (this.#touch?.kind === "tap") {
+        listener.handleSeek(input.valueAsNumber);
+      }
+      endDrag();
+    });
     input.onpointermove = ({ offsetX }) => {
       const ratio = Math.min(Math.max(offsetX / input.clientWidth, 0), 1);
       const timeS = ratio * Number(input.max);
@@ -57,11 +86,7 @@ export class Scrubber {
         this.#startDwell(() => listener.handleHover(timeS));
       }
     };
-    input.onpointerleave = () => {
-      if (!this.#isDragging) {
-        clearTimeout(this.#dwellTimer);
-      }
-    };
+    input.onpointerleave = () => clearTimeout(this.#dwellTimer);
   }
 
   setTitle(title: TitleView): void {

@@ -64,6 +64,8 @@ before(async () => {
   context = await launchProfile(cluster, "viewer");
   await instrumentWorkers(context, countReceivedBytes);
   await context.addInitScript(recordConnections);
+  // Each test starts from the beginning, with the default tracks.
+  await context.addInitScript(() => location.protocol === "http:" && localStorage.clear());
 });
 
 afterEach(async () => {
@@ -272,7 +274,7 @@ test("a missing, altered, expired or revoked link gets a message", async () => {
   await expectMessage(url.slice(0, -30), /truncated or altered/);
   const expiring = await cluster.runCommand("grant", film.title_id, "--expires", "1s");
   await sleep(2000);
-  await expectMessage(cluster.getPlayerUrl(expiring.link), /link expired/);
+  await expectMessage(cluster.getPlayerUrl(expiring.link), /link (has )?expired/);
 
   const { link } = await cluster.runCommand("grant", film.title_id);
   const page = await startWatching(context, cluster.getPlayerUrl(link));

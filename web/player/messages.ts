@@ -1,0 +1,87 @@
+// What the player tells a viewer about errors and about parts that are locked.
+
+import { formatError } from "../shared/format";
+import type { OfferDialog } from "../shared/offer-dialog";
+import { describeRentalState } from "../shared/rental-text";
+import type { TitleState } from "../shared/rentals";
+import type { OverlayContent } from "./overlay";
+
+/** By the name of an error from the viewer's worker, whose own message is for programmers. */
+const DENIAL_MESSAGES: Partial<Record<string, string>> = {
+  ExpiredError: "This link has expired. Ask its sender for a new one.",
+  RevokedError: "This link has been revoked. Ask its sender for a new one.",
+  NotFoundError: "This film is no longer available. Its owner may have deleted it.",
+  TakenDownError: "The cooperative has taken this film down.",
+};
+const ERROR_MESSAGES: Partial<Record<string, string>> = {
+  ...DENIAL_MESSAGES,
+  InvalidLinkError:
+    "This link is wrong: it is truncated or altered. Copy all of it again, including the part after '#'.",
+  RouterUnreachableError: "The cooperative's servers cannot be reached. Check your connection.",
+  UpgradeRequiredError: "The player has a new version. This page reloads by itself.",
+  NetworkError: "This scene cannot be reached at the moment.",
+  DecodeError: "This browser cannot decode this scene.",
+};
+
+/** Returns whether the routers have refused the link, so that a new one may help. */
+export function isDenial(error: Error): boolean {
+  return error.name === "DeniedError" || error.name in DENIAL_MESSAGES;
+}
+
+export function describeError(error: unknown): string {
+  const message = error instanceof Error ? ERROR_MESSAGES[error.name] : undefined;
+  return message ?? formatSentence(formatError(error));
+}
+
+export function formatSentence(message: string): string {
+  return message.charAt(0).toUpperCase() + message.slice(1) + (message.endsWith(".") ? "" : ".");
+}
+
+export function describeMissingAccess(
+  state: TitleState | undefined,
+  dialog: OfferDialog,
+): OverlayContent {
+  if (state === undefined) {
+    const detail = "Open a film's link, including the part after '#', or choose one of our films.";
+    return { kind: "message", heading: "No film is selected", detail };
+  }
+  const run = () => dialog.showOffers("Rent this film", ({ scope }) => scope.kind !== "subtitle");
+  const action = { label: "See offers", run };
+  const [ended] = state.access.ended_rentals;
+  if (state.access.pending_offers.length > 0) {
+    return { kind: "message", heading: "Your payment is not confirmed yet", action };
+  }
+  if (ended !== undefined) {
+    const heading = `Your rental has ${ended.state === "expired" ? "expired" : "ended"}`;
+    return { kind: "message", heading, detail: `${describeRentalState(ended)}.`, action };
+  }
+  return state.listing.offers.length > 0
+    ? { kind: "message", heading: "Rent this film to watch it", action }
+    : { kind: "message", heading: "The filmmaker no longer offers this film" };
+}
+
+export function describeLockedChapter(
+  state: TitleState | undefined,
+  dialog: OfferDialog,
+  chapterNumber: number,
+): OverlayContent {
+  const heading = `Chapter ${chapterNumber} is locked`;
+  if (state === undefined) {
+    return { kind: "message", heading, detail: "Your link does not include this chapter." };
+  }
+  const { access, listing } = state;
+  if (!access.versions.find(({ revision }) => revision === access.revision)?.is_on_sale) {
+    const detail = "This version of the film is no longer on offer.";
+    const run = () => location.assign(`../?title=${listing.id}`);
+    return { kind: "message", heading, detail, action: { label: "See the current version", run } };
+  }
+  const run = () =>
+    dialog.showOffers(
+      `Unlock chapter ${chapterNumber}`,
+      ({ scope }) =>
+        scope.kind === "film" || (scope.kind === "chapter" && scope.chapter === chapterNumber),
+    );
+  const detail =
+    access.ended_rentals.length > 0 ? "One of your rentals of this film has ended." : "";
+  return { kind: "message", heading, detail, action: { label: "See offers", run } };
+}

@@ -1,0 +1,39 @@
+// Where the viewer stopped in each film, and with which tracks. It stays in this browser.
+
+import type { TitleView } from "../generated/viewer";
+import { readItem, writeItem } from "../shared/storage";
+
+/** A position this close to the start or the end is not resumed. */
+const MARGIN_S = 5;
+
+export interface TrackNames {
+  audio: string;
+  subtitle: string;
+}
+
+export interface Progress extends TrackNames {
+  positionS: number;
+}
+
+/** A recut has another duration, so it starts from its beginning. */
+function getStorageKey(title: TitleView): string {
+  return `blindcast.player.progress.v1.${title.duration_s}.${title.name}`;
+}
+
+export function loadProgress(title: TitleView): Progress | null {
+  return readItem(getStorageKey(title)) as Progress | null;
+}
+
+export function saveProgress(title: TitleView, tracks: TrackNames, timeS: number): void {
+  // With whole seconds, most calls store an unchanged value, which costs no write.
+  writeItem(getStorageKey(title), { ...tracks, positionS: Math.floor(timeS) });
+}
+
+/** Returns the saved position if it is inside an unlocked part of the film. */
+export function findResumeTime(title: TitleView): number | undefined {
+  const timeS = loadProgress(title)?.positionS ?? 0;
+  const isUnlocked = title.chapters.some(
+    (chapter) => chapter.is_unlocked && chapter.start_s <= timeS && timeS < chapter.end_s,
+  );
+  return isUnlocked && timeS >= MARGIN_S && timeS < title.duration_s - MARGIN_S ? timeS : undefined;
+}

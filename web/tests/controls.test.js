@@ -1,0 +1,135 @@
+// The player's controls under mouse, keyboard and touch, and resuming.
+
+import assert from "node:assert/strict";
+import { after, afterEach, before, test } from "node:test";
+
+import { launchProfile, openPage } from "./support/browser.js";
+import { Cluster } from "./support/cluster.js";
+import { generateFilm, generateSubtitles } from "./support/film.js";
+import { getTime, seekTo, startWatching, waitForPlayback } from "./support/player.js";
+
+const PHONE = { viewport: { width: 360, height: 640 }, hasTouch: true, isMobile: true };
+
+let cluster, context, film, url;
+
+before(async () => {
+  cluster = await Cluster.start({ routerCount: 1, tabCount: 3 });
+  const subtitles = await generateSubtitles(cluster.directory, "fr", "Bonjour");
+  const options = {
+    chapterDurationS: 100,
+    source: "testsrc2=size=320x180:rate=25",
+    videoKbitS: 100,
+  };
+  const path = await generateFilm(cluster.directory, options);
+  film = await cluster.runCommand("upload", path, "--rendition=144p", ...subtitles);
+  url = cluster.getPlayerUrl(film.link);
+});
+
+afterEach(async () => {
+  await context.close();
+  assert.deepEqual(context.pageErrors, []);
+});
+after(() => cluster?.stop());
+
+test("resumes the position, the tracks and the volume", async () => {
+  context = await launchProfile(cluster, "resume");
+  const page = await startWatching(context, url);
+  await page.locator("#audio").selectOption({ index: 1 });
+  await page.locator("#subtitles").selectOption("subtitle:fr");
+  await page.getByLabel("Volume").fill("0.25");
+  await page.getByRole("button", { name: "Pause" }).click();
+  await seekTo(page, 65);
+  await page.getByText("1:05 / 5:00").waitFor();
+  await page.reload();
+  await page.getByRole("button", { name: "Resume at 1:05" }).click();
+  await waitForPlayback(page);
+  assert.ok((await getTime(page)) > 65);
+  assert.equal(await page.locator("#audio").evaluate((menu) => menu.selectedIndex), 1);
+  assert.equal(await page.locator("video").evaluate((video) => video.volume), 0.25);
+  await page.waitForFunction(
+    () => document.querySelector("video").textTracks[0]?.activeCues?.length,
+  );
+});
+
+test("a double click on start and a drag past the end keep playing, and Space pauses", async () => {
+  context = await launchProfile(cluster, "mouse");
+  const page = await openPage(context, url);
+  await page.getByRole("button", { name: "Start watching" }).dblclick();
+  await waitForPlayback(page);
+  const { x, y, width } = await page.getByLabel("Position").boundingBox();
+  await page.mouse.move(x + 10, y + 10);
+  await page.mouse.down();
+  await page.mouse.move(x + width + 20, y + 10);
+  await page.waitForFunction(() => document.querySelector("video").ended);
+  await page.mouse.move(x + width / 2, y + 10);
+  await page.mouse.up();
+  await page.waitForFunction(() => document.querySelector("video").currentTime > 151);
+  await page.getByRole("button", { name: /Three/ }).click();
+  await page.waitForFunction(() => document.querySelector("video").currentTime > 201);
+  await page.keyboard.press(" ");
+  await page.getByRole("button", { name: "Play", exact: true }).waitFor();
+  assert.ok((await getTime(page)) > 201);
+});
+
+test("on a phone, menus fit, a vertical swipe does not seek, and a tap does", async () => {
+  context = await launchProfile(cluster, "phone", PHONE);
+  const page = await startWatching(context, url);
+  const isCutOff = (menu) => {
+    const copy = menu.parentElement.appendChild(menu.cloneNode(true));
+    Object.assign(copy.style, { position: "absolute", width: "max-content" });
+    const requiredWidth = copy.offsetWidth;
+    copy.remove();
+    return menu.offsetWidth < requiredWidth || menu.getBoundingClientRect().right > innerWidth;
+  };
+  for (const id of ["#audio", "#subtitles", "#quality"]) {
+    assert.equal(await page.locator(id).evaluate(isCutOff), false, id);
+  }
+  const { x, y, width } = await page.getByLabel("Position").boundingBox();
+  const session = await context.newCDPSession(page);
+  const sendTouch = (type, ...touchPoints) =>
+    session.send("Input.dispatchTouchEvent", { type, touchPoints });
+  for (const offset of [0, 20, 40, 60]) {
+    await sendTouch(offset === 0 ? "touchStart" : "touchMove", {
+      x: x + width * 0.9,
+      y: y + 15 - offset,
+    });
+  }
+  await sendTouch("touchEnd");
+  await waitForPlayback(page);
+  assert.ok((await getTime(page)) < 140);
+  await page.getByLabel("Position").tap();
+  await page.waitForFunction(() => document.querySelector("video").currentTime > 140);
+});
+
+test("in full screen the controls cover no subtitles, fade after input, and then take no tap", async () => {
+  context = await launchProfile(cluster, "fullscreen", PHONE);
+  const page = await startWatching(context, url);
+  const waitForOpacity = (expected) =>
+    page.waitForFunction(
+      (expected) => getComputedStyle(document.querySelector("#controls")).opacity === expected,
+      expected,
+    );
+  await page.getByRole("button", { name: "Full screen" }).tap();
+  await page.keyboard.press("ArrowRight");
+  await waitForOpacity("0");
+  const { x, y, width } = await page.getByLabel("Position").boundingBox();
+  await page.touchscreen.tap(x + width * 0.9, y + 15);
+  await page.waitForFunction(() => {
+    const [video, controls] = ["video", "#controls"].map((selector) =>
+      document.querySelector(selector).getBoundingClientRect(),
+    );
+    return video.bottom <= controls.top + 1;
+  });
+  await waitForPlayback(page);
+  assert.ok((await getTime(page)) < 200);
+});
+
+test("a link to one chapter offers to watch it again", async () => {
+  context = await launchProfile(cluster, "chapter");
+  const { link } = await cluster.runCommand("grant", film.title_id, "--chapter=2");
+  const page = await startWatching(context, cluster.getPlayerUrl(link));
+  await seekTo(page, 199);
+  await page.getByRole("button", { name: "Watch again" }).click();
+  await waitForPlayback(page);
+  assert.ok((await getTime(page)) < 199);
+});
