@@ -9,10 +9,12 @@ use std::{collections::BTreeSet, time::Duration};
 use blindcast_format::PackSerial;
 use blindcast_protocol::{Timestamp, storage::MAX_SLOT_COUNT};
 
+use crate::ArchiveConfig;
+
 /// Some copies use the link while others are in their handshakes.
 const MIN_COUNT: u8 = 4;
 
-/// Concurrent copies from one node. Expedited ones may double it, within the limit on channels.
+/// Concurrent copies from one tab. Expedited ones may double it, within the limit on channels.
 const MAX_SEND_LIMIT: u8 = 40;
 
 /// A node may always send as many copies as each get this share of its uplink.
@@ -64,6 +66,7 @@ impl ReceiveLimit {
 #[derive(Default)]
 pub(crate) struct SendLimit {
     count: u8,
+    max_count: u8,
     interval_start: Timestamp,
     /// Packs that repair has read since `interval_start`.
     active_packs: BTreeSet<PackSerial>,
@@ -77,13 +80,17 @@ pub(crate) struct SendLimit {
 }
 
 impl SendLimit {
-    pub(crate) fn new(budget_bytes: Option<u64>) -> Self {
-        Self { budget_bytes, ..Self::default() }
+    pub(crate) fn new(archive: Option<&ArchiveConfig>) -> Self {
+        Self {
+            max_count: if archive.is_some() { u8::MAX } else { MAX_SEND_LIMIT },
+            budget_bytes: archive.and_then(|archive| archive.daily_refill_bytes),
+            ..Self::default()
+        }
     }
 
     pub(crate) fn get_count(&self, uplink_bytes_per_s: u64) -> u8 {
         let count = (uplink_bytes_per_s / NOMINAL_COPY_BYTES_PER_S).max(self.count.into());
-        let count = count.clamp(MIN_COUNT.into(), MAX_SEND_LIMIT.into()) as u8;
+        let count = count.clamp(MIN_COUNT.into(), self.max_count.into()) as u8;
         if self.poll_timeout().is_some() { 0 } else { count }
     }
 
@@ -129,7 +136,7 @@ impl SendLimit {
                 count,
                 self.active_packs.len(),
                 is_full || self.saturation_balance > 0,
-                MAX_SEND_LIMIT,
+                self.max_count,
             );
         }
         (self.interval_start, self.saturation_balance, self.interval_bytes) = (now, 0, 0);
@@ -166,7 +173,7 @@ mod tests {
 
     #[test]
     fn send_limit_fills_the_uplink_with_copies_that_their_paths_limit() {
-        let (mut limit, uplink) = (SendLimit::default(), 3_750_000);
+        let (mut limit, uplink) = (SendLimit::new(None), 3_750_000);
         assert_eq!(limit.get_count(uplink), 7);
         for time_s in 1..200 {
             let count = limit.get_count(uplink).into();
@@ -185,7 +192,13 @@ mod tests {
 
     #[test]
     fn sends_no_copy_from_the_end_of_the_budget_until_the_next_day() {
-        let (mut limit, start) = (SendLimit::new(Some(1000)), Timestamp::from_seconds(50));
+        let (mut limit, start) = (
+            SendLimit::new(Some(&ArchiveConfig {
+                daily_refill_bytes: Some(1000),
+                ..Default::default()
+            })),
+            Timestamp::from_seconds(50),
+        );
         for expected in [MIN_COUNT, 0] {
             limit.record_read(start, PackSerial(0), 500, 0, false);
             assert_eq!(limit.get_count(0), expected);

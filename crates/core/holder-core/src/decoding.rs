@@ -2,9 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use blindcast_format::{
-    BLOCK_LENGTH, BlockRange, DecodedPart, PackRef, Payload, PeerId, Reconstruction,
-};
+use blindcast_format::{BLOCK_LENGTH, BlockRange, DecodedPart, PackRef, Payload, Reconstruction};
 use blindcast_protocol::{
     Priority, RequestId, Timestamp, capability,
     signal::Source,
@@ -98,11 +96,13 @@ impl RowFetches {
     }
 
     /// Returns the sources of `row` with the most uplink per row in progress, or all after a failure.
-    fn select_sources(&self, row: usize, blocks: BlockRange, own_id: PeerId) -> Vec<Source> {
+    fn select_sources(&self, row: usize, blocks: BlockRange, endpoint: &Endpoint) -> Vec<Source> {
         let mut sources = self.rows[row].sources.clone();
         sources.sort_by_cached_key(|source| {
             let row_count = self.count_rows(source);
-            let is_costly = !source.is_direct || source.get_id() == own_id;
+            let is_costly = !source.is_direct
+                || source.get_id() == endpoint.get_peer_id()
+                || !source.nat.can_connect(endpoint.get_nat());
             (
                 source.is_fallback,
                 is_costly,
@@ -134,7 +134,7 @@ impl RowFetches {
                 && !self.rows[row].is_suspended
                 && self.fetches.values().all(|started| *started != row)
             {
-                let sources = self.select_sources(row, blocks, endpoint.get_peer_id());
+                let sources = self.select_sources(row, blocks, endpoint);
                 if self.count_rows(&sources[0]) >= MAX_SOURCE_ROW_COUNT {
                     continue;
                 }

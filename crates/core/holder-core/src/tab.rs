@@ -31,6 +31,9 @@ use crate::{
 /// Bytes. The manifest of a two-hour film has about half a megabyte.
 const MAX_MANIFEST_LENGTH: usize = 256 << 20;
 
+/// An archive serves every viewer whose pack is on no tab.
+const MAX_ARCHIVE_CHANNEL_COUNT: usize = 4096;
+
 /// See [`Node`] for the polling order.
 pub struct Tab {
     pub(crate) endpoint: Endpoint,
@@ -88,9 +91,7 @@ impl Tab {
             verifications: Verifications::default(),
             decoding: None,
             receive_limit: ReceiveLimit::new(now),
-            send_limit: SendLimit::new(
-                config.archive.as_ref().and_then(|archive| archive.daily_refill_bytes),
-            ),
+            send_limit: SendLimit::new(config.archive.as_ref()),
             limits: config.limits,
             is_paused: false,
             volume: VolumeMeter { usage: config.usage, ..VolumeMeter::default() },
@@ -106,6 +107,9 @@ impl Tab {
         };
         faults.for_each(|(pack, error)| tab.report_fault(now, pack.serial, error));
         config.uplink_kbit_s.into_iter().for_each(|kbit_s| tab.start_pacing(kbit_s));
+        if tab.archive.is_some() {
+            tab.endpoint.set_max_incoming_count(MAX_ARCHIVE_CHANNEL_COUNT);
+        }
         tab.set_limits(now, config.limits);
         tab
     }

@@ -283,6 +283,8 @@ pub struct TabFilter {
     pub allows_shared_domain: bool,
     /// The tab may leave the pack with slow holders only.
     pub allows_slow_holders: bool,
+    /// The tab may be unable to open a data channel to any source.
+    pub allows_unconnectable: bool,
     /// The copy may use space that an eviction has freed.
     pub allows_reserved_space: bool,
 }

@@ -11,7 +11,9 @@ use blindcast_format::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Priority, RequestId, RouterId, capability::SignedCapability, signal::Source};
+use crate::{
+    Priority, RequestId, RouterId, capability::SignedCapability, nat::NatProfile, signal::Source,
+};
 
 /// Counted holders per pack.
 pub const REPLICA_COUNT: usize = 3;
@@ -234,6 +236,21 @@ pub enum CopySources {
     Uploaders(Vec<Source>),
     /// The consecutive parts of a reconstructed pack, each with the tab that decoded it.
     Parts(Vec<(PackRef, Source)>),
+}
+
+impl CopySources {
+    /// Returns whether a tab with `nat` needs no relay other than for sources that always need one.
+    pub fn can_connect(&self, nat: NatProfile) -> bool {
+        let is_reached = |source: &Source| source.is_direct && source.nat.can_connect(nat);
+        match self {
+            Self::Holders(sources) | Self::Uploaders(sources) => {
+                sources.iter().any(is_reached) || sources.iter().all(|source| !source.is_direct)
+            }
+            Self::Parts(parts) => {
+                parts.iter().all(|(_, source)| is_reached(source) || !source.is_direct)
+            }
+        }
+    }
 }
 
 /// Has a tab decode one block range of the lost packs of a stripe, and serve it from memory.

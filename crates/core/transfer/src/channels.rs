@@ -76,6 +76,7 @@ pub(crate) struct ConnectFailure {
 pub(crate) struct Channels {
     channels: BTreeMap<LinkId, Channel>,
     outgoing_idle_timeout: Duration,
+    pub(crate) max_incoming_count: usize,
     /// No channel needs attention before this time.
     check_at: Option<Timestamp>,
     /// No offer is prepared before this time.
@@ -87,6 +88,7 @@ impl Channels {
         Self {
             channels: BTreeMap::new(),
             outgoing_idle_timeout,
+            max_incoming_count: MAX_INCOMING_COUNT,
             check_at: None,
             prepare_at: Timestamp::default(),
         }
@@ -114,7 +116,7 @@ impl Channels {
 
     /// Returns whether copies may open parallel channels. Half of the limit is kept for other peers.
     pub(crate) fn has_spare_incoming(&self) -> bool {
-        self.list_incoming().len() < MAX_INCOMING_COUNT / 2
+        self.list_incoming().len() < self.max_incoming_count / 2
     }
 
     pub(crate) fn count_open(&self) -> usize {
@@ -359,7 +361,7 @@ impl Channels {
             }
             incoming_count += 1;
         }
-        if incoming_count >= MAX_INCOMING_COUNT {
+        if incoming_count >= self.max_incoming_count {
             return false;
         }
         let link = outbox.allocate_link();

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use blindcast_router_core::ReplicationMode;
 use blindcast_testkit::network::{AccessLink, Internet};
 
 #[derive(Clone, Debug)]
@@ -9,6 +10,7 @@ pub struct WorldConfig {
     pub seed: u64,
     pub router_count: usize,
     pub router_link: AccessLink,
+    pub replication: ReplicationMode,
     pub internet: Arc<Internet>,
     /// It changes no result.
     pub thread_count: usize,
@@ -24,6 +26,7 @@ impl WorldConfig {
             seed,
             router_count,
             router_link,
+            replication: ReplicationMode::Full,
             internet: Arc::default(),
             thread_count: 1,
             min_peer_rtt: Duration::ZERO,

@@ -90,6 +90,7 @@ impl World {
         for (index, &host) in routers.iter().enumerate() {
             let (_, seed) = derive_identity(&derive_seed(config.seed, "router", &[index as u64]));
             let router_config = RouterConfig {
+                replication: config.replication,
                 uplink_bytes_per_s: Some(config.router_link.uplink_bytes_per_s as u64),
                 ..RouterConfig::new(RouterId(index as u16), cluster_secret, seed)
             };

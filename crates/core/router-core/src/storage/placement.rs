@@ -2,9 +2,13 @@
 //!
 //! Readers and repairs stripe over all holders, so their speed depends on the sum of the holders'
 //! uplinks. The policy steers that sum to the same value for every pack. It avoids two
-//! slow holders, which would be left alone with the pack when the fast one departs.
+//! slow holders, which would be left alone with the pack when the fast one departs. It spreads
+//! the tabs that every viewer can reach over as many packs as it can.
 
-use blindcast_protocol::storage::REPLICA_COUNT;
+use blindcast_protocol::{
+    nat::{NatBehavior, NatProfile},
+    storage::REPLICA_COUNT,
+};
 
 /// Candidates that are compared for one replica. It also bounds the share of placements that a
 /// tab can attract with a forged measurement.
@@ -19,6 +23,7 @@ const EXCESS_WEIGHT: f32 = 1.0;
 const SECOND_SLOW_HOLDER_WEIGHT: f32 = 1.0;
 const FILL_WEIGHT: f32 = 0.4;
 const LOAD_WEIGHT: f32 = 0.3;
+const UNREACHED_WEIGHT: f32 = 1.0;
 
 /// Cost of the uplinks from which a pack has only slow holders.
 const SLOW_HOLDERS_COST: f32 = 1.0;
@@ -83,6 +88,7 @@ impl UplinkProfile {
 
     pub(super) fn compute_cost(&self, holders: &HolderSet, candidate: &Candidate) -> f32 {
         self.compute_uplink_cost(holders, candidate.uplink_kbit_s)
+            + UNREACHED_WEIGHT * holders.compute_unreached_ratio(candidate.nat)
             + FILL_WEIGHT * candidate.fill_ratio
             + LOAD_WEIGHT * candidate.load_ratio
     }
@@ -113,11 +119,25 @@ pub(super) struct HolderSet {
     uplink_sum: f32,
     min_uplink_kbit_s: Option<u32>,
     count: usize,
+    nats: [NatProfile; REPLICA_COUNT - 1],
 }
 
 impl HolderSet {
-    pub(super) fn add(&mut self, uplink_kbit_s: u32) {
+    /// Returns the share of the kinds of viewers behind NATs that reach neither a holder nor `nat`.
+    fn compute_unreached_ratio(&self, nat: NatProfile) -> f32 {
+        let viewers = [NatBehavior::Restricted, NatBehavior::Symmetric]
+            .map(|ipv4| [false, true].map(|has_ipv6| NatProfile { ipv4, has_ipv6 }));
+        let (viewers, holders) =
+            (viewers.as_flattened(), self.nats[..self.count].iter().chain([&nat]));
+        let unreached = viewers
+            .iter()
+            .filter(|viewer| holders.clone().all(|holder| !viewer.can_connect(*holder)));
+        unreached.count() as f32 / viewers.len() as f32
+    }
+
+    pub(super) fn add(&mut self, uplink_kbit_s: u32, nat: NatProfile) {
         if self.count < REPLICA_COUNT - 1 {
+            self.nats[self.count] = nat;
             self.count += 1;
             self.min_uplink_kbit_s =
                 Some(uplink_kbit_s.min(self.min_uplink_kbit_s.unwrap_or(u32::MAX)));
@@ -128,6 +148,7 @@ impl HolderSet {
 
 pub(super) struct Candidate {
     pub(super) uplink_kbit_s: u32,
+    pub(super) nat: NatProfile,
     /// Used share of the quota.
     pub(super) fill_ratio: f32,
     /// Used share of the copy slots.
@@ -154,7 +175,7 @@ mod tests {
             let profile = UplinkProfile::compute(tabs, random.random_range(0..2000));
             let choose_third = |holder_kbit_s| {
                 let mut holders = HolderSet::default();
-                (0..2).for_each(|_| holders.add(holder_kbit_s));
+                (0..2).for_each(|_| holders.add(holder_kbit_s, NatProfile::default()));
                 assert!(!profile.is_too_slow(&holders, UPLINKS_KBIT_S[3]));
                 let get_cost = |uplink_kbit_s| profile.compute_uplink_cost(&holders, uplink_kbit_s);
                 UPLINKS_KBIT_S

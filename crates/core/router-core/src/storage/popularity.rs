@@ -19,8 +19,9 @@ const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 /// A level is a logarithm of demand: this many levels double it.
 pub(super) const LEVELS_PER_DOUBLING: i16 = 2;
 
-/// Demand that is indistinguishable from none.
-const MIN_DEMAND_BYTES: f64 = 1e6;
+/// Demand that every group is assumed to have, so that a few requests by chance evict nothing: about
+/// a minute of video.
+const PRIOR_DEMAND_BYTES: f64 = 30e6;
 
 /// A third replica is worth an eighth of the first two. Those keep a pack on tabs through churn,
 /// whereas a single replica must soon be read from an archive again.
@@ -86,8 +87,8 @@ impl Popularity {
         let decay = (-elapsed.min(2 * UPDATE_INTERVAL).div_duration_f64(HALF_LIFE)).exp2();
         self.groups.retain(|index, group| {
             group.byte_count *= decay;
-            let level =
-                f64::from(LEVELS_PER_DOUBLING) * (1.0 + group.byte_count / MIN_DEMAND_BYTES).log2();
+            let level = f64::from(LEVELS_PER_DOUBLING)
+                * (1.0 + group.byte_count / PRIOR_DEMAND_BYTES).log2();
             // The margin keeps a steady demand from reordering its packs again and again.
             if (level - f64::from(group.level)).abs() > 0.75 {
                 group.level = level.round() as i16;
@@ -95,7 +96,7 @@ impl Popularity {
                     (0..GROUP_LENGTH).map(|offset| PackSerial(index * GROUP_LENGTH + offset)),
                 );
             }
-            level > 0.1
+            group.byte_count >= 1.0
         });
         self.cutoff_level = find_cutoff_level(self.groups.values().copied().collect());
         let requests = std::mem::take(&mut self.unpublished_bytes).into_iter();

@@ -1,6 +1,6 @@
 //! Placement of a whole catalog at once, with which a simulation starts.
 
-use blindcast_protocol::storage::REPLICA_COUNT;
+use blindcast_protocol::{nat::NatProfile, storage::REPLICA_COUNT};
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use super::{
@@ -14,6 +14,7 @@ pub struct PlannedTab {
     pub capacity_bytes: u64,
     pub uplink_kbit_s: u32,
     pub is_direct: bool,
+    pub nat: NatProfile,
 }
 
 /// Applies the placement policy to packs of `pack_lengths` bytes, in random order.
@@ -41,6 +42,7 @@ pub fn plan_placement(tabs: &[PlannedTab], pack_lengths: &[u32], seed: u64) -> V
             let get_cost = |index: usize| {
                 let candidate = Candidate {
                     uplink_kbit_s: tabs[index].uplink_kbit_s,
+                    nat: tabs[index].nat,
                     fill_ratio: 1.0 - free_bytes[index] as f32 / tabs[index].capacity_bytes as f32,
                     load_ratio: 0.0,
                 };
@@ -62,9 +64,35 @@ pub fn plan_placement(tabs: &[PlannedTab], pack_lengths: &[u32], seed: u64) -> V
             free_bytes[index] -= u64::from(length);
             pools[usize::from(!tabs[index].is_direct)].set(index, free_bytes[index]);
             inventories[index].push(pack);
-            holders.add(tabs[index].uplink_kbit_s);
+            holders.add(tabs[index].uplink_kbit_s, tabs[index].nat);
         }
     }
     inventories.iter_mut().for_each(|inventory| inventory.sort_unstable());
     inventories
+}
+
+#[cfg(test)]
+mod tests {
+    use blindcast_protocol::nat::NatBehavior;
+
+    use super::*;
+
+    #[test]
+    fn spreads_open_tabs_over_more_packs_than_chance_would() {
+        let create_tab = |index| {
+            let ipv4 = if index % 4 == 0 { NatBehavior::Open } else { NatBehavior::Restricted };
+            PlannedTab {
+                capacity_bytes: 100_000,
+                uplink_kbit_s: 30_000,
+                is_direct: true,
+                nat: NatProfile { ipv4, has_ipv6: false },
+            }
+        };
+        let inventories =
+            plan_placement(&Vec::from_iter((0..100).map(create_tab)), &[1000; 3000], 1);
+        let reached: std::collections::BTreeSet<_> =
+            inventories.iter().step_by(4).flatten().collect();
+        // Random placement gives 58% of the packs an open holder, and those tabs have room for 83%.
+        assert!(reached.len() > 2400, "{} of 3000 packs", reached.len());
+    }
 }

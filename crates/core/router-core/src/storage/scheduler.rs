@@ -16,7 +16,8 @@ use super::{Scope, queue::Task};
 /// Factor by which a gateway is preferred if none of the pack's holders uses it.
 const DISTINCT_GATEWAY_WEIGHT: u64 = 64;
 
-/// Rejections after which a pack may be left with slow holders.
+/// Rejections after which a pack may be left with slow holders. After twice as many, routers may
+/// relay its copy.
 const MAX_SELECTIVE_REJECTION_COUNT: u8 = 4;
 
 /// Failed copies after which a replica in a holder's failure domain is better than none.
@@ -70,6 +71,8 @@ impl GatewayScheduler {
                 is_relay_only,
                 allows_shared_domain,
                 allows_slow_holders,
+                allows_unconnectable: is_relay_only
+                    || task.rejection_count >= 2 * MAX_SELECTIVE_REJECTION_COUNT,
                 allows_reserved_space: false,
             })
             .find(|filter| self.loads.iter().any(|(_, load)| has_space(scope, load, pack, *filter)))

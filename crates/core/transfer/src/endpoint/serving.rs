@@ -52,6 +52,11 @@ impl Endpoint {
         }
     }
 
+    /// Replaces the limit on other peers' channels, whose default suits a browser.
+    pub fn set_max_incoming_count(&mut self, channel_count: usize) {
+        self.dialer.channels.max_incoming_count = channel_count;
+    }
+
     /// While `is_serving` is false, the endpoint refuses reads and incoming channels.
     pub fn set_serving(&mut self, now: Timestamp, is_serving: bool) {
         self.is_serving = is_serving;

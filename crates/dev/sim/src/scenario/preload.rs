@@ -10,12 +10,14 @@ use blindcast_format::{
     TrackHeader, TrackIndex, get_parity_pack_length, limit_pack_length, plan_packs,
 };
 use blindcast_keys::CIPHERTEXT_OVERHEAD;
+use blindcast_protocol::nat::{NatBehavior, NatProfile};
 use blindcast_protocol::{WallTime, storage::REPLICA_COUNT};
 use blindcast_router_core::{PlannedTab, plan_placement, recommend_pack_length};
 use blindcast_testkit::{
     Plan, Scenario, TitleContent,
     content::TrackContent,
     history::SavedPack,
+    network::{AccessLink, Nat, PeerKind},
     random::derive_seed,
     workload::{SavedTitle, describe_saved_packs, get_geometry},
 };
@@ -39,7 +41,9 @@ pub(super) fn preload_catalog(
     catalog: &MemoryCatalog,
 ) -> anyhow::Result<Preload> {
     let tabs: Vec<_> = (plan.tabs[..plan.initial_tab_count].iter())
-        .map(|tab| PlannedTab {
+        .enumerate()
+        .map(|(index, tab)| PlannedTab {
+            nat: describe_nat(&AccessLink::for_peer(scenario, PeerKind::Tab, index, tab.link)),
             capacity_bytes: scenario.tabs.get_quota_bytes(),
             uplink_kbit_s: (scenario.links[tab.link].uplink_mbit_s * 1e3) as u32,
             is_direct: !scenario.links[tab.link].relay_only,
@@ -204,4 +208,14 @@ pub fn model_revision(
     };
     let manifest = Manifest::sign(&owner.derive_signing_key(), description, segments)?;
     Ok(Revision { manifest, packs, locations, stripes })
+}
+
+/// Returns what a tab on `link` would have measured before the preloaded packs were placed.
+fn describe_nat(link: &AccessLink) -> NatProfile {
+    let ipv4 = match link.nat {
+        Nat::Absent | Nat::Open => NatBehavior::Open,
+        Nat::PortRestricted => NatBehavior::Restricted,
+        Nat::Symmetric => NatBehavior::Symmetric,
+    };
+    NatProfile { ipv4, has_ipv6: link.has_ipv6 }
 }

@@ -73,6 +73,7 @@ impl<'a> Run<'a> {
         let config = WorldConfig {
             seed: scenario.seed,
             router_count: scenario.routers.count,
+            replication: scenario.storage.replication,
             router_link: AccessLink::for_router(
                 scenario.routers.uplink_mbit_s,
                 scenario.routers.rtt_ms,

@@ -50,8 +50,8 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    fn create(router_count: usize, catalog: MemoryCatalog, preloaded_packs: Vec<PackRef>) -> Self {
-        let mut world = World::with_catalog(WorldConfig::new(1, router_count), catalog);
+    fn create(config: WorldConfig, catalog: MemoryCatalog, preloaded_packs: Vec<PackRef>) -> Self {
+        let mut world = World::with_catalog(config, catalog);
         world.enroll_owner(get_owner().derive_signing_key().get_public_key());
         world.run_for(seconds(1));
         let (routers, serials) =
@@ -62,6 +62,15 @@ impl Cluster {
     /// Starts routers whose catalog has modeled titles of about `title_mb` megabytes each.
     pub(crate) fn preload(
         router_count: usize,
+        title_count: usize,
+        title_mb: u32,
+        pack_length: u32,
+    ) -> Self {
+        Self::preload_world(WorldConfig::new(1, router_count), title_count, title_mb, pack_length)
+    }
+
+    pub(crate) fn preload_world(
+        config: WorldConfig,
         title_count: usize,
         title_mb: u32,
         pack_length: u32,
@@ -86,7 +95,7 @@ impl Cluster {
                 .unwrap();
             packs.extend(revision.list_all_packs());
         }
-        Self::create(router_count, catalog, packs)
+        Self::create(config, catalog, packs)
     }
 
     /// Starts a tab whose store has the preloaded packs with the indices that `is_held` accepts.
@@ -136,7 +145,8 @@ impl Cluster {
     }
 
     pub(crate) fn start(router_count: usize, tab_count: usize, quota_bytes: u64) -> Self {
-        let mut cluster = Self::create(router_count, MemoryCatalog::default(), Vec::new());
+        let mut cluster =
+            Self::create(WorldConfig::new(1, router_count), MemoryCatalog::default(), Vec::new());
         cluster.add_tabs(tab_count, quota_bytes);
         cluster.world.run_for(seconds(6));
         cluster

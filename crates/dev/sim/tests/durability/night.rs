@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use blindcast_format::PackSerial;
-use blindcast_sim::Control;
+use blindcast_router_core::ReplicationMode;
+use blindcast_sim::{Control, WorldConfig};
 
 use crate::fixture::{Cluster, get_link, seconds};
 
@@ -105,4 +106,22 @@ fn an_erased_archive_is_refilled_from_the_other_without_any_tab() {
     cluster.world.control(archives[0], Control::Start);
     cluster.world.run_for(seconds(30));
     assert_eq!(cluster.world.list_stored_packs(archives[0]).len(), cluster.preloaded_packs.len());
+}
+
+#[test]
+fn demand_mode_keeps_only_watched_packs_on_tabs_while_two_archives_have_the_others() {
+    let config = WorldConfig { replication: ReplicationMode::Demand, ..WorldConfig::new(1, 3) };
+    let mut cluster = Cluster::preload_world(config, 4, 90, 512 << 10);
+    let archives = [200, 201].map(|seed| cluster.start_enrolled_archive(seed));
+    add_demand(&mut cluster);
+    cluster.world.run_for(seconds(20));
+    cluster.add_tabs(12, 1 << 30);
+    cluster.world.run_for(seconds(60));
+    for (index, count) in cluster.list_replica_counts().into_iter().enumerate() {
+        assert_eq!(count, 2 * usize::from(POPULAR_PACKS.contains(&index)), "pack {index}");
+    }
+    let serial = cluster.save_title(1, 1).packs[0].serial;
+    assert_eq!(cluster.list_holders()[&serial].len(), 3);
+    cluster.world.control(archives[0], Control::Stop { is_silent: false });
+    cluster.wait_for_three_replicas(seconds(120));
 }

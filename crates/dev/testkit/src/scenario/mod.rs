@@ -4,6 +4,7 @@ mod network;
 mod parse;
 mod validate;
 
+pub use blindcast_router_core::ReplicationMode as Replication;
 use serde::{Deserialize, Serialize};
 
 pub use network::{NatShares, Network, RatioRange, Region};
@@ -145,15 +146,6 @@ pub struct Storage {
     /// See [`Self::get_archive_count`].
     pub archive_count: Option<usize>,
     pub replication: Replication,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Replication {
-    /// Three replicas of every pack that fits.
-    Full,
-    /// Tabs keep an archived pack only if its demand repays its repair traffic.
-    Demand,
 }
 
 impl Default for Storage {

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Distribution, Fault, Load, Replication, Scenario, ScenarioError};
+use super::{Distribution, Fault, Load, Scenario, ScenarioError};
 
 type Bounds = RangeInclusive<f64>;
 
@@ -108,10 +108,6 @@ impl Scenario {
         if storage.archive_count > Some(0) && storage.archive_mbit_s.is_none() {
             return section
                 .reject("archive_mbit_s", "required when archive_count is above 0".into());
-        }
-        if storage.replication == Replication::Demand {
-            let reason = r#"routers do not implement "demand": expected "full""#;
-            return section.reject("replication", reason.into());
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! A gateway's choice of the tab that stores a replica.
 
-use blindcast_format::{PackRef, PeerId};
-use blindcast_protocol::mesh::{Destination, PlacementOutcome, TabFilter};
+use blindcast_format::PeerId;
+use blindcast_protocol::mesh::{Destination, Placement, PlacementOutcome, TabFilter};
 
 use super::{Gateway, LocalTab};
 use crate::storage::{
@@ -16,11 +16,12 @@ impl Gateway {
     pub(super) fn choose_destination(
         &self,
         scope: &mut Scope,
-        pack: PackRef,
+        placement: &Placement,
         destination: Destination,
     ) -> Result<PeerId, PlacementOutcome> {
+        let pack = placement.pack;
         let peer = match destination {
-            Destination::AnyTab(filter) => return self.choose_tab(scope, pack, filter),
+            Destination::AnyTab(filter) => return self.choose_tab(scope, placement, filter),
             Destination::Node(peer) => peer,
         };
         let is_open = |node: &&LocalTab| {
@@ -38,12 +39,15 @@ impl Gateway {
     fn choose_tab(
         &self,
         scope: &mut Scope,
-        pack: PackRef,
+        placement: &Placement,
         filter: TabFilter,
     ) -> Result<PeerId, PlacementOutcome> {
+        let pack = placement.pack;
         let (now, directory, serial) = (scope.now, &*scope.directory, pack.serial);
         let mut holders = HolderSet::default();
-        directory.list_counted(serial).for_each(|holder| holders.add(holder.uplink_kbit_s));
+        directory
+            .list_counted(serial)
+            .for_each(|holder| holders.add(holder.uplink_kbit_s, holder.nat));
         let is_eligible = |tab: &LocalTab| {
             tab.get_free_bytes() >= pack.length.into()
                 && (filter.allows_reserved_space || tab.reservation_end <= now)
@@ -61,7 +65,10 @@ impl Gateway {
                 pack.length,
                 |peer| {
                     let tab = &self.tabs[&peer];
-                    if is_eligible(tab) {
+                    if is_eligible(tab)
+                        && (filter.allows_unconnectable
+                            || placement.sources.can_connect(tab.record.nat))
+                    {
                         // A copy cannot use the intact blocks of its own tab's damaged replica.
                         let is_excluded = directory.get_exclusion(peer, serial).is_some();
                         let cost = (
@@ -90,6 +97,7 @@ fn create_candidate(tab: &LocalTab) -> Candidate {
     let free_ratio = tab.get_free_bytes() as f32 / tab.get_quota_bytes().max(1) as f32;
     Candidate {
         uplink_kbit_s: tab.record.uplink_kbit_s,
+        nat: tab.record.nat,
         fill_ratio: 1.0 - free_ratio.min(1.0),
         load_ratio: tab.orders.len() as f32 / tab.get_slot_count() as f32,
     }

@@ -105,7 +105,7 @@ impl Gateway {
         if self.placements.contains_key(&placement.task) {
             return self.update_order(scope, coordinator, placement);
         }
-        let peer = match self.choose_destination(scope, placement.pack, destination) {
+        let peer = match self.choose_destination(scope, &placement, destination) {
             Ok(peer) => peer,
             Err(outcome) => return send_outcome(scope, coordinator, &placement, outcome),
         };

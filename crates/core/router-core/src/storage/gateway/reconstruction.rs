@@ -11,6 +11,7 @@ use blindcast_protocol::{
     LinkId, Priority, RequestId, Timestamp,
     capability::RENEWAL_INTERVAL,
     mesh::{Offer, RouterRequest, TabRecord},
+    nat::NatBehavior,
     storage::{DecodingOrder, DecodingStatus, GatewayMessage, REPLICA_COUNT},
 };
 use rand::RngExt;
@@ -342,7 +343,11 @@ fn rank_helpers(scope: &mut Scope, tabs: &Tabs, busy: FxHashSet<PeerId>) -> Vec<
     // The uplink stands for the downlink. The random factor spreads the work over similar tabs.
     candidates.sort_by_cached_key(|(_, tab)| {
         let rate = u64::from(tab.record.uplink_kbit_s) / (4 + tab.orders.len() as u64);
-        std::cmp::Reverse((tab.reputation.is_clean(), rate * scope.random.random_range(64..128)))
+        std::cmp::Reverse((
+            tab.reputation.is_clean(),
+            tab.record.nat.ipv4 != NatBehavior::Symmetric,
+            rate * scope.random.random_range(64..128),
+        ))
     });
     candidates.into_iter().map(|(peer, tab)| (*peer, tab.link)).collect()
 }
