@@ -155,6 +155,10 @@ impl Reader {
             *lane = replacement.or(*lane);
         }
         (active.locate_at, active.renew_at) = (None, Some(now + RENEWAL_INTERVAL));
+        // During a failover the holders register again within a few round trips.
+        if located.packs.iter().any(|sources| sources.holders.is_empty()) && now < active.fails_at {
+            active.locate_at = Some(now + RETRY_INTERVAL);
+        }
         self.endpoint.add_capability(now, located.capability.clone());
         match active.start_fetches(now, router, header, located, &title.lanes, &mut self.endpoint) {
             Ok(()) if active.options.mode == ReadMode::Prepare => self.cancel(read),

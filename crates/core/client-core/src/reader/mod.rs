@@ -232,6 +232,7 @@ impl Reader {
                 }
                 EndpointEvent::FetchProgressed { fetch } => self.handle_fetch_progress(now, fetch),
                 EndpointEvent::FetchStarved { fetch } => {
+                    self.endpoint.check_routers(now);
                     self.find_read(fetch).into_iter().for_each(|read| self.send_locate(now, read));
                 }
                 EndpointEvent::FetchFailed { fetch, error } => {

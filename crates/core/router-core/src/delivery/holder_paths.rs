@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use blindcast_format::PackRef;
+use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef};
 use blindcast_protocol::{LinkId, RouterId, Timestamp, signal::Source, transfer::ReadOrigin};
 use blindcast_transfer::{Affinity, Path};
 
@@ -104,6 +104,16 @@ pub(super) fn build_paths(
         path.affinity = Some(Affinity { period: HOLDER_STRIPE_PERIOD, residues, exclusive_until });
     }
     paths
+}
+
+/// A block that comes through another router costs egress twice. It does so only if this router's
+/// own tabs would need longer than that egress takes for all `units`.
+pub(super) fn reserve_mesh_paths(context: &Context, units: &[BlockRange], paths: &mut [Path]) {
+    let byte_count: u32 = units.iter().map(|unit| unit.len() * BLOCK_LENGTH).sum();
+    let egress_s = 2.0 * f64::from(byte_count) / context.network.get_uplink_bytes_per_s() as f64;
+    for path in paths.iter_mut().filter(|path| path.is_through_router) {
+        path.reserved_until = context.now + Duration::from_secs_f64(egress_s);
+    }
 }
 
 fn find_link(context: &Context, router: RouterId) -> Option<LinkId> {

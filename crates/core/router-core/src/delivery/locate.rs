@@ -16,8 +16,8 @@ use blindcast_transfer::UNIT_BLOCK_COUNT;
 use super::{Delivery, chunk_trees::list_tree_requests};
 use crate::{context::Context, network::Sender};
 
-/// A new channel delivers this much in four round trips, so a further one would gain little.
-const MIN_CHANNEL_BYTES: u64 = 96 * 1024;
+/// A new channel delivers this much in three round trips, so a further one would gain little.
+const MIN_CHANNEL_BYTES: u64 = 48 * 1024;
 const MAX_HOLDER_CHANNEL_COUNT: u64 = 4;
 
 impl Delivery {

@@ -17,7 +17,7 @@ use crate::context::Context;
 
 /// The least share of a seek that is urgent: a key frame, the audio, and what plays until the
 /// viewer's channels deliver.
-const MIN_URGENT_PERCENT: u8 = 30;
+const MIN_URGENT_PERCENT: u8 = 45;
 
 const UNIT_LENGTH: usize = (UNIT_BLOCK_COUNT * BLOCK_LENGTH) as usize;
 

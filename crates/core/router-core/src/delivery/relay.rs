@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use blindcast_protocol::{
     LinkId, Message, Outbox, Output, Timestamp,
-    transfer::{Read, RefusalReason, TransferMessage},
+    transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 use blindcast_transfer::{FetchEvent, FetchId, Fetcher, Proxy};
 
 use super::{
     budget::EgressBudget,
-    holder_paths::{LOOPBACK, build_paths},
+    holder_paths::{LOOPBACK, build_paths, reserve_mesh_paths},
 };
 use crate::context::Context;
 
@@ -115,7 +115,10 @@ impl Relay {
         if let Some(upstream) =
             self.proxy.handle_split_read(link, read, urgent_count, &mut self.outbox)
         {
-            let paths = build_paths(context, &upstream.pack, upstream.origin, false);
+            let mut paths = build_paths(context, &upstream.pack, upstream.origin, false);
+            if upstream.origin == ReadOrigin::Holders {
+                reserve_mesh_paths(context, &upstream.units, &mut paths);
+            }
             let spec = upstream.to_fetch_spec();
             let fetch = self.fetcher.start(context.now, spec, paths, &mut self.outbox);
             self.proxy.register_fill(fetch, upstream);

@@ -318,6 +318,7 @@ impl Endpoint {
 
     /// Replaces the routers that do not answer a ping soon.
     pub fn check_routers(&mut self, now: Timestamp) {
+        self.sessions.expedite_replacement(now);
         self.sessions.check_routers(now, &mut self.outbox);
     }
 

@@ -190,6 +190,10 @@ impl Planner<'_> {
                 let unit = &units[request.unit_index as usize];
                 planned_bytes += f64::from(unit.get_byte_count());
                 let arrival_s = forecast.predict_arrival_s(planned_bytes);
+                // A duplicate of a push that is on time would only compete with it on the downlink.
+                let is_on_time =
+                    state.is_pushed && arrival_s <= reserved_s && !forecast.is_timed_out;
+                let arrival_s = if is_on_time { 0.0 } else { arrival_s };
                 outstanding.extend((unit.missing_mask != 0).then_some(Outstanding {
                     unit_index: request.unit_index,
                     best: Choice {

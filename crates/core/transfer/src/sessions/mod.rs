@@ -140,6 +140,14 @@ impl Sessions {
         Some(session.router)
     }
 
+    /// Tries another router at once if the standby is degraded, because the holders that a read
+    /// needs may be in another partition.
+    pub(crate) fn expedite_replacement(&mut self, now: Timestamp) {
+        if let Some(standby) = self.sessions.get_mut(1).filter(|_| self.attempts.is_empty()) {
+            standby.degraded_check_at = standby.degraded_check_at.and(Some(now));
+        }
+    }
+
     /// Pings both routers, because they may have failed together.
     pub(crate) fn check_routers(&mut self, now: Timestamp, outbox: &mut Outbox) {
         self.sessions.iter_mut().for_each(|session| session.send_ping(now, outbox));
