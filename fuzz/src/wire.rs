@@ -4,6 +4,7 @@ use blindcast_format::{BlockRange, ClusterId, Payload, Signed, Slice};
 use blindcast_protocol::{
     LinkId, Message, Priority, RequestId, Timestamp,
     archive::{ArchivePoll, FileLabel, LogPosition, decode_text},
+    locate::LocateMessage,
     session::SessionMessage,
     signal::SessionDescription,
     transfer::TransferMessage,
@@ -68,6 +69,9 @@ fn create_messages() -> [Message; 2] {
 
 fn check_message(input: &[u8]) -> bool {
     let Ok(message) = Message::decode(input) else { return false };
+    if let Message::Locate(LocateMessage::ChunkTree(tree)) = &message {
+        assert_eq!(tree.compute_chunk_id().is_some(), tree.get_block_count() >= 2);
+    }
     let encoding = message.encode();
     assert_eq!(Message::decode(&encoding).unwrap().encode(), encoding);
     true

@@ -9,5 +9,6 @@ mod packet_loss;
 mod peer;
 mod premiere;
 mod rebalancing;
+mod relayed_start;
 mod tampering;
 mod versions;

@@ -1,0 +1,76 @@
+//! A seek's first bytes come through the routers, and are released before the segment is whole.
+
+use std::time::Duration;
+
+use blindcast_client_core::reader::{ReadReport, Reader, ReaderEvent};
+use blindcast_format::{ChunkTree, Payload};
+use blindcast_protocol::{Message, locate::LocateMessage};
+use blindcast_sim::{AccessLink, NodeHandle};
+
+use crate::fixture::Cluster;
+
+const RTT: Duration = Duration::from_millis(100);
+
+fn start_viewer(cluster: &mut Cluster) -> NodeHandle<Reader> {
+    cluster.start_reader(AccessLink::new(40.0, RTT.as_secs_f64() * 1e3), false)
+}
+
+/// Returns when each part of the video was released, and the report. Checks that the parts of each
+/// chunk are consecutive and cover it.
+fn trace_seek(cluster: &mut Cluster, reader: NodeHandle<Reader>) -> (Vec<Duration>, ReadReport) {
+    let started_at = cluster.world.get_time();
+    cluster.start_seek(reader);
+    cluster.world.run_for(Duration::from_secs(3));
+    let (mut video_times, mut released) = (Vec::new(), [Vec::new(), Vec::new()]);
+    for (time, event) in cluster.world.take_events(reader) {
+        match event {
+            ReaderEvent::ReadProgressed { index, part, .. } => {
+                assert_eq!(part.get_offset() as usize, released[index].len());
+                released[index].extend_from_slice(part.get_payload().as_bytes().unwrap());
+                video_times.extend((index == 0).then(|| time - started_at));
+            }
+            ReaderEvent::ReadCompleted { chunks, report, .. } => {
+                for (chunk, bytes) in chunks.iter().zip(released) {
+                    assert!(*chunk.get_payload() == Payload::Bytes(bytes.into()));
+                }
+                return (video_times, report);
+            }
+            _ => {}
+        }
+    }
+    panic!("the seek did not complete");
+}
+
+#[test]
+fn first_part_is_released_before_any_channel_opens() {
+    let mut cluster = Cluster::start();
+    let reader = start_viewer(&mut cluster);
+    // The channels of the reachability test expire.
+    cluster.world.run_for(Duration::from_secs(40));
+    let (video_times, report) = trace_seek(&mut cluster, reader);
+    assert!(video_times[0] < 3 * RTT && video_times.len() > 2, "{video_times:?}");
+    assert!(report.connected.is_none_or(|connected| connected > video_times[0]), "{report:?}");
+}
+
+#[test]
+fn new_viewer_sends_its_seek_behind_its_hello() {
+    let mut cluster = Cluster::start();
+    let reader = start_viewer(&mut cluster);
+    let (_, report) = trace_seek(&mut cluster, reader);
+    // TCP, TLS and the WebSocket upgrade take three round trips.
+    assert!(report.located < RTT.mul_f64(4.5), "{report:?}");
+}
+
+#[test]
+fn chunk_is_released_whole_if_its_tree_is_wrong() {
+    let mut cluster = Cluster::start();
+    let reader = start_viewer(&mut cluster);
+    cluster.world.intercept_received(reader.host, |_, message| {
+        if let Message::Locate(LocateMessage::ChunkTree(tree)) = message {
+            let zeros = vec![0; (tree.get_block_count() * blindcast_format::BLOCK_LENGTH) as usize];
+            *tree = ChunkTree::build(&Payload::Bytes(zeros.into())).into();
+        }
+        true
+    });
+    assert_eq!(trace_seek(&mut cluster, reader).0.len(), 1);
+}
