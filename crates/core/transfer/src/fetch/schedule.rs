@@ -104,6 +104,8 @@ impl Candidate<'_> {
 struct Choice {
     arrival_s: f64,
     reserved_s: f64,
+    /// A router is pushing the unit from all holders, so a relay could not be faster.
+    is_pushed: bool,
     /// `None` if the unit is already requested.
     candidate_index: Option<usize>,
 }
@@ -199,6 +201,7 @@ impl Planner<'_> {
                     best: Choice {
                         arrival_s,
                         reserved_s: if state.is_pushed { f64::MIN } else { reserved_s },
+                        is_pushed: state.is_pushed && !forecast.is_timed_out,
                         candidate_index: None,
                     },
                     copy_count: 1,
@@ -308,6 +311,7 @@ impl Planner<'_> {
                 .max(min_arrival_s)
                 .max(self.bound_relay_arrival(candidate, unit)),
             reserved_s: candidate.reserved_s,
+            is_pushed: false,
             candidate_index: Some(index),
         };
         let has_unit = |candidate: &Candidate| {
@@ -322,6 +326,8 @@ impl Planner<'_> {
         for (index, candidate) in self.candidates.iter().enumerate() {
             let is_foreign = candidate.state.path.affinity.is_some() && !candidate.is_owner(unit);
             if (is_foreign && best.is_some_and(|current| !candidate.may_take_over(current)))
+                || (candidate.state.path.is_through_router
+                    && outstanding.is_some_and(|current| current.is_pushed))
                 || (outstanding.is_some() && (!candidate.can_request || has_unit(candidate)))
             {
                 continue;
