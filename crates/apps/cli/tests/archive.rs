@@ -127,6 +127,7 @@ fn catalog_survives_in_s3_bucket() {
     ];
     std::thread::scope(|scope| {
         scope.spawn(|| check_recovery("s3://films/archive", &environment, |_| ()));
+        scope.spawn(|| check_night(&environment));
         check_temporary_not_found(&filer, &environment);
     });
 
@@ -140,6 +141,34 @@ fn catalog_survives_in_s3_bucket() {
         message.contains("cannot open store s3://films/archive") && message.contains("403"),
         "{message}"
     );
+}
+
+/// An upload evicts archived packs from full tabs, and both titles survive the loss of one archive.
+fn check_night(environment: &[(&str, &str)]) {
+    let bucket = "s3://films/night";
+    let arguments = ["--routers=1", "--tabs=5", "--tab-quota-mib=16", "--archive", bucket];
+    let cluster = Cluster::start_with(&arguments, environment);
+    let (mut archive, directory) = (get_archive(&cluster), cluster.get_path("second-archive"));
+    for argument in &mut archive.command {
+        *argument = argument.replace(bucket, directory.to_str().unwrap());
+    }
+    let second_archive = ChildGuard(archive.create_restart_command().spawn().unwrap());
+    wait_for_tab_counts(&cluster, "archive_count", 2);
+    let save_file = |name: &str, length: usize| {
+        let mut content = vec![0; length];
+        blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut content);
+        fs::write(cluster.get_path(name), &content).unwrap();
+        (cluster.upload_file(&cluster.get_path(name), &["--raw"]).link, content)
+    };
+    let first = save_file("day.bin", 18 << 20);
+    cluster.tabs[..2].iter().for_each(|tab| tab.send_signal(Signal::KILL));
+    wait_for_tab_counts(&cluster, "counted_count", 3);
+    let second = save_file("night.bin", 6 << 20);
+    drop(second_archive);
+    for (index, (link, expected)) in [first, second].iter().enumerate() {
+        let actual = fs::read(cluster.download_link(link, &format!("{index}.bin"))).unwrap();
+        assert!(actual == *expected, "title {index} differs");
+    }
 }
 
 /// Without any viewer, the archive notices that its objects answer 404, and later that they are back.
