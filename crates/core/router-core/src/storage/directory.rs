@@ -21,6 +21,10 @@ use crate::TabCounts;
 /// Sources per pack that are given to readers and tabs.
 pub(super) const MAX_SOURCE_COUNT: usize = 8;
 
+/// Sum of the holders' uplinks below which viewers also read from archives. A segment of a megabyte
+/// takes a third of a second at this rate.
+const MIN_HOLDER_KBIT_S: u64 = 24_000;
+
 pub(super) struct TabEntry {
     pub(super) record: TabRecord,
     pub(super) packs: FxHashSet<PackSerial>,
@@ -139,10 +143,11 @@ impl Directory {
         });
         let excluded = (self.list_excluded(serial))
             .map(|(record, _)| Source { is_fallback: true, ..create_source(record) });
-        // Archives are the ordinary sources of a pack that no tab holds.
-        let has_replica = self.get_pack(serial).get_replica_count() > 0;
+        let direct = holders.iter().filter(|record| record.is_counted() && record.is_direct);
+        let needs_archive =
+            direct.map(|record| u64::from(record.uplink_kbit_s)).sum::<u64>() < MIN_HOLDER_KBIT_S;
         let describe_holder = |record: &TabRecord| Source {
-            is_fallback: if has_replica { !record.is_counted() } else { !record.is_reliable() },
+            is_fallback: !(record.is_counted() || (needs_archive && record.is_reliable())),
             ..create_source(record)
         };
         holders.into_iter().map(describe_holder).chain(excluded).take(MAX_SOURCE_COUNT).collect()

@@ -11,13 +11,13 @@ use blindcast_protocol::{
 };
 use rand::seq::IndexedMutRandom;
 
-use super::{Scope, queue::Task};
+use super::{Scope, queue::Task, risk::Risk};
 
 /// Factor by which a gateway is preferred if none of the pack's holders uses it.
 const DISTINCT_GATEWAY_WEIGHT: u64 = 64;
 
-/// Rejections after which a pack may be left with slow holders. After twice as many, routers may
-/// relay its copy.
+/// Rejections after which a pack may be left with slow holders. Routers relay its copy only after
+/// several times as many, and much later if it is archived.
 const MAX_SELECTIVE_REJECTION_COUNT: u8 = 4;
 
 /// Failed copies after which a replica in a holder's failure domain is better than none.
@@ -58,8 +58,10 @@ impl GatewayScheduler {
     ) -> Option<TabFilter> {
         let lacks_replica = usize::from(task.health.replica_count) < REPLICA_COUNT;
         let is_selective = !lacks_replica || task.failure_count < MAX_SELECTIVE_FAILURE_COUNT;
-        let allows_slow_holders =
-            task.rejection_count >= MAX_SELECTIVE_REJECTION_COUNT || task.health.replica_count < 2;
+        let is_archived = task.rank.risk == Risk::Archived;
+        let allows_slow_holders = task.rejection_count >= MAX_SELECTIVE_REJECTION_COUNT
+            || (task.health.replica_count < 2 && !is_archived);
+        let max_rejection_count = MAX_SELECTIVE_REJECTION_COUNT * if is_archived { 16 } else { 2 };
         let filters = [(false, false), (false, true), (true, false), (true, true)].into_iter();
         filters
             .filter(
@@ -71,8 +73,7 @@ impl GatewayScheduler {
                 is_relay_only,
                 allows_shared_domain,
                 allows_slow_holders,
-                allows_unconnectable: is_relay_only
-                    || task.rejection_count >= 2 * MAX_SELECTIVE_REJECTION_COUNT,
+                allows_unconnectable: is_relay_only || task.rejection_count >= max_rejection_count,
                 allows_reserved_space: false,
             })
             .find(|filter| self.loads.iter().any(|(_, load)| has_space(scope, load, pack, *filter)))
