@@ -1,5 +1,7 @@
 # Concurrent copies per tab
 
+[repair-queue.md](repair-queue.md) describes the design that replaced this one.
+
 ## Problem
 
 In a nearly full cluster all repair goes to new tabs, so they must fill at their downlink rate, which nobody measures. A fixed

@@ -1,5 +1,7 @@
 # Sharing a reconstruction among tabs
 
+[repair-queue.md](repair-queue.md) describes the design that replaced this one.
+
 ## Problem
 
 One tab read 76 packs (1.2 GB) per lost pack, or 229 if the group had lost two. At 500 Mbit/s that is at least 22 and 66 s. After

@@ -1,5 +1,7 @@
 # Repair after a mass closure
 
+[repair-queue.md](repair-queue.md) describes the design that replaced this one.
+
 ## Problem
 
 When 10% of the tabs close, 0.16% of the packs have no replica, 2.5% have one, and the rest of the cluster is too small for

@@ -1,5 +1,7 @@
 # Repair storms
 
+[repair-queue.md](repair-queue.md) describes the design that replaced this one.
+
 ## Problem
 
 `repair.toml` had only been checked on a few seeds. In `sim`, seeds 11-34, five fell into a storm and one lost data. A storm starts

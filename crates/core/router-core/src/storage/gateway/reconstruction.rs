@@ -2,7 +2,7 @@
 //!
 //! Each helper decodes one block range of all lost packs and keeps its parts in memory, so the stripe
 //! is read once and a helper needs no space. Ordinary copies then assemble the packs. See
-//! `journal/distributed-reconstruction.md`.
+//! `journal/repair-queue.md`.
 
 use std::time::Duration;
 

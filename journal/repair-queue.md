@@ -1,0 +1,76 @@
+# One repair queue with bounded sources
+
+## Problem
+
+At f7a573d, `lossy.toml` (0.3% loss, 75 ms, no fault) lost 143,222 of 2.9 million chunks. A slow archive, four lost packs on nine
+tabs, and a router split each collapsed repair too. The causes were common: nothing limited the copies from one source, a copy's
+duration was taken as a measure of the destination's downlink, and a timeout discarded all bytes.
+
+All figures are simulated. They were taken while the fetcher and the network model also changed, so only rows of one table compare.
+
+## Options for bounding a source
+
+| Design | Objection |
+| --- | --- |
+| The source refuses readers | The destination's slot waits, and the order of risk is lost. Not built |
+| The source's gateway coordinates the pack | A pack has two sources. Not built |
+| **Coordinators publish their transfers, and each takes 1/n of the free ones per tick** | Four more directory updates per copy; the bound is soft |
+
+With that bound, a 15 Mbit/s archive refills tabs at 87 to 90% of its uplink under 3 or 12 coordinators. The gateway's own queue
+went away: a rejection costs one message, and the backlog stays where it is ordered.
+
+## Lossy paths
+
+400 tabs of `lossy.toml`. The second row also has a newer network model and other seeds.
+
+| Version | Seconds | Lost | Packs that lost their last replica | Under-replicated at the end | Repair p99 |
+| --- | --- | --- | --- | --- | --- |
+| Queue, leases, up to 32 copies per tab | 900 | 0 | 17 | 3 | 116 s |
+| Last replicas open parallel channels at once; seeds 102-104 | 600 | 0 | 1 each | 0 | 60, 77, 44 s |
+
+I expected destinations to run out of channels, and lowered their count at 52. That changed nothing: they used about 22. The sources
+were saturated instead, and so refused parallel channels even to a last replica, which had priority. By itself, exempting last
+replicas cut the packs with one replica from 34 and 17 to 14 and 0, at 45 and 60 s of a run with 200 tabs. Leaving out a holder
+under half as fast as another gained nothing there, and was dropped.
+
+With 150 tabs and an archive for 600 s, nothing is lost at 1% loss or at 200 ms, but repair no longer keeps up: its p99 is 340 and
+408 s, and 7 and 13% of the packs lack a replica at the end.
+
+## Overload
+
+`churn-burst.toml` closes 47% of the tabs in 5 minutes. Repair then runs at about 410 to 580 copies per 20 s without collapsing.
+Without an archive 11% of the chunks are lost, and with one none. The backlog has not drained 15 minutes later, because the
+last replicas that remain are on 10 Mbit/s tabs.
+
+Third replicas first timed out behind last replicas: 848 by the end of the burst. Not counting that time, and treating a fetch's
+timeout as a pause, left 16, in a run that also had an archive.
+
+## Reconstruction
+
+Helpers used to add up a share of the rows for one pack. Each now decodes one block range of every lost pack. That needs a channel per
+row and helper, but reads the stripe once, survives the loss of a row, and makes one helper a special case instead of a second design.
+
+| Four lost packs of 1 GB on 30 Mbit/s tabs | Restored after | Failed copies |
+| --- | --- | --- |
+| Rows before third replicas | 108 s | 22 |
+| Rows at the same priority, each from a random holder | 105 s, once over 120 | 0 to 3 |
+| From the holder with the most uplink per row in progress | 92 s | 1 |
+| **And two rows per source at a time** | 89 s | 0 |
+
+Equal priority was wrong in a larger cluster. When 10% of 300 tabs closed, 26 packs were reconstructed in 660 s, against 57 at f7a573d.
+Rows now get the priority of last replicas after 10 s, unless there are fewer tabs than rows: 81 in 450 s.
+
+A sweep found two lost packs of one stripe whose holders stalled. Each reconstruction waited for the other's row. Rows of holders on
+probation are now read only if the others do not suffice.
+
+## Split routers
+
+| `split.toml`, seed 42, cumulative | Repair over departed bytes | Repair p99 | Seeks over 2 s |
+| --- | --- | --- | --- |
+| Tabs of a router that is alive through tabs stay counted | 1.50 | 76 s | 7 |
+| Of two equal halves, the one with the first router has the majority | 1.09 | 6 s | 1 |
+| A peer whose two routers become degraded dials the other side at once | 1.09 | 6 s | 0 |
+
+## What did not happen
+
+The code did not shrink. Before the archive tier, `storage` had 5,970 lines and 91 constants, against 5,340 and 115.
