@@ -58,6 +58,8 @@ pub struct Limits {
     pub max_connection_count_per_address: usize,
     /// Memory for decoded revisions.
     pub revision_cache_mib: u64,
+    /// Memory for relayed ciphertext, from which seeks to popular scenes are answered.
+    pub scene_cache_mib: usize,
 }
 
 impl Default for Limits {
@@ -67,6 +69,7 @@ impl Default for Limits {
             has_address_limits: true,
             max_connection_count_per_address: 4096,
             revision_cache_mib: 256,
+            scene_cache_mib: 256,
         }
     }
 }

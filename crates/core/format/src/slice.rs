@@ -197,6 +197,28 @@ impl VerifiedSlice {
             self.slice.payload.slice(locate_bytes(own_blocks, self.slice.payload.len(), blocks));
         Self { slice: Slice { blocks, proof, payload }, pack_length: self.pack_length }
     }
+
+    /// Splits the slice at every multiple of `block_count`, and hashes it at most once. Each part
+    /// has its own allocation, so that dropping it frees its bytes.
+    pub fn split_aligned(&self, block_count: u32) -> Vec<Self> {
+        let own_blocks = self.slice.blocks;
+        let parts = Vec::from_iter(own_blocks.split_aligned(block_count));
+        let Some(bytes) = self.slice.payload.as_bytes().filter(|_| parts.len() > 1) else {
+            return parts.into_iter().map(|blocks| self.narrow(blocks)).collect();
+        };
+        let pack_blocks = BlockRange::cover(0..self.pack_length);
+        let mut tree = PartialTree::new(&self.slice, bytes, pack_blocks);
+        tree.block_values = own_blocks.split(1).map(|block| tree.compute_node(block)).collect();
+        let create_part = |blocks| {
+            let siblings = pack_blocks.list_siblings(blocks);
+            let proof = siblings.into_iter().map(|sibling| tree.compute_node(sibling)).collect();
+            let payload = Payload::Bytes(
+                bytes[locate_bytes(own_blocks, bytes.len(), blocks)].to_vec().into(),
+            );
+            Self { slice: Slice { blocks, proof, payload }, pack_length: self.pack_length }
+        };
+        parts.into_iter().map(create_part).collect()
+    }
 }
 
 /// Returns the offsets of `blocks` in a buffer of `buffer_length` bytes that holds `buffer_blocks`.
@@ -221,17 +243,28 @@ struct PartialTree<'a> {
     slice: &'a Slice,
     bytes: &'a [u8],
     siblings: Vec<BlockRange>,
+    /// The chaining value of each block of the slice, or none if they are computed on demand.
+    block_values: Vec<ChainingValue>,
 }
 
 impl<'a> PartialTree<'a> {
     fn new(slice: &'a Slice, bytes: &'a [u8], pack_blocks: BlockRange) -> Self {
-        Self { slice, bytes, siblings: pack_blocks.list_siblings(slice.blocks) }
+        Self {
+            slice,
+            bytes,
+            siblings: pack_blocks.list_siblings(slice.blocks),
+            block_values: Vec::new(),
+        }
     }
 
     fn compute_node(&self, subtree: BlockRange) -> ChainingValue {
-        if self.slice.blocks.contains(subtree) {
+        let is_inside = self.slice.blocks.contains(subtree);
+        if is_inside && self.block_values.is_empty() {
             let range = locate_bytes(self.slice.blocks, self.bytes.len(), subtree);
             return hash_subtree(subtree, &self.bytes[range]);
+        }
+        if is_inside && subtree.len() == 1 {
+            return self.block_values[(subtree.start - self.slice.blocks.start) as usize];
         }
         if let Some(index) = self.siblings.iter().position(|sibling| *sibling == subtree) {
             return self.slice.proof[index];
@@ -365,6 +398,8 @@ mod tests {
             let (pack, create_slice) = create_pack(length);
             for blocks in list_ranges(pack.get_all_blocks()) {
                 let verified = create_slice(blocks).verify(&pack).unwrap();
+                let parts = verified.split_aligned(2).into_iter().map(VerifiedSlice::into_slice);
+                assert!(parts.eq(blocks.split_aligned(2).map(&create_slice)), "{blocks:?}");
                 for inner in list_ranges(blocks) {
                     assert_eq!(verified.narrow(inner).into_slice(), create_slice(inner));
                 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindcast_protocol::RouterId;
 use serde::{Deserialize, Serialize};
 
-/// Sizes the cache and the relay limits if no uplink is configured: 1 Gbit/s.
+/// Sizes the relay limits if no uplink is configured: 1 Gbit/s.
 const DEFAULT_UPLINK_BYTES_PER_S: u64 = 125_000_000;
 
 /// Which archived packs the tabs keep. All routers should have the same value.
@@ -28,6 +28,8 @@ pub struct RouterConfig {
     pub cluster_secret: [u8; 32],
     /// Rate of all egress, or `None` to send without pacing.
     pub uplink_bytes_per_s: Option<u64>,
+    /// Memory for the ciphertext that the router has relayed. The default holds a premiere's first minutes.
+    pub scene_cache_bytes: usize,
     /// Random, except in simulations.
     pub seed: u64,
     /// Silence after which another router is declared dead. It must exceed several round trips.
@@ -47,6 +49,7 @@ impl RouterConfig {
             id,
             cluster_secret,
             uplink_bytes_per_s: None,
+            scene_cache_bytes: 256 << 20,
             seed,
             router_timeout: Duration::from_millis(400),
             max_session_count: 100_000,

@@ -1,94 +1,128 @@
-//! Verified slices in memory, evicted by the second-chance policy.
-
-use std::collections::{BTreeMap, VecDeque};
+//! Verified slices in memory, in a segmented LRU cache.
+//!
+//! A slice is protected once it has been read, so a download that passes through evicts no popular
+//! scene (journal/scene-cache.md).
 
 use blindcast_format::{BlockRange, PackRef, VerifiedSlice};
+use lru::LruCache;
+use rustc_hash::FxBuildHasher;
 
-/// The pack and the first block of a slice. The pack ID is a part, because it authorizes a read.
-type Key = (PackRef, u32);
+use crate::UNIT_BLOCK_COUNT;
+
+/// Share of the capacity that protected slices may keep. New slices wait in the rest for a reader.
+const PROTECTED_SHARE: f64 = 0.75;
+
+/// An aligned unit, or one block of it. The pack ID is a part, because it authorizes a read.
+type Key = (PackRef, BlockRange);
 
 #[derive(Debug)]
-struct Entry {
-    slice: VerifiedSlice,
-    is_referenced: bool,
+struct Segment {
+    slices: LruCache<Key, VerifiedSlice, FxBuildHasher>,
+    byte_count: usize,
 }
 
-/// The slices of one pack never overlap.
+impl Segment {
+    fn new() -> Self {
+        Self { slices: LruCache::unbounded_with_hasher(FxBuildHasher), byte_count: 0 }
+    }
+
+    /// `key` must be absent.
+    fn insert(&mut self, key: Key, slice: VerifiedSlice) {
+        self.byte_count += slice.get_payload().len();
+        self.slices.put(key, slice);
+    }
+
+    fn remove(&mut self, key: &Key) -> Option<VerifiedSlice> {
+        self.slices.pop(key).inspect(|slice| self.byte_count -= slice.get_payload().len())
+    }
+
+    /// Removes the least recently used slice if the segment has more than `capacity` bytes.
+    fn pop_excess(&mut self, capacity: usize) -> Option<(Key, VerifiedSlice)> {
+        let key = *self.slices.peek_lru().filter(|_| self.byte_count > capacity)?.0;
+        Some((key, self.remove(&key)?))
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct SliceCache {
-    entries: BTreeMap<Key, Entry>,
-    eviction_order: VecDeque<Key>,
-    byte_count: usize,
+    probationary: Segment,
+    protected: Segment,
     capacity: usize,
 }
 
 impl SliceCache {
     pub(crate) fn new(capacity: usize) -> Self {
-        Self { entries: BTreeMap::new(), eviction_order: VecDeque::new(), byte_count: 0, capacity }
+        Self { probationary: Segment::new(), protected: Segment::new(), capacity }
     }
 
     pub(crate) fn get_byte_count(&self) -> usize {
-        self.byte_count
+        self.probationary.byte_count + self.protected.byte_count
     }
 
-    /// Calls `visit` with each cached slice that overlaps `blocks`, and returns the gaps.
-    fn visit_entries(
-        &mut self,
-        pack: PackRef,
-        blocks: BlockRange,
-        mut visit: impl FnMut(&mut Entry),
-    ) -> Vec<BlockRange> {
-        let mut gaps = Vec::new();
-        let mut gap_end = blocks.end;
-        for (_, entry) in self.entries.range_mut((pack, 0)..(pack, blocks.end)).rev() {
-            let cached = entry.slice.get_blocks();
-            if cached.end <= blocks.start {
-                break;
-            }
-            gaps.push(BlockRange { start: cached.end, end: gap_end });
-            gap_end = cached.start;
-            visit(entry);
+    fn contains(&self, key: &Key) -> bool {
+        self.protected.slices.contains(key) || self.probationary.slices.contains(key)
+    }
+
+    fn read_slice(&mut self, key: Key) -> Option<VerifiedSlice> {
+        let Some(slice) = self.probationary.remove(&key) else {
+            return self.protected.slices.get(&key).cloned();
+        };
+        self.protected.insert(key, slice.clone());
+        let capacity = (PROTECTED_SHARE * self.capacity as f64) as usize;
+        while let Some((key, demoted)) = self.protected.pop_excess(capacity) {
+            self.probationary.insert(key, demoted);
         }
-        gaps.push(BlockRange { start: blocks.start, end: gap_end });
-        gaps.retain(|gap| !gap.is_empty());
-        gaps.reverse();
-        gaps
+        Some(slice)
     }
 
-    /// Passes the cached parts of `blocks` to `consume`, and returns the missing ranges.
+    /// Passes the cached parts of `blocks` to `consume` in order, and returns the missing ranges.
     pub(crate) fn read(
         &mut self,
         pack: PackRef,
         blocks: BlockRange,
         mut consume: impl FnMut(VerifiedSlice),
     ) -> Vec<BlockRange> {
-        self.visit_entries(pack, blocks, |entry| {
-            entry.is_referenced = true;
-            consume(entry.slice.narrow(entry.slice.get_blocks().intersect(blocks)));
-        })
+        let mut gaps: Vec<BlockRange> = Vec::new();
+        for part in blocks.split_aligned(UNIT_BLOCK_COUNT) {
+            if let Some(slice) = self.read_slice((pack, get_unit(part))) {
+                consume(slice.narrow(part));
+                continue;
+            }
+            for block in part.split(1) {
+                match (self.read_slice((pack, block)), gaps.last_mut()) {
+                    (Some(slice), _) => consume(slice),
+                    (None, Some(gap)) if gap.end == block.start => gap.end = block.end,
+                    (None, _) => gaps.push(block),
+                }
+            }
+        }
+        gaps
     }
 
+    /// Stores `slice` in the units of a seek, which is then served without hashing.
     pub(crate) fn insert(&mut self, pack: PackRef, slice: &VerifiedSlice) {
-        if slice.get_payload().len() > self.capacity {
-            return;
-        }
-        for gap in self.visit_entries(pack, slice.get_blocks(), |_| {}) {
-            let slice = slice.narrow(gap);
-            self.byte_count += slice.get_payload().len();
-            self.entries.insert((pack, gap.start), Entry { slice, is_referenced: false });
-            self.eviction_order.push_back((pack, gap.start));
-        }
-        while self.byte_count > self.capacity {
-            let key = self.eviction_order.pop_front().expect("a cache with bytes has entries");
-            let entry = self.entries.get_mut(&key).expect("the eviction order lists only entries");
-            if std::mem::take(&mut entry.is_referenced) {
-                self.eviction_order.push_back(key);
-            } else {
-                self.byte_count -= entry.slice.get_payload().len();
-                self.entries.remove(&key);
+        for part in slice.split_aligned(UNIT_BLOCK_COUNT) {
+            let blocks = part.get_blocks();
+            if self.contains(&(pack, blocks)) || self.contains(&(pack, get_unit(blocks))) {
+                continue;
+            }
+            for block in blocks.split(1) {
+                self.probationary.remove(&(pack, block));
+                self.protected.remove(&(pack, block));
+            }
+            self.probationary.insert((pack, blocks), part);
+            while self.probationary.pop_excess(self.capacity - self.protected.byte_count).is_some()
+            {
             }
         }
     }
+}
+
+/// Returns the aligned unit that contains `part`.
+fn get_unit(part: BlockRange) -> BlockRange {
+    const { assert!(UNIT_BLOCK_COUNT <= 2, "a key must be a unit or one block") };
+    let start = part.start - part.start % UNIT_BLOCK_COUNT;
+    BlockRange { start, end: start + UNIT_BLOCK_COUNT }
 }
 
 #[cfg(test)]
@@ -127,6 +161,16 @@ mod tests {
         assert_eq!(list_gaps(&mut cache, PACK, 0, 1), []);
         insert_blocks(&mut cache, 2, 3);
         assert_eq!(list_gaps(&mut cache, PACK, 0, 3), [(1, 2)]);
+    }
+
+    #[test]
+    fn keeps_a_popular_scene_while_a_download_passes() {
+        let mut cache = SliceCache::new(16 * BLOCK_LENGTH as usize);
+        insert_blocks(&mut cache, 0, 8);
+        assert_eq!(list_gaps(&mut cache, PACK, 0, 8), []);
+        insert_blocks(&mut cache, 8, 64);
+        assert_eq!(cache.get_byte_count(), 16 * BLOCK_LENGTH as usize);
+        assert_eq!(list_gaps(&mut cache, PACK, 0, 64), [(8, 56)]);
     }
 
     #[test]

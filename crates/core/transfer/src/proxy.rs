@@ -3,7 +3,7 @@
 //! A slice is forwarded to every waiting reader as soon as it arrives, so a chain of proxies adds
 //! the delay of one slice for each hop, not that of a whole chunk.
 
-use blindcast_format::{BlockRange, PackRef, VerifiedSlice};
+use blindcast_format::{BlockRange, PackRef, Payload, VerifiedSlice};
 use blindcast_protocol::{
     LinkId, Outbox, Output, Priority, RequestId,
     capability::SignedCapability,
@@ -90,6 +90,13 @@ impl Proxy {
     /// Returns the pack and origin of `fetch` if it is a fill of this proxy.
     pub fn get_fill(&self, fetch: FetchId) -> Option<(PackRef, ReadOrigin)> {
         self.fill_keys.get(&fetch).copied()
+    }
+
+    /// Returns the content of `blocks` if all of them are cached.
+    pub fn read_cached(&mut self, pack: PackRef, blocks: BlockRange) -> Option<Payload> {
+        let mut parts = Vec::new();
+        let gaps = self.cache.read(pack, blocks, |slice| parts.push(slice.into_slice().payload));
+        gaps.is_empty().then(|| Payload::concatenate(parts.iter()))
     }
 
     pub fn insert(&mut self, pack: PackRef, slice: &VerifiedSlice) {

@@ -1,14 +1,15 @@
-//! Obtains the hash trees of a seek's chunks from their holders, and keeps the recent ones.
+//! Obtains the hash trees of a seek's chunks from the cache or their holders, and keeps the recent ones.
 //!
 //! A tree merges to its chunk's ID, so a wrong one matches no request.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use blindcast_format::{BLOCK_LENGTH, ChunkId, ChunkTree, MAX_CHUNK_LENGTH};
+use blindcast_format::{BLOCK_LENGTH, BlockRange, ChunkId, ChunkTree, MAX_CHUNK_LENGTH};
 use blindcast_protocol::{
     LinkId, Timestamp,
     locate::{LocateMessage, Located, TreeRequest},
 };
+use blindcast_transfer::Proxy;
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
@@ -74,16 +75,31 @@ pub(super) fn list_tree_requests(located: &Located) -> Vec<TreeRequest> {
     requests
 }
 
+fn build_cached_tree(cache: &mut Proxy, request: &TreeRequest) -> Option<ChunkTree> {
+    let TreeRequest { pack, offset, length, .. } = *request;
+    let end = offset.checked_add(length).filter(|end| length > 0 && *end <= pack.length)?;
+    let blocks = cache.read_cached(pack, BlockRange::cover(offset..end))?;
+    let start = (offset % BLOCK_LENGTH) as usize;
+    let tree = ChunkTree::build(&blocks.slice(start..start + length as usize));
+    (tree.compute_chunk_id() == Some(request.chunk_id)).then_some(tree)
+}
+
 impl ChunkTrees {
     /// Sends each requested tree to `link`, a viewer's or another router's, once it is here.
     pub(super) fn send_trees(
         &mut self,
         context: &mut Context,
+        cache: &mut Proxy,
         link: LinkId,
         requests: &[TreeRequest],
     ) {
         for requests in requests.chunk_by(|left, right| left.chunk_id == right.chunk_id) {
             let key = (requests[0].chunk_id, requests[0].length.div_ceil(BLOCK_LENGTH));
+            if !self.trees.contains_key(&key)
+                && let Some(tree) = build_cached_tree(cache, &requests[0])
+            {
+                self.keep_tree(key, tree.into());
+            }
             match self.trees.get(&key) {
                 Some(tree) => {
                     context.network.send_control(link, LocateMessage::ChunkTree(tree.clone()))
@@ -136,9 +152,15 @@ impl ChunkTrees {
         for link in pending.waiting_links {
             context.network.send_control(link, LocateMessage::ChunkTree(tree.clone()));
         }
+        if !self.trees.contains_key(&key) {
+            self.keep_tree(key, tree);
+        }
+    }
+
+    fn keep_tree(&mut self, key: Key, tree: Arc<ChunkTree>) {
         self.trees.insert(key, tree);
         self.eviction_order.push_back(key);
-        self.block_count += block_count;
+        self.block_count += key.1;
         while let Some(key) =
             self.eviction_order.pop_front_if(|_| self.block_count > MAX_KEPT_BLOCK_COUNT)
         {

@@ -50,7 +50,7 @@ impl Delivery {
         located.forwarded_offers =
             locate.offers.iter().map(|offer| offer.id).zip(targets.iter().copied()).collect();
         context.network.send_control(link, LocateMessage::Located(Box::new(located)));
-        self.chunk_trees.send_trees(context, link, &tree_requests);
+        self.chunk_trees.send_trees(context, &mut self.relay.proxy, link, &tree_requests);
         for (read, urgent_count) in pushes {
             self.relay.push_blocks(context, link, read, urgent_count);
         }

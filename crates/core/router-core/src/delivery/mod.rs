@@ -90,7 +90,7 @@ impl Delivery {
             heat: Heat::default(),
             lanes: Lanes::new(uplink_bytes_per_s),
             probe_targets: ProbeTargets::default(),
-            relay: Relay::new(uplink_bytes_per_s),
+            relay: Relay::new(uplink_bytes_per_s, config.scene_cache_bytes),
             sweep_at: Timestamp::default(),
             statistics: DeliveryStatistics::default(),
         }
@@ -115,7 +115,7 @@ impl Delivery {
                 self.warm_premiere(context, root)
             }
             (Message::Locate(LocateMessage::ReadChunkTree(request)), Sender::Router(_)) => {
-                self.chunk_trees.send_trees(context, link, &[*request])
+                self.chunk_trees.send_trees(context, &mut self.relay.proxy, link, &[*request])
             }
             (Message::Locate(LocateMessage::ChunkTree(tree)), _) => {
                 self.chunk_trees.handle_tree(context, tree)

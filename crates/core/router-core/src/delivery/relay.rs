@@ -14,14 +14,11 @@ use super::{
 };
 use crate::context::Context;
 
-/// The cache holds this many seconds of egress.
-const CACHE_DURATION_S: u64 = 2;
-
 /// A fill that makes no progress for this long fails. Its reader usually cancels it earlier.
 const FILL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Relay {
-    proxy: Proxy,
+    pub(super) proxy: Proxy,
     fetcher: Fetcher,
     outbox: Outbox,
     pub(super) budget: EgressBudget,
@@ -30,9 +27,9 @@ pub(super) struct Relay {
 }
 
 impl Relay {
-    pub(super) fn new(uplink_bytes_per_s: u64) -> Self {
+    pub(super) fn new(uplink_bytes_per_s: u64, cache_bytes: usize) -> Self {
         Self {
-            proxy: Proxy::new((CACHE_DURATION_S * uplink_bytes_per_s) as usize),
+            proxy: Proxy::new(cache_bytes),
             fetcher: Fetcher::default(),
             outbox: Outbox::default(),
             budget: EgressBudget::new(uplink_bytes_per_s),
