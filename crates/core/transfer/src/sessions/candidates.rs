@@ -14,6 +14,8 @@ pub(super) struct Candidate {
     pub(super) is_live: bool,
     /// A degraded router does not reach it, so it may be healthy on the other side of a split.
     pub(super) is_across_split: bool,
+    /// It was among the first to answer the survey.
+    pub(super) is_near: bool,
     pub(super) retry_at: Timestamp,
     failure_count: u32,
 }
@@ -37,10 +39,21 @@ impl Candidates {
                 url,
                 is_live,
                 is_across_split: false,
+                is_near: false,
                 retry_at: Timestamp::default(),
                 failure_count: 0,
             }),
         }
+    }
+
+    pub(super) fn mark_near(&mut self, url: &str) {
+        self.find(url).into_iter().for_each(|candidate| candidate.is_near = true);
+    }
+
+    /// Returns whether the survey found routers that are nearer than `url`.
+    pub(super) fn is_distant(&self, url: &str) -> bool {
+        let mut near = self.iter().filter(|candidate| candidate.is_near).peekable();
+        near.peek().is_some() && near.all(|candidate| candidate.url != url)
     }
 
     pub(super) fn set_across_split(&mut self, url: &str, is_across_split: bool) {

@@ -6,6 +6,7 @@
 mod attempts;
 mod backoff;
 mod candidates;
+mod proximity;
 mod redirection;
 mod session;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use self::{
     attempts::{Attempt, MAX_ATTEMPT_COUNT, get_hedge_time},
     backoff::Backoff,
     candidates::{Candidate, Candidates},
+    proximity::Proximity,
     redirection::RetiredSession,
     session::PingPolicy,
 };
@@ -43,6 +45,7 @@ pub(crate) struct Sessions {
     role: Role,
     rng: StdRng,
     candidates: Candidates,
+    proximity: Proximity,
     ping_policy: PingPolicy,
     attempts: Vec<Attempt>,
     backoff: Backoff,
@@ -75,6 +78,7 @@ impl Sessions {
             role,
             rng,
             candidates: Candidates::default(),
+            proximity: Proximity::default(),
             ping_policy: PingPolicy::default(),
             attempts: Vec::new(),
             backoff: Backoff::default(),
@@ -163,6 +167,7 @@ impl Sessions {
     ) -> Option<String> {
         match message {
             SessionMessage::Challenge { cluster, router, nonce } => {
+                self.record_challenge(now, link);
                 let attempt = self.attempts.iter_mut().find(|attempt| attempt.link == link)?;
                 attempt.hello = Some((router, now));
                 self.cluster_id = Some(cluster);
@@ -355,6 +360,9 @@ impl Sessions {
             .extract_if(.., |session| session.link == link)
             .next()
             .map(|session| session.url);
+        if session_url.is_some() {
+            self.postpone_moves(now);
+        }
         let attempt_url = self
             .attempts
             .extract_if(.., |attempt| attempt.link == link)
@@ -397,6 +405,7 @@ impl Sessions {
 
     /// Starts attempts until there are enough, and sets `connect_at`.
     pub(crate) fn connect(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        self.update_proximity(now, outbox);
         loop {
             let hedge_at = get_hedge_time(&self.attempts, self.last_error.is_none())
                 .filter(|_| self.sessions.is_empty());
@@ -444,6 +453,13 @@ impl Sessions {
             && urls.iter().any(|(_, is_across_split)| *is_across_split)
         {
             urls.retain(|(_, is_across_split)| *is_across_split);
+        } else if self.attempts.is_empty()
+            && self.sessions.iter().any(Session::is_healthy)
+            && self.needs_near_router(SessionSlot::Standby)
+            && urls.iter().any(|(url, _)| !self.candidates.is_distant(url))
+        {
+            // Without a healthy session, the whole region may have failed.
+            urls.retain(|(url, _)| !self.candidates.is_distant(url));
         }
         let is_ordered = self.is_url_order_kept && self.last_error.is_none();
         let chosen = if is_ordered { urls.first() } else { urls.choose(&mut self.rng) };
@@ -514,6 +530,11 @@ impl Sessions {
         });
         let attempt_timeouts = self.attempts.iter().map(Attempt::get_deadline);
         let close_at = self.retired.as_ref().map(|retired| retired.close_at);
-        session_timeouts.chain(attempt_timeouts).chain(self.connect_at).chain(close_at).min()
+        session_timeouts
+            .chain(attempt_timeouts)
+            .chain(self.connect_at)
+            .chain(close_at)
+            .chain(self.proximity.poll_timeout())
+            .min()
     }
 }

@@ -32,7 +32,8 @@ impl Sessions {
         outbox: &mut Outbox,
     ) {
         let is_idle = self.attempts.is_empty() && self.retired.is_none();
-        if !(is_idle && self.are_all_healthy() && self.sessions[0].link == link) {
+        let is_distant = self.needs_near_router(slot) && self.candidates.is_distant(&url);
+        if is_distant || !(is_idle && self.are_all_healthy() && self.sessions[0].link == link) {
             return;
         }
         if self.list_unused_candidates().any(|candidate| candidate.url == url) {
@@ -61,7 +62,7 @@ impl Sessions {
         true
     }
 
-    /// A new peer prefers a near gateway, and chooses its standby regardless of distance.
+    /// A distant standby is accepted, and then starts the survey of the routers.
     fn is_near_enough(&self, session: &Session, slot: SessionSlot) -> bool {
         slot == SessionSlot::Standby || session.rtt <= self.sessions[0].rtt + MAX_GATEWAY_RTT_EXCESS
     }

@@ -1,0 +1,186 @@
+//! Finds the routers of a peer's own region, and moves its sessions to them.
+//!
+//! A timing connection ends at the router's challenge. Those that start together are answered in the
+//! order of the routers' distances (journal/near-gateways.md).
+
+use std::time::Duration;
+
+use blindcast_protocol::{
+    LinkId, Outbox, Output, Timestamp,
+    session::{Role, SessionSlot},
+};
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::{
+    SESSION_COUNT, Session, Sessions,
+    attempts::{Attempt, MAX_GATEWAY_RTT_EXCESS},
+    backoff::Phase,
+};
+
+/// A router within this round trip is on the peer's continent, so a nearer one would gain little.
+const NEAR_RTT: Duration = Duration::from_millis(65);
+
+/// Round trips until a challenge arrives: TCP, TLS and the WebSocket upgrade.
+const CHALLENGE_RTT_COUNT: u32 = 3;
+const NEAR_CHALLENGE_DELAY: Duration = NEAR_RTT.saturating_mul(CHALLENGE_RTT_COUNT);
+
+/// Further routers that a new client races, once, if its first two choices are not near.
+const RACED_ROUTER_COUNT: usize = 7;
+
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Least time from a failure to a survey or a move. Busy routers look distant, and each peer adds
+/// a delay of its own.
+const SETTLING_DELAY: Duration = Duration::from_secs(15);
+
+/// The interval between moves doubles, because a near router may keep refusing the peer.
+const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_MOVE_INTERVAL: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Stage {
+    #[default]
+    New,
+    /// A client that has had no challenge by then races further routers.
+    RaceAt(Timestamp),
+    Unsurveyed,
+    /// The survey of all routers has started or ended.
+    Surveyed,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Proximity {
+    stage: Stage,
+    timing_connections: Vec<Attempt>,
+    close_at: Option<Timestamp>,
+    /// No survey or move starts earlier.
+    settled_at: Timestamp,
+    move_interval: Duration,
+}
+
+impl Proximity {
+    pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
+        match self.stage {
+            Stage::RaceAt(race_at) => Some(race_at),
+            _ => self.close_at,
+        }
+    }
+}
+
+impl Sessions {
+    pub(super) fn postpone_moves(&mut self, now: Timestamp) {
+        let factor = 1.0 + f64::from(self.peer_id.0[1]) / 64.0;
+        self.proximity.settled_at = now + SETTLING_DELAY.mul_f64(factor);
+    }
+
+    /// One tab in eight takes a standby in any region, to carry heartbeats if the regions split.
+    pub(super) fn needs_near_router(&self, slot: SessionSlot) -> bool {
+        slot == SessionSlot::Gateway
+            || self.role == Role::Client
+            || !self.peer_id.0[0].is_multiple_of(8)
+    }
+
+    /// Does nothing unless `link` is a timing connection. A winner of the race becomes an attempt.
+    pub(super) fn record_challenge(&mut self, now: Timestamp, link: LinkId) {
+        let Proximity { stage, timing_connections, close_at, .. } = &mut self.proximity;
+        let Some(index) = timing_connections.iter().position(|timing| timing.link == link) else {
+            return;
+        };
+        let greeted_count = self.attempts.iter().filter(|attempt| attempt.hello.is_some()).count();
+        if *stage == Stage::Surveyed {
+            self.candidates.mark_near(&timing_connections[index].url);
+            *close_at = (*close_at).min(Some(now + CHALLENGE_RTT_COUNT * MAX_GATEWAY_RTT_EXCESS));
+        } else if self.sessions.len() + greeted_count < SESSION_COUNT {
+            self.attempts.push(timing_connections.remove(index));
+        }
+    }
+
+    pub(super) fn update_proximity(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        if self.proximity.close_at.take_if(|close_at| *close_at <= now).is_some() {
+            for Attempt { link, .. } in self.proximity.timing_connections.drain(..) {
+                outbox.push(Output::Close { link });
+            }
+        }
+        let is_settled = self.are_all_healthy()
+            && self.proximity.close_at.is_none()
+            && self.proximity.settled_at <= now;
+        match self.proximity.stage {
+            Stage::New if self.role == Role::Client => {
+                self.proximity.stage = Stage::RaceAt(now + NEAR_CHALLENGE_DELAY);
+            }
+            Stage::New => self.proximity.stage = Stage::Unsurveyed,
+            Stage::RaceAt(race_at) if race_at <= now => self.start_race(now, outbox),
+            Stage::Unsurveyed
+                if is_settled && self.sessions.iter().any(|session| session.rtt > NEAR_RTT) =>
+            {
+                self.proximity.stage = Stage::Surveyed;
+                let live = self.candidates.iter().filter(|candidate| candidate.is_live);
+                let urls = live.map(|candidate| candidate.url.clone()).collect();
+                self.open_timing_connections(now, urls, SURVEY_TIMEOUT, outbox);
+            }
+            Stage::Surveyed if is_settled && self.attempts.is_empty() && self.retired.is_none() => {
+                self.move_distant_session(now, outbox);
+            }
+            _ => {}
+        }
+    }
+
+    fn start_race(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        self.proximity.stage = Stage::Unsurveyed;
+        let is_unanswered = self.sessions.is_empty() && self.get_first_greeted().is_none();
+        if is_unanswered && self.last_error.is_none() {
+            let mut urls: Vec<_> =
+                self.list_unused_candidates().map(|candidate| candidate.url.clone()).collect();
+            urls.shuffle(&mut self.rng);
+            urls.truncate(RACED_ROUTER_COUNT);
+            self.open_timing_connections(now, urls, NEAR_CHALLENGE_DELAY, outbox);
+        }
+    }
+
+    fn open_timing_connections(
+        &mut self,
+        now: Timestamp,
+        urls: Vec<String>,
+        timeout: Duration,
+        outbox: &mut Outbox,
+    ) {
+        self.proximity.close_at = Some(now + timeout);
+        for url in urls {
+            let link = outbox.allocate_link();
+            outbox.push(Output::Connect { link, url: url.clone() });
+            let timing = Attempt {
+                link,
+                url,
+                started_at: now,
+                phase: Phase::Burst,
+                slot: None,
+                hello: None,
+            };
+            self.proximity.timing_connections.push(timing);
+        }
+    }
+
+    fn move_distant_session(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        let is_distant =
+            |session: &Session| session.rtt > NEAR_RTT && self.candidates.is_distant(&session.url);
+        let slot = match (is_distant(&self.sessions[0]), is_distant(&self.sessions[1])) {
+            (false, false) => return,
+            (true, true) => SessionSlot::Gateway,
+            (is_gateway_distant, _) => {
+                self.sessions.swap(0, usize::from(is_gateway_distant));
+                SessionSlot::Standby
+            }
+        };
+        let near = self.list_unused_candidates().filter(|candidate| candidate.is_near);
+        let urls: Vec<_> = near.map(|candidate| candidate.url.clone()).collect();
+        if self.needs_near_router(slot)
+            && let Some(url) = urls.choose(&mut self.rng)
+        {
+            let interval =
+                (2 * self.proximity.move_interval).clamp(MIN_MOVE_INTERVAL, MAX_MOVE_INTERVAL);
+            (self.proximity.move_interval, self.proximity.settled_at) = (interval, now + interval);
+            self.reset_backoff(now);
+            self.open_link(now, url.clone(), Some(slot), outbox);
+        }
+    }
+}
