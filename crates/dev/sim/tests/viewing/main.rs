@@ -9,6 +9,8 @@ mod packet_loss;
 mod peer;
 mod premiere;
 mod rebalancing;
+mod regions;
 mod relayed_start;
+mod scene_cache;
 mod tampering;
 mod versions;

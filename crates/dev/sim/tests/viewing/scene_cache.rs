@@ -1,0 +1,37 @@
+//! Routers answer seeks from what they have relayed.
+
+use blindcast_client_core::reader::ReadMode;
+use blindcast_protocol::{Message, locate::LocateMessage, transfer::TransferMessage};
+use blindcast_sim::AccessLink;
+use std::sync::mpsc;
+
+use crate::fixture::{Cluster, TARGET};
+
+#[test]
+fn seek_to_a_relayed_scene_gets_its_blocks_and_its_tree_without_a_holder() {
+    let mut cluster = Cluster::start_with_routers(1);
+    let (link, root) = (AccessLink::new(100.0, 20.0), cluster.title.link.get_root());
+    let downloader = cluster.start_reader(link, true);
+    cluster
+        .world
+        .call(downloader, |reader, now| reader.read(now, root, &TARGET, ReadMode::Download));
+    cluster.finish_seek(downloader).unwrap();
+
+    for &holder in &cluster.holders {
+        cluster.world.intercept_sent(holder, |_, message| {
+            !matches!(
+                message,
+                Message::Transfer(TransferMessage::Data { .. })
+                    | Message::Locate(LocateMessage::ChunkTree(_))
+            )
+        });
+    }
+    let (sender, trees) = mpsc::channel();
+    cluster.world.intercept_sent(cluster.world.list_routers()[0], move |_, message| {
+        !matches!(message, Message::Locate(LocateMessage::ChunkTree(_))) || sender.send(()).is_ok()
+    });
+    let viewer = cluster.start_reader(link, false);
+    cluster.start_seek(viewer);
+    cluster.finish_seek(viewer).unwrap();
+    assert_eq!(trees.try_iter().count(), 1);
+}
