@@ -198,7 +198,7 @@ pub struct Located {
     pub lanes: Vec<Option<Source>>,
     pub forwarded_offers: Vec<(OfferId, PeerAddress)>,
     pub pushes: Vec<Push>,
-    /// A seek may relay the bytes that its data channels would deliver later than this.
+    /// A read may relay the bytes that its data channels would deliver later than this.
     pub seek_deadline: Duration,
 }
 

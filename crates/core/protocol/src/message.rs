@@ -19,7 +19,7 @@ pub enum Priority {
     /// Blocks that a cache fetches for the seeks of many viewers.
     Fill,
     Seek,
-    /// Blocks that a cache fetches for the playback of many viewers.
+    /// Blocks that a cache fetches for the playback of many viewers, and playback with a short buffer.
     Prefill,
     /// Playback and downloads.
     Playback,

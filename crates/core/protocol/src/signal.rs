@@ -52,7 +52,7 @@ pub struct Source {
     pub address: PeerAddress,
     /// Measured uplink rate, or 0 if unknown.
     pub uplink_kbit_s: u32,
-    /// Round-trip time to its gateway.
+    /// Round-trip time to its gateway. In `Located`, to the router that replies.
     pub rtt_ms: u16,
     /// False if data channels to this peer are known to fail.
     pub is_direct: bool,

@@ -17,6 +17,9 @@ use crate::{
 /// A relay through the second-best router is reserved for this much longer.
 const SECOND_ROUTER_DELAY: Duration = Duration::from_millis(100);
 
+/// A lane takes over another's late units this long after the routers, which have them already.
+const TAKEOVER_DELAY: Duration = Duration::from_millis(700);
+
 /// Deadline of a fetch that has none. Relay then starts only when every data channel has failed.
 const UNLIMITED_DURATION: Duration = Duration::from_secs(86_400);
 
@@ -59,7 +62,11 @@ impl PathBuilder<'_> {
         for (index, (lane, source)) in lanes.iter().enumerate() {
             let start = if index == 0 { 0 } else { *lane };
             let end = lanes.get(index + 1).map_or(period, |(next_lane, _)| *next_lane);
-            let affinity = Affinity { period, residues: start..end, exclusive_until: relay_at };
+            let affinity = Affinity {
+                period,
+                residues: start..end,
+                exclusive_until: relay_at + TAKEOVER_DELAY,
+            };
             paths.extend(self.build_direct_paths(source, ReadOrigin::Upstream, Some(affinity)));
         }
         if sources.is_hot {

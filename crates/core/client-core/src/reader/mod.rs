@@ -279,7 +279,12 @@ impl Reader {
                 self.downlink_probe.handle_marker(now, is_router_slow)
             }
             LocateMessage::ProbePadding(_) => self.handle_probe_padding(now),
-            LocateMessage::Premiere { root, duration } => self.handle_premiere(now, root, duration),
+            // Only the gateway assigns the lanes.
+            LocateMessage::Premiere { root, duration }
+                if self.endpoint.list_request_routers().first() == Some(&router) =>
+            {
+                self.handle_premiere(now, root, duration)
+            }
             _ => {}
         }
     }

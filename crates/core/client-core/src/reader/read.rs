@@ -163,13 +163,18 @@ impl ActiveRead {
                 }
                 mode @ (ReadMode::Playback | ReadMode::Download) => {
                     let deadline = (mode == ReadMode::Playback).then(|| {
-                        self.started_at + self.options.deadline.unwrap_or(PLAYBACK_DEADLINE)
+                        self.started_at
+                            + self.options.deadline.unwrap_or(
+                                located
+                                    .seek_deadline
+                                    .clamp(PLAYBACK_DEADLINE, INTERACTIVE_RETRY_DURATION),
+                            )
                     });
                     endpoint.start_fetch_with_deadline(
                         now,
                         pack,
                         blocks,
-                        mode.get_priority(),
+                        located.capability.get_unverified().grant.priority,
                         sources,
                         deadline,
                     )

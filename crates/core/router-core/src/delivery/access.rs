@@ -3,11 +3,12 @@
 use blindcast_catalog::AccessError;
 use blindcast_format::{MerkleRoot, PackSerial, Ticket, TicketError, TitleId, VerifiedTicket};
 use blindcast_protocol::{
-    LinkId, RequestId,
+    LinkId, RequestId, Timestamp,
     locate::{Denial, LocateMessage},
 };
 use rustc_hash::FxHashMap;
 
+use super::playhead::Playhead;
 use crate::{CatalogToken, context::Context};
 
 /// Open titles per session. Opening another closes the oldest.
@@ -21,10 +22,13 @@ pub(super) struct OpenTitle {
     pub(super) ticket: VerifiedTicket,
     /// The pack of the session's latest request.
     pub(super) last_pack: Option<PackSerial>,
+    pub(super) playhead: Playhead,
+    /// Until when the viewer keeps channels to caches, for a coming premiere.
+    pub(super) warm_until: Timestamp,
 }
 
 impl OpenTitle {
-    fn get_root(&self) -> MerkleRoot {
+    pub(super) fn get_root(&self) -> MerkleRoot {
         self.ticket.get_claims().root
     }
 
@@ -57,6 +61,12 @@ impl Access {
 
     pub(super) fn list_viewers(&self, root: MerkleRoot) -> Vec<LinkId> {
         self.sessions.keys().copied().filter(|&link| self.is_open(link, root)).collect()
+    }
+
+    pub(super) fn list_open_titles(&mut self) -> impl Iterator<Item = (LinkId, &mut OpenTitle)> {
+        self.sessions
+            .iter_mut()
+            .flat_map(|(&link, titles)| titles.iter_mut().map(move |title| (link, title)))
     }
 
     pub(super) fn is_open(&self, link: LinkId, root: MerkleRoot) -> bool {
@@ -136,6 +146,8 @@ impl Access {
             title: revision.get_header().get_title_id(),
             ticket,
             last_pack: None,
+            playhead: Playhead::default(),
+            warm_until: Timestamp::default(),
         });
         let header =
             open.needs_header.then(|| Box::new(revision.get_header().get_signed().clone()));

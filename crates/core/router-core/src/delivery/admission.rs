@@ -76,7 +76,8 @@ impl Delivery {
             }
             (None, _) => return Err(RefusalReason::Missing),
         }
-        if !read.priority.is_repair() {
+        // Full buffers and downloads delay no waiting viewer.
+        if read.priority < Priority::Playback {
             self.relay.budget.reserve_egress(context.now, read.get_block_count() * BLOCK_LENGTH);
         }
         Ok(())

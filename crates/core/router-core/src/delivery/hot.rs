@@ -50,24 +50,31 @@ impl Delivery {
             holders: &located.packs[hot_index].holders,
             lane_bytes: lane_units.each_ref().map(count_lane_bytes),
             is_seek: locate.mode == ReadMode::Seek,
+            is_reading,
             playback_bytes_per_s: estimate_bytes_per_s(revision),
         };
         let Some(new_caches) = self.lanes.assign(context, &request) else {
-            return located.packs.iter_mut().for_each(|pack| pack.is_hot = false);
+            // An audience that prepares must not connect to the holders.
+            return located.packs.iter_mut().for_each(|pack| pack.is_hot &= !is_reading);
         };
         located.lanes = new_caches.to_vec();
         if !request.is_seek {
             return;
         }
-        // The caches of an announced title have their viewers already, so they all need its scene.
-        let is_premiere =
-            self.announcements.contains(locate.root) && self.heat.is_hot(context.now, pack.serial);
+        if has_connected_lanes(located) {
+            // Handshakes are half of a seek's time.
+            located.seek_deadline /= 2;
+        }
+        // The caches of a waiting audience have their viewers already, so they all need its scene.
+        let is_premiere = self.heat.is_hot(context.now, pack.serial);
         let mut caches: Vec<_> = new_caches
             .iter()
             .enumerate()
             .filter_map(|(lane, cache)| Some((lane, (*cache)?)))
             .collect();
-        if is_premiere && let Some(all) = self.lanes.start_scene(locate.root, pack.serial, blocks) {
+        if is_premiere
+            && let Some(all) = self.lanes.start_scene(context.now, locate.root, pack.serial, blocks)
+        {
             caches = all;
         }
         if !caches.is_empty() {
@@ -82,6 +89,11 @@ impl Delivery {
             );
         }
     }
+}
+
+/// Returns whether the viewer of a hot pack has channels to most of its lanes already.
+pub(super) fn has_connected_lanes(located: &Located) -> bool {
+    located.lanes.iter().flatten().count() < LANE_COUNT / 4
 }
 
 /// Returns the mean rate of all tracks together, which bounds what one viewer plays.

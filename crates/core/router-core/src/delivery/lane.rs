@@ -6,7 +6,7 @@ use blindcast_format::{MerkleRoot, PeerId, TitleId};
 use blindcast_protocol::{
     LinkId, Timestamp,
     locate::{LANE_COUNT, LocateMessage},
-    nat::NatProfile,
+    nat::{NatBehavior, NatProfile},
     signal::Source,
 };
 
@@ -22,9 +22,8 @@ const MAX_OVERLOADED_VIEWER_COUNT: usize = 88;
 /// drops packets, and a seek waits for a retransmission timeout.
 const UPLINK_SHARE: f64 = 0.35;
 
-/// A cache with more queued seek work, or more work in all, takes no new viewer.
+/// A cache with more queued seek work takes no new viewer.
 const MAX_SEEK_BACKLOG: Duration = Duration::from_millis(60);
-const MAX_BACKLOG: Duration = Duration::from_millis(200);
 
 /// Caches that one cache fills. Only the first cache of a lane is filled by the router.
 const MAX_CHILD_COUNT: usize = 4;
@@ -43,6 +42,8 @@ pub(super) struct LaneRequest<'a> {
     /// Bytes that the viewer reads now from each lane. A short segment touches only some lanes.
     pub(super) lane_bytes: [u64; LANE_COUNT],
     pub(super) is_seek: bool,
+    /// False if the viewer only connects.
+    pub(super) is_reading: bool,
     pub(super) playback_bytes_per_s: u64,
 }
 
@@ -93,19 +94,20 @@ impl Cache {
 }
 
 /// Gives each cache without a valid parent an earlier cache as its parent, which excludes cycles.
-pub(super) fn link_caches(context: &mut Context, caches: &mut [Cache]) {
+///
+/// `is_renewal` also names the unchanged parents, which keeps the channels to them open.
+pub(super) fn link_caches(context: &mut Context, caches: &mut [Cache], is_renewal: bool) {
     for index in 0..caches.len() {
-        let mut earlier = caches[..index].iter().map(|cache| cache.source);
-        if caches[index]
-            .parent
-            .map_or(index == 0, |parent| earlier.clone().any(|source| source.get_id() == parent))
-        {
-            continue;
-        }
+        let Cache { source, parent: previous, .. } = caches[index];
+        let earlier = caches[..index].iter().map(|cache| cache.source);
+        let mut reachable = earlier.filter(|parent| parent.nat.can_connect(source.nat));
         let count_children = |id| caches.iter().filter(|cache| cache.parent == Some(id)).count();
-        let parent = earlier.find(|source| count_children(source.get_id()) < MAX_CHILD_COUNT);
-        caches[index].parent = parent.map(|source| source.get_id());
-        if let Some(link) = context.network.get_peer_link(caches[index].source.get_id()) {
+        let parent = (reachable.clone().find(|parent| Some(parent.get_id()) == previous))
+            .or_else(|| reachable.find(|parent| count_children(parent.get_id()) < MAX_CHILD_COUNT));
+        caches[index].parent = parent.map(|parent| parent.get_id());
+        if (caches[index].parent != previous || (is_renewal && parent.is_some()))
+            && let Some(link) = context.network.get_peer_link(source.get_id())
+        {
             context.network.send_control(link, LocateMessage::SetParent(parent));
         }
     }
@@ -123,8 +125,8 @@ pub(super) fn find_least_loaded_cache(caches: &[Cache], request: &LaneRequest) -
     best.map(|(index, _)| index)
 }
 
-/// Returns the least busy cache that has room for the viewer, and whose backlogs exceed their
-/// limits by at most `slack`.
+/// Returns the least busy cache that has room for the viewer, and whose queued seeks exceed their
+/// limit by at most `slack`.
 pub(super) fn find_cache(
     now: Timestamp,
     caches: &[Cache],
@@ -137,15 +139,17 @@ pub(super) fn find_cache(
             / lane_bytes_per_s)
             .min(MAX_VIEWER_COUNT as f64);
         (cache.viewers.len() + 1) as f64 <= capacity
-            && slack.is_none_or(|slack| {
-                cache.seeks_until - now <= MAX_SEEK_BACKLOG + slack
-                    && cache.busy_until - now <= MAX_BACKLOG + slack
-            })
+            && slack.is_none_or(|slack| cache.seeks_until - now <= MAX_SEEK_BACKLOG + slack)
             && request.allows(&cache.source)
     };
     let candidates = caches.iter().enumerate().filter(|(_, cache)| has_room(cache));
     let get_load = |cache: &Cache| {
-        (cache.seeks_until.max(now), cache.busy_until.max(now), cache.viewers.len())
+        (
+            request.nat.ipv4 == NatBehavior::Unknown && !cache.source.nat.is_open(),
+            cache.seeks_until.max(now),
+            cache.busy_until.max(now),
+            cache.viewers.len(),
+        )
     };
     candidates.min_by_key(|(_, cache)| get_load(cache)).map(|(index, _)| index)
 }

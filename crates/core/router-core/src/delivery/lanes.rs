@@ -46,6 +46,8 @@ struct TitleLanes {
     title_id: TitleId,
     lanes: [Vec<Cache>; LANE_COUNT],
     refresh_at: Timestamp,
+    /// Until when the caches have viewers that are only connected.
+    waiting_until: Timestamp,
     /// The latest scene that every cache was told to fill.
     scene: Option<(PackSerial, BlockRange)>,
 }
@@ -105,13 +107,17 @@ impl Lanes {
             title_id: request.title_id,
             lanes: Default::default(),
             refresh_at: now,
+            waiting_until: now,
             scene: None,
         });
+        if !request.is_reading {
+            title.waiting_until = now + VIEWER_TIMEOUT;
+        }
         if now >= title.refresh_at {
             title.refresh_at = now + REFRESH_INTERVAL;
             for caches in &mut title.lanes {
                 self.refresh_caches(context, caches);
-                link_caches(context, caches);
+                link_caches(context, caches, false);
             }
         }
         let mut idle_peers: Option<Vec<Source>> = None;
@@ -140,7 +146,7 @@ impl Lanes {
                     caches.push(self.allocate_cache(context, request, &mut idle_peers)?);
                     self.fills_until = self.fills_until.max(now)
                         + Duration::from_secs_f64(byte_count / self.uplink_bytes_per_s);
-                    link_caches(context, caches);
+                    link_caches(context, caches, false);
                     Some(caches.len() - 1)
                 });
             let Some(index) = index
@@ -158,14 +164,21 @@ impl Lanes {
         (empty_lane_count <= MAX_EMPTY_LANE_COUNT).then_some(new_caches)
     }
 
-    /// Returns every cache of the title with its lane, unless the scene has started.
+    pub(super) fn renew_parents(&mut self, context: &mut Context) {
+        for caches in self.titles.values_mut().flat_map(|title| &mut title.lanes) {
+            link_caches(context, caches, true);
+        }
+    }
+
+    /// Returns every cache of a waiting audience with its lane, unless the scene has started.
     pub(super) fn start_scene(
         &mut self,
+        now: Timestamp,
         root: MerkleRoot,
         serial: PackSerial,
         blocks: BlockRange,
     ) -> Option<Vec<(usize, Source)>> {
-        let title = self.titles.get_mut(&root)?;
+        let title = self.titles.get_mut(&root).filter(|title| now < title.waiting_until)?;
         if title.scene.replace((serial, blocks)) == Some((serial, blocks)) {
             return None;
         }

@@ -83,6 +83,8 @@ impl Delivery {
             chunk.flatten().ok_or(Denial::NotGranted { track, segment })
         };
         let chunks = locate.chunks.iter().map(locate_chunk).collect::<Result<Vec<_>, _>>()?;
+        let (priority, buffer) = title.playhead.record_request(context.now, locate.mode, &chunks);
+        let is_warming = locate.mode == ReadMode::Prepare && context.now < title.warm_until;
         let previous_pack = title.last_pack.replace(chunks[0].pack.serial);
 
         // The viewers of a hot scene play on into the next pack, so it is hot from its first request.
@@ -95,7 +97,7 @@ impl Delivery {
         let spans = list_spans(&chunks);
         let mut packs = Vec::new();
         for &(pack, blocks) in &spans {
-            let holders = context.storage.get_sources(pack.serial);
+            let holders = context.network.add_distances(context.storage.get_sources(pack.serial));
             if matches!(locate.mode, ReadMode::Seek | ReadMode::Playback) {
                 context
                     .storage
@@ -114,6 +116,7 @@ impl Delivery {
                 }
             }
             let is_hot = is_announced
+                || is_warming
                 || (locate.mode != ReadMode::Download
                     && self.heat.is_hot(context.now, pack.serial));
             packs.push(PackSources { serial: pack.serial, holders, is_hot });
@@ -127,7 +130,7 @@ impl Delivery {
         let grant = ReadGrant {
             peer,
             ranges: ranges.map(|(pack, blocks)| (pack.serial, blocks)).collect(),
-            priority: locate.mode.get_priority(),
+            priority,
             is_forwardable: !locate.lanes.is_empty() && packs.iter().any(|pack| pack.is_hot),
         };
         let mut located = Located {
@@ -138,7 +141,7 @@ impl Delivery {
             lanes: Vec::new(),
             forwarded_offers: Vec::new(),
             pushes: Vec::new(),
-            seek_deadline,
+            seek_deadline: seek_deadline.max(buffer / 2),
         };
         if !locate.lanes.is_empty() {
             self.assign_lanes(context, (link, peer), locate, &revision, &spans, &mut located);

@@ -3,6 +3,7 @@
 mod access;
 mod admission;
 mod announce;
+mod audience;
 mod budget;
 mod chunk_trees;
 mod downlink_probe;
@@ -12,6 +13,7 @@ mod hot;
 mod lane;
 mod lanes;
 mod locate;
+mod playhead;
 mod push;
 mod relay;
 mod signaling;
@@ -185,6 +187,8 @@ impl Delivery {
             self.heat.remove_expired(context.now);
             self.chunk_trees.remove_expired(context.now);
             self.lanes.remove_expired(context.now);
+            self.lanes.renew_parents(context);
+            self.warm_audiences(context);
             self.announcements.remove_expired(context.now);
         }
     }

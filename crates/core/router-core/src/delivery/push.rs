@@ -12,7 +12,7 @@ use blindcast_protocol::{
 };
 use blindcast_transfer::{UNIT_BLOCK_COUNT, list_seek_units};
 
-use super::Delivery;
+use super::{Delivery, hot::has_connected_lanes};
 use crate::context::Context;
 
 /// The least share of a seek that is urgent: a key frame, the audio, and what plays until the
@@ -48,8 +48,8 @@ impl Delivery {
             .min(total_count);
         let spare_bytes = allowed_count.saturating_sub(urgent_count) * UNIT_LENGTH;
         let mut remaining_count = if !located.lanes.is_empty() {
-            // The fills of a hot pack's caches need the uplink.
-            0
+            // Open channels are as fast as the router, whose uplink the caches' fills need.
+            if has_connected_lanes(located) { 0 } else { urgent_count.min(allowed_count) }
         } else if self.relay.budget.try_spend_spare(context.now, spare_bytes) {
             allowed_count
         } else {

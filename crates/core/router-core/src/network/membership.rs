@@ -40,6 +40,8 @@ pub(super) struct Remote {
     pub(super) last_dial: Timestamp,
     pub(super) last_heard: Timestamp,
     pub(super) heartbeat: Option<Heartbeat>,
+    pub(super) rtt: Option<Duration>,
+    pub(super) ping_at: Timestamp,
     is_live: bool,
     /// Only a message clears it. The timeout grows after a death, which must not undo that death.
     has_timed_out: bool,

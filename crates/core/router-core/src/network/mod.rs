@@ -2,6 +2,7 @@
 
 mod capabilities;
 mod denials;
+mod distances;
 mod membership;
 mod mesh;
 mod quotas;
@@ -292,6 +293,7 @@ impl Network {
         }
         self.quotas.remove_unused(now);
         self.maintain_mesh_links(now);
+        self.ping_routers(now);
         self.distribute_clocks(now);
         self.view_allowance = sessions::VIEW_COUNT_PER_TICK;
         self.update_view(now);
@@ -330,6 +332,12 @@ impl Network {
             }
             (Link::Mesh(_), Message::Session(SessionMessage::Relay { heartbeat, .. })) => {
                 self.handle_relayed_heartbeat(now, link, &heartbeat);
+            }
+            (Link::Mesh(_), Message::Session(SessionMessage::Ping { sequence })) => {
+                self.answer_router_ping(link, sequence);
+            }
+            (&Link::Mesh(router), Message::Session(SessionMessage::Pong { sequence })) => {
+                self.handle_router_pong(now, router, sequence);
             }
             (&Link::Mesh(router), message) => {
                 // A heartbeat may be waiting behind megabytes that this router has yet to apply.

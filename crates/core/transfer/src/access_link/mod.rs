@@ -140,7 +140,7 @@ impl AccessLink {
         let rate = match self.limits.upload_bytes_per_s {
             Some(limit) => EgressRate::limit_all(limit.min(paced)),
             None => EgressRate {
-                first_paced_priority: Priority::Playback,
+                first_paced_priority: Priority::Prefill,
                 max_lead: SEEK_LEAD,
                 ..EgressRate::limit_all(paced)
             },

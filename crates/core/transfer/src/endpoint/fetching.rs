@@ -8,7 +8,7 @@ use blindcast_protocol::{
     capability::SignedCapability,
     locate::Push,
     signal::Source,
-    transfer::{RefusalReason, SourceFault},
+    transfer::{RefusalReason, SourceFault, TransferMessage},
 };
 
 use super::{Endpoint, EndpointEvent, bulk::Checkpoint};
@@ -21,7 +21,7 @@ use crate::{
 const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const BULK_TIMEOUT: Duration = Duration::from_secs(40);
 
-/// A cache fill turns from the gateway to the standby, and during playback from its parent to the
+/// A cache fill turns from the gateway to the standby, and from a connected parent to the
 /// routers, if it is predicted to take longer.
 const FILL_HEDGE_DELAY: Duration = Duration::from_millis(700);
 
@@ -131,9 +131,18 @@ impl Endpoint {
         length.next_power_of_two().clamp(UNIT_BLOCK_COUNT_RANGE.0, UNIT_BLOCK_COUNT_RANGE.1)
     }
 
-    /// Opens channels to `sources` ahead of a fetch.
+    pub(super) fn set_parent(&mut self, now: Timestamp, parent: Option<Source>) {
+        self.parent = parent;
+        self.connect_sources(now, &SourceSet { lanes: vec![parent], ..SourceSet::default() });
+    }
+
+    /// Opens channels to `sources` ahead of a fetch, and keeps the open ones from timing out.
     pub fn connect_sources(&mut self, now: Timestamp, sources: &SourceSet) {
-        self.build_paths(now, sources, None, false);
+        for path in self.build_paths(now, sources, None, false) {
+            if !path.is_through_router && path.expected_open_at.is_none() {
+                self.outbox.send_control(path.link, TransferMessage::Echo { sent_at: now });
+            }
+        }
         self.process_changes(now);
     }
 
@@ -184,7 +193,13 @@ impl Endpoint {
 
     pub(super) fn start_fill(&mut self, now: Timestamp, read: UpstreamRead) {
         // An idle router fills a cache for a seek sooner than the handshake with its parent ends.
-        let is_racing = read.priority <= Priority::Seek && self.parent.is_some();
+        let is_connected = |parent: Source| {
+            self.dialer.channels.list_outgoing().any(|(peer, channel)| {
+                peer == parent.get_id() && channel.connecting_since.is_none()
+            })
+        };
+        let is_racing = read.priority <= Priority::Seek
+            && self.parent.is_some_and(|parent| !is_connected(parent));
         let deadline = if is_racing { now } else { now + FILL_HEDGE_DELAY };
         let lanes = self.parent.map(Some).into_iter().collect();
         let sources = SourceSet { holders: Vec::new(), lanes, is_hot: true };

@@ -433,7 +433,9 @@ impl Endpoint {
             (Message::Locate(LocateMessage::ReadChunkTree(request)), Some(_)) => {
                 self.handle_tree_request(link, &request)
             }
-            (Message::Locate(LocateMessage::SetParent(parent)), Some(_)) => self.parent = parent,
+            (Message::Locate(LocateMessage::SetParent(parent)), Some(_)) => {
+                self.set_parent(now, parent)
+            }
             (message, Some(router)) => {
                 self.events.push_back(EndpointEvent::Message { router, message })
             }

@@ -473,7 +473,14 @@ impl Job {
             let path_index = batch[0].0;
             // A hedge yields to cache fills and to readers that have no path but the router.
             let is_hedge = self.paths[path_index].path.is_through_router
-                && self.paths.iter().any(|state| !state.is_failed && !state.path.is_through_router);
+                && self.paths.iter().any(|state| {
+                    !state.is_failed
+                        && !state.path.is_through_router
+                        && state
+                            .path
+                            .expected_open_at
+                            .is_none_or(|open_at| self.priority != Priority::Seek || now < open_at)
+                });
             let state = &mut self.paths[path_index];
             if !state.path.is_through_router {
                 self.first_direct_request_at.get_or_insert(now);

@@ -34,6 +34,14 @@ fn full_caches_take_further_viewers_when_no_tab_is_idle() {
 }
 
 #[test]
+fn waiting_audience_seeks_without_a_handshake_and_without_an_announcement() {
+    let report = run_premiere(&["loads.0.viewer_count=60", "loads.0.window_s=3", "tabs.count=100"]);
+    assert_no_collapse(&report);
+    let phases_ms = &report.seek.phases_ms;
+    assert!(phases_ms["connected"].p50 <= phases_ms["located"].p50 + 5.0, "{report}");
+}
+
+#[test]
 fn announced_premiere_fills_every_cache_through_the_tree() {
     assert_no_collapse(&run_premiere(&[
         "duration_s=80",
