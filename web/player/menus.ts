@@ -67,7 +67,7 @@ export class Menus {
       ...title.chapters.map((chapter, index) => {
         const button = createElement(
           "button",
-          { type: "button", onclick: () => this.#listener.handleChapter(chapter.start_s) },
+          { type: "button", onclick: () => this.#selectChapter(chapter.start_s) },
           createElement("span", { className: "chapter-number" }, String(index + 1)),
           createElement("span", { className: "chapter-title", dir: "auto" }, chapter.title),
           chapter.is_unlocked
@@ -84,6 +84,11 @@ export class Menus {
     this.#chapters.querySelectorAll("button").forEach((button, index) => {
       button.ariaCurrent = index === chapterIndex ? "true" : null;
     });
+  }
+
+  #selectChapter(startS: number): void {
+    this.#listener.handleChapter(startS);
+    getElement("player", HTMLElement).scrollIntoView({ block: "nearest" });
   }
 
   #findTrack(name: string | undefined): TrackView | undefined {

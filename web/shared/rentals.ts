@@ -25,6 +25,7 @@ export interface Listing {
   name: string;
   filmmaker: string;
   description: string;
+  credits: string;
   poster_url: string | null;
   duration_s: number;
   chapter_count: number;

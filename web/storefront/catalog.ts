@@ -5,6 +5,7 @@ import { fetchJson } from "../shared/http";
 import { describeRentalState } from "../shared/rental-text";
 import type { Rental } from "../shared/rentals";
 import { createPoster, showError, type TitleHeading } from "./common";
+import { showRecoveryLink } from "./recovery";
 
 interface TitleSummary extends TitleHeading {
   filmmaker: string;
@@ -40,6 +41,9 @@ async function showRentals(): Promise<void> {
   );
   getElement("rented", HTMLElement).hidden = rentals.length === 0;
   onpageshow = ({ persisted }) => persisted && void showRentals().catch(showError);
+  if (rentals.length > 0) {
+    await showRecoveryLink();
+  }
 }
 
 /** Appends one page of titles and returns their count. */

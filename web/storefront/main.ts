@@ -1,14 +1,19 @@
 // The storefront: the catalog, or with `?title=TITLE_ID` one title's page.
 
+import { applyBranding } from "../shared/branding";
 import { getElement, removeScriptError } from "../shared/dom";
 import { showCatalog } from "./catalog";
 import { showError } from "./common";
+import { offerRestoration } from "./recovery";
 import { TitlePage } from "./title";
 
 const parameters = new URLSearchParams(location.search);
 const titleId = parameters.get("title");
 
 removeScriptError();
+applyBranding();
+offerRestoration();
+addEventListener("hashchange", offerRestoration);
 void (
   titleId === null
     ? showCatalog(parameters.get("query") ?? "")

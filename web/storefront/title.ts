@@ -1,5 +1,6 @@
 // One title's page: its description, its offers and the viewer's rentals of it.
 
+import { setPageName } from "../shared/branding";
 import { createElement, getElement, setText } from "../shared/dom";
 import { formatError, formatTime } from "../shared/format";
 import { OfferDialog } from "../shared/offer-dialog";
@@ -21,6 +22,7 @@ import {
   watchTitleState,
 } from "../shared/rentals";
 import { createPoster, showError } from "./common";
+import { showRecoveryLink } from "./recovery";
 
 const GROUP_HEADINGS = { film: "Film", chapter: "Chapters", subtitle: "Subtitles" };
 
@@ -63,6 +65,9 @@ export class TitlePage {
     renderRentals(state);
     this.#renderOffers(state);
     getElement("title", HTMLElement).hidden = false;
+    if (state.access.link !== null) {
+      showRecoveryLink().catch(showError);
+    }
     if (wasLocked) {
       watchLink.focus();
     }
@@ -135,11 +140,12 @@ export class TitlePage {
 function renderSummary(listing: Listing): void {
   const listLabels = (heading: string, labels: string[]) =>
     labels.length > 0 ? [`${heading}: ${labels.join(", ")}`] : [];
-  document.title = `${listing.name} · Blindcast`;
+  setPageName(listing.name);
   getElement("title-poster", HTMLElement).replaceChildren(createPoster(listing));
   setText("title-name", listing.name);
   setText("title-filmmaker", listing.filmmaker);
   setText("title-description", listing.description);
+  setText("title-credits", listing.credits);
   const chapters = listing.chapter_count > 1 ? ` · ${listing.chapter_count} chapters` : "";
   setText("title-facts", formatTime(listing.duration_s) + chapters);
   const audioLabels = listing.audio_labels.filter((label) => label !== "Audio");

@@ -1,11 +1,14 @@
 // The storefront's own pages. Each test continues from the last.
 
 import assert from "node:assert/strict";
+import { mkdir, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 
 import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
+import { restartStorefront } from "./support/storefront.js";
 
 const NAME = 'Harbour <img src=x onerror="document.body.remove()">';
 
@@ -58,6 +61,67 @@ test("redeems a voucher after a mistyped one, and lists the rental", async () =>
   assert.equal(await page.getByText(/^Until/).count(), 3);
   await page.getByRole("link", { name: "All films" }).click();
   await page.getByRole("region", { name: "Your rentals" }).getByText(NAME).waitFor();
+});
+
+test("the private link opens the rentals on a second device and after cookies are cleared", async () => {
+  await page.getByLabel("Link to your rentals").waitFor();
+  const link = await page.getByLabel("Link to your rentals").inputValue();
+  const phone = await launchProfile(cluster, "phone");
+  await context.clearCookies();
+  for (const device of [phone, context]) {
+    const restored = await openPage(device, link.slice(0, -1));
+    await restored.getByRole("button", { name: "Open my rentals" }).click();
+    await restored.getByText("This link is incomplete").waitFor();
+    await restored.goto(link);
+    await restored.getByRole("button", { name: "Open my rentals" }).click();
+    await restored
+      .getByRole("region", { name: "Your rentals", exact: true })
+      .getByText(NAME)
+      .click();
+    await restored.getByRole("link", { name: "Watch now" }).waitFor();
+  }
+});
+
+test("shows right-to-left text, the filmmaker and the cooperative's branding", async () => {
+  await cluster.runCommand("publish", titleId, "--name=الميناء!", "--filmmaker=Harbour Films");
+  const directory = join(cluster.directory, "branding");
+  await mkdir(directory);
+  await writeFile(join(directory, "style.css"), ":root { --color-text: rgb(1, 2, 3); }");
+  await restartStorefront(cluster, "--site-name=Navalia", "--branding-dir", directory);
+  for (const path of ["player/", ""]) {
+    await page.goto(`${cluster.urls.storefront}${path}?title=${titleId}`);
+    await page.locator("h1:dir(rtl)").waitFor();
+    await page.getByRole("link", { name: "Navalia" }).waitFor();
+    await page.waitForFunction(() => getComputedStyle(document.body).color === "rgb(1, 2, 3)");
+    assert.equal(await page.title(), "الميناء! · Navalia");
+  }
+  await page.getByText("Harbour Films").waitFor();
+});
+
+test("among many offers on a phone, a voucher's error appears beside its field", async () => {
+  const chapterTitles = Array.from({ length: 16 }, (_, index) => `Scene ${index}`);
+  const path = await generateFilm(cluster.directory, { chapterTitles, chapterDurationS: 2 });
+  const { title_id: id } = await cluster.runCommand("upload", path);
+  await cluster.runCommand(
+    "publish",
+    id,
+    "--offer=film=4",
+    "--offer=chapters=1",
+    "--offer=chapter:1=free",
+  );
+  await page.setViewportSize({ width: 360, height: 640 });
+  await page.goto(`${cluster.urls.storefront}player/?title=${id}`);
+  const assertOnScreen = async (locator) => {
+    const { y, height } = await locator.boundingBox();
+    assert.ok(y >= 0 && y + height <= 640, `y = ${y}`);
+  };
+  await page.getByRole("button", { name: "See offers" }).click();
+  await page.getByLabel("Voucher code for Whole film").fill("AAAA");
+  await page.keyboard.press("Enter");
+  await assertOnScreen(page.getByText("This voucher code is not valid."));
+  await page.getByRole("button", { name: "Unlock" }).click();
+  await page.getByRole("button", { name: "Scene 15" }).click();
+  await assertOnScreen(page.getByRole("button", { name: "See offers" }));
 });
 
 test("says that a title is unknown", async () => {

@@ -18,6 +18,10 @@ pub(crate) enum Conflict {
         "Your earlier payment includes this and is not confirmed yet, so you were not charged again."
     )]
     PaymentPending,
+    #[error("The payment provider has your payment, and has not confirmed it yet.")]
+    PaymentSubmitted,
+    #[error("The payment page could not be opened, so you were not charged. Try again later.")]
+    CheckoutFailed,
     #[error("This offer has changed, so you were not charged. Check it and try again.")]
     TermsChanged,
     #[error(
@@ -51,6 +55,8 @@ pub(crate) enum ApiError {
     Busy,
     #[error("The storefront cannot use its database: {0}")]
     Storage(String),
+    #[error("The payment provider failed: {0}")]
+    Provider(String),
     /// The cause is logged, not sent.
     #[error("The storefront failed to handle the request.")]
     Internal(String),
@@ -97,6 +103,7 @@ impl IntoResponse for ApiError {
             Self::ClusterUnreachable(_) | Self::Busy | Self::Storage(_) => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
+            Self::Provider(_) => StatusCode::BAD_GATEWAY,
             Self::Internal(cause) => {
                 tracing::error!(cause, "a storefront request failed");
                 StatusCode::INTERNAL_SERVER_ERROR

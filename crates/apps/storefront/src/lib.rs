@@ -10,11 +10,13 @@ mod error;
 mod http;
 mod maintenance;
 mod owner;
+mod payments;
 mod revision;
 mod server;
 mod state;
 mod statement;
 mod store;
+mod stripe;
 mod webhook;
 
 use std::{io::Write, path::Path};
@@ -25,7 +27,7 @@ pub use crate::owner::commands::count_running_paid_rentals;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run the storefront until SIGTERM
-    Storefront(server::ServerOptions),
+    Storefront(Box<server::ServerOptions>),
     /// Offer a title in the storefront, or change the named parts of its listing
     Publish(commands::PublishOptions),
     /// Withdraw a title's offers; current rentals continue
@@ -40,7 +42,7 @@ pub enum Command {
 
 pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyhow::Result<()> {
     let report = match command {
-        Command::Storefront(options) => return server::run_server(options, config_path),
+        Command::Storefront(options) => return server::run_server(*options, config_path),
         Command::Publish(options) => commands::publish_title(options, config_path)?,
         Command::Unpublish(options) => commands::unpublish_title(options, config_path)?,
         Command::Voucher(options) => commands::create_vouchers(options, config_path)?,

@@ -14,6 +14,7 @@ use crate::{
 /// Pause between runs of a job. A run of the availability check covers one title.
 const JOB_INTERVAL: Duration = Duration::from_secs(1);
 
+const REFUND_INTERVAL: Duration = Duration::from_secs(10);
 const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// Logs a failure once, however often it repeats.
@@ -56,6 +57,7 @@ pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
     tokio::join!(
         repeat_job("clock", JOB_INTERVAL, async || monitor_clock(&storefront, start).await),
         repeat_job("revocation", JOB_INTERVAL, async || storefront.send_revocations().await),
+        repeat_job("refund", REFUND_INTERVAL, async || storefront.send_refunds().await),
         repeat_job("pruning", PRUNE_INTERVAL, async || {
             database.transact(|store| store.prune_rows(PRUNE_INTERVAL.as_secs())).await
         }),

@@ -17,6 +17,7 @@ use crate::{
     maintenance::run_maintenance,
     state::Storefront,
     store::Database,
+    stripe::Stripe,
 };
 
 /// Transactions run one at a time, so more threads would not answer more requests.
@@ -51,6 +52,28 @@ pub struct ServerOptions {
     /// Secret of the payment webhook, as whsec_ and base64; prefer the environment variable
     #[arg(long, value_name = "SECRET", env = "BLINDCAST_WEBHOOK_SECRET", hide_env_values = true)]
     webhook_secret: Option<String>,
+    /// Stripe API key, which enables Stripe Checkout; prefer the environment variable
+    #[arg(long, value_name = "KEY", env = "BLINDCAST_STRIPE_KEY", hide_env_values = true)]
+    #[arg(requires_all = ["stripe_webhook_secret", "public_url"], conflicts_with = "checkout_url")]
+    stripe_key: Option<String>,
+    /// Signing secret of the Stripe webhook endpoint; prefer the environment variable
+    #[arg(
+        long,
+        value_name = "SECRET",
+        env = "BLINDCAST_STRIPE_WEBHOOK_SECRET",
+        hide_env_values = true,
+        requires = "stripe_key"
+    )]
+    stripe_webhook_secret: Option<String>,
+    /// Origin of Stripe's API, or of a mock of it
+    #[arg(long, value_name = "URL", default_value = "https://api.stripe.com")]
+    stripe_api_url: Url,
+    /// Name in the header and title of every page
+    #[arg(long, value_name = "NAME", env = "BLINDCAST_SITE_NAME", default_value = "Blindcast")]
+    site_name: String,
+    /// Public directory with a style.css that every page loads, and with its images
+    #[arg(long, value_name = "DIR", env = "BLINDCAST_BRANDING_DIR")]
+    branding_dir: Option<PathBuf>,
 }
 
 pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> anyhow::Result<()> {
@@ -65,6 +88,18 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         );
     }
     let webhook_secret = options.webhook_secret.as_deref().map(str::parse).transpose()?;
+    if let Some(directory) = &options.branding_dir {
+        ensure!(
+            directory.join("style.css").is_file(),
+            "--branding-dir {directory:?} has no style.css"
+        );
+    }
+    let stripe = match (&options.stripe_key, &options.stripe_webhook_secret, &options.public_url) {
+        (Some(key), Some(secret), Some(url)) => {
+            Some(Stripe::new(options.stripe_api_url, key, secret, url.clone())?)
+        }
+        _ => None,
+    };
     let storefront = Arc::new(Storefront {
         database: Database::open(&options.data_dir)?,
         client_config,
@@ -72,6 +107,9 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         grace: options.grace,
         checkout_url: options.checkout_url,
         webhook_secret,
+        stripe,
+        site_name: options.site_name,
+        branding_directory: options.branding_dir,
         status: Default::default(),
     });
     let runtime = tokio::runtime::Builder::new_multi_thread()

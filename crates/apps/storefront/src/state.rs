@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::{Duration, Instant},
 };
@@ -10,7 +11,7 @@ use blindcast_client::ClientConfig;
 use blindcast_format::TitleId;
 use reqwest::Url;
 
-use crate::{clock::ClockMonitor, store::Database, webhook::WebhookSecret};
+use crate::{clock::ClockMonitor, store::Database, stripe::Stripe, webhook::WebhookSecret};
 
 pub(crate) struct Storefront {
     pub(crate) database: Database,
@@ -19,6 +20,9 @@ pub(crate) struct Storefront {
     pub(crate) grace: Option<Duration>,
     pub(crate) checkout_url: Option<Url>,
     pub(crate) webhook_secret: Option<WebhookSecret>,
+    pub(crate) stripe: Option<Stripe>,
+    pub(crate) site_name: String,
+    pub(crate) branding_directory: Option<PathBuf>,
     pub(crate) status: Mutex<Status>,
 }
 
@@ -29,6 +33,7 @@ pub(crate) struct Status {
     pub(crate) check_times: BTreeMap<TitleId, Arc<tokio::sync::Mutex<Option<Instant>>>>,
     /// Why the latest such question got no answer.
     pub(crate) router_error: Option<String>,
+    pub(crate) refund_error: Option<String>,
     pub(crate) clock: ClockMonitor,
 }
 

@@ -1,4 +1,4 @@
-//! Signatures of payment events, as Standard Webhooks specifies them.
+//! Signatures of payment events, as Standard Webhooks and Stripe specify them.
 
 use std::str::FromStr;
 
@@ -32,31 +32,67 @@ impl FromStr for WebhookSecret {
     }
 }
 
+fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> ApiResult<&'a str> {
+    let value = headers.get(name).and_then(|value| value.to_str().ok());
+    value.ok_or_else(|| ApiError::Forbidden(format!("the {name} header is missing")))
+}
+
+fn check_timestamp(timestamp: &str, now_s: u64) -> ApiResult<()> {
+    if timestamp.parse().is_ok_and(|sent_s| now_s.abs_diff(sent_s) <= TIMESTAMP_TOLERANCE_S) {
+        return Ok(());
+    }
+    Err(ApiError::Forbidden(format!(
+        "webhook timestamp {timestamp} is not near the current time {now_s}"
+    )))
+}
+
 impl WebhookSecret {
+    /// Stripe's key is the whole text, which is not decoded.
+    pub(crate) fn from_stripe_text(text: &str) -> Result<Self, InvalidSecret> {
+        let key = Some(text.trim())
+            .filter(|key| key.starts_with("whsec_") && key.len() >= MIN_SECRET_LENGTH);
+        key.and_then(|key| Hmac::new_from_slice(key.as_bytes()).ok()).map(Self).ok_or(InvalidSecret)
+    }
+
+    /// During a rotation of the secret, a provider sends several `signatures`.
+    fn verify_signatures(
+        &self,
+        prefix: &str,
+        body: &[u8],
+        mut signatures: impl Iterator<Item = Vec<u8>>,
+    ) -> ApiResult<()> {
+        let mac = self.0.clone().chain_update(prefix).chain_update(body);
+        let is_signed = signatures.any(|signature| mac.clone().verify_slice(&signature).is_ok());
+        is_signed
+            .then_some(())
+            .ok_or_else(|| ApiError::Forbidden("the webhook signature is invalid".into()))
+    }
+
     pub(crate) fn verify_event(
         &self,
         headers: &HeaderMap,
         body: &[u8],
         now_s: u64,
     ) -> ApiResult<()> {
-        let get_header = |name| {
-            let value = headers.get(name).and_then(|value| value.to_str().ok());
-            value.ok_or_else(|| ApiError::Forbidden(format!("the {name} header is missing")))
-        };
-        let (id, timestamp) = (get_header("webhook-id")?, get_header("webhook-timestamp")?);
-        let mac = self.0.clone().chain_update(format!("{id}.{timestamp}.")).chain_update(body);
-        // During a rotation of the secret, the provider sends several signatures.
-        let is_signed = (get_header("webhook-signature")?.split(' '))
-            .filter_map(|entry| BASE64.decode(entry.strip_prefix("v1,")?.as_bytes()).ok())
-            .any(|signature| mac.clone().verify_slice(&signature).is_ok());
-        if !is_signed {
-            return Err(ApiError::Forbidden("the webhook signature is invalid".into()));
-        }
-        if !timestamp.parse().is_ok_and(|sent_s| now_s.abs_diff(sent_s) <= TIMESTAMP_TOLERANCE_S) {
-            let cause =
-                format!("webhook-timestamp {timestamp} is not near the current time {now_s}");
-            return Err(ApiError::Forbidden(cause));
-        }
-        Ok(())
+        let (id, timestamp) =
+            (get_header(headers, "webhook-id")?, get_header(headers, "webhook-timestamp")?);
+        let signatures = (get_header(headers, "webhook-signature")?.split(' '))
+            .filter_map(|entry| BASE64.decode(entry.strip_prefix("v1,")?.as_bytes()).ok());
+        self.verify_signatures(&format!("{id}.{timestamp}."), body, signatures)?;
+        check_timestamp(timestamp, now_s)
+    }
+
+    pub(crate) fn verify_stripe_event(
+        &self,
+        headers: &HeaderMap,
+        body: &[u8],
+        now_s: u64,
+    ) -> ApiResult<()> {
+        let entries = get_header(headers, "stripe-signature")?.split(',');
+        let timestamp =
+            entries.clone().find_map(|entry| entry.strip_prefix("t=")).unwrap_or_default();
+        let signatures = entries.filter_map(|entry| hex::decode(entry.strip_prefix("v1=")?).ok());
+        self.verify_signatures(&format!("{timestamp}."), body, signatures)?;
+        check_timestamp(timestamp, now_s)
     }
 }

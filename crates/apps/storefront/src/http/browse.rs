@@ -129,7 +129,7 @@ fn describe_offer(
         }
         Scope::Subtitle(track) => json!({ "kind": "subtitle", "track": track }),
     };
-    let is_payable = offer.price.is_some() && storefront.checkout_url.is_some();
+    let is_payable = offer.price.is_some() && storefront.accepts_payments();
     json!({
         "id": id.to_string(),
         "label": offer.scope.create_label(metadata),

@@ -14,6 +14,7 @@ pub(super) async fn get_health(State(storefront): SharedState) -> (StatusCode, S
     let faults = [
         storage_error.map(|error| error.to_string()),
         status.router_error.clone(),
+        status.refund_error.clone(),
         status
             .clock
             .get_recent_step_s()

@@ -29,7 +29,7 @@ use crate::{
 };
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; \
-    style-src 'self'; img-src 'self' data:; media-src blob:; worker-src 'self'; \
+    style-src 'self'; font-src 'self'; img-src 'self' data:; media-src blob:; worker-src 'self'; \
     connect-src 'self' ws: wss:; base-uri 'none'; form-action 'self'; frame-ancestors 'none'";
 
 /// Bytes of a claim or a payment event.
@@ -53,14 +53,21 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         .route("/api/titles/{title}", get(browse::get_title))
         .route("/api/titles/{title}/poster", get(browse::get_poster))
         .route("/api/titles/{title}/access", get(rent::get_access))
+        .route("/api/branding", get(get_branding))
+        .route("/api/recovery", get(session::get_recovery_code).post(session::redeem_recovery_code))
         .route("/api/rentals", get(rent::list_rentals))
         .route("/api/offers/{offer}/claim", post(rent::claim_offer))
         .route(
             "/api/offers/{offer}/checkout",
             get(payment::start_checkout).delete(payment::cancel_checkout),
         )
+        .route("/api/webhooks/stripe", post(payment::handle_stripe_event))
         .route("/api/webhooks/payment", post(payment::handle_event))
         .route("/api/owner", owner_route.layer(middleware::map_response(allow_any_origin)));
+    let router = match &storefront.branding_directory {
+        Some(directory) => router.nest_service("/branding", ServeDir::new(directory)),
+        None => router,
+    };
     let router = match web_directory {
         Some(directory) => router.fallback_service(ServeDir::new(directory)),
         None => router.fallback(async || {
@@ -102,6 +109,13 @@ async fn get_config(State(storefront): SharedState) -> Json<Value> {
     Json(json!({
         "router_urls": storefront.client_config.router_urls,
         "public_key": public_key.await.ok(),
+    }))
+}
+
+async fn get_branding(State(storefront): SharedState) -> Json<Value> {
+    Json(json!({
+        "site_name": storefront.site_name,
+        "stylesheet_url": storefront.branding_directory.as_ref().map(|_| "/branding/style.css"),
     }))
 }
 

@@ -19,10 +19,11 @@ use super::{
     session::{identify_buyer, identify_viewer, is_from_browser},
 };
 use crate::{
-    error::{ApiError, ApiResult},
+    error::{ApiError, ApiResult, Conflict},
     get_unix_seconds,
     state::Storefront,
     store::Payment,
+    stripe::{OrderEvent, parse_event},
 };
 
 #[derive(Deserialize)]
@@ -54,17 +55,18 @@ pub(super) async fn start_checkout(
 ) -> ApiResult<Response> {
     let offer: OfferId = parse_id(&offer, "offer")?;
     let page_url = format!("/?title={}", offer.title_id);
-    match create_checkout(&storefront, offer, terms, &headers).await {
-        Err(ApiError::Conflict(conflict)) if is_from_browser(&headers) => {
-            let url =
-                format!("{page_url}&refusal={}", json!(conflict).as_str().unwrap_or_default());
-            Ok(Redirect::to(&url).into_response())
+    let conflict = match create_checkout(&storefront, offer, terms, &headers).await {
+        Ok(redirect) => return Ok(redirect.into_response()),
+        Err(error) if !is_from_browser(&headers) => return Err(error),
+        Err(ApiError::Conflict(conflict)) => conflict,
+        Err(ApiError::NotFound(_) | ApiError::Withdrawn(_)) => Conflict::TermsChanged,
+        Err(error) => {
+            tracing::warn!(?error, "a checkout failed");
+            Conflict::CheckoutFailed
         }
-        Err(ApiError::NotFound(_) | ApiError::Withdrawn(_)) if is_from_browser(&headers) => {
-            Ok(Redirect::to(&page_url).into_response())
-        }
-        result => Ok(result.into_response()),
-    }
+    };
+    let url = format!("{page_url}&refusal={}", json!(conflict).as_str().unwrap_or_default());
+    Ok(Redirect::to(&url).into_response())
 }
 
 async fn create_checkout(
@@ -73,22 +75,19 @@ async fn create_checkout(
     terms: Option<String>,
     headers: &HeaderMap,
 ) -> ApiResult<(CookieJar, Redirect)> {
-    let mut url = storefront.checkout_url.clone().ok_or(ApiError::NotFound("payment page"))?;
-    let (viewer, jar) = identify_buyer(storefront, headers)?;
-    let title = storefront.get_available_title(offer.title_id, Duration::ZERO).await?;
-    let description = format!("{} ({})", title.listing.name, offer.scope);
+    if !storefront.accepts_payments() {
+        return Err(ApiError::NotFound("payment page"));
+    }
+    let (viewer, jar) = identify_buyer(storefront, headers).await?;
+    let title_id = storefront.get_available_title(offer.title_id, Duration::ZERO).await?.id;
     let create_order = storefront.database.transact(move |store| {
-        store.get_title(offer.title_id)?.check_terms(&offer.scope, terms.as_deref())?;
-        store.create_order(viewer, &offer)
+        let title = store.get_title(title_id)?;
+        title.check_terms(&offer.scope, terms.as_deref())?;
+        let label = offer.scope.create_label(&store.get_revision(title.revision_id)?.metadata);
+        Ok((store.create_order(viewer, &offer)?, format!("{} ({label})", title.listing.name)))
     });
-    let payment = create_order.await?;
-    url.query_pairs_mut().extend_pairs([
-        ("order", payment.order_id),
-        ("amount", payment.amount.format_number(&payment.currency)),
-        ("currency", payment.currency),
-        ("description", description),
-    ]);
-    Ok((jar, Redirect::to(url.as_str())))
+    let (payment, description) = create_order.await?;
+    Ok((jar, Redirect::to(&storefront.create_payment_page(title_id, payment, &description).await?)))
 }
 
 /// Ends the wait for a payment that the viewer has abandoned.
@@ -98,22 +97,16 @@ pub(super) async fn cancel_checkout(
     jar: CookieJar,
 ) -> ApiResult<Json<Value>> {
     let offer: OfferId = parse_id(&offer, "offer")?;
-    let (viewer, _) = identify_viewer(&storefront, jar);
-    let cancel_orders = storefront.database.transact(move |store| {
-        let orders = store.list_pending_orders(viewer, offer.title_id)?;
-        let mut orders = orders.iter().filter(|order| order.offer == offer);
-        orders.try_for_each(|order| store.cancel_order(&order.payment.order_id))
-    });
-    cancel_orders.await.map(|()| Json(json!({})))
-}
-
-/// Asks the routers first, so that a payment for a deleted title starts no rental.
-async fn settle_payment(storefront: &Storefront, payment: Payment) -> ApiResult<()> {
-    let order_id = payment.order_id.clone();
-    let title_id =
-        storefront.database.transact(move |store| store.get_order_title(&order_id)).await?;
-    storefront.refresh_title(title_id, Duration::ZERO).await?;
-    storefront.database.transact(move |store| store.settle_order(&payment)).await
+    let (viewer, _) = identify_viewer(&storefront, jar).await?;
+    let title_id = offer.title_id;
+    let orders =
+        storefront.database.transact(move |store| store.list_pending_orders(viewer, title_id));
+    for order in orders.await? {
+        if order.offer == offer {
+            storefront.cancel_payment(order).await?;
+        }
+    }
+    Ok(Json(json!({})))
 }
 
 pub(super) async fn handle_event(
@@ -126,12 +119,35 @@ pub(super) async fn handle_event(
     match serde_json::from_slice(&body).map_err(ApiError::invalid)? {
         Event::Succeeded { order, amount, currency } => {
             let amount = amount.parse().map_err(ApiError::Invalid)?;
-            settle_payment(&storefront, Payment { order_id: order, amount, currency }).await?;
+            storefront.settle_payment(Payment { order_id: order, amount, currency }, None).await?;
         }
         Event::Refunded { order } => {
             storefront.database.transact(move |store| store.refund_order(&order)).await?
         }
         Event::Other => {}
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub(super) async fn handle_stripe_event(
+    State(storefront): SharedState,
+    headers: HeaderMap,
+    body: Bytes,
+) -> ApiResult<StatusCode> {
+    let stripe = storefront.stripe.as_ref().ok_or(ApiError::NotFound("webhook"))?;
+    stripe.webhook_secret.verify_stripe_event(&headers, &body, get_unix_seconds())?;
+    let database = &storefront.database;
+    match parse_event(&serde_json::from_slice(&body).map_err(ApiError::invalid)?) {
+        Some(OrderEvent::Paid { payment, payment_intent }) => {
+            storefront.settle_payment(payment, Some(payment_intent)).await?
+        }
+        Some(OrderEvent::Abandoned { order_id }) => {
+            database.transact(move |store| store.cancel_order(&order_id)).await?
+        }
+        Some(OrderEvent::Refunded { order_id, total }) => {
+            database.transact(move |store| store.record_refunds(&order_id, total)).await?
+        }
+        None => {}
     }
     Ok(StatusCode::NO_CONTENT)
 }

@@ -45,7 +45,7 @@ pub(super) async fn claim_offer(
 ) -> ViewerResponse {
     let Json(Claim { voucher, terms }) = claim.map_err(ApiError::invalid)?;
     let offer: OfferId = parse_id(&offer, "offer")?;
-    let (viewer, jar) = identify_buyer(&storefront, &headers)?;
+    let (viewer, jar) = identify_buyer(&storefront, &headers).await?;
     let max_age = if voucher.is_some() { std::time::Duration::ZERO } else { CHECK_VALIDITY };
     storefront.get_available_title(offer.title_id, max_age).await?;
     let claim = storefront.database.transact(move |store| {
@@ -70,7 +70,7 @@ pub(super) async fn get_access(
     jar: CookieJar,
 ) -> ViewerResponse {
     let title_id = parse_id(&title_id, "title")?;
-    let (viewer, jar) = identify_viewer(&storefront, jar);
+    let (viewer, jar) = identify_viewer(&storefront, jar).await?;
     storefront.get_available_title(title_id, CHECK_VALIDITY).await?;
     let options = AccessOptions {
         grace: storefront.grace,
@@ -155,7 +155,7 @@ fn describe_access(
 
 /// Lists the viewer's titles, each with the rental that says how long the viewer can watch it.
 pub(super) async fn list_rentals(State(storefront): SharedState, jar: CookieJar) -> ViewerResponse {
-    let (viewer, jar) = identify_viewer(&storefront, jar);
+    let (viewer, jar) = identify_viewer(&storefront, jar).await?;
     let list_titles = storefront.database.transact(move |store| {
         let mut rentals = store.list_viewer_rentals(viewer, None)?;
         rentals.sort_by_key(|rental| {

@@ -1,28 +1,51 @@
 //! Anonymous viewers. A random token in a cookie is a viewer's whole identity.
 
-use axum::http::{HeaderMap, header};
+use axum::{
+    Json,
+    extract::{State, rejection::JsonRejection},
+    http::{HeaderMap, header},
+};
 use axum_extra::extract::cookie::{Cookie, CookieJar, SameSite};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
+use super::SharedState;
 use crate::{
-    error::{ApiResult, Conflict},
+    error::{ApiError, ApiResult, Conflict},
     state::Storefront,
     store::ViewerId,
 };
 
 const COOKIE_NAME: &str = "blindcast_viewer";
 
+type Token = [u8; 16];
+
+fn parse_token(text: &str) -> Option<Token> {
+    hex::decode(text).ok()?.try_into().ok()
+}
+
+fn find_token(jar: &CookieJar) -> Option<Token> {
+    parse_token(jar.get(COOKIE_NAME)?.value())
+}
+
+fn hash_token(token: Token) -> ViewerId {
+    ViewerId(blake3::derive_key("blindcast v1 viewer", &token))
+}
+
 /// Returns the request's viewer, or a new one, and the jar that sets or renews its cookie.
-pub(super) fn identify_viewer(storefront: &Storefront, jar: CookieJar) -> (ViewerId, CookieJar) {
-    let token = jar.get(COOKIE_NAME).and_then(|cookie| hex::decode(cookie.value()).ok());
-    let token: [u8; 16] =
-        token.and_then(|token| token.try_into().ok()).unwrap_or_else(rand::random);
+pub(super) async fn identify_viewer(
+    storefront: &Storefront,
+    jar: CookieJar,
+) -> ApiResult<(ViewerId, CookieJar)> {
+    let token = find_token(&jar).unwrap_or_else(rand::random);
     let cookie = Cookie::build((COOKIE_NAME, hex::encode(token)))
         .path("/api")
         .http_only(true)
         .same_site(SameSite::Lax)
         .secure(storefront.is_https)
         .permanent();
-    (ViewerId(blake3::derive_key("blindcast v1 viewer", &token)), jar.add(cookie))
+    let viewer = storefront.database.transact(move |store| store.resolve_viewer(hash_token(token)));
+    Ok((viewer.await?, jar.add(cookie)))
 }
 
 /// Returns whether a browser sent the request. Other clients get their cookie with any response.
@@ -32,13 +55,39 @@ pub(super) fn is_from_browser(headers: &HeaderMap) -> bool {
 
 /// Like [`identify_viewer`], but refuses a browser without a cookie. Every page sets one before it
 /// shows an offer, so such a browser blocks cookies and would lose its rental.
-pub(super) fn identify_buyer(
+pub(super) async fn identify_buyer(
     storefront: &Storefront,
     headers: &HeaderMap,
 ) -> ApiResult<(ViewerId, CookieJar)> {
     let jar = CookieJar::from_headers(headers);
-    if is_from_browser(headers) && jar.get(COOKIE_NAME).is_none() {
+    if is_from_browser(headers) && find_token(&jar).is_none() {
         return Err(Conflict::CookieRequired.into());
     }
-    Ok(identify_viewer(storefront, jar))
+    identify_viewer(storefront, jar).await
+}
+
+/// Gives another browser the same rentals.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Recovery {
+    code: String,
+}
+
+pub(super) async fn get_recovery_code(jar: CookieJar) -> ApiResult<Json<Recovery>> {
+    Ok(Json(Recovery { code: hex::encode(find_token(&jar).ok_or(Conflict::CookieRequired)?) }))
+}
+
+/// Requires a JSON body, which a form on another site cannot send.
+pub(super) async fn redeem_recovery_code(
+    State(storefront): SharedState,
+    headers: HeaderMap,
+    recovery: Result<Json<Recovery>, JsonRejection>,
+) -> ApiResult<(CookieJar, Json<Value>)> {
+    let token = parse_token(&recovery.map_err(ApiError::invalid)?.code)
+        .ok_or_else(|| ApiError::invalid("This link is incomplete. Copy all of it again."))?;
+    let (viewer, jar) = identify_buyer(&storefront, &headers).await?;
+    storefront
+        .database
+        .transact(move |store| store.merge_viewers(viewer, hash_token(token)))
+        .await?;
+    Ok((jar, Json(json!({}))))
 }

@@ -9,6 +9,7 @@ mod search;
 mod tests;
 mod titles;
 mod versions;
+mod viewers;
 mod vouchers;
 
 use std::{cell::RefCell, collections::BTreeMap, str::FromStr, sync::Arc};
@@ -16,7 +17,7 @@ use std::{cell::RefCell, collections::BTreeMap, str::FromStr, sync::Arc};
 use blindcast_format::SigningKey;
 pub(crate) use database::Database;
 pub(crate) use earnings::{Earnings, Totals};
-pub(crate) use orders::Payment;
+pub(crate) use orders::{Order, Payment};
 pub(crate) use rentals::{Rental, ViewerId};
 use rusqlite::{Row, Transaction};
 pub(crate) use titles::StoredTitle;

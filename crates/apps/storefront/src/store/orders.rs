@@ -28,6 +28,7 @@ pub(crate) struct Order {
     /// `duplicate` or `unavailable` if the payment must be returned.
     pub(crate) refund_reason: Option<String>,
     pub(crate) viewer: ViewerId,
+    pub(crate) session_id: Option<String>,
     revision_id: RevisionId,
     rental_period_s: u64,
     rental_id: Option<u64>,
@@ -49,6 +50,7 @@ impl Order {
             },
             refund_reason: row.get("refund_reason")?,
             viewer: ViewerId(row.get("viewer")?),
+            session_id: row.get("session_id")?,
             revision_id: row.get("revision_id")?,
             rental_period_s: row.get("rental_period_s")?,
             rental_id: row.get("rental_id")?,
@@ -116,6 +118,18 @@ impl Store<'_> {
     /// Lets the viewer pay again. The order still accepts its payment.
     pub(crate) fn cancel_order(&self, order_id: &str) -> ApiResult<()> {
         self.execute("UPDATE orders SET is_canceled = 1 WHERE id = ?", [order_id]).map(drop)
+    }
+
+    /// `None` keeps the stored value.
+    pub(crate) fn set_provider_ids(
+        &self,
+        order_id: &str,
+        session_id: Option<&str>,
+        payment_intent: Option<&str>,
+    ) -> ApiResult<()> {
+        let sql = "UPDATE orders SET session_id = coalesce(?, session_id),
+            payment_intent = coalesce(?, payment_intent) WHERE id = ?";
+        self.execute(sql, (session_id, payment_intent, order_id)).map(drop)
     }
 
     fn get_order(&self, order_id: &str) -> ApiResult<Order> {
@@ -196,6 +210,14 @@ impl Store<'_> {
         let sql = "UPDATE orders SET refund_reason = iif(?, 'unavailable', NULL) WHERE rental_id IN
             (SELECT id FROM rentals WHERE title_id = ? AND NOT is_revoked AND expires_at > ?)";
         self.execute(sql, (is_due, title_id.to_string(), self.now_s)).map(drop)
+    }
+
+    /// Returns the order ID and payment intent of each due Stripe payment without a running rental.
+    pub(crate) fn list_automatic_refunds(&self) -> ApiResult<Vec<(String, String)>> {
+        let sql = "SELECT id, payment_intent FROM orders
+            WHERE refund_reason IS NOT NULL AND refunded_at IS NULL AND payment_intent IS NOT NULL
+            AND NOT EXISTS (SELECT 1 FROM rentals WHERE id = rental_id AND NOT is_revoked AND expires_at > ?)";
+        self.query_rows(sql, [self.now_s], |row| Ok((row.get(0)?, row.get(1)?)))
     }
 
     /// Returns the payments that must be returned, for one title or for all.

@@ -36,6 +36,9 @@ UPDATE titles SET listing = json_set(listing, '$.offers', json((
 
 -- The viewer has said that they did not pay. A payment still settles the order.
 ALTER TABLE orders ADD is_canceled INTEGER NOT NULL DEFAULT 0;
+-- Stripe's IDs of the Checkout Session and of the payment.
+ALTER TABLE orders ADD session_id TEXT;
+ALTER TABLE orders ADD payment_intent TEXT;
 ALTER TABLE orders ADD paid_at INTEGER;
 -- When the whole amount had been returned.
 ALTER TABLE orders ADD refunded_at INTEGER;
@@ -64,6 +67,10 @@ INSERT INTO clock VALUES (0);
 ALTER TABLE nonces ADD obsolete_since INTEGER;
 ALTER TABLE orders ADD obsolete_since INTEGER;
 ALTER TABLE rentals ADD obsolete_since INTEGER;
+
+-- Browsers that have joined another viewer. A target is never an alias itself.
+CREATE TABLE viewer_aliases (viewer BLOB PRIMARY KEY, target BLOB NOT NULL) STRICT;
+CREATE INDEX aliases_by_target ON viewer_aliases (target);
 
 -- The row ID is that of the title's revision on sale.
 CREATE VIRTUAL TABLE search_index USING fts5(name, filmmaker, description);

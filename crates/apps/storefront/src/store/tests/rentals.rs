@@ -99,3 +99,23 @@ fn link_in_its_grace_period_gains_a_subtitle_and_keeps_its_expiry() {
     assert_eq!(link.ticket.get_unverified_claims().expiry_s, claims.expiry_s);
     assert!(!get_link(PERIOD_S + 1 + GRACE_S).grant.has_track(TrackIndex(0)));
 }
+
+#[test]
+fn merged_viewers_share_rentals_whose_earlier_links_stay_revocable() {
+    let fixture = Fixture::new();
+    let merge_viewers = |source, target| {
+        fixture.database.transact_at(0, |store| store.merge_viewers(source, target))
+    };
+    fixture.claim_offer(0, OTHER_VIEWER, "chapter:2", None).unwrap();
+    let ticket_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].ticket_id;
+    assert!(merge_viewers(OTHER_VIEWER, VIEWER).is_err());
+    fixture.claim_offer(0, VIEWER, "subtitle:fr", None).unwrap();
+    merge_viewers(OTHER_VIEWER, VIEWER).unwrap();
+    merge_viewers(VIEWER, OTHER_VIEWER).unwrap();
+    assert_eq!(fixture.transact(|store| store.resolve_viewer(OTHER_VIEWER)), VIEWER);
+    assert_eq!(fixture.list_unlocked(0), [false, true, true]);
+    let ticket_ids = [ticket_id, fixture.get_claims(0).id];
+    fixture.transact(|store| store.revoke_rental(TITLE_ID, 1));
+    let pending = fixture.transact(|store| store.list_pending_revocations());
+    assert!(ticket_ids.iter().all(|id| pending.contains(&(TITLE_ID, *id))));
+}

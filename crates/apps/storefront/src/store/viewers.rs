@@ -1,0 +1,41 @@
+//! Joining the rentals of two browsers.
+
+use super::{Store, ViewerId};
+use crate::error::{ApiError, ApiResult};
+
+impl Store<'_> {
+    /// Returns the viewer that `viewer` has joined, or else `viewer`.
+    pub(crate) fn resolve_viewer(&self, viewer: ViewerId) -> ApiResult<ViewerId> {
+        let sql = "SELECT target FROM viewer_aliases WHERE viewer = ?";
+        Ok(self
+            .query_rows(sql, [viewer.0], |row| Ok(ViewerId(row.get(0)?)))?
+            .pop()
+            .unwrap_or(viewer))
+    }
+
+    /// Gives the rentals and orders of `source` to `target`. The token of `source` then names `target`.
+    pub(crate) fn merge_viewers(&self, source: ViewerId, target: ViewerId) -> ApiResult<()> {
+        let (source, target) = (self.resolve_viewer(source)?, self.resolve_viewer(target)?);
+        if self.list_viewer_rentals(target, None)?.is_empty() {
+            return Err(ApiError::invalid("No rental belongs to this link. Copy all of it again."));
+        }
+        if source == target {
+            return Ok(());
+        }
+        let sql =
+            "INSERT OR IGNORE INTO tickets SELECT id, ticket_id FROM rentals WHERE viewer = ?";
+        self.execute(sql, [source.0])?;
+        for sql in [
+            "UPDATE rentals SET viewer = ?2, ticket_id = coalesce((
+                SELECT ticket_id FROM rentals AS other
+                WHERE other.viewer = ?2 AND other.title_id = rentals.title_id AND NOT other.is_revoked
+            ), ticket_id) WHERE viewer = ?1",
+            "UPDATE orders SET viewer = ?2 WHERE viewer = ?1",
+            "UPDATE viewer_aliases SET target = ?2 WHERE target = ?1",
+            "INSERT INTO viewer_aliases VALUES (?1, ?2)",
+        ] {
+            self.execute(sql, (source.0, target.0))?;
+        }
+        Ok(())
+    }
+}
