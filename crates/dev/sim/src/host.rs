@@ -1,6 +1,10 @@
 //! A machine that runs one node, and that can be stopped, paused or cut off.
 
-use std::sync::Arc;
+use std::{
+    fmt::Debug,
+    io::{Cursor, Write},
+    sync::Arc,
+};
 
 use blindcast_protocol::{Input, LinkId, Message, Node, Output, Timestamp, time::WallTime};
 use blindcast_testkit::{network::Internet, scenario::Direction};
@@ -14,6 +18,9 @@ use crate::{
 
 /// Timeouts at one instant after which a node is taken to be in a livelock.
 const MAX_REPEATED_TIMEOUT_COUNT: u32 = 1000;
+
+/// Bytes of a traced message. Payloads would make a trace gigabytes long.
+const MAX_TRACE_LENGTH: usize = 700;
 
 /// Sees each message that a host sends or receives, may alter it, and returns false to drop it.
 pub(crate) type Interceptor = Box<dyn FnMut(Timestamp, &mut Message) -> bool + Send>;
@@ -169,6 +176,7 @@ impl<A: Application> Host<A> {
                 {
                     continue;
                 }
+                trace_activity(context, &output);
                 interface.handle_output(context, output);
             }
             if let Some(event) = node.poll_event() {
@@ -191,6 +199,7 @@ impl<A: Application> Host<A> {
                     continue;
                 }
             }
+            trace_activity(context, &input);
             node.set_sent_bytes(interface.get_multiplexed_bytes());
             node.handle_input(context.now, input);
             if let Some(link) = accepted_link.filter(|link| node.is_link_trusted(*link)) {
@@ -206,6 +215,7 @@ impl<A: Application> Host<A> {
     }
 
     fn handle_control(&mut self, context: &mut Context<'_>, control: Control) {
+        trace_activity(context, &control);
         self.call_application(context, |application, node, environment| {
             application.handle_control(node, environment, control)
         });
@@ -361,4 +371,13 @@ impl<N: Node> Process<N> {
         );
         self.node.handle_timeout(now);
     }
+}
+
+fn trace_activity(context: &Context<'_>, activity: &dyn Debug) {
+    let format_activity = || {
+        let mut cursor = Cursor::new([0; MAX_TRACE_LENGTH]);
+        write!(cursor, "{activity:?}").ok();
+        String::from_utf8_lossy(&cursor.get_ref()[..cursor.position() as usize]).into_owned()
+    };
+    tracing::trace!("{} host {}: {}", context.now.0, context.actor.0, format_activity());
 }
