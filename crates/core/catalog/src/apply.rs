@@ -138,10 +138,14 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
             Command::AdvanceClock { time } => self.advance_clock(time)?,
             Command::EnrollArchive { key, ref name } => {
                 check_limit("archive name length", name.len(), MAX_TEXT_LENGTH)?;
-                if self.tables.get::<Archives>(&key)?.is_some_and(|archive| archive.is_retired) {
+                let archive = self.tables.get::<Archives>(&key)?.unwrap_or_default();
+                if archive.is_retired {
                     return Err(Rejection::ArchiveRetired { key }.into());
                 }
-                self.set_archive(key, Archive { name: name.clone(), is_retired: false })?;
+                self.set_archive(key, Archive { name: name.clone(), ..archive })?;
+            }
+            Command::SetArchiveConflict { key, is_conflicting } => {
+                self.set_archive(key, Archive { is_conflicting, ..self.read_archive(key)? })?;
             }
             Command::RetireArchive { key } => {
                 self.set_archive(key, Archive { is_retired: true, ..self.read_archive(key)? })?;

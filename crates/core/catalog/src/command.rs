@@ -165,6 +165,11 @@ pub enum Command {
         key: PublicKey,
         invitation: Invitation,
     },
+    /// Records whether an archive has confirmed commands that this catalog lacks.
+    SetArchiveConflict {
+        key: PublicKey,
+        is_conflicting: bool,
+    },
 }
 
 impl Command {

@@ -59,11 +59,13 @@ pub struct DeletedTitle {
     pub purge_time: CatalogTime,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Archive {
     pub name: String,
     /// A retired archive counts for nothing, and cannot enroll itself again.
     pub is_retired: bool,
+    /// The archive has confirmed commands that this catalog lacks.
+    pub is_conflicting: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,8 +91,8 @@ pub struct LivePack {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PackStatus {
     Live(LivePack),
-    /// Its title was deleted and can be restored: tabs may delete the pack, and archives keep it.
-    Retained,
+    /// Its title was deleted and can be restored: archives keep the pack, and tabs until one has it.
+    Retained(PackRef),
     /// A logged command removed it. Final, even on a stale replica: every holder may delete it.
     Removed,
     /// This replica is behind, damaged or restored from an older backup. Keep the pack.
@@ -98,7 +100,11 @@ pub enum PackStatus {
 }
 
 impl PackStatus {
-    pub fn permits_deletion(self, is_archive: bool) -> bool {
-        self == Self::Removed || (self == Self::Retained && !is_archive)
+    /// Returns the pack if it is live or retained.
+    pub fn to_pack_ref(self) -> Option<PackRef> {
+        match self {
+            Self::Live(LivePack { pack, .. }) | Self::Retained(pack) => Some(pack),
+            Self::Removed | Self::Unknown => None,
+        }
     }
 }

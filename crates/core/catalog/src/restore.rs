@@ -4,9 +4,9 @@ use blindcast_format::PackSerial;
 use blindcast_protocol::WallTime;
 
 use crate::{
-    Change, Outcome,
+    Archive, Change, Outcome,
     apply::Transaction,
-    schema::{Leases, RemovedRouters, Routers, UnknownSerials},
+    schema::{Archives, Leases, RemovedRouters, Routers, UnknownSerials},
     table::{StorageResult, WriteTables},
 };
 
@@ -17,7 +17,8 @@ const SERIALS_PER_SECOND: u64 = 1 << 20;
 /// Prepares the tables of a backup, which the lost catalog may have been ahead of.
 ///
 /// Serials that may have been assigned since the backup, and those of uploads that may have been
-/// saved since, become unknown instead of removed. The router list is cleared.
+/// saved since, become unknown instead of removed. The router list and the archives' conflicts are
+/// cleared.
 pub fn prepare_restored_catalog(tables: &mut impl WriteTables, now: WallTime) -> StorageResult<()> {
     Transaction::run(tables, now, |transaction| {
         transaction.migrate_schema()?;
@@ -40,6 +41,9 @@ pub fn prepare_restored_catalog(tables: &mut impl WriteTables, now: WallTime) ->
         }
         for (id, ()) in tables.list_all::<RemovedRouters>()? {
             tables.remove::<RemovedRouters>(&id)?;
+        }
+        for (key, archive) in tables.list_all::<Archives>()? {
+            tables.insert::<Archives>(key, Archive { is_conflicting: false, ..archive })?;
         }
         Ok(Outcome::Done)
     })

@@ -62,6 +62,7 @@ pub trait CatalogView: Send + Sync {
     /// Returns up to `limit` live packs from `start` on, in serial order.
     fn list_packs(&self, start: PackSerial, limit: usize) -> Vec<LivePack>;
     fn get_live_serials(&self) -> LiveSerials;
+    fn list_retained_serials(&self) -> Vec<PackSerial>;
     /// Returns the stripe of a saved data or parity pack. Costs one `get_revision`.
     fn get_stripe(&self, serial: PackSerial) -> Option<Stripe>;
     /// Returns `None` until a version 1 catalog is migrated.
@@ -217,6 +218,12 @@ impl<S: TableSource> CatalogView for S {
         serials.unwrap_or_default()
     }
 
+    fn list_retained_serials(&self) -> Vec<PackSerial> {
+        let mut serials = Vec::new();
+        self.read(|tables| tables.visit_keys::<RetainedPacks>(|serial| serials.push(serial)));
+        serials
+    }
+
     fn get_stripe(&self, serial: PackSerial) -> Option<Stripe> {
         let revision = self.read(|tables| {
             match tables.get::<Packs>(&serial)?.and_then(|row| row.revision) {
@@ -324,8 +331,8 @@ fn read_pack_status(tables: &impl ReadTables, serial: PackSerial) -> StorageResu
     if let Some(row) = tables.get::<Packs>(&serial)? {
         return Ok(PackStatus::Live(row.to_live_pack(serial)));
     }
-    if tables.get::<RetainedPacks>(&serial)?.is_some() {
-        return Ok(PackStatus::Retained);
+    if let Some(row) = tables.get::<RetainedPacks>(&serial)? {
+        return Ok(PackStatus::Retained(row.to_live_pack(serial).pack));
     }
     Ok(find_removal(tables, serial.0)?.map_or(PackStatus::Unknown, |_| PackStatus::Removed))
 }

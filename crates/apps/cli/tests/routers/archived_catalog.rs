@@ -131,6 +131,24 @@ fn cluster_serves_nothing_while_an_enrolled_archive_has_commands_that_it_lacks()
 }
 
 #[test]
+fn conflict_outlasts_a_restart_while_the_archive_is_down() {
+    let (mut fixture, revoked_link) = restore_with_unlisted_archive(&["--backup-only"]);
+    fixture.files.pop();
+    fixture.assert_recovery(1);
+    let archive = start_archive(&fixture);
+    wait_until("the archive has learned of the conflict", || {
+        let mut entries = fs::read_dir(fixture.cluster.get_path("archive")).unwrap();
+        entries.any(|entry| entry.unwrap().file_name().to_str().unwrap().contains("conflict"))
+    });
+    drop(archive);
+    fixture.routers[0].stop(Signal::KILL);
+    fixture.routers[0].start();
+    fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
+    let download = ["download", &revoked_link, "--output=revoked"];
+    fixture.cluster.assert_failure(&download, CONFLICT_REASON);
+}
+
+#[test]
 fn takedown_applies_while_the_archive_is_down_and_retirement_ends_the_wait() {
     let (mut fixture, archive) = start_with_archive(1);
     let key = get_archive_status(&fixture)["key"].as_str().unwrap().to_owned();

@@ -47,7 +47,11 @@ pub(crate) async fn answer_poll(
     }
     let position = poll.position.filter(|stored| !is_conflicting && stored.has_same_history(&own));
     let stored_index = position.map(|position| position.index);
+    // The report acts even if no disk can take the command, which outlasts restarts.
     broadcast_report(replica, ProgressReport { key, stored_index, is_conflicting });
+    if record.is_some_and(|archive| archive.is_conflicting) != is_conflicting {
+        replica.propose(Command::SetArchiveConflict { key, is_conflicting }).await?;
+    }
     if is_conflicting {
         return Ok(PollAnswer::Conflict);
     }

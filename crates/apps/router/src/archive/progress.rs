@@ -54,7 +54,8 @@ impl ArchiveProgress {
                 is_retired: archive.is_retired,
                 is_online: time.is_some_and(|time| time.elapsed() < OFFLINE_TIMEOUT),
                 stored_index: report.and_then(|report| report.stored_index),
-                is_conflicting: report.is_some_and(|report| report.is_conflicting),
+                is_conflicting: archive.is_conflicting
+                    || report.is_some_and(|report| report.is_conflicting),
             }
         });
         statuses.collect()

@@ -54,7 +54,7 @@ fn retains_a_deleted_title_for_the_period_whatever_the_wall_clock_does() {
     fixture.apply(fixture.create_deletion(fixture.owner)).unwrap();
     fixture.now += 10 * RETENTION_PERIOD;
     fixture.advance_clock(RETENTION_PERIOD);
-    assert_eq!(fixture.catalog.get_pack(serial), PackStatus::Retained);
+    assert!(matches!(fixture.catalog.get_pack(serial), PackStatus::Retained(_)));
     fixture.advance_clock(CLOCK_STEP);
     assert_eq!(fixture.catalog.get_pack(serial), PackStatus::Removed);
     assert!(!fixture.catalog.has_deadline());

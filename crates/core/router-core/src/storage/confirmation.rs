@@ -267,7 +267,7 @@ impl Confirmation {
     fn check_feasibility(&mut self, scope: &Scope) -> Result<(), ConfirmationError> {
         let serial = self.pack.serial;
         let replica_count = scope.directory.get_pack(serial).get_replica_count();
-        if matches!(scope.catalog.get_pack(serial), PackStatus::Retained | PackStatus::Removed) {
+        if matches!(scope.catalog.get_pack(serial), PackStatus::Retained(_) | PackStatus::Removed) {
             return Err(ConfirmationError::PackRemoved);
         }
         if scope.now - self.started >= CONFIRMATION_TIMEOUT {

@@ -11,7 +11,6 @@ use std::{
     time::Duration,
 };
 
-use blindcast_catalog::PackStatus;
 use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     RequestId, RouterId, Timestamp,
@@ -376,7 +375,7 @@ impl Coordinator {
         id: TaskId,
         task: &mut Task,
     ) -> Result<(), Obstacle> {
-        let PackStatus::Live(live) = scope.catalog.get_pack(id.serial) else {
+        let Some(pack) = scope.catalog.get_pack(id.serial).to_pack_ref() else {
             return Err(Obstacle::Infeasible);
         };
         let mut sources =
@@ -384,24 +383,20 @@ impl Coordinator {
                 SourceChoice::Copy(sources) => sources,
                 SourceChoice::None => return Err(Obstacle::Infeasible),
                 SourceChoice::Parity(stripe) => {
-                    self.choose_destination(scope, id, live.pack, task)?;
+                    self.choose_destination(scope, id, pack, task)?;
                     return Err(self.request_decoding(scope, id.serial, stripe, task));
                 }
             };
         let destination = match task.attempt {
             Some(_) => None,
-            None => Some(self.choose_destination(scope, id, live.pack, task)?),
+            None => Some(self.choose_destination(scope, id, pack, task)?),
         };
         let transfers = self.select_transfers(scope, task, destination, &mut sources)?;
         let (gateway, request) = match (&task.attempt, destination) {
             (Some(attempt), _) => (Some(attempt.gateway), attempt.request),
             (None, Some(Destination::AnyTab(filter))) => {
-                let gateway = self.scheduler.choose_gateway(
-                    scope,
-                    live.pack,
-                    filter,
-                    task.rejection_count > 0,
-                );
+                let gateway =
+                    self.scheduler.choose_gateway(scope, pack, filter, task.rejection_count > 0);
                 (gateway, scope.network.allocate_request())
             }
             (None, _) => {
@@ -425,8 +420,7 @@ impl Coordinator {
         self.sources.replace_transfers(scope, &previous, &transfers);
         task.attempt = Some(Attempt { gateway, request, transfers });
         let (is_urgent, failure_count) = (is_urgent(task), task.failure_count);
-        let placement =
-            Placement { task: id, request, pack: live.pack, sources, is_urgent, failure_count };
+        let placement = Placement { task: id, request, pack, sources, is_urgent, failure_count };
         let request = match destination {
             Some(destination) => RouterRequest::Place(placement, destination),
             None => RouterRequest::UpdatePlacement(placement),

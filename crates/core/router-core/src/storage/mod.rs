@@ -26,7 +26,7 @@ mod trim;
 
 use std::time::Duration;
 
-use blindcast_catalog::{CatalogView, Change};
+use blindcast_catalog::{CatalogView, Change, PackStatus};
 use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     LinkId, PeerAddress, RouterId, Timestamp,
@@ -106,6 +106,19 @@ impl Scope<'_> {
         routers.any(|router| self.network.is_router_live(router))
     }
 
+    /// Returns whether the catalog has removed a pack, or has deleted its title and no archive awaits it.
+    fn permits_deletion(&self, serial: PackSerial, is_archive: bool) -> bool {
+        let entry = self.directory.get_pack(serial);
+        matches!(entry.state, PackState::Absent | PackState::Retained)
+            && match self.catalog.get_pack(serial) {
+                PackStatus::Removed => true,
+                PackStatus::Retained(_) => {
+                    !is_archive && (entry.health.archive_count > 0 || !self.catalog.has_archive())
+                }
+                PackStatus::Live(_) | PackStatus::Unknown => false,
+            }
+    }
+
     fn list_loads(&self) -> impl Iterator<Item = &GatewayLoad> + Clone {
         self.network.list_live_routers().filter_map(|router| self.replication.get_load(router))
     }
@@ -125,7 +138,7 @@ pub(crate) struct Storage {
 impl Storage {
     pub(crate) fn new(config: &RouterConfig, catalog: &dyn CatalogView, now: Timestamp) -> Self {
         let mut directory = Directory::default();
-        directory.load_pack_states(catalog.get_live_serials().into_states().map(get_pack_state));
+        directory.load_pack_states(list_pack_states(catalog));
         Self {
             shared: Shared {
                 directory,
@@ -370,13 +383,14 @@ impl Storage {
                 scope.directory.set_pack_state(serial, state);
             }
             Change::PackSaved(serial) => scope.directory.set_pack_state(serial, PackState::Saved),
-            Change::PackRemoved(serial) | Change::PackRetained(serial) => {
+            Change::PackRetained(serial) => {
+                scope.directory.set_pack_state(serial, PackState::Retained)
+            }
+            Change::PackRemoved(serial) => {
                 scope.directory.set_pack_state(serial, PackState::Absent)
             }
             Change::Reset => {
-                scope.directory.load_pack_states(
-                    scope.catalog.get_live_serials().into_states().map(get_pack_state),
-                );
+                scope.directory.load_pack_states(list_pack_states(scope.catalog));
                 self.coordinator.request_scan();
             }
             _ => {}
@@ -420,6 +434,9 @@ impl Storage {
             }
             let scope = &mut self.shared.create_scope(environment);
             while let Some(serial) = scope.directory.changed_packs.pop() {
+                if scope.directory.get_pack(serial).state == PackState::Retained {
+                    self.gateway.collect_replicas(scope, serial);
+                }
                 self.coordinator.evaluate_pack(scope, serial);
                 self.confirmations.handle_pack_changed(
                     scope,
@@ -489,6 +506,12 @@ impl Storage {
             }
         }
     }
+}
+
+fn list_pack_states(catalog: &dyn CatalogView) -> impl Iterator<Item = (PackSerial, PackState)> {
+    let live = catalog.get_live_serials().into_states().map(get_pack_state);
+    let retained = catalog.list_retained_serials().into_iter();
+    live.chain(retained.map(|serial| (serial, PackState::Retained)))
 }
 
 fn get_pack_state((serial, is_saved): (PackSerial, bool)) -> (PackSerial, PackState) {

@@ -23,6 +23,8 @@ pub(super) enum PackState {
     Absent,
     Unsaved,
     Saved,
+    /// Its title is deleted. Tabs keep it only until an archive has it.
+    Retained,
 }
 
 /// What a tab's replicas add to the health of their packs.
@@ -69,7 +71,7 @@ pub(super) struct PackTable {
     /// By tab index.
     contributions: Vec<Contribution>,
     /// By pack state.
-    totals: [PackTotals; 3],
+    totals: [PackTotals; 4],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -35,15 +35,16 @@ pub(super) fn assess_risk(
     let PackHealth { domain_count, archive_count, .. } = health;
     let is_needed = match is_for_archive {
         true => domain_count > 0 || archive_count > 0,
+        false if state == PackState::Retained && (archive_count > 0 || domain_count == 0) => false,
         false => usize::from(domain_count) < REPLICA_COUNT,
     };
     let risk = match (state, archive_count, domain_count) {
         (PackState::Absent, ..) => return None,
         (PackState::Unsaved, ..) => Risk::Unsaved,
-        (PackState::Saved, 0, 0) => Risk::Lost,
-        (PackState::Saved, 0, 1) => Risk::LastDomain,
-        (PackState::Saved, 0, _) => Risk::Unarchived,
-        (PackState::Saved, ..) => Risk::Archived,
+        (_, 0, 0) => Risk::Lost,
+        (_, 0, 1) => Risk::LastDomain,
+        (_, 0, _) => Risk::Unarchived,
+        _ => Risk::Archived,
     };
     is_needed.then_some(risk)
 }

@@ -71,3 +71,37 @@ fn stops_counting_a_retired_archive() {
     assert_eq!(cluster.get_statistics(0).tabs.archived_pack_count, 0);
     assert_eq!(cluster.world.list_stored_packs(archive).len(), 22);
 }
+
+#[test]
+fn tabs_keep_a_deleted_title_until_the_archive_has_it() {
+    let mut cluster = Cluster::start_with_title(3, 6);
+    let archive = cluster.start_enrolled_archive(255);
+    cluster.world.control(archive, Control::Stop { is_silent: false });
+    cluster.delete_title(1);
+    for control in [Control::Stop { is_silent: false }, Control::Start] {
+        cluster.routers.iter().for_each(|router| cluster.world.control(*router, control));
+        cluster.world.run_for(seconds(20));
+    }
+    for tab in cluster.tabs.clone() {
+        cluster.close_tabs(&[tab]);
+        cluster.add_tabs(1, LARGE_QUOTA_BYTES);
+        cluster.world.run_for(seconds(10));
+    }
+    assert_eq!(cluster.list_replica_counts(), [3; 22]);
+    assert_eq!(cluster.world.list_stored_packs(archive), []);
+    cluster.world.control(archive, Control::Start);
+    cluster.wait_until(seconds(30), <[usize]>::is_empty);
+    assert_eq!(cluster.world.list_stored_packs(archive).len(), 22);
+}
+
+#[test]
+fn tabs_drop_a_deleted_title_when_the_last_archive_is_retired() {
+    let mut cluster = Cluster::start_with_title(3, 6);
+    let key = blindcast_testkit::workload::derive_identity(&[255; 32]).0.get_public_key();
+    cluster.world.commit(Command::EnrollArchive { key, name: "vault".to_owned() }).unwrap();
+    cluster.delete_title(1);
+    cluster.world.run_for(seconds(10));
+    assert_eq!(cluster.list_replica_counts(), [3; 22]);
+    cluster.world.commit(Command::RetireArchive { key }).unwrap();
+    cluster.wait_until(seconds(5), <[usize]>::is_empty);
+}

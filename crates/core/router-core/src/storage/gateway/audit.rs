@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use blindcast_catalog::PackStatus;
 use blindcast_format::{BlockRange, PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     LinkId, Priority, RequestId, Timestamp,
@@ -174,11 +173,9 @@ impl Gateway {
         let serial = serial.or_else(|| {
             entry.packs.iter().nth(scope.random.random_range(0..entry.packs.len().max(1))).copied()
         });
-        match serial.map(|serial| scope.catalog.get_pack(serial)) {
-            Some(PackStatus::Live(live)) => {
-                self.send_challenge(scope, peer, live.pack, Purpose::Audit)
-            }
-            Some(_) => {}
+        match serial.map(|serial| scope.catalog.get_pack(serial).to_pack_ref()) {
+            Some(Some(pack)) => self.send_challenge(scope, peer, pack, Purpose::Audit),
+            Some(None) => {}
             None => {
                 // Its next replicas are challenged before they count.
                 let delay = EMPTY_PROBATION_DELAY * reputation.get_backoff_factor();

@@ -226,25 +226,24 @@ impl Gateway {
 
     pub(super) fn handle_catalog_change(&mut self, scope: &mut Scope, change: &Change) {
         match *change {
-            Change::PackRemoved(serial) | Change::PackRetained(serial) => {
-                let is_removed = matches!(change, Change::PackRemoved(_));
-                let excluded = scope.directory.list_excluded(serial).map(|(holder, _)| holder);
-                let holders = scope
-                    .directory
-                    .list_holders(serial)
-                    .chain(excluded)
-                    .filter(|holder| is_removed || !holder.is_archive);
-                let holders: Vec<_> = holders.map(|holder| holder.address.id).collect();
-                for peer in holders {
-                    scope.statistics.collected_replica_count +=
-                        u64::from(self.tabs.contains_key(&peer));
-                    self.discard_replica(scope, peer, serial);
-                }
-            }
-            Change::Reset => self.recheck_inventories(scope),
+            Change::PackRemoved(serial) => self.collect_replicas(scope, serial),
+            Change::Reset | Change::ArchivesChanged => self.recheck_inventories(scope),
             _ => {}
         }
         self.update_archives(scope, change);
+    }
+
+    /// Discards this gateway's replicas of a removed or retained pack, where that is permitted.
+    pub(super) fn collect_replicas(&mut self, scope: &mut Scope, serial: PackSerial) {
+        let excluded = scope.directory.list_excluded(serial).map(|(holder, _)| holder);
+        let holders = scope.directory.list_holders(serial).chain(excluded).filter(|holder| {
+            self.tabs.contains_key(&holder.address.id)
+                && scope.permits_deletion(serial, holder.is_archive)
+        });
+        for peer in holders.map(|holder| holder.address.id).collect::<Vec<_>>() {
+            scope.statistics.collected_replica_count += 1;
+            self.discard_replica(scope, peer, serial);
+        }
     }
 
     pub(super) fn start_reconstruction(

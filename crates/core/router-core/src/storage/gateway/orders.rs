@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use blindcast_catalog::PackStatus;
 use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     LinkId, Priority, RequestId, RouterId, Timestamp,
@@ -218,7 +217,7 @@ impl Gateway {
     pub(super) fn handle_stored(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
         let is_ordered = self.find_order(peer, serial).is_some();
         if scope.directory.get_pack(serial).state == PackState::Absent || !is_ordered {
-            let PackStatus::Live(live) = scope.catalog.get_pack(serial) else {
+            let Some(pack) = scope.catalog.get_pack(serial).to_pack_ref() else {
                 self.finish_order(scope, peer, serial, PlacementOutcome::Failed);
                 return self.add_claims(scope, peer, vec![serial]);
             };
@@ -229,7 +228,7 @@ impl Gateway {
                         .network
                         .refuse_link(tab.link, "too many packs that were not ordered");
                 }
-                tab.orders.push(Order::new(scope.now, live.pack, 0));
+                tab.orders.push(Order::new(scope.now, pack, 0));
             }
         }
         let Some(tab) = self.tabs.get_mut(&peer) else { return };
@@ -267,9 +266,7 @@ impl Gateway {
         if self.find_order(peer, serial).is_some_and(|order| order.is_withdrawn) {
             return self.finish_order(scope, peer, serial, PlacementOutcome::Failed);
         }
-        if scope.directory.get_pack(serial).state == PackState::Absent
-            && scope.catalog.get_pack(serial).permits_deletion(self.archives.contains_key(&peer))
-        {
+        if scope.permits_deletion(serial, self.archives.contains_key(&peer)) {
             self.discard_replica(scope, peer, serial);
         } else {
             scope.publish_update(DirectoryUpdate::Add { tab: peer, serial });

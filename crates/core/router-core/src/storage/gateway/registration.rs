@@ -78,8 +78,7 @@ impl Gateway {
         }
         self.release_tab(scope, peer);
 
-        let (serials, unknown_serials) =
-            classify_inventory(scope, link, archive_token.is_some(), inventory);
+        let (serials, unknown_serials) = classify_inventory(scope, link, inventory);
         let is_new_claim = |serial: &&PackSerial| !scope.directory.is_holder(peer, **serial);
         let new_claims: Vec<_> = serials.iter().filter(is_new_claim).copied().collect();
         let is_archive = archive_token.is_some();
@@ -200,8 +199,7 @@ impl Gateway {
         };
         let is_within_limit =
             entry.packs.contains(&serial) || entry.excluded_packs.len() < MAX_INVENTORY_LENGTH;
-        let (live_serials, unknown_serials) =
-            classify_inventory(scope, tab.link, tab.record.is_archive, vec![serial]);
+        let (live_serials, unknown_serials) = classify_inventory(scope, tab.link, vec![serial]);
         if is_within_limit && !(live_serials.is_empty() && unknown_serials.is_empty()) {
             scope.publish_update(DirectoryUpdate::Exclude { tab: peer, serial, reason });
         }
@@ -254,8 +252,7 @@ impl Gateway {
     /// Publishes those of `serials` that are live, and has the tab delete those that were removed.
     pub(super) fn add_claims(&mut self, scope: &mut Scope, peer: PeerId, serials: Vec<PackSerial>) {
         let Some(tab) = self.tabs.get_mut(&peer) else { return };
-        let (live_serials, unknown_serials) =
-            classify_inventory(scope, tab.link, tab.record.is_archive, serials);
+        let (live_serials, unknown_serials) = classify_inventory(scope, tab.link, serials);
         tab.unknown_serials.extend(unknown_serials);
         tab.unknown_serials.truncate(MAX_INVENTORY_LENGTH);
         for &serial in &live_serials {
@@ -271,13 +268,13 @@ impl Gateway {
         let tabs = self.tabs.keys().filter_map(|peer| scope.directory.get_tab(*peer));
         let holdings =
             tabs.flat_map(|tab| tab.packs.iter().map(|serial| (tab.record.address.id, *serial)));
-        let absent: Vec<_> = holdings
-            .filter(|(_, serial)| scope.directory.get_pack(*serial).state == PackState::Absent)
+        let deleted: Vec<_> = holdings
+            .filter(|(peer, serial)| {
+                scope.permits_deletion(*serial, self.archives.contains_key(peer))
+            })
             .collect();
-        for (peer, serial) in absent {
-            if scope.catalog.get_pack(serial).permits_deletion(self.archives.contains_key(&peer)) {
-                self.discard_replica(scope, peer, serial);
-            }
+        for (peer, serial) in deleted {
+            self.discard_replica(scope, peer, serial);
         }
     }
 
@@ -303,11 +300,10 @@ pub(super) fn refuse_retired_archive(scope: &mut Scope, link: LinkId, peer: Peer
     is_retired
 }
 
-/// Returns the live and the unknown packs, and has the tab on `link` delete the removed ones.
+/// Returns the live or retained packs and the unknown ones, and has the tab on `link` delete the removed ones.
 fn classify_inventory(
     scope: &mut Scope,
     link: LinkId,
-    is_archive: bool,
     mut serials: Vec<PackSerial>,
 ) -> (Vec<PackSerial>, Vec<PackSerial>) {
     let mut unknown_serials = Vec::new();
@@ -316,10 +312,9 @@ fn classify_inventory(
             return true;
         }
         match scope.catalog.get_pack(serial) {
-            PackStatus::Live(_) => return true,
+            PackStatus::Live(_) | PackStatus::Retained(_) => return true,
             PackStatus::Unknown => unknown_serials.push(serial),
-            PackStatus::Retained if is_archive => return true,
-            PackStatus::Retained | PackStatus::Removed => {
+            PackStatus::Removed => {
                 scope.statistics.collected_replica_count += 1;
                 scope.network.send_control(link, GatewayMessage::Discard { serial });
             }
