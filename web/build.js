@@ -7,6 +7,8 @@ import { fileURLToPath } from "node:url";
 
 import { build } from "esbuild";
 
+import { compressFiles } from "./compress.js";
+
 /** Debian 12 has Node.js 18, which lacks `import.meta.dirname`. */
 const WEB_DIRECTORY = fileURLToPath(new URL(".", import.meta.url));
 
@@ -43,6 +45,7 @@ async function buildPage(page) {
   for (const name of fileNames.filter((name) => name.endsWith(".html"))) {
     await copyFile(join(page, name), join(outputDirectory, name));
   }
+  await compressFiles(outputDirectory);
 }
 
 process.chdir(WEB_DIRECTORY);

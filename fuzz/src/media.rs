@@ -5,7 +5,8 @@ use std::process::Command;
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_media::{PackageOptions, WorkDirectory, package_film};
 use blindcast_packaging::{
-    MuxTrack, join_subtitle_segments, mux_clip, parse_initialization, shift_media_segment,
+    MuxTrack, join_subtitle_segments, mp4::parse_fragment_prefix, mux_clip, parse_initialization,
+    shift_media_segment,
 };
 
 use crate::{Target, fixture::encode_value};
@@ -37,6 +38,7 @@ fn check_segment(input: &[u8]) -> bool {
     postcard::from_bytes::<(Vec<u8>, Vec<u8>)>(input).is_ok_and(|(initialization, mut segment)| {
         let Ok(header) = parse_initialization(&initialization) else { return false };
         let _ = header.find_seek_hazard(&segment, true);
+        let _ = (header.is_disposable(&segment), parse_fragment_prefix(&header, &segment));
         let _ = shift_media_segment(&header, &mut segment, 1);
         let track = MuxTrack { header: &header, first_segment: &segment, language: None };
         mux_clip(&[track], 0).is_ok()

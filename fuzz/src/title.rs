@@ -127,8 +127,7 @@ fn check_title(title: &OpenTitle) {
     }
     let manifest = title.create_dash_manifest();
     assert!(manifest.matches("<Representation ").count() <= metadata.tracks.len());
-    let playlists =
-        Playlists { title, format: SegmentFormat::Cmaf, includes_subtitles: true, window: None };
+    let playlists = Playlists { title, format: SegmentFormat::Cmaf };
     let media_playlists =
         metadata.iter_tracks().filter_map(|(track, _)| playlists.create_media_playlist(track));
     for playlist in media_playlists.chain([playlists.create_master_playlist()]) {

@@ -32,10 +32,19 @@ async function launchBrowser(fixture, index, link) {
   const namespace = await createShapedNamespace(fixture, index, link);
   await servePages(fixture, namespace);
   const context = await launchInNamespace(fixture, index, namespace);
-  const entryPoints = [join(import.meta.dirname, "../player/session.ts")];
-  const { outputFiles } = await build({ entryPoints, bundle: true, format: "esm", write: false });
+  const contents = 'export * from "../player/session"; export { transfer } from "comlink";';
+  const { outputFiles } = await build({
+    stdin: { contents, resolveDir: import.meta.dirname },
+    bundle: true,
+    format: "esm",
+    write: false,
+    outdir: ".",
+    assetNames: "[name]",
+    loader: { ".wasm": "file" },
+  });
+  const body = outputFiles.find(({ path }) => path.endsWith(".js")).text;
   await context.route("**/session.js", (route) =>
-    route.fulfill({ body: outputFiles[0].text, contentType: "text/javascript" }),
+    route.fulfill({ body, contentType: "text/javascript" }),
   );
   return context;
 }
@@ -60,15 +69,28 @@ function planSeeks({ duration_s: durationS, loads, catalog }) {
 }
 
 async function openViewer({ link, mode }) {
-  const { Session } = await import(new URL("session.js", location.href));
-  window.session = new Session(mode, (message) => reportError(new Error(message)));
-  await window.session.open(link);
+  const { Session, transfer } = await import(new URL("session.js", location.href));
+  window.transfer = transfer;
+  window.session = new Session((message) => reportError(new Error(message)));
+  window.session.setMode(mode);
+  window.film = await window.session.open(link);
 }
 
 async function runSeek({ positionS }) {
   const viewer = await window.session.viewer;
   const startMs = performance.now();
-  const report = await viewer.seek(positionS, new Uint16Array());
+  const { port1: port, port2: workerPort } = new MessageChannel();
+  const options = {
+    start_s: positionS,
+    end_s: window.film.duration_s,
+    is_preview: false,
+    rewrites_preroll: false,
+  };
+  await viewer.startStream(options, window.transfer(workerPort, [workerPort]));
+  const { report } = await new Promise((resolve) => {
+    port.onmessage = ({ data }) => (data.report || data.error) && resolve(data);
+  });
+  void viewer.stopStream();
   return { latencyMs: report === undefined ? Infinity : performance.now() - startMs, report };
 }
 

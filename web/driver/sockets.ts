@@ -30,9 +30,37 @@ function deliverMessage(listener: SocketListener, { data }: MessageEvent<unknown
   }
 }
 
-export function openWebSocket(url: string, listener: SocketListener): Socket {
+/** By URL, the sockets that no node has adopted yet, and the messages that they have received. */
+const preconnectedSockets = new Map<string, { socket: WebSocket; messages: MessageEvent[] }>();
+
+function createWebSocket(url: string) {
   const socket = new WebSocket(url);
+  const messages: MessageEvent[] = [];
   socket.binaryType = "arraybuffer";
+  socket.onmessage = (event) => messages.push(event);
+  return { socket, messages };
+}
+
+/** Starts the handshake of a socket that the next `openWebSocket(url)` adopts. */
+export function preconnectWebSocket(url: string): void {
+  try {
+    preconnectedSockets.set(url, createWebSocket(url));
+  } catch {
+    // `openWebSocket` gets the same error, and its caller reports it.
+  }
+}
+
+export function openWebSocket(url: string, listener: SocketListener): Socket {
+  const preconnected = preconnectedSockets.get(url);
+  preconnectedSockets.delete(url);
+  const isUsable = preconnected !== undefined && preconnected.socket.readyState <= WebSocket.OPEN;
+  const { socket, messages } = isUsable ? preconnected : createWebSocket(url);
+  if (socket.readyState === WebSocket.OPEN) {
+    queueMicrotask(() => {
+      listener.handleOpened();
+      messages.forEach((event) => deliverMessage(listener, event));
+    });
+  }
   socket.onopen = () => listener.handleOpened();
   socket.onmessage = (event) => deliverMessage(listener, event);
   socket.onclose = ({ code }) => listener.handleClosed(`WebSocket ${url} closed with code ${code}`);

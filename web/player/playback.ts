@@ -3,6 +3,7 @@
 import type { Remote } from "comlink";
 
 import type { TitleView, Viewer } from "../generated/viewer";
+import { SeekPacer } from "./scrubbing";
 import { Stream, type TrackSelection } from "./stream";
 import { FirstFrameTimer } from "./timing";
 
@@ -15,7 +16,7 @@ const END_MARGIN_S = 0.05;
 export type PlaybackStatus =
   | { kind: "idle" | "loading" | "ready" }
   | { kind: "locked"; chapterIndex: number }
-  | { kind: "failed"; message: string; isRetrying: boolean };
+  | { kind: "failed"; error: Error; isRetrying: boolean };
 
 export function findChapter(title: TitleView, timeS: number): number {
   return Math.max(
@@ -28,24 +29,33 @@ export class Playback {
   readonly #video: HTMLVideoElement;
   readonly #handleLoadError: (error: Error) => void;
   readonly #firstFrameTimer: FirstFrameTimer;
+  readonly #seekPacer: SeekPacer;
   #title: TitleView;
   #viewer?: Remote<Viewer>;
   #stream?: Stream;
   #tracks: TrackSelection = {};
   /** The position while the video element has none. */
   #targetS: number;
+  /** Until the first play or seek, only the scene at the position is prepared. */
+  #isActivated = false;
   #isPlayRequested = false;
   #stallStartMs?: number;
 
-  constructor(video: HTMLVideoElement, title: TitleView, handleLoadError: (error: Error) => void) {
+  constructor(
+    video: HTMLVideoElement,
+    title: TitleView,
+    handleLoadError: (error: Error) => void,
+    startS?: number,
+  ) {
     this.#video = video;
     this.#title = title;
     this.#handleLoadError = handleLoadError;
     this.#firstFrameTimer = new FirstFrameTimer(video);
-    this.#targetS = title.chapters.find((chapter) => chapter.is_unlocked)?.start_s ?? 0;
+    this.#seekPacer = new SeekPacer(video, (timeS, isPreview) => this.#runSeek(timeS, isPreview));
+    this.#targetS = startS ?? title.chapters.find((chapter) => chapter.is_unlocked)?.start_s ?? 0;
     video.onended = () => this.#continueAfterStream();
     // Media keys and picture-in-picture control the element directly.
-    video.onplay = () => (this.#isPlayRequested = true);
+    video.onplay = () => (this.#isActivated = this.#isPlayRequested = true);
     video.onpause = () => (this.#isPlayRequested &&= video.ended || !this.#hasPosition());
   }
 
@@ -53,7 +63,7 @@ export class Playback {
   setViewer(viewer: Remote<Viewer> | undefined): void {
     this.#closeStream();
     this.#viewer = viewer;
-    this.seek(this.#targetS);
+    this.#runSeek(this.#targetS);
   }
 
   /** Applies new locks. A stream is not interrupted unless one of its chapters is now locked. */
@@ -64,7 +74,7 @@ export class Playback {
       this.#closeStream();
     }
     if (this.#stream === undefined) {
-      this.seek(this.#targetS);
+      this.#runSeek(this.#targetS);
     }
   }
 
@@ -74,7 +84,9 @@ export class Playback {
   }
 
   getTime(): number {
-    return this.#hasPosition() ? this.#video.currentTime : this.#targetS;
+    return (
+      this.#seekPacer.getTarget() ?? (this.#hasPosition() ? this.#video.currentTime : this.#targetS)
+    );
   }
 
   isPlayRequested(): boolean {
@@ -83,69 +95,60 @@ export class Playback {
 
   setPlaying(isPlaying: boolean): void {
     this.#isPlayRequested = isPlaying;
-    if (isPlaying && this.#video.ended) {
-      this.seek(this.#title.chapters[this.#stream?.chapters.start ?? 0]?.start_s ?? 0);
+    this.#isActivated ||= isPlaying;
+    const unlocked = this.#title.chapters.filter((chapter) => chapter.is_unlocked);
+    const isPastEnd = this.#hasPosition()
+      ? this.#video.ended
+      : unlocked.every((chapter) => chapter.end_s <= this.#targetS);
+    if (isPlaying && isPastEnd) {
+      this.#runSeek(unlocked[0]?.start_s ?? 0);
     } else {
       this.#applyPlayRequest();
+      this.#stream?.reportPlayhead();
     }
   }
 
+  /** A burst of calls, as from a held key or a drag, shows keyframes and ends at the last time. */
   seek(requestedS: number): void {
-    const timeS = Math.max(Math.min(requestedS, this.#title.duration_s - END_MARGIN_S), 0);
-    const chapterIndex = findChapter(this.#title, timeS);
-    const stream = this.#getStreamOfChapter(chapterIndex);
-    const isBuffered = stream !== undefined && this.#isBuffered(timeS);
-    if (stream !== undefined && this.#hasPosition()) {
-      if (isBuffered) {
-        stream.cancelSeek();
-      } else {
-        stream.fetchSeekTarget(timeS);
-      }
-      this.#video.currentTime = timeS;
-    } else {
-      this.#closeStream();
-      this.#openStream(chapterIndex, timeS);
-    }
-    this.#targetS = timeS;
-    this.#stallStartMs = undefined;
-    this.#firstFrameTimer.start(timeS, isBuffered);
-    this.#applyPlayRequest();
+    this.#isActivated = true;
+    this.#seekPacer.requestSeek(this.#clampTime(requestedS));
   }
 
-  /** Connects to the holders of `timeS`, which the viewer is about to seek to. */
+  /** Reads the segment at `timeS`, which the viewer may be about to seek to. */
   prepareSeek(timeS: number): void {
     const chapter = this.#title.chapters[findChapter(this.#title, timeS)];
-    if (chapter?.is_unlocked && timeS < chapter.end_s && !this.#isBuffered(timeS)) {
-      this.#stream?.prepareSeek(timeS);
+    if (chapter?.is_unlocked && timeS < chapter.end_s && !this.#stream?.isBuffered(timeS)) {
+      void this.#viewer?.prefetchSegment(timeS);
     }
   }
 
   getStatus(): PlaybackStatus {
     const video = this.#video;
-    if (this.#stream === undefined) {
+    if (this.#stream === undefined || !this.#isActivated) {
       const chapterIndex = findChapter(this.#title, this.#targetS);
       if (!this.#title.chapters[chapterIndex]?.is_unlocked) {
         return { kind: "locked", chapterIndex };
       }
       return { kind: this.#isPlayRequested ? "loading" : "idle" };
     }
-    const fatalError = video.error ?? this.#stream.getFatalError();
+    const fatalError = this.#stream.getFatalError();
     if (fatalError !== undefined) {
-      return { kind: "failed", message: fatalError.message, isRetrying: false };
+      return { kind: "failed", error: fatalError, isRetrying: false };
     }
     const requiredState = video.paused ? video.HAVE_CURRENT_DATA : video.HAVE_FUTURE_DATA;
-    if (video.ended || (!video.seeking && video.readyState >= requiredState)) {
+    const isReady = video.ended || (!video.seeking && video.readyState >= requiredState);
+    if ((isReady && this.#hasPosition()) || this.#seekPacer.getTarget() !== undefined) {
       this.#stallStartMs = undefined;
       return { kind: "ready" };
     }
     this.#stallStartMs ??= performance.now();
     const loadError = this.#stream.getLoadError();
     if (loadError !== undefined) {
-      return { kind: "failed", message: loadError.message, isRetrying: true };
+      return { kind: "failed", error: loadError, isRetrying: true };
     }
     if (performance.now() - this.#stallStartMs > STALL_TIMEOUT_MS) {
       const message = `nothing playable has arrived for ${STALL_TIMEOUT_MS / 1000} seconds`;
-      return { kind: "failed", message, isRetrying: false };
+      return { kind: "failed", error: new Error(message), isRetrying: false };
     }
     return { kind: "loading" };
   }
@@ -154,11 +157,25 @@ export class Playback {
     return this.#stream?.hasPosition() ?? false;
   }
 
-  #isBuffered(timeS: number): boolean {
-    const { buffered } = this.#video;
-    return Array.from({ length: buffered.length }).some(
-      (_, index) => buffered.start(index) <= timeS && timeS < buffered.end(index),
-    );
+  #clampTime(timeS: number): number {
+    return Math.max(Math.min(timeS, this.#title.duration_s - END_MARGIN_S), 0);
+  }
+
+  #runSeek(requestedS: number, isPreview = false): void {
+    const timeS = this.#clampTime(requestedS);
+    const chapterIndex = findChapter(this.#title, timeS);
+    const stream = this.#getStreamOfChapter(chapterIndex);
+    this.#firstFrameTimer.start(timeS, stream?.isBuffered(timeS) ?? false);
+    if (stream === undefined) {
+      this.#closeStream();
+      this.#openStream(chapterIndex, timeS);
+    } else {
+      const keyframeS = this.#title.keyframe_times_s.findLast((startS) => startS <= timeS);
+      stream.seek(timeS, isPreview ? keyframeS : undefined);
+    }
+    this.#targetS = timeS;
+    this.#stallStartMs = undefined;
+    this.#applyPlayRequest();
   }
 
   #getStreamOfChapter(chapterIndex: number): Stream | undefined {
@@ -178,9 +195,11 @@ export class Playback {
       video: this.#video,
       viewer: this.#viewer,
       chapters: { start, end: end < 0 ? chapters.length : end },
-      offsetS: chapters[start]?.start_s ?? 0,
+      endS: chapters[end]?.start_s ?? this.#title.duration_s,
+      allTracks: this.#title.tracks,
       startS,
       tracks: this.#tracks,
+      getState: () => (this.#isPlayRequested ? "playing" : this.#isActivated ? "paused" : "idle"),
       handleLoadError: this.#handleLoadError,
     });
   }
@@ -209,7 +228,7 @@ export class Playback {
     if (nextChapter === undefined) {
       this.#isPlayRequested = false;
     } else {
-      this.seek(nextChapter.start_s);
+      this.#runSeek(nextChapter.start_s);
     }
   }
 }

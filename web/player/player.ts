@@ -28,6 +28,9 @@ import { Subtitles } from "./subtitles";
 
 const RENDER_INTERVAL_MS = 200;
 
+/** The longest time from the first play or seek until peers are contacted. */
+const PEER_DELAY_MS = 500;
+
 /** With `title`, the storefront issues the link. Otherwise the URL fragment is the link. */
 const parameters = new URLSearchParams(location.search);
 const titleId = parameters.get("title");
@@ -71,14 +74,13 @@ export class Player {
   /** The ticket of the link that has played, with which its rentals get their grace period. */
   #playedTicket = reloadState?.ticket ?? null;
   #session?: Session;
-  /** The session's viewer, from the first play or seek. */
+  /** The session's viewer, once its title is open. */
   #viewer?: Remote<Viewer>;
   #title?: TitleView;
   #playback?: Playback;
   /** Until the first play or seek only routers are contacted, so relay-only mode can be chosen. */
   #isActivated = reloadState?.isPlaying ?? false;
   #error?: string;
-  #loadError?: Error;
   #resumeS?: number;
   #latestRefresh = Promise.resolve();
 
@@ -97,6 +99,7 @@ export class Player {
     for (const type of ["seeking", "seeked", "playing", "pause", "waiting", "ended", "error"]) {
       this.#video.addEventListener(type, () => this.#render());
     }
+    this.#video.addEventListener("play", () => this.#activate());
     setInterval(() => this.#render(), RENDER_INTERVAL_MS);
     void this.#refresh();
     applyBranding();
@@ -115,7 +118,12 @@ export class Player {
   #activate(): void {
     if (!this.#isActivated && this.#playback !== undefined) {
       this.#isActivated = true;
-      void this.#refresh();
+      // Creating peer connections occupies the main thread, so the first frame goes first.
+      const firstFrame = new Promise((resolve) => {
+        this.#video.requestVideoFrameCallback(resolve);
+        setTimeout(resolve, PEER_DELAY_MS);
+      });
+      void firstFrame.then(() => this.#refresh());
     }
     this.#render();
   }
@@ -136,28 +144,32 @@ export class Player {
   }
 
   async #applyAccess(): Promise<void> {
-    const mode = this.#isActivated ? getConnectionMode() : "relay";
     // The old mode ends first, so that a storefront outage cannot delay relay-only mode.
-    if (this.#session?.mode !== mode) {
-      this.#closeSession();
-    }
+    this.#applyConnectionMode();
     this.#link = titleId === null ? location.hash.slice(1) || null : await this.#fetchLink(titleId);
     if (this.#link === null) {
       this.#closeSession();
       return;
     }
-    this.#session ??= new Session(mode, (message) => {
+    this.#session ??= new Session((message) => {
       this.#error = message;
       this.#closeSession();
     });
     const session = this.#session;
     this.#applyTitle(await session.open(this.#link));
-    if (this.#isActivated && this.#viewer === undefined && mode === getConnectionMode()) {
+    if (this.#viewer === undefined) {
       this.#viewer = await session.viewer;
       this.#playback?.setViewer(this.#viewer);
     }
-    if (this.#viewer !== undefined) {
+    this.#applyConnectionMode();
+    if (this.#isActivated) {
       this.#playedTicket = this.#state?.access.ticket ?? null;
+    }
+  }
+
+  #applyConnectionMode(): void {
+    if (this.#isActivated && this.#session?.setMode(getConnectionMode()) === false) {
+      this.#closeSession();
     }
   }
 
@@ -188,16 +200,16 @@ export class Player {
   }
 
   #createPlayback(title: TitleView): Playback {
-    const playback = new Playback(this.#video, title, (error) => {
+    const handleLoadError = (error: Error) => {
       this.#reloadIfOutdated(error);
-      this.#loadError = error;
       if (isDenial(error)) {
         void this.#refresh();
       }
-    });
+    };
     this.#resumeS = findResumeTime(title);
     this.#menus.preferTracks(loadProgress(title));
-    playback.seek(reloadState?.positionS ?? this.#resumeS ?? playback.getTime());
+    const startS = reloadState?.positionS ?? this.#resumeS;
+    const playback = new Playback(this.#video, title, handleLoadError, startS);
     playback.setPlaying(this.#isActivated);
     return playback;
   }
@@ -265,7 +277,8 @@ export class Player {
   #describeOverlay(): OverlayContent | undefined {
     const status = this.#playback?.getStatus() ?? { kind: "loading" };
     const retry = { label: "Try again", run: () => this.#restartSession() };
-    if (this.#error !== undefined && (this.#viewer === undefined || status.kind === "failed")) {
+    const isRunning = this.#isActivated && this.#viewer !== undefined && status.kind !== "failed";
+    if (this.#error !== undefined && !isRunning) {
       const detail = formatSentence(this.#error);
       return { kind: "error", heading: "This film cannot be played", detail, action: retry };
     }
@@ -282,9 +295,7 @@ export class Player {
       case "locked":
         return this.#describeLockedChapter(status.chapterIndex);
       case "failed": {
-        const cause =
-          this.#loadError?.message === status.message ? this.#loadError : status.message;
-        const detail = describeError(cause) + (status.isRetrying ? " Retrying." : "");
+        const detail = describeError(status.error) + (status.isRetrying ? " Retrying." : "");
         return { kind: "error", heading: "Playback stopped", detail, action: retry };
       }
     }

@@ -4,6 +4,8 @@ import type { Remote } from "comlink";
 
 import { type NodeWorker, startNodeWorker } from "../driver/node-worker";
 import type { TitleView, Viewer } from "../generated/viewer";
+import moduleUrl from "../generated/viewer_bg.wasm";
+import { formatError } from "../shared/format";
 import { fetchRouterUrls } from "../shared/http";
 import type { ConnectionMode } from "./preferences";
 import type { ViewerWorker } from "./worker";
@@ -11,36 +13,57 @@ import type { ViewerWorker } from "./worker";
 /** Covers the download of the worker on a slow link, and the reader's own timeout. */
 const OPEN_TIMEOUT_MS = 45_000;
 
+/** Runs here and not in the worker, because only the page's requests use its preloads. */
+async function compileModule(): Promise<WebAssembly.Module> {
+  try {
+    // The bundler replaces the import with a URL, unlike the generated declaration.
+    return await WebAssembly.compileStreaming(fetch(moduleUrl as unknown as string));
+  } catch (cause) {
+    throw new Error(`the module viewer_bg.wasm could not be loaded: ${formatError(cause)}`, {
+      cause,
+    });
+  }
+}
+
 export class Session {
-  readonly mode: ConnectionMode;
   readonly viewer: Promise<Remote<Viewer>>;
   readonly #worker: NodeWorker<ViewerWorker>;
-  /** Rejects when the worker is gone, because calls to it would never settle. */
-  readonly #termination = Promise.withResolvers<never>();
+  #mode: ConnectionMode = "relay";
+  /** Fails the pending `open`, because calls to a worker that is gone never settle. */
+  #rejectOpen?: (error: Error) => void;
 
-  constructor(mode: ConnectionMode, handleCrash: (message: string) => void) {
-    this.mode = mode;
+  constructor(handleCrash: (message: string) => void) {
     this.#worker = startNodeWorker((message) => {
-      this.#termination.reject(new Error(message));
+      this.#rejectOpen?.(new Error(message));
       handleCrash(message);
     });
-    this.viewer = fetchRouterUrls("../config.json").then((routerUrls) =>
-      this.#worker.api.startViewer(this.#worker.connections, {
-        router_urls: routerUrls,
-        is_relay_only: mode === "relay",
-        is_sharing: mode === "sharing",
-      }),
+    const { api, connections } = this.#worker;
+    const connected = fetchRouterUrls("../config.json").then((urls) =>
+      api.connectRouters(connections, urls),
+    );
+    this.viewer = Promise.all([compileModule(), connected]).then(([module]) =>
+      api.startViewer(module),
     );
   }
 
+  /** A session starts in relay mode. It returns false for a change that needs a new session. */
+  setMode(mode: ConnectionMode): boolean {
+    if (this.#mode === "relay" && mode !== "relay") {
+      this.#mode = mode;
+      // `open` reports a viewer that failed to start.
+      this.viewer.then((viewer) => viewer.allowPeers(mode === "sharing")).catch(() => undefined);
+    }
+    return this.#mode === mode;
+  }
+
   open(link: string): Promise<TitleView> {
-    const title = this.viewer.then((viewer) => viewer.open(link));
-    const timeout = Promise.withResolvers<never>();
-    const message = `the title did not open within ${OPEN_TIMEOUT_MS / 1000} seconds`;
-    const timer = setTimeout(() => timeout.reject(new Error(message)), OPEN_TIMEOUT_MS);
-    return Promise.race([title, this.#termination.promise, timeout.promise]).finally(() =>
-      clearTimeout(timer),
-    );
+    return new Promise((resolve, reject) => {
+      const message = `the title did not open within ${OPEN_TIMEOUT_MS / 1000} seconds`;
+      const timer = setTimeout(() => reject(new Error(message)), OPEN_TIMEOUT_MS);
+      this.#rejectOpen = reject;
+      const title = this.viewer.then((viewer) => viewer.open(link));
+      title.finally(() => clearTimeout(timer)).then(resolve, reject);
+    });
   }
 
   close(): void {

@@ -1,22 +1,30 @@
-// One hls.js instance, which plays a run of consecutive unlocked chapters.
+// One Media Source, which plays a run of consecutive unlocked chapters in film time.
 //
-// A browser presents the last frames of its buffer only after the end of the stream, so a playlist
-// ends where the unlocked chapters end. `timelineOffset` keeps `currentTime` equal to film time.
+// The viewer's worker decides what to read. This side appends what it posts, and reports the
+// playhead. A browser presents the last frames of its buffer only after the end of the stream, so
+// a stream ends where the unlocked chapters end.
 
-import type { Remote } from "comlink";
-import Hls, { Events } from "hls.js";
+import { type Remote, transfer } from "comlink";
 
-import type { LoadRequest, Viewer } from "../generated/viewer";
-import { BASE_URL, createLoaderClass } from "./loader";
+import type { ErrorView, Playhead, StreamMessage, TrackView, Viewer } from "../generated/viewer";
+import { formatError } from "../shared/format";
 import { publishMeasure } from "./timing";
+import { TrackBuffer } from "./track-buffer";
 
-/** Seconds loaded ahead of the playhead and kept behind it. Every buffered byte costs a volunteer's uplink. */
-const BUFFER_DURATION_S = 30;
+/** Seconds kept behind the playhead. They are trimmed whenever they have doubled. */
+const BACK_BUFFER_DURATION_S = 30;
 
-/** Selects the first rendition before any segment has been timed. */
-const INITIAL_BANDWIDTH_BIT_S = 10e6;
+const PLAYHEAD_INTERVAL_MS = 200;
 
-/** Track indices. Without `video`, the rendition adapts to the bandwidth. */
+/** The iPhone has only the managed variant. */
+const { MediaSource: PlainSource, ManagedMediaSource: ManagedSource } = globalThis as Partial<
+  Record<"MediaSource" | "ManagedMediaSource", typeof MediaSource>
+>;
+
+/** True in Chromium, unless its decoder has been seen to present a rewritten keyframe. */
+let rewritesPreroll = "userAgentData" in navigator;
+
+/** Track indices. Without `video`, the rendition adapts to the downlink. */
 export interface TrackSelection {
   video?: number;
   audio?: number;
@@ -25,168 +33,276 @@ export interface TrackSelection {
 export interface StreamOptions {
   video: HTMLVideoElement;
   viewer: Remote<Viewer>;
-  chapters: LoadRequest["chapters"];
-  /** Film time at which the first of `chapters` starts. */
-  offsetS: number;
+  allTracks: TrackView[];
+  /** A range of chapter indices, and the film time at which it ends. */
+  chapters: { start: number; end: number };
+  endS: number;
   startS: number;
   tracks: TrackSelection;
+  getState: () => Playhead["state"];
   /** Called once for each kind of error that a load gets. */
   handleLoadError: (error: Error) => void;
 }
 
-/** Throws if this browser cannot play a `Stream`. */
-export function checkMediaSupport(): void {
-  if (!Hls.isSupported()) {
+/** Returns the Media Source class, or throws if this browser has none. */
+export function checkMediaSupport(): typeof MediaSource {
+  const Source = PlainSource ?? ManagedSource;
+  if (Source === undefined) {
     throw new Error("This browser has no Media Source Extensions, which the player needs.");
   }
+  return Source;
 }
 
-/** Returns the track index in the URL of a media playlist. */
-function parseTrackIndex(url: string): number {
-  return parseInt(url.slice(BASE_URL.length));
+function createError({ name, message }: ErrorView): Error {
+  return Object.assign(new Error(message), { name });
 }
 
 export class Stream {
-  readonly chapters: LoadRequest["chapters"];
+  readonly chapters: StreamOptions["chapters"];
   readonly #options: StreamOptions;
-  readonly #hls: Hls;
-  readonly #loadErrors = new Map<object, Error>();
-  #fatalError?: Error;
-  #hasPosition = false;
+  readonly #source = new (checkMediaSupport())();
+  readonly #buffers = new Map<TrackView["kind"], TrackBuffer>();
+  readonly #timer = setInterval(() => this.reportPlayhead(), PLAYHEAD_INTERVAL_MS);
   #tracks: TrackSelection;
+  /** Each restart has a new port, so that no stale message arrives. */
+  #port?: MessagePort;
+  /** The position that the video element gets once its buffers exist and have no stale media. */
+  #pendingTimeS?: number;
+  /** The media before this time is removed or is preroll. Infinite for a preview. */
+  #validFromS = 0;
+  #restartMs = 0;
+  #isComplete = false;
+  #loadError?: Error;
+  #fatalError?: Error;
 
   constructor(options: StreamOptions) {
-    const { video, viewer, chapters, offsetS, startS } = options;
-    this.chapters = chapters;
+    const { video } = options;
+    this.chapters = options.chapters;
     this.#options = options;
     this.#tracks = options.tracks;
-    this.#hls = new Hls({
-      loader: createLoaderClass({
-        viewer,
-        chapters,
-        isUrgent: () => video.seeking || video.readyState < video.HAVE_FUTURE_DATA,
-        setError: (loader, error) => this.#setLoadError(loader, error),
-      }),
-      timelineOffset: offsetS,
-      autoStartLoad: false,
-      // CMAF segments pass through unchanged, so a transmuxing worker would only add copies.
-      enableWorker: false,
-      testBandwidth: false,
-      abrEwmaDefaultEstimate: INITIAL_BANDWIDTH_BIT_S,
-      maxMaxBufferLength: BUFFER_DURATION_S,
-      backBufferLength: BUFFER_DURATION_S,
-      // A seek must load the segment that contains its target, which `Viewer.seek` has requested.
-      maxFragLookUpTolerance: 0,
-      // These controllers would reset the text tracks of subtitles.ts.
-      timelineController: undefined,
-      subtitleStreamController: undefined,
-      subtitleTrackController: undefined,
-      // The playlists have no interstitials, and this controller would reset the start position.
-      interstitialsController: undefined,
-    });
-    this.#hls.on(Events.MANIFEST_PARSED, () => {
-      this.#hls.loadLevel = this.#findSelectedLevel();
-      this.#hls.startLevel = this.#hls.manualLevel;
-      this.#hls.startLoad(startS - offsetS);
-      this.fetchSeekTarget(startS);
-    });
-    this.#hls.on(Events.AUDIO_TRACKS_UPDATED, () => this.#applyAudioTrack());
-    this.#hls.on(Events.ERROR, (_, { fatal, error }) => {
-      this.#fatalError ??= fatal ? error : undefined;
-    });
-    // hls.js does not seek to a start position that equals the offset.
-    video.onloadedmetadata = () => {
-      video.currentTime = startS;
-      this.#hasPosition = true;
+    this.#restart(options.startS);
+    const url = URL.createObjectURL(this.#source);
+    const handleOpen = () => {
+      URL.revokeObjectURL(url);
+      this.#catchMediaError(() => this.#createBuffers());
     };
-    this.#hls.attachMedia(video);
-    this.#hls.loadSource(`${BASE_URL}master.m3u8`);
+    this.#source.addEventListener("sourceopen", handleOpen, { once: true });
+    video.onloadedmetadata = () => this.#runOperations();
+    video.src = url;
   }
 
   /** Returns whether the `currentTime` of the video element belongs to this stream. */
   hasPosition(): boolean {
-    return this.#hasPosition;
+    return this.#pendingTimeS === undefined;
   }
 
   /** Returns the error that ended the stream. */
   getFatalError(): Error | undefined {
-    return this.#fatalError;
+    const { error } = this.#options.video;
+    return error ? createError({ name: "DecodeError", message: error.message }) : this.#fatalError;
   }
 
   /** Returns the error of a load that is being repeated. */
   getLoadError(): Error | undefined {
-    return this.#loadErrors.values().next().value;
+    return this.#loadError;
   }
 
-  /** Reads video and audio at `timeS` together, before hls.js asks for one and then the other. */
-  fetchSeekTarget(timeS: number): void {
-    const start = performance.now();
-    if (this.#hls.autoLevelEnabled) {
-      // Pins the next segment to the rendition that is read here.
-      this.#hls.nextAutoLevel = this.#hls.nextLoadLevel;
+  isBuffered(timeS: number): boolean {
+    const { buffered } = this.#options.video;
+    const hasTime = (_: unknown, index: number) =>
+      buffered.start(index) <= timeS && timeS < buffered.end(index);
+    return (
+      this.hasPosition() &&
+      timeS >= this.#validFromS &&
+      Array.from({ length: buffered.length }, hasTime).includes(true)
+    );
+  }
+
+  /** With `previewS`, a target that is not buffered is replaced by the keyframe at that time. */
+  seek(timeS: number, previewS?: number): void {
+    if (this.isBuffered(timeS)) {
+      this.#options.video.currentTime = timeS;
+      this.reportPlayhead();
+    } else {
+      this.#restart(previewS ?? timeS, previewS !== undefined);
     }
-    void this.#options.viewer.seek(timeS, this.#listNextTracks()).then((report) => {
-      if (report !== undefined) {
-        publishMeasure("seek-to-verified-segment", start, report);
+  }
+
+  selectTracks(tracks: TrackSelection): void {
+    const isChanged = tracks.video !== this.#tracks.video || tracks.audio !== this.#tracks.audio;
+    this.#tracks = tracks;
+    if (isChanged) {
+      this.#restart(this.#getTime());
+    }
+  }
+
+  reportPlayhead(): void {
+    const timeS = this.#getTime();
+    void this.#options.viewer.updatePlayhead({ time_s: timeS, state: this.#options.getState() });
+    if (timeS - this.#validFromS > 2 * BACK_BUFFER_DURATION_S) {
+      this.#validFromS = timeS - BACK_BUFFER_DURATION_S;
+      this.#buffers.forEach((buffer) => buffer.queueRemoval(0, this.#validFromS));
+    }
+    this.#runOperations();
+  }
+
+  destroy(): void {
+    const { video, viewer } = this.#options;
+    clearInterval(this.#timer);
+    this.#port?.close();
+    this.#port = undefined;
+    this.#buffers.clear();
+    void viewer.stopStream();
+    video.removeAttribute("src");
+    video.load();
+  }
+
+  #getTime(): number {
+    return this.#pendingTimeS ?? this.#options.video.currentTime;
+  }
+
+  #createBuffers(): void {
+    this.#source.duration = this.#options.endS;
+    for (const track of this.#options.allTracks) {
+      const { kind, mime_type: mimeType } = track;
+      if (
+        mimeType &&
+        track.is_unlocked_by_chapter[this.chapters.start] &&
+        !this.#buffers.has(kind)
+      ) {
+        this.#buffers.set(
+          kind,
+          new TrackBuffer(this.#source, mimeType, () => this.#runOperations()),
+        );
+      }
+    }
+    for (const buffer of this.#source.sourceBuffers) {
+      buffer.addEventListener("bufferedchange", (event) => this.#handleEviction(event));
+    }
+    this.#port?.start();
+  }
+
+  /** A managed source may evict media ahead of the playhead, which must then be read again. */
+  #handleEviction(event: Event): void {
+    const { removedRanges: ranges } = event as Event & { removedRanges: TimeRanges };
+    const isAhead = ranges.length > 0 && ranges.end(ranges.length - 1) > this.#getTime();
+    const isRequested = [...this.#buffers.values()].some((buffer) => buffer.isRemoving());
+    if (isAhead && !isRequested && !this.#options.video.seeking) {
+      this.#restart(this.#getTime());
+    }
+  }
+
+  /** Empties the buffers and fills them from `timeS`. */
+  #restart(timeS: number, isPreview = false): void {
+    const { viewer, endS } = this.#options;
+    const { port1: port, port2: workerPort } = new MessageChannel();
+    const options = {
+      ...this.#tracks,
+      start_s: timeS,
+      end_s: endS,
+      is_preview: isPreview,
+      rewrites_preroll: rewritesPreroll,
+    };
+    void viewer.startStream(options, transfer(workerPort, [workerPort]));
+    this.#port?.close();
+    this.#port = port;
+    port.addEventListener("message", ({ data }: MessageEvent<StreamMessage>) => {
+      if (port === this.#port) {
+        this.#handleMessage(data);
+        this.#runOperations();
+      }
+    });
+    if (this.#buffers.size > 0) {
+      port.start();
+    }
+    this.#restartMs = performance.now();
+    this.#pendingTimeS = timeS;
+    this.#validFromS = isPreview ? Infinity : timeS;
+    this.#isComplete = false;
+    this.#loadError = this.#fatalError = undefined;
+    this.#buffers.forEach((buffer) => buffer.queueReset());
+    this.reportPlayhead();
+  }
+
+  #handleMessage(message: StreamMessage): void {
+    switch (message.kind) {
+      case "append": {
+        const track = this.#options.allTracks[message.track];
+        if (track?.mime_type) {
+          this.#buffers.get(track.kind)?.queueAppend(track.mime_type, message.bytes);
+        }
+        break;
+      }
+      case "preroll_rewritten":
+        this.#checkFirstFrame(message.keyframe_s);
+        break;
+      case "remove":
+        this.#isComplete = false;
+        this.#buffers.forEach((buffer) => buffer.queueRemoval(message.start_s, Infinity));
+        // A seek may have crossed this message.
+        if (message.start_s <= this.#getTime()) {
+          this.#restart(this.#getTime());
+        }
+        break;
+      case "restart_required":
+        this.#restart(this.#getTime());
+        break;
+      case "seek_completed":
+        publishMeasure("seek-to-verified-segment", this.#restartMs, message.report);
+        break;
+      case "ended":
+        this.#isComplete = true;
+        break;
+      case "error_changed": {
+        const previous = this.#loadError;
+        this.#loadError = message.error && createError(message.error);
+        if (this.#loadError !== undefined && this.#loadError.name !== previous?.name) {
+          this.#options.handleLoadError(this.#loadError);
+        }
+        break;
+      }
+      case "failed":
+        this.#fatalError = createError(message.error);
+    }
+  }
+
+  /** The rewrite depends on how Chromium drives its decoder, which no specification fixes. */
+  #checkFirstFrame(keyframeS: number): void {
+    const [port, targetS] = [this.#port, this.#getTime()];
+    this.#options.video.requestVideoFrameCallback((_, { mediaTime }) => {
+      if (port === this.#port && Math.abs(mediaTime - keyframeS) < 0.001) {
+        rewritesPreroll = false;
+        this.#restart(targetS);
       }
     });
   }
 
-  cancelSeek(): void {
-    void this.#options.viewer.cancelSeek();
-  }
-
-  prepareSeek(timeS: number): void {
-    void this.#options.viewer.prepare(timeS, this.#listNextTracks());
-  }
-
-  selectTracks(tracks: TrackSelection): void {
-    const previousLevel = this.#findSelectedLevel();
-    this.#tracks = tracks;
-    if (this.#findSelectedLevel() !== previousLevel) {
-      this.#hls.nextLevel = this.#findSelectedLevel();
-    }
-    this.#applyAudioTrack();
-  }
-
-  destroy(): void {
-    this.#hls.destroy();
-    this.cancelSeek();
-  }
-
-  #setLoadError(loader: object, error: Error | undefined): void {
-    if (error === undefined) {
-      this.#loadErrors.delete(loader);
+  #runOperations(): void {
+    const { video } = this.#options;
+    const buffers = [...this.#buffers.values()];
+    if (buffers.length === 0 || this.#fatalError !== undefined) {
       return;
     }
-    const isNew = error.name !== this.#loadErrors.get(loader)?.name;
-    this.#loadErrors.set(loader, error);
-    if (isNew) {
-      this.#options.handleLoadError(error);
-    }
+    this.#catchMediaError(() => {
+      buffers.forEach((buffer) => buffer.runNextOperation());
+      const canSeek =
+        video.readyState >= video.HAVE_METADATA && !buffers.some((buffer) => buffer.isRemoving());
+      if (this.#pendingTimeS !== undefined && canSeek) {
+        video.currentTime = this.#pendingTimeS;
+        this.#pendingTimeS = undefined;
+      }
+      const isDrained = this.#isComplete && buffers.every((buffer) => buffer.isIdle());
+      if (isDrained && this.#source.readyState === "open") {
+        this.#source.endOfStream();
+      }
+    });
   }
 
-  /** Returns -1, the value for adaptive selection, if no rendition is selected. */
-  #findSelectedLevel(): number {
-    // Without video, the levels are the audio tracks.
-    const selected = [this.#tracks.video, this.#tracks.audio];
-    return this.#hls.levels.findIndex(({ uri }) => selected.includes(parseTrackIndex(uri)));
-  }
-
-  #applyAudioTrack(): void {
-    const { audioTracks } = this.#hls;
-    const index = audioTracks.findIndex(({ url }) => parseTrackIndex(url) === this.#tracks.audio);
-    if (index >= 0 && index !== this.#hls.audioTrack) {
-      this.#hls.audioTrack = index;
+  #catchMediaError(run: () => void): void {
+    try {
+      run();
+    } catch (error) {
+      this.#fatalError = createError({ name: "DecodeError", message: formatError(error) });
     }
-  }
-
-  #listNextTracks(): Uint16Array {
-    const level = this.#hls.levels[this.#hls.nextLoadLevel];
-    if (level === undefined) {
-      return new Uint16Array();
-    }
-    const audio = level.audioGroups === undefined ? undefined : this.#tracks.audio;
-    return Uint16Array.of(parseTrackIndex(level.uri), ...(audio === undefined ? [] : [audio]));
   }
 }

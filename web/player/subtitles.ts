@@ -5,13 +5,12 @@ import type { Remote } from "comlink";
 import type { TrackView, Viewer } from "../generated/viewer";
 import { createElement } from "../shared/dom";
 import { formatError } from "../shared/format";
-import { allocateRequestId, BASE_URL } from "./loader";
 
 const RETRY_DELAY_MS = 2000;
 
 export class Subtitles {
   readonly #video: HTMLVideoElement;
-  /** By segment URL. An element has no `src` until its segment has loaded. */
+  /** By track and chapter. An element has no `src` until its segment has loaded. */
   readonly #elements = new Map<string, HTMLTrackElement>();
   #error?: string;
 
@@ -25,44 +24,48 @@ export class Subtitles {
 
   /** Keeps the cues of the current and the next chapter of `track` loaded, and no others. */
   update(viewer: Remote<Viewer> | undefined, track: TrackView | undefined, chapterIndex: number) {
-    const urls = [chapterIndex, chapterIndex + 1]
-      .filter((index) => track?.is_unlocked_by_chapter[index])
-      .map((index) => `${BASE_URL}${track?.index ?? 0}-${index}.vtt`);
-    for (const [url, element] of this.#elements) {
-      if (viewer === undefined || !urls.includes(url)) {
-        this.#remove(url, element);
+    const chapterIndices = [chapterIndex, chapterIndex + 1].filter(
+      (index) => track?.is_unlocked_by_chapter[index],
+    );
+    const chaptersByKey = new Map(
+      chapterIndices.map((index) => [`${track?.index ?? 0}-${index}`, index]),
+    );
+    for (const [key, element] of this.#elements) {
+      if (viewer === undefined || !chaptersByKey.has(key)) {
+        this.#remove(key, element);
       }
     }
     if (viewer === undefined || track === undefined) {
       this.#error = undefined;
       return;
     }
-    for (const url of urls.filter((url) => !this.#elements.has(url))) {
-      void this.#load(viewer, track, url);
+    for (const [key, index] of chaptersByKey) {
+      if (!this.#elements.has(key)) {
+        void this.#load(viewer, track, index, key);
+      }
     }
   }
 
-  #remove(url: string, element: HTMLTrackElement): void {
-    if (this.#elements.get(url) === element) {
-      this.#elements.delete(url);
+  #remove(key: string, element: HTMLTrackElement): void {
+    if (this.#elements.get(key) === element) {
+      this.#elements.delete(key);
       element.track.mode = "disabled";
       element.remove();
       URL.revokeObjectURL(element.src);
     }
   }
 
-  async #load(viewer: Remote<Viewer>, track: TrackView, url: string): Promise<void> {
+  async #load(
+    viewer: Remote<Viewer>,
+    track: TrackView,
+    chapterIndex: number,
+    key: string,
+  ): Promise<void> {
     const element = createElement("track", { label: track.label, srclang: track.language ?? "" });
-    this.#elements.set(url, element);
+    this.#elements.set(key, element);
     try {
-      const chapters = { start: 0, end: 0 };
-      const { bytes } = await viewer.load({
-        id: allocateRequestId(),
-        url,
-        chapters,
-        is_urgent: true,
-      });
-      if (this.#elements.get(url) === element) {
+      const bytes = await viewer.readChunk(track.index, chapterIndex, true);
+      if (this.#elements.get(key) === element) {
         const blob = new Blob([bytes], { type: "text/vtt" });
         element.src = URL.createObjectURL(blob);
         this.#video.append(element);
@@ -71,7 +74,7 @@ export class Subtitles {
       }
     } catch (error) {
       this.#error = formatError(error);
-      setTimeout(() => this.#remove(url, element), RETRY_DELAY_MS);
+      setTimeout(() => this.#remove(key, element), RETRY_DELAY_MS);
     }
   }
 }

@@ -22,7 +22,7 @@ export class FirstFrameTimer {
       // A frame from before the seek can still be presented after it has started.
       if (Math.abs(mediaTime - targetS) < 1) {
         publishMeasure("seek-to-first-frame", start, { targetS, isBuffered });
-      } else if (video.seeking || video.readyState < video.HAVE_CURRENT_DATA) {
+      } else {
         this.#callbackId = video.requestVideoFrameCallback(handleFrame);
       }
     };

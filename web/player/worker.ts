@@ -4,19 +4,30 @@ import { expose, proxy, type Remote } from "comlink";
 
 import type { Connections } from "../driver/connections";
 import { Links } from "../driver/links";
-import initialize, { Viewer, type ViewerOptions } from "../generated/viewer";
-import moduleUrl from "../generated/viewer_bg.wasm";
-import { formatError } from "../shared/format";
+import { preconnectWebSocket } from "../driver/sockets";
+import { initSync, Viewer } from "../generated/viewer";
 
 /** A seek uses up to this many prepared offers. */
 const SPARE_OFFER_COUNT = 12;
 
+/** A viewer has a gateway and a standby router. */
+const SESSION_COUNT = 2;
+
+let links: Links;
+let routerUrls: string[];
+
 const api = {
-  async startViewer(connections: Remote<Connections>, options: ViewerOptions) {
-    await initialize({ module_or_path: moduleUrl }).catch((cause: unknown) => {
-      throw new Error(`the module viewer_bg.wasm could not be loaded: ${formatError(cause)}`);
-    });
-    return proxy(new Viewer(new Links(connections, SPARE_OFFER_COUNT), options));
+  /** Opens WebSockets to random routers while the module is still loading. */
+  connectRouters(connections: Remote<Connections>, urls: string[]): void {
+    const ranked = urls.map((url) => ({ url, rank: Math.random() }));
+    routerUrls = ranked.sort((first, second) => first.rank - second.rank).map(({ url }) => url);
+    links = new Links(connections, SPARE_OFFER_COUNT);
+    routerUrls.slice(0, SESSION_COUNT).forEach(preconnectWebSocket);
+  },
+
+  startViewer(module: WebAssembly.Module) {
+    initSync({ module });
+    return proxy(new Viewer(links, routerUrls));
   },
 };
 

@@ -56,6 +56,29 @@ function waitForTone(page, expectedHz) {
   );
 }
 
+async function locateTime(page, timeS) {
+  const { width, height } = await page.getByRole("slider", { name: "Position" }).boundingBox();
+  return { x: (width * timeS) / 120, y: height / 2 };
+}
+
+/** Seeks, and returns the time and the hash of the next frame that is presented. */
+async function captureSeek(timeS) {
+  const [video, slider] = document.querySelectorAll("video, #position");
+  // Seeks in quick succession would be a burst.
+  await new Promise((resolve) => setTimeout(resolve, 200));
+  slider.valueAsNumber = timeS;
+  slider.dispatchEvent(new Event("input"));
+  const { mediaTime } = await new Promise((resolve) =>
+    video.requestVideoFrameCallback((_, frame) => resolve(frame)),
+  );
+  const canvas = new OffscreenCanvas(640, 360).getContext("2d");
+  canvas.drawImage(video, 0, 0);
+  const hash = canvas
+    .getImageData(0, 0, 640, 360)
+    .data.reduce((hash, byte) => (hash * 31 + byte) | 0, 0);
+  return { mediaTime, hash };
+}
+
 before(async () => {
   cluster = await Cluster.start({ tabCount: 4, extraArguments: ["--listen-ip", PUBLIC_IP] });
   const path = await generateFilm(cluster.directory, { videoKbitS: 1500 });
@@ -143,20 +166,86 @@ test("a burst of seeks ends at the last target", async () => {
   assert.ok((await getTime(page)) > 105);
 });
 
-test("hovering over the chapter bar contacts the holders and transfers nothing", async () => {
+test("hovering over the chapter bar reads one segment, once", async () => {
   const page = await startWatching(context, url);
   await page.keyboard.press("k");
   await page.waitForFunction(() => document.querySelector("video").buffered.end(0) >= 30);
   await sleep(2000);
-  const before = await getReceivedBytes(page);
-  await page.getByRole("slider", { name: "Position" }).hover();
-  assert.match(await page.locator("#tooltip").innerText(), /^(0:59|1:00) · Two$/);
-  await waitUntil(
-    "a router names the holders",
-    async () => (await getReceivedBytes(page)).WebSocket > before.WebSocket + 400,
-  );
+  const countBytes = async () =>
+    Object.values(await getReceivedBytes(page)).reduce((a, b) => a + b);
+  const initialCount = await countBytes();
+  await page
+    .getByRole("slider", { name: "Position" })
+    .hover({ position: await locateTime(page, 61) });
+  assert.match(await page.locator("#tooltip").innerText(), /^1:0[01] · Two$/);
+  await waitUntil("the segment arrives", async () => (await countBytes()) > initialCount + 300_000);
+  await sleep(1000);
+  assert.ok((await countBytes()) < initialCount + 750_000);
+  const finalCount = await countBytes();
+  await page
+    .getByRole("slider", { name: "Position" })
+    .hover({ position: await locateTime(page, 60.6) });
   await sleep(500);
-  assert.ok((await getReceivedBytes(page)).RTCDataChannel < before.RTCDataChannel + 16_384);
+  assert.ok((await countBytes()) < finalCount + 100_000);
+});
+
+test("a cold seek shows the same picture as a seek within the buffer", async () => {
+  const page = await startWatching(context, url);
+  await page.getByLabel("Quality").selectOption("video");
+  await page.getByRole("button", { name: "Pause" }).click();
+  await page.locator("#overlay").waitFor({ state: "hidden" });
+  for (const [index, offsetS] of [0, 0.05, 0.13, 0.17, 0.81, 0.84, 0.9, 1.99].entries()) {
+    const startS = index % 2 === 0 ? 90 : 50;
+    const cold = await page.evaluate(captureSeek, startS + offsetS);
+    assert.ok(
+      Math.abs(cold.mediaTime + 0.02 - startS - offsetS) < 0.021,
+      `${offsetS}: ${cold.mediaTime}`,
+    );
+    await page.evaluate(captureSeek, startS - 1);
+    await page.waitForFunction(
+      (endS) => document.querySelector("video").buffered.end(0) > endS,
+      startS + 3,
+    );
+    assert.deepEqual(await page.evaluate(captureSeek, startS + offsetS), cold);
+  }
+});
+
+test("a held arrow key shows pictures and ends at the exact time", async () => {
+  const page = await startWatching(context, url);
+  await page.keyboard.press("k");
+  await seekTo(page, 100.5);
+  const stepCount = await page.evaluate(async () => {
+    const video = document.querySelector("video");
+    const times = new Set();
+    video.requestVideoFrameCallback(function recordFrame(_, { mediaTime }) {
+      times.add(mediaTime);
+      video.requestVideoFrameCallback(recordFrame);
+    });
+    let stepCount = 0;
+    for (let index = 0; times.size < 5; index++) {
+      const isBackward = index % 36 < 18;
+      stepCount += isBackward ? -1 : 1;
+      const key = isBackward ? "ArrowLeft" : "ArrowRight";
+      document.dispatchEvent(new KeyboardEvent("keydown", { key, repeat: true }));
+      await new Promise((resolve) => setTimeout(resolve, 10));
+    }
+    return stepCount;
+  });
+  await waitUntil(
+    "the last target is reached",
+    async () => (await getTime(page)) === 100.5 + 5 * stepCount,
+  );
+});
+
+test("an idle page prepares the opening scene through routers, and keeps its worker", async () => {
+  const page = await openPage(context, url);
+  await page.waitForFunction(() => document.querySelector("video").readyState >= 3);
+  assert.equal(await page.evaluate(() => window.connections.length), 0);
+  const [worker] = page.workers();
+  await page.getByRole("button", { name: "Start watching" }).click();
+  await waitForPlayback(page, 3);
+  await page.waitForFunction(() => window.connections.length > 0);
+  assert.equal(page.workers()[0], worker);
 });
 
 test("a browser that cannot transfer data channels forwards them", async () => {
@@ -272,6 +361,10 @@ test("a missing, altered, expired or revoked link gets a message", async () => {
   };
   await expectMessage(url.split("#")[0], "No film is selected");
   await expectMessage(url.slice(0, -30), /truncated or altered/);
+  for (const index of [url.indexOf("#") + 20, url.length - 20]) {
+    const altered = url.slice(0, index) + (url[index] === "A" ? "B" : "A") + url.slice(index + 1);
+    await expectMessage(altered, /truncated or altered/);
+  }
   const expiring = await cluster.runCommand("grant", film.title_id, "--expires", "1s");
   await sleep(2000);
   await expectMessage(cluster.getPlayerUrl(expiring.link), /link (has )?expired/);

@@ -106,6 +106,11 @@ impl Ticket {
         self.get_unverified_claims().root
     }
 
+    /// Detects altered claims. It does not show that the signer may issue them.
+    pub fn check_signature(&self) -> Result<(), SignatureError> {
+        self.claims.verify().map(drop)
+    }
+
     /// Verifies the signature chain and the expiry. `owner` and `title_id` are those of the
     /// revision [`Self::get_root`]. The caller checks the denylist.
     pub fn verify(

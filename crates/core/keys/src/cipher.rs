@@ -31,16 +31,16 @@ fn compute_tag(key: &Secret, associated_data: &[u8], plaintext: &[u8]) -> [u8; T
     Secret(blake3::keyed_hash(&tag_key.0, plaintext).into()).truncate()
 }
 
-fn apply_keystream(key: &Secret, tag: &[u8; TAG_LENGTH], buffer: &mut [u8]) {
+fn create_keystream(key: &Secret, tag: &[u8; TAG_LENGTH]) -> XChaCha20 {
     let stream_key = key.derive("blindcast v1 siv stream key", &[]);
-    XChaCha20::new((&stream_key.0).into(), tag.into()).apply_keystream(buffer);
+    XChaCha20::new((&stream_key.0).into(), tag.into())
 }
 
 /// Encrypts in place. `buffer` holds `CIPHERTEXT_OVERHEAD` arbitrary bytes, then the plaintext.
 pub(crate) fn encrypt_in_place(key: &Secret, associated_data: &[u8], buffer: &mut [u8]) {
     let (prefix, body) = buffer.split_at_mut(CIPHERTEXT_OVERHEAD);
     let tag = compute_tag(key, associated_data, body);
-    apply_keystream(key, &tag, body);
+    create_keystream(key, &tag).apply_keystream(body);
     prefix[0] = VERSION;
     prefix[1..].copy_from_slice(&tag);
 }
@@ -51,18 +51,103 @@ pub(crate) fn encrypt(key: &Secret, associated_data: &[u8], plaintext: &[u8]) ->
     buffer
 }
 
+fn split_tag(ciphertext: &[u8]) -> Result<(&[u8; TAG_LENGTH], &[u8]), DecryptError> {
+    (ciphertext.strip_prefix(&[VERSION]))
+        .and_then(|remainder| remainder.split_first_chunk())
+        .ok_or(DecryptError::Malformed)
+}
+
+fn check_match(expected: &[u8], actual: &[u8]) -> Result<(), DecryptError> {
+    let is_equal = constant_time_eq::constant_time_eq(expected, actual);
+    if is_equal { Ok(()) } else { Err(DecryptError::TagMismatch) }
+}
+
 pub(crate) fn decrypt(
     key: &Secret,
     associated_data: &[u8],
     ciphertext: &[u8],
 ) -> Result<Vec<u8>, DecryptError> {
-    let (tag, body) = (ciphertext.strip_prefix(&[VERSION]))
-        .and_then(|remainder| remainder.split_first_chunk())
-        .ok_or(DecryptError::Malformed)?;
+    let (tag, body) = split_tag(ciphertext)?;
     let mut plaintext = body.to_vec();
-    apply_keystream(key, tag, &mut plaintext);
-    if !constant_time_eq::constant_time_eq(tag, &compute_tag(key, associated_data, &plaintext)) {
-        return Err(DecryptError::TagMismatch);
-    }
+    create_keystream(key, tag).apply_keystream(&mut plaintext);
+    check_match(tag, &compute_tag(key, associated_data, &plaintext))?;
     Ok(plaintext)
+}
+
+/// Bytes that every plaintext of a format has. A wrong key yields them with probability 2^-128.
+#[derive(Clone, Copy, Debug)]
+pub struct KnownPlaintext {
+    pub offset: usize,
+    pub bytes: [u8; 16],
+}
+
+/// Decrypts a ciphertext as its parts arrive.
+///
+/// The tag covers the whole plaintext, so it cannot protect a prefix. The caller therefore proves
+/// each part against the Merkle root, and known plaintext tests the key before any byte is released.
+pub struct PrefixDecryptor {
+    key: Secret,
+    associated_data: Vec<u8>,
+    known: KnownPlaintext,
+    ciphertext_length: usize,
+    /// The version and the tag, then plaintext.
+    buffer: Vec<u8>,
+    keystream: Option<XChaCha20>,
+    is_released: bool,
+}
+
+impl PrefixDecryptor {
+    pub(crate) fn new(
+        key: Secret,
+        associated_data: Vec<u8>,
+        ciphertext_length: usize,
+        known: KnownPlaintext,
+    ) -> Self {
+        let buffer = Vec::with_capacity(ciphertext_length);
+        Self {
+            key,
+            associated_data,
+            known,
+            ciphertext_length,
+            buffer,
+            keystream: None,
+            is_released: false,
+        }
+    }
+
+    /// Decrypts the next `part` of the ciphertext. The last part is checked against the tag.
+    pub fn push_part(&mut self, part: &[u8]) -> Result<(), DecryptError> {
+        self.is_released = false;
+        let start = self.buffer.len().max(CIPHERTEXT_OVERHEAD);
+        self.buffer.extend_from_slice(part);
+        let is_complete = self.buffer.len() >= self.ciphertext_length;
+        if self.buffer.len() < CIPHERTEXT_OVERHEAD && !is_complete {
+            return Ok(());
+        }
+        let tag = *split_tag(&self.buffer)?.0;
+        let keystream = self.keystream.get_or_insert_with(|| create_keystream(&self.key, &tag));
+        keystream.apply_keystream(&mut self.buffer[start..]);
+        let plaintext = &self.buffer[CIPHERTEXT_OVERHEAD..];
+        let KnownPlaintext { offset, bytes } = &self.known;
+        match plaintext.get(*offset..offset + bytes.len()) {
+            Some(actual) => check_match(bytes, actual)?,
+            None if is_complete => return Err(DecryptError::Malformed),
+            None => return Ok(()),
+        }
+        if is_complete {
+            check_match(&tag, &compute_tag(&self.key, &self.associated_data, plaintext))?;
+        }
+        self.is_released = true;
+        Ok(())
+    }
+
+    /// Returns the bytes of ciphertext that were pushed.
+    pub fn get_received_length(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Returns the plaintext so far. It is empty until the key is tested, and after an error.
+    pub fn get_plaintext(&self) -> &[u8] {
+        if self.is_released { &self.buffer[CIPHERTEXT_OVERHEAD..] } else { &[] }
+    }
 }

@@ -8,7 +8,7 @@ mod root;
 mod secret;
 mod tree;
 
-pub use cipher::{CIPHERTEXT_OVERHEAD, DecryptError};
+pub use cipher::{CIPHERTEXT_OVERHEAD, DecryptError, KnownPlaintext, PrefixDecryptor};
 pub use grant::{Grant, GrantError, TrackSelection};
 pub use link::{DEFAULT_LINK_BASE, DecodeError, DelegatedTitle, Link, LinkIssuer};
 pub use passphrase::{PassphraseError, ProtectedSecret};

@@ -108,4 +108,14 @@ impl ChunkKey {
     ) -> Result<Vec<u8>, DecryptError> {
         cipher::decrypt(&self.0, &segment.0.to_le_bytes(), ciphertext)
     }
+
+    pub fn create_decryptor(
+        &self,
+        segment: SegmentIndex,
+        ciphertext_length: usize,
+        known: cipher::KnownPlaintext,
+    ) -> cipher::PrefixDecryptor {
+        let associated_data = segment.0.to_le_bytes().into();
+        cipher::PrefixDecryptor::new(self.0.clone(), associated_data, ciphertext_length, known)
+    }
 }

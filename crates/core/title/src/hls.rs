@@ -1,6 +1,6 @@
 //! HLS playlists (RFC 8216) and the paths that they refer to.
 
-use std::{collections::BTreeSet, fmt, fmt::Write, ops::Range};
+use std::{collections::BTreeSet, fmt, fmt::Write};
 
 use blindcast_format::{SegmentIndex, TrackIndex};
 
@@ -63,16 +63,11 @@ impl Resource {
 
 /// Playlists of a title's excerpt. All URLs in them are relative and in one directory.
 ///
-/// They mark no discontinuity: the caller shifts segments to the excerpt's time, or sets a `window`
-/// that has no locked chapter.
+/// They mark no discontinuity: the caller shifts segments to the excerpt's time.
 #[derive(Clone, Debug)]
 pub struct Playlists<'a> {
     pub title: &'a OpenTitle,
     pub format: SegmentFormat,
-    /// Lists subtitle tracks in the master playlist.
-    pub includes_subtitles: bool,
-    /// Restricts video and audio playlists to these segments.
-    pub window: Option<Range<u32>>,
 }
 
 impl Playlists<'_> {
@@ -88,9 +83,7 @@ impl Playlists<'_> {
         }
         let mut text = "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n".to_owned();
         let mut groups = write_group(&mut text, "AUDIO", &audio);
-        if self.includes_subtitles {
-            groups += &write_group(&mut text, "SUBTITLES", &filter_tracks(Track::is_subtitle));
-        }
+        groups += &write_group(&mut text, "SUBTITLES", &filter_tracks(Track::is_subtitle));
         let audio_formats = || audio.iter().filter_map(|(_, track)| track.get_codec_and_rate());
         let audio_codecs: BTreeSet<_> = audio_formats().map(|(codec, _)| codec).collect();
         let audio_bit_s = audio_formats().map(|(_, bit_s)| bit_s).max().unwrap_or(0);
@@ -110,10 +103,7 @@ impl Playlists<'_> {
     /// Returns `None` for an unknown or raw track, and for a track without a listed segment.
     pub fn create_media_playlist(&self, index: TrackIndex) -> Option<String> {
         let track = self.title.get_metadata().get_track(index)?;
-        let mut segments = self.title.list_excerpt_segments(index);
-        if let Some(window) = self.window.as_ref().filter(|_| !track.is_subtitle()) {
-            segments.retain(|segment| window.contains(&segment.index.0));
-        }
+        let segments = self.title.list_excerpt_segments(index);
         let target_s = segments.iter().map(|segment| segment.duration_ms).max()?.div_ceil(1000);
         let first_segment = segments[0].index.0;
         let mut text = format!(

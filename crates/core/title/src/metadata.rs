@@ -67,8 +67,16 @@ impl Track {
         matches!(self.kind, TrackKind::Raw { .. })
     }
 
+    /// Returns the pixels per frame, which is 0 for a track that is not video.
+    pub fn count_pixels(&self) -> u64 {
+        match self.kind {
+            TrackKind::Video { width, height, .. } => u64::from(width) * u64::from(height),
+            _ => 0,
+        }
+    }
+
     /// Returns the codec string and the peak bits per second of a video or audio track.
-    pub(crate) fn get_codec_and_rate(&self) -> Option<(&str, u64)> {
+    pub fn get_codec_and_rate(&self) -> Option<(&str, u64)> {
         match &self.kind {
             TrackKind::Video { codec, peak_bit_s, .. }
             | TrackKind::Audio { codec, peak_bit_s, .. } => Some((codec, u64::from(*peak_bit_s))),

@@ -208,8 +208,7 @@ fn create_response(resource: Resource, body: Body) -> Response {
 impl Server {
     async fn read_hls_resource(&self, resource: Resource) -> Body {
         let title = &*self.session.title;
-        let playlists =
-            Playlists { title, format: self.format, includes_subtitles: true, window: None };
+        let playlists = Playlists { title, format: self.format };
         Ok(match resource {
             Resource::MasterPlaylist => Some(playlists.create_master_playlist().into()),
             Resource::MediaPlaylist(track) => {

@@ -69,7 +69,8 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
         None => router,
     };
     let router = match web_directory {
-        Some(directory) => router.fallback_service(ServeDir::new(directory)),
+        Some(directory) => router
+            .fallback_service(ServeDir::new(directory).precompressed_br().precompressed_gzip()),
         None => router.fallback(async || {
             (StatusCode::NOT_FOUND, "No pages: run `cargo xtask build-web` and pass --web-dir.")
         }),

@@ -1,6 +1,7 @@
 //! What each key opens, the text encodings, and the published test vectors.
 
 mod grants;
+mod prefixes;
 mod text;
 mod vectors;
 

@@ -18,7 +18,31 @@ const OPUS_SAMPLE_RATE: u32 = 48_000;
 const IDR_UNIT_TYPE: u8 = 5;
 const PARAMETER_SET_UNIT_TYPES: [u8; 2] = [7, 8];
 
+/// The `nal_ref_idc` bits of a NAL unit header.
+const REFERENCE_INDICATOR_MASK: u8 = 0x60;
+
+/// Returns the first NAL unit of `data` and the bytes after it. `configuration` is an `avcC` body.
+fn split_unit<'a>(configuration: &[u8], data: &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+    let (prefix, rest) = data.split_at_checked(usize::from(configuration.get(4)? & 3) + 1)?;
+    rest.split_at_checked(prefix.iter().fold(0, |length, byte| length << 8 | usize::from(*byte)))
+}
+
 impl TrackHeader {
+    pub fn is_h264(&self) -> bool {
+        self.find_configuration("avc1", "avcC").is_some()
+    }
+
+    /// Returns whether `data` is an H.264 frame to which no other frame refers.
+    pub fn is_disposable(&self, mut data: &[u8]) -> bool {
+        let Some(configuration) = self.find_configuration("avc1", "avcC") else { return false };
+        while let Some(([unit_header, ..], rest)) = split_unit(configuration, data)
+            && unit_header & REFERENCE_INDICATOR_MASK == 0
+        {
+            data = rest;
+        }
+        data.is_empty()
+    }
+
     /// Returns the body of the box `name` in the sample entry `entry_name`.
     fn find_configuration(&self, entry_name: &str, name: &str) -> Option<&[u8]> {
         let entry = find_box(self.sample_description.get(8..)?, entry_name).ok()?;
@@ -44,14 +68,9 @@ impl TrackHeader {
     /// refer to earlier ones, and Chromium stops with a decode error when it seeks there.
     pub fn find_seek_hazard(&self, mut data: &[u8], is_sync: bool) -> Option<&'static str> {
         let configuration = self.find_configuration("avc1", "avcC")?;
-        let prefix_length = usize::from(configuration.get(4)? & 3) + 1;
         let mut is_idr = false;
         while !data.is_empty() {
-            let split = data.split_at_checked(prefix_length).and_then(|(prefix, rest)| {
-                let length = prefix.iter().fold(0, |length, byte| length << 8 | usize::from(*byte));
-                rest.split_at_checked(length)
-            });
-            let Some((mut unit @ [unit_header, ..], rest)) = split else {
+            let Some((mut unit @ [unit_header, ..], rest)) = split_unit(configuration, data) else {
                 return Some("has a malformed NAL unit");
             };
             // Units from MPEG-TS keep the zeros that preceded the next start code.

@@ -5,8 +5,8 @@ mod read;
 mod write;
 
 pub(crate) use read::find_base_decode_time;
-pub use read::{parse_fragment, parse_initialization, read_box};
-pub use write::{write_fragment_header, write_initialization};
+pub use read::{parse_fragment, parse_fragment_prefix, parse_initialization, read_box};
+pub use write::{FRAGMENT_SIGNATURE, write_fragment_header, write_initialization};
 
 use crate::{SECOND, rescale};
 

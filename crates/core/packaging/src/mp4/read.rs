@@ -98,11 +98,20 @@ pub fn parse_initialization(bytes: &[u8]) -> Result<TrackHeader, PackagingError>
     })
 }
 
-/// Returns the samples of a `moof` box and their data in the `mdat` box that follows it.
-pub fn parse_fragment<'a>(
+/// Returns the samples of the fragment that starts with `prefix` and the offset of their data, or
+/// `None` if `prefix` ends before that offset.
+pub fn parse_fragment_prefix(
     header: &TrackHeader,
-    bytes: &'a [u8],
-) -> Result<(Vec<Sample>, &'a [u8]), PackagingError> {
+    prefix: &[u8],
+) -> Result<Option<(Vec<Sample>, usize)>, PackagingError> {
+    let moof_length = prefix.first_chunk().map_or(0, |word| u32::from_be_bytes(*word));
+    let data_offset = (moof_length as usize).saturating_add(8);
+    (data_offset <= prefix.len())
+        .then(|| Ok((parse_samples(header, prefix)?, data_offset)))
+        .transpose()
+}
+
+fn parse_samples(header: &TrackHeader, bytes: &[u8]) -> Result<Vec<Sample>, PackagingError> {
     let fragment = find_box(bytes, "moof/traf")?;
     let mut tfhd = find_box(fragment, "tfhd")?;
     let (flags, _track_id) = (tfhd.try_get_u32()?, tfhd.try_get_u32()?);
@@ -137,7 +146,15 @@ pub fn parse_fragment<'a>(
         samples.push(Sample { decode_time, composition_offset, duration, length, is_sync });
         decode_time = decode_time.saturating_add(duration.into());
     }
-    let data = find_box(bytes, "mdat")?;
+    Ok(samples)
+}
+
+/// Returns the samples of a `moof` box and their data in the `mdat` box that follows it.
+pub fn parse_fragment<'a>(
+    header: &TrackHeader,
+    bytes: &'a [u8],
+) -> Result<(Vec<Sample>, &'a [u8]), PackagingError> {
+    let (samples, data) = (parse_samples(header, bytes)?, find_box(bytes, "mdat")?);
     let expected: u64 = samples.iter().map(|sample| u64::from(sample.length)).sum();
     if expected != data.len() as u64 {
         return Err(create_malformed_error(format!(

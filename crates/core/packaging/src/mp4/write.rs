@@ -9,6 +9,9 @@ const IDENTITY_MATRIX: [u32; 9] = [1 << 16, 0, 0, 0, 1 << 16, 0, 0, 0, 1 << 30];
 /// The `version` byte of a full box, combined with its flags.
 const VERSION_1: u32 = 1 << 24;
 
+/// The bytes that follow the 32-bit length of every fragment that this module writes.
+pub const FRAGMENT_SIGNATURE: [u8; 16] = *b"moof\0\0\0\x10mfhd\0\0\0\0";
+
 fn put_box(output: &mut Vec<u8>, name: &[u8; 4], put_body: impl FnOnce(&mut Vec<u8>)) {
     let start = output.len();
     output.put_u32(0);

@@ -1,36 +1,50 @@
-//! Futures over [`Reader`]'s events.
+//! Runs a [`Reader`], and passes its events to futures and to the player's [`Stream`].
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
-use blindcast_client_core::reader::{
-    ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode, ReadReport, Reader, ReaderEvent,
-    TransferTotals,
+use blindcast_client_core::{
+    playback::{PlaybackPolicy, Stream},
+    reader::{ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode, Reader, ReaderEvent},
 };
 use blindcast_format::{MerkleRoot, Ticket, VerifiedChunk, VerifiedHeader};
-use futures_channel::oneshot::{self, Receiver, Sender};
-use futures_util::{FutureExt, future::Shared};
+use blindcast_protocol::Timestamp;
+use blindcast_title::OpenTitle;
+use futures_channel::oneshot::{self, Sender};
+use tsify::{Ts, Tsify};
+use wasm_bindgen::prelude::*;
 
+use super::views::StreamMessage;
 use crate::{driver::Driver, host::Host};
 
-type OpenResult = Result<VerifiedHeader, ReadError>;
-type ReadResult = Result<(Vec<VerifiedChunk>, ReadReport), ReadError>;
+#[wasm_bindgen]
+extern "C" {
+    #[wasm_bindgen(typescript_type = "MessagePort")]
+    pub type StreamPort;
 
-#[derive(Default)]
-struct Waiters {
-    opens: Vec<(MerkleRoot, Sender<OpenResult>)>,
-    reads: BTreeMap<ReadId, Sender<ReadResult>>,
+    #[wasm_bindgen(method, js_name = postMessage)]
+    fn post_message(this: &StreamPort, message: Ts<StreamMessage>);
 }
 
-impl Waiters {
-    fn handle_event(&mut self, event: ReaderEvent) {
+type OpenResult = Result<VerifiedHeader, ReadError>;
+
+#[derive(Default)]
+struct Receivers {
+    opens: Vec<(MerkleRoot, Sender<OpenResult>)>,
+    reads: BTreeMap<ReadId, Sender<Result<VerifiedChunk, ReadError>>>,
+    stream: Option<Stream>,
+    port: Option<StreamPort>,
+}
+
+impl Receivers {
+    fn finish_futures(&mut self, event: ReaderEvent) {
         match event {
             ReaderEvent::TitleOpened { header } => self.finish_open(header.get_root(), Ok(header)),
             ReaderEvent::OpenFailed { root, error } => self.finish_open(root, Err(error)),
-            ReaderEvent::ReadProgressed { .. } => {}
-            ReaderEvent::ReadCompleted { read, chunks, report } => {
-                self.finish_read(read, Ok((chunks, report)));
+            ReaderEvent::ReadCompleted { read, mut chunks, .. } => {
+                self.finish_read(read, Ok(chunks.swap_remove(0)));
             }
             ReaderEvent::ReadFailed { read, error } => self.finish_read(read, Err(error)),
+            ReaderEvent::ReadProgressed { .. } => {}
         }
     }
 
@@ -40,67 +54,83 @@ impl Waiters {
         }
     }
 
-    fn finish_read(&mut self, read: ReadId, result: ReadResult) {
+    fn finish_read(&mut self, read: ReadId, result: Result<VerifiedChunk, ReadError>) {
         if let Some(sender) = self.reads.remove(&read) {
             let _ = sender.send(result);
         }
     }
-}
 
-/// A started read. Any number of clones can await `result`, which fails if the read is canceled.
-#[derive(Clone)]
-pub(super) struct Read {
-    pub(super) id: ReadId,
-    pub(super) result: Shared<Receiver<ReadResult>>,
+    fn update_stream(&mut self, operation: impl FnOnce(&mut Stream)) {
+        let (Some(stream), Some(port)) = (&mut self.stream, &self.port) else { return };
+        operation(stream);
+        while let Some(event) = stream.poll_event() {
+            port.post_message(
+                StreamMessage::from(event).into_ts().expect("a message is plain data"),
+            );
+        }
+    }
 }
 
 pub(super) struct Client {
-    driver: Rc<Driver<Reader>>,
-    waiters: Rc<RefCell<Waiters>>,
+    pub(super) driver: Rc<Driver<Reader>>,
+    receivers: Rc<RefCell<Receivers>>,
 }
 
 impl Client {
     pub(super) fn start(host: Host, config: EndpointConfig) -> Self {
         let reader = Reader::new(config, host.get_time());
-        let waiters = Rc::new(RefCell::new(Waiters::default()));
-        let event_waiters = waiters.clone();
-        let driver = Driver::start(host, reader, move |_, event| {
-            event_waiters.borrow_mut().handle_event(event);
+        let receivers = Rc::new(RefCell::new(Receivers::default()));
+        let event_receivers = receivers.clone();
+        let driver = Driver::start(host, reader, move |driver, event| {
+            driver.call(|reader, now| {
+                let mut receivers = event_receivers.borrow_mut();
+                receivers.update_stream(|stream| stream.handle_event(now, reader, &event));
+                receivers.finish_futures(event);
+            });
         });
-        Self { driver, waiters }
+        Self { driver, receivers }
     }
 
     pub(super) async fn open_title(&self, ticket: Ticket) -> OpenResult {
         let (sender, receiver) = oneshot::channel();
-        self.waiters.borrow_mut().opens.push((ticket.get_root(), sender));
+        self.receivers.borrow_mut().opens.push((ticket.get_root(), sender));
         self.driver.call(|reader, now| reader.open_title(now, ticket));
         receiver.await.expect("the reader answers every open_title call")
     }
 
-    pub(super) fn start_read(
+    pub(super) fn get_title(&self) -> Option<OpenTitle> {
+        self.receivers.borrow().stream.as_ref().map(|stream| stream.get_title().clone())
+    }
+
+    pub(super) fn set_title(&self, title: OpenTitle) {
+        match &mut self.receivers.borrow_mut().stream {
+            Some(stream) => stream.set_title(title),
+            empty => *empty = Some(Stream::new(PlaybackPolicy::default(), title)),
+        }
+    }
+
+    pub(super) fn set_port(&self, port: StreamPort) {
+        self.receivers.borrow_mut().port = Some(port);
+    }
+
+    /// Does nothing unless a title is open and a port is set.
+    pub(super) fn call_stream(&self, operation: impl FnOnce(&mut Stream, Timestamp, &mut Reader)) {
+        self.driver.call(|reader, now| {
+            self.receivers.borrow_mut().update_stream(|stream| operation(stream, now, reader));
+        });
+    }
+
+    pub(super) async fn read_chunk(
         &self,
         root: MerkleRoot,
-        chunks: &[ChunkPosition],
+        chunk: ChunkPosition,
         mode: ReadMode,
-    ) -> Read {
+    ) -> Result<VerifiedChunk, ReadError> {
         let (sender, receiver) = oneshot::channel();
         self.driver.call(|reader, now| {
-            let id = reader.read(now, root, chunks, mode);
-            self.waiters.borrow_mut().reads.insert(id, sender);
-            Read { id, result: receiver.shared() }
-        })
-    }
-
-    pub(super) fn cancel_read(&self, read: ReadId) {
-        self.waiters.borrow_mut().reads.remove(&read);
-        self.driver.call(|reader, _| reader.cancel(read));
-    }
-
-    pub(super) fn prepare_read(&self, root: MerkleRoot, chunks: &[ChunkPosition]) {
-        self.driver.call(|reader, now| reader.prepare(now, root, chunks));
-    }
-
-    pub(super) fn get_totals(&self) -> TransferTotals {
-        self.driver.call(|reader, _| reader.get_endpoint().get_totals())
+            let id = reader.read(now, root, &[chunk], mode);
+            self.receivers.borrow_mut().reads.insert(id, sender);
+        });
+        receiver.await.expect("the reader ends every read that is not canceled")
     }
 }

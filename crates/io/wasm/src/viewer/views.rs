@@ -2,17 +2,21 @@
 
 use std::time::Duration;
 
-use blindcast_client_core::reader::ReadReport;
+use blindcast_client_core::{playback::StreamEvent, reader::ReadReport};
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_title::{OpenTitle, Track, TrackKind};
 use bytes::Bytes;
 use serde::Serialize;
 use tsify::Tsify;
 
+use super::errors::ErrorView;
+
 #[derive(Serialize, Tsify)]
 pub struct TitleView {
     name: String,
     duration_s: f64,
+    /// The start of each segment.
+    keyframe_times_s: Vec<f64>,
     chapters: Vec<ChapterView>,
     tracks: Vec<TrackView>,
 }
@@ -33,6 +37,8 @@ struct TrackView {
     language: Option<String>,
     #[tsify(type = r#""video" | "audio" | "subtitle" | "raw""#)]
     kind: &'static str,
+    /// For a video or audio track, the type of its `SourceBuffer`.
+    mime_type: Option<String>,
     /// Whether the track's segments of each chapter can be decrypted.
     is_unlocked_by_chapter: Vec<bool>,
 }
@@ -55,6 +61,11 @@ impl TitleView {
         Self {
             name: metadata.name.clone(),
             duration_s: to_seconds(metadata.timeline.get_duration_ms()),
+            keyframe_times_s: metadata
+                .timeline
+                .iter()
+                .map(|times_ms| to_seconds(times_ms.start))
+                .collect(),
             chapters: chapters.collect(),
             tracks: tracks.collect(),
         }
@@ -68,33 +79,75 @@ impl TrackView {
             let first_segment = metadata.get_track_segments(track, chapter_index).start;
             title.get_grant().allows(index, SegmentIndex(first_segment))
         };
+        let kind = match track.kind {
+            TrackKind::Video { .. } => "video",
+            TrackKind::Audio { .. } => "audio",
+            TrackKind::Subtitle => "subtitle",
+            TrackKind::Raw { .. } => "raw",
+        };
+        let codec = track.get_codec_and_rate();
         Self {
             index: index.0,
             name: track.name.clone(),
             label: track.label.clone(),
             language: track.language.clone(),
-            kind: match track.kind {
-                TrackKind::Video { .. } => "video",
-                TrackKind::Audio { .. } => "audio",
-                TrackKind::Subtitle => "subtitle",
-                TrackKind::Raw { .. } => "raw",
-            },
+            kind,
+            mime_type: codec.map(|(codec, _)| format!("{kind}/mp4; codecs=\"{codec}\"")),
             is_unlocked_by_chapter: (0..metadata.chapters.len()).map(is_unlocked).collect(),
         }
     }
 }
 
+/// A `StreamEvent`.
 #[derive(Serialize, Tsify)]
-pub struct Loaded {
-    #[tsify(type = "Uint8Array<ArrayBuffer>")]
-    pub(super) bytes: Bytes,
-    /// From the first slice to the last. It excludes handshakes, which say nothing about bandwidth.
-    pub(super) transfer_ms: f64,
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub(super) enum StreamMessage {
+    Append {
+        track: u16,
+        #[tsify(type = "Uint8Array<ArrayBuffer>")]
+        bytes: Bytes,
+    },
+    PrerollRewritten {
+        keyframe_s: f64,
+    },
+    Remove {
+        start_s: f64,
+    },
+    RestartRequired,
+    SeekCompleted {
+        report: SeekReport,
+    },
+    Ended,
+    ErrorChanged {
+        error: Option<ErrorView>,
+    },
+    Failed {
+        error: ErrorView,
+    },
+}
+
+impl From<StreamEvent> for StreamMessage {
+    fn from(event: StreamEvent) -> Self {
+        match event {
+            StreamEvent::Append { track, bytes } => {
+                Self::Append { track: track.0, bytes: bytes.into() }
+            }
+            StreamEvent::PrerollRewritten { keyframe } => {
+                Self::PrerollRewritten { keyframe_s: keyframe.as_secs_f64() }
+            }
+            StreamEvent::Remove { start } => Self::Remove { start_s: start.as_secs_f64() },
+            StreamEvent::RestartRequired => Self::RestartRequired,
+            StreamEvent::SeekCompleted(report) => Self::SeekCompleted { report: report.into() },
+            StreamEvent::Ended => Self::Ended,
+            StreamEvent::ErrorChanged(error) => Self::ErrorChanged { error: error.map(Into::into) },
+            StreamEvent::Failed(error) => Self::Failed { error: error.into() },
+        }
+    }
 }
 
 /// The phases of a seek, in milliseconds from its start.
 #[derive(Serialize, Tsify)]
-pub struct SeekReport {
+pub(super) struct SeekReport {
     located_ms: f64,
     connected_ms: Option<f64>,
     first_slice_ms: f64,

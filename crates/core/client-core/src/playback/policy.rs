@@ -1,0 +1,81 @@
+//! When a player reads its next segment, how urgently, and in which rendition.
+
+use std::time::Duration;
+
+use serde::Deserialize;
+
+use crate::reader::{ReadMode, ReadOptions};
+
+/// Browsers stall unless they have this much media beyond the playhead.
+pub(super) const DECODER_LEAD: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PlayerState {
+    /// The viewer has not pressed play yet, and may never do so.
+    Idle,
+    Paused,
+    Playing,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct PlaybackPolicy {
+    /// Media that is read ahead of the playhead, at the cost of volunteers' uplinks. Default: 30 s.
+    pub buffer_duration: Duration,
+    /// The same for an idle player, whose reads all pass through routers. Default: 1 s.
+    pub idle_buffer_duration: Duration,
+    /// The downlink that is assumed until a read has measured it. Default: 3 Mbit/s.
+    pub initial_bit_s: f64,
+    /// The share of the downlink that a rendition's peak may take while the buffer is empty. It
+    /// rises to 1 as the buffer fills. Default: 0.8.
+    pub downlink_share: f64,
+}
+
+impl Default for PlaybackPolicy {
+    fn default() -> Self {
+        Self {
+            buffer_duration: Duration::from_secs(30),
+            idle_buffer_duration: Duration::from_secs(1),
+            initial_bit_s: 3e6,
+            downlink_share: 0.8,
+        }
+    }
+}
+
+impl PlaybackPolicy {
+    /// Returns the playing time until a segment that starts `lead` after the playhead is read.
+    pub fn get_read_delay(&self, state: PlayerState, lead: Duration) -> Duration {
+        let is_idle = state == PlayerState::Idle;
+        lead.saturating_sub(if is_idle { self.idle_buffer_duration } else { self.buffer_duration })
+    }
+
+    /// Plans the read of a segment that lasts `duration`, for a seek to `offset` in it.
+    pub fn plan_seek(offset: Duration, duration: Duration) -> ReadOptions {
+        let urgent_ratio = (offset + DECODER_LEAD).div_duration_f64(duration).min(1.0);
+        let urgent_percent = (100.0 * urgent_ratio).ceil() as u8;
+        ReadOptions { urgent_percent, ..ReadOptions::new(ReadMode::Seek) }
+    }
+
+    /// Plans the read of a segment that lasts `duration`, starts `lead` after the playhead and
+    /// occupies the downlink for `transfer_duration`.
+    pub fn plan_read(
+        lead: Duration,
+        duration: Duration,
+        transfer_duration: Duration,
+    ) -> ReadOptions {
+        match lead.checked_sub(2 * DECODER_LEAD + transfer_duration) {
+            // Half of the slack remains for a retry.
+            Some(slack) => ReadOptions {
+                deadline: Some(transfer_duration + slack / 2),
+                ..ReadOptions::new(ReadMode::Playback)
+            },
+            None => Self::plan_seek(Duration::ZERO, duration),
+        }
+    }
+
+    /// Returns the highest peak bit rate for a segment that starts `lead` after the playhead.
+    pub(super) fn get_budget_bit_s(&self, downlink_bit_s: f64, lead: Duration) -> f64 {
+        let fill_ratio = lead.div_duration_f64(self.buffer_duration).min(1.0);
+        downlink_bit_s * (self.downlink_share + (1.0 - self.downlink_share) * fill_ratio)
+    }
+}

@@ -1,0 +1,531 @@
+//! Reads consecutive segments from a position, and emits what a Media Source must append.
+//!
+//! The player's buffer is one contiguous range, which it empties before each [`Stream::start`].
+//! It calls [`Stream::update_playhead`] several times per second, which also runs the timeouts,
+//! and drains [`Stream::poll_event`] after every call.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use blindcast_format::{MerkleRoot, SegmentIndex, TrackIndex};
+use blindcast_packaging::parse_initialization;
+use blindcast_protocol::Timestamp;
+use blindcast_title::{OpenTitle, Track};
+
+use super::{
+    fragments::FragmentWriter,
+    load::{Load, LoadState, MediaError},
+    policy::{DECODER_LEAD, PlaybackPolicy, PlayerState},
+};
+use crate::reader::{
+    ChunkPosition, ReadError, ReadId, ReadOptions, ReadReport, Reader, ReaderEvent,
+};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Buffered media that keeps playing while later segments are replaced by a better rendition.
+const UPGRADE_LEAD: Duration = Duration::from_secs(3);
+
+/// Least time between two upgrades. It doubles with each, which bounds the bytes read twice.
+const UPGRADE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The reader's estimate is the best of this many reads, so a slow read limits it for as many.
+const ESTIMATE_READ_COUNT: u32 = 3;
+
+/// The part of [`Reader`] that a stream uses.
+pub trait ChunkSource {
+    fn start_read(
+        &mut self,
+        now: Timestamp,
+        root: MerkleRoot,
+        chunks: &[ChunkPosition],
+        options: ReadOptions,
+    ) -> ReadId;
+    fn cancel_read(&mut self, read: ReadId);
+    fn get_downlink_bit_s(&self) -> Option<f64>;
+}
+
+impl ChunkSource for Reader {
+    fn start_read(
+        &mut self,
+        now: Timestamp,
+        root: MerkleRoot,
+        chunks: &[ChunkPosition],
+        options: ReadOptions,
+    ) -> ReadId {
+        self.read_with_options(now, root, chunks, options)
+    }
+
+    fn cancel_read(&mut self, read: ReadId) {
+        self.cancel(read);
+    }
+
+    fn get_downlink_bit_s(&self) -> Option<f64> {
+        self.get_downlink_bytes_per_s().map(|bytes_per_s| 8.0 * bytes_per_s)
+    }
+}
+
+/// Without `video` the rendition adapts to the downlink. Without `audio` the first track plays.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TrackSelection {
+    pub video: Option<TrackIndex>,
+    pub audio: Option<TrackIndex>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StreamRequest {
+    pub start: Duration,
+    /// The film time at which the stream ends.
+    pub end: Duration,
+    pub tracks: TrackSelection,
+    /// Reads one segment of the smallest rendition, for a picture during scrubbing.
+    pub is_preview: bool,
+    /// Lets Chromium decode while the first segment arrives. The video before `start` then cannot be
+    /// shown.
+    pub rewrites_preroll: bool,
+}
+
+#[derive(Debug)]
+pub enum StreamEvent {
+    /// An initialization segment, or complete fragments.
+    Append {
+        track: TrackIndex,
+        bytes: Vec<u8>,
+    },
+    /// A browser that presents the frame at `keyframe` does not support `rewrites_preroll`.
+    PrerollRewritten {
+        keyframe: Duration,
+    },
+    /// The media after `start` is going to be appended again, in another rendition.
+    Remove {
+        start: Duration,
+    },
+    /// The media at the playhead needs another rendition, so the player must start again there.
+    RestartRequired,
+    /// The first segment is whole.
+    SeekCompleted(ReadReport),
+    Ended,
+    /// A read is being retried after this error, or has recovered.
+    ErrorChanged(Option<ReadError>),
+    Failed(MediaError),
+}
+
+pub struct Stream {
+    policy: PlaybackPolicy,
+    title: OpenTitle,
+    request: StreamRequest,
+    playhead: Duration,
+    state: PlayerState,
+    /// The segments for which no load exists yet.
+    unread_segments: Range<u32>,
+    /// Consecutive segments that are not completely appended. Only the first has output.
+    loads: VecDeque<Load>,
+    prefetched: Option<Load>,
+    /// The peak bit rate of each appended segment from the playhead on.
+    appended_bit_s: BTreeMap<SegmentIndex, f64>,
+    /// The audio and the video track whose initialization segments were appended last.
+    initialized_tracks: [Option<TrackIndex>; 2],
+    /// The rate of a slow read, and the number of further reads to which it applies.
+    downlink_limit: (f64, u32),
+    upgrade_at: Timestamp,
+    upgrade_interval: Duration,
+    has_error: bool,
+    events: VecDeque<StreamEvent>,
+}
+
+impl Stream {
+    pub fn new(policy: PlaybackPolicy, title: OpenTitle) -> Self {
+        Self {
+            policy,
+            title,
+            request: StreamRequest::default(),
+            playhead: Duration::ZERO,
+            state: PlayerState::Idle,
+            unread_segments: 0..0,
+            loads: VecDeque::new(),
+            prefetched: None,
+            appended_bit_s: BTreeMap::new(),
+            initialized_tracks: [None; 2],
+            downlink_limit: (0.0, 0),
+            upgrade_at: Timestamp::default(),
+            upgrade_interval: UPGRADE_INTERVAL,
+            has_error: false,
+            events: VecDeque::new(),
+        }
+    }
+
+    pub fn get_title(&self) -> &OpenTitle {
+        &self.title
+    }
+
+    /// Replaces the keys. `title` must be of the same revision.
+    pub fn set_title(&mut self, title: OpenTitle) {
+        self.title = title;
+    }
+
+    pub fn poll_event(&mut self) -> Option<StreamEvent> {
+        self.events.pop_front()
+    }
+
+    /// Starts to fill an empty buffer. A running or prefetched load of the first segment is reused.
+    pub fn start(&mut self, now: Timestamp, source: &mut impl ChunkSource, request: StreamRequest) {
+        (self.request, self.playhead) = (request, request.start);
+        let [first, end] = [request.start, request.end].map(|time| self.find_segment(time));
+        // A restart can come when playback has reached the end.
+        let first = first.min(SegmentIndex(end.0.saturating_sub(1)));
+        let tracks = self.choose_tracks(source, first, Duration::ZERO);
+        let is_reusable =
+            |load: &Load| load.segment == first && load.iter_tracks().eq(tracks.iter().copied());
+        let running = self.loads.iter().position(is_reusable);
+        let reused = (running.and_then(|index| self.loads.remove(index)))
+            .or_else(|| self.prefetched.take_if(|load| is_reusable(load)));
+        self.stop(source);
+        self.unread_segments = first.0..end.0;
+        if let Some(mut load) = reused {
+            load.tracks.iter_mut().for_each(|track| track.writer = None);
+            self.loads.push_back(load);
+            self.unread_segments.start += 1;
+        }
+        self.advance_loads(now, source);
+    }
+
+    pub fn stop(&mut self, source: &mut impl ChunkSource) {
+        self.loads.extend(self.prefetched.take());
+        self.discard_segments(source, SegmentIndex(0));
+        (self.unread_segments, self.initialized_tracks, self.has_error) = (0..0, [None; 2], false);
+        self.events.clear();
+    }
+
+    /// Reads the segment at `time`, to which the viewer may be about to seek.
+    pub fn prefetch_segment(
+        &mut self,
+        now: Timestamp,
+        source: &mut impl ChunkSource,
+        time: Duration,
+    ) {
+        let segment = self.find_segment(time);
+        let is_loading =
+            self.loads.iter().chain(&self.prefetched).any(|load| load.segment == segment);
+        let is_starving = self.loads.front().is_some_and(|load| self.is_imminent(load.segment));
+        if !is_loading && !is_starving {
+            let mut load = self.create_load(now, source, segment, Duration::ZERO);
+            let times = self.get_times(segment);
+            let options = PlaybackPolicy::plan_seek(time - times.start, times.end - times.start);
+            start_read(now, source, &self.title, &mut load, options);
+            cancel_reads(source, self.prefetched.replace(load));
+        }
+    }
+
+    pub fn update_playhead(
+        &mut self,
+        now: Timestamp,
+        source: &mut impl ChunkSource,
+        playhead: Duration,
+        state: PlayerState,
+    ) {
+        (self.playhead, self.state) = (playhead, state);
+        self.appended_bit_s = self.appended_bit_s.split_off(&self.find_segment(playhead));
+        self.upgrade_buffer(now, source);
+        self.advance_loads(now, source);
+    }
+
+    /// Ignores the events of other reads.
+    pub fn handle_event(
+        &mut self,
+        now: Timestamp,
+        source: &mut impl ChunkSource,
+        event: &ReaderEvent,
+    ) {
+        match self.update_load(now, event) {
+            Ok(()) => self.advance_loads(now, source),
+            Err(error) => self.stop_with_event(source, StreamEvent::Failed(error)),
+        }
+    }
+
+    fn update_load(&mut self, now: Timestamp, event: &ReaderEvent) -> Result<(), MediaError> {
+        let (ReaderEvent::ReadProgressed { read, .. }
+        | ReaderEvent::ReadCompleted { read, .. }
+        | ReaderEvent::ReadFailed { read, .. }) = event
+        else {
+            return Ok(());
+        };
+        let has_read = |load: &Load| load.state == LoadState::Reading(*read);
+        let is_first = self.loads.front().is_some_and(has_read);
+        let Some(load) =
+            self.loads.iter_mut().chain(&mut self.prefetched).find(|load| has_read(load))
+        else {
+            return Ok(());
+        };
+        let mut read_error = None;
+        match event {
+            ReaderEvent::ReadProgressed { part, .. } => {
+                let offset = part.get_offset() as usize;
+                load.decrypt_part(now, &self.title, part.get_leaf(), offset, part.get_payload())?;
+            }
+            ReaderEvent::ReadCompleted { chunks, report, .. } => {
+                for chunk in chunks {
+                    load.decrypt_part(now, &self.title, chunk.get_leaf(), 0, chunk.get_payload())?;
+                }
+                load.state = LoadState::Complete(*report);
+                self.downlink_limit.1 = self.downlink_limit.1.saturating_sub(1);
+            }
+            ReaderEvent::ReadFailed { error, .. } => {
+                load.state = LoadState::Waiting { until: now + RETRY_DELAY };
+                read_error = Some(error.clone());
+            }
+            _ => {}
+        }
+        if is_first && (self.has_error || read_error.is_some()) {
+            self.has_error = read_error.is_some();
+            self.events.push_back(StreamEvent::ErrorChanged(read_error));
+        }
+        Ok(())
+    }
+
+    fn advance_loads(&mut self, now: Timestamp, source: &mut impl ChunkSource) {
+        if let Err(error) = self.append_samples() {
+            return self.stop_with_event(source, StreamEvent::Failed(error));
+        }
+        self.abandon_slow_load(now, source);
+        let segment = SegmentIndex(self.unread_segments.start);
+        let lead = self.get_lead(segment);
+        let is_due = if self.request.is_preview {
+            lead <= DECODER_LEAD
+        } else {
+            self.policy.get_read_delay(self.state, lead).is_zero()
+        };
+        let is_downlink_free =
+            self.loads.len() < 2 && self.loads.iter().all(|load| load.is_ending(now));
+        if is_due && is_downlink_free && self.unread_segments.next().is_some() {
+            self.loads.push_back(self.create_load(now, source, segment, lead));
+        }
+        for index in 0..self.loads.len() {
+            if matches!(self.loads[index].state, LoadState::Waiting { until } if until <= now) {
+                let options = self.plan_read(source, &self.loads[index]);
+                start_read(now, source, &self.title, &mut self.loads[index], options);
+            }
+        }
+    }
+
+    fn plan_read(&self, source: &impl ChunkSource, load: &Load) -> ReadOptions {
+        let times = self.get_times(load.segment);
+        let duration = times.end - times.start;
+        if let Some(offset) = self.playhead.checked_sub(times.start) {
+            return PlaybackPolicy::plan_seek(offset, duration);
+        }
+        let transfer_s = load.count_bits() / self.get_downlink_bit_s(source).max(1.0);
+        PlaybackPolicy::plan_read(
+            self.get_lead(load.segment),
+            duration,
+            Duration::from_secs_f64(transfer_s),
+        )
+    }
+
+    fn append_samples(&mut self) -> Result<(), MediaError> {
+        let first_segment = self.find_segment(self.request.start);
+        while let Some(load) = self.loads.front_mut() {
+            let has_preroll = self.request.rewrites_preroll && load.segment == first_segment;
+            let target_us = has_preroll.then_some(self.request.start.as_micros() as i64);
+            for track_load in &mut load.tracks {
+                let track = track_load.track;
+                let writer = match &mut track_load.writer {
+                    Some(writer) => writer,
+                    empty => {
+                        let bytes = self.title.decrypt_initialization(track)?;
+                        let header = parse_initialization(&bytes)?;
+                        let initialized =
+                            &mut self.initialized_tracks[usize::from(header.is_video)];
+                        if initialized.replace(track) != Some(track) {
+                            self.events.push_back(StreamEvent::Append { track, bytes });
+                        }
+                        empty.insert(FragmentWriter::new(header, target_us))
+                    }
+                };
+                let Some(decryptor) = &track_load.decryptor else { continue };
+                let was_extended = writer.get_extended_keyframe_us().is_some();
+                let bytes = writer.write_fragments(decryptor.get_plaintext())?;
+                if let Some(time_us) = writer.get_extended_keyframe_us().filter(|_| !was_extended) {
+                    let keyframe = Duration::from_micros(time_us.max(0) as u64);
+                    self.events.push_back(StreamEvent::PrerollRewritten { keyframe });
+                }
+                if !bytes.is_empty() {
+                    self.events.push_back(StreamEvent::Append { track, bytes });
+                }
+            }
+            let LoadState::Complete(report) = load.state else { break };
+            if load.segment == first_segment {
+                self.events.push_back(StreamEvent::SeekCompleted(report));
+            }
+            self.appended_bit_s.insert(load.segment, sum_bit_s(&self.title, load.iter_tracks()));
+            self.loads.pop_front();
+            if self.loads.is_empty() && self.unread_segments.is_empty() {
+                self.events.push_back(StreamEvent::Ended);
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the load that the playhead waits for, if a smaller rendition would arrive sooner.
+    fn abandon_slow_load(&mut self, now: Timestamp, source: &mut impl ChunkSource) {
+        let Some(load) = self.loads.front() else { return };
+        let (segment, times) = (load.segment, self.get_times(load.segment));
+        let Some(bit_s) = load.measure_slow_bit_s(now, times.end - times.start) else { return };
+        self.downlink_limit = (bit_s, ESTIMATE_READ_COUNT);
+        let replacement = self.create_load(now, source, segment, self.get_lead(segment));
+        if self.is_imminent(segment)
+            && !replacement.iter_tracks().eq(load.iter_tracks())
+            && replacement.count_bits() < load.count_bits() - load.count_received_bits()
+        {
+            self.replace_segments(source, segment);
+        }
+    }
+
+    /// Replaces buffered segments if the downlink allows a rendition of twice their bit rate.
+    fn upgrade_buffer(&mut self, now: Timestamp, source: &mut impl ChunkSource) {
+        let is_inferior = |(segment, bit_s): &(&SegmentIndex, &f64)| {
+            let tracks = self.choose_tracks(source, **segment, Duration::ZERO);
+            (self.state != PlayerState::Playing || self.get_lead(**segment) >= UPGRADE_LEAD)
+                && sum_bit_s(&self.title, tracks) > 2.0 * **bit_s
+        };
+        if self.upgrade_at <= now
+            && let Some((&segment, _)) = self.appended_bit_s.iter().find(is_inferior)
+        {
+            if now - self.upgrade_at > self.policy.buffer_duration {
+                self.upgrade_interval = UPGRADE_INTERVAL;
+            }
+            self.upgrade_at = now + self.upgrade_interval;
+            self.upgrade_interval *= 2;
+            self.replace_segments(source, segment);
+        }
+    }
+
+    fn replace_segments(&mut self, source: &mut impl ChunkSource, first: SegmentIndex) {
+        let is_untouched = (self.loads.front())
+            .is_some_and(|load| load.segment == first && load.count_received_bits() == 0.0);
+        // A decoder that has read a part of a segment skips that segment's replacement.
+        if self.is_imminent(first) && !is_untouched {
+            self.stop_with_event(source, StreamEvent::RestartRequired);
+        } else {
+            self.discard_segments(source, first);
+            if !is_untouched {
+                self.events.push_back(StreamEvent::Remove { start: self.get_times(first).start });
+            }
+        }
+    }
+
+    fn discard_segments(&mut self, source: &mut impl ChunkSource, first: SegmentIndex) {
+        cancel_reads(source, self.loads.drain(..));
+        self.appended_bit_s.split_off(&first);
+        self.unread_segments.start = first.0;
+    }
+
+    fn stop_with_event(&mut self, source: &mut impl ChunkSource, event: StreamEvent) {
+        self.stop(source);
+        self.events.push_back(event);
+    }
+
+    fn create_load(
+        &self,
+        now: Timestamp,
+        source: &impl ChunkSource,
+        segment: SegmentIndex,
+        lead: Duration,
+    ) -> Load {
+        let times = self.get_times(segment);
+        let duration_s = (times.end - times.start).as_secs_f64();
+        let add_length =
+            |track| (track, (sum_bit_s(&self.title, [track]) * duration_s / 8.0) as usize);
+        Load::new(
+            now,
+            segment,
+            self.choose_tracks(source, segment, lead).into_iter().map(add_length),
+        )
+    }
+
+    /// Returns the audio track and the video track, of those that the link grants.
+    fn choose_tracks(
+        &self,
+        source: &impl ChunkSource,
+        segment: SegmentIndex,
+        lead: Duration,
+    ) -> Vec<TrackIndex> {
+        let list_candidates = |has_kind: fn(&Track) -> bool, selected: Option<TrackIndex>| {
+            let granted: Vec<_> = (self.title.get_metadata().iter_tracks())
+                .filter(|(index, track)| {
+                    has_kind(track) && self.title.get_grant().allows(*index, segment)
+                })
+                .map(|(index, _)| index)
+                .collect();
+            selected.filter(|track| granted.contains(track)).map_or(granted, |track| vec![track])
+        };
+        let audio = list_candidates(Track::is_audio, self.request.tracks.audio).first().copied();
+        let mut renditions = list_candidates(Track::is_video, self.request.tracks.video);
+        renditions.sort_by_key(|&track| {
+            self.title.get_metadata().get_track(track).map(Track::count_pixels)
+        });
+        let budget_bit_s = self.policy.get_budget_bit_s(self.get_downlink_bit_s(source), lead);
+        let is_affordable = |video: &&TrackIndex| {
+            !self.request.is_preview
+                && sum_bit_s(&self.title, audio.into_iter().chain([**video])) <= budget_bit_s
+        };
+        let video = renditions.iter().rfind(is_affordable).or(renditions.first());
+        audio.into_iter().chain(video.copied()).collect()
+    }
+
+    fn get_downlink_bit_s(&self, source: &impl ChunkSource) -> f64 {
+        let estimate = source.get_downlink_bit_s().unwrap_or(self.policy.initial_bit_s);
+        match self.downlink_limit {
+            (limit, 1..) => estimate.min(limit),
+            _ => estimate,
+        }
+    }
+
+    /// Returns the segment count for a time at or past the end.
+    fn find_segment(&self, time: Duration) -> SegmentIndex {
+        let timeline = &self.title.get_metadata().timeline;
+        timeline
+            .find_segment(time.as_millis() as u64)
+            .unwrap_or(SegmentIndex(timeline.get_segment_count()))
+    }
+
+    fn get_times(&self, segment: SegmentIndex) -> Range<Duration> {
+        let times_ms = self.title.get_metadata().timeline.get_times_ms(segment.0..segment.0 + 1);
+        Duration::from_millis(times_ms.start)..Duration::from_millis(times_ms.end)
+    }
+
+    fn get_lead(&self, segment: SegmentIndex) -> Duration {
+        self.get_times(segment).start.saturating_sub(self.playhead)
+    }
+
+    /// Returns whether the decoder reaches `segment` before the next update of the playhead.
+    fn is_imminent(&self, segment: SegmentIndex) -> bool {
+        self.get_lead(segment) < 4 * DECODER_LEAD
+    }
+}
+
+fn sum_bit_s(title: &OpenTitle, tracks: impl IntoIterator<Item = TrackIndex>) -> f64 {
+    let tracks = tracks.into_iter().filter_map(|track| title.get_metadata().get_track(track));
+    tracks.filter_map(Track::get_codec_and_rate).map(|(_, bit_s)| bit_s as f64).sum()
+}
+
+fn start_read(
+    now: Timestamp,
+    source: &mut impl ChunkSource,
+    title: &OpenTitle,
+    load: &mut Load,
+    options: ReadOptions,
+) {
+    let chunks: Vec<_> = load.iter_tracks().map(|track| (track, load.segment)).collect();
+    load.set_read(now, source.start_read(now, title.get_header().get_root(), &chunks, options));
+}
+
+fn cancel_reads(source: &mut impl ChunkSource, loads: impl IntoIterator<Item = Load>) {
+    for load in loads {
+        if let LoadState::Reading(read) = load.state {
+            source.cancel_read(read);
+        }
+    }
+}

@@ -1,0 +1,364 @@
+//! Streams of an encrypted title, over a chunk source with a settable rate.
+
+use std::{collections::VecDeque, time::Duration};
+
+use blindcast_format::{
+    BLOCK_LENGTH, ChunkId, ChunkTree, Epoch, Manifest, MerkleRoot, Payload, RevisionDescription,
+    Segment, SegmentIndex, TicketId,
+};
+use blindcast_keys::{LinkIssuer, RootSecret};
+use blindcast_packaging::mp4::{
+    Sample, TrackHeader, parse_fragment_prefix, write_fragment_header, write_initialization,
+};
+use blindcast_protocol::Timestamp;
+use blindcast_title::{Chapter, Metadata, OpenTitle, Track, TrackKind};
+
+use super::*;
+use crate::reader::{
+    ChunkPosition, ReadError, ReadId, ReadMode, ReadOptions, ReadReport, ReaderEvent,
+};
+
+const SEGMENT_COUNT: u32 = 30;
+const FRAMES_PER_SEGMENT: i64 = 20;
+const FRAME_MS: i64 = 100;
+const STEP: Duration = Duration::from_millis(50);
+
+/// The name and the bit rate of each track.
+const RENDITIONS: [(&str, u32); 2] = [("video", 800_000), ("video:90p", 160_000)];
+
+/// H.264 with 4-byte NAL unit lengths, in ticks of a millisecond.
+fn create_header() -> TrackHeader {
+    let entry = [&b"\0\0\0\x63avc1"[..], &[0; 78], b"\0\0\0\x0davcC\x01\x64\0\x1f\xff"].concat();
+    let sample_description = [vec![0; 8], entry].concat();
+    TrackHeader {
+        is_video: true,
+        timescale: 1000,
+        display_size: [0; 2],
+        sample_description,
+        media_time: 0,
+        composition_shift: 0,
+    }
+}
+
+/// Every second frame is disposable.
+fn create_segment(segment: u32, bit_s: u32) -> Vec<u8> {
+    let length = bit_s / 80;
+    let samples = Vec::from_iter((0..FRAMES_PER_SEGMENT).map(|index| Sample {
+        decode_time: (i64::from(segment) * FRAMES_PER_SEGMENT + index) * FRAME_MS,
+        composition_offset: 0,
+        duration: FRAME_MS as u32,
+        length,
+        is_sync: index == 0,
+    }));
+    let mut bytes = write_fragment_header(&create_header(), 1, 1, &samples);
+    for index in 0..FRAMES_PER_SEGMENT {
+        bytes.extend((length - 4).to_be_bytes());
+        bytes.extend(vec![if index % 2 == 0 { 0x41 } else { 0x01 }; length as usize - 4]);
+    }
+    bytes
+}
+
+struct Source {
+    manifest: Manifest,
+    ciphertexts: Vec<Payload>,
+    /// Every read that was started, by its ID.
+    requests: Vec<(ChunkPosition, ReadMode)>,
+    /// Running reads, and the bytes that each has delivered.
+    reads: VecDeque<(ReadId, u32)>,
+    bit_s: f64,
+    available_bits: f64,
+    measured_bit_s: Option<f64>,
+}
+
+impl ChunkSource for Source {
+    fn start_read(
+        &mut self,
+        _: Timestamp,
+        _: MerkleRoot,
+        chunks: &[ChunkPosition],
+        options: ReadOptions,
+    ) -> ReadId {
+        let read = ReadId(self.requests.len() as u64);
+        self.requests.push((chunks[0], options.mode));
+        self.reads.push_back((read, 0));
+        read
+    }
+
+    fn cancel_read(&mut self, read: ReadId) {
+        self.reads.retain(|(other, _)| *other != read);
+    }
+
+    fn get_downlink_bit_s(&self) -> Option<f64> {
+        self.measured_bit_s
+    }
+}
+
+impl Source {
+    fn poll_event(&mut self) -> Option<ReaderEvent> {
+        loop {
+            let (read, offset) = *self.reads.front()?;
+            let ((track, segment), mode) = self.requests[read.0 as usize];
+            let leaf = self.manifest.get_leaf(track, segment).unwrap();
+            let payload =
+                &self.ciphertexts[(u32::from(track.0) * SEGMENT_COUNT + segment.0) as usize];
+            if offset == leaf.length {
+                self.reads.pop_front();
+                self.measured_bit_s = Some(self.bit_s);
+                let chunks = vec![leaf.verify_chunk(payload.clone()).unwrap()];
+                return Some(ReaderEvent::ReadCompleted {
+                    read,
+                    chunks,
+                    report: ReadReport::default(),
+                });
+            }
+            let end = leaf.length.min(offset + BLOCK_LENGTH);
+            self.available_bits = Some(self.available_bits - f64::from(8 * (end - offset)))
+                .filter(|bits| *bits >= 0.0)?;
+            self.reads[0].1 = end;
+            if mode == ReadMode::Seek {
+                let tree = ChunkTree::build(payload).verify(leaf).unwrap();
+                let part = tree.verify_part(offset, payload.slice(offset as usize..end as usize));
+                return Some(ReaderEvent::ReadProgressed { read, index: 0, part: part.unwrap() });
+            }
+        }
+    }
+}
+
+struct Player {
+    stream: Stream,
+    source: Source,
+    now: Timestamp,
+    playhead: Duration,
+    state: PlayerState,
+    /// The appended samples and their tracks.
+    buffer: Vec<(u16, Sample)>,
+    other_events: Vec<StreamEvent>,
+}
+
+impl Player {
+    /// The chunks are encrypted under `chunk_epoch`, and the link has the keys of epoch 0.
+    fn new(bit_s: f64, chunk_epoch: Epoch) -> Self {
+        let owner = RootSecret::from_bytes([1; 32]);
+        let title_id = owner.create_source_hasher().finish().to_title_id();
+        let [title_key, chunk_title_key] =
+            [Epoch(0), chunk_epoch].map(|epoch| owner.derive_title_key(title_id, epoch, None));
+        let create_track = |(name, peak_bit_s): (&str, u32)| Track {
+            name: name.into(),
+            label: name.into(),
+            language: None,
+            kind: TrackKind::Video {
+                codec: "avc1".into(),
+                peak_bit_s,
+                width: peak_bit_s,
+                height: 1,
+            },
+        };
+        let metadata = Metadata {
+            name: "Film".into(),
+            packaging_version: 1,
+            timeline: vec![2000; SEGMENT_COUNT as usize].into(),
+            chapters: vec![Chapter { title: "One".into(), first_segment: SegmentIndex(0) }],
+            tracks: RENDITIONS.map(create_track).into(),
+        };
+        let (mut tracks, mut segments, mut ciphertexts) = (Vec::new(), Vec::new(), Vec::new());
+        for (name, bit_s) in RENDITIONS {
+            let key = title_key.derive_track_key(name).derive_initialization_key();
+            let initialization =
+                key.encrypt(&write_initialization(&[(&create_header(), "und")])).into();
+            tracks.push(blindcast_format::TrackHeader {
+                range_lengths: vec![SEGMENT_COUNT],
+                initialization,
+            });
+            let range_key =
+                chunk_title_key.derive_track_key(name).derive_range_key(0..SEGMENT_COUNT);
+            for index in (0..SEGMENT_COUNT).map(SegmentIndex) {
+                let bytes = range_key
+                    .derive_chunk_key(index)
+                    .encrypt(index, &create_segment(index.0, bit_s));
+                let (length, chunk_id) = (bytes.len() as u32, ChunkId::compute(&bytes));
+                segments.push(Segment {
+                    start_ms: 2000 * index.0,
+                    duration_ms: 2000,
+                    length,
+                    chunk_id,
+                });
+                ciphertexts.push(Payload::Bytes(bytes.into()));
+            }
+        }
+        let description = RevisionDescription {
+            title_id,
+            parent: None,
+            epoch: Epoch(0),
+            key_salt: None,
+            source_fingerprint: owner.compute_fingerprint(title_id, b"source"),
+            cut_fingerprint: owner.compute_fingerprint(title_id, b"cut"),
+            tracks,
+            metadata: title_key.derive_metadata_key().encrypt(&metadata.encode()).into(),
+        };
+        let manifest = Manifest::sign(&owner.derive_signing_key(), description, segments).unwrap();
+        let header = manifest.get_header().clone();
+        let selections = metadata.select_grant(&[], &[]).unwrap();
+        let link = LinkIssuer::for_owner(&owner, header.clone()).issue_link(
+            &selections,
+            TicketId(1),
+            None,
+        );
+        Self {
+            stream: Stream::new(
+                PlaybackPolicy::default(),
+                OpenTitle::open(&link.unwrap(), header).unwrap(),
+            ),
+            source: Source {
+                manifest,
+                ciphertexts,
+                requests: Vec::new(),
+                reads: VecDeque::new(),
+                bit_s,
+                available_bits: 0.0,
+                measured_bit_s: None,
+            },
+            now: Timestamp::default(),
+            playhead: Duration::ZERO,
+            state: PlayerState::Playing,
+            buffer: Vec::new(),
+            other_events: Vec::new(),
+        }
+    }
+
+    fn seek_to(&mut self, time_ms: u64, rewrites_preroll: bool) {
+        self.playhead = Duration::from_millis(time_ms);
+        let (start, end) = (self.playhead, Duration::from_secs(2) * SEGMENT_COUNT);
+        let request = StreamRequest { start, end, rewrites_preroll, ..StreamRequest::default() };
+        self.buffer.clear();
+        self.stream.start(self.now, &mut self.source, request);
+    }
+
+    /// Runs the network, and leaves the playhead where it is.
+    fn advance_time(&mut self, duration_ms: u64) {
+        let end = self.now + Duration::from_millis(duration_ms);
+        while self.now < end {
+            self.now += STEP;
+            let unused_bits = self.source.available_bits.min(f64::from(8 * BLOCK_LENGTH));
+            self.source.available_bits = unused_bits + self.source.bit_s * STEP.as_secs_f64();
+            self.stream.update_playhead(self.now, &mut self.source, self.playhead, self.state);
+            while let Some(event) = self.source.poll_event() {
+                self.stream.handle_event(self.now, &mut self.source, &event);
+            }
+            while let Some(event) = self.stream.poll_event() {
+                self.handle_event(event);
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: StreamEvent) {
+        match event {
+            StreamEvent::Append { track, bytes } => {
+                let mut rest = &bytes[..];
+                while rest.get(4..8) == Some(b"moof") {
+                    let (samples, offset) =
+                        parse_fragment_prefix(&create_header(), rest).unwrap().unwrap();
+                    rest = &rest[offset + samples.len() * samples[0].length as usize..];
+                    self.buffer.extend(samples.into_iter().map(|sample| (track.0, sample)));
+                }
+            }
+            StreamEvent::Remove { start } => self
+                .buffer
+                .retain(|(_, sample)| sample.get_presentation_time() < start.as_millis() as i64),
+            StreamEvent::RestartRequired => self.seek_to(self.playhead.as_millis() as u64, false),
+            StreamEvent::SeekCompleted(_) => {}
+            other => self.other_events.push(other),
+        }
+    }
+
+    fn list_frame_indices(&self) -> Vec<i64> {
+        self.buffer.iter().map(|(_, sample)| sample.get_presentation_time() / FRAME_MS).collect()
+    }
+
+    fn list_segment_tracks(&self) -> Vec<u16> {
+        self.buffer.iter().filter(|(_, sample)| sample.is_sync).map(|(track, _)| *track).collect()
+    }
+}
+
+#[test]
+fn appends_frames_before_their_segment_is_whole_and_reads_no_further_than_its_buffer() {
+    let mut player = Player::new(4e6, Epoch(0));
+    player.state = PlayerState::Idle;
+    player.seek_to(0, false);
+    player.advance_time(200);
+    assert_eq!(player.list_frame_indices(), Vec::from_iter(0..9));
+    player.advance_time(10_000);
+    assert_eq!(player.list_frame_indices(), Vec::from_iter(0..20));
+    player.state = PlayerState::Playing;
+    player.advance_time(10_000);
+    assert_eq!(player.list_frame_indices(), Vec::from_iter(0..320));
+    assert!(player.other_events.is_empty());
+    player.playhead = Duration::from_secs(30);
+    player.advance_time(10_000);
+    assert_eq!(player.list_frame_indices(), Vec::from_iter(0..600));
+    assert!(matches!(player.other_events[..], [StreamEvent::Ended]));
+    assert!(player.source.requests[1..].iter().all(|(_, mode)| *mode == ReadMode::Playback));
+}
+
+#[test]
+fn rewrites_only_the_frames_before_the_target() {
+    let mut player = Player::new(4e6, Epoch(0));
+    player.seek_to(2750, true);
+    player.advance_time(500);
+    assert_eq!(player.list_frame_indices()[..9], [20, 20, 22, 24, 26, 27, 28, 29, 30]);
+    let samples = Vec::from_iter(player.buffer[..18].iter().map(|(_, sample)| sample));
+    assert!(samples[0].duration > 750 && samples[1].duration == 100);
+    assert!(samples.windows(2).all(|pair| pair[1].decode_time == pair[0].decode_time + FRAME_MS));
+}
+
+#[test]
+fn appends_no_frame_under_a_wrong_key() {
+    let mut player = Player::new(4e6, Epoch(1));
+    player.seek_to(0, false);
+    player.advance_time(100);
+    assert!(matches!(player.other_events[..], [StreamEvent::Failed(MediaError::Key(_))]));
+    assert!(player.buffer.is_empty() && player.source.reads.is_empty());
+}
+
+#[test]
+fn continues_a_segment_after_a_failed_read() {
+    let mut player = Player::new(4e6, Epoch(0));
+    player.seek_to(0, false);
+    player.advance_time(100);
+    let (read, _) = player.source.reads.pop_front().unwrap();
+    let event =
+        ReaderEvent::ReadFailed { read, error: ReadError::RouterUnreachable("timeout".into()) };
+    player.stream.handle_event(player.now, &mut player.source, &event);
+    player.advance_time(3000);
+    assert_eq!(player.list_frame_indices()[..40], Vec::from_iter(0..40));
+    assert!(matches!(
+        player.other_events[..],
+        [StreamEvent::ErrorChanged(Some(_)), StreamEvent::ErrorChanged(None)]
+    ));
+}
+
+#[test]
+fn reads_a_prefetched_segment_once() {
+    let mut player = Player::new(4e6, Epoch(0));
+    player.seek_to(0, false);
+    player.advance_time(10_000);
+    player.stream.prefetch_segment(player.now, &mut player.source, Duration::from_secs(51));
+    player.advance_time(500);
+    player.source.bit_s = 0.0;
+    player.seek_to(50_500, false);
+    player.advance_time(50);
+    assert_eq!(player.list_frame_indices(), Vec::from_iter(500..520));
+}
+
+#[test]
+fn abandons_a_rendition_that_is_too_large_and_returns_to_it() {
+    let mut player = Player::new(400e3, Epoch(0));
+    player.seek_to(0, false);
+    player.advance_time(2000);
+    assert_eq!(player.list_segment_tracks(), [1]);
+    player.advance_time(20_000);
+    assert_eq!(player.list_segment_tracks(), [1; 16]);
+    (player.source.bit_s, player.playhead) = (8e6, Duration::from_secs(2));
+    player.advance_time(5000);
+    assert_eq!(player.list_segment_tracks(), [&[1; 3][..], &[0; 14]].concat());
+    assert_eq!(player.list_frame_indices(), Vec::from_iter(0..340));
+}
