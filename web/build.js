@@ -1,5 +1,5 @@
 // Bundles the pages into dist/. Usage: node build.js [PAGE]...
-// The volunteer and player pages import generated/, which `cargo xtask build-web` writes first.
+// Most pages import generated/, which `cargo xtask build-web` writes first.
 
 import { copyFile, mkdir, readdir, rm } from "node:fs/promises";
 import { join } from "node:path";
@@ -18,6 +18,7 @@ const OUTPUT_DIRECTORIES = {
   storefront: "dist/storefront",
   player: "dist/storefront/player",
   dashboard: "dist/dashboard",
+  studio: "dist/studio",
 };
 const ENTRY_NAMES = ["main.ts", "worker.ts", "writer.ts", "embed.ts", "style.css"];
 

@@ -5,8 +5,8 @@ use std::process::Command;
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_media::{PackageOptions, WorkDirectory, package_film};
 use blindcast_packaging::{
-    MuxTrack, join_subtitle_segments, mp4::parse_fragment_prefix, mux_clip, parse_initialization,
-    shift_media_segment,
+    MuxTrack, join_subtitle_segments, mp4::parse_fragment_prefix, mp4::read_movie_tracks, mux_clip,
+    parse_initialization, shift_media_segment,
 };
 
 use crate::{Target, fixture::encode_value};
@@ -36,6 +36,7 @@ fn check_subtitles(input: &[u8]) -> bool {
 
 fn check_segment(input: &[u8]) -> bool {
     postcard::from_bytes::<(Vec<u8>, Vec<u8>)>(input).is_ok_and(|(initialization, mut segment)| {
+        let _ = read_movie_tracks(&mut std::io::Cursor::new(&initialization));
         let Ok(header) = parse_initialization(&initialization) else { return false };
         let _ = header.find_seek_hazard(&segment, true);
         let _ = (header.is_disposable(&segment), parse_fragment_prefix(&header, &segment));

@@ -16,7 +16,9 @@ createServer(async (request, response) => {
   const { pathname } = new URL(request.url, "http://localhost");
   const path = join(import.meta.dirname, "../../dist", pathname.replace(/\/$/, "/index.html"));
   if (path.endsWith("config.json")) {
-    response.end(JSON.stringify({ router_urls: process.argv.slice(2) }));
+    response.end(
+      JSON.stringify({ router_urls: process.argv.slice(2), storefront_url: "http://localhost/" }),
+    );
     return;
   }
   const body = await readFile(path).catch(() => undefined);

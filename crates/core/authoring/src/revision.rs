@@ -68,3 +68,24 @@ pub fn merge_tracks(
     blindcast_packaging::number_duplicate_labels(&mut tracks);
     Ok(tracks)
 }
+
+/// Returns the metadata of a packaged `film`, with the other tracks of the `latest` revision.
+pub fn merge_film(
+    latest: Option<Metadata>,
+    film: &Metadata,
+    removed_names: &[String],
+) -> anyhow::Result<Metadata> {
+    let is_packaged = |name: &str| film.find_track(name).is_some();
+    let has_same_timeline = latest.as_ref().is_some_and(|latest| latest.timeline == film.timeline);
+    let mut tracks = latest.map(|latest| latest.tracks).unwrap_or_default();
+    tracks.retain(|track| !track.is_video() || is_packaged(&track.name));
+    let tracks = merge_tracks(tracks, &film.tracks, removed_names)?;
+    for track in tracks.iter().filter(|track| track.is_audio() && !is_packaged(&track.name)) {
+        ensure!(
+            has_same_timeline,
+            "track {} does not fit the new video's segments: add it again with --audio, or drop it with --remove-track",
+            track.name
+        );
+    }
+    Ok(Metadata { tracks, ..film.clone() })
+}

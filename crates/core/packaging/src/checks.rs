@@ -9,6 +9,8 @@ use crate::{
     to_seconds,
 };
 
+pub const MAX_CHAPTER_COUNT: u64 = 1000;
+
 /// Above this mean, segments of the target duration would exceed `MAX_SEGMENT_LENGTH`.
 const MAX_VIDEO_BIT_S: u32 = 12_000_000;
 

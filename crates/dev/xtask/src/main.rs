@@ -58,7 +58,7 @@ fn build_web() -> Result<()> {
     install_npm_packages(&web_directory)
         .context("the pages require Node.js 18 or later and npm")?;
     ensure_tab_has_no_keys()?;
-    for feature in ["tab", "viewer"] {
+    for feature in ["tab", "viewer", "studio"] {
         build_wasm_module(feature, &web_directory.join("generated"))?;
     }
     run_command(Command::new("node").arg(web_directory.join("build.js")))

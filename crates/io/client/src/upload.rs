@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 use anyhow::ensure;
 use blindcast_authoring::{
     identity::{InputKind, UploadInputs},
-    revision::merge_tracks,
+    revision::merge_film,
     summary::read_metadata,
 };
 use blindcast_client_core::owner::{Source, UploadConfig};
@@ -201,19 +201,9 @@ impl Upload {
             .inspect_err(|_| work.clone().remove())?;
         film.notes.iter().for_each(|note| self.display.print_note(note));
 
-        let is_packaged = |name: &str| film.metadata.find_track(name).is_some();
-        let has_same_timeline =
-            latest.as_ref().is_some_and(|latest| latest.timeline == film.metadata.timeline);
-        let mut tracks = latest.map(|latest| latest.tracks).unwrap_or_default();
-        tracks.retain(|track| !track.is_video() || is_packaged(&track.name));
-        let tracks = merge_tracks(tracks, &film.metadata.tracks, &self.options.removals.names)?;
-        for track in tracks.iter().filter(|track| track.is_audio() && !is_packaged(&track.name)) {
-            ensure!(
-                has_same_timeline,
-                "track {} does not fit the new video's segments: add it again with --audio, or drop it with --remove-track",
-                track.name
-            );
-        }
-        create_source(&Metadata { tracks, ..film.metadata.clone() }, Some(film))
+        create_source(
+            &merge_film(latest, &film.metadata, &self.options.removals.names)?,
+            Some(film),
+        )
     }
 }

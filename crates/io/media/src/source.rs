@@ -1,7 +1,7 @@
 //! Everything that is known about a source file before any of it is copied or encoded.
 
 use blindcast_format::MAX_TRACK_COUNT;
-use blindcast_packaging::{SECOND, check_limit, to_seconds};
+use blindcast_packaging::{SECOND, check_limit, checks::MAX_CHAPTER_COUNT, to_seconds};
 use tempfile::TempDir;
 
 use crate::{
@@ -13,8 +13,6 @@ use crate::{
     progress::{ProgressCallback, ProgressTracker},
     scan::{StreamScan, check_duration, scan_packets},
 };
-
-const MAX_CHAPTER_COUNT: u64 = 1000;
 
 /// Audio that starts earlier than this before the video is part of the film, not encoder delay.
 const MAX_AUDIO_LEAD: i64 = SECOND / 4;

@@ -1,7 +1,9 @@
-//! The browser driver, with the volunteer tab and the viewer that run on it in dedicated workers.
+//! The browser driver, with the volunteer tab, the viewer and Studio, which run on it in workers.
 
 mod driver;
 mod host;
+#[cfg(feature = "studio")]
+pub mod studio;
 #[cfg(feature = "tab")]
 mod tab;
 #[cfg(feature = "viewer")]

@@ -31,6 +31,9 @@ pub(super) struct ClusterState {
     cluster_secret: Secret,
     pub(super) operator_secret: Secret,
     pub(super) storefront_port: u16,
+    /// A browser keeps a member's key by origin, so the port must not change. 0 until it is chosen.
+    #[serde(default)]
+    pub(super) studio_port: u16,
     router_ip: IpAddr,
     pub(super) router_ports: Vec<u16>,
     pub(super) tab_count: usize,
@@ -87,8 +90,14 @@ impl ClusterDirectory {
             "--routers is {router_count}, but the cluster in {} has {known_count} routers and needs them for its quorum",
             self.path.display()
         );
-        let mut ports = find_free_ports(router_count + 1)?;
-        ports.retain(|port| *port != state.storefront_port && !state.router_ports.contains(port));
+        let mut ports = find_free_ports(router_count + 2)?;
+        ports.retain(|port| {
+            ![state.storefront_port, state.studio_port].contains(port)
+                && !state.router_ports.contains(port)
+        });
+        if state.studio_port == 0 {
+            state.studio_port = ports.remove(0);
+        }
         state.router_ports.extend(ports.into_iter().take(router_count - known_count));
         state.router_ip = arguments.listen_ip.unwrap_or(state.router_ip);
         ensure!(
@@ -202,6 +211,7 @@ impl ClusterState {
             cluster_secret: Secret::generate(),
             operator_secret: Secret::generate(),
             storefront_port: find_free_ports(1)?[0],
+            studio_port: 0,
             router_ip: Ipv4Addr::LOCALHOST.into(),
             router_ports: Vec::new(),
             tab_count: DEFAULT_TAB_COUNT,

@@ -2,6 +2,7 @@
 
 mod directory;
 mod nodes;
+mod studio;
 
 use std::{
     fs,
@@ -78,6 +79,7 @@ struct PageUrls {
     volunteer: String,
     storefront: String,
     dashboard: String,
+    studio: String,
 }
 
 pub(crate) async fn run_cluster(arguments: ClusterArguments, is_json: bool) -> anyhow::Result<()> {
@@ -156,11 +158,12 @@ impl Cluster {
                     .to_peer_id(),
             );
         }
-        if web_directory.is_some() {
+        if let Some(web_directory) = web_directory {
             self.urls = Some(PageUrls {
                 volunteer: format!("http://{}/", state.get_router_address(0)),
                 storefront: directory.get_storefront_url(),
                 dashboard: operator.get_dashboard_url(DASHBOARD_TOKEN_DURATION)?,
+                studio: studio::start_studio_server(directory, web_directory, &operator).await?,
             });
         }
         client_config.save(&directory.get_client_config_path())
@@ -201,9 +204,10 @@ impl Cluster {
         println!("  BLINDCAST_CONFIG  {}", directory.get_client_config_path().display());
         println!("  Processes         {}", directory.get_description_path().display());
         match &self.urls {
-            Some(PageUrls { volunteer, storefront, dashboard }) => {
+            Some(PageUrls { volunteer, storefront, dashboard, studio }) => {
                 println!("  Volunteer page    {volunteer}");
                 println!("  Storefront        {storefront}");
+                println!("  Studio            {studio}");
                 println!("  Dashboard         {dashboard}");
             }
             None => {

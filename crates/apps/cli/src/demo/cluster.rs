@@ -24,6 +24,7 @@ pub(super) struct PageUrls {
     pub(super) volunteer: String,
     pub(super) storefront: String,
     pub(super) dashboard: String,
+    pub(super) studio: String,
 }
 
 #[derive(Default, Deserialize)]

@@ -82,7 +82,7 @@ struct DemoReport {
 impl fmt::Display for DemoReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter)?;
-        if let Some(PageUrls { volunteer, storefront, dashboard }) = &self.urls {
+        if let Some(PageUrls { volunteer, storefront, dashboard, studio }) = &self.urls {
             writeln!(formatter, "Watch the film  {}", self.film_url)?;
             writeln!(
                 formatter,
@@ -91,6 +91,7 @@ impl fmt::Display for DemoReport {
             )?;
             writeln!(formatter, "Storefront      {storefront}")?;
             writeln!(formatter, "Volunteer       {volunteer}")?;
+            writeln!(formatter, "Studio          {studio}")?;
             writeln!(formatter, "Dashboard       {dashboard}")?;
         } else {
             writeln!(formatter, "The pages are not built: run `cargo xtask build-web` first.")?;

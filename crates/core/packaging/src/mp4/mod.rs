@@ -1,9 +1,11 @@
 //! The subset of fragmented MP4 (ISO/IEC 14496-12) that ffmpeg emits and that segments use.
 
 mod codec;
+mod movie;
 mod read;
 mod write;
 
+pub use movie::{MovieTrack, read_movie_tracks};
 pub(crate) use read::find_base_decode_time;
 pub use read::{parse_fragment, parse_fragment_prefix, parse_initialization, read_box};
 pub use write::{FRAGMENT_SIGNATURE, write_fragment_header, write_initialization};

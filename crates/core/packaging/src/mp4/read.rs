@@ -57,7 +57,10 @@ fn skip_bytes(bytes: &[u8], count: usize) -> Result<&[u8], PackagingError> {
 }
 
 /// Reads a field that has 64 bits in version 1 of a box and 32 bits in version 0.
-fn get_versioned_field(body: &mut &[u8], version_and_flags: u32) -> Result<i64, PackagingError> {
+pub(super) fn get_versioned_field(
+    body: &mut &[u8],
+    version_and_flags: u32,
+) -> Result<i64, PackagingError> {
     Ok(if version_and_flags >> 24 == 1 { body.try_get_i64()? } else { body.try_get_u32()?.into() })
 }
 

@@ -99,10 +99,11 @@ pub(super) fn plan_action(
         }
         Request::RevokeTicket { title, ticket, ref delegation } => {
             let requester = match delegation {
-                Some(delegation) => authorize_delegate(context, key, title, delegation)?,
-                None => key,
+                Some(delegation) => {
+                    authorize_delegated_revocation(context, key, title, delegation)?
+                }
+                None => authorize_title(context, key, title).map(|_| key)?,
             };
-            authorize_title(context, requester, title)?;
             Command::Revoke { requester, title, target: RevocationTarget::Ticket(ticket) }
         }
         Request::RevokeDelegate { title, delegate } => {
@@ -165,6 +166,20 @@ fn authorize_deletion(
         Err(RequestError::TitleNotFound(_)) if authorize_reader(context, key).is_ok() => Ok(()),
         result => result.map(drop),
     }
+}
+
+/// Returns the operator as the requester, because a refund must end its link on a frozen title too.
+fn authorize_delegated_revocation(
+    context: &Context,
+    key: PublicKey,
+    title: TitleId,
+    signed: &Signed<Delegation>,
+) -> Result<PublicKey, RequestError> {
+    let requester = authorize_delegate(context, key, title, signed)?;
+    let record = context.catalog.get_title(title).ok_or(RequestError::TitleNotFound(title))?;
+    let cluster = context.catalog.get_cluster().filter(|_| record.owner == requester);
+    let create_error = || convert_rejection(Rejection::NotAuthorized { requester, title });
+    Ok(cluster.ok_or_else(create_error)?.operator)
 }
 
 /// Returns the signer of `signed` if it is a delegation of `title` to `key` that is in force.

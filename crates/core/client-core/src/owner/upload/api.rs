@@ -128,7 +128,7 @@ pub enum UploadError {
     RetiredTracks(Vec<String>),
     #[error("a track that the revision keeps has lost packs: upload its source to heal it")]
     LostTrack,
-    #[error("cannot read the source or use the spool: {0}")]
+    #[error("cannot read the source or use the spool")]
     Io(#[from] io::Error),
     #[error(transparent)]
     Manifest(#[from] ManifestError),

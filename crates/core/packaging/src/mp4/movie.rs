@@ -1,0 +1,83 @@
+//! The edit lists and the kinds of the tracks of a source in MP4 or QuickTime format.
+
+use std::io::{Read, Seek, SeekFrom};
+
+use bytes::Buf;
+use serde::Serialize;
+
+use super::read::{create_malformed_error, find_box, get_versioned_field};
+use crate::{PackagingError, SECOND, check_limit, rescale};
+
+/// Bytes. The index of a film of 24 hours fits.
+const MAX_MOVIE_BOX_LENGTH: u64 = 256 << 20;
+
+#[derive(Serialize)]
+pub struct MovieTrack {
+    pub id: u32,
+    pub is_subtitle: bool,
+    /// Edits that present media. With more than one, the track is not a single excerpt.
+    pub edit_count: u32,
+    /// Where the edit list ends, which hides the later samples.
+    pub end_time: Option<i64>,
+}
+
+pub fn read_movie_tracks(file: &mut (impl Read + Seek)) -> Result<Vec<MovieTrack>, PackagingError> {
+    let movie = read_movie_box(file)?;
+    let timescale = get_field_after_dates(find_box(&movie, "mvhd")?)?;
+    let (mut remainder, mut tracks) = (&movie[..], Vec::new());
+    while let Ok(body) = find_box(remainder, "trak") {
+        remainder = &remainder[body.as_ptr_range().end.addr() - remainder.as_ptr().addr()..];
+        let (mut edit_count, mut ticks) = (0, 0_i64);
+        if let Ok(mut list) = find_box(body, "edts/elst") {
+            let version = list.try_get_u32()?;
+            for _ in 0..list.try_get_u32()? {
+                ticks = ticks.saturating_add(get_versioned_field(&mut list, version)?);
+                edit_count += u32::from(get_versioned_field(&mut list, version)? as i32 != -1);
+                let _rate = list.try_get_u32()?;
+            }
+        }
+        let handler = find_box(body, "mdia/hdlr")?.get(8..12);
+        tracks.push(MovieTrack {
+            id: get_field_after_dates(find_box(body, "tkhd")?)?,
+            is_subtitle: matches!(handler, Some(b"sbtl" | b"subt" | b"clcp")),
+            edit_count,
+            end_time: (ticks > 0).then(|| rescale(ticks, SECOND, timescale.into())),
+        });
+    }
+    if find_box(&movie, "mvex").is_ok() {
+        // The edit list of a fragmented file is written before its duration is known.
+        tracks.iter_mut().for_each(|track| track.end_time = None);
+    }
+    Ok(tracks)
+}
+
+fn read_movie_box(file: &mut (impl Read + Seek)) -> Result<Vec<u8>, PackagingError> {
+    let mut end = 0_u64;
+    loop {
+        let (start, mut header) = (file.seek(SeekFrom::Start(end))?, [[0; 4]; 2]);
+        file.read_exact(header.as_flattened_mut())?;
+        let mut length = u64::from(u32::from_be_bytes(header[0]));
+        if length == 1 {
+            let mut field = [0; 8];
+            file.read_exact(&mut field)?;
+            length = u64::from_be_bytes(field);
+        }
+        end = start.saturating_add(length);
+        let body_length = (end.checked_sub(file.stream_position()?))
+            .ok_or_else(|| create_malformed_error("no moov box"))?;
+        if &header[1] == b"moov" {
+            check_limit("the size in bytes of the moov box", body_length, MAX_MOVIE_BOX_LENGTH)?;
+            let mut body = Vec::new();
+            file.take(body_length).read_to_end(&mut body)?;
+            return Ok(body);
+        }
+    }
+}
+
+/// Returns the timescale of an `mvhd` box, or the track ID of a `tkhd` box.
+fn get_field_after_dates(mut body: &[u8]) -> Result<u32, PackagingError> {
+    let version = body.try_get_u32()?;
+    let _creation_time = get_versioned_field(&mut body, version)?;
+    let _modification_time = get_versioned_field(&mut body, version)?;
+    Ok(body.try_get_u32()?)
+}

@@ -1,0 +1,102 @@
+//! The properties of a source that neither the page's demuxer nor WebCodecs reports.
+
+use std::{
+    io::{self, Read, Seek, SeekFrom},
+    time::Duration,
+};
+
+use anyhow::anyhow;
+use blindcast_packaging::mp4::{MovieTrack, read_movie_tracks};
+use h264_reader::{avcc::AvcDecoderConfigurationRecord, nal::sps::FrameMbsFlags};
+use matroska::Matroska;
+use mp4ameta::{ReadConfig, Tag};
+use serde::{Deserialize, Serialize};
+use tsify::{Ts, Tsify};
+use wasm_bindgen::prelude::*;
+
+use super::{error::StudioResult, input::InputFile};
+
+#[derive(Serialize, Tsify)]
+pub struct ContainerView {
+    chapters: Vec<ChapterStart>,
+    subtitle_count: usize,
+    #[tsify(type = "{ id: number; edit_count: number; end_time: number | undefined }[]")]
+    tracks: Vec<MovieTrack>,
+}
+
+#[derive(Serialize, Deserialize, Tsify)]
+pub(super) struct ChapterStart {
+    /// Microseconds on the source's clock.
+    pub(super) time: i64,
+    pub(super) title: Option<String>,
+}
+
+#[wasm_bindgen(js_name = readContainer)]
+pub fn read_container(file: &InputFile, is_matroska: bool) -> StudioResult<Ts<ContainerView>> {
+    let mut cursor = InputCursor { file, position: 0 };
+    let create_start = |time: Duration, title: Option<&String>| ChapterStart {
+        time: time.as_micros() as i64,
+        title: title.filter(|title| !title.trim().is_empty()).cloned(),
+    };
+    let tracks = if is_matroska { Vec::new() } else { read_movie_tracks(&mut cursor)? };
+    let mut subtitle_count = tracks.iter().filter(|track| track.is_subtitle).count();
+    cursor.rewind()?;
+    let chapters = if is_matroska {
+        let container = Matroska::open(cursor)?;
+        subtitle_count = container.subtitle_tracks().count();
+        let editions = container.chapters;
+        let edition = editions.iter().find(|edition| edition.default).or(editions.first());
+        let chapters = edition.into_iter().flat_map(|edition| &edition.chapters);
+        (chapters.filter(|chapter| !chapter.hidden))
+            .map(|chapter| {
+                create_start(chapter.time_start, chapter.display.first().map(|name| &name.string))
+            })
+            .collect()
+    } else {
+        let config =
+            ReadConfig { read_chapter_list: true, read_chapter_track: true, ..ReadConfig::NONE };
+        let tag = Tag::read_with(&mut cursor, &config)?;
+        // The list holds at most 255 chapters.
+        let chapters =
+            if tag.chapter_track().is_empty() { tag.chapter_list() } else { tag.chapter_track() };
+        chapters.iter().map(|chapter| create_start(chapter.start, Some(&chapter.title))).collect()
+    };
+    Ok(ContainerView { chapters, subtitle_count, tracks }.into_ts()?)
+}
+
+/// `configuration` is the body of an `avcC` box.
+#[wasm_bindgen(js_name = isInterlacedH264)]
+pub fn is_interlaced_h264(configuration: &[u8]) -> StudioResult<bool> {
+    let context = AvcDecoderConfigurationRecord::try_from(configuration)
+        .ok()
+        .and_then(|record| record.create_context().ok())
+        .ok_or_else(|| anyhow!("its H.264 configuration is malformed"))?;
+    Ok(context.sps().any(|sps| !matches!(sps.frame_mbs_flags, FrameMbsFlags::Frames)))
+}
+
+struct InputCursor<'a> {
+    file: &'a InputFile,
+    position: u64,
+}
+
+impl Read for InputCursor<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let end = self.position.saturating_add(buffer.len() as u64);
+        let bytes = self.file.read_range(self.position, end)?;
+        buffer[..bytes.len()].copy_from_slice(&bytes);
+        self.position += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+}
+
+impl Seek for InputCursor<'_> {
+    fn seek(&mut self, target: SeekFrom) -> io::Result<u64> {
+        let position = match target {
+            SeekFrom::Start(position) => Some(position),
+            SeekFrom::Current(offset) => self.position.checked_add_signed(offset),
+            SeekFrom::End(offset) => self.file.content.length.checked_add_signed(offset),
+        };
+        self.position = position.ok_or(io::ErrorKind::InvalidInput)?;
+        Ok(self.position)
+    }
+}

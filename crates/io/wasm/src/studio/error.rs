@@ -1,0 +1,27 @@
+//! Errors as the page receives them.
+
+use blindcast_client_core::owner::UploadError;
+use blindcast_protocol::owner::RequestError;
+use wasm_bindgen::JsValue;
+
+pub struct StudioError(anyhow::Error);
+
+pub(super) type StudioResult<T = ()> = Result<T, StudioError>;
+
+impl<E: Into<anyhow::Error>> From<E> for StudioError {
+    fn from(error: E) -> Self {
+        Self(error.into())
+    }
+}
+
+impl From<StudioError> for JsValue {
+    fn from(StudioError(error): StudioError) -> Self {
+        let converted = js_sys::Error::new(&format!("{error:#}"));
+        if matches!(error.downcast_ref(), Some(UploadError::BaseChanged)) {
+            converted.set_name("BaseChangedError");
+        } else if matches!(error.downcast_ref(), Some(RequestError::Refused(_))) {
+            converted.set_name("RefusedError");
+        }
+        converted.into()
+    }
+}

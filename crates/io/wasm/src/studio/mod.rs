@@ -1,0 +1,24 @@
+//! Studio's keys, requests, segmenting and uploads. The page demuxes, decodes and encodes.
+
+mod container;
+mod environment;
+mod error;
+mod input;
+mod keys;
+mod pack_spool;
+mod planner;
+mod session;
+mod storefront;
+mod tracks;
+mod upload;
+mod views;
+
+pub use self::{
+    container::{is_interlaced_h264, read_container},
+    input::{InputFile, InputReader},
+    keys::{generate_recovery_code, protect_key, read_invitation, unlock_key},
+    planner::FilmPlanner,
+    session::Studio,
+    tracks::TrackSet,
+    upload::Upload,
+};

@@ -1,0 +1,216 @@
+//! An unlocked owner and its requests to the routers.
+
+use std::{cell::RefCell, collections::BTreeMap, pin::pin, rc::Rc, time::Duration};
+
+use anyhow::anyhow;
+use blindcast_authoring::{
+    revision::TitleState,
+    summary::{
+        REQUEST_TIMEOUT, compute_expiry_s, create_mismatch_error, create_timeout_error,
+        extract_summary, issue_link, open_deliverable_title, open_title, read_metadata,
+    },
+};
+use blindcast_client_core::owner::{ClientEvent, OwnerClient, OwnerClientConfig};
+use blindcast_format::{ClusterId, TicketId, TitleId};
+use blindcast_keys::{Link, RootSecret};
+use blindcast_protocol::{
+    RequestId,
+    invitation::InvitationLink,
+    owner::{Request, RequestError, RequestResult, Response, TitleSummary},
+};
+use futures_channel::oneshot;
+use futures_util::future::{Either, select};
+use tsify::{Ts, Tsify};
+use wasm_bindgen::prelude::*;
+
+use super::{
+    environment::Environment,
+    error::StudioResult,
+    views::{HealthView, LinkTerms, OwnedTitle, OwnedTitles},
+};
+use crate::{
+    driver::Driver,
+    host::{Host, generate_random_bytes},
+};
+
+const CLUSTER_STATE_KEY: &str = "cluster";
+
+type Waiters = Rc<RefCell<BTreeMap<RequestId, oneshot::Sender<RequestResult>>>>;
+
+#[wasm_bindgen]
+#[derive(Clone)]
+pub struct Studio {
+    pub(super) owner: RootSecret,
+    pub(super) environment: Environment,
+    pub(super) router_urls: Vec<String>,
+    driver: Rc<Driver<OwnerClient>>,
+    waiters: Waiters,
+}
+
+#[wasm_bindgen]
+impl Studio {
+    pub async fn open(
+        host: Host,
+        environment: Environment,
+        router_urls: Vec<String>,
+        recovery_code: &str,
+    ) -> StudioResult<Studio> {
+        let owner = RootSecret::from_recovery_code(recovery_code)?;
+        let seed = generate_random_bytes();
+        let config = OwnerClientConfig { router_urls, seed, is_relay_only: true };
+        let mut client = OwnerClient::new(&config, owner.derive_signing_key(), host.get_time());
+        client.set_cluster_id(environment.load_state(CLUSTER_STATE_KEY).await?);
+        let waiters = Waiters::default();
+        let event_waiters = waiters.clone();
+        let driver = Driver::start(host, client, move |_, event| {
+            if let ClientEvent::Response { id, result } = event
+                && let Some(sender) = event_waiters.borrow_mut().remove(&id)
+            {
+                let _ = sender.send(result);
+            }
+        });
+        Ok(Self { owner, environment, router_urls: config.router_urls, driver, waiters })
+    }
+
+    #[wasm_bindgen(js_name = getPublicKey)]
+    pub fn get_public_key(&self) -> String {
+        self.owner.derive_signing_key().get_public_key().to_checked_text()
+    }
+
+    /// Ignores the link's addresses, because anyone can write a link.
+    #[wasm_bindgen(js_name = acceptInvitation)]
+    pub async fn accept_invitation(&self, link: &str) -> StudioResult {
+        let invitation = link.parse::<InvitationLink>()?.invitation.into();
+        Ok(self.send_request(Request::Join { invitation }).await.map(drop)?)
+    }
+
+    #[wasm_bindgen(js_name = listTitles)]
+    pub async fn list_titles(&self) -> StudioResult<Ts<OwnedTitles>> {
+        let Response::Titles(summaries) = self.send_request(Request::ListTitles).await? else {
+            return Err(create_mismatch_error().into());
+        };
+        let titles = summaries.iter().map(|summary| {
+            let issuer = open_title(&self.owner, summary)?;
+            Ok(OwnedTitle::new(summary, &issuer.header, read_metadata(&issuer)?))
+        });
+        Ok(OwnedTitles { titles: titles.collect::<StudioResult<_>>()? }.into_ts()?)
+    }
+
+    #[wasm_bindgen(js_name = getHealth)]
+    pub async fn get_health(&self, title_id: &str) -> StudioResult<Ts<HealthView>> {
+        match self.send_request(Request::GetStatus { title: Some(title_id.parse()?) }).await? {
+            Response::Status(status) => Ok(HealthView::from(status).into_ts()?),
+            _ => Err(create_mismatch_error().into()),
+        }
+    }
+
+    #[wasm_bindgen(js_name = createLinkTerms)]
+    pub async fn create_link_terms(
+        &self,
+        title_id: &str,
+        chapter_numbers: Vec<usize>,
+        lifetime_s: Option<u32>,
+    ) -> StudioResult<Ts<LinkTerms>> {
+        let summary = self.fetch_summary(title_id.parse()?).await?;
+        let lifetime = lifetime_s.map(|seconds| Duration::from_secs(seconds.into()));
+        let expires_at = lifetime.map(|lifetime| compute_expiry_s(&summary, lifetime));
+        let ticket_id = TicketId(u64::from_le_bytes(generate_random_bytes())).to_string();
+        Ok(LinkTerms { ticket_id, expires_at, chapter_numbers }.into_ts()?)
+    }
+
+    /// Returns the fragment of a link to the latest revision. Links with equal terms are revoked together.
+    #[wasm_bindgen(js_name = issueLink)]
+    pub async fn issue_link(&self, title_id: &str, terms: Ts<LinkTerms>) -> StudioResult<String> {
+        let LinkTerms { ticket_id, expires_at, chapter_numbers } = terms.to_rust()?;
+        let summary = self.fetch_summary(title_id.parse()?).await?;
+        let issuer = open_deliverable_title(&self.owner, &summary)?;
+        Ok(issue_link(&issuer, &[], &chapter_numbers, ticket_id.parse()?, expires_at)?
+            .to_fragment())
+    }
+
+    /// Returns the ticket ID of `link`, and fails if revoking it for this title would do nothing.
+    #[wasm_bindgen(js_name = findTicket)]
+    pub async fn find_ticket(&self, title_id: &str, link: &str) -> StudioResult<String> {
+        let link: Link = link.parse()?;
+        if !self.fetch_summary(title_id.parse()?).await?.roots.contains(&link.get_root()) {
+            return Err(anyhow!("this is a link to another film: nothing was revoked").into());
+        }
+        Ok(link.ticket.get_unverified_claims().id.to_string())
+    }
+
+    /// Returns whether an archive has recorded the revocation.
+    #[wasm_bindgen(js_name = revokeTicket)]
+    pub async fn revoke_ticket(&self, title_id: &str, ticket_id: &str) -> StudioResult<bool> {
+        let (title, ticket) = (title_id.parse()?, ticket_id.parse()?);
+        match self.send_request(Request::RevokeTicket { title, ticket, delegation: None }).await? {
+            Response::Withdrawn { is_archived } => Ok(is_archived),
+            _ => Err(create_mismatch_error().into()),
+        }
+    }
+
+    #[wasm_bindgen(js_name = deleteTitle)]
+    pub async fn delete_title(&self, title_id: &str) -> StudioResult {
+        let title = title_id.parse()?;
+        let summary = self.fetch_summary(title).await?;
+        let header = open_title(&self.owner, &summary)?.header;
+        let request = Request::DeleteTitleVersion { title, updated: summary.updated };
+        // A deletion that is repeated after a failover finds no title.
+        accept_missing_title(self.send_request(request).await)?;
+        Ok(self
+            .update_title_state(title, |state| state.record_deletion(&header, &summary.roots))
+            .await?)
+    }
+}
+
+impl Studio {
+    async fn send_request(&self, request: Request) -> anyhow::Result<Response> {
+        let (known_cluster, (sender, receiver)) = (self.get_cluster_id(), oneshot::channel());
+        self.driver.call(|client, now| {
+            self.waiters.borrow_mut().insert(client.send_request(now, request), sender)
+        });
+        let timeout = pin!(self.environment.sleep(REQUEST_TIMEOUT));
+        let Either::Left((Ok(result), _)) = select(receiver, timeout).await else {
+            // A request that was reported as failed must not be sent once a router returns.
+            self.waiters.take();
+            return Err(create_timeout_error(self.driver.call(|client, _| {
+                client.cancel_requests();
+                client.describe_delay()
+            })));
+        };
+        if known_cluster.is_none() {
+            self.environment.save_state(CLUSTER_STATE_KEY, &self.get_cluster_id()).await?;
+        }
+        Ok(result?)
+    }
+
+    pub(super) fn get_cluster_id(&self) -> Option<ClusterId> {
+        self.driver.call(|client, _| client.get_cluster_id())
+    }
+
+    pub(super) async fn fetch_summary(&self, title: TitleId) -> anyhow::Result<TitleSummary> {
+        extract_summary(self.send_request(Request::GetTitle { title }).await?, title)
+    }
+
+    pub(super) async fn load_title_state(&self, title: TitleId) -> anyhow::Result<TitleState> {
+        self.environment.load_state(&title.to_string()).await
+    }
+
+    pub(super) async fn update_title_state(
+        &self,
+        title: TitleId,
+        update: impl FnOnce(&mut TitleState),
+    ) -> anyhow::Result<()> {
+        let mut state = self.load_title_state(title).await?;
+        update(&mut state);
+        self.environment.save_state(&title.to_string(), &state).await
+    }
+}
+
+pub(super) fn accept_missing_title<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(error.downcast_ref(), Some(RequestError::TitleNotFound(_))) => {
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}

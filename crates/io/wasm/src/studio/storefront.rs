@@ -1,0 +1,106 @@
+//! Signed requests to the storefront, which the page sends.
+
+use std::time::Duration;
+
+use anyhow::anyhow;
+use blindcast_authoring::summary::open_deliverable_title;
+use blindcast_format::{PublicKey, TitleId};
+use blindcast_keys::DelegatedTitle;
+use blindcast_listing::{
+    Action, ListingChanges, OwnerRequest, Publication, Scope, detect_poster_type, encode_request,
+};
+use serde::Deserialize;
+use tsify::{Ts, Tsify};
+use wasm_bindgen::prelude::*;
+
+use super::{error::StudioResult, session::Studio};
+use crate::host::{generate_random_bytes, get_wall_time};
+
+#[derive(Deserialize, Tsify)]
+#[serde(tag = "kind")]
+pub enum StorefrontCommand {
+    GetSummary,
+    ListRentals,
+    Publish(Box<ListingForm>),
+    Unpublish,
+    /// For the whole film.
+    CreateVouchers {
+        count: u32,
+    },
+}
+
+#[derive(Deserialize, Tsify)]
+pub struct ListingForm {
+    /// The revision that goes on sale, which must be the latest. `None` keeps the one on sale.
+    released_root: Option<String>,
+    name: String,
+    filmmaker: String,
+    description: String,
+    credits: String,
+    currency: String,
+    rental_period_s: u32,
+    /// As `publish --offer` takes them.
+    offers: Vec<String>,
+    #[tsify(type = "Uint8Array | undefined")]
+    poster: Option<bytes::Bytes>,
+}
+
+#[wasm_bindgen]
+impl Studio {
+    #[wasm_bindgen(js_name = signStorefrontRequest)]
+    pub async fn sign_storefront_request(
+        &self,
+        storefront_key: &str,
+        title_id: &str,
+        command: Ts<StorefrontCommand>,
+    ) -> StudioResult<Vec<u8>> {
+        let (storefront, title_id) = (storefront_key.parse()?, title_id.parse()?);
+        let action = match command.to_rust()? {
+            StorefrontCommand::GetSummary => Action::GetSummary,
+            StorefrontCommand::ListRentals => Action::ListRentals,
+            StorefrontCommand::Publish(form) => {
+                Action::Publish(self.create_publication(storefront, title_id, *form).await?.into())
+            }
+            StorefrontCommand::Unpublish => Action::Unpublish,
+            StorefrontCommand::CreateVouchers { count } => {
+                Action::CreateVouchers { scope: Scope::Film, count }
+            }
+        };
+        let (created_at, nonce) = (get_wall_time().to_unix_seconds(), generate_random_bytes());
+        let request = OwnerRequest { storefront, created_at, nonce, title_id, action };
+        Ok(encode_request(&self.owner.derive_signing_key().sign(request)))
+    }
+}
+
+impl Studio {
+    async fn create_publication(
+        &self,
+        storefront: PublicKey,
+        title_id: TitleId,
+        form: ListingForm,
+    ) -> StudioResult<Publication> {
+        form.poster.as_deref().map(detect_poster_type).transpose().map_err(anyhow::Error::msg)?;
+        let offers: Result<_, String> = form.offers.iter().map(|text| text.parse()).collect();
+        let changes = ListingChanges {
+            offers: offers.map_err(anyhow::Error::msg)?,
+            currency: Some(form.currency),
+            rental_period: Some(Duration::from_secs(form.rental_period_s.into())),
+            name: Some(form.name),
+            filmmaker: Some(form.filmmaker),
+            description: Some(form.description),
+            credits: Some(form.credits),
+        };
+        let mut delegated = None;
+        if let Some(root) = form.released_root {
+            let header =
+                open_deliverable_title(&self.owner, &self.fetch_summary(title_id).await?)?.header;
+            if header.get_root() != root.parse()? {
+                return Err(
+                    anyhow!("the film has been edited meanwhile: open this tab again").into()
+                );
+            }
+            delegated = Some(DelegatedTitle::create(&self.owner, &header, storefront, None));
+        }
+        Ok(Publication { delegated, changes, poster: form.poster.map(Vec::from) })
+    }
+}

@@ -1,0 +1,108 @@
+//! Descriptions of invitations, titles and links for the page.
+
+use blindcast_format::VerifiedHeader;
+use blindcast_protocol::owner::{Status, TitleSummary};
+use blindcast_title::{Metadata, Track, TrackKind};
+use serde::{Deserialize, Serialize};
+use tsify::Tsify;
+
+#[derive(Serialize, Tsify)]
+pub struct InvitationView {
+    pub(super) name: String,
+    pub(super) quota_bytes: f64,
+}
+
+#[derive(Serialize, Tsify)]
+pub struct OwnedTitles {
+    pub(super) titles: Vec<OwnedTitle>,
+}
+
+#[derive(Serialize, Tsify)]
+pub(super) struct OwnedTitle {
+    id: String,
+    root: String,
+    name: String,
+    duration_s: f64,
+    stored_bytes: u64,
+    /// Unix time.
+    updated_at: u64,
+    is_taken_down: bool,
+    chapters: Vec<OwnedChapter>,
+    tracks: Vec<OwnedTrack>,
+}
+
+#[derive(Serialize, Tsify)]
+struct OwnedChapter {
+    title: String,
+    start_s: f64,
+}
+
+#[derive(Serialize, Tsify)]
+struct OwnedTrack {
+    name: String,
+    label: String,
+    #[tsify(type = r#""video" | "audio" | "subtitle" | "raw""#)]
+    kind: &'static str,
+    /// Bytes of a raw file, and otherwise 0.
+    length: u64,
+}
+
+impl OwnedTitle {
+    pub(super) fn new(summary: &TitleSummary, header: &VerifiedHeader, metadata: Metadata) -> Self {
+        let chapters = metadata.chapters.iter().map(|chapter| OwnedChapter {
+            title: chapter.title.clone(),
+            start_s: metadata.timeline.get_start_ms(chapter.first_segment) as f64 / 1000.0,
+        });
+        let describe_track = |Track { name, label, kind, .. }| {
+            let (kind, length) = match kind {
+                TrackKind::Video { .. } => ("video", 0),
+                TrackKind::Audio { .. } => ("audio", 0),
+                TrackKind::Subtitle => ("subtitle", 0),
+                TrackKind::Raw { length } => ("raw", length),
+            };
+            OwnedTrack { name, label, kind, length }
+        };
+        Self {
+            id: header.get_title_id().to_string(),
+            root: header.get_root().to_string(),
+            duration_s: metadata.timeline.get_duration_ms() as f64 / 1000.0,
+            stored_bytes: summary.stored_bytes,
+            updated_at: summary.updated.to_unix_seconds(),
+            is_taken_down: summary.is_taken_down,
+            chapters: chapters.collect(),
+            name: metadata.name,
+            tracks: metadata.tracks.into_iter().map(describe_track).collect(),
+        }
+    }
+}
+
+#[derive(Serialize, Tsify)]
+pub struct HealthView {
+    #[tsify(type = r#""safe" | "degraded" | "archive-only" | "lost" | undefined"#)]
+    state: Option<String>,
+    /// Of the data pack that has the fewest.
+    replica_count: usize,
+    holder_count: usize,
+}
+
+impl From<Status> for HealthView {
+    fn from(Status { state, packs, .. }: Status) -> Self {
+        let counts = packs.iter().filter(|pack| !pack.is_parity).map(|pack| pack.holders.len());
+        let holders = packs.iter().flat_map(|pack| &pack.holders);
+        Self {
+            state: state.map(|state| state.to_string()),
+            replica_count: counts.min().unwrap_or(0),
+            holder_count: std::collections::BTreeSet::from_iter(holders).len(),
+        }
+    }
+}
+
+/// What identifies a link, without its keys.
+#[derive(Serialize, Deserialize, Tsify)]
+pub struct LinkTerms {
+    pub(super) ticket_id: String,
+    /// Unix time.
+    pub(super) expires_at: Option<u64>,
+    /// Counted from 1. Empty for the whole title.
+    pub(super) chapter_numbers: Vec<usize>,
+}

@@ -1,0 +1,112 @@
+// Starts Studio, and shows the view that the URL's fragment names.
+
+import { startNodeWorker } from "../driver/node-worker";
+import { createElement, getElement, removeScriptError, setText } from "../shared/dom";
+import { fetchJson } from "../shared/http";
+import { Account } from "./account";
+import { type Content, createBlock, createButton, createText, describeError } from "./controls";
+import { DOWNLOAD_FILE_NAME } from "./originals";
+import { type Session, type StudioConfig, TRANSFER_LOCK_NAME } from "./session";
+import { removeTemporaryFile } from "./spool";
+import { Transfers } from "./transfers";
+import { createEarningsPage } from "./views/earnings";
+import { createFilmPage } from "./views/film";
+import { createLibrary } from "./views/library";
+import type { StudioWorker } from "./worker";
+
+const view = getElement("view", HTMLElement);
+const navigation = getElement("navigation", HTMLElement);
+
+function showError(error: unknown): void {
+  setText("error", describeError(error));
+}
+
+function getInvitationLink(): string | undefined {
+  return location.hash.startsWith("#invitation=") ? location.href : undefined;
+}
+
+async function fetchConfig(): Promise<StudioConfig> {
+  const { router_urls, storefront_url } = await fetchJson<Partial<StudioConfig>>("config.json");
+  if (!Array.isArray(router_urls) || router_urls.length === 0 || !storefront_url) {
+    throw new Error(
+      'config.json must contain a non-empty array "router_urls" and a "storefront_url"',
+    );
+  }
+  return { router_urls, storefront_url };
+}
+
+async function showViews(account: Account, session: Session): Promise<void> {
+  const getPath = () => location.hash.slice(1).split("/");
+  // Only the views that have no form follow a finished transfer, so that no typing is lost.
+  const transfers = new Transfers(session, getElement("transfers", HTMLElement), () => {
+    if (getPath()[0] !== "account" && !getPath()[2]) {
+      void refreshView();
+    }
+  });
+  const createView = async ([section, titleId, tab]: string[]): Promise<Content[]> => {
+    if (section === "account") {
+      return account.createSettings(session);
+    }
+    const context = { session, transfers, refreshView, titles: await session.listTitles() };
+    if (section === "earnings") {
+      return createEarningsPage(context);
+    }
+    return titleId ? createFilmPage(context, titleId, tab) : createLibrary(context);
+  };
+  let latestRefresh = 0;
+  async function refreshView(confirmation = ""): Promise<void> {
+    const refresh = ++latestRefresh;
+    for (const link of navigation.querySelectorAll("a")) {
+      link.ariaCurrent =
+        link.hash && (location.hash || "#films").startsWith(link.hash) ? "page" : null;
+    }
+    view.inert = true;
+    const content = await createView(getPath()).catch((error: unknown) => [
+      createText(describeError(error), "notice danger"),
+      createBlock("row", createButton("Try again", refreshView)),
+    ]);
+    if (refresh === latestRefresh) {
+      const notice = createElement("p", { className: "notice ok", role: "status" }, confirmation);
+      view.replaceChildren(notice, ...content);
+      view.inert = false;
+      notice.scrollIntoView({ block: "center" });
+    }
+  }
+  addEventListener("hashchange", () => void refreshView());
+  navigation.hidden = false;
+  view.replaceChildren(createText("Loading your films…", "loading"));
+  await transfers.showPendingUploads();
+  await refreshView();
+}
+
+async function startStudio(): Promise<void> {
+  if (window.top !== window || !isSecureContext || !("VideoDecoder" in window)) {
+    throw new Error(
+      "Studio needs a window of its own, HTTPS, and a current browser with WebCodecs",
+    );
+  }
+  const worker = startNodeWorker<StudioWorker>(showError);
+  const [config] = await Promise.all([fetchConfig(), worker.api.loadModule()]);
+  const [account, invitationLink] = [new Account(worker, config, view), getInvitationLink()];
+  const session = await account.signIn(invitationLink);
+  if (invitationLink) {
+    // A restored key may not be enrolled yet.
+    await session
+      .listTitles()
+      .catch(() => session.studio.acceptInvitation(invitationLink).catch(showError));
+    history.replaceState(null, "", "#films");
+  }
+  void navigator.locks.request(
+    TRANSFER_LOCK_NAME,
+    { ifAvailable: true },
+    (lock) => lock && removeTemporaryFile(DOWNLOAD_FILE_NAME),
+  );
+  await showViews(account, session);
+}
+
+removeScriptError();
+// A file that is dropped beside the drop zone must not replace the page.
+addEventListener("dragover", (event) => event.preventDefault());
+addEventListener("drop", (event) => event.preventDefault());
+addEventListener("hashchange", () => getInvitationLink() && location.reload());
+startStudio().catch(showError);

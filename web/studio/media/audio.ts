@@ -1,0 +1,254 @@
+// Copies an audio stream if that is proved safe, and otherwise encodes it as Opus.
+
+import {
+  AudioSample,
+  AudioSampleSink,
+  AudioSampleSource,
+  EncodedPacketSink,
+  type InputAudioTrack,
+  NullTarget,
+  OggOutputFormat,
+  Output,
+  Quality,
+} from "mediabunny";
+
+import type { AudioDescription, PacketTable, TrackSet } from "../../generated/studio";
+import { formatError } from "../../shared/format";
+import {
+  addPacket,
+  copyPackets,
+  createPacketTable,
+  describeStream,
+  type PackagingContext,
+  SECOND,
+  toMicroseconds,
+} from "./packets";
+
+/** Browsers do not report the delay of their AAC encoders, and some have none. */
+const ENCODED_CODEC = "opus";
+const OPUS_SAMPLE_RATE = 48_000;
+const BIT_S_PER_CHANNEL = 64_000;
+
+/** Browsers' Opus encoders take no more. */
+const MAX_ENCODED_CHANNEL_COUNT = 2;
+
+/** A larger gap is filled with silence, and a larger overlap is cut. */
+const ALIGNMENT_TOLERANCE_S = 0.02;
+
+/** The encoder adds its delay and pads its last packet. */
+const MAX_ENCODER_PADDING = SECOND / 15;
+
+export interface AudioInput {
+  track: InputAudioTrack;
+  labels: Pick<AudioDescription, "name" | "language" | "title">;
+  /** Source time of the film's start. */
+  origin: number;
+  /** Source time from which an edit list hides the stream. */
+  endTime: number;
+}
+
+interface AudioScan {
+  /** The source time of each decoded block. */
+  times: number[];
+  maxDrift: number;
+  endTime: number;
+  sampleRate: number;
+  channelCount: number;
+}
+
+export async function addAudioTrack(
+  context: PackagingContext,
+  tracks: TrackSet,
+  input: AudioInput,
+): Promise<void> {
+  const [{ spool, notes }, { labels }, duration] = [context, input, tracks.getDuration()];
+  const subject = `Audio${labels.language ? ` (${labels.language})` : ""}`;
+  const scan = await spool.runStep(`scan-${labels.name}`, () =>
+    scanAudio(context, input, duration),
+  );
+  let cause;
+  try {
+    await copyAudio(context, tracks, input, scan);
+    notes.push(`${subject}: copied without loss.`);
+    return;
+  } catch (error) {
+    cause = formatError(error);
+  }
+  const { packets, decoderConfig } = await spool.runStep(`encode-${labels.name}`, () =>
+    encodeAudio(context, input, scan, duration),
+  );
+  const stream = await describeStream(spool, packets, {
+    type: "audio",
+    codec: ENCODED_CODEC,
+    decoderConfig,
+  });
+  const channelCount = decoderConfig.numberOfChannels;
+  tracks.addAudio(
+    { ...labels, codec: ENCODED_CODEC, channel_count: channelCount, max_drift: 0 },
+    stream,
+  );
+  const downmix = channelCount < scan.channelCount ? " and mixed down to stereo" : "";
+  notes.push(`${subject}: re-encoded as Opus${downmix}, because ${cause}.`);
+}
+
+/** Decodes the whole stream. */
+async function scanAudio(
+  { progress }: PackagingContext,
+  { track, origin }: AudioInput,
+  duration: number,
+): Promise<AudioScan> {
+  const packets = createPacketTable();
+  for await (const packet of new EncodedPacketSink(track).packets(undefined, undefined, {
+    metadataOnly: true,
+  })) {
+    addPacket(packets, packet);
+  }
+  const [decodedTimes, countedTimes]: [number[], number[]] = [[], []];
+  let [sampleRate, channelCount, decodedS] = [0, 0, 0];
+  for await (const sample of new AudioSampleSink(track).samples()) {
+    if (
+      sampleRate > 0 &&
+      (sampleRate !== sample.sampleRate || channelCount !== sample.numberOfChannels)
+    ) {
+      throw new Error(`the format of its audio changes at ${decodedS.toFixed(1)} s`);
+    }
+    [sampleRate, channelCount] = [sample.sampleRate, sample.numberOfChannels];
+    decodedTimes.push(toMicroseconds(sample.timestamp));
+    countedTimes.push((decodedTimes[0] ?? 0) + toMicroseconds(decodedS));
+    decodedS += sample.numberOfFrames / sampleRate;
+    sample.close();
+    await progress.report(
+      "Checking the audio",
+      (toMicroseconds(sample.timestamp) - origin) / duration,
+    );
+  }
+  // Decoders count samples and so hide gaps, which only the packets' timestamps show.
+  const times = decodedTimes.length === packets.times.length ? packets.times : decodedTimes;
+  if (!(Math.abs((times.at(-1) ?? NaN) - (packets.times.at(-1) ?? NaN)) <= MAX_ENCODER_PADDING)) {
+    throw new Error("its audio is damaged");
+  }
+  const maxDrift = times.reduce(
+    (max, time, index) => Math.max(max, Math.abs(time - (countedTimes[index] ?? 0))),
+    0,
+  );
+  return { times, maxDrift, endTime: packets.end_time, sampleRate, channelCount };
+}
+
+/** Throws the reason why the stream must be encoded. */
+async function copyAudio(
+  context: PackagingContext,
+  tracks: TrackSet,
+  { track, labels, origin, endTime }: AudioInput,
+  scan: AudioScan,
+): Promise<void> {
+  const [codec, decoderConfig] = [await track.getCodec(), await track.getDecoderConfig()];
+  if (!codec || !decoderConfig || !/^(mp4a\.40\.(2|5|29)|opus)$/.test(decoderConfig.codec)) {
+    throw new Error(`browsers do not all play ${String(codec)} in MP4`);
+  }
+  if (![1, 2, 6].includes(scan.channelCount)) {
+    throw new Error(`browsers do not all play ${scan.channelCount} channels`);
+  }
+  if (
+    scan.endTime > endTime + MAX_ENCODER_PADDING ||
+    (scan.times[0] ?? 0) < origin - 2 * MAX_ENCODER_PADDING
+  ) {
+    throw new Error("a part of it is outside the film");
+  }
+  const packets = await copyPackets(context, track, origin, tracks.getDuration());
+  tracks.addAudio(
+    {
+      ...labels,
+      codec: decoderConfig.codec,
+      channel_count: scan.channelCount,
+      max_drift: scan.maxDrift,
+    },
+    await describeStream(context.spool, packets, { type: "audio", codec, decoderConfig }),
+  );
+}
+
+async function encodeAudio(
+  { spool, progress }: PackagingContext,
+  input: AudioInput,
+  scan: AudioScan,
+  duration: number,
+): Promise<{ packets: PacketTable; decoderConfig: AudioDecoderConfig }> {
+  // The library has a downmix for these counts, and drops channels of the others.
+  if (![1, 2, 4, 6].includes(scan.channelCount)) {
+    throw new Error(`its audio has ${scan.channelCount} channels: expected mono, stereo or 5.1`);
+  }
+  const numberOfChannels = Math.min(scan.channelCount, MAX_ENCODED_CHANNEL_COUNT);
+  const decoderConfig: AudioDecoderConfig = {
+    codec: ENCODED_CODEC,
+    numberOfChannels,
+    sampleRate: OPUS_SAMPLE_RATE,
+  };
+  const packets = createPacketTable();
+  const source = new AudioSampleSource({
+    codec: ENCODED_CODEC,
+    quality: new Quality({ bitrate: numberOfChannels * BIT_S_PER_CHANNEL }),
+    transform: numberOfChannels < scan.channelCount ? { numberOfChannels } : undefined,
+    onEncodedPacket: (packet, metadata) => {
+      decoderConfig.description ??= metadata?.decoderConfig?.description;
+      addPacket(packets, packet, spool.append(packet.data));
+    },
+  });
+  const output = new Output({ format: new OggOutputFormat(), target: new NullTarget() });
+  output.addAudioTrack(source);
+  await output.start();
+  for await (const sample of alignSamples(input, scan, duration)) {
+    await source.add(sample);
+    sample.close();
+    await progress.report("Encoding the audio", toMicroseconds(sample.timestamp) / duration);
+  }
+  await output.finalize();
+  if (Math.abs(packets.end_time - duration) > MAX_ENCODER_PADDING) {
+    throw new Error(
+      `the encoded audio lasts ${packets.end_time / SECOND} s: expected ${duration / SECOND} s`,
+    );
+  }
+  return { packets, decoderConfig };
+}
+
+/** Yields contiguous samples that cover exactly the film, each at its source's time. */
+async function* alignSamples(
+  { track, origin, endTime }: AudioInput,
+  { times, sampleRate, channelCount }: AudioScan,
+  duration: number,
+): AsyncGenerator<AudioSample> {
+  const toPosition = (time: number) => Math.round((time * sampleRate) / SECOND);
+  const endPosition = toPosition(Math.min(duration, endTime - origin));
+  let [position, index] = [0, 0];
+  function* createSilence(targetPosition: number): Generator<AudioSample> {
+    while (position < targetPosition) {
+      const frameCount = Math.min(targetPosition - position, sampleRate);
+      const [data, timestamp] = [
+        new Float32Array(frameCount * channelCount),
+        position / sampleRate,
+      ];
+      yield new AudioSample({
+        data,
+        format: "f32",
+        numberOfChannels: channelCount,
+        sampleRate,
+        timestamp,
+      });
+      position += frameCount;
+    }
+  }
+  for await (const sample of new AudioSampleSink(track).samples()) {
+    let start = toPosition((times[index++] ?? Infinity) - origin);
+    if (position > 0 && Math.abs(start - position) <= ALIGNMENT_TOLERANCE_S * sampleRate) {
+      start = position;
+    }
+    yield* createSilence(Math.min(start, endPosition));
+    const end = Math.min(start + sample.numberOfFrames, endPosition);
+    if (position < end) {
+      const part = sample.trim(position - start, end - start);
+      part.setTimestamp(position / sampleRate);
+      yield part;
+      position = end;
+    }
+    sample.close();
+  }
+  yield* createSilence(toPosition(duration));
+}

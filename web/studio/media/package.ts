@@ -1,0 +1,263 @@
+// Turns a film, an audio file or a subtitle file into segmented tracks.
+
+import {
+  ADTS,
+  CustomSource,
+  FLAC,
+  Input,
+  type InputFormat,
+  type InputTrack,
+  MATROSKA,
+  MP3,
+  MP4,
+  OGG,
+  QTFF,
+  WAVE,
+  WEBM,
+} from "mediabunny";
+
+import {
+  type ContainerView,
+  FilmPlanner,
+  type InputFile,
+  readContainer,
+  TrackSet,
+} from "../../generated/studio";
+import { formatError } from "../../shared/format";
+import { addAudioTrack } from "./audio";
+import {
+  copyPackets,
+  describeStream,
+  type PackagingContext,
+  SECOND,
+  toMicroseconds,
+} from "./packets";
+import { FilmEncoder } from "./video-encoder";
+import { type VideoScan, VideoSource } from "./video-source";
+
+declare class FileReaderSync {
+  readAsText(blob: Blob, encoding: string): string;
+}
+
+const MATROSKA_FORMATS: InputFormat[] = [MATROSKA, WEBM];
+const FILM_FORMATS = [MP4, QTFF, ...MATROSKA_FORMATS];
+const AUDIO_FORMATS = [...FILM_FORMATS, WAVE, FLAC, OGG, MP3, ADTS];
+
+const MAX_DURATION_S = 24 * 3600;
+const MAX_SUBTITLE_FILE_LENGTH = 64 << 20;
+
+/** Audio that exceeds the video by more than these extends the film. */
+const MAX_AUDIO_LEAD = SECOND / 4;
+const MAX_AUDIO_TAIL = SECOND / 10;
+
+/** A file whose streams are this much shorter than it declares is truncated. */
+const MAX_MISSING_DURATION = SECOND;
+
+export interface TrackFile {
+  kind: "subtitle" | "audio";
+  language: string;
+  file: File;
+  /** Of subtitles that have no byte order mark. */
+  encoding: string;
+}
+
+function openInput(file: File, hashed: InputFile, formats: InputFormat[]): Input {
+  const read = (start: number, end: number) => hashed.readRange(start, end);
+  const source = new CustomSource({
+    getSize: () => file.size,
+    read,
+    prefetchProfile: "fileSystem",
+  });
+  return new Input({ source, formats });
+}
+
+/** Returns the source time from which an edit list hides `track`. */
+function getEditEnd(container: ContainerView, track: InputTrack): number {
+  const entry = container.tracks.find(({ id }) => id === track.id);
+  if ((entry?.edit_count ?? 0) > 1) {
+    throw new Error("it has cuts that exist only in its edit list");
+  }
+  return entry?.end_time ?? Infinity;
+}
+
+export async function packageFilm(
+  context: PackagingContext,
+  file: File,
+  hashed: InputFile,
+): Promise<{ tracks: TrackSet; thumbnail?: Blob }> {
+  const { spool, progress, notes } = context;
+  const input = openInput(file, hashed, FILM_FORMATS);
+  if (!(await input.canRead())) {
+    throw new Error("it is not an MP4, MOV, MKV or WebM file");
+  }
+  const videoTrack = await input.getPrimaryVideoTrack();
+  if (videoTrack === null) {
+    throw new Error("it has no video, or is incomplete");
+  }
+  const declaredS = (await input.getDurationFromMetadata([videoTrack])) ?? 0;
+  if (declaredS > MAX_DURATION_S) {
+    throw new Error("it is longer than 24 hours");
+  }
+  const video = await VideoSource.open(videoTrack);
+  const audioTracks = await listAudioTracks(input, notes);
+  const container = readContainer(hashed, MATROSKA_FORMATS.includes(await input.getFormat()));
+  const editEnd = getEditEnd(container, videoTrack);
+  const scan = await spool.runStep("scan", () => video.scan(editEnd, progress));
+
+  const videoEnd = Math.min(scan.packets.end_time, editEnd);
+  let [origin, end] = [scan.frameTimes[0] ?? 0, videoEnd];
+  for (const track of audioTracks) {
+    const audioStart = Math.max(toMicroseconds(await track.getFirstTimestamp()), 0);
+    const audioEnd = Math.min(
+      toMicroseconds(await track.computeDuration()),
+      getEditEnd(container, track),
+    );
+    origin = audioStart < origin - MAX_AUDIO_LEAD ? audioStart : origin;
+    end = audioEnd > end + MAX_AUDIO_TAIL ? audioEnd : end;
+  }
+  // MP4 declares the duration of each stream, and Matroska that of the longest.
+  const actualEnd = container.tracks.length > 0 ? scan.packets.end_time : end;
+  if (actualEnd < toMicroseconds(declaredS) - MAX_MISSING_DURATION) {
+    throw new Error(
+      `it is incomplete: it ends after ${Math.round(actualEnd / SECOND)} of ${Math.round(declaredS)} s`,
+    );
+  }
+  const tag = (await input.getMetadataTags()).title?.trim() ?? "";
+  const name = tag === "" ? file.name.replace(/(?<=.)\.[^.]*$/, "") : tag;
+  const planner = new FilmPlanner(
+    {
+      name,
+      origin,
+      duration: end - origin,
+      frame_times: scan.frameTimes,
+      size: video.size,
+      chapters: container.chapters,
+    },
+    spool.file,
+  );
+  const encoder = new FilmEncoder(context, video, planner, {
+    frameRate: planner.getMeanFrameRate(),
+    needsConversion: scan.conversionCause !== undefined,
+  });
+
+  let tracks;
+  try {
+    const cause = end > videoEnd ? "it ends before the audio" : video.findEncodingCause(scan);
+    if (cause !== undefined) {
+      throw new Error(cause);
+    }
+    tracks = await copyVideo(context, planner, video, scan, origin);
+    notes.unshift("Video: copied without loss.");
+  } catch (cause) {
+    tracks = planner.planEncoding();
+    const { main } = planner.listTargets(tracks);
+    await encoder.addTracks(tracks, [main], "Encoding the video");
+    notes.unshift(`Video: re-encoded at ${main.size.join("x")}, because ${formatError(cause)}.`);
+  }
+  for (const [index, track] of audioTracks.entries()) {
+    const language = await track.getLanguageCode();
+    const labels = {
+      name: index === 0 ? "audio" : `audio:${index + 1}`,
+      language: language === "und" ? undefined : language,
+      title: (await track.getName()) ?? undefined,
+    };
+    await addAudioTrack(context, tracks, {
+      track,
+      labels,
+      origin,
+      endTime: getEditEnd(container, track),
+    });
+  }
+  await encoder.addTracks(tracks, planner.listTargets(tracks).renditions, "Encoding smaller sizes");
+  if (container.subtitle_count > 0) {
+    notes.push("Subtitles inside the file were left out. Add them as files under Edit.");
+  }
+  planner.free();
+  input.dispose();
+  return { tracks, thumbnail: scan.thumbnail };
+}
+
+/** Throws the reason why the video must be encoded. */
+async function copyVideo(
+  context: PackagingContext,
+  planner: FilmPlanner,
+  { track, config }: VideoSource,
+  scan: VideoScan,
+  origin: number,
+): Promise<TrackSet> {
+  const tracks = planner.planCopy(scan.packets);
+  const packets = await copyPackets(context, track, origin, tracks.getDuration());
+  const codec = (await track.getCodec()) ?? "avc";
+  planner.addCopiedVideo(
+    tracks,
+    await describeStream(context.spool, packets, { type: "video", codec, decoderConfig: config }),
+  );
+  return tracks;
+}
+
+/** Returns the streams that the browser can decode, the default one first. */
+async function listAudioTracks(input: Input, notes: string[]) {
+  const primary = await input.getPrimaryAudioTrack();
+  const tracks = [];
+  for (const track of await input.getAudioTracks()) {
+    const codec = (await track.getCodec()) ?? String(await track.getInternalCodecId());
+    if (await track.canDecode()) {
+      tracks.push(track);
+    } else if (track === primary) {
+      throw new Error(`this browser cannot decode its audio (${codec})`);
+    } else {
+      notes.push(
+        `Audio stream ${track.number}: left out, because this browser cannot decode ${codec}.`,
+      );
+    }
+  }
+  return tracks.sort((first, second) => Number(second === primary) - Number(first === primary));
+}
+
+export async function addTrackFile(
+  context: PackagingContext,
+  tracks: TrackSet,
+  { kind, language, file, encoding }: TrackFile,
+  hashFile: () => Promise<InputFile>,
+): Promise<void> {
+  if (!TrackSet.isLanguageTag(language)) {
+    throw new Error(`${language} is not a language tag such as en or pt-BR`);
+  }
+  if (kind === "subtitle") {
+    context.notes.push(tracks.addSubtitles(language, readSubtitles(file, encoding)));
+    return;
+  }
+  const input = openInput(file, await hashFile(), AUDIO_FORMATS);
+  const [track] = (await input.canRead()) ? await listAudioTracks(input, []) : [];
+  if (track === undefined) {
+    throw new Error("it is not a WAV, FLAC, MP3, AAC or Opus file");
+  }
+  const origin = Math.max(toMicroseconds(await track.getFirstTimestamp()), 0);
+  const labels = { name: `audio:${language}`, language, title: undefined };
+  await addAudioTrack(context, tracks, { track, labels, origin, endTime: Infinity });
+  const [actualS, expectedS] = [
+    (await track.computeDuration()) - origin / SECOND,
+    tracks.getDuration() / SECOND,
+  ];
+  if (Math.abs(actualS - expectedS) > 1) {
+    context.notes.push(
+      `Its ${actualS.toFixed(1)} s were cut or padded to the film's ${expectedS.toFixed(1)} s.`,
+    );
+  }
+}
+
+function readSubtitles(file: File, encoding: string): string {
+  if (file.size > MAX_SUBTITLE_FILE_LENGTH) {
+    throw new Error(`it is larger than ${MAX_SUBTITLE_FILE_LENGTH} bytes`);
+  }
+  const text = new FileReaderSync().readAsText(file, encoding);
+  const lineIndex = text
+    .split("\n")
+    .findIndex((line) => line.includes("\ufffd") || line.includes(":\0"));
+  if (lineIndex >= 0) {
+    throw new Error(
+      `line ${lineIndex + 1} is not valid ${encoding}: choose its text encoding, or save it as UTF-8`,
+    );
+  }
+  return text;
+}

@@ -1,0 +1,101 @@
+// Tables of encoded packets, and the MP4 headers that describe their streams.
+
+import {
+  BufferTarget,
+  type AudioCodec,
+  EncodedAudioPacketSource,
+  EncodedPacket,
+  EncodedPacketSink,
+  EncodedVideoPacketSource,
+  type InputTrack,
+  Mp4OutputFormat,
+  Output,
+  type VideoCodec,
+} from "mediabunny";
+
+import type { PacketTable, SpooledStream } from "../../generated/studio";
+import type { ProgressReporter } from "../progress";
+import type { Spool } from "../spool";
+
+/** Microseconds, the unit of every time in this directory unless its name says otherwise. */
+export const SECOND = 1_000_000;
+
+export interface PackagingContext {
+  spool: Spool;
+  progress: ProgressReporter;
+  /** One line for the uploader about each stream. */
+  notes: string[];
+}
+
+export function toMicroseconds(seconds: number): number {
+  return Math.round(seconds * SECOND);
+}
+
+export function createPacketTable(): PacketTable {
+  return { times: [], lengths: [], is_key: [], offsets: [], end_time: 0 };
+}
+
+export function addPacket(table: PacketTable, packet: EncodedPacket, offset = 0, origin = 0): void {
+  const time = toMicroseconds(packet.timestamp) - origin;
+  table.times.push(time);
+  table.lengths.push(packet.byteLength);
+  table.is_key.push(packet.type === "key");
+  table.offsets.push(offset);
+  table.end_time = Math.max(table.end_time, time + toMicroseconds(packet.duration));
+}
+
+export function joinPacketTables(tables: PacketTable[]): PacketTable {
+  return {
+    times: tables.flatMap((table) => table.times),
+    lengths: tables.flatMap((table) => table.lengths),
+    is_key: tables.flatMap((table) => table.is_key),
+    offsets: tables.flatMap((table) => table.offsets),
+    end_time: tables.at(-1)?.end_time ?? 0,
+  };
+}
+
+/** Appends the packets of `track` to the spool, and returns them in film time. */
+export function copyPackets(
+  { spool, progress }: PackagingContext,
+  track: InputTrack,
+  origin: number,
+  duration: number,
+): Promise<PacketTable> {
+  return spool.runStep(`copy-${track.id}`, async () => {
+    const table = createPacketTable();
+    for await (const packet of new EncodedPacketSink(track).packets()) {
+      addPacket(table, packet, spool.append(packet.data), origin);
+      await progress.report(`Preparing the ${track.type}`, table.end_time / duration);
+    }
+    return table;
+  });
+}
+
+type StreamFormat =
+  | { type: "video"; codec: VideoCodec; decoderConfig: VideoDecoderConfig }
+  | { type: "audio"; codec: AudioCodec; decoderConfig: AudioDecoderConfig };
+
+/** Muxes the first packet, so that the library writes the stream's sample description. */
+export async function describeStream(
+  spool: Spool,
+  packets: PacketTable,
+  format: StreamFormat,
+): Promise<SpooledStream> {
+  const data = new Uint8Array(packets.lengths[0] ?? 0);
+  spool.file.readExact(packets.offsets[0] ?? 0, data);
+  const [packet, target] = [new EncodedPacket(data, "key", 0, 1), new BufferTarget()];
+  const output = new Output({ format: new Mp4OutputFormat({ fastStart: "fragmented" }), target });
+  if (format.type === "video") {
+    const source = new EncodedVideoPacketSource(format.codec);
+    output.addVideoTrack(source);
+    await output.start();
+    await source.add(packet, format);
+  } else {
+    const source = new EncodedAudioPacketSource(format.codec);
+    output.addAudioTrack(source);
+    await output.start();
+    await source.add(packet, format);
+  }
+  await output.finalize();
+  return { initialization: new Uint8Array(target.buffer ?? new ArrayBuffer()), packets };
+}

@@ -1,0 +1,210 @@
+// Decodes a source's video, and finds what prevents copying it.
+
+import {
+  type EncodedPacket,
+  EncodedPacketSink,
+  type InputVideoTrack,
+  VideoSample,
+} from "mediabunny";
+
+import { isInterlacedH264, type PacketTable } from "../../generated/studio";
+import type { ProgressReporter } from "../progress";
+import { addPacket, createPacketTable, SECOND, toMicroseconds } from "./packets";
+
+/** Packets and frames in the decoder's queues. Hardware decoders have few output buffers. */
+const MAX_QUEUE_LENGTH = 3;
+
+/** Untagged video counts as BT.601 up to this size, and as BT.709 above. */
+const MAX_STANDARD_DEFINITION = { longSide: 1279, shortSide: 576 };
+
+/** The matrices and primaries that browsers display correctly. */
+const STANDARD_COLORS: unknown[] = ["bt709", "smpte170m", "bt470bg"];
+
+const THUMBNAIL_SIZE = [640, 360] as const;
+const THUMBNAIL_POSITION_RATIO = 0.3;
+
+/** H.264 Baseline, Main and High, and the 8-bit 4:2:0 profiles of VP9 and AV1. */
+const COPIED_CODEC_PATTERN = /^(avc1\.(42|4d|64)|vp09\.00\.|av01\.0\.\d+[MH]\.08)/i;
+
+export interface VideoScan {
+  packets: PacketTable;
+  /** The sorted times of the frames that the film shows. */
+  frameTimes: number[];
+  /** Why frames must be converted before they are encoded. */
+  conversionCause?: string;
+  thumbnail?: Blob;
+}
+
+export class VideoSource {
+  private constructor(
+    readonly track: InputVideoTrack,
+    readonly config: VideoDecoderConfig,
+    /** Upright, in square pixels. */
+    readonly size: [number, number],
+    readonly orientation: Pick<VideoSample, "rotation" | "flip">,
+  ) {}
+
+  /** Throws for video that a browser cannot decode, or cannot convert correctly. */
+  static async open(track: InputVideoTrack): Promise<VideoSource> {
+    const config = await track.getDecoderConfig();
+    if (config === null || !(await VideoDecoder.isConfigSupported(config)).supported) {
+      const codec = (await track.getCodec()) ?? String(await track.getInternalCodecId());
+      throw new Error(`this browser cannot decode its video (${codec})`);
+    }
+    const { matrix, primaries, transfer, fullRange } = await track.getColorSpace();
+    if (
+      ["pq", "hlg"].includes(String(transfer)) ||
+      /^dv/.test(String(await track.getInternalCodecId()))
+    ) {
+      throw new Error("it is HDR, which a browser cannot tone-map reliably");
+    }
+    if ((await track.getCodec()) === "avc" && isInterlacedH264(config.description as Uint8Array)) {
+      throw new Error("it is interlaced, and a browser cannot deinterlace");
+    }
+    const sides = [await track.getCodedWidth(), await track.getCodedHeight()];
+    const isStandardDefinition =
+      Math.max(...sides) <= MAX_STANDARD_DEFINITION.longSide &&
+      Math.min(...sides) <= MAX_STANDARD_DEFINITION.shortSide;
+    const colorSpace: VideoColorSpaceInit = {
+      matrix: matrix ?? (isStandardDefinition ? "smpte170m" : "bt709"),
+      primaries: primaries ?? "bt709",
+      transfer: transfer ?? "bt709",
+      fullRange: fullRange ?? false,
+    };
+    return new VideoSource(
+      track,
+      { ...config, colorSpace },
+      [await track.getDisplayWidth(), await track.getDisplayHeight()],
+      { rotation: await track.getRotation(), flip: await track.getFlip() },
+    );
+  }
+
+  /** Decodes the whole stream. An edit list hides the frames before time 0 and from `endTime` on. */
+  async scan(endTime: number, progress: ProgressReporter): Promise<VideoScan> {
+    const scan: VideoScan = { packets: createPacketTable(), frameTimes: [] };
+    const duration = Math.min(endTime, toMicroseconds(await this.track.computeDuration()));
+    const formats = new Set<string>();
+    for await (const frame of this.decodeFrames(undefined, (packet) =>
+      addPacket(scan.packets, packet),
+    )) {
+      const time = frame.timestamp;
+      if (time >= 0 && time < endTime) {
+        if (time <= (scan.frameTimes.at(-1) ?? -1)) {
+          throw new Error(`its timestamps do not increase at ${(time / SECOND).toFixed(1)} s`);
+        }
+        scan.frameTimes.push(time);
+        formats.add(JSON.stringify([frame.displayWidth, frame.displayHeight, frame.colorSpace]));
+        scan.conversionCause ??=
+          formats.size > 1 ? "its size or color space changes" : this.#findConversionCause(frame);
+        if (time >= duration * THUMBNAIL_POSITION_RATIO) {
+          scan.thumbnail ??= await this.#createThumbnail(frame);
+        }
+      }
+      frame.close();
+      await progress.report("Checking every frame", time / duration);
+    }
+    return scan;
+  }
+
+  /** Returns the reason, apart from timing, why the stream cannot be copied. */
+  findEncodingCause({ conversionCause, packets, frameTimes }: VideoScan): string | undefined {
+    const { codec, codedWidth = 0, codedHeight = 0 } = this.config;
+    if (!COPIED_CODEC_PATTERN.test(codec)) {
+      return `browsers do not all play ${codec}`;
+    }
+    if (codedWidth % 2 === 1 || codedHeight % 2 === 1) {
+      return `its size ${codedWidth}x${codedHeight} is odd`;
+    }
+    return packets.times.length === frameTimes.length
+      ? conversionCause
+      : "some of its frames are hidden or damaged";
+  }
+
+  /** Yields frames from a keyframe before `startTime`. The caller closes them. */
+  async *decodeFrames(
+    startTime?: number,
+    visitPacket?: (packet: EncodedPacket) => void,
+  ): AsyncGenerator<VideoFrame, undefined> {
+    const sink = new EncodedPacketSink(this.track);
+    const frames: VideoFrame[] = [];
+    let failure: Error | undefined;
+    let resume: (() => void) | undefined;
+    const decoder = new VideoDecoder({
+      output: (frame) => frames.push(frame),
+      error: (cause) => {
+        failure = new Error(`its video is damaged (${cause.message})`);
+        resume?.();
+      },
+    });
+    decoder.ondequeue = () => resume?.();
+    decoder.configure(this.config);
+    try {
+      const options = { verifyKeyPackets: true };
+      const start = startTime ? await sink.getKeyPacket((startTime + 1) / SECOND, options) : null;
+      let hasKeyframe = false;
+      for await (const packet of sink.packets(start ?? undefined)) {
+        visitPacket?.(packet);
+        const type = packet.type === "key" ? await this.track.determinePacketType(packet) : "delta";
+        hasKeyframe ||= type !== "delta";
+        if (hasKeyframe) {
+          const timestamp = toMicroseconds(packet.timestamp);
+          decoder.decode(
+            new EncodedVideoChunk({ type: type ?? "key", timestamp, data: packet.data }),
+          );
+        }
+        while (frames.length > 0 || decoder.decodeQueueSize > MAX_QUEUE_LENGTH) {
+          const frame = frames.shift();
+          if (frame === undefined) {
+            await new Promise<void>((resolve) => (resume = resolve));
+          } else {
+            yield frame;
+          }
+        }
+      }
+      await decoder.flush();
+      for (let frame; (frame = frames.shift());) {
+        yield frame;
+      }
+    } catch (error) {
+      throw failure ?? error;
+    } finally {
+      frames.forEach((frame) => frame.close());
+      if (decoder.state !== "closed") {
+        decoder.close();
+      }
+    }
+  }
+
+  /** Draws `frame` upright and in sRGB, with black borders if its shape differs. */
+  drawFrame(frame: VideoFrame, canvas: OffscreenCanvas): void {
+    const context = canvas.getContext("2d", { alpha: false });
+    if (context === null) {
+      throw new Error("this browser has no canvas");
+    }
+    context.imageSmoothingQuality = "high";
+    context.fillRect(0, 0, canvas.width, canvas.height);
+    const sample = new VideoSample(frame.clone());
+    sample.drawWithFit(context, { fit: "contain", ...this.orientation });
+    sample.close();
+  }
+
+  #createThumbnail(frame: VideoFrame): Promise<Blob> {
+    const canvas = new OffscreenCanvas(...THUMBNAIL_SIZE);
+    this.drawFrame(frame, canvas);
+    return canvas.convertToBlob({ type: "image/jpeg" });
+  }
+
+  #findConversionCause({ format, colorSpace }: VideoFrame): string | undefined {
+    if (this.orientation.rotation !== 0 || this.orientation.flip) {
+      return "it is rotated or mirrored";
+    }
+    if (format !== "I420" && format !== "NV12" && !COPIED_CODEC_PATTERN.test(this.config.codec)) {
+      return "its pixels are not 8-bit 4:2:0";
+    }
+    const colors = colorSpace.matrix === "rgb" ? this.config.colorSpace : colorSpace;
+    const isStandard = [colors?.matrix, colors?.primaries].every((name) =>
+      STANDARD_COLORS.includes(name),
+    );
+    return isStandard && !colors?.fullRange ? undefined : "browsers do not all display its colors";
+  }
+}

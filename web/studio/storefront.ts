@@ -1,0 +1,76 @@
+// The member's signed requests to the storefront.
+
+import type { StorefrontCommand } from "../generated/studio";
+import { fetchJson } from "../shared/http";
+import type { Session } from "./session";
+
+export interface Listing {
+  name: string;
+  filmmaker: string;
+  description: string;
+  credits: string;
+  currency: string;
+  rental_period_s: number;
+  poster_url: string | null;
+  offers: { scope: string; amount: string | null }[];
+}
+
+export interface Summary {
+  merkle_root: string | null;
+  paid_rental_count: number;
+  is_listed: boolean;
+  listing: Listing | null;
+}
+
+export interface Earnings {
+  month: string;
+  currency: string;
+  payment_count: number;
+  gross: string;
+  refunded: string;
+  net: string;
+}
+
+export interface Sales {
+  rentals: {
+    id: number;
+    scope: string;
+    source: string;
+    created_at: number;
+    expires_at: number;
+    is_revoked: boolean;
+  }[];
+  due_refunds: { order: string; price: string; reason: string }[];
+  earnings: Earnings[];
+}
+
+interface Replies {
+  GetSummary: Summary;
+  ListRentals: Sales;
+  CreateVouchers: { codes: string[] };
+  Publish: unknown;
+  Unpublish: unknown;
+}
+
+/** Covers a poster of the largest size on a slow uplink. */
+const REQUEST_TIMEOUT_MS = 120_000;
+
+export async function sendCommand<Command extends StorefrontCommand>(
+  { studio, storefrontUrl }: Session,
+  titleId: string,
+  command: Command,
+): Promise<Replies[Command["kind"]]> {
+  const { public_key: key } = await fetchJson<{ public_key: string }>(
+    `${storefrontUrl.href}config.json`,
+  );
+  const body = (await studio.signStorefrontRequest(
+    key,
+    titleId,
+    command,
+  )) as Uint8Array<ArrayBuffer>;
+  return fetchJson(`${storefrontUrl.href}api/owner`, {
+    method: "POST",
+    body,
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+}

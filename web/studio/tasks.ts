@@ -1,0 +1,233 @@
+// The tasks that move data. Each runs in a worker of its own, so terminating that worker pauses it.
+
+import {
+  type Host,
+  type InputFile,
+  InputReader,
+  type Studio,
+  type TitleEdit,
+  Upload,
+  Viewer,
+} from "../generated/studio";
+import { formatError } from "../shared/format";
+import { addTrackFile, packageFilm, type TrackFile } from "./media/package";
+import type { ProgressReporter } from "./progress";
+import { Records } from "./records";
+import { discardSteps, Spool, TemporaryFile } from "./spool";
+import { createOriginalLabel, DOWNLOAD_FILE_NAME } from "./originals";
+
+export type Task =
+  | { kind: "film"; file: File; keepsOriginal: boolean; expectedTitleId?: string }
+  | { kind: "original"; file: File; filmId: string }
+  | { kind: "edit"; titleId: string; edit: TitleEdit; track?: TrackFile }
+  | { kind: "download"; titleId: string; length: number };
+
+export interface TaskResult {
+  titleId: string;
+  notes: string[];
+  file?: File;
+}
+
+export interface TaskContext {
+  studio: Studio;
+  host: Host;
+  routerUrls: string[];
+  progress: ProgressReporter;
+}
+
+const PROGRESS_INTERVAL_MS = 250;
+
+/** Segments that a download reads at a time. */
+const DOWNLOAD_CONCURRENCY = 8;
+const RAW_SEGMENT_LENGTH = 1 << 20;
+const DOWNLOAD_LINK_LIFETIME_S = 7 * 24 * 3600;
+
+const UPLOAD_STAGES = {
+  Preparing: "Contacting the cooperative",
+  Hashing: "Comparing with the saved film",
+  Sending: "Uploading",
+  Confirming: "Confirming three copies",
+  Archiving: "Waiting for the archive",
+};
+
+const EXPORT_ADVICE =
+  "Export it as an MP4 with H.264 video (progressive, Rec. 709, up to 10 Mbit/s, a keyframe " +
+  "every 2 seconds) and AAC audio, and upload that. You can still keep this file with the film as its original.";
+
+export async function executeTask(context: TaskContext, task: Task): Promise<TaskResult> {
+  if (task.kind === "download") {
+    return downloadOriginal(context, task);
+  }
+  const packs = await TemporaryFile.open(task.kind === "edit" ? "edit-packs" : "packs");
+  try {
+    switch (task.kind) {
+      case "film":
+        return await uploadFilm(context, packs, task);
+      case "original":
+        return await uploadOriginal(context, packs, task);
+      case "edit":
+        return await editTitle(context, packs, task);
+    }
+  } finally {
+    await packs.remove();
+  }
+}
+
+declare class FileReaderSync {
+  readAsArrayBuffer(blob: Blob): ArrayBuffer;
+}
+
+async function hashFile(
+  { studio, progress }: TaskContext,
+  file: File,
+  kind: string,
+): Promise<InputFile> {
+  const readExact = (offset: number, buffer: Uint8Array) => {
+    const slice = file.slice(offset, offset + buffer.length);
+    buffer.set(new Uint8Array(new FileReaderSync().readAsArrayBuffer(slice)));
+  };
+  const reader = new InputReader(studio, { readExact }, file.size, kind);
+  let hashed;
+  while (!(hashed = reader.hashBlock())) {
+    await progress.report("Reading the file", reader.getOffset() / file.size);
+  }
+  return hashed;
+}
+
+/** Returns whether the revision is saved. Otherwise the upload needs its source. */
+async function runUpload({ progress }: TaskContext, upload: Upload): Promise<boolean> {
+  const timer = setInterval(() => {
+    const {
+      stage,
+      completed_bytes: completedBytes,
+      total_bytes: totalBytes,
+    } = upload.getProgress();
+    void progress.report(UPLOAD_STAGES[stage], completedBytes / totalBytes);
+  }, PROGRESS_INTERVAL_MS);
+  return upload.runJobs().finally(() => clearInterval(timer));
+}
+
+async function finishUpload(context: TaskContext, upload: Upload): Promise<void> {
+  while (!(await runUpload(context, upload))) {
+    // The request for the source was queued before the source was set.
+  }
+}
+
+/** Returns what to do about a failure that is the computer's and not the film's. */
+function describeStorageFailure(error: unknown): string | undefined {
+  if (String(error).includes("QuotaExceededError")) {
+    return "The browser has no room to prepare the film. Free some disk space, and resume.";
+  }
+  return /NotReadableError|NotFoundError|changed during the upload/.test(String(error))
+    ? "The file was changed or moved during the upload. Nothing was saved."
+    : undefined;
+}
+
+async function uploadFilm(
+  context: TaskContext,
+  packs: TemporaryFile,
+  { file, keepsOriginal, expectedTitleId }: Task & { kind: "film" },
+): Promise<TaskResult> {
+  const { studio, host, progress } = context;
+  const [hashed, records] = [
+    await hashFile(context, file, "film"),
+    new Records(studio.getPublicKey()),
+  ];
+  const titleId = hashed.getTitleId();
+  if (titleId !== (expectedTitleId ?? titleId)) {
+    throw new Error("This is not the file of the unfinished upload, or it has been changed.");
+  }
+  await records.set("pending", titleId, { titleId, fileName: file.name, keepsOriginal });
+  const upload = await Upload.startFile(studio, host, packs, hashed);
+  const notes: string[] = [];
+  if (await runUpload(context, upload)) {
+    notes.push("This file is already saved, so nothing was sent again.");
+  } else {
+    const spool = new Spool(await TemporaryFile.open(titleId), records);
+    const { tracks, thumbnail } = await packageFilm({ spool, progress, notes }, file, hashed).catch(
+      async (cause: unknown) => {
+        const advice = describeStorageFailure(cause);
+        if (advice === undefined) {
+          spool.file.handle.close();
+          await discardSteps(records, titleId);
+          await records.delete("pending", titleId);
+        }
+        throw new Error(
+          advice ?? `Studio cannot use this file: ${formatError(cause)}. ${EXPORT_ADVICE}`,
+        );
+      },
+    );
+    if (thumbnail) {
+      await records.set("thumbnail", titleId, thumbnail);
+    }
+    upload.setFilm(tracks);
+    await finishUpload(context, upload);
+    spool.file.handle.close();
+  }
+  await discardSteps(records, titleId);
+  return { titleId, notes };
+}
+
+async function uploadOriginal(
+  context: TaskContext,
+  packs: TemporaryFile,
+  { file, filmId }: Task & { kind: "original" },
+): Promise<TaskResult> {
+  const hashed = await hashFile(context, file, "raw");
+  const upload = await Upload.startFile(context.studio, context.host, packs, hashed);
+  if (!(await runUpload(context, upload))) {
+    upload.setRawFile(hashed, file.name, createOriginalLabel(filmId));
+    await finishUpload(context, upload);
+  }
+  return { titleId: hashed.getTitleId(), notes: [] };
+}
+
+async function editTitle(
+  context: TaskContext,
+  packs: TemporaryFile,
+  { titleId, edit, track }: Task & { kind: "edit" },
+): Promise<TaskResult> {
+  const { studio, host, progress } = context;
+  const spool = new Spool(await TemporaryFile.open("edit"));
+  const notes: string[] = [];
+  try {
+    const upload = await Upload.startEdit(studio, host, packs, titleId);
+    const tracks = upload.createTrackSet(spool.file);
+    if (track) {
+      const hashTrack = () => hashFile(context, track.file, track.kind);
+      await addTrackFile({ spool, progress, notes }, tracks, track, hashTrack).catch(
+        (cause: unknown) => {
+          throw new Error(`Studio cannot use ${track.file.name}: ${formatError(cause)}`);
+        },
+      );
+    }
+    upload.setEdit(edit, tracks);
+    await finishUpload(context, upload);
+    return { titleId, notes };
+  } finally {
+    await spool.file.remove();
+  }
+}
+
+async function downloadOriginal(
+  { studio, host, routerUrls, progress }: TaskContext,
+  { titleId, length }: Task & { kind: "download" },
+): Promise<TaskResult> {
+  const viewer = new Viewer(host, routerUrls);
+  viewer.allowPeers(false);
+  const terms = await studio.createLinkTerms(titleId, new Uint32Array(), DOWNLOAD_LINK_LIFETIME_S);
+  await viewer.open(await studio.issueLink(titleId, terms));
+  const output = await TemporaryFile.open(DOWNLOAD_FILE_NAME);
+  output.handle.truncate(0);
+  let [nextIndex, completedBytes] = [0, 0];
+  const readSegments = async () => {
+    for (let id; (id = nextIndex++) * RAW_SEGMENT_LENGTH < length;) {
+      const bytes = await viewer.readChunk(0, id, false);
+      output.writeAll(id * RAW_SEGMENT_LENGTH, bytes);
+      await progress.report("Downloading", (completedBytes += bytes.length) / length);
+    }
+  };
+  await Promise.all(Array.from({ length: DOWNLOAD_CONCURRENCY }, readSegments));
+  output.handle.close();
+  return { titleId, notes: [], file: await output.entry.getFile() };
+}

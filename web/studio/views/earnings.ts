@@ -1,0 +1,148 @@
+// Rentals and earnings, of one film or of all.
+
+import type { OwnedTitle } from "../../generated/studio";
+import { createElement } from "../../shared/dom";
+import {
+  type Content,
+  createBadge,
+  createCard,
+  createStatistics,
+  createTable,
+  createText,
+  formatDate,
+} from "../controls";
+import { isRawFile } from "../originals";
+import type { Session } from "../session";
+import { type Earnings, type Sales, sendCommand } from "../storefront";
+import type { ViewContext } from "./context";
+import { listScopes } from "./publisher";
+
+const MAX_LISTED_RENTAL_COUNT = 200;
+const EARNINGS_HEADINGS = ["Month", "Payments", "Paid", "Refunded", "Earned"];
+const FEE_NOTE =
+  "Amounts are what viewers paid, before any fees of the payment provider or the cooperative.";
+
+async function fetchSales(session: Session, titleId: string): Promise<Sales> {
+  const { merkle_root: publishedRoot } = await sendCommand(session, titleId, {
+    kind: "GetSummary",
+  });
+  return publishedRoot === null
+    ? { rentals: [], due_refunds: [], earnings: [] }
+    : sendCommand(session, titleId, { kind: "ListRentals" });
+}
+
+function formatMoney(amount: number | string, currency: string): string {
+  return Number(amount).toLocaleString(undefined, {
+    style: "currency",
+    currency,
+    maximumFractionDigits: 3,
+  });
+}
+
+function createTotals(sales: Sales[]): HTMLElement {
+  const [earnings, rentals] = [
+    sales.flatMap((sale) => sale.earnings),
+    sales.flatMap((sale) => sale.rentals),
+  ];
+  const totals = new Map<string, number>();
+  earnings.forEach(({ currency, net }) =>
+    totals.set(currency, (totals.get(currency) ?? 0) + Number(net)),
+  );
+  return createStatistics({
+    Earned:
+      Array.from(totals, ([currency, amount]) => formatMoney(amount, currency)).join(" + ") || "0",
+    Payments: String(earnings.reduce((sum, row) => sum + row.payment_count, 0)),
+    "Active rentals": String(rentals.filter(isActive).length),
+  });
+}
+
+function isActive(rental: Sales["rentals"][number]): boolean {
+  return !rental.is_revoked && rental.expires_at * 1000 > Date.now();
+}
+
+function listEarningsCells({
+  month,
+  payment_count: count,
+  gross,
+  refunded,
+  net,
+  currency,
+}: Earnings): string[] {
+  const monthName = new Date(month).toLocaleDateString(undefined, {
+    year: "numeric",
+    month: "long",
+    timeZone: "UTC",
+  });
+  return [
+    monthName,
+    String(count),
+    ...[gross, refunded, net].map((amount) => formatMoney(amount, currency)),
+  ];
+}
+
+export async function createFilmSales(
+  { session }: ViewContext,
+  film: OwnedTitle,
+): Promise<Content[]> {
+  const sales = await fetchSales(session, film.id);
+  if (sales.rentals.length + sales.earnings.length === 0) {
+    return [
+      createText(
+        "No rentals yet. They appear here once the film is published and rented.",
+        "empty-state",
+      ),
+    ];
+  }
+  const labels = listScopes(film);
+  const rentalRows = sales.rentals
+    .slice(0, MAX_LISTED_RENTAL_COUNT)
+    .map((rental) => [
+      formatDate(rental.created_at),
+      labels.get(rental.scope) ?? rental.scope,
+      rental.source,
+      formatDate(rental.expires_at),
+      isActive(rental)
+        ? createBadge("Active", "ok")
+        : createBadge(rental.is_revoked ? "Refunded or revoked" : "Ended"),
+    ]);
+  return [
+    createTotals([sales]),
+    ...sales.due_refunds.map(({ order, price, reason }) =>
+      createText(`A refund of ${price} is due for order ${order}: ${reason}.`, "notice warning"),
+    ),
+    createCard(
+      "Earnings",
+      createTable(EARNINGS_HEADINGS, sales.earnings.map(listEarningsCells)),
+      createText(FEE_NOTE, "muted small"),
+    ),
+    createCard(
+      "Latest rentals",
+      createTable(["Started", "Rented", "By", "Until", "State"], rentalRows),
+    ),
+  ];
+}
+
+export async function createEarningsPage({ session, titles }: ViewContext): Promise<Content[]> {
+  const films = titles.filter((title) => !isRawFile(title));
+  const sales = await Promise.all(
+    films.map(async (film) => ({ film, ...(await fetchSales(session, film.id)) })),
+  );
+  const rows = sales
+    .flatMap(({ film, earnings }) => earnings.map((row) => ({ film, ...row })))
+    .sort((first, second) => second.month.localeCompare(first.month))
+    .map((row) => [
+      createElement("a", { href: `#films/${row.film.id}/rentals`, dir: "auto" }, row.film.name),
+      ...listEarningsCells(row),
+    ]);
+  return [
+    createElement("h1", {}, "Earnings"),
+    createTotals(sales),
+    rows.length > 0
+      ? createCard("By film and month", createTable(["Film", ...EARNINGS_HEADINGS], rows))
+      : createText("No payments yet.", "empty-state"),
+    createText(
+      `${FEE_NOTE} Deleted films appear only in the cooperative's monthly statement.`,
+      "muted small",
+    ),
+  ];
+}

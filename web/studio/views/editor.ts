@@ -1,0 +1,155 @@
+// A film's name, chapter names and tracks. An edit needs no video file.
+
+import type { OwnedTitle, TitleEdit } from "../../generated/studio";
+import { createElement } from "../../shared/dom";
+import { formatTime } from "../../shared/format";
+import {
+  type Content,
+  createBlock,
+  createCard,
+  createField,
+  createForm,
+  createSelect,
+  createText,
+} from "../controls";
+import type { TrackFile } from "../media/package";
+import type { Progress } from "../progress";
+import type { ViewContext } from "./context";
+
+const TEXT_ENCODINGS = {
+  "UTF-8": "Unicode",
+  "windows-1252": "Western European",
+  "windows-1250": "Central European",
+  "windows-1251": "Cyrillic",
+  "windows-1253": "Greek",
+  "windows-1254": "Turkish",
+  "windows-1255": "Hebrew",
+  "windows-1256": "Arabic",
+  gbk: "Simplified Chinese",
+  big5: "Traditional Chinese",
+  shift_jis: "Japanese",
+  "euc-kr": "Korean",
+};
+
+type SaveEdit = (
+  edit: TitleEdit,
+  showStatus: (text: string) => void,
+  track?: TrackFile,
+) => Promise<void>;
+
+export function createEditor({ session, refreshView }: ViewContext, film: OwnedTitle): Content[] {
+  const saveEdit: SaveEdit = async (edit, showStatus, track) => {
+    const reportProgress = ({ stage, ratio }: Progress) =>
+      showStatus(`${stage} · ${Math.floor(100 * ratio)}%`);
+    const { notes } = await session.runTask(
+      { kind: "edit", titleId: film.id, edit, track },
+      { reportProgress },
+    );
+    const reach =
+      "Links that you have sent keep the earlier version, as does the storefront until you update it.";
+    await refreshView(["Changes saved.", ...notes, reach].join(" "));
+  };
+  return [createBlock("columns", createNameEditor(film, saveEdit), createTrackAdder(saveEdit))];
+}
+
+function createTextInput(defaultValue: string, ariaLabel: string | null = null): HTMLInputElement {
+  return createElement("input", {
+    className: "grow",
+    defaultValue,
+    ariaLabel,
+    required: true,
+    pattern: ".*\\S.*",
+    dir: "auto",
+  });
+}
+
+function listChanges<Key>(inputs: Iterable<[Key, HTMLInputElement]>): [Key, string][] {
+  return Array.from(inputs)
+    .filter(([, input]) => input.value !== input.defaultValue)
+    .map(([key, input]) => [key, input.value.trim()]);
+}
+
+function createNameEditor(film: OwnedTitle, saveEdit: SaveEdit): HTMLElement {
+  const name = createTextInput(film.name);
+  const chapterInputs: HTMLInputElement[] = [];
+  const chapterRows = film.chapters.map((chapter, index) => {
+    const input = (chapterInputs[index] = createTextInput(chapter.title, `Chapter ${index + 1}`));
+    return createBlock("", createText(formatTime(chapter.start_s), "prefix"), input);
+  });
+  const tracks = film.tracks
+    .filter(({ kind }) => kind !== "video")
+    .map((track) => {
+      const kind = track.kind === "audio" ? "Audio" : "Subtitles";
+      const input = createTextInput(track.label, `${kind}: ${track.label}`);
+      const removal = createElement("input", {
+        type: "checkbox",
+        ariaLabel: `Remove ${kind}: ${track.label}`,
+      });
+      const row = createBlock(
+        "",
+        createText(kind, "prefix"),
+        input,
+        createElement("label", { className: "small" }, removal, " Remove"),
+      );
+      return { name: track.name, input, removal, row };
+    });
+  const submit = (showStatus: (text: string) => void) => {
+    const changes = {
+      chapter_titles: listChanges(chapterInputs.entries()),
+      track_labels: listChanges(tracks.map((track) => [track.name, track.input])),
+      removed_tracks: tracks.filter(({ removal }) => removal.checked).map((track) => track.name),
+    };
+    const newName = listChanges([["name", name]])[0]?.[1];
+    const isChanged =
+      newName !== undefined || Object.values(changes).some((list) => list.length > 0);
+    return isChanged ? saveEdit({ ...changes, name: newName }, showStatus) : "Nothing has changed.";
+  };
+  const form = createForm(
+    "Save changes",
+    submit,
+    createField("Name", name),
+    createText("Chapters", "eyebrow"),
+    createBlock("list", ...chapterRows),
+    createText("Audio and subtitles", "eyebrow"),
+    createBlock("list", ...tracks.map(({ row }) => row)),
+  );
+  return createCard("Names and tracks", form);
+}
+
+function createTrackAdder(saveEdit: SaveEdit): HTMLElement {
+  const kind = createSelect([
+    ["subtitle", "Subtitles"],
+    ["audio", "Audio"],
+  ]);
+  const language = createElement("input", { required: true, spellcheck: false });
+  const input = createElement("input", { type: "file", required: true });
+  const encoding = createSelect(Object.entries(TEXT_ENCODINGS));
+  const encodingField = createField("Text encoding", encoding);
+  kind.onchange = () => void (encodingField.hidden = kind.value === "audio");
+  const submit = (showStatus: (text: string) => void) => {
+    const file = input.files?.[0];
+    const track = {
+      kind: kind.value as TrackFile["kind"],
+      language: language.value.trim(),
+      encoding: encoding.value,
+    };
+    return file && saveEdit({}, showStatus, { ...track, file });
+  };
+  const form = createForm(
+    "Add track",
+    submit,
+    createField("Kind", kind),
+    createField(
+      "Language",
+      language,
+      "A code such as en, fr or pt-BR. It replaces the track that you added with the same code.",
+    ),
+    createField(
+      "File",
+      input,
+      "SRT, WebVTT or ASS. For audio: WAV, FLAC, MP3 or AAC that starts with the film.",
+    ),
+    encodingField,
+  );
+  return createCard("Add a track", form);
+}

@@ -1,0 +1,82 @@
+// A film's thumbnail, and the badges that say whether it is safe and published.
+
+import type { HealthView, OwnedTitle } from "../../generated/studio";
+import { createElement } from "../../shared/dom";
+import { formatTime } from "../../shared/format";
+import { createBadge, createBlock, createImage } from "../controls";
+import { sleep } from "../progress";
+import type { Session } from "../session";
+import { sendCommand } from "../storefront";
+
+const HEALTH_INTERVAL_MS = 5000;
+
+/** Label, tone and explanation. */
+const HEALTH_TEXTS = {
+  safe: ["Safe", "ok", "Every part is on at least three volunteers' computers."],
+  degraded: [
+    "Repairing",
+    "warning",
+    "It plays, but some parts have fewer than three copies. Further copies are made as soon as volunteers have room.",
+  ],
+  "archive-only": [
+    "Archive only",
+    "warning",
+    "Some parts are only in the cooperative's archive, from which volunteers will copy them.",
+  ],
+  lost: [
+    "Unavailable",
+    "danger",
+    "Some parts are on no computer that is online. If they do not return, upload the same file again to repair it.",
+  ],
+  unknown: ["Unknown", "", "The cooperative's routers are not answering."],
+} as const;
+
+export function describeHealth(health?: HealthView): { badge: HTMLElement; explanation: string } {
+  const [label, tone, explanation] = HEALTH_TEXTS[health?.state ?? "unknown"];
+  return { badge: createBadge(label, tone), explanation };
+}
+
+/** Fills `element` with the title's health for as long as it is in the page. */
+export function watchHealth(
+  session: Session,
+  titleId: string,
+  element: HTMLElement = createElement("span"),
+  render = (health?: HealthView): Node[] => [describeHealth(health).badge],
+): HTMLElement {
+  void (async () => {
+    do {
+      element.replaceChildren(
+        ...render(await session.studio.getHealth(titleId).catch(() => undefined)),
+      );
+      await sleep(HEALTH_INTERVAL_MS);
+      // A hidden page gets no animation frames, and so sends no requests.
+      await new Promise(requestAnimationFrame);
+    } while (element.isConnected);
+  })();
+  return element;
+}
+
+export function createStatusBadges(session: Session, film: OwnedTitle): HTMLElement {
+  const row = createBlock("row", watchHealth(session, film.id));
+  if (film.is_taken_down) {
+    row.append(createBadge("Taken down by the operator", "danger"));
+  } else {
+    sendCommand(session, film.id, { kind: "GetSummary" }).then(
+      (summary) =>
+        row.append(summary.is_listed ? createBadge("Published", "ok") : createBadge("Draft")),
+      () => row.append(createBadge("Storefront unreachable", "warning")),
+    );
+  }
+  return row;
+}
+
+export function createThumbnail(session: Session, film: OwnedTitle): HTMLElement {
+  const thumbnail = createBlock(
+    "thumbnail",
+    createElement("span", {}, formatTime(film.duration_s)),
+  );
+  void session.records
+    .get("thumbnail", film.id)
+    .then((image) => image && thumbnail.prepend(createImage(image)));
+  return thumbnail;
+}

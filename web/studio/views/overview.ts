@@ -1,0 +1,130 @@
+// Whether a film is safe, its original files, and its deletion.
+
+import type { HealthView, OwnedTitle } from "../../generated/studio";
+import { formatBytes } from "../../shared/format";
+import {
+  confirmAction,
+  type Content,
+  createBlock,
+  createButton,
+  createCard,
+  createFileButton,
+  createStatistics,
+  createText,
+  saveFile,
+} from "../controls";
+import { isOriginalOf } from "../originals";
+import { sendCommand } from "../storefront";
+import type { ViewContext } from "./context";
+import { describeHealth, watchHealth } from "./film-status";
+
+const RETENTION_TEXT =
+  "If the cooperative has an archive, it can be restored for 30 days, with the command line.";
+
+export function createOverview(context: ViewContext, film: OwnedTitle): Content[] {
+  const { session, transfers, titles } = context;
+  const renderHealth = (health?: HealthView) => [
+    createText(describeHealth(health).explanation, ""),
+    createStatistics({
+      "Fewest copies": String(health?.replica_count ?? "–"),
+      Volunteers: String(health?.holder_count ?? "–"),
+      "Size of one copy": formatBytes(film.stored_bytes),
+    }),
+  ];
+  const addOriginal = (file: File) =>
+    transfers.start(file.name, async (control) => {
+      await session.saveOriginal(film.id, file, control);
+      return ["Saved byte for byte."];
+    });
+  const sizes = film.tracks.filter(({ kind }) => kind === "video").map(({ label }) => label);
+  const main = createBlock(
+    "view",
+    createCard("Safety", watchHealth(session, film.id, createBlock("stack"), renderHealth)),
+    createCard(
+      "Original files",
+      createText(
+        "Keep your master with the film, byte for byte and in any format. Only you can download it.",
+      ),
+      createFileList(
+        context,
+        titles.filter((title) => isOriginalOf(title, film.id)),
+      ),
+      createBlock("row", createFileButton("Add an original", addOriginal)),
+    ),
+  );
+  const side = createBlock(
+    "view",
+    createCard(
+      "Playback",
+      createText(`Viewers get the size that fits their connection: ${sizes.join(", ")}.`),
+    ),
+    createCard(
+      "Deletion",
+      createText("Ends every link and removes the film from the storefront. Originals are kept."),
+      createBlock(
+        "row",
+        createButton("Delete film", () => deleteFilm(context, film), "danger"),
+      ),
+    ),
+  );
+  return [createBlock("columns", main, side)];
+}
+
+export function createFileList(
+  { session, transfers, refreshView }: ViewContext,
+  files: OwnedTitle[],
+): HTMLElement {
+  const rows = files.map(({ id, name, tracks }) => {
+    const length = tracks[0]?.length ?? 0;
+    const download = () =>
+      transfers.start(name, async (control) => {
+        const { file } = await session.runTask({ kind: "download", titleId: id, length }, control);
+        if (file) {
+          saveFile(file, name);
+        }
+        return ["Downloaded and verified."];
+      });
+    const remove = async () => {
+      if (await confirmAction(`Delete ${name}?`, RETENTION_TEXT, "Delete")) {
+        await session.studio.deleteTitle(id);
+        await refreshView();
+      }
+    };
+    return createBlock(
+      "",
+      createText(name, "grow"),
+      createText(formatBytes(length)),
+      watchHealth(session, id),
+      createButton("Download", download, "compact"),
+      createButton("Delete", remove, "danger compact"),
+    );
+  });
+  return createBlock("list", ...rows);
+}
+
+async function deleteFilm({ session }: ViewContext, film: OwnedTitle): Promise<void> {
+  if (
+    !(await confirmAction(
+      `Delete ${film.name}?`,
+      `All of its links stop working for good. ${RETENTION_TEXT}`,
+      "Delete",
+    ))
+  ) {
+    return;
+  }
+  const { paid_rental_count: rentalCount } = await sendCommand(session, film.id, {
+    kind: "GetSummary",
+  });
+  if (rentalCount > 0) {
+    throw new Error(
+      `paid rentals are still running (${rentalCount}): unpublish the film, and wait until they end`,
+    );
+  }
+  await session.studio.deleteTitle(film.id);
+  await Promise.all(
+    (["link", "draft", "thumbnail"] as const).map((kind) =>
+      session.records.deleteAll(kind, film.id),
+    ),
+  );
+  location.hash = "films";
+}

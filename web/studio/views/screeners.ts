@@ -1,0 +1,151 @@
+// Private links to a film. Routers keep no list of links, so this browser does.
+
+import type { OwnedTitle } from "../../generated/studio";
+import { createElement } from "../../shared/dom";
+import {
+  confirmAction,
+  type Content,
+  createBadge,
+  createBlock,
+  createButton,
+  createCard,
+  createField,
+  createForm,
+  createSelect,
+  createText,
+  formatDate,
+} from "../controls";
+import type { ScreenerLink } from "../records";
+import type { ViewContext } from "./context";
+
+const DAY_S = 24 * 3600;
+const LIFETIMES_IN_DAYS = [
+  ["7", "After 7 days"],
+  ["2", "After 2 days"],
+  ["30", "After 30 days"],
+  ["180", "After 180 days"],
+  ["", "Never"],
+] as const;
+
+export async function createScreeners(context: ViewContext, film: OwnedTitle): Promise<Content[]> {
+  const { studio, records } = context.session;
+  const links = (await records.listAll("link", film.id)).sort(
+    (first, second) => second.createdMs - first.createdMs,
+  );
+  const label = createElement("input", { required: true, dir: "auto" });
+  const lifetime = createSelect(LIFETIMES_IN_DAYS);
+  const chapter = createSelect([
+    ["", "The whole film"],
+    ...film.chapters.map(
+      ({ title }, index) => [String(index + 1), `${index + 1}. ${title}`] as const,
+    ),
+  ]);
+  const createLink = async () => {
+    const chapterNumbers = Uint32Array.from(chapter.value ? [Number(chapter.value)] : []);
+    const terms = await studio.createLinkTerms(
+      film.id,
+      chapterNumbers,
+      lifetime.value ? Number(lifetime.value) * DAY_S : undefined,
+    );
+    await records.set("link", `${film.id}/${terms.ticket_id}`, {
+      ...terms,
+      label: label.value,
+      createdMs: Date.now(),
+      isRevoked: false,
+    });
+    await context.refreshView();
+  };
+  const pasted = createElement("input", { required: true, spellcheck: false });
+  const revokePasted = async () =>
+    revokeTicket(context, film, await studio.findTicket(film.id, pasted.value.trim()));
+  const list =
+    links.length > 0
+      ? createBlock("list", ...links.map((link) => createLinkRow(context, film, link)))
+      : createText(
+          "No screeners yet. A screener plays for anyone who has its link, with no payment.",
+          "empty-state",
+        );
+  const main = createBlock(
+    "view",
+    createCard("Screeners made in this browser", list),
+    createCard(
+      "Revoke another link",
+      createForm(
+        "Revoke this link",
+        revokePasted,
+        createField("Link", pasted, "For a link that you made on another computer."),
+      ),
+    ),
+  );
+  const fields = [
+    createField("Who is it for?", label, "Only you see this."),
+    createField("Shows", chapter),
+    createField("Expires", lifetime),
+  ];
+  return [
+    createBlock(
+      "columns",
+      main,
+      createCard("New screener", createForm("Create screener", createLink, ...fields)),
+    ),
+  ];
+}
+
+async function revokeTicket(
+  { session, refreshView }: ViewContext,
+  film: OwnedTitle,
+  ticketId: string,
+): Promise<void> {
+  const isArchived = await session.studio.revokeTicket(film.id, ticketId);
+  const link = await session.records.get("link", `${film.id}/${ticketId}`);
+  if (link) {
+    await session.records.set("link", `${film.id}/${ticketId}`, { ...link, isRevoked: true });
+  }
+  await refreshView(
+    `The link no longer plays.${isArchived ? "" : " The archive has not recorded this yet."}`,
+  );
+}
+
+function createLinkRow(context: ViewContext, film: OwnedTitle, link: ScreenerLink): HTMLElement {
+  const { studio, storefrontUrl } = context.session;
+  const scope =
+    link.chapter_numbers.length > 0 ? `Chapter ${link.chapter_numbers.join()}` : "Whole film";
+  const expiry =
+    link.expires_at === undefined ? "never expires" : `until ${formatDate(link.expires_at)}`;
+  const description = createBlock(
+    "grow field",
+    createText(link.label, ""),
+    createText(`${scope} · ${expiry}`),
+  );
+  const row = createElement("div", { role: "group", ariaLabel: link.label }, description);
+  const output = createElement("input", { readOnly: true, ariaLabel: "Screener link" });
+  const copy = createButton(
+    "Copy link",
+    async () => {
+      output.value = `${storefrontUrl.href}player/#${await studio.issueLink(film.id, link)}`;
+      description.append(output);
+      output.select();
+      // Without the permission, the member copies the selected text.
+      await navigator.clipboard.writeText(output.value).then(
+        () => (copy.textContent = "Copied"),
+        () => undefined,
+      );
+    },
+    "compact",
+  );
+  const revoke = async () => {
+    const consequence =
+      "It stops playing for good. A copy that was already saved cannot be taken back.";
+    if (await confirmAction(`Revoke the screener for ${link.label}?`, consequence, "Revoke")) {
+      await revokeTicket(context, film, link.ticket_id);
+    }
+  };
+  if (link.isRevoked) {
+    row.append(createBadge("Revoked", "danger"));
+  } else if ((link.expires_at ?? Infinity) * 1000 < Date.now()) {
+    row.append(createBadge("Expired"));
+  } else {
+    row.append(copy, createButton("Revoke", revoke, "danger compact"));
+  }
+  return row;
+}

@@ -1,0 +1,217 @@
+// Unusual sources and interruptions, uploaded in Studio and played in Chromium.
+
+import assert from "node:assert/strict";
+import { readFile, stat, truncate, writeFile } from "node:fs/promises";
+import { join, parse } from "node:path";
+import { after, before, test } from "node:test";
+
+import { openPage } from "./support/browser.js";
+import { Cluster } from "./support/cluster.js";
+import { runProgram } from "./support/fixture.js";
+import { seekTo, startWatching } from "./support/player.js";
+import {
+  chooseFile,
+  finishTransfer,
+  getStudioUrl,
+  openOwnerStudio,
+  unlockStudio,
+  uploadFilm,
+} from "./support/studio.js";
+import { TIMEOUT_MS } from "./support/wait.js";
+
+const EXPECTED_RGB = [40, 180, 60];
+const RGB_TOLERANCE = 6;
+
+/** The audio is silent until this time. */
+const TONE_START_S = 5;
+const SYNC_TOLERANCE_S = 0.03;
+
+const PICTURE = "-f lavfi -i color=0x28B43C:s=160x96:r=25";
+const TONE = `-f lavfi -i aevalsrc=sin(3000*t)*gte(t\\,${TONE_START_S}):s=44100`;
+const FILM = `${PICTURE} ${TONE} -t 8`;
+const H264 = "-c:v libx264 -g 50";
+const TO_BT709 = "-vf format=rgb24,scale=out_color_matrix=bt709,format=yuv420p -colorspace bt709";
+
+/** File name, ffmpeg options, and what Studio must say about it. */
+const SOURCES = [
+  ["untagged.mp4", `${FILM} ${H264}`, /Video: copied.*Audio: copied/s],
+  ["BT.709.mp4", `${FILM} ${H264} ${TO_BT709}`, /Video: copied/],
+  ["VP9.webm", `${FILM} -g 50 -deadline realtime`, /Video: copied.*Audio: copied/s],
+  ["long GOP.mp4", FILM, /keyframe interval/],
+  ["long GOP in BT.709.mp4", `${FILM} ${TO_BT709}`, /keyframe interval/],
+  ["open GOP.mp4", `${FILM} ${H264} -x264-params open-gop=1:b-adapt=0`, /Video: re-encoded/],
+  ["full range.mp4", `${FILM} ${H264} -pix_fmt yuvj420p`, /its colors/],
+  ["one frame.mp4", `${PICTURE}:d=0.04 ${TONE} -t 8`, /ends before the audio/],
+  ["variable rate.mkv", `${FILM} -vf select='lt(t,4)+not(mod(n,4))' -fps_mode vfr`, /as Opus/],
+  ["5.1 PCM.mov", `${FILM} ${H264} -ac 6 -c:a pcm_s24le`, /mixed down to stereo/],
+  [
+    "audio gap.mkv",
+    `${FILM} ${H264} -af aselect='not(between(t,2,2.15))' -c:a aac`,
+    /gaps or overlaps/,
+  ],
+];
+
+const REFUSED_SOURCES = [
+  ["ProRes.mov", `${FILM} -c:v prores`, /cannot decode its video \(prores\)/],
+  ["AC-3.mp4", `${FILM} -c:a ac3`, /cannot decode its audio/],
+  ["interlaced.mp4", `${FILM} -flags +ildct`, /interlaced/],
+  ["HDR.mp4", `${FILM} -color_trc smpte2084`, /HDR/],
+  ["MJPEG.avi", `${FILM} -c:v mjpeg`, /not an MP4/],
+  ["truncated.mp4", `-f lavfi -i testsrc2=d=8 -movflags faststart`, /incomplete/],
+  ["truncated.mkv", `-f lavfi -i testsrc2=d=8 -g 25`, /incomplete/],
+];
+
+let cluster, page;
+
+async function generateSource(name, options) {
+  const path = join(cluster.directory, name);
+  await runProgram("ffmpeg", ["-v", "error", ...options.split(" "), path], {
+    cwd: cluster.directory,
+  });
+  return path;
+}
+
+async function findTitle(fileName) {
+  const { titles } = await cluster.runCommand("list");
+  const title = titles.find(({ name }) => name === parse(fileName).name);
+  return title && { ...title, ...(await cluster.runCommand("grant", title.title_id)) };
+}
+
+function readCenterPixel() {
+  const canvas = new OffscreenCanvas(9, 9).getContext("2d");
+  canvas.drawImage(document.querySelector("video"), 0, 0, 9, 9);
+  return [...canvas.getImageData(4, 4, 1, 1).data].slice(0, 3);
+}
+
+/** Returns ffmpeg's report on the downloaded title. */
+async function analyzeDownload({ link, title_id }) {
+  const path = join(cluster.directory, `${title_id}.mp4`);
+  await cluster.runCommand("download", link, "--output", path);
+  return (
+    await runProgram("ffmpeg", ["-xerror", "-i", path, ..."-af silencedetect -f null -".split(" ")])
+  ).stderr;
+}
+
+async function checkPlayback(title, expectedToneStartS) {
+  const player = await startWatching(page.context(), title.link);
+  await seekTo(player, Math.round(title.duration_s) - 1);
+  const rgb = await player.evaluate(readCenterPixel);
+  await player.waitForFunction(() => document.querySelector("video").ended);
+  await player.close();
+  assert.ok(
+    rgb.every((value, index) => Math.abs(value - EXPECTED_RGB[index]) <= RGB_TOLERANCE),
+    `RGB ${rgb}`,
+  );
+  const report = await analyzeDownload(title);
+  const toneStartS = Number(/silence_end: ([\d.]+)/.exec(report)[1]);
+  assert.ok(
+    Math.abs(toneStartS - expectedToneStartS) <= SYNC_TOLERANCE_S,
+    `the tone starts at ${toneStartS} s`,
+  );
+  assert.deepEqual(page.context().pageErrors, []);
+  return report;
+}
+
+before(async () => {
+  cluster = await Cluster.start({ routerCount: 1, tabCount: 3 });
+  page = await openOwnerStudio(cluster, "owner");
+});
+
+after(() => cluster?.stop());
+
+for (const [name, options, expected] of SOURCES) {
+  test(
+    `${name} plays in its own color, with its audio in sync`,
+    { timeout: TIMEOUT_MS },
+    async () => {
+      assert.match(await uploadFilm(page, await generateSource(name, options)), expected);
+      await checkPlayback(await findTitle(name), TONE_START_S);
+    },
+  );
+}
+
+test(
+  "a rotated excerpt shows upright, and without what its edit list hides",
+  { timeout: TIMEOUT_MS },
+  async () => {
+    await generateSource("whole.mp4", `${FILM} ${H264}`);
+    const path = await generateSource("excerpt.mp4", "-ss 1 -i whole.mp4 -c copy");
+    const bytes = await readFile(path);
+    // Turns the display matrix by 90 degrees, and ends both edit lists after 5 s.
+    [0, 1, 0, -1, 0].forEach((value, index) =>
+      bytes.writeInt32BE(
+        value << 16,
+        bytes.lastIndexOf("tkhd", bytes.lastIndexOf("vmhd")) + 44 + 4 * index,
+      ),
+    );
+    [bytes.indexOf("elst"), bytes.lastIndexOf("elst")].forEach((offset) =>
+      bytes.writeUInt32BE(5000, offset + 12),
+    );
+    await writeFile(path, bytes);
+    assert.match(await uploadFilm(page, path), /re-encoded at 96x160/);
+    assert.match(await checkPlayback(await findTitle(path), TONE_START_S - 1), /frame= *125 /);
+  },
+);
+
+for (const [name, options, expected] of REFUSED_SOURCES) {
+  test(`${name} is refused with what to export`, async () => {
+    const path = await generateSource(name, options);
+    if (name.startsWith("truncated")) {
+      await truncate(path, (await stat(path)).size >> 1);
+    }
+    const message = await uploadFilm(page, path);
+    assert.match(message, expected);
+    assert.match(message, /Export it as an MP4 with H\.264/);
+    assert.equal(await findTitle(name), undefined);
+  });
+}
+
+test("a heavy film gets renditions, and resumes after its page is closed", async () => {
+  const path = await generateSource(
+    "heavy.mp4",
+    `-f lavfi -i testsrc2=s=854x480:d=42 ${H264} -preset ultrafast -b:v 3M`,
+  );
+  await chooseFile(page, "Choose a file", path);
+  await page.getByText("Checking every frame").waitFor();
+  // Without a router, the upload cannot pass its first pack.
+  process.kill(cluster.routers[0].pid, "SIGSTOP");
+  try {
+    await page.getByText("Uploading").waitFor();
+    await page.close();
+  } finally {
+    process.kill(cluster.routers[0].pid, "SIGCONT");
+  }
+  assert.equal(await findTitle(path), undefined);
+  await cluster.waitForTabCount(3);
+
+  page = await openPage(page.context(), getStudioUrl(cluster));
+  await unlockStudio(page);
+  await page.evaluate(async () => {
+    // Damage to the last span's samples must repeat that step, and no other.
+    for await (const entry of (await navigator.storage.getDirectory()).values()) {
+      if (entry.name.length === 32) {
+        const position = (await entry.getFile()).size - 50_000;
+        const writer = await entry.createWritable({ keepExistingData: true });
+        await writer.write({ type: "write", position, data: new Uint8Array(50_000) });
+        await writer.close();
+      }
+    }
+    const transfers = document.querySelector("#transfers");
+    window.statusLog = "";
+    new MutationObserver(() => (window.statusLog += transfers.textContent)).observe(transfers, {
+      childList: true,
+      subtree: true,
+    });
+  });
+  await chooseFile(page, "Resume", path);
+  assert.match(await finishTransfer(page), /Saved/);
+  const statusLog = await page.evaluate(() => window.statusLog);
+  assert.doesNotMatch(statusLog, /Checking|Preparing|sizes · [0-8]?\d%/);
+  assert.match(statusLog, /sizes · 9\d%/);
+  const title = await findTitle(path);
+  assert.deepEqual(title.tracks, ["video", "video:360p"]);
+  const rendition = await cluster.runCommand("grant", title.title_id, "--track", "video:360p");
+  assert.match(await analyzeDownload({ ...title, ...rendition }), /640x360.*frame= *1050 /s);
+  const listFiles = async () => Array.fromAsync((await navigator.storage.getDirectory()).keys());
+  assert.deepEqual(await page.evaluate(listFiles), []);
+});
