@@ -161,7 +161,11 @@ impl Reader {
         }
         self.endpoint.add_capability(now, located.capability.clone());
         match active.start_fetches(now, router, header, located, &title.lanes, &mut self.endpoint) {
-            Ok(()) if active.options.mode == ReadMode::Prepare => self.cancel(read),
+            Ok(()) if active.options.mode == ReadMode::Prepare => {
+                let root = active.root;
+                self.cancel(read);
+                self.warm_up_lanes(now, root, located);
+            }
             Ok(()) => {}
             Err(cause) => self.retry_read(now, read, ReadError::from_reply(router, cause)),
         }

@@ -4,6 +4,7 @@
 mod downlink_probe;
 mod error;
 mod locating;
+mod premiere;
 mod progress;
 mod read;
 mod titles;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_format::{MerkleRoot, SegmentIndex, SignedHeader, Ticket, VerifiedHeader};
+use blindcast_format::{MerkleRoot, SignedHeader, Ticket, VerifiedHeader};
 use blindcast_protocol::{
     Priority, RequestId, RouterId, Timestamp,
     locate::{Denial, LANE_COUNT, LocateMessage},
@@ -19,26 +19,33 @@ const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// premiere open a title together, and would all replace routers that are only busy.
 const OPEN_REPLY_MARGIN: Duration = Duration::from_millis(500);
 
-/// Shorter than the time after which a router releases an idle viewer's lanes.
-const WARM_INTERVAL: Duration = Duration::from_secs(6);
-
 #[derive(Debug)]
 pub(crate) struct Title {
-    ticket: Ticket,
+    pub(crate) ticket: Ticket,
     /// Identifies the current ticket in replies.
     request: RequestId,
     pub(crate) header: Option<VerifiedHeader>,
     /// Routers to which the current ticket was sent in their current session.
     routers: Vec<RouterId>,
     pending: Option<PendingOpen>,
-    premiere: Option<Premiere>,
+    pub(crate) premiere: Option<Premiere>,
     pub(crate) lanes: Vec<Option<Source>>,
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Premiere {
-    warm_at: Timestamp,
-    ends_at: Timestamp,
+pub(crate) struct Premiere {
+    pub(crate) warm_at: Timestamp,
+    pub(crate) ends_at: Timestamp,
+    pub(crate) stage: LaneStage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LaneStage {
+    Unrequested,
+    Connecting,
+    Connected,
+    /// The channels have carried data, which has opened their congestion windows.
+    Warm,
 }
 
 #[derive(Debug)]
@@ -194,32 +201,6 @@ impl Reader {
                 }
                 self.open_titles_on_new_routers(now);
             }
-        }
-    }
-
-    pub(crate) fn handle_premiere(&mut self, now: Timestamp, root: MerkleRoot, duration: Duration) {
-        if let Some(title) = self.titles.get_mut(&root) {
-            let warm_at = title.premiere.map_or(now, |premiere| premiere.warm_at);
-            title.premiere = Some(Premiere { warm_at, ends_at: now + duration });
-        }
-    }
-
-    /// Renews the lanes of announced titles. A router assigns them to any request for the title.
-    pub(crate) fn warm_premieres(&mut self, now: Timestamp) {
-        let mut requests = Vec::new();
-        for (&root, title) in &mut self.titles {
-            title.premiere.take_if(|premiere| premiere.ends_at <= now);
-            if let Some(premiere) =
-                title.premiere.as_mut().filter(|premiere| premiere.warm_at <= now)
-            {
-                premiere.warm_at = now + WARM_INTERVAL;
-                let range = title.ticket.get_unverified_claims().ranges.first();
-                requests
-                    .extend(range.map(|range| (root, (range.track, SegmentIndex(range.start)))));
-            }
-        }
-        for (root, position) in requests {
-            self.prepare(now, root, &[position]);
         }
     }
 }

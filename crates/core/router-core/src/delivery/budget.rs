@@ -90,10 +90,11 @@ impl EgressBudget {
         self.busy_until = (self.busy_until.max(now) + duration).min(now + MAX_RESERVATION);
     }
 
-    /// Returns the most bytes to push for one seek.
-    pub(super) fn get_push_length(&self, now: Timestamp) -> usize {
-        (MAX_PUSH_BACKLOG.saturating_sub(self.busy_until - now).as_secs_f64()
-            * self.uplink_bytes_per_s) as usize
+    /// Returns the most bytes to push for one seek. One that `is_yielding` leaves room for a premiere.
+    pub(super) fn get_push_length(&self, now: Timestamp, is_yielding: bool) -> usize {
+        let limit = if is_yielding { MAX_IDLE_BACKLOG } else { MAX_PUSH_BACKLOG };
+        (limit.saturating_sub(self.busy_until - now).as_secs_f64() * self.uplink_bytes_per_s)
+            as usize
     }
 
     /// Returns whether to push `byte_count` bytes that are not urgent.

@@ -29,6 +29,7 @@ const MAX_SEEK_BACKLOG: Duration = Duration::from_millis(60);
 const MAX_CHILD_COUNT: usize = 4;
 
 /// A viewer's need for caches.
+#[derive(Clone, Copy)]
 pub(super) struct LaneRequest<'a> {
     pub(super) title_id: TitleId,
     pub(super) root: MerkleRoot,

@@ -8,7 +8,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::{BlockRange, MerkleRoot, PackSerial, PeerId, TitleId};
 use blindcast_protocol::{
-    PeerAddress, Timestamp, locate::LANE_COUNT, nat::NatBehavior, signal::Source,
+    PeerAddress, Timestamp,
+    locate::LANE_COUNT,
+    nat::{NatBehavior, NatProfile},
+    signal::Source,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -24,6 +27,9 @@ const VIEWER_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Round trips of a seek from a new cache, which weigh its latency against its uplink.
 const SEEK_RTT_COUNT: f64 = 5.0;
+
+/// A premiere's burst has ended when no viewer has sought a hot scene for this long.
+const BURST_DURATION: Duration = Duration::from_millis(500);
 
 /// Lanes that may lack a cache. Their neighbors serve them.
 const MAX_EMPTY_LANE_COUNT: usize = LANE_COUNT / 3;
@@ -56,6 +62,8 @@ pub(super) struct Lanes {
     uplink_bytes_per_s: f64,
     /// When this router would finish filling the caches that it has allocated for seeks.
     fills_until: Timestamp,
+    /// Until when further viewers of a hot scene are expected.
+    pub(super) burst_until: Timestamp,
     titles: BTreeMap<MerkleRoot, TitleLanes>,
     /// Peers that are not available as new caches: those in use, and retired ones until a time.
     unavailable: FxHashMap<PeerId, Option<Timestamp>>,
@@ -67,6 +75,7 @@ impl Lanes {
         Self {
             uplink_bytes_per_s: uplink_bytes_per_s as f64,
             fills_until: Timestamp::default(),
+            burst_until: Timestamp::default(),
             titles: BTreeMap::new(),
             unavailable: FxHashMap::default(),
             sharers: BTreeMap::new(),
@@ -110,6 +119,9 @@ impl Lanes {
             waiting_until: now,
             scene: None,
         });
+        if request.is_seek {
+            self.burst_until = now + BURST_DURATION;
+        }
         if !request.is_reading {
             title.waiting_until = now + VIEWER_TIMEOUT;
         }
@@ -120,7 +132,12 @@ impl Lanes {
                 link_caches(context, caches, false);
             }
         }
-        let mut idle_peers: Option<Vec<Source>> = None;
+        // A viewer that has not measured its NAT yet prefers the caches that every viewer reaches.
+        let nat = NatProfile { ipv4: NatBehavior::Symmetric, ..request.nat };
+        let strict =
+            (request.nat.ipv4 == NatBehavior::Unknown).then_some(LaneRequest { nat, ..*request });
+        let mut attempts: Vec<_> =
+            strict.iter().chain([request]).map(|request| (request, None)).collect();
         let mut new_caches = [None; LANE_COUNT];
         let mut empty_lane_count = 0;
         // A new cache's fill competes with the fills in progress, so a busy cache may be the faster one.
@@ -140,15 +157,18 @@ impl Lanes {
             if request.is_seek && byte_count == 0.0 && current_index.is_none() {
                 continue;
             }
-            let index = current_index
-                .or_else(|| find_cache(now, caches, request, Some(slack)))
-                .or_else(|| {
-                    caches.push(self.allocate_cache(context, request, &mut idle_peers)?);
+            let index = current_index.or_else(|| {
+                attempts.iter_mut().find_map(|(request, idle_peers)| {
+                    if let Some(index) = find_cache(now, caches, request, Some(slack)) {
+                        return Some(index);
+                    }
+                    caches.push(self.allocate_cache(context, request, idle_peers)?);
                     self.fills_until = self.fills_until.max(now)
                         + Duration::from_secs_f64(byte_count / self.uplink_bytes_per_s);
                     link_caches(context, caches, false);
                     Some(caches.len() - 1)
-                });
+                })
+            });
             let Some(index) = index
                 .or_else(|| find_cache(now, caches, request, None))
                 .or_else(|| find_least_loaded_cache(caches, request))

@@ -43,7 +43,9 @@ impl Delivery {
         let mut urgent_count = (total_count
             * usize::from(urgent_percent.clamp(MIN_URGENT_PERCENT, 100)))
         .div_ceil(100);
-        let allowed_count = (self.relay.budget.get_push_length(context.now) / UNIT_LENGTH)
+        let is_yielding = located.lanes.is_empty() && context.now < self.lanes.burst_until;
+        let allowed_count = (self.relay.budget.get_push_length(context.now, is_yielding)
+            / UNIT_LENGTH)
             .min((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize)
             .min(total_count);
         let spare_bytes = allowed_count.saturating_sub(urgent_count) * UNIT_LENGTH;
