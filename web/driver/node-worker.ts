@@ -12,8 +12,11 @@ export interface NodeWorker<Api> {
 }
 
 /** `handleCrash` is called if the worker fails to load or throws an uncaught error. */
-export function startNodeWorker<Api>(handleCrash: (message: string) => void): NodeWorker<Api> {
-  const worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
+export function startNodeWorker<Api>(
+  handleCrash: (message: string) => void,
+  scriptUrl = new URL("worker.js", import.meta.url).href,
+): NodeWorker<Api> {
+  const worker = new Worker(scriptUrl, { type: "module" });
   const connections = new Connections();
   const terminate = () => {
     worker.terminate();

@@ -25,23 +25,37 @@ async function compileModule(): Promise<WebAssembly.Module> {
   }
 }
 
+/** A worker's own request for its script would skip the preload, and cost a round trip. */
+async function fetchWorkerScript(): Promise<Blob> {
+  const response = await fetch("worker.js").catch(() => undefined);
+  if (!response?.ok) {
+    throw new Error("worker.js could not be loaded");
+  }
+  return new Blob([await response.text()], { type: "text/javascript" });
+}
+
 export class Session {
   readonly viewer: Promise<Remote<Viewer>>;
-  readonly #worker: NodeWorker<ViewerWorker>;
+  readonly #worker: Promise<NodeWorker<ViewerWorker>>;
   #mode: ConnectionMode = "relay";
   /** Fails the pending `open`, because calls to a worker that is gone never settle. */
   #rejectOpen?: (error: Error) => void;
 
   constructor(handleCrash: (message: string) => void) {
-    this.#worker = startNodeWorker((message) => {
+    const handleWorkerCrash = (message: string) => {
       this.#rejectOpen?.(new Error(message));
       handleCrash(message);
-    });
-    const { api, connections } = this.#worker;
-    const connected = fetchRouterUrls("../config.json").then((urls) =>
-      api.connectRouters(connections, urls),
+    };
+    this.#worker = fetchWorkerScript().then((script) =>
+      startNodeWorker(handleWorkerCrash, URL.createObjectURL(script)),
     );
-    this.viewer = Promise.all([compileModule(), connected]).then(([module]) =>
+    const connected = Promise.all([this.#worker, fetchRouterUrls("../config.json")]).then(
+      async ([worker, urls]) => {
+        await worker.api.connectRouters(worker.connections, urls);
+        return worker;
+      },
+    );
+    this.viewer = Promise.all([compileModule(), connected]).then(([module, { api }]) =>
       api.startViewer(module),
     );
   }
@@ -67,6 +81,6 @@ export class Session {
   }
 
   close(): void {
-    this.#worker.terminate();
+    this.#worker.then((worker) => worker.terminate()).catch(() => undefined);
   }
 }

@@ -69,6 +69,8 @@ test("a sharing viewer serves a hot scene to another viewer, and the others serv
   await waitUntil("a viewer has received a scene from the sharing viewer", async () => {
     const timeS = seekCount++ % 2 === 0 ? 100 : 10;
     await Promise.all(viewers.map((viewer) => seekTo(viewer, timeS)));
+    // Routers relay the start of a seek, and peers carry the playback.
+    await Promise.all(viewers.map((viewer) => waitForPlayback(viewer)));
     const byteCounts = await Promise.all(viewers.map((viewer) => getServedBytes(sharer, viewer)));
     return Math.max(...byteCounts) >= MIN_SERVED_BYTES;
   });

@@ -79,7 +79,8 @@ impl Playlists<'_> {
         let (mut variants, mut audio) =
             (filter_tracks(Track::is_video), filter_tracks(Track::is_audio));
         if variants.is_empty() {
-            std::mem::swap(&mut variants, &mut audio);
+            // Players choose among variants by bit rate, so only the default track is one.
+            variants.extend(audio.drain(..).next());
         }
         let mut text = "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n".to_owned();
         let mut groups = write_group(&mut text, "AUDIO", &audio);

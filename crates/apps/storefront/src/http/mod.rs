@@ -29,7 +29,7 @@ use crate::{
 };
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; \
-    style-src 'self'; font-src 'self'; img-src 'self' data:; media-src blob:; worker-src 'self'; \
+    style-src 'self'; font-src 'self'; img-src 'self' data:; media-src blob:; worker-src 'self' blob:; \
     connect-src 'self' ws: wss:; base-uri 'none'; form-action 'self'; frame-ancestors 'none'";
 
 /// Bytes of a claim or a payment event.

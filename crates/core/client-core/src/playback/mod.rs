@@ -1,12 +1,18 @@
 //! Turns a [`Reader`](crate::reader::Reader)'s verified ciphertext into Media Source appends.
 
+mod events;
 mod fragments;
 mod load;
 mod policy;
+mod source;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod tracks;
 
+pub use events::{StreamEvent, StreamRequest};
 pub use load::MediaError;
 pub use policy::{PlaybackPolicy, PlayerState};
-pub use stream::{ChunkSource, Stream, StreamEvent, StreamRequest, TrackSelection};
+pub use source::ChunkSource;
+pub use stream::Stream;
+pub use tracks::TrackSelection;

@@ -10,19 +10,20 @@ use std::{
     time::Duration,
 };
 
-use blindcast_format::{MerkleRoot, SegmentIndex, TrackIndex};
+use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_packaging::parse_initialization;
 use blindcast_protocol::Timestamp;
-use blindcast_title::{OpenTitle, Track};
+use blindcast_title::OpenTitle;
 
 use super::{
+    events::{StreamEvent, StreamRequest},
     fragments::FragmentWriter,
     load::{Load, LoadState, MediaError},
     policy::{DECODER_LEAD, PlaybackPolicy, PlayerState},
+    source::{ChunkSource, cancel_reads, start_read},
+    tracks::sum_bit_s,
 };
-use crate::reader::{
-    ChunkPosition, ReadError, ReadId, ReadOptions, ReadReport, Reader, ReaderEvent,
-};
+use crate::reader::{ReadOptions, ReaderEvent};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -34,84 +35,6 @@ const UPGRADE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The reader's estimate is the best of this many reads, so a slow read limits it for as many.
 const ESTIMATE_READ_COUNT: u32 = 3;
-
-/// The part of [`Reader`] that a stream uses.
-pub trait ChunkSource {
-    fn start_read(
-        &mut self,
-        now: Timestamp,
-        root: MerkleRoot,
-        chunks: &[ChunkPosition],
-        options: ReadOptions,
-    ) -> ReadId;
-    fn cancel_read(&mut self, read: ReadId);
-    fn get_downlink_bit_s(&self) -> Option<f64>;
-}
-
-impl ChunkSource for Reader {
-    fn start_read(
-        &mut self,
-        now: Timestamp,
-        root: MerkleRoot,
-        chunks: &[ChunkPosition],
-        options: ReadOptions,
-    ) -> ReadId {
-        self.read_with_options(now, root, chunks, options)
-    }
-
-    fn cancel_read(&mut self, read: ReadId) {
-        self.cancel(read);
-    }
-
-    fn get_downlink_bit_s(&self) -> Option<f64> {
-        self.get_downlink_bytes_per_s().map(|bytes_per_s| 8.0 * bytes_per_s)
-    }
-}
-
-/// Without `video` the rendition adapts to the downlink. Without `audio` the first track plays.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct TrackSelection {
-    pub video: Option<TrackIndex>,
-    pub audio: Option<TrackIndex>,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct StreamRequest {
-    pub start: Duration,
-    /// The film time at which the stream ends.
-    pub end: Duration,
-    pub tracks: TrackSelection,
-    /// Reads one segment of the smallest rendition, for a picture during scrubbing.
-    pub is_preview: bool,
-    /// Lets Chromium decode while the first segment arrives. The video before `start` then cannot be
-    /// shown.
-    pub rewrites_preroll: bool,
-}
-
-#[derive(Debug)]
-pub enum StreamEvent {
-    /// An initialization segment, or complete fragments.
-    Append {
-        track: TrackIndex,
-        bytes: Vec<u8>,
-    },
-    /// A browser that presents the frame at `keyframe` does not support `rewrites_preroll`.
-    PrerollRewritten {
-        keyframe: Duration,
-    },
-    /// The media after `start` is going to be appended again, in another rendition.
-    Remove {
-        start: Duration,
-    },
-    /// The media at the playhead needs another rendition, so the player must start again there.
-    RestartRequired,
-    /// The first segment is whole.
-    SeekCompleted(ReadReport),
-    Ended,
-    /// A read is being retried after this error, or has recovered.
-    ErrorChanged(Option<ReadError>),
-    Failed(MediaError),
-}
 
 pub struct Stream {
     policy: PlaybackPolicy,
@@ -445,34 +368,15 @@ impl Stream {
         )
     }
 
-    /// Returns the audio track and the video track, of those that the link grants.
     fn choose_tracks(
         &self,
         source: &impl ChunkSource,
         segment: SegmentIndex,
         lead: Duration,
     ) -> Vec<TrackIndex> {
-        let list_candidates = |has_kind: fn(&Track) -> bool, selected: Option<TrackIndex>| {
-            let granted: Vec<_> = (self.title.get_metadata().iter_tracks())
-                .filter(|(index, track)| {
-                    has_kind(track) && self.title.get_grant().allows(*index, segment)
-                })
-                .map(|(index, _)| index)
-                .collect();
-            selected.filter(|track| granted.contains(track)).map_or(granted, |track| vec![track])
-        };
-        let audio = list_candidates(Track::is_audio, self.request.tracks.audio).first().copied();
-        let mut renditions = list_candidates(Track::is_video, self.request.tracks.video);
-        renditions.sort_by_key(|&track| {
-            self.title.get_metadata().get_track(track).map(Track::count_pixels)
-        });
         let budget_bit_s = self.policy.get_budget_bit_s(self.get_downlink_bit_s(source), lead);
-        let is_affordable = |video: &&TrackIndex| {
-            !self.request.is_preview
-                && sum_bit_s(&self.title, audio.into_iter().chain([**video])) <= budget_bit_s
-        };
-        let video = renditions.iter().rfind(is_affordable).or(renditions.first());
-        audio.into_iter().chain(video.copied()).collect()
+        let budget_bit_s = if self.request.is_preview { 0.0 } else { budget_bit_s };
+        self.request.tracks.choose_tracks(&self.title, segment, budget_bit_s)
     }
 
     fn get_downlink_bit_s(&self, source: &impl ChunkSource) -> f64 {
@@ -503,29 +407,5 @@ impl Stream {
     /// Returns whether the decoder reaches `segment` before the next update of the playhead.
     fn is_imminent(&self, segment: SegmentIndex) -> bool {
         self.get_lead(segment) < 4 * DECODER_LEAD
-    }
-}
-
-fn sum_bit_s(title: &OpenTitle, tracks: impl IntoIterator<Item = TrackIndex>) -> f64 {
-    let tracks = tracks.into_iter().filter_map(|track| title.get_metadata().get_track(track));
-    tracks.filter_map(Track::get_codec_and_rate).map(|(_, bit_s)| bit_s as f64).sum()
-}
-
-fn start_read(
-    now: Timestamp,
-    source: &mut impl ChunkSource,
-    title: &OpenTitle,
-    load: &mut Load,
-    options: ReadOptions,
-) {
-    let chunks: Vec<_> = load.iter_tracks().map(|track| (track, load.segment)).collect();
-    load.set_read(now, source.start_read(now, title.get_header().get_root(), &chunks, options));
-}
-
-fn cancel_reads(source: &mut impl ChunkSource, loads: impl IntoIterator<Item = Load>) {
-    for load in loads {
-        if let LoadState::Reading(read) = load.state {
-            source.cancel_read(read);
-        }
     }
 }

@@ -76,6 +76,12 @@ impl Viewer {
         link.ticket.check_signature().map_err(ErrorView::from_invalid_link)?;
         let header = self.client.open_title(link.ticket.clone()).await.map_err(ErrorView::from)?;
         let title = OpenTitle::open(&link, header).map_err(ErrorView::from_invalid_link)?;
+        // An altered key must not go unnoticed until the player switches to its track.
+        for (index, _) in
+            title.iter_granted_tracks().filter(|(_, track)| track.is_video() || track.is_audio())
+        {
+            title.decrypt_initialization(index).map_err(ErrorView::from_invalid_link)?;
+        }
         let view = TitleView::new(&title).into_ts().map_err(JsError::from)?;
         self.client.set_title(title);
         Ok(view)

@@ -1,0 +1,60 @@
+//! Starts and cancels the reads of a stream's loads.
+
+use blindcast_format::MerkleRoot;
+use blindcast_protocol::Timestamp;
+use blindcast_title::OpenTitle;
+
+use super::load::{Load, LoadState};
+use crate::reader::{ChunkPosition, ReadId, ReadOptions, Reader};
+
+/// The part of [`Reader`] that a stream uses.
+pub trait ChunkSource {
+    fn start_read(
+        &mut self,
+        now: Timestamp,
+        root: MerkleRoot,
+        chunks: &[ChunkPosition],
+        options: ReadOptions,
+    ) -> ReadId;
+    fn cancel_read(&mut self, read: ReadId);
+    fn get_downlink_bit_s(&self) -> Option<f64>;
+}
+
+impl ChunkSource for Reader {
+    fn start_read(
+        &mut self,
+        now: Timestamp,
+        root: MerkleRoot,
+        chunks: &[ChunkPosition],
+        options: ReadOptions,
+    ) -> ReadId {
+        self.read_with_options(now, root, chunks, options)
+    }
+
+    fn cancel_read(&mut self, read: ReadId) {
+        self.cancel(read);
+    }
+
+    fn get_downlink_bit_s(&self) -> Option<f64> {
+        self.get_downlink_bytes_per_s().map(|bytes_per_s| 8.0 * bytes_per_s)
+    }
+}
+
+pub(super) fn start_read(
+    now: Timestamp,
+    source: &mut impl ChunkSource,
+    title: &OpenTitle,
+    load: &mut Load,
+    options: ReadOptions,
+) {
+    let chunks: Vec<_> = load.iter_tracks().map(|track| (track, load.segment)).collect();
+    load.set_read(now, source.start_read(now, title.get_header().get_root(), &chunks, options));
+}
+
+pub(super) fn cancel_reads(source: &mut impl ChunkSource, loads: impl IntoIterator<Item = Load>) {
+    for load in loads {
+        if let LoadState::Reading(read) = load.state {
+            source.cancel_read(read);
+        }
+    }
+}
