@@ -84,9 +84,7 @@ export class Playback {
   }
 
   getTime(): number {
-    return (
-      this.#seekPacer.getTarget() ?? (this.#hasPosition() ? this.#video.currentTime : this.#targetS)
-    );
+    return this.#seekPacer.getTarget() ?? this.#stream?.getTime() ?? this.#targetS;
   }
 
   isPlayRequested(): boolean {

@@ -132,12 +132,12 @@ export class Stream {
     const isChanged = tracks.video !== this.#tracks.video || tracks.audio !== this.#tracks.audio;
     this.#tracks = tracks;
     if (isChanged) {
-      this.#restart(this.#getTime());
+      this.#restart(this.getTime());
     }
   }
 
   reportPlayhead(): void {
-    const timeS = this.#getTime();
+    const timeS = this.getTime();
     void this.#options.viewer.updatePlayhead({ time_s: timeS, state: this.#options.getState() });
     if (timeS - this.#validFromS > 2 * BACK_BUFFER_DURATION_S) {
       this.#validFromS = timeS - BACK_BUFFER_DURATION_S;
@@ -157,7 +157,7 @@ export class Stream {
     video.load();
   }
 
-  #getTime(): number {
+  getTime(): number {
     return this.#pendingTimeS ?? this.#options.video.currentTime;
   }
 
@@ -185,10 +185,10 @@ export class Stream {
   /** A managed source may evict media ahead of the playhead, which must then be read again. */
   #handleEviction(event: Event): void {
     const { removedRanges: ranges } = event as Event & { removedRanges: TimeRanges };
-    const isAhead = ranges.length > 0 && ranges.end(ranges.length - 1) > this.#getTime();
+    const isAhead = ranges.length > 0 && ranges.end(ranges.length - 1) > this.getTime();
     const isRequested = [...this.#buffers.values()].some((buffer) => buffer.isRemoving());
     if (isAhead && !isRequested && !this.#options.video.seeking) {
-      this.#restart(this.#getTime());
+      this.#restart(this.getTime());
     }
   }
 
@@ -240,12 +240,12 @@ export class Stream {
         this.#isComplete = false;
         this.#buffers.forEach((buffer) => buffer.queueRemoval(message.start_s, Infinity));
         // A seek may have crossed this message.
-        if (message.start_s <= this.#getTime()) {
-          this.#restart(this.#getTime());
+        if (message.start_s <= this.getTime()) {
+          this.#restart(this.getTime());
         }
         break;
       case "restart_required":
-        this.#restart(this.#getTime());
+        this.#restart(this.getTime());
         break;
       case "seek_completed":
         publishMeasure("seek-to-verified-segment", this.#restartMs, message.report);
@@ -268,7 +268,7 @@ export class Stream {
 
   /** The rewrite depends on how Chromium drives its decoder, which no specification fixes. */
   #checkFirstFrame(keyframeS: number): void {
-    const [port, targetS] = [this.#port, this.#getTime()];
+    const [port, targetS] = [this.#port, this.getTime()];
     this.#options.video.requestVideoFrameCallback((_, { mediaTime }) => {
       if (port === this.#port && Math.abs(mediaTime - keyframeS) < 0.001) {
         rewritesPreroll = false;

@@ -113,9 +113,14 @@ test("the keyboard plays, pauses and seeks", async () => {
   const pausedS = await getTime(page);
   await page.keyboard.press("L");
   await page.getByRole("slider", { name: "Position" }).press("ArrowLeft");
-  assert.ok(Math.abs((await getTime(page)) - pausedS - 25) < 0.2);
+  const waitForTime = (expectedS) =>
+    waitUntil(
+      `the time is ${expectedS} s`,
+      async () => Math.abs((await getTime(page)) - expectedS) < 0.2,
+    );
+  await waitForTime(pausedS + 25);
   await page.getByRole("button", { name: /Three/ }).press("Enter");
-  assert.ok(Math.abs((await getTime(page)) - 80) < 0.2);
+  await waitForTime(80);
   await page.locator("#overlay").waitFor({ state: "hidden" });
 });
 

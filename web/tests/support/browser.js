@@ -71,7 +71,7 @@ export function countReceivedBytes() {
 
 /** Requires `instrumentWorkers(context, countReceivedBytes)`. */
 export function getReceivedBytes(page) {
-  const worker = page.workers().findLast((candidate) => candidate.url().endsWith("worker.js"));
+  const worker = page.workers().findLast((candidate) => /^blob:|worker\.js$/.test(candidate.url()));
   return worker.evaluate(() => self.receivedBytes);
 }
 
