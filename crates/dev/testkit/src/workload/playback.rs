@@ -2,6 +2,10 @@
 
 use std::{ops::Range, time::Duration};
 
+use blindcast_client_core::{
+    playback::PlaybackPolicy,
+    reader::{ReadMode, ReadOptions},
+};
 use blindcast_format::SegmentIndex;
 use blindcast_protocol::Timestamp;
 
@@ -66,6 +70,18 @@ impl Playback {
             Some(end) if end <= time || segment >= segment_count => (None, end),
             _ => (Some(SegmentIndex(segment)), time),
         }
+    }
+
+    /// With `buffer_s`, the next read is as urgent as the browser player would make it.
+    pub(super) fn plan_read(&self, now: Timestamp, transfer_duration: Duration) -> ReadOptions {
+        if self.config.buffer_duration.is_none() {
+            return ReadOptions::new(ReadMode::Playback);
+        }
+        PlaybackPolicy::plan_read(
+            self.buffered_until - now,
+            self.config.segment_duration,
+            transfer_duration,
+        )
     }
 
     /// Returns when the viewer stops reading, once all segments to play have arrived.

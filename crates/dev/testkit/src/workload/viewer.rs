@@ -2,8 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use blindcast_client_core::playback::{ChunkSource, PlaybackPolicy};
 use blindcast_client_core::reader::{
-    ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode, ReadReport, Reader, ReaderEvent,
+    ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode, ReadOptions, ReadReport, Reader,
+    ReaderEvent,
 };
 use blindcast_format::{BlockRange, Payload, SegmentIndex, VerifiedChunk, VerifiedPart};
 use blindcast_protocol::{Input, Node, Output, Timestamp};
@@ -119,11 +121,19 @@ impl Viewer {
         self.title.content.get_played_tracks().iter().map(|track| (*track, segment)).collect()
     }
 
+    fn estimate_transfer_duration(&self, segment: SegmentIndex) -> Duration {
+        let positions = self.list_positions(segment).into_iter();
+        let length: usize = positions.map(|position| self.title.get_extent(position).1.len()).sum();
+        let bit_s =
+            self.reader.get_downlink_bit_s().unwrap_or(PlaybackPolicy::default().initial_bit_s);
+        Duration::from_secs_f64(8.0 * length as f64 / bit_s.max(1.0))
+    }
+
     fn read_segment(
         &mut self,
         now: Timestamp,
         segment: SegmentIndex,
-        mode: ReadMode,
+        options: ReadOptions,
     ) -> SegmentRead {
         let positions = self.list_positions(segment);
         let extents =
@@ -132,7 +142,8 @@ impl Viewer {
             let byte_count = extents.iter().map(|(_, bytes)| bytes.len() as u64).sum();
             self.record(now, EventKind::ChunksRequested { pack: extents[0].0.serial, byte_count });
         }
-        let id = self.reader.read(now, self.title.link.get_root(), &positions, mode);
+        let id =
+            self.reader.read_with_options(now, self.title.link.get_root(), &positions, options);
         SegmentRead { id, segment, started_at: now, earlier_bytes: self.duplicates.received_bytes }
     }
 
@@ -145,7 +156,7 @@ impl Viewer {
         let segments = self.title.revision.manifest.get_track_segments(VIDEO_TRACK);
         let duration = Duration::from_millis(segments[segment.0 as usize].duration_ms.into());
         let playable = PlayableTime::new(lengths, duration);
-        let read = self.read_segment(now, segment, ReadMode::Seek);
+        let read = self.read_segment(now, segment, ReadOptions::new(ReadMode::Seek));
         let expected_chunks = vec![None; self.title.content.get_played_tracks().len()];
         self.seeks.push(Seek { read, scheduled_at, playable, expected_chunks });
     }
@@ -197,7 +208,9 @@ impl Viewer {
                         self.stop_playback(now)
                     }
                     (Some(segment), time) if read.is_none() && time <= now => {
-                        let read = self.read_segment(now, segment, ReadMode::Playback);
+                        let options =
+                            playback.plan_read(now, self.estimate_transfer_duration(segment));
+                        let read = self.read_segment(now, segment, options);
                         self.playback.iter_mut().for_each(|(_, active)| *active = Some(read));
                     }
                     _ => return,
