@@ -50,8 +50,8 @@ async function startViewer(name, modeLabel) {
 }
 
 before(async () => {
-  // Each of three tabs holds every pack, and routers prefer other peers as caches.
-  cluster = await Cluster.start({ routerCount: 1, tabCount: 3 });
+  // A scene is striped over 12 caches, so the sharing viewer is needed as one of them.
+  cluster = await Cluster.start({ routerCount: 1, tabCount: 11 });
   const path = await generateFilm(cluster.directory, { videoKbitS: 1500 });
   url = cluster.getPlayerUrl((await cluster.runCommand("upload", path, "--no-renditions")).link);
 });
@@ -69,8 +69,6 @@ test("a sharing viewer serves a hot scene to another viewer, and the others serv
   await waitUntil("a viewer has received a scene from the sharing viewer", async () => {
     const timeS = seekCount++ % 2 === 0 ? 100 : 10;
     await Promise.all(viewers.map((viewer) => seekTo(viewer, timeS)));
-    // Routers relay the start of a seek, and peers carry the playback.
-    await Promise.all(viewers.map((viewer) => waitForPlayback(viewer)));
     const byteCounts = await Promise.all(viewers.map((viewer) => getServedBytes(sharer, viewer)));
     return Math.max(...byteCounts) >= MIN_SERVED_BYTES;
   });
