@@ -27,6 +27,9 @@ const UPLOAD_DURATION_S: f64 = 24.0;
 /// Seconds after all routers have restarted in which no seek is planned.
 const RESTART_ALLOWANCE_S: f64 = 5.0;
 
+/// Seconds between the end of a router fault and the next one.
+const FAULT_GAP_S: Range<f64> = 6.0..25.0;
+
 /// Seconds before a fault in which a seek may start and still be in progress when it begins.
 const IN_FLIGHT_S: f64 = 2.0;
 
@@ -230,6 +233,10 @@ fn add_router_faults(
 ) {
     let router_count = scenario.routers.count;
     let mut seeks_from_s = 0.0;
+    let split_end_s = scenario.faults.iter().find_map(|fault| match fault {
+        Fault::SplitRouters(split) => Some(split.at_s + split.duration_s?),
+        _ => None,
+    });
     while at_s < DURATION_S - 15.0 {
         let duration_s = if rng.random_bool(0.25) {
             rng.random_range(0.1..1.5)
@@ -251,16 +258,19 @@ fn add_router_faults(
         };
         // Erasing a majority of the disks loses the catalog, which only a backup restores. A wiped
         // router stays empty while a lagging one, or a split, leaves the cluster without a quorum.
-        let is_split = scenario.faults.iter().any(|fault| matches!(fault, Fault::SplitRouters(_)));
+        // No lease expires then either, so such a split must end in time for the collection of orphans.
+        let has_wipe = scenario.faults.iter().any(|fault| matches!(fault, Fault::WipeRouter(_)));
+        let is_recoverable = split_end_s
+            .is_none_or(|end_s| end_s < if has_wipe { at_s - FAULT_GAP_S.end } else { DURATION_S });
         let may_wipe = count == 1 && profile != FaultProfile::LaggingCatalog;
-        let wipe = if is_split { Fault::KillRouter } else { Fault::WipeRouter };
+        let wipe = if is_recoverable { Fault::WipeRouter } else { Fault::KillRouter };
         let kinds = [Fault::KillRouter, Fault::PauseRouter, Fault::PartitionRouter, wipe];
         scenario.faults.push(kinds[rng.random_range(0..if may_wipe { 4 } else { 3 })](fault));
         if count == router_count {
             add_seeks(scenario, seeks_from_s..at_s - IN_FLIGHT_S);
             seeks_from_s = at_s + duration_s + RESTART_ALLOWANCE_S;
         }
-        at_s += duration_s + rng.random_range(6.0..25.0);
+        at_s += duration_s + rng.random_range(FAULT_GAP_S);
     }
     add_seeks(scenario, seeks_from_s..DURATION_S);
     if seeks_from_s < DURATION_S - 5.0 {

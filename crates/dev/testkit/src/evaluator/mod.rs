@@ -141,9 +141,11 @@ impl<'a> Evaluator<'a> {
             }
             EventKind::PackReconstructed { pack } => replicas.mark_reconstructed(pack),
             EventKind::ArchiveStarted { archive } => {
-                replicas.set_archive_running(archive, Some(now))
+                replicas.set_archive_running(now, archive, true)
             }
-            EventKind::ArchiveStopped { archive } => replicas.set_archive_running(archive, None),
+            EventKind::ArchiveStopped { archive } => {
+                replicas.set_archive_running(now, archive, false)
+            }
             EventKind::PackArchived { archive, pack } => replicas.mark_archived(archive, pack),
             EventKind::ArchivedPackDeleted { archive, pack } => {
                 replicas.delete_archived_pack(archive, pack, violations)

@@ -87,6 +87,7 @@ pub(super) struct Replicas {
     detected_damage_count: u64,
     /// For each archive node, the time since which it runs.
     archives: Vec<Option<Timestamp>>,
+    archive_stop_times: FxHashMap<usize, Timestamp>,
     /// For each store that has had I/O errors, the time at which they ended.
     read_failure_ends: FxHashMap<Machine, Timestamp>,
     tab_quota_bytes: u64,
@@ -205,8 +206,8 @@ impl Replicas {
         }
     }
 
-    /// An honest tab may give up a saved pack only if two other replicas exist, or if it is
-    /// archived. The last replica needs two archives, or the only one.
+    /// An honest tab may give up a saved pack only if two other replicas exist, or if a running
+    /// archive has it. The last replica needs two archives, or the only one.
     pub(super) fn delete_pack(
         &mut self,
         now: Timestamp,
@@ -226,7 +227,7 @@ impl Replicas {
             return;
         }
         let required_count = if holder_count == 0 { self.archives.len().clamp(1, 2) } else { 1 };
-        if pack.archive_mask.count_ones() as usize >= required_count {
+        if self.count_recent_archives(now, pack) >= required_count {
             return;
         }
         let has_record = |other: &usize| {
@@ -248,8 +249,21 @@ impl Replicas {
         self.packs.entry(serial).or_default().is_reconstructed = true;
     }
 
-    pub(super) fn set_archive_running(&mut self, archive: usize, since: Option<Timestamp>) {
-        self.archives[archive] = since;
+    pub(super) fn set_archive_running(&mut self, now: Timestamp, archive: usize, is_running: bool) {
+        self.archives[archive] = is_running.then_some(now);
+        self.archive_stop_times.extend((!is_running).then_some((archive, now)));
+    }
+
+    /// Counts the archives that have `pack` and can have passed a recent challenge.
+    fn count_recent_archives(&self, now: Timestamp, pack: &PackState) -> usize {
+        let is_recent = |archive: &usize| {
+            let stopped_at = self.archive_stop_times.get(archive);
+            self.archives[*archive].is_some()
+                || stopped_at.is_none_or(|time| now - *time <= DETECTION_GRACE)
+        };
+        let holders =
+            (0..self.archives.len()).filter(|archive| pack.archive_mask & 1 << archive != 0);
+        holders.filter(is_recent).count()
     }
 
     pub(super) fn mark_archived(&mut self, archive: usize, serial: PackSerial) {
