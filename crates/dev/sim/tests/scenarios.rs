@@ -124,7 +124,29 @@ fn tabs_leave_a_silent_standby_after_a_loss_of_quorum() {
 
 #[test]
 fn reconstruction_avoids_rows_whose_holders_are_on_probation() {
-    let report = run_sweep(1509..1510);
+    let report = run_sweep([1509, 910085]);
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
+fn seeks_find_the_tabs_when_no_partition_has_a_majority() {
+    let scenario = parse_scenario(include_str!("split-and-partition.toml"), &[]);
+    let options = Options { has_real_bytes: true, ..Options::default() };
+    let report = simulate(&scenario, options).unwrap();
+    assert!(report.violations.is_empty(), "{report}");
+    let report = run_sweep([765, 910759, 910845, 920316, 932957, 933084]);
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
+fn gateway_collects_deleted_packs_that_a_stale_router_had_copied() {
+    let report = run_sweep([932860]);
+    assert!(report.failures.is_empty(), "{report}");
+}
+
+#[test]
+fn hot_reads_leave_silent_holders_and_slow_caches() {
+    let report = run_sweep([910284, 932061]);
     assert!(report.failures.is_empty(), "{report}");
 }
 

@@ -158,6 +158,7 @@ impl Reader {
         // During a failover the holders register again within a few round trips.
         if located.packs.iter().any(|sources| sources.holders.is_empty()) && now < active.fails_at {
             active.locate_at = Some(now + RETRY_INTERVAL);
+            self.endpoint.check_routers(now);
         }
         self.endpoint.add_capability(now, located.capability.clone());
         match active.start_fetches(now, router, header, located, &title.lanes, &mut self.endpoint) {

@@ -302,6 +302,11 @@ impl Job {
             self.is_interactive && is_through_router && origin != ReadOrigin::Upstream;
         if is_relay_retried || matches!(reason, RefusalReason::Busy | RefusalReason::Expired) {
             state.paused_until = now + RETRY_DELAY;
+            if reason == RefusalReason::Missing {
+                // A near router without a route must not keep the units from a distant one that has one.
+                state.path.reserved_until =
+                    state.path.reserved_until.max(state.paused_until) + RETRY_DELAY;
+            }
             return state.queue.clear();
         }
         let is_missing = reason == RefusalReason::Missing && origin == ReadOrigin::Store;
@@ -427,7 +432,9 @@ impl Job {
             return Vec::new();
         }
         self.release_window(window);
-        let share = self.uses_window().then(|| {
+        // Starvation shows that slow paths hold the window while the downlink is idle.
+        let has_starved = self.starved_at > self.started_at;
+        let share = (self.uses_window() && !has_starved).then(|| {
             let fetch_bytes: u32 = self.units.iter().map(Unit::get_byte_count).sum();
             window.get_share(fetch_bytes.into())
         });

@@ -87,10 +87,13 @@ impl Candidate<'_> {
         self.forecast.predict_arrival_s(byte_count).max(self.state.estimator.rtt_s)
     }
 
-    /// A server that is still busy with its own units is as likely to be late as the other.
+    /// A server that is still busy with its own units is as likely to be late as the other. An idle
+    /// holder needs no fill, so unlike a cache it qualifies even if it owns no unit of the fetch.
     fn may_take_over(&self, current: Choice) -> bool {
+        let is_idle_holder = self.state.path.is_through_router && self.state.queue.is_empty();
         current.arrival_s > self.exclusive_s
-            && self.state.delivered_bytes > 0
+            && (self.state.delivered_bytes > 0
+                || (is_idle_holder && current.candidate_index.is_none()))
             && self.state.queue.len() <= MIN_QUEUE_LENGTH
     }
 

@@ -12,8 +12,6 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
 pub(super) struct Candidate {
     pub(super) url: String,
     pub(super) is_live: bool,
-    /// A degraded router does not reach it, so it may be healthy on the other side of a split.
-    pub(super) is_across_split: bool,
     /// It was among the first to answer the survey.
     pub(super) is_near: bool,
     pub(super) retry_at: Timestamp,
@@ -38,7 +36,6 @@ impl Candidates {
             None => self.0.push(Candidate {
                 url,
                 is_live,
-                is_across_split: false,
                 is_near: false,
                 retry_at: Timestamp::default(),
                 failure_count: 0,
@@ -54,12 +51,6 @@ impl Candidates {
     pub(super) fn is_distant(&self, url: &str) -> bool {
         let mut near = self.iter().filter(|candidate| candidate.is_near).peekable();
         near.peek().is_some() && near.all(|candidate| candidate.url != url)
-    }
-
-    pub(super) fn set_across_split(&mut self, url: &str, is_across_split: bool) {
-        self.find(url)
-            .into_iter()
-            .for_each(|candidate| candidate.is_across_split = is_across_split);
     }
 
     /// `url` may be an alias, so it stays live only if the router's view lists it.

@@ -147,8 +147,9 @@ impl Sessions {
     /// Tries another router at once if the standby is degraded, because the holders that a read
     /// needs may be in another partition.
     pub(crate) fn expedite_replacement(&mut self, now: Timestamp) {
-        if let Some(standby) = self.sessions.get_mut(1).filter(|_| self.attempts.is_empty()) {
-            standby.degraded_check_at = standby.degraded_check_at.and(Some(now));
+        let time = get_hedge_time(&self.attempts, false).unwrap_or(now).max(now);
+        if let Some(standby) = self.sessions.get_mut(1) {
+            standby.degraded_check_at = standby.degraded_check_at.min(Some(time));
         }
     }
 
@@ -243,7 +244,8 @@ impl Sessions {
             // The router's own URL identifies it in later views.
             let advertised = view.routers.iter().find(|info| info.id == router);
             let advertised_url = advertised.map_or(&url, |info| &info.url).clone();
-            let session = Session::new(now, link, router, advertised_url, now - hello_at);
+            let mut session = Session::new(now, link, router, advertised_url, now - hello_at);
+            session.partition_urls = list_partition_urls(&view);
             let is_accepted = match slot.filter(|_| self.are_all_healthy()) {
                 Some(slot) => !view.is_degraded && self.complete_redirect(now, session, slot),
                 None => self.add_session(now, session, outbox),
@@ -263,6 +265,7 @@ impl Sessions {
         let was_healthy = !is_new_session && session.degraded_check_at.is_none();
         session.degraded_check_at =
             view.is_degraded.then(|| session.degraded_check_at.unwrap_or(now + DEGRADED_TIMEOUT));
+        session.partition_urls = list_partition_urls(&view);
         // Two routers that fail together are probably on the smaller side of a split.
         if let [gateway, standby] = &mut self.sessions[..]
             && let Some(check_at) = &mut standby.degraded_check_at
@@ -274,7 +277,6 @@ impl Sessions {
         for info in &view.routers {
             let is_live = info.is_live || view.is_degraded;
             self.candidates.update(info.url.clone(), is_live);
-            self.candidates.set_across_split(&info.url, view.is_degraded && !info.is_live);
             let other = self
                 .sessions
                 .iter()
@@ -294,11 +296,12 @@ impl Sessions {
         self.connect(now, outbox);
     }
 
-    /// Replaces a degraded gateway with a healthy standby that has answered its last ping.
+    /// Replaces a degraded gateway with a standby that has answered its last ping, if the standby is
+    /// healthy or the gateway has not answered.
     fn promote_standby(&mut self) {
         if let [gateway, standby] = &self.sessions[..]
             && gateway.degraded_check_at.is_some()
-            && standby.is_healthy()
+            && (standby.is_healthy() || gateway.is_overdue)
             && !standby.is_pinged()
         {
             self.sessions.swap(0, 1);
@@ -309,19 +312,21 @@ impl Sessions {
     fn add_session(&mut self, now: Timestamp, session: Session, outbox: &mut Outbox) -> bool {
         // A router that sends but does not receive is never silent, yet answers no ping.
         let is_full = self.sessions.len() == SESSION_COUNT;
-        while let Some(overdue) = self
-            .sessions
-            .iter()
-            .find(|session| session.is_overdue || (is_full && session.is_pinged()))
-        {
+        let is_suspected = |other: &Session| {
+            // Of two degraded routers, either may have the tabs.
+            let is_useful = !session.partition_urls.is_empty() && other.degraded_check_at.is_some();
+            other.is_overdue || (is_full && other.is_pinged() && !is_useful)
+        };
+        while let Some(overdue) = self.sessions.iter().find(|other| is_suspected(other)) {
             self.close(now, overdue.link, "ping timed out", outbox);
         }
         // Two URLs may name one router.
         if self.has_router(session.router) {
             return false;
         }
-        // Even a degraded router replaces it, because that one has just shown that it receives.
+        // A degraded router replaces it too if it is in another partition, which has other tabs.
         if let Some(standby) = self.sessions.get(1)
+            && self.sessions.iter().all(|other| !session.partition_urls.contains(&other.url))
             && standby.degraded_check_at.is_some()
         {
             self.close(now, standby.link, "router is degraded", outbox);
@@ -407,11 +412,17 @@ impl Sessions {
     pub(crate) fn connect(&mut self, now: Timestamp, outbox: &mut Outbox) {
         self.update_proximity(now, outbox);
         loop {
-            let hedge_at = get_hedge_time(&self.attempts, self.last_error.is_none())
-                .filter(|_| self.sessions.is_empty());
+            let is_urgent = match &self.sessions[..] {
+                [] => true,
+                // Its router reaches no other, so the tabs are probably elsewhere.
+                [only] => only.partition_urls.len() == 1,
+                _ => false,
+            };
+            let hedge_at =
+                get_hedge_time(&self.attempts, self.last_error.is_none()).filter(|_| is_urgent);
             self.connect_at = hedge_at.filter(|hedge_at| *hedge_at > now);
-            let is_complete = !self.sessions.is_empty()
-                && self.sessions.len() + self.attempts.len() >= SESSION_COUNT;
+            let is_complete =
+                !is_urgent && self.sessions.len() + self.attempts.len() >= SESSION_COUNT;
             if (is_complete && !self.is_cut_off())
                 || self.connect_at.is_some()
                 || self.attempts.len() >= MAX_ATTEMPT_COUNT
@@ -446,8 +457,11 @@ impl Sessions {
             return false;
         }
         let ready = self.list_unused_candidates().filter(|candidate| candidate.retry_at <= now);
-        let mut urls: Vec<_> =
-            ready.map(|candidate| (candidate.url.clone(), candidate.is_across_split)).collect();
+        let is_across_split =
+            |url| self.sessions.iter().all(|session| !session.partition_urls.contains(url));
+        let mut urls: Vec<_> = ready
+            .map(|candidate| (candidate.url.clone(), is_across_split(&candidate.url)))
+            .collect();
         let degraded = self.sessions.iter().filter(|session| session.degraded_check_at.is_some());
         if degraded.count() == SESSION_COUNT
             && urls.iter().any(|(_, is_across_split)| *is_across_split)
@@ -537,4 +551,9 @@ impl Sessions {
             .chain(self.proximity.poll_timeout())
             .min()
     }
+}
+
+fn list_partition_urls(view: &ClusterView) -> Vec<String> {
+    let reached = view.routers.iter().filter(|info| view.is_degraded && info.is_live);
+    reached.map(|info| info.url.clone()).collect()
 }

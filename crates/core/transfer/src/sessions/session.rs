@@ -62,6 +62,8 @@ pub(crate) struct Session {
     pub(super) is_overdue: bool,
     /// When a degraded session is next considered for replacement.
     pub(super) degraded_check_at: Option<Timestamp>,
+    /// While the router is degraded, the URLs of the routers that it reaches.
+    pub(super) partition_urls: Vec<String>,
 }
 
 impl Session {
@@ -82,6 +84,7 @@ impl Session {
             pinged_at: None,
             is_overdue: false,
             degraded_check_at: None,
+            partition_urls: Vec::new(),
         }
     }
 

@@ -126,6 +126,11 @@ impl Gateway {
             unknown_serials,
         };
         tab.record = tab.derive_record(false);
+        // The previous gateway may have missed their deletion, although no holder changes.
+        let is_retained =
+            |serial: &&PackSerial| scope.directory.get_pack(**serial).state == PackState::Retained;
+        let retained_serials: Vec<_> = serials.iter().filter(is_retained).copied().collect();
+        scope.directory.changed_packs.extend(retained_serials);
         scope.publish_update(DirectoryUpdate::Register { record: Box::new(tab.record), serials });
         scope.network.set_monitored(scope.now, link, true);
         self.tabs.insert(peer, tab);
@@ -266,8 +271,12 @@ impl Gateway {
     /// Compares the inventories with the catalog after changes of it went unreported.
     pub(super) fn recheck_inventories(&mut self, scope: &mut Scope) {
         let tabs = self.tabs.keys().filter_map(|peer| scope.directory.get_tab(*peer));
-        let holdings =
-            tabs.flat_map(|tab| tab.packs.iter().map(|serial| (tab.record.address.id, *serial)));
+        let holdings = tabs.flat_map(|tab| {
+            tab.packs
+                .iter()
+                .chain(tab.excluded_packs.keys())
+                .map(|serial| (tab.record.address.id, *serial))
+        });
         let deleted: Vec<_> = holdings
             .filter(|(peer, serial)| {
                 scope.permits_deletion(*serial, self.archives.contains_key(peer))
