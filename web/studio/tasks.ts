@@ -10,6 +10,7 @@ import {
   Viewer,
 } from "../generated/studio";
 import { formatError } from "../shared/format";
+import { describeStorageFailure } from "./failures";
 import { addTrackFile, packageFilm, type TrackFile } from "./media/package";
 import type { ProgressReporter } from "./progress";
 import { Records } from "./records";
@@ -111,16 +112,6 @@ async function finishUpload(context: TaskContext, upload: Upload): Promise<void>
   while (!(await runUpload(context, upload))) {
     // The request for the source was queued before the source was set.
   }
-}
-
-/** Returns what to do about a failure that is the computer's and not the film's. */
-function describeStorageFailure(error: unknown): string | undefined {
-  if (String(error).includes("QuotaExceededError")) {
-    return "The browser has no room to prepare the film. Free some disk space, and resume.";
-  }
-  return /NotReadableError|NotFoundError|changed during the upload/.test(String(error))
-    ? "The file was changed or moved during the upload. Nothing was saved."
-    : undefined;
 }
 
 async function uploadFilm(

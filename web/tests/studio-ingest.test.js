@@ -1,7 +1,7 @@
 // Unusual sources and interruptions, uploaded in Studio and played in Chromium.
 
 import assert from "node:assert/strict";
-import { readFile, stat, truncate, writeFile } from "node:fs/promises";
+import { readFile, stat, truncate, utimes, writeFile } from "node:fs/promises";
 import { join, parse } from "node:path";
 import { after, before, test } from "node:test";
 
@@ -11,13 +11,14 @@ import { runProgram } from "./support/fixture.js";
 import { seekTo, startWatching } from "./support/player.js";
 import {
   chooseFile,
+  clickButton,
   finishTransfer,
   getStudioUrl,
   openOwnerStudio,
   unlockStudio,
   uploadFilm,
 } from "./support/studio.js";
-import { TIMEOUT_MS } from "./support/wait.js";
+import { TIMEOUT_MS, waitUntil } from "./support/wait.js";
 
 const EXPECTED_RGB = [40, 180, 60];
 const RGB_TOLERANCE = 6;
@@ -75,6 +76,15 @@ async function findTitle(fileName) {
   const { titles } = await cluster.runCommand("list");
   const title = titles.find(({ name }) => name === parse(fileName).name);
   return title && { ...title, ...(await cluster.runCommand("grant", title.title_id)) };
+}
+
+function listRecordKeys(page) {
+  return page.evaluate(async () => {
+    const getResult = (request) =>
+      new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+    const database = await getResult(indexedDB.open("keyval-store"));
+    return getResult(database.transaction("keyval").objectStore("keyval").getAllKeys());
+  });
 }
 
 function readCenterPixel() {
@@ -165,6 +175,28 @@ for (const [name, options, expected] of REFUSED_SOURCES) {
     assert.equal(await findTitle(name), undefined);
   });
 }
+
+test("a file that is overwritten after its hashing is not saved", async () => {
+  const path = await generateSource("overwritten.mp4", `${FILM} -crf 30`);
+  await utimes(path, 1000, 1000);
+  // The upload is recorded as pending after the hashing, and then waits for the router.
+  const isPending = async () => JSON.stringify(await listRecordKeys(page)).includes("/pending/");
+  process.kill(cluster.routers[0].pid, "SIGSTOP");
+  try {
+    await chooseFile(page, "Choose a file", path);
+    await waitUntil("the file is hashed", isPending);
+    await writeFile(path, (await readFile(path)).fill(0, 100, 101));
+    await utimes(path, 1000, 1000);
+  } finally {
+    process.kill(cluster.routers[0].pid, "SIGCONT");
+  }
+  assert.match(await finishTransfer(page), /was changed or moved/);
+  assert.equal(await findTitle(path), undefined);
+  await page.reload();
+  await unlockStudio(page);
+  await clickButton(page, "Discard");
+  await page.getByRole("article").waitFor({ state: "detached" });
+});
 
 test("a heavy film gets renditions, and resumes after its page is closed", async () => {
   const path = await generateSource(

@@ -26,6 +26,7 @@ import {
   unlockStudio,
   uploadFilm,
 } from "./support/studio.js";
+import { waitUntil } from "./support/wait.js";
 
 const NAME = "Harbour <b>&</b> Winter";
 
@@ -258,6 +259,21 @@ test("a draft is published, rented and paid for, and a paid rental prevents dele
     await page.getByText(expected).waitFor();
     assert.equal(Boolean(await findTitle(name)), name === NAME);
   }
+
+  // A refund ends its link even while the title is frozen.
+  const { link } = await (await viewer.request.get(`${listingUrl}/access`)).json();
+  const { key } = (await cluster.runCommand("member", "list")).members.find(
+    ({ name }) => name === "demo",
+  );
+  await cluster.runCommand("member", "remove", key);
+  await provider.sendEvent("payment.refunded", provider.orders[0]);
+  await waitUntil("the link is revoked", () =>
+    cluster.runCommand("download", link, "--output", getPath(`${Date.now()}.mp4`)).then(
+      () => false,
+      ({ message }) => /revoked/.test(message),
+    ),
+  );
+  await cluster.runCommand("member", "add", key);
 });
 
 test("the page follows a film's safety", async () => {

@@ -13,7 +13,7 @@ import {
 } from "mediabunny";
 
 import type { AudioDescription, PacketTable, TrackSet } from "../../generated/studio";
-import { formatError } from "../../shared/format";
+import { describeCopyFailure } from "../failures";
 import {
   addPacket,
   copyPackets,
@@ -72,7 +72,7 @@ export async function addAudioTrack(
     notes.push(`${subject}: copied without loss.`);
     return;
   } catch (error) {
-    cause = formatError(error);
+    cause = describeCopyFailure(error);
   }
   const { packets, decoderConfig } = await spool.runStep(`encode-${labels.name}`, () =>
     encodeAudio(context, input, scan, duration),

@@ -23,7 +23,7 @@ import {
   readContainer,
   TrackSet,
 } from "../../generated/studio";
-import { formatError } from "../../shared/format";
+import { describeCopyFailure } from "../failures";
 import { addAudioTrack } from "./audio";
 import {
   copyPackets,
@@ -148,11 +148,12 @@ export async function packageFilm(
     }
     tracks = await copyVideo(context, planner, video, scan, origin);
     notes.unshift("Video: copied without loss.");
-  } catch (cause) {
+  } catch (error) {
+    const cause = describeCopyFailure(error);
     tracks = planner.planEncoding();
     const { main } = planner.listTargets(tracks);
     await encoder.addTracks(tracks, [main], "Encoding the video");
-    notes.unshift(`Video: re-encoded at ${main.size.join("x")}, because ${formatError(cause)}.`);
+    notes.unshift(`Video: re-encoded at ${main.size.join("x")}, because ${cause}.`);
   }
   for (const [index, track] of audioTracks.entries()) {
     const language = await track.getLanguageCode();

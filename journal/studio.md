@@ -1,0 +1,42 @@
+# Studio
+
+## Problem
+
+Every member needed a terminal and ffmpeg. A page must apply the command line's rules without ffmpeg, in one thread, and survive being closed.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Shared rules | The `authoring` crate has identity, revisions and sources; `packaging` has the ladder, frame schedule and copy limits | A second copy in TypeScript would drift, and one file would become two titles |
+| Decoding | Our own loop over `VideoDecoder`, with Mediabunny's packets | Mediabunny's sample sink defaults untagged video to BT.709, where the command line takes small pictures for BT.601 |
+| Encoded audio | Opus | WebCodecs does not report an AAC encoder's delay, so the audio offset could not be checked |
+| Chapters and edit lists | `mp4ameta`, `matroska` and our `elst` reader | Mediabunny reads no chapters, and ignores the end of an edit: it would have published footage that a trim hides |
+| Interlaced and HDR masters | Refused, with what to export | A canvas neither deinterlaces nor tone-maps in a specified way |
+| Resuming | One append-only OPFS file; each step stores its byte range and SHA-256 | Lengths alone would save a damaged spool as the film |
+| Pausing | One worker per task, which is terminated | Cancellation through wasm, WebCodecs and the driver is more code, and frees no wasm memory |
+| Invitations | Signed offline by the operator, and spent by one logged command | Stored invitations could be withdrawn, but need a second command and a table that expires |
+| Deleted titles on archives | Live and deleted titles may take twice the quota | Purging the oldest early would let a stolen key destroy a film. Counting them in the quota itself would make a deletion free nothing for 30 days |
+
+## Measurements
+
+`benchmarks/studio.js`, one run, with unoptimized native programs on a machine whose load was about 100 on 32 cores. The source was 640 MB: 512 s of 320x180 H.264, padded to 10 Mbit/s.
+The emulated link had 100 Mbit/s and 20 ms.
+
+| Stage | Time | Page, MiB | Whole browser, MiB |
+| --- | --- | --- | --- |
+| Idle | | 113 | 340 |
+| Hashing | 8.8 s | 244 | 472 |
+| Decoding every frame | 17.6 s | 243 | 469 |
+| Copying | 13.6 s | 217 | 443 |
+| Encoding one rendition | 26.1 s | 256 | 471 |
+| Uploading 685 MB | 74.2 s, or 74 Mbit/s | 240 | 455 |
+
+The target is 80 Mbit/s. A 10 GB file was not measured. 30 s of 1080p at 20 Mbit/s took 7.3 s to re-encode and 7.9 s for its renditions, and peaked at 332 MiB in the page
+and 559 MiB in the whole browser. An earlier run with the 640 MB source lost its router when the upload
+began, and failed after 180 s. It did not recur, and its cause is unknown.
+
+## What failed
+
+An edit that added audio reported success and saved nothing. The uploader had asked for its source while the audio was being encoded, and the page took that queued
+event for the end of the upload. Subtitle edits finish before the router answers, so only the test with audio showed it.
