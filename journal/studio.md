@@ -32,7 +32,7 @@ The emulated link had 100 Mbit/s and 20 ms.
 | Encoding one rendition | 26.1 s | 256 | 471 |
 | Uploading 685 MB | 74.2 s, or 74 Mbit/s | 240 | 455 |
 
-The target is 80 Mbit/s. A 10 GB file was not measured. 30 s of 1080p at 20 Mbit/s took 7.3 s to re-encode and 7.9 s for its renditions, and peaked at 332 MiB in the page
+A second run, at a load of about 50, reached 72 Mbit/s. The target is 80. A 10 GB file was not measured. 30 s of 1080p at 20 Mbit/s took 7.3 s to re-encode and 7.9 s for its renditions, and peaked at 332 MiB in the page
 and 559 MiB in the whole browser. An earlier run with the 640 MB source lost its router when the upload
 began, and failed after 180 s. It did not recur, and its cause is unknown.
 
