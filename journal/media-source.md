@@ -61,3 +61,15 @@ because the tracks and the resumed segment are known only from the encrypted met
 Each seek used to cancel the one before. From the third seek of a burst, the player now waits for a
 picture before it starts the next, and shows keyframes. With a held arrow key at 50 Mbit/s and 45 ms,
 one run gave 6.5 pictures per second with the smallest rendition, and 3.8 with 720p at 4 Mbit/s.
+
+## Renditions
+
+The first estimate was a constant 3 Mbit/s. On a 1.5 Mbit/s link that stalled for 5.0 s in the first
+two seconds of the film. The rate of the module's download replaced it, which left 2.9 s (one run
+each). That link still stalls: it received 2.5 MB for 12 s of media at about 1 Mbit/s, so duplicate
+reads are the likely cause.
+
+The reader's estimate is the best rate of its last three reads. A playback read may use its whole
+deadline, so its rate only bounds the downlink from below. The player therefore keeps its earlier
+estimate while reads meet their deadlines. With 0.3% loss, reads do take until their deadlines, and
+the buffer stayed at 2 to 6 s in runs of 15 s at 10 and 20 Mbit/s.

@@ -25,6 +25,15 @@ async function compileModule(): Promise<WebAssembly.Module> {
   }
 }
 
+/** Returns the rate at which the module was downloaded, unless it came from the cache. */
+function measureModuleBitS(): number | undefined {
+  const entries = performance.getEntriesByType("resource") as PerformanceResourceTiming[];
+  const entry = entries.findLast(({ name }) => name.endsWith(".wasm"));
+  const isDownloaded =
+    entry && entry.encodedBodySize > 0 && entry.transferSize > entry.encodedBodySize;
+  return isDownloaded ? (8000 * entry.transferSize) / entry.duration : undefined;
+}
+
 /** A worker's own request for its script would skip the preload, and cost a round trip. */
 async function fetchWorkerScript(): Promise<Blob> {
   const response = await fetch("worker.js").catch(() => undefined);
@@ -56,7 +65,7 @@ export class Session {
       },
     );
     this.viewer = Promise.all([compileModule(), connected]).then(([module, { api }]) =>
-      api.startViewer(module),
+      api.startViewer(module, measureModuleBitS()),
     );
   }
 

@@ -25,9 +25,9 @@ const api = {
     routerUrls.slice(0, SESSION_COUNT).forEach(preconnectWebSocket);
   },
 
-  startViewer(module: WebAssembly.Module) {
+  startViewer(module: WebAssembly.Module, initialBitS: number | undefined) {
     initSync({ module });
-    return proxy(new Viewer(links, routerUrls));
+    return proxy(new Viewer(links, routerUrls, initialBitS));
   },
 };
 

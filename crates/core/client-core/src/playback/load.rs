@@ -8,7 +8,7 @@ use blindcast_packaging::{PackagingError, mp4::FRAGMENT_SIGNATURE};
 use blindcast_protocol::Timestamp;
 use blindcast_title::OpenTitle;
 
-use super::fragments::FragmentWriter;
+use super::{fragments::FragmentWriter, policy::DECODER_LEAD};
 use crate::reader::{ReadId, ReadReport};
 
 /// A rate over less time than this is mostly slow start and the order of arrival.
@@ -44,6 +44,8 @@ pub(super) struct Load {
     pub(super) tracks: Vec<TrackLoad>,
     pub(super) state: LoadState,
     started_at: Timestamp,
+    /// A read may use all of this time, so its rate until then says nothing about the downlink.
+    deadline: Option<Duration>,
     first_part_at: Option<Timestamp>,
 }
 
@@ -58,14 +60,15 @@ impl Load {
             .map(|(track, length)| TrackLoad { track, length, decryptor: None, writer: None })
             .collect();
         let state = LoadState::Waiting { until: now };
-        Self { segment, tracks, state, started_at: now, first_part_at: None }
+        Self { segment, tracks, state, started_at: now, deadline: None, first_part_at: None }
     }
 
     pub(super) fn iter_tracks(&self) -> impl Iterator<Item = TrackIndex> {
         self.tracks.iter().map(|load| load.track)
     }
 
-    pub(super) fn set_read(&mut self, now: Timestamp, read: ReadId) {
+    pub(super) fn set_read(&mut self, now: Timestamp, read: ReadId, deadline: Option<Duration>) {
+        self.deadline = deadline;
         (self.state, self.started_at, self.first_part_at) = (LoadState::Reading(read), now, None);
     }
 
@@ -103,6 +106,10 @@ impl Load {
         }
     }
 
+    pub(super) fn is_within_deadline(&self, now: Timestamp) -> bool {
+        self.deadline.is_some_and(|deadline| now - self.started_at <= deadline + DECODER_LEAD)
+    }
+
     pub(super) fn count_bits(&self) -> f64 {
         self.tracks.iter().map(|load| 8.0 * load.length as f64).sum()
     }
@@ -129,7 +136,8 @@ impl Load {
             None => (self.count_bits(), now - self.started_at),
         };
         let bit_s = bit_count / elapsed.as_secs_f64();
-        let is_slow = bit_s * duration.as_secs_f64() < self.count_bits();
+        let is_slow =
+            !self.is_within_deadline(now) && bit_s * duration.as_secs_f64() < self.count_bits();
         let is_reading = matches!(self.state, LoadState::Reading(_));
         (is_reading && is_slow && elapsed >= MIN_RATE_INTERVAL).then_some(bit_s)
     }

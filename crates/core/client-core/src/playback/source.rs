@@ -48,7 +48,11 @@ pub(super) fn start_read(
     options: ReadOptions,
 ) {
     let chunks: Vec<_> = load.iter_tracks().map(|track| (track, load.segment)).collect();
-    load.set_read(now, source.start_read(now, title.get_header().get_root(), &chunks, options));
+    load.set_read(
+        now,
+        source.start_read(now, title.get_header().get_root(), &chunks, options),
+        options.deadline,
+    );
 }
 
 pub(super) fn cancel_reads(source: &mut impl ChunkSource, loads: impl IntoIterator<Item = Load>) {

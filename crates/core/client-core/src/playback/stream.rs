@@ -53,6 +53,8 @@ pub struct Stream {
     initialized_tracks: [Option<TrackIndex>; 2],
     /// The rate of a slow read, and the number of further reads to which it applies.
     downlink_limit: (f64, u32),
+    /// The estimate before the latest reads, for as long as they meet their deadlines.
+    retained_bit_s: f64,
     upgrade_at: Timestamp,
     upgrade_interval: Duration,
     has_error: bool,
@@ -73,6 +75,7 @@ impl Stream {
             appended_bit_s: BTreeMap::new(),
             initialized_tracks: [None; 2],
             downlink_limit: (0.0, 0),
+            retained_bit_s: 0.0,
             upgrade_at: Timestamp::default(),
             upgrade_interval: UPGRADE_INTERVAL,
             has_error: false,
@@ -193,6 +196,9 @@ impl Stream {
                     load.decrypt_part(now, &self.title, chunk.get_leaf(), 0, chunk.get_payload())?;
                 }
                 load.state = LoadState::Complete(*report);
+                if !load.is_within_deadline(now) {
+                    self.retained_bit_s = 0.0;
+                }
                 self.downlink_limit.1 = self.downlink_limit.1.saturating_sub(1);
             }
             ReaderEvent::ReadFailed { error, .. } => {
@@ -227,6 +233,8 @@ impl Stream {
         }
         for index in 0..self.loads.len() {
             if matches!(self.loads[index].state, LoadState::Waiting { until } if until <= now) {
+                self.retained_bit_s =
+                    self.retained_bit_s.max(source.get_downlink_bit_s().unwrap_or(0.0));
                 let options = self.plan_read(source, &self.loads[index]);
                 start_read(now, source, &self.title, &mut self.loads[index], options);
             }
@@ -380,7 +388,10 @@ impl Stream {
     }
 
     fn get_downlink_bit_s(&self, source: &impl ChunkSource) -> f64 {
-        let estimate = source.get_downlink_bit_s().unwrap_or(self.policy.initial_bit_s);
+        let estimate = source
+            .get_downlink_bit_s()
+            .unwrap_or(self.policy.initial_bit_s)
+            .max(self.retained_bit_s);
         match self.downlink_limit {
             (limit, 1..) => estimate.min(limit),
             _ => estimate,

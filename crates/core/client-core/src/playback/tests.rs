@@ -362,3 +362,13 @@ fn abandons_a_rendition_that_is_too_large_and_returns_to_it() {
     assert_eq!(player.list_segment_tracks(), [&[1; 3][..], &[0; 14]].concat());
     assert_eq!(player.list_frame_indices(), Vec::from_iter(0..340));
 }
+
+#[test]
+fn keeps_its_rendition_while_slow_reads_meet_their_deadlines() {
+    let mut player = Player::new(4e6, Epoch(0));
+    player.seek_to(0, false);
+    player.advance_time(2000);
+    player.source.bit_s = 700e3;
+    player.advance_time(30_000);
+    assert_eq!(player.list_segment_tracks(), [0; 16]);
+}

@@ -102,10 +102,10 @@ impl Client {
         self.receivers.borrow().stream.as_ref().map(|stream| stream.get_title().clone())
     }
 
-    pub(super) fn set_title(&self, title: OpenTitle) {
+    pub(super) fn set_title(&self, title: OpenTitle, policy: PlaybackPolicy) {
         match &mut self.receivers.borrow_mut().stream {
             Some(stream) => stream.set_title(title),
-            empty => *empty = Some(Stream::new(PlaybackPolicy::default(), title)),
+            empty => *empty = Some(Stream::new(policy, title)),
         }
     }
 

@@ -7,7 +7,7 @@ mod views;
 use std::time::Duration;
 
 use blindcast_client_core::{
-    playback::{PlayerState, StreamRequest, TrackSelection},
+    playback::{PlaybackPolicy, PlayerState, StreamRequest, TrackSelection},
     reader::{EndpointConfig, ReadMode},
 };
 use blindcast_format::{SegmentIndex, SigningKey, TrackIndex};
@@ -48,13 +48,14 @@ pub struct Playhead {
 #[wasm_bindgen]
 pub struct Viewer {
     client: Client,
+    policy: PlaybackPolicy,
 }
 
 #[wasm_bindgen]
 impl Viewer {
     /// Connects to the first of `router_urls` that answer, and to no peer before `allowPeers`.
     #[wasm_bindgen(constructor)]
-    pub fn new(host: Host, router_urls: Vec<String>) -> Viewer {
+    pub fn new(host: Host, router_urls: Vec<String>, initial_bit_s: Option<f64>) -> Viewer {
         let identity = SigningKey::from_seed(&generate_random_bytes());
         let seed = u64::from_le_bytes(generate_random_bytes());
         let config = EndpointConfig {
@@ -62,7 +63,9 @@ impl Viewer {
             is_url_order_kept: true,
             ..EndpointConfig::new(router_urls, identity, Role::Client, seed)
         };
-        Self { client: Client::start(host, config) }
+        let mut policy = PlaybackPolicy::default();
+        policy.initial_bit_s = initial_bit_s.unwrap_or(policy.initial_bit_s);
+        Self { client: Client::start(host, config), policy }
     }
 
     #[wasm_bindgen(js_name = allowPeers)]
@@ -83,7 +86,7 @@ impl Viewer {
             title.decrypt_initialization(index).map_err(ErrorView::from_invalid_link)?;
         }
         let view = TitleView::new(&title).into_ts().map_err(JsError::from)?;
-        self.client.set_title(title);
+        self.client.set_title(title, self.policy);
         Ok(view)
     }
 
