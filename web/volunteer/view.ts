@@ -43,6 +43,8 @@ const STATE_DESCRIPTIONS = {
 /** The send rate is averaged over this time, because transfers come in bursts. */
 const RATE_INTERVAL_MS = 2000;
 
+const IDLE_TITLE = document.title;
+
 let previousSample: { timeMs: number; sentBytes: number } | undefined;
 let displayedError = "";
 
@@ -67,10 +69,12 @@ export function renderState(state: SessionState | undefined, settings: Settings)
     showError(error);
   }
   if (state === undefined) {
+    document.title = IDLE_TITLE;
     return;
   }
   const [label, className, explanation] = STATE_DESCRIPTIONS[getStateName(state, settings)];
   setText("state", label);
+  renderTitle(label, settings);
   getElement("state", HTMLElement).className = `badge ${className}`;
   setText("explanation", explanation);
   setText("pause", settings.mode === "paused" ? "Resume" : "Pause");
@@ -83,9 +87,20 @@ export function renderState(state: SessionState | undefined, settings: Settings)
   }
 }
 
+/** Chromium's Memory Saver discards no page whose title has changed in the background. */
+function renderTitle(label: string, { mode }: Settings): void {
+  const minuteCount = Math.floor(performance.now() / 60_000);
+  const title = `${label} · ${mode === "running" ? `open ${minuteCount} min · ` : ""}Blindcast`;
+  if (document.title !== title) {
+    document.title = title;
+  }
+}
+
 function renderFigures(status: Status, diskLimitBytes: number): void {
   const { tab_id: tabId, statistics, usage, isInMemory } = status;
   setText("tab-id", tabId);
+  const { ipv4, has_ipv6: hasIpv6 } = statistics.nat;
+  setText("network", `${ipv4} NAT, ${hasIpv6 ? "with" : "no"} IPv6`);
   setText("stored-bytes", formatBytes(statistics.stored_bytes));
   setText("quota-bytes", formatBytes(statistics.quota_bytes));
   getElement("disk-use", HTMLProgressElement).value =

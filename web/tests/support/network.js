@@ -36,10 +36,14 @@ export async function createNamespace(fixture) {
   return child.pid;
 }
 
-/** Returns the namespaces of a port-restricted NAT and of the host behind it. */
-export async function createNat(fixture, index) {
+/** Returns the namespaces of an "Open", "Restricted" or "Symmetric" NAT and of the host behind it. */
+export async function createNat(fixture, index, kind = "Restricted") {
   const [gateway, host] = [await createNamespace(fixture), await createNamespace(fixture)];
   const [wan, lan] = [`10.210.${index}`, `192.168.${index}`];
+  const inboundRule =
+    kind === "Open"
+      ? `mapping iifname wan meta l4proto udp dnat to ${lan}.2`
+      : "transit iifname wan ct state new drop";
   await configureNetwork(`
     echo 1 > /proc/sys/net/ipv4/ip_forward
     ip link add nat${index} up type veth peer name wan netns ${gateway}
@@ -53,10 +57,11 @@ export async function createNat(fixture, index) {
     ip route add default via ${wan}.1
     nft 'add table ip home
       add chain ip home outbound { type nat hook postrouting priority srcnat; }
-      add rule ip home outbound oifname wan masquerade
+      add rule ip home outbound oifname wan masquerade ${kind === "Symmetric" ? "fully-random" : ""}
+      add chain ip home mapping { type nat hook prerouting priority dstnat; }
       add chain ip home inbound { type filter hook input priority filter; policy drop; }
       add chain ip home transit { type filter hook forward priority filter; }
-      add rule ip home transit iifname wan ct state new drop'`,
+      add rule ip home ${inboundRule}'`,
     gateway,
   );
   await configureNetwork(

@@ -1,5 +1,6 @@
 //! Figures that a tab shows to its volunteer.
 
+use blindcast_protocol::nat::NatProfile;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +22,7 @@ pub struct TabStatistics {
     pub state: TabState,
     pub gateway: Option<u16>,
     pub is_relay_only: bool,
+    pub nat: NatProfile,
     pub uplink_kbit_s: Option<u32>,
     pub pack_count: u64,
     pub stored_bytes: u64,

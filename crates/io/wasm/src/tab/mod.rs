@@ -35,6 +35,7 @@ export interface TabLimits {
 export interface TabStatistics {
     state: "connecting" | "unregistered" | "serving" | "paused" | "volume_limit_reached" | "store_unavailable";
     is_relay_only: boolean;
+    nat: { ipv4: "Unknown" | "Open" | "Restricted" | "Symmetric"; has_ipv6: boolean };
     pack_count: number;
     stored_bytes: number;
     quota_bytes: number;

@@ -1,0 +1,34 @@
+// Chromium volunteers measure the kernel's NATs.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Cluster } from "./support/cluster.js";
+import {
+  createNat,
+  launchInNamespace,
+  PUBLIC_IP,
+  servePages,
+  VOLUNTEER_URL,
+} from "./support/network.js";
+import { startVolunteer } from "./support/volunteer.js";
+
+/** Exceeds the filter test, after which a wrong result would show. */
+const FILTER_TEST_DURATION_MS = 5000;
+
+test("volunteers classify each kind of NAT", async (t) => {
+  const cluster = await Cluster.start({ tabCount: 24, extraArguments: ["--listen-ip", PUBLIC_IP] });
+  t.after(() => cluster.stop());
+  for (const [index, kind] of ["Open", "Restricted", "Symmetric"].entries()) {
+    const { host } = await createNat(cluster, index, kind);
+    await servePages(cluster, host);
+    const context = await launchInNamespace(cluster, kind, host);
+    const page = await startVolunteer(context, VOLUNTEER_URL);
+    const expected = `${kind} NAT, no IPv6`;
+    await page.getByText(expected).waitFor();
+    await sleep(kind === "Restricted" ? FILTER_TEST_DURATION_MS : 0);
+    assert.equal(await page.locator("#network").textContent(), expected);
+    await context.close();
+  }
+});
