@@ -11,7 +11,7 @@ use std::{
 
 use blindcast_format::PeerId;
 use blindcast_protocol::{
-    LinkId, Outbox, Output, PeerAddress, Timestamp,
+    LinkId, Outbox, Output, Timestamp,
     nat::{NatBehavior, NatProfile},
     signal::{OfferId, SessionDescription, SignalBody, SignalMessage, Source},
 };
@@ -29,7 +29,8 @@ const MAX_ATTEMPT_COUNT: u32 = 4;
 #[derive(Debug)]
 struct FilterTest {
     link: LinkId,
-    target: PeerAddress,
+    target: Source,
+    /// A target with a public address has answered, so a timeout is due to the filter.
     is_answered: bool,
 }
 
@@ -89,7 +90,7 @@ impl NatDetector {
             });
             if !description.candidates.is_empty() {
                 let body = SignalBody::Offer(description.encode());
-                send_signal(sessions, None, test.target, OfferId(link.0), body, outbox);
+                send_signal(sessions, None, test.target.address, OfferId(link.0), body, outbox);
             }
         }
         has_moved
@@ -118,16 +119,13 @@ impl NatDetector {
         targets: &[Source],
         outbox: &mut Outbox,
     ) {
-        let target = targets.iter().find(|target| {
-            target.nat.ipv4 != NatBehavior::Unknown
-                && !self.contacted_peers.contains(&target.get_id())
-        });
+        let target = targets.iter().find(|target| !self.contacted_peers.contains(&target.get_id()));
         if let (Some(target), None, Some(_), 1..) =
             (target, &self.test, self.deadline, self.attempt_count)
         {
             let link = outbox.allocate_link();
             outbox.push(Output::CreateOffer { link });
-            self.test = Some(FilterTest { link, target: target.address, is_answered: false });
+            self.test = Some(FilterTest { link, target: *target, is_answered: false });
             self.deadline = Some(now + OPEN_TIMEOUT);
         }
     }
@@ -135,10 +133,10 @@ impl NatDetector {
     /// Takes every signal. [`crate::channels::Channels`] ignores those of the filter test.
     pub(crate) fn handle_signal(&mut self, signal: &SignalMessage, outbox: &mut Outbox) {
         if let (Some(test), SignalBody::Answer(answer)) = (&mut self.test, &signal.body)
-            && (signal.offer.0, signal.from.id) == (test.link.0, test.target.id)
+            && (signal.offer.0, signal.from.id) == (test.link.0, test.target.get_id())
         {
             if let Ok(answer) = Description::decode(answer) {
-                test.is_answered = true;
+                test.is_answered = test.target.nat.ipv4 != NatBehavior::Unknown;
                 let answer = Description { candidates: Vec::new(), ..answer }.encode();
                 outbox.push(Output::AcceptAnswer { link: test.link, answer });
             }
@@ -149,7 +147,7 @@ impl NatDetector {
 
     pub(crate) fn handle_opened(&mut self, link: LinkId, outbox: &mut Outbox) {
         let Some(test) = self.test.as_ref().filter(|test| test.link == link) else { return };
-        let is_conclusive = !self.contacted_peers.contains(&test.target.id);
+        let is_conclusive = !self.contacted_peers.contains(&test.target.get_id());
         if is_conclusive && self.profile.ipv4 == NatBehavior::Restricted {
             self.profile.ipv4 = NatBehavior::Open;
         }
