@@ -1,7 +1,7 @@
 // Measures the repair traffic of a hidden volunteer on a home link, alone and beside a TCP upload.
 // Usage: npm run benchmark:home -- [--browser firefox] [--loss-ratio 0.003] [--queue-ms 500] ...
 //
-// The kernel's token bucket filter is the modem, and `tun_link` adds the delay and the loss. The
+// The kernel's token bucket filter is the uplink, and `tun_link` the downlink, delay and loss. The
 // peers are native tabs, each limited to the same uplink.
 
 import { randomBytes } from "node:crypto";
@@ -61,21 +61,22 @@ const WARMUP_S = 10;
 async function createHome(cluster) {
   const link = {
     uplink_mbit_s: 1e4,
-    downlink_mbit_s: 1e4,
+    downlink_mbit_s: options["downlink-mbit-s"],
     rtt_ms: options["rtt-ms"],
     loss_ratio: options["loss-ratio"],
   };
-  const modem = await createShapedNamespace(cluster, 0, link, ["--unshaped-peers"]);
+  const modem = await createShapedNamespace(cluster, 0, link, [
+    "--unshaped-peers",
+    `--queue-ms=${options["queue-ms"]}`,
+  ]);
   const computer = await createNamespace(cluster);
-  const limitRate = (device, mbitS) =>
-    `tc qdisc add dev ${device} root tbf rate ${mbitS}mbit burst ${250 * mbitS + 3000} latency ${options["queue-ms"]}ms`;
+  const uplinkMbitS = options["uplink-mbit-s"];
   await configureNetwork("ip link set outer0 txqueuelen 10000");
   await configureNetwork(
     `echo 1 > /proc/sys/net/ipv4/ip_forward
     ip link add lan up type veth peer name uplink netns ${computer}
     ip address add 10.220.0.129/25 dev lan
-    ${limitRate("inner0", options["uplink-mbit-s"])}
-    ${limitRate("lan", options["downlink-mbit-s"])}`,
+    tc qdisc add dev inner0 root tbf rate ${uplinkMbitS}mbit burst ${250 * uplinkMbitS + 3000} latency ${options["queue-ms"]}ms`,
     modem,
   );
   await configureNetwork(

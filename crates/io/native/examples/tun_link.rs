@@ -29,6 +29,9 @@ struct Options {
     /// Adds the whole RTT to the packets of peers too.
     #[arg(long)]
     unshaped_peers: bool,
+    /// Capacity of the queue in each direction.
+    #[arg(long, default_value_t = 50.0)]
+    queue_ms: f64,
 }
 
 fn is_from_router(packet: &[u8]) -> bool {
@@ -53,6 +56,7 @@ async fn main() -> anyhow::Result<()> {
     let mut wire = Wire::new(AccessLink {
         downlink_bytes_per_s: options.downlink_mbit_s * 1e6 / 8.0,
         loss_ratio: options.loss_ratio,
+        buffer_s: options.queue_ms / 1e3,
         seed: rand::random(),
         ..AccessLink::new(options.uplink_mbit_s, options.rtt_ms)
     });

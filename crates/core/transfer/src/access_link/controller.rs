@@ -16,6 +16,9 @@ const TARGET_DELAY_S: f64 = 0.008;
 /// Share of that delay from which the rate stops growing, and is sampled more often.
 const WARNING_LEVEL: f64 = 0.4;
 
+/// Share of that delay below which the link has spare capacity.
+const EMPTY_LEVEL: f64 = 0.05;
+
 /// Seconds of queue that one increase may build before the next sample.
 const MAX_OVERSHOOT_S: f64 = 0.015;
 
@@ -54,7 +57,7 @@ pub(super) struct RateController {
     /// In the latest interval.
     pub(super) rate: f64,
     pub(super) is_saturated: bool,
-    /// For how long the limit has been in full use.
+    /// For how long the limit has been in full use, with a queue on the link.
     pub(super) full_duration: Duration,
     /// The rate at which the latest congestion began.
     congestion_rate: f64,
@@ -106,12 +109,13 @@ impl RateController {
             [INCREASE_RANGE.1, INCREASE_RANGE.0].map(|ratio| MAX_OVERSHOOT_S / ratio);
         self.rate = byte_count as f64 / interval_s.max(short_s / 2.0);
         self.is_saturated = self.reaches(self.limit);
-        let is_full = self.rate >= FULL_USE_RATIO * self.limit;
-        self.full_duration = if is_full { self.full_duration + interval } else { Duration::ZERO };
         let frame_s = f64::from(BLOCK_LENGTH) / self.capacity;
         let get_level = |queue: &QueueDelay| {
             queue.delay_s / (TARGET_DELAY_S + frame_s.max(2.0 * queue.jitter_s))
         };
+        let is_full = self.rate >= FULL_USE_RATIO * self.limit
+            && queues.iter().all(|queue| get_level(queue) > EMPTY_LEVEL);
+        self.full_duration = if is_full { self.full_duration + interval } else { Duration::ZERO };
         let is_high = |queue: &QueueDelay| get_level(queue) > 1.0;
         if self.is_saturated {
             let time_constant_s =
@@ -174,10 +178,14 @@ impl RateController {
     /// Returns the increase as a share of the limit.
     fn increase_limit(&mut self, rtt: Duration) -> f64 {
         let distance = (self.limit / self.congestion_rate - 1.0).abs();
-        let is_delayed = self.is_window && self.limit > self.congestion_rate;
-        let max_increase =
-            MAX_OVERSHOOT_S / if is_delayed { WINDOW_RESPONSE_S } else { rtt.as_secs_f64() };
-        let increase = (distance / 2.0).min(max_increase).clamp(INCREASE_RANGE.0, INCREASE_RANGE.1);
+        let cubic_increase = (distance / 2.0).min(MAX_OVERSHOOT_S / rtt.as_secs_f64());
+        // A window bounds its own queue, so it does not slow down near the latest congestion.
+        let window_increase = MAX_OVERSHOOT_S / WINDOW_RESPONSE_S;
+        let increase = match self.is_window {
+            true if self.limit > self.congestion_rate => window_increase,
+            true => cubic_increase.clamp(window_increase, INCREASE_RANGE.1),
+            false => cubic_increase.clamp(INCREASE_RANGE.0, INCREASE_RANGE.1),
+        };
         // The queue of the latest increases may not have been sampled yet.
         self.capacity = self.capacity.max(self.rate.min(self.limit) / (1.0 + 2.0 * increase));
         self.limit *= 1.0 + increase;

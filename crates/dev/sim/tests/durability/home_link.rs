@@ -82,6 +82,7 @@ fn measure_fill(downlink_mbit_s: f64, loss_ratio: f64) -> (f64, Duration) {
 fn fills_most_of_the_downlink_and_keeps_its_queue_short() {
     for downlink_mbit_s in [50.0, 100.0, 200.0] {
         let (mbit_s, added_delay) = measure_fill(downlink_mbit_s, 0.0);
+        println!("{mbit_s:.0} of {downlink_mbit_s} Mbit/s, added delay {added_delay:?}");
         assert!(mbit_s > 0.65 * downlink_mbit_s, "{mbit_s} of {downlink_mbit_s} Mbit/s");
         assert!(
             added_delay.as_secs_f64() < BUFFER_S / 4.0,
