@@ -6,6 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "./support/cluster.js";
 import {
+  configureNetwork,
   createNat,
   launchInNamespace,
   PUBLIC_IP,
@@ -31,4 +32,22 @@ test("volunteers classify each kind of NAT", async (t) => {
     assert.equal(await page.locator("#network").textContent(), expected);
     await context.close();
   }
+});
+
+test("a volunteer learns its IPv6 address from the routers", async (t) => {
+  await configureNetwork(`ip address add 2001:db8::2/64 dev host0 nodad
+    ip route add default via 2001:db8::1`);
+  const cluster = await Cluster.start({
+    routerCount: 1,
+    tabCount: 2,
+    extraArguments: ["--listen-ip", "2001:db8::2"],
+  });
+  t.after(() => cluster.stop());
+  await servePages(cluster, process.pid);
+  const page = await startVolunteer(
+    await launchInNamespace(cluster, "ipv6", process.pid),
+    VOLUNTEER_URL,
+  );
+  await page.getByText("with IPv6").waitFor();
+  await cluster.waitForTabCount(3);
 });

@@ -5,7 +5,7 @@ import { join } from "node:path";
 
 const CLOCK_TICKS_PER_S = 100;
 
-function readProcess(pid) {
+export function readProcess(pid) {
   try {
     const read = (name) => readFileSync(`/proc/${pid}/${name}`, "utf8");
     const fields = read("stat").split(") ").at(-1).split(" ");
