@@ -8,8 +8,8 @@ and at 40 with 0.3% loss, to send 22, and to leave a TCP upload 70% of the uplin
 
 ## Method
 
-`npm run benchmark:home` uses the kernel's token bucket filter as the modem, with a 500 ms queue, and `tun_link` only for delay
-and loss. The filter is on a forwarding hop, because on the sender's own interface it would throttle the sockets and never build
+`npm run benchmark:home` uses the kernel's token bucket filter as the uplink, and `tun_link` for the downlink, the delay
+and the loss. Both queues hold 500 ms. The filter is on a forwarding hop, because on the sender's own interface it would throttle the sockets and never build
 a queue. The 28 sources are native tabs of 30 Mbit/s, whose SCTP recovers from loss 5 to 20% faster than Chromium's.
 
 Two first attempts measured the wrong thing. With all sources on one address, the routers took them for one household and began
@@ -19,7 +19,7 @@ completed gave 6 to 21 Mbit/s for 24 to 29 on the wire, because a dozen concurre
 
 ## Results
 
-One run each, in Mbit/s, before any change that they prompted. The 32 cores had a load average of 60 to 125, and Chromium runs a
+One run each, in Mbit/s, before any change that they prompted, and with the filter as the downlink too. The 32 cores had a load average of 60 to 125, and Chromium runs a
 hidden renderer at nice 5, so the rates are pessimistic and the ping tails include the emulator's own scheduling.
 
 | Browser, loss | Filling, stored | Sending, wire | Added ping p99 in ms, filling / sending | TCP upload, alone / beside the tab |
@@ -42,3 +42,29 @@ I expected the single writer to limit filling. A trace of the tab's controllers 
 
 Disabling the download controller gave 38 Mbit/s at a load average of 80. That run was short of CPU, so it does not show whether
 the browser's driver and store can reach 150.
+
+## Filling at 150 Mbit/s
+
+| Step, Chromium without loss, one run each at a load average of 30 to 70 | Stored / wire, Mbit/s | Added ping p50 / p99, ms |
+| --- | --- | --- |
+| The download limit becomes a window that survives one late echo ([household-yield.md](household-yield.md)) | 67 / 75 | 1 / 35 |
+| The same, with the downlink in `tun_link` | 102 / 97 | 3 / 47 |
+| The window grows without a plateau, and the copy count falls only while the link has a queue | 151 / 193 | 19 / 91 |
+
+The kernel's filter was a wrong choice for the downlink. At 185 Mbit/s of plain UDP it took the forwarding thread to 74% of a core
+and added 160 ms, which the tab rightly took for a full link. I also suspected the renderer's main thread, but `top` had shown the
+process total in its row. At about 130 Mbit/s the browser used 1.4 cores, and no thread more than half of one; our worker used a fifth.
+So neither the driver nor the store needed a change.
+
+The last step trades delay for rate. In the simulator (`durability`, `home_link`), rate and added p99 on 50, 100 and 200 Mbit/s links:
+
+| | 50 | 100 | 200 |
+| --- | --- | --- | --- |
+| Before | 43, 43 ms | 88, 45 ms | 171, 112 ms |
+| No plateau alone | 44, 51 ms | 89, 55 ms | 173, 77 ms |
+| No fewer copies while the window grows, alone | 46, 63 ms | 91, 48 ms | 172, 91 ms |
+| Chosen | 46, 62 ms | 90, 52 ms | 180, 82 ms |
+
+The catalog's three replicas fit only if tabs fill quickly, so the rate won, and the target of 50 ms is missed while filling. The
+window grows to twice the necessary size while the sources limit the rate, and their backlog reaches the link when more copies
+start. Bounding the window by the received rate has not been tried.

@@ -1,0 +1,35 @@
+# Measuring NATs
+
+## Problem
+
+A quarter of the pairs in `internet.toml` cannot connect, and a viewer found that out only by a failed handshake. A viewer behind
+a symmetric NAT also failed its first probes, concluded that it had no UDP, and used the relay for everything.
+
+## Options
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Mapping | A second STUN port on one router | Works with one router, but needs another firewall rule |
+| | The STUN servers of two routers | Chosen. Every description then shows it, in all three drivers |
+| Filtering | STUN's CHANGE-REQUEST (RFC 5780) | A page cannot send it |
+| | Learning from symmetric peers' successes | Each lesson costs a viewer a handshake |
+| | A channel whose offerer discards the answer's candidates | Chosen. It costs one handshake per peer |
+
+The test takes a NAT that filters by address but not by port for a restricted one, which loses some possible pairs and causes no
+failure. A native node has one socket, so its filter may be open from an earlier channel; the target must be a new peer. My first
+version also required a target with a known public address, and so never ran against tabs on a private network.
+
+Replacing all prepared offers at each new session would be simpler than comparing addresses. But when a router fails, thousands of
+viewers would do that in the middle of their seeks.
+
+## Results
+
+`sim scenarios/internet.toml`, one run each. The second also has BBR on routers and the download window of
+[household-yield.md](household-yield.md), so it does not isolate the pairing.
+
+| | Cold p50 / p99, ms | Premiere | Unconnected premiere | Stalled | Routers' share |
+| --- | --- | --- | --- | --- | --- |
+| Before | 575 / 1,125 | 773 / 1,593 | 913 / 3,957 | 4.26% | 12.9% |
+| After | 557 / 895 | 620 / 865 | 814 / 2,081 | 0.69% | 9.5% |
+
+`web/tests/nat-kinds.test.js` checks that Chromium classifies the kernel's NATs of all three kinds.
