@@ -30,4 +30,5 @@ calibrated against the table above.
 ## CPU time
 
 `npm run benchmark:relay` relays six downloads from twelve tabs with TLS on both sides, on two cores of a busy machine.
-@@CPU
+Two sets of three runs gave 0.92, 0.22, 0.19 and 0.76, 0.24, 0.19 cores per Gbit/s, at 0.67, 2.4, 3.6 and 1.7, 3.9, 4.6 Gbit/s.
+Why the first run of each set is slower is not known.

@@ -119,7 +119,11 @@ impl NatDetector {
         targets: &[Source],
         outbox: &mut Outbox,
     ) {
-        let target = targets.iter().find(|target| !self.contacted_peers.contains(&target.get_id()));
+        // A failure with a target of unknown NAT proves nothing, so only a retry settles for one.
+        let target = targets.iter().find(|target| {
+            (target.nat.ipv4 != NatBehavior::Unknown || self.attempt_count > 1)
+                && !self.contacted_peers.contains(&target.get_id())
+        });
         if let (Some(target), None, Some(_), 1..) =
             (target, &self.test, self.deadline, self.attempt_count)
         {

@@ -16,9 +16,6 @@ const TARGET_DELAY_S: f64 = 0.008;
 /// Share of that delay from which the rate stops growing, and is sampled more often.
 const WARNING_LEVEL: f64 = 0.4;
 
-/// Share of that delay below which the link has spare capacity.
-const EMPTY_LEVEL: f64 = 0.05;
-
 /// Seconds of queue that one increase may build before the next sample.
 const MAX_OVERSHOOT_S: f64 = 0.015;
 
@@ -57,7 +54,7 @@ pub(super) struct RateController {
     /// In the latest interval.
     pub(super) rate: f64,
     pub(super) is_saturated: bool,
-    /// For how long the limit has been in full use, with a queue on the link.
+    /// For how long the limit has been in full use, without a gain in throughput.
     pub(super) full_duration: Duration,
     /// The rate at which the latest congestion began.
     congestion_rate: f64,
@@ -113,8 +110,7 @@ impl RateController {
         let get_level = |queue: &QueueDelay| {
             queue.delay_s / (TARGET_DELAY_S + frame_s.max(2.0 * queue.jitter_s))
         };
-        let is_full = self.rate >= FULL_USE_RATIO * self.limit
-            && queues.iter().all(|queue| get_level(queue) > EMPTY_LEVEL);
+        let is_full = self.rate >= FULL_USE_RATIO * self.limit;
         self.full_duration = if is_full { self.full_duration + interval } else { Duration::ZERO };
         let is_high = |queue: &QueueDelay| get_level(queue) > 1.0;
         if self.is_saturated {

@@ -25,6 +25,9 @@ const WINDOW_DURATION_S: f64 = 0.1;
 /// A window that is full for this long has grown to the capacity of the link.
 const MIN_SATURATION_DURATION: Duration = Duration::from_secs(3);
 
+/// A received rate that rises by this factor within that time shows spare capacity.
+const MIN_GAIN_RATIO: f64 = 1.08;
+
 /// Seconds over which the received rate is averaged.
 const AVERAGING_DURATION_S: f64 = 1.0;
 
@@ -76,6 +79,8 @@ pub(crate) struct AccessLink {
     interval_start: Option<(Timestamp, Counters)>,
     has_transfer: bool,
     received_bytes_per_s: f64,
+    /// The received rate when the window became full, or at its latest gain since.
+    plateau_bytes_per_s: f64,
     echo_at: Option<Timestamp>,
     /// The session and time of the latest echo.
     last_echo: Option<(LinkId, Timestamp)>,
@@ -224,6 +229,12 @@ impl AccessLink {
         self.received_bytes_per_s = (self.received_bytes_per_s * AVERAGING_DURATION_S
             + received_bytes)
             / (AVERAGING_DURATION_S + elapsed_s);
+        if controllers[1].full_duration.is_zero()
+            || self.received_bytes_per_s > MIN_GAIN_RATIO * self.plateau_bytes_per_s
+        {
+            self.plateau_bytes_per_s = self.received_bytes_per_s;
+            controllers[1].full_duration = Duration::ZERO;
+        }
         let byte_counts = [
             counters.sent_bytes.saturating_sub(start.sent_bytes),
             ((counters.window_occupancy - start.window_occupancy) / WINDOW_DURATION_S) as u64,
