@@ -51,7 +51,13 @@ try {
   for (let run = 0; run < RUN_COUNT; run++) {
     const [startMs, startCpuS] = [performance.now(), readProcess(router.pid).cpuS];
     const downloadLink = (link, index) =>
-      cluster.runCommand("download", link, "--relay-only", "--output", getPath(`${run}-${index}.bin`));
+      cluster.runCommand(
+        "download",
+        link,
+        "--relay-only",
+        "--output",
+        getPath(`${run}-${index}.bin`),
+      );
     await Promise.all(links.map(downloadLink));
     const gigabits = VIEWER_COUNT * FILE_LENGTH * 8e-9;
     const rate = gigabits / ((performance.now() - startMs) / 1000);
