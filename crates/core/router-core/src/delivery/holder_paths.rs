@@ -27,6 +27,10 @@ const REMOTE_PATH_DIVISOR: u64 = 20;
 /// copy costs another router its egress.
 const HOLDER_HEDGE_DELAY: Duration = Duration::from_millis(400);
 
+/// From this uplink, a segment takes a router less than a holder's round trip, so seeks are read
+/// through other routers freely.
+const MIN_CHEAP_MESH_BYTES_PER_S: u64 = 50_000_000;
+
 /// `is_starved` adds the sources of last resort.
 pub(super) fn build_paths(
     context: &Context,
@@ -74,7 +78,23 @@ pub(super) fn build_paths(
         holders.retain(|holder| !holder.is_fallback);
     }
     if origin == ReadOrigin::Holders {
-        return holders.iter().filter_map(create_shortest_path).collect();
+        if !is_mesh_cheap(context) {
+            return holders.iter().filter_map(create_shortest_path).collect();
+        }
+        // An idle session restarts in slow start, so a holder's second one saves a round trip.
+        let sessions = holders.iter().flat_map(|holder| {
+            let routers = [Some(holder.address.gateway), holder.address.standby];
+            routers.into_iter().flatten().map(move |router| (holder, router))
+        });
+        let paths = sessions.filter_map(|(holder, router)| {
+            let path = match find_link(context, router)? {
+                LOOPBACK => create_shortest_path(holder)?,
+                link => create_path(link, ReadOrigin::Relay(holder.address), holder),
+            };
+            let session_count = 1 + u64::from(holder.address.standby.is_some());
+            Some(Path { bytes_per_s: path.bytes_per_s / session_count, ..path })
+        });
+        return paths.collect();
     }
     holders.sort_by_key(Source::get_id);
     // Both routers of a holder carry a part of its share, which spreads their egress.
@@ -104,6 +124,10 @@ pub(super) fn build_paths(
         path.affinity = Some(Affinity { period: HOLDER_STRIPE_PERIOD, residues, exclusive_until });
     }
     paths
+}
+
+pub(super) fn is_mesh_cheap(context: &Context) -> bool {
+    context.network.get_uplink_bytes_per_s() >= MIN_CHEAP_MESH_BYTES_PER_S
 }
 
 /// A block that comes through another router costs egress twice. It does so only if this router's

@@ -10,7 +10,7 @@ use blindcast_transfer::{FetchEvent, FetchId, Fetcher, Proxy};
 
 use super::{
     budget::EgressBudget,
-    holder_paths::{LOOPBACK, build_paths, reserve_mesh_paths},
+    holder_paths::{LOOPBACK, build_paths, is_mesh_cheap, reserve_mesh_paths},
 };
 use crate::context::Context;
 
@@ -113,7 +113,7 @@ impl Relay {
             self.proxy.handle_split_read(link, read, urgent_count, &mut self.outbox)
         {
             let mut paths = build_paths(context, &upstream.pack, upstream.origin, false);
-            if upstream.origin == ReadOrigin::Holders {
+            if upstream.origin == ReadOrigin::Holders && !is_mesh_cheap(context) {
                 reserve_mesh_paths(context, &upstream.units, &mut paths);
             }
             let spec = upstream.to_fetch_spec();

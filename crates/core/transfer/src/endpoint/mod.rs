@@ -3,6 +3,7 @@
 mod bulk;
 mod fetching;
 mod pacing;
+mod reply_order;
 mod seeking;
 mod serving;
 
@@ -11,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use blindcast_format::{BlockRange, ClusterId, PackRef, Payload, PeerId, SigningKey};
+use blindcast_format::{BlockRange, ClusterId, PackRef, Payload, PeerId, SigningKey, Slice};
 use blindcast_protocol::{
     EgressRate, Input, LinkId, Message, Node, Outbox, Output, PeerAddress, Priority, RouterId,
     Timestamp,
@@ -25,7 +26,7 @@ use blindcast_protocol::{
 use rand::{SeedableRng, rngs::StdRng};
 use serde::Serialize;
 
-use self::{bulk::RetainedBlocks, fetching::ActiveFetch};
+use self::{bulk::RetainedBlocks, fetching::ActiveFetch, reply_order::ReplyOrder};
 pub use self::{
     fetching::{FetchError, FetchRequest},
     seeking::{SeekRequest, list_seek_units},
@@ -168,6 +169,7 @@ pub struct Endpoint {
     capabilities: CapabilityStore,
     /// Blocks of the `ReadRequested` events that have not been answered.
     pending_block_count: u64,
+    reply_order: ReplyOrder<(ReadToken, Option<Slice>)>,
     /// The cache from which this one is filled, if not from a router.
     parent: Option<Source>,
     fetches: BTreeMap<FetchId, ActiveFetch>,
@@ -207,6 +209,7 @@ impl Endpoint {
             clocks: ReportedClocks::default(),
             capabilities: CapabilityStore::default(),
             pending_block_count: 0,
+            reply_order: ReplyOrder::new(),
             parent: None,
             fetches: BTreeMap::new(),
             faulty_peers: RecentFailures::default(),

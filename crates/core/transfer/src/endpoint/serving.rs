@@ -7,7 +7,7 @@ use blindcast_protocol::{
     transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 
-use super::{Endpoint, EndpointEvent};
+use super::{Endpoint, EndpointEvent, reply_order::ReplyKey};
 
 /// Concurrent cache fills above which a caching peer replies `Busy`.
 const MAX_FILL_COUNT: usize = 256;
@@ -19,8 +19,7 @@ const MAX_PENDING_BLOCK_COUNT: u64 = (32 << 20) / BLOCK_LENGTH as u64;
 /// Identifies the reader of one [`EndpointEvent::ReadRequested`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReadToken {
-    link: LinkId,
-    request: RequestId,
+    key: ReplyKey,
     priority: Priority,
     block_count: u32,
     /// The offset in the slice, and the length, of a chunk whose tree is sent instead of the slice.
@@ -36,7 +35,13 @@ impl ReadToken {
 impl Endpoint {
     /// Sends `slice`, or reports the pack as missing if it is `None`.
     pub fn complete_read(&mut self, token: ReadToken, slice: Option<Slice>) {
-        let ReadToken { link, request, priority, block_count, chunk } = token;
+        for (token, slice) in self.reply_order.complete_reply(token.key, (token, slice)) {
+            self.send_reply(token, slice);
+        }
+    }
+
+    fn send_reply(&mut self, token: ReadToken, slice: Option<Slice>) {
+        let ReadToken { key: (link, request, _), priority, block_count, chunk } = token;
         self.pending_block_count -= u64::from(block_count);
         match (slice, chunk) {
             (Some(slice), Some((offset, length))) => {
@@ -87,8 +92,7 @@ impl Endpoint {
                 let Read { request, pack, priority, .. } = read;
                 let create_event = |blocks: BlockRange| {
                     let token = ReadToken {
-                        link,
-                        request,
+                        key: self.reply_order.reserve_reply(link, request),
                         priority,
                         block_count: blocks.len(),
                         chunk: None,
@@ -140,8 +144,7 @@ impl Endpoint {
         if self.is_serving && length <= MAX_CHUNK_LENGTH && pack.get_all_blocks().contains(blocks) {
             self.pending_block_count += u64::from(blocks.len());
             let token = ReadToken {
-                link,
-                request: RequestId(0),
+                key: self.reply_order.reserve_reply(link, RequestId(0)),
                 priority: Priority::Seek,
                 block_count: blocks.len(),
                 chunk: Some((offset % BLOCK_LENGTH, length)),
