@@ -16,6 +16,9 @@ use crate::{FetchId, FetchSpec, cache::SliceCache};
 /// Reads of one pack from one origin share fetches. A hedge to another origin must not wait for them.
 type FlightKey = (PackRef, ReadOrigin);
 
+/// Slices of a push that wait for an earlier one: one from each session of three holders.
+const MAX_HELD_COUNT: usize = 6;
+
 #[derive(Debug)]
 struct Waiter {
     /// `None` for a prefetch, which only fills the cache.
@@ -23,8 +26,61 @@ struct Waiter {
     request: RequestId,
     priority: Priority,
     missing: Vec<BlockRange>,
-    /// The blocks that keep `priority`, if the others follow at `Priority::Prefill`.
-    urgent: Option<Vec<BlockRange>>,
+    push: Option<PushOrder>,
+}
+
+/// Forwards a push in the order of need. Several holders deliver at once, and on a slower link to
+/// the viewer, each slice that goes ahead of its turn delays the first frame.
+#[derive(Debug)]
+struct PushOrder {
+    units: Vec<BlockRange>,
+    /// The later units follow at `Priority::Prefill`.
+    urgent_count: usize,
+    /// Slices that are ahead of a missing one, with their indices in `units`.
+    held: Vec<(usize, VerifiedSlice)>,
+}
+
+impl PushOrder {
+    fn find_index(&self, blocks: BlockRange) -> usize {
+        self.units.iter().position(|unit| unit.contains(blocks)).unwrap_or(0)
+    }
+}
+
+impl Waiter {
+    fn add_slice(&mut self, slice: VerifiedSlice, outbox: &mut Outbox) {
+        match &mut self.push {
+            Some(push) => push.held.push((push.find_index(slice.get_blocks()), slice)),
+            None => self.send_slice(slice, self.priority, outbox),
+        }
+    }
+
+    /// Sends the held slices that precede the first gap, and any that would leave the link idle.
+    fn release_slices(&mut self, outbox: &mut Outbox) {
+        let Some(mut push) = self.push.take() else { return };
+        push.held.sort_by_key(|(index, _)| *index);
+        let gap_index = self.missing.first().map_or(usize::MAX, |blocks| push.find_index(*blocks));
+        let excess_count = push.held.len().saturating_sub(MAX_HELD_COUNT.min(self.missing.len()));
+        let count = push.held.partition_point(|(index, _)| *index <= gap_index).max(excess_count);
+        for (index, slice) in push.held.drain(..count) {
+            let priority = if index < push.urgent_count {
+                self.priority
+            } else {
+                self.priority.max(Priority::Prefill)
+            };
+            self.send_slice(slice, priority, outbox);
+        }
+        self.push = Some(push);
+    }
+
+    fn send_slice(&self, slice: VerifiedSlice, priority: Priority, outbox: &mut Outbox) {
+        if let Some(link) = self.link {
+            outbox.send(
+                link,
+                priority,
+                TransferMessage::Data { request: self.request, slice: slice.into_slice() },
+            );
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -110,25 +166,30 @@ impl Proxy {
         read: Read,
         outbox: &mut Outbox,
     ) -> Option<UpstreamRead> {
-        self.handle_split_read(link, read, usize::MAX, outbox)
+        self.handle_split_read(link, read, None, outbox)
     }
 
-    /// Like [`Self::handle_read`], but the slices after the first `urgent_count` yield to the starts
+    /// Like [`Self::handle_read`], but with `urgent_count` it is a push, whose later slices yield to the starts
     /// of other seeks.
     pub fn handle_split_read(
         &mut self,
         link: Option<LinkId>,
         read: Read,
-        urgent_count: usize,
+        urgent_count: Option<usize>,
         outbox: &mut Outbox,
     ) -> Option<UpstreamRead> {
         let Read { request, pack, slices, priority, origin, capability } = read;
-        let urgent = slices.get(..urgent_count).map(<[_]>::to_vec);
-        let mut waiter = Waiter { link, request, priority, missing: Vec::new(), urgent };
+        let push = urgent_count.map(|urgent_count| PushOrder {
+            units: slices.clone(),
+            urgent_count,
+            held: Vec::new(),
+        });
+        let mut waiter = Waiter { link, request, priority, missing: Vec::new(), push };
         for blocks in slices {
-            let gaps = self.cache.read(pack, blocks, |slice| send_slice(&waiter, slice, outbox));
+            let gaps = self.cache.read(pack, blocks, |slice| waiter.add_slice(slice, outbox));
             waiter.missing.extend(gaps);
         }
+        waiter.release_slices(outbox);
         if waiter.missing.is_empty() {
             return None;
         }
@@ -162,9 +223,10 @@ impl Proxy {
         for waiter in &mut flight.waiters {
             let mut missing = std::mem::take(&mut waiter.missing);
             subtract_blocks(&mut missing, slice.get_blocks(), |blocks| {
-                send_slice(waiter, slice.narrow(blocks), outbox);
+                waiter.add_slice(slice.narrow(blocks), outbox);
             });
             waiter.missing = missing;
+            waiter.release_slices(outbox);
         }
         flight.waiters.retain(|waiter| !waiter.missing.is_empty());
         for fill in &mut flight.fills {
@@ -238,20 +300,6 @@ impl Proxy {
         }
         fetches
     }
-}
-
-fn send_slice(waiter: &Waiter, slice: VerifiedSlice, outbox: &mut Outbox) {
-    let Some(link) = waiter.link else { return };
-    let is_urgent = waiter
-        .urgent
-        .as_ref()
-        .is_none_or(|urgent| urgent.iter().any(|blocks| blocks.contains(slice.get_blocks())));
-    let data = TransferMessage::Data { request: waiter.request, slice: slice.into_slice() };
-    outbox.send(
-        link,
-        if is_urgent { waiter.priority } else { waiter.priority.max(Priority::Prefill) },
-        data,
-    );
 }
 
 fn is_waiting_for(waiter: &Waiter, fill: &Fill) -> bool {

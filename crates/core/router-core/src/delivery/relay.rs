@@ -65,13 +65,13 @@ impl Relay {
         read: Read,
         urgent_count: usize,
     ) {
-        self.serve_read(context, Some(link), read, urgent_count);
+        self.serve_read(context, Some(link), read, Some(urgent_count));
         self.flush(context);
     }
 
     /// Starts to fill the cache, for readers whose requests are a round trip away.
     pub(super) fn prefetch(&mut self, context: &mut Context, read: Read) {
-        self.serve_read(context, None, read, usize::MAX);
+        self.serve_read(context, None, read, None);
         self.flush(context);
     }
 
@@ -93,7 +93,7 @@ impl Relay {
 
     fn dispatch(&mut self, context: &Context, link: LinkId, message: TransferMessage) {
         match message {
-            TransferMessage::Read(read) => self.serve_read(context, Some(link), *read, usize::MAX),
+            TransferMessage::Read(read) => self.serve_read(context, Some(link), *read, None),
             TransferMessage::Cancel { request } => {
                 let fills = self.proxy.cancel_reads(link, Some(request), &mut self.outbox);
                 self.cancel_fills(fills);
@@ -107,7 +107,7 @@ impl Relay {
         context: &Context,
         link: Option<LinkId>,
         read: Read,
-        urgent_count: usize,
+        urgent_count: Option<usize>,
     ) {
         if let Some(upstream) =
             self.proxy.handle_split_read(link, read, urgent_count, &mut self.outbox)
