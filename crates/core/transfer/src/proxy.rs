@@ -59,7 +59,9 @@ impl Waiter {
         let Some(mut push) = self.push.take() else { return };
         push.held.sort_by_key(|(index, _)| *index);
         let gap_index = self.missing.first().map_or(usize::MAX, |blocks| push.find_index(*blocks));
-        let excess_count = push.held.len().saturating_sub(MAX_HELD_COUNT.min(self.missing.len()));
+        // Beside a partial push the viewer reads from channels, and would duplicate what is held.
+        let max_held_count = if push.urgent_count < push.units.len() { MAX_HELD_COUNT } else { 0 };
+        let excess_count = push.held.len().saturating_sub(max_held_count.min(self.missing.len()));
         let count = push.held.partition_point(|(index, _)| *index <= gap_index).max(excess_count);
         for (index, slice) in push.held.drain(..count) {
             let priority = if index < push.urgent_count {

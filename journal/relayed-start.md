@@ -1,0 +1,53 @@
+# Relaying the start of a seek
+
+## Problem
+
+A cold seek waited for new data channels: on `internet.toml` they open after 270 ms, and the segment was whole after 560 ms. Nothing played before that.
+The viewer and every holder already have sessions with routers.
+
+## Design
+
+The router answers a seek and reads its first units from the holders at once. The viewer enters these units in its fetch as requests that are already
+outstanding, so the ordinary planner covers the remainder and any failure.
+
+Blocks are verified against the pack ID, which only the router names. To release a prefix, the viewer also needs the chunk's own BLAKE3 chaining values. Two holders compute
+them, and they merge to the chunk ID in the verified leaf. Without them the chunk is released whole.
+
+## How much to push
+
+Simulated, one run each: the cold load of `internet.toml` alone, with 250 tabs for 60 s. Its four routers have 80 Mbit/s each, and its seeks need 124 Mbit/s.
+Cells are p50 / p99 in ms. The share counts all router egress, and is high because these viewers play only 4 s.
+
+| Variant | Whole | Playable | Routers' share |
+| --- | --- | --- | --- |
+| No push (28 s, 1,000 tabs, before routers used BBR) | 558 / 891 | 558 / 891 | 20% |
+| The whole segment until 200 ms are queued (the same) | 499 / 1,071 | 251 / 714 | 84% |
+| 30%, and the rest with 5% of the uplink | 521 / 857 | 203 / 492 | 50% |
+| And a channel for each 48 KB of the remainder instead of 96 | 500 / 845 | 204 / 467 | 50% |
+| The same with 22% | 516 / 809 | 342 / 599 | 45% |
+| **45%, from the router's own tabs first** | 487 / 784 | 188 / 380 | 58% |
+| 65% | 459 / 758 | 204 / 483 | 71% |
+| 100% | 365 / 780 | 221 / 605 | 78% |
+
+I expected whole segments to be best. They load these routers to two thirds, because half of the blocks cross a second router, and the queue then delays every start.
+With the premiere beside it, a spare share of 25% instead of 5% gained 41 ms at the median and raised stalls from 2.7% to 4.0%.
+
+## With routers that have room
+
+The same load on routers of 4 Gbit/s, which push whole segments. Each row adds to the one above; other work landed between the first two.
+
+| Variant | Whole | Playable | Duplicates |
+| --- | --- | --- | --- |
+| One session of each holder | 244 / 631 | 171 / 402 | 7.9% |
+| No relay duplicates a push that is running | 233 / 580 | 166 / 400 | 3.1% |
+| No preference for the router's own tabs | 232 / 579 | 163 / 396 | 3.2% |
+| Both sessions of each holder | 215 / 587 | 150 / 371 | 3.2% |
+| The router restores the order of the slices | 218 / 585 | 151 / 358 | 3.0% |
+
+The order matters where the viewer's link is the bottleneck: at 100 ms the first video part came after 307 ms instead of 352. Beside partial pushes it raised duplicates from 4.6% to 6.4%, so those
+are not reordered.
+
+## What did not help
+
+Refusing relays for seeks while the router has a queue changed p99 by -34, 0 and +186 ms in three scenarios. With 120 ms between every peer and the routers, channels
+open after 870 ms, playback relays too, and 80 Mbit/s routers are overloaded: 6% of the seeks took over 2 s.
