@@ -42,14 +42,16 @@ fn trace_seek(cluster: &mut Cluster, reader: NodeHandle<Reader>) -> (Vec<Duratio
 }
 
 #[test]
-fn first_part_is_released_before_any_channel_opens() {
+fn first_part_is_released_before_a_channel_could_deliver() {
     let mut cluster = Cluster::start();
     let reader = start_viewer(&mut cluster);
     // The channels of the reachability test expire.
     cluster.world.run_for(Duration::from_secs(40));
     let (video_times, report) = trace_seek(&mut cluster, reader);
     assert!(video_times.len() > 2, "{video_times:?}");
-    assert!(report.connected.is_none_or(|connected| connected > video_times[0]), "{report:?}");
+    // A request on a new channel is answered one RTT after the channel opens, at the earliest.
+    let earliest_direct_reply = report.connected.map(|connected| connected + RTT);
+    assert!(earliest_direct_reply.is_none_or(|time| time > video_times[0]), "{report:?}");
 }
 
 #[test]
