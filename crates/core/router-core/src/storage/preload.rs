@@ -8,6 +8,9 @@ use super::{
     pool::Pool,
 };
 
+/// Stands for the preference of coordinators for a gateway in a new region.
+const SHARED_REGION_COST: f32 = 0.5;
+
 #[derive(Clone, Copy, Debug)]
 pub struct PlannedTab {
     /// Bytes that the tab can have received: its quota, or less for a tab that joined recently.
@@ -15,6 +18,7 @@ pub struct PlannedTab {
     pub uplink_kbit_s: u32,
     pub is_direct: bool,
     pub nat: NatProfile,
+    pub region: u16,
 }
 
 /// Applies the placement policy to packs of `pack_lengths` bytes, in random order.
@@ -37,7 +41,7 @@ pub fn plan_placement(tabs: &[PlannedTab], pack_lengths: &[u32], seed: u64) -> V
     let mut packs: Vec<_> = (0..).zip(pack_lengths.iter().copied()).collect();
     packs.shuffle(&mut random);
     for (pack, length) in packs {
-        let mut holders = HolderSet::default();
+        let (mut holders, mut regions) = (HolderSet::default(), Vec::new());
         for _ in 0..REPLICA_COUNT {
             let get_cost = |index: usize| {
                 let candidate = Candidate {
@@ -47,6 +51,7 @@ pub fn plan_placement(tabs: &[PlannedTab], pack_lengths: &[u32], seed: u64) -> V
                     load_ratio: 0.0,
                 };
                 profile.compute_cost(&holders, &candidate)
+                    + f32::from(regions.contains(&tabs[index].region)) * SHARED_REGION_COST
             };
             let choice = pools.iter().find_map(|pool| {
                 let mut best: Option<(f32, usize)> = None;
@@ -63,6 +68,7 @@ pub fn plan_placement(tabs: &[PlannedTab], pack_lengths: &[u32], seed: u64) -> V
             let Some((_, index)) = choice else { break };
             free_bytes[index] -= u64::from(length);
             pools[usize::from(!tabs[index].is_direct)].set(index, free_bytes[index]);
+            regions.push(tabs[index].region);
             inventories[index].push(pack);
             holders.add(tabs[index].uplink_kbit_s, tabs[index].nat);
         }
@@ -85,6 +91,7 @@ mod tests {
                 capacity_bytes: 100_000,
                 uplink_kbit_s: 30_000,
                 is_direct: true,
+                region: 0,
                 nat: NatProfile { ipv4, has_ipv6: false },
             }
         };

@@ -3,6 +3,8 @@
 //! Each gateway advertises how much it can start, and each coordinator spends its share once per
 //! tick. The backlog thus waits at the coordinators, where it is ordered by risk.
 
+use std::time::Duration;
+
 use blindcast_format::PackRef;
 use blindcast_protocol::{
     RouterId,
@@ -13,8 +15,12 @@ use rand::seq::IndexedMutRandom;
 
 use super::{Scope, queue::Task, risk::Risk};
 
-/// Factor by which a gateway is preferred if none of the pack's holders uses it.
+/// Factor by which a gateway is preferred if none of the pack's holders uses it, and again if none
+/// is in its region.
 const DISTINCT_GATEWAY_WEIGHT: u64 = 64;
+
+/// Two gateways whose round trips from here differ by this much are at least as far from each other.
+const MIN_REGION_DISTANCE: Duration = Duration::from_millis(30);
 
 /// Rejections after which a pack may be left with slow holders. Routers relay its copy only after
 /// several times as many, and much later if it is archived.
@@ -100,8 +106,13 @@ impl GatewayScheduler {
             .map(|holder| holder.address.gateway)
             .collect();
         let get_weight = |(router, load): &&mut (RouterId, GatewayLoad)| {
+            let get_rtt = |router| scope.network.get_router_rtt(router);
+            let is_new_region = holders
+                .iter()
+                .all(|holder| get_rtt(*holder).abs_diff(get_rtt(*router)) >= MIN_REGION_DISTANCE);
+            let preference_count = u32::from(!holders.contains(router)) + u32::from(is_new_region);
             u64::from(load.credit)
-                * if is_retry || holders.contains(router) { 1 } else { DISTINCT_GATEWAY_WEIGHT }
+                * DISTINCT_GATEWAY_WEIGHT.pow(if is_retry { 0 } else { preference_count })
         };
         let (router, load) = candidates.choose_weighted_mut(scope.random, get_weight).ok()?;
         load.credit -= 1;

@@ -44,6 +44,7 @@ pub(super) fn preload_catalog(
         .enumerate()
         .map(|(index, tab)| PlannedTab {
             nat: describe_nat(&AccessLink::for_peer(scenario, PeerKind::Tab, index, tab.link)),
+            region: AccessLink::for_peer(scenario, PeerKind::Tab, index, tab.link).region,
             capacity_bytes: scenario.tabs.get_quota_bytes(),
             uplink_kbit_s: (scenario.links[tab.link].uplink_mbit_s * 1e3) as u32,
             is_direct: !scenario.links[tab.link].relay_only,
