@@ -134,7 +134,7 @@ fn seeks_find_the_tabs_when_no_partition_has_a_majority() {
     let options = Options { has_real_bytes: true, ..Options::default() };
     let report = simulate(&scenario, options).unwrap();
     assert!(report.violations.is_empty(), "{report}");
-    let report = run_sweep([765, 910759, 910845, 920316, 932957, 933084]);
+    let report = run_sweep([765, 910759, 910845, 920316, 932957, 933084, 941756]);
     assert!(report.failures.is_empty(), "{report}");
 }
 

@@ -285,11 +285,11 @@ impl Sessions {
                 self.close(now, other_link, "another router reports it as dead", outbox);
             }
         }
-        // The gateway may be degraded only because the standby has failed.
-        if let Some(standby) = self.sessions.get_mut(1)
-            && view.routers.iter().any(|info| info.id == standby.router && !info.is_live)
-        {
-            standby.send_ping(now, outbox);
+        // Either router may be degraded only because the other has failed.
+        for session in &mut self.sessions {
+            if view.routers.iter().any(|info| info.id == session.router && !info.is_live) {
+                session.send_ping(now, outbox);
+            }
         }
         self.promote_standby();
         self.update_stun_servers(&view, outbox);
@@ -314,7 +314,9 @@ impl Sessions {
         let is_full = self.sessions.len() == SESSION_COUNT;
         let is_suspected = |other: &Session| {
             // Of two degraded routers, either may have the tabs.
-            let is_useful = !session.partition_urls.is_empty() && other.degraded_check_at.is_some();
+            let is_useful = !session.partition_urls.is_empty()
+                && other.degraded_check_at.is_some()
+                && !other.is_pong_late(now);
             other.is_overdue || (is_full && other.is_pinged() && !is_useful)
         };
         while let Some(overdue) = self.sessions.iter().find(|other| is_suspected(other)) {
@@ -414,8 +416,8 @@ impl Sessions {
         loop {
             let is_urgent = match &self.sessions[..] {
                 [] => true,
-                // Its router reaches no other, so the tabs are probably elsewhere.
-                [only] => only.partition_urls.len() == 1,
+                // The tabs are probably elsewhere.
+                [only] => only.is_isolated(),
                 _ => false,
             };
             let hedge_at =
@@ -508,9 +510,11 @@ impl Sessions {
         let mut needs_replacement = false;
         let was_gateway_pinged = self.sessions.first().is_some_and(Session::is_pinged);
         for (index, session) in self.sessions.iter_mut().enumerate() {
+            let was_overdue = session.is_overdue;
             if !session.check_liveness(now, index, self.ping_policy, outbox) {
                 failures.push((session.link, "ping timed out"));
             }
+            needs_replacement |= session.is_isolated() && session.is_overdue && !was_overdue;
             if session.degraded_check_at.is_some_and(|check_at| check_at <= now) {
                 session.degraded_check_at = Some(now + DEGRADED_TIMEOUT);
                 needs_replacement |= index > 0;

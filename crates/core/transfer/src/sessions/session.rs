@@ -96,15 +96,26 @@ impl Session {
         self.degraded_check_at.is_none() && !self.is_overdue
     }
 
+    /// Returns whether the router is degraded and reaches no other.
+    pub(super) fn is_isolated(&self) -> bool {
+        self.partition_urls.len() == 1
+    }
+
     pub(super) fn is_pinged(&self) -> bool {
         self.pinged_at.is_some()
     }
 
+    /// Has no margin for the peer's own link, so it applies only after another router has answered.
+    pub(super) fn is_pong_late(&self, now: Timestamp) -> bool {
+        self.pinged_at.is_some_and(|pinged_at| now - pinged_at > 2 * self.rtt)
+    }
+
     pub(super) fn record_traffic(&mut self, now: Timestamp) {
-        (self.received_at, self.is_overdue) = (now, false);
+        (self.received_at, self.is_overdue) = (now, self.is_overdue && self.is_isolated());
     }
 
     pub(super) fn handle_pong(&mut self, now: Timestamp) {
+        self.is_overdue = false;
         if let Some(sent_at) = self.pinged_at.take() {
             // The lowest recent sample excludes queueing delay; the factor forgets old routes.
             self.rtt = (now - sent_at).min(self.rtt.mul_f64(1.25));
@@ -122,8 +133,12 @@ impl Session {
         if self.get_ping_timeout(index, policy) <= now {
             match self.pinged_at {
                 None => self.send_ping(now, outbox),
+                // An isolated router may send without receiving.
+                Some(_) if self.is_isolated() && !self.is_overdue => self.is_overdue = true,
                 // Any message that arrived after the ping shows that the router is running.
-                Some(pinged_at) if self.received_at > pinged_at => self.pinged_at = None,
+                Some(pinged_at) if self.received_at > pinged_at => {
+                    (self.pinged_at, self.is_overdue) = (None, false)
+                }
                 Some(_) if self.is_overdue => return false,
                 Some(_) => self.is_overdue = true,
             }
