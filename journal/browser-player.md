@@ -1,5 +1,7 @@
 # The player on hls.js
 
+The pipeline of [media-source.md](media-source.md) replaced this design.
+
 hls.js provides buffering, rendition switching and Media Source handling. Our loader gives it only
 verified plaintext. These are the places where its assumptions and ours differed.
 

@@ -38,6 +38,9 @@ the entry before an H.264 decoder returns the keyframe. No specification fixes t
 is limited to H.264 in Chromium, and the page turns it off and seeks again if the keyframe is ever
 presented. Hardware decoders are untested. A test compares the pixels of cold and buffered seeks.
 
+The gain needs the prefix to arrive early. In four cold seeks at 50 Mbit/s, the first video bytes were
+released after 239 to 407 ms and mostly at once, so little decoding overlapped the transfer.
+
 Frames before the target to which no frame refers are dropped before the append. That saves decoding
 but no bytes, and its gain alone is not measured. Not reading them needs a new segment layout.
 
@@ -52,6 +55,9 @@ The page preloads the module, the worker's script and the configuration. A worke
 not use a page's preloads, so the page compiles the module and starts the worker from a blob. The
 worker opens its WebSockets while the module loads. Peer connections are created after the first
 frame, because they occupy the main thread. These changes were not measured one by one.
+
+A click on a page that had been idle for 2.5 s showed the next frame after 118, 111 and 101 ms on
+links of 200, 50 and 20 Mbit/s (one run each), against 997, 1,014 and 1,597 ms before.
 
 Not done: the first read waits for the title's header, one round trip after the first message,
 because the tracks and the resumed segment are known only from the encrypted metadata.

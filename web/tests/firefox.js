@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { recordConnections } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import {
   getText,
@@ -15,16 +16,28 @@ import { stopProcess } from "./support/fixture.js";
 import { seekTo, waitForPlayback } from "./support/player.js";
 import { waitUntil } from "./support/wait.js";
 
+async function hasChannelCarriedData() {
+  const connections = window.connections.filter(
+    ({ connectionState }) => connectionState === "connected",
+  );
+  const reports = await Promise.all(connections.map((connection) => connection.getStats()));
+  return reports.some((report) =>
+    [...report.values()].some(({ bytesReceived }) => bytesReceived > 65_536),
+  );
+}
+
 async function watchFilm(t, cluster, link, product) {
   const browser = await launchDefaultBrowser(cluster, `viewer-${product}`, product);
   const page = await openDefaultPage(browser, cluster.getPlayerUrl(link));
+  await page.evaluate(recordConnections);
   await page.locator("#overlay-action:not([hidden])").click();
   await waitForPlayback(page);
   await waitUntil("a data channel is open", async () => (await getText(page, "channel-count")) > 0);
   const seek = await seekTo(page, 91);
   t.diagnostic(`${await browser.version()}: ${JSON.stringify(seek)}`);
-  assert.ok(seek.report.direct_bytes > 0);
-  await waitForPlayback(page);
+  await waitForPlayback(page, 3);
+  // Routers relay the seek, and data channels carry the playback after it.
+  await waitUntil("a channel has carried a segment", () => page.evaluate(hasChannelCarriedData));
   assert.deepEqual(page.errors, []);
   await browser.close();
 }
