@@ -62,3 +62,11 @@ The slowest connected seeks are the first ones, which wait for the fill, and tho
 shortest timeout. An unconnected viewer's first channel opens after 440 ms, and the routers have no room for more than the start of its segment.
 Seed 51 of `internet.toml` has four seeks over 2 s, three of them by viewers without UDP. With every viewer unconnected, the shortened scenario
 stalls 1.7-2.4%, and with 35% symmetric NATs 0.9-1.5%.
+
+One run of an eighth of `navalia-internet.toml` (5,000 tabs, 1,875 premiere viewers, 4 routers of 375 Mbit/s, a small catalog, 12 s of playback) gave
+253 and 1,390 ms for connected viewers, and 615 and 1,166 for unconnected ones. Their playable p99 was 482 and 520 ms. No seek took 2 s, 0.12% stalled,
+and routers sent 6.6%.
+
+`bench scenarios/internet.toml` on an idle machine, seeds 101 to 103, at babff17, which lacks the unit per lane: connected viewers had a p50 of
+305-345 ms (648-700) and a p99 of 909-962 (1,029-1,344). Unconnected ones had 809-837 (865-882) and 1,457-1,826 (3,200-5,087). Stalls were
+0.4-1.7% (4.1-9.2%).
