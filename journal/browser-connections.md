@@ -125,3 +125,9 @@ renders the player.
 The send buffer is 128 KiB. At 64 KiB a warm channel took one more round trip (103, 145 and 249 ms
 against 79, 114 and 213 ms for 64, 128 and 256 KiB at 30 ms and 30 Mbit/s), because Chromium releases
 four packets per `send`.
+
+## The candidate pool stalls
+
+The interoperation test's page set `iceCandidatePoolSize`, and 6 of 48 runs hung while answering. A page without any native peer
+showed the cause: with a pool, Chromium 156 stayed in the gathering state and reported no candidate in 26 of at most 900 answers.
+Without a pool that happened in none of 900. The product's pages must not use one.

@@ -45,11 +45,16 @@ the browser's driver and store can reach 150.
 
 ## Filling at 150 Mbit/s
 
-| Step, Chromium without loss, one run each at a load average of 30 to 70 | Stored / wire, Mbit/s | Added ping p50 / p99, ms |
+| Step, Chromium without loss, each run at a load average of 20 to 100 | Stored / wire, Mbit/s | Added ping p50 / p99, ms |
 | --- | --- | --- |
 | The download limit becomes a window that survives one late echo ([household-yield.md](household-yield.md)) | 67 / 75 | 1 / 35 |
 | The same, with the downlink in `tun_link` | 102 / 97 | 3 / 47 |
-| The window grows without a plateau, and the copy count falls only while the link has a queue | 151 / 193 | 19 / 91 |
+| The window grows without a plateau, and the copy count falls only while the link has a queue | 151 / 193 and 42 / 68 | 19 / 91 and 10 / 62 |
+| Chosen: no plateau, and the count falls only once the received rate stops rising | 134 / 132, 184 / 167 and 165 / 171 | 3 / 74, 14 / 111 and 12 / 147 |
+
+Stored bytes count whole packs, so over 30 s they can exceed the wire rate; the chosen runs carried about 120, 150 and 155 Mbit/s of
+payload. With 0.3% loss one run gave 117 / 145 and added 35 ms at p99. Firefox gave 54 / 102 without loss, beside other tests. The
+third row also added copies when the sources were the limit, and an overloaded cluster's throughput fell by 32% in the simulator.
 
 The kernel's filter was a wrong choice for the downlink. At 185 Mbit/s of plain UDP it took the forwarding thread to 74% of a core
 and added 160 ms, which the tab rightly took for a full link. I also suspected the renderer's main thread, but `top` had shown the
@@ -63,7 +68,8 @@ The last step trades delay for rate. In the simulator (`durability`, `home_link`
 | Before | 43, 43 ms | 88, 45 ms | 171, 112 ms |
 | No plateau alone | 44, 51 ms | 89, 55 ms | 173, 77 ms |
 | No fewer copies while the window grows, alone | 46, 63 ms | 91, 48 ms | 172, 91 ms |
-| Chosen | 46, 62 ms | 90, 52 ms | 180, 82 ms |
+| No plateau, and no fewer copies while the queue is empty | 46, 62 ms | 90, 52 ms | 180, 82 ms |
+| Chosen | 44, 62 ms | 90, 79 ms | 178, 84 ms |
 
 The catalog's three replicas fit only if tabs fill quickly, so the rate won, and the target of 50 ms is missed while filling. The
 window grows to twice the necessary size while the sources limit the rate, and their backlog reaches the link when more copies
