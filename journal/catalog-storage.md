@@ -18,7 +18,7 @@ None of these had its alternative built.
 
 ## Measurements
 
-`crates/server/examples/full_index`, two routers, on a 32-core machine with a load average of 55 to 95.
+`crates/apps/router/examples/full_index`, two routers, on a 32-core machine with a load average of 55 to 95.
 
 | Run | Catch-up from empty | Outcome |
 | --- | --- | --- |

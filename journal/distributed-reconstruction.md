@@ -62,7 +62,7 @@ That excess is reconstruction: about 1 of 10,000 copies is canceled as a duplica
 
 ## Real processes
 
-`crates/cli/tests/repair.rs` deletes the three records of one of 30 packs, and requires three helpers and identical records. Its
+`crates/apps/cli/tests/repair.rs` deletes the three records of one of 30 packs, and requires three helpers and identical records. Its
 first runs found two faults that no simulated test had:
 
 - The upload came in the cluster's first second, before any gateway had reported quotas, and got the default pack length. The stripe was

@@ -9,6 +9,9 @@ evidence that the harness predicts a real browser.
 ## Baseline
 
 The product is commit f7a573d with one fix, which the new network exposed: the native driver never paired IPv6 candidates.
+The build is commit bb4c56a with 1c05175, 17c5198, c4d6466, 679cfa4 and that fix, ebd17b5, backported in this order. The calibration
+below also has 8cdc59f.
+
 `blindcast bench scenarios/internet.toml --seed N` ran once per seed on an idle 32-core machine, whose cores were 90 to 94% busy at the peak.
 Latencies are p50 / p90 / p99 / max in milliseconds. That reader releases only whole chunks, so playable and whole-segment latency are equal.
 

@@ -1,7 +1,7 @@
 # Check of the promises under faults
 
-This check was run by a model that had written none of the code under test, with a throwaway script that shares nothing with
-the project's harness. It later wrote the receipt fix below, so that fix has had no independent review.
+This check was written independently of the code under test, as a throwaway script that shares nothing with
+the project's harness. The receipt fix below came from the check itself, so it has had no independent review.
 
 ## Method
 

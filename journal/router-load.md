@@ -3,7 +3,7 @@
 ## Problem
 
 No run with 4 million packs and 40,000 tabs had ever been stable, and in the premiere on real machines the state machine's thread had
-peaked at a whole core. `crates/server/examples/full_index` now spans machines, steps through churn factors and adds viewers.
+peaked at a whole core. `crates/apps/router/examples/full_index` now spans machines, steps through churn factors and adds viewers.
 `docs/deployment.md` has the final figures.
 
 ## The view-change storm
@@ -20,7 +20,7 @@ The released fix did not hold on a starved machine: 12 routers logged about 2,90
 With all four, the same arrival on separate machines caused no storm. I did not repeat the 12-router run on the starved machine, nor run
 the released code on separate machines, so the machines' share of that result is unknown.
 
-`crates/router/tests/membership.rs` gives three routers 6,000 sessions each and a limited rate of messages, and pauses one. Without
+`crates/core/router-core/tests/membership.rs` gives three routers 6,000 sessions each and a limited rate of messages, and pauses one. Without
 view pacing and the growing timeout, a router ends with no live peer.
 
 ## The first run on 16 machines

@@ -64,7 +64,7 @@ that an old catalog has removed is removed in every later one.
 
 ## Evidence
 
-Three tests in `crates/cli/tests/routers/damaged_disks.rs` stage the scenario above on real processes: an empty directory, replaced files and
+Three tests in `crates/apps/cli/tests/routers/damaged_disks.rs` stage the scenario above on real processes: an empty directory, replaced files and
 overwritten files. With a seeded bug that treats every disk as the original, the first two (all that existed then) failed, because
 a leader was elected without the title. Four more cover a rolled-back volume with and without a reboot, a reboot of all
 routers, and a reboot beside a dead voter.
@@ -100,7 +100,7 @@ Tabs are refused only for a missing revision, not for any missing entry. After a
 reservation ahead of all others, and it could not carry every tab alone.
 
 The cost: after a reboot of two routers beside a dead third, viewers wait for `routers confirm`. The test that required them to be served
-now requires a refusal. `crates/cli/tests/routers/stale_catalog.rs` has it and three more.
+now requires a refusal. `crates/apps/cli/tests/routers/stale_catalog.rs` has it and three more.
 
 ## Admission before Raft's first metrics
 
