@@ -68,7 +68,7 @@ them. That is a race in the script.
 
 ## Third check, at `aa26716`
 
-A model that had written none of the code ran the same script on a release build, with new phases for damaged replicas and
+This check, also independent of the code, ran the same script on a release build, with new phases for damaged replicas and
 rolled-back volumes. Three clusters of 5 routers and 30 tabs shared 10 of 32 cores for 4 minutes, at a load average of 14 to 55.
 A fourth was aborted by a bug in the script, and is not counted.
 
@@ -130,7 +130,7 @@ No limit or timing of an existing fault test was loosened. One commit changed se
 
 ## Fourth check, at `7845c69`
 
-A model that had written none of the code wrote a new script with the method above, and ran it on release builds of `5ba32a8`,
+This check, also independent of the code, wrote a new script with the method above, and ran it on release builds of `5ba32a8`,
 `646593a` and finally `7845c69`. It also compares audio packets, reads through long-running `play` commands, and checks each read and
 listing against the order of uploads, revocations and deletions. Seven clusters of 5 routers and 14 or 24 tabs shared 20 of 32 cores
 with other work for 3 minutes.
@@ -199,7 +199,7 @@ No change hides a failure.
 
 ## Fifth check, at `871f093`
 
-A model that had written none of the code extended the fourth check's script, and ran it on release builds of `bc1ac5f`, `36c6d56` and
+This check, also independent of the code, extended the fourth check's script, and ran it on release builds of `bc1ac5f`, `36c6d56` and
 finally `871f093`. The last had 26 clusters of 3 to 5 routers and 14 to 210 tabs, up to seven at once on 14 of 32 shared cores, at a load
 average of 36 to 151.
 
