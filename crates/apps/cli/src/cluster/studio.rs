@@ -1,9 +1,9 @@
 //! Serves Studio's static files on an origin of their own, from the `cluster` process itself.
 
-use std::{net::Ipv4Addr, path::Path, time::Duration};
+use std::{fs, net::Ipv4Addr, path::Path, time::Duration};
 
 use anyhow::Context;
-use axum::{Json, Router, routing::get};
+use axum::{Json, Router, http::header::CONTENT_SECURITY_POLICY, response::Html, routing::get};
 use blindcast_router::OperatorClient;
 use serde_json::json;
 use tokio::net::TcpListener;
@@ -25,7 +25,13 @@ pub(super) async fn start_studio_server(
     let listener = listener.with_context(|| format!("cannot serve Studio on port {port}"))?;
     let config =
         json!({ "router_urls": directory.list_router_urls(), "storefront_url": storefront_url });
+    let page_path = web_directory.join("studio/index.html");
+    let page = fs::read_to_string(&page_path)
+        .with_context(|| format!("cannot read {}", page_path.display()))?;
+    let serve_page = get(([(CONTENT_SECURITY_POLICY, create_policy_header(&page)?)], Html(page)));
     let routes = Router::new()
+        .route("/", serve_page.clone())
+        .route("/index.html", serve_page)
         .route("/config.json", get(Json(config)))
         .fallback_service(ServeDir::new(web_directory.join("studio")));
     tokio::spawn(axum::serve(listener, routes).into_future());
@@ -36,4 +42,12 @@ pub(super) async fn start_studio_server(
         Some(storefront_url),
     );
     Ok(invitation.to_url(&format!("http://127.0.0.1:{port}/")))
+}
+
+/// Returns the policy of the `meta` element in `page`, plus `frame-ancestors`, which browsers accept
+/// only in a header.
+fn create_policy_header(page: &str) -> anyhow::Result<String> {
+    let policy = page.split('"').find(|value| value.starts_with("default-src "));
+    let policy = policy.context("Studio's index.html has no content security policy")?;
+    Ok(format!("{policy}; frame-ancestors 'none'"))
 }
