@@ -70,6 +70,13 @@ impl Viewer {
         page["titles"].as_array().unwrap().len()
     }
 
+    /// Starts a checkout of the film and returns its order ID.
+    fn create_order(&self) -> String {
+        let redirect = self.fetch_path(&format!("api/offers/{}:film/checkout", self.title_id));
+        let url: Url = redirect.headers()[header::LOCATION].to_str().unwrap().parse().unwrap();
+        url.query_pairs().find(|(name, _)| name == "order").unwrap().1.into()
+    }
+
     /// Acts as the payment provider.
     fn send_event(&self, key: &[u8], timestamp: u64, event: &Value) -> u16 {
         let mac = Hmac::<sha2::Sha256>::new_from_slice(key).unwrap();
@@ -91,6 +98,12 @@ fn restart_storefront(cluster: &Cluster, viewer: &Viewer, arguments: &[&str]) ->
         ChildGuard(cluster.storefront.create_restart_command().args(arguments).spawn().unwrap());
     wait_until("the storefront has started", is_running);
     child
+}
+
+fn restart_with_payments(cluster: &Cluster, viewer: &Viewer) -> ChildGuard {
+    let secret = format!("--webhook-secret=whsec_{}", BASE64.encode(&WEBHOOK_KEY));
+    let checkout_option = format!("--checkout-url={}pay", viewer.base_url);
+    restart_storefront(cluster, viewer, &[&secret, &checkout_option])
 }
 
 fn is_seek_refused(cluster: &Cluster, link: &str, expected: &str) -> bool {
@@ -125,9 +138,7 @@ fn rents_by_free_offer_voucher_and_payment_across_a_crash() {
     assert_eq!([&gifted, &paying].map(|viewer| viewer.claim_offer("film", code)), [200, 403]);
     cluster.assert_failure(&["delete", title_id, "--yes"], "1 running paid rentals");
 
-    let secret = format!("--webhook-secret=whsec_{}", BASE64.encode(&WEBHOOK_KEY));
-    let checkout_option = format!("--checkout-url={}pay", free.base_url);
-    let _storefront = restart_storefront(&cluster, &free, &[&secret, &checkout_option]);
+    let _storefront = restart_with_payments(&cluster, &free);
     let link = free.fetch_link().unwrap();
     assert_eq!(hash_frames("", &cluster.download_link(&link, "2.mp4")), film.get_frames(8, 16));
     let subtitles = std::fs::read_to_string(cluster.download_link(&link, "only.vtt")).unwrap();
@@ -137,9 +148,7 @@ fn rents_by_free_offer_voucher_and_payment_across_a_crash() {
         film.frames
     );
 
-    let redirect = paying.fetch_path(&format!("api/offers/{title_id}:film/checkout"));
-    let checkout_url: Url = redirect.headers()[header::LOCATION].to_str().unwrap().parse().unwrap();
-    let (_, order) = checkout_url.query_pairs().find(|(name, _)| name == "order").unwrap();
+    let order = paying.create_order();
     let create_payment = |amount| json!({ "type": "payment.succeeded", "order": order, "amount": amount, "currency": "EUR" });
     let (payment, now_s) = (create_payment("3.50"), get_unix_seconds());
     assert_eq!(paying.send_event(&[8; 32], now_s, &payment), 403);
@@ -233,7 +242,7 @@ fn refuses_other_owners_and_invalid_listings() {
 }
 
 #[test]
-fn removed_member_changes_nothing_and_rentals_continue() {
+fn removed_member_changes_nothing_and_rentals_continue_until_refunded() {
     let cluster = Cluster::start(1, 3);
     let mut config =
         blindcast_client::ClientConfig::load(Some(&cluster.get_config_path())).unwrap();
@@ -244,15 +253,25 @@ fn removed_member_changes_nothing_and_rentals_continue() {
     let film = support::Film::generate(&cluster.get_path(""));
     let as_member = "--config=member.toml";
     let title_id = &*cluster.upload_file(&film.path, &[as_member]).title_id;
-    cluster.run_command(&["publish", title_id, "--offer=film=free", as_member]);
+    cluster.run_command(&["publish", title_id, "--offer=film=1", as_member]);
     let viewer = Viewer::new(&cluster, title_id);
-    assert_eq!(viewer.claim_offer("film", None), 200);
+    let _storefront = restart_with_payments(&cluster, &viewer);
+    let order = viewer.create_order();
+    let send_event = |event_type| {
+        let event = json!({ "type": event_type, "order": order, "amount": "1", "currency": "EUR" });
+        assert_eq!(viewer.send_event(&WEBHOOK_KEY, get_unix_seconds(), &event), 204);
+    };
+    send_event("payment.succeeded");
 
     cluster.run_command(&["member", "remove", &key]);
     for command in [&["publish"][..], &["voucher"], &["unpublish"], &["rentals", "--revoke=1"]] {
         cluster.assert_failure(&[command, &[title_id, as_member]].concat(), "member");
     }
-    cluster.run_command(&["seek", &viewer.fetch_link().unwrap(), "--time", "9", "-o", "clip.mp4"]);
+    let link = viewer.fetch_link().unwrap();
+    cluster.run_command(&["seek", &link, "--time", "9", "-o", "clip.mp4"]);
+    send_event("payment.refunded");
+    assert_eq!(viewer.fetch_link(), None);
+    wait_until("the refunded link is refused", || is_seek_refused(&cluster, &link, "revoked"));
 }
 
 #[test]

@@ -82,6 +82,25 @@ fn seeks_in_vp9_through_the_dash_url() {
 }
 
 #[test]
+fn audio_only_playlist_has_the_default_track_as_its_only_variant() {
+    let cluster = Cluster::start(1, 3);
+    let path = cluster.get_path("film.mkv");
+    // A player that selects a variant by bit rate would prefer the second track.
+    let options = "-f lavfi -i testsrc2=s=160x90:r=25:d=4 -f lavfi -i sine=d=4 \
+        -f lavfi -i anoisesrc=d=4 -map 0 -map 1 -map 2 -c:v libx264 -g 50 -c:a aac \
+        -b:a:0 32k -b:a:1 128k -metadata:s:a:1 title=Commentary {}";
+    run_program("ffmpeg", options, &[&path]);
+    let link = cluster.grant_link(&cluster.upload_file(&path, &[]).title_id, &["--track=audio"]);
+    let (_player, [url, _]) = start_playback(&cluster, &[&link]);
+    let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let [master, commentary] = [url.clone(), url.with_file_name("2.m3u8")]
+        .map(|url| client.get(url.to_str().unwrap()).send().unwrap().text().unwrap());
+    let variants: Vec<_> = master.lines().filter(|line| !line.starts_with('#')).collect();
+    assert_eq!(variants, ["1.m3u8"]);
+    assert!(commentary.contains("2-0.ts"), "the link must grant both tracks: {commentary}");
+}
+
+#[test]
 fn chapter_and_subtitle_links_open_exactly_their_part() {
     let cluster = Cluster::start(1, 3);
     let (film, upload) = cluster.upload_film();

@@ -12,7 +12,8 @@ use crate::{
     revision::RevisionId,
 };
 
-/// Seconds for which an unpaid order counts as a payment in progress.
+/// Seconds for which an unpaid order counts as a payment in progress. An order with a Stripe
+/// session has no timeout, because a bank debit takes days and Stripe reports every result.
 const PENDING_DURATION_S: u64 = 24 * 3600;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -109,7 +110,8 @@ impl Store<'_> {
         viewer: ViewerId,
         title_id: TitleId,
     ) -> ApiResult<Vec<Order>> {
-        let sql = "SELECT * FROM orders WHERE viewer = ? AND title_id = ? AND created_at > ?
+        let sql = "SELECT * FROM orders WHERE viewer = ? AND title_id = ?
+            AND (created_at > ? OR session_id IS NOT NULL)
             AND paid_at IS NULL AND refunded_at IS NULL AND NOT is_canceled";
         let start_s = self.now_s as i64 - PENDING_DURATION_S as i64;
         self.query_rows(sql, (viewer.0, title_id.to_string(), start_s), Order::from_row)

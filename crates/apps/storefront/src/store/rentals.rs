@@ -34,6 +34,9 @@ pub(crate) struct Rental {
     /// Shared by the viewer's rentals of the title, so that one revocation ends all of their links.
     #[serde(skip)]
     pub(crate) ticket_id: TicketId,
+    /// Shared by a rental and its extensions. Rentals of merged viewers overlap instead.
+    #[serde(skip)]
+    pub(super) first_rental_id: u64,
 }
 
 fn serialize_as_text<S: serde::Serializer>(
@@ -45,8 +48,10 @@ fn serialize_as_text<S: serde::Serializer>(
 
 impl Rental {
     fn from_row(row: &Row) -> ApiResult<Self> {
+        let id = row.get("id")?;
         Ok(Self {
-            id: row.get("id")?,
+            id,
+            first_rental_id: row.get::<_, Option<u64>>("first_rental_id")?.unwrap_or(id),
             title_id: parse_column(row, "title_id")?,
             scope: parse_column(row, "scope")?,
             source: row.get("source")?,
@@ -110,26 +115,22 @@ impl Store<'_> {
         self.filter_rentals(&rentals, revision_id)
     }
 
-    /// Returns when the viewer's rentals of exactly `offer` end, if the viewer has one.
-    pub(super) fn find_active_expiry(
+    /// Returns the viewer's active rental of exactly `offer` that expires last.
+    pub(super) fn find_active_rental(
         &self,
         viewer: ViewerId,
         offer: &OfferId,
         revision_id: RevisionId,
-    ) -> ApiResult<Option<u64>> {
-        let rentals = self.list_covering_rentals(viewer, offer, revision_id)?;
-        Ok(rentals
-            .iter()
-            .filter(|rental| rental.scope == offer.scope)
-            .map(|rental| rental.expires_at)
-            .max())
+    ) -> ApiResult<Option<Rental>> {
+        let mut rentals = self.list_covering_rentals(viewer, offer, revision_id)?;
+        rentals.retain(|rental| rental.scope == offer.scope);
+        Ok(rentals.into_iter().max_by_key(|rental| rental.expires_at))
     }
 
     /// Subtracts the unused period of `revoked` from the rentals that extend it.
     fn shorten_extensions(&self, viewer: ViewerId, revoked: &Rental) -> ApiResult<()> {
-        let offer = OfferId { title_id: revoked.title_id, scope: revoked.scope.clone() };
-        let mut rentals = self.list_covering_rentals(viewer, &offer, revoked.revision_id)?;
-        rentals.retain(|rental| rental.scope == revoked.scope);
+        let mut rentals = self.list_active_rentals(viewer, revoked.title_id)?;
+        rentals.retain(|rental| rental.first_rental_id == revoked.first_rental_id);
         let previous = rentals.iter().find(|rental| rental.id < revoked.id);
         let start_s = previous.map_or(self.now_s + 1, |rental| rental.expires_at);
         for extension in rentals.iter().filter(|rental| rental.id > revoked.id) {
@@ -148,15 +149,16 @@ impl Store<'_> {
         source: &str,
         period_s: u64,
     ) -> ApiResult<i64> {
+        let previous = self.find_active_rental(viewer, offer, revision_id)?;
         // The current second has partly passed, so the period counts from the next one.
-        let start_s =
-            self.find_active_expiry(viewer, offer, revision_id)?.unwrap_or(self.now_s + 1);
+        let start_s = previous.as_ref().map_or(self.now_s + 1, |rental| rental.expires_at);
         let (title_id, scope) = (offer.title_id.to_string(), offer.scope.to_string());
         let ticket_id = TicketId(rand::random()).to_string();
         self.execute(
             "INSERT INTO rentals
-                (viewer, title_id, scope, revision_id, source, created_at, expires_at, ticket_id)
-                SELECT ?1, ?2, ?3, ?4, ?5, ?6, ?7, coalesce(max(ticket_id), ?8)
+                (viewer, title_id, scope, revision_id, source, created_at, expires_at, ticket_id,
+                    first_rental_id)
+                SELECT ?1, ?2, ?3, ?4, ?5, ?6, ?7, coalesce(max(ticket_id), ?8), ?9
                 FROM rentals WHERE viewer = ?1 AND title_id = ?2 AND NOT is_revoked",
             (
                 viewer.0,
@@ -167,6 +169,7 @@ impl Store<'_> {
                 self.now_s,
                 start_s + period_s,
                 ticket_id,
+                previous.map(|rental| rental.first_rental_id),
             ),
         )?;
         Ok(self.transaction.last_insert_rowid())

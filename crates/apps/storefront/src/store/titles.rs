@@ -222,9 +222,19 @@ impl Store<'_> {
         denial: Option<&str>,
     ) -> ApiResult<()> {
         let sql = "UPDATE titles SET denial = ? WHERE id = ? AND revision_id = ?";
-        match self.execute(sql, (denial, id.to_string(), revision_id))? {
-            0 => Ok(()),
-            _ => self.set_unavailability_refunds(id, denial.is_some()),
+        if self.execute(sql, (denial, id.to_string(), revision_id))? == 0 {
+            return Ok(());
         }
+        if denial.is_none() {
+            // These rentals get no refund, so they get back the duration of the denial.
+            let sql = "UPDATE rentals SET expires_at = expires_at + ?1 - denied_at FROM titles
+                WHERE titles.id = ?2 AND denied_at < ?1
+                AND title_id = ?2 AND NOT is_revoked AND expires_at > ?1";
+            self.execute(sql, (self.now_s, id.to_string()))?;
+        }
+        let sql = "UPDATE titles SET denied_at = iif(denial IS NULL, NULL, coalesce(denied_at, ?))
+            WHERE id = ?";
+        self.execute(sql, (self.now_s, id.to_string()))?;
+        self.set_unavailability_refunds(id, denial.is_some())
     }
 }

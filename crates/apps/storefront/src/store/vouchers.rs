@@ -24,7 +24,7 @@ impl Store<'_> {
         let title = self.get_title(offer.title_id)?;
         let (revision_id, period_s) = (title.revision_id, title.listing.rental_period_s);
         match (title.get_offer(&offer.scope)?.price, voucher) {
-            (None, _) if self.find_active_expiry(viewer, offer, revision_id)?.is_some() => Ok(()),
+            (None, _) if self.find_active_rental(viewer, offer, revision_id)?.is_some() => Ok(()),
             (None, _) => {
                 self.check_playability(viewer, offer, revision_id)?;
                 self.add_rental(viewer, offer, revision_id, "free", period_s).map(drop)

@@ -27,6 +27,16 @@ WITH ids AS MATERIALIZED (
 UPDATE rentals SET ticket_id = ids.ticket_id
     FROM ids WHERE (ids.viewer, ids.title_id) = (rentals.viewer, rentals.title_id);
 
+-- The first rental of the sequence that this one extends, or NULL if it extends none.
+ALTER TABLE rentals ADD first_rental_id INTEGER;
+UPDATE rentals SET first_rental_id = (
+    SELECT min(id) FROM rentals AS other WHERE other.id < rentals.id
+    AND (other.viewer, other.title_id, other.scope) = (rentals.viewer, rentals.title_id, rentals.scope)
+);
+
+-- When the routers began to refuse the title.
+ALTER TABLE titles ADD denied_at INTEGER;
+
 -- Amounts change from hundredths to thousandths.
 UPDATE orders SET amount = amount * 10;
 UPDATE titles SET listing = json_set(listing, '$.offers', json((

@@ -8,7 +8,7 @@ fn prunes_by_uptime_so_that_no_clock_step_deletes_a_row() {
     fixture.transact(|store| store.record_nonce([5; 16]));
     fixture.claim_offer(0, VIEWER, "chapter:2", None).unwrap();
     let unpaid = fixture.transact(|store| store.create_order(OTHER_VIEWER, &parse_offer("film")));
-    fixture.pay_offer("film");
+    let paid = fixture.pay_offer("film");
     let prune_rows = |now_s, elapsed_s| {
         fixture.database.transact_at(now_s, |store| store.prune_rows(elapsed_s)).unwrap();
         fixture.transact(|store| {
@@ -23,6 +23,11 @@ fn prunes_by_uptime_so_that_no_clock_step_deletes_a_row() {
     assert_eq!(prune_rows(0, RETENTION_S), (2, false));
     assert_eq!(prune_rows(2 * PERIOD_S, 3600), (2, false));
     assert_eq!(prune_rows(2 * PERIOD_S, RETENTION_S), (1, false));
+    let rentals = fixture.transact(|store| store.list_title_rentals(TITLE_ID));
+    assert_eq!(rentals[0].source, "payment");
+    let settle_order =
+        |payment| fixture.database.transact_at(0, |store| store.settle_order(payment));
+    assert_eq!([&paid, &unpaid].map(settle_order), [Ok(()), Err(ApiError::NotFound("order"))]);
 }
 
 #[test]
@@ -79,6 +84,7 @@ fn migrates_an_open_order_and_the_tickets_of_version_1() {
         INSERT INTO identity VALUES (zeroblob(32));
         INSERT INTO titles VALUES ('{TITLE_ID}', '{title}', '{listing}', 'été', 1, NULL, 0, 0);
         INSERT INTO rentals VALUES (1, x'{viewer}', '{TITLE_ID}', 'chapter:2', 'free', 0, 100, 0);
+        INSERT INTO rentals VALUES (2, x'{viewer}', '{TITLE_ID}', 'chapter:2', 'voucher', 0, 200, 0);
         INSERT INTO tickets VALUES (1, '0000000000000007');
         INSERT INTO orders VALUES ('a', x'{viewer}', '{TITLE_ID}', 'film', 350, 'JPY', 100, 0, NULL, 0);"
     );
@@ -96,4 +102,6 @@ fn migrates_an_open_order_and_the_tickets_of_version_1() {
     fixture.transact(|store| store.revoke_rental(TITLE_ID, 1));
     let pending = fixture.transact(|store| store.list_pending_revocations());
     assert!(pending.contains(&(TITLE_ID, blindcast_format::TicketId(7))));
+    let extension = fixture.transact(|store| store.list_title_rentals(TITLE_ID)).remove(1);
+    assert_eq!((extension.id, extension.expires_at), (2, 101));
 }

@@ -36,6 +36,22 @@ fn takes_neither_money_nor_a_voucher_for_what_is_pending_or_rented() {
 }
 
 #[test]
+fn stripe_order_stays_pending_until_stripe_reports_its_result() {
+    let fixture = Fixture::new();
+    let create_later_order = |viewer| {
+        let create_order = |store: &Store| store.create_order(viewer, &parse_offer("film"));
+        fixture.database.transact_at(5 * 86_400, create_order).map(drop)
+    };
+    let order_id = fixture.create_order("film").unwrap().order_id;
+    fixture.transact(|store| store.set_provider_ids(&order_id, Some("cs_1"), None));
+    fixture.transact(|store| store.create_order(OTHER_VIEWER, &parse_offer("film")));
+    assert_eq!(create_later_order(OTHER_VIEWER), Ok(()));
+    assert_eq!(create_later_order(VIEWER), Err(Conflict::PaymentPending.into()));
+    fixture.transact(|store| store.cancel_order(&order_id));
+    assert_eq!(create_later_order(VIEWER), Ok(()));
+}
+
+#[test]
 fn second_payment_after_a_cancellation_is_due_for_a_refund() {
     let fixture = Fixture::new();
     let canceled = fixture.create_order("film").unwrap();
@@ -60,6 +76,23 @@ fn payments_are_due_for_a_refund_while_their_title_is_unavailable() {
     fixture.transact(|store| store.settle_order(&late));
     assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
     assert_eq!(fixture.transact(|store| store.count_paid_rentals(TITLE_ID)), 1);
+}
+
+#[test]
+fn rental_is_extended_by_a_denial_or_refunded_if_it_expires_during_it() {
+    for (end_s, extension_s, refund_count) in [(PERIOD_S, PERIOD_S - 10, 0), (PERIOD_S + 1, 0, 1)] {
+        let fixture = Fixture::new();
+        fixture.pay_offer("film");
+        for (now_s, denial) in
+            [(10, Some("taken down")), (20, Some("deleted")), (end_s, None), (end_s + 5, None)]
+        {
+            let set_denial = |store: &Store| store.set_denial(TITLE_ID, 1, denial);
+            fixture.database.transact_at(now_s, set_denial).unwrap();
+        }
+        let rentals = fixture.transact(|store| store.list_title_rentals(TITLE_ID));
+        assert_eq!(rentals[0].expires_at, PERIOD_S + 1 + extension_s);
+        assert_eq!(fixture.list_refund_reasons().len(), refund_count);
+    }
 }
 
 #[test]

@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use super::*;
 
 #[test]
@@ -38,17 +40,25 @@ fn redeems_a_voucher_once() {
 #[test]
 fn revocation_takes_its_period_back_from_later_extensions() {
     let fixture = Fixture::new();
-    for _ in 0..3 {
+    let payment = fixture.pay_offer("film");
+    for _ in 0..2 {
         let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
         fixture.claim_offer(0, VIEWER, "film", Some(&code)).unwrap();
     }
     let ticket_id = fixture.get_claims(0).id;
-    for (rental_id, period_count) in [(2, 2), (2, 2), (1, 1)] {
-        fixture.transact(|store| store.revoke_rental(TITLE_ID, rental_id));
-        assert_eq!(fixture.get_claims(0).expiry_s, Some(period_count * PERIOD_S + 1 + GRACE_S));
+    for _ in 0..2 {
+        fixture.transact(|store| store.revoke_rental(TITLE_ID, 2));
+        assert_eq!(fixture.get_claims(0).expiry_s, Some(2 * PERIOD_S + 1 + GRACE_S));
     }
-    let pending = fixture.transact(|store| store.list_pending_revocations());
-    assert!(pending.contains(&(TITLE_ID, ticket_id)));
+    let mut expected = [ticket_id, fixture.get_claims(0).id].map(|id| (TITLE_ID, id));
+    for _ in 0..2 {
+        fixture.transact(|store| store.refund_order(&payment.order_id));
+        assert_eq!(fixture.get_claims(0).expiry_s, Some(PERIOD_S + 1 + GRACE_S));
+    }
+    let mut pending = fixture.transact(|store| store.list_pending_revocations());
+    pending.sort();
+    expected.sort();
+    assert_eq!(pending, expected);
 }
 
 #[test]
@@ -70,7 +80,7 @@ fn revokes_every_ticket_that_covered_a_rental() {
     });
     fixture.transact(|store| store.revoke_rental(TITLE_ID, 1));
     let pending = fixture.transact(|store| store.list_pending_revocations());
-    assert!(expected.iter().all(|ticket| pending.contains(ticket)));
+    assert_eq!(BTreeSet::from_iter(pending), BTreeSet::from(expected));
     assert!(!expected.contains(&(TITLE_ID, get_ticket_id())));
     assert_eq!(fixture.list_unlocked(0), [false, false, true]);
 }
@@ -118,4 +128,17 @@ fn merged_viewers_share_rentals_whose_earlier_links_stay_revocable() {
     fixture.transact(|store| store.revoke_rental(TITLE_ID, 1));
     let pending = fixture.transact(|store| store.list_pending_revocations());
     assert!(ticket_ids.iter().all(|id| pending.contains(&(TITLE_ID, *id))));
+}
+
+#[test]
+fn refund_leaves_the_period_of_a_rental_from_a_merged_viewer_unchanged() {
+    let fixture = Fixture::new();
+    let refunded = fixture.pay_offer("film");
+    let kept = fixture.transact(|store| store.create_order(OTHER_VIEWER, &parse_offer("film")));
+    fixture.database.transact_at(10, |store| store.settle_order(&kept)).unwrap();
+    fixture.database.transact_at(20, |store| store.merge_viewers(OTHER_VIEWER, VIEWER)).unwrap();
+    let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
+    fixture.claim_offer(20, VIEWER, "film", Some(&code)).unwrap();
+    fixture.database.transact_at(20, |store| store.refund_order(&refunded.order_id)).unwrap();
+    assert_eq!(fixture.get_claims(20).expiry_s, Some(10 + 2 * PERIOD_S + 1 + GRACE_S));
 }
