@@ -2,6 +2,7 @@
 
 mod bulk;
 mod capabilities;
+mod download_limit;
 mod failover;
 mod fixture;
 mod nat;
