@@ -32,3 +32,6 @@ and a viewer would still have to search for the largest one.
 
 That window can still make a slow cache deliver a seek unit by unit without starving it: seed 962813 took 2,045 ms. Lifting the window after 1 s
 was tried and not kept. The seed then had no late seek, but its premiere stalled for 1.03%, and other changes of the same build may explain either.
+
+Seed 910461 is open too. During a split, its seek to hot content gets almost nothing from caches, routers or the one holder that it asks for over a
+second, and its gateway then fails. It takes 2,579 ms. The cause of that first silence is not known.

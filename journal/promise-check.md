@@ -270,3 +270,61 @@ None was loosened.
 | The downlink probe | A fast link now gets a lower bound instead of no result, and the test expects its exact value |
 | The sweep's deletions | They look the title up and are conditional, as in `blindcast delete`. The sweep no longer sends the unconditional request of 0.1.0 |
 | All others | Extracted functions, additions and adaptations to new interfaces |
+
+## Sixth check, at `881e9c3`
+
+This check used a new script with the method above, and is the first with an archive node. It is independent of the code, except for three
+changes by its own author: the archiving of deleted titles, the logged archive conflict, and [the failover changes](partitions-without-a-majority.md).
+
+Three clusters of 5 routers, 14 tabs and an archive ran release builds for 296 to 337 s, on 32 shared cores at a load average of 48 to 166.
+Each had three owners and three viewers. After the load, the script wiped the archive, waited for its refill, wiped all tabs, and read every link.
+
+| Promise | Check | Count | Violations |
+| --- | --- | --- | --- |
+| P1, and "saved" includes an archive | Just after an upload, each pack has identical files on 3 tabs and the archive | 1,230 packs | 0 |
+| P2, P3 | Downloads match by SHA-256, also after `undelete` (100) and the final wipes. A failure leaves no file | 1,177 | 0 |
+| P3 | A seek has the source's video packets | 3,994 | 0 |
+| P4 | The whole `seek` command takes under 2 s while a router runs: p50 0.21 s, p99 1.14 s, at most 1.85 s | 3,963 | 0 |
+| P5 | Disks and logs hold no marker, film sample, link or root secret. A chapter's link seeks to no other | 3,677 files; 442 seeks | 0 |
+| P6 | Concurrent uploads give one root, and one serial per pack. Tabs end with no other pack | 275 groups in 824 uploads | 0 |
+| P7 | Every pack has 3 replicas after the load. A wiped archive refilled in 10 to 19 s, and all tabs in 11 to 17 s | 3 clusters | 0 |
+| Withdrawals | Links are refused with their cause after `revoke` (410), `delete` (253) and `undelete` | 1,836 reads | 0 |
+
+| | Killed | Of those, wiped | Paused |
+| --- | --- | --- | --- |
+| Routers | 122 | 17 | 62 |
+| Tabs | 226 | 70 | 36 |
+| Archives | 30 | 3 | 11 |
+
+No owner's command failed. Eight falsified records were all reported, and `scripts/check-seeded-bugs` caught its five bugs.
+
+Not checked: browsers, the storefront, buckets, partitions, power loss, slow links, damaged records, rollbacks, restores, a nearly full cluster,
+premieres, audio packets, plaintext in network traffic, and an archive that is wiped under load. The disks are read after the command's exit and a
+status request, so fast repair could hide an early acknowledgement; the simulator checks that instant.
+
+### Findings
+
+1. Another 31 seeks overlapped a kill of all processes. All succeeded, but 14 took 2.2 to 3.5 s, and ended up to 2.1 s after the restart.
+2. Two routers of one cluster died while they were paused, as in the fifth check. That cluster ran its last two minutes on three routers, with
+   fewer faults. The shell that had started the script exited at about that time, and a stopped `sleep` that is started the same way dies of SIGHUP.
+   With the script in the foreground, routers survived 118 pauses.
+
+### Sweep seeds
+
+- **Seed 910085** makes 10 of 22 tabs dishonest at one instant. Its recoverable chunks were lost because rows on probation counted as readable,
+  which `62abf67` addresses. It now passes with two chunks reconstructed, but partly by placement: other builds put more packs of one stripe
+  only on those tabs than parity restores, and lost 8 or 14 chunks that way.
+- **Seed 60's orphans** return when its kills of routers are wipes. Wiped routers cannot catch up during the split, so the cluster never has a
+  leader again, and no lease expires. That is the documented loss of a majority of the disks.
+
+### Changes to tests
+
+| Change | Verdict |
+| --- | --- |
+| The sweep killed instead of wiping routers in every scenario with a split | Too loose. It wipes again if the split ends within the run, and a second time only after the split. Seeds 932860 and 932957 then failed; they are fixed, and are now tests |
+| A tab may drop an archived pack | Too loose, because a stopped archive counted. It must now have run within 10 s |
+| The sweep excuses stalls that wait for an unreachable pack | Accepted. The check of stalls is new, and seeks have the same rule |
+| Ten archive seeds instead of three; full disks; refused votes | As strict or stricter |
+| Shared reconstructions by block range | As strict. Deadlines and the bound on bytes are unchanged, and further lost packs only add work |
+| Restores pass `--backup-only`; a rolled-back cluster must refuse sessions | Accepted as the new specification. A new test covers the wait without the option |
+| The evaluator's tests clear planned seeks; the priority test sets an egress rate | Accepted. Unfinished seeks have their own test, and the priority test's assertions are unchanged |
