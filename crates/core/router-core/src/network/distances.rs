@@ -9,9 +9,6 @@ use super::Network;
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The part of a ping's round trip that event loops explain. It must not rank the holders of one site.
-const PROCESSING_DELAY: Duration = Duration::from_millis(3);
-
 impl Network {
     /// Returns the lowest recent round trip to `router`: zero for this one, and before a measurement.
     pub(crate) fn get_router_rtt(&self, router: RouterId) -> Duration {
@@ -21,9 +18,7 @@ impl Network {
     /// Makes each `Source::rtt_ms` the round trip from this router.
     pub(crate) fn add_distances(&self, mut sources: Vec<Source>) -> Vec<Source> {
         for source in &mut sources {
-            let distance =
-                self.get_router_rtt(source.address.gateway).saturating_sub(PROCESSING_DELAY);
-            let rtt = source.get_rtt() + distance;
+            let rtt = source.get_rtt() + self.get_router_rtt(source.address.gateway);
             source.rtt_ms = rtt.as_millis().try_into().unwrap_or(u16::MAX);
         }
         sources

@@ -23,19 +23,29 @@ pub struct SeekRequest<'a> {
 }
 
 /// Returns the units of `blocks` in the order in which a seek needs them. Shorter chunks come first,
-/// because nothing plays without its audio.
+/// because nothing plays without its audio. A unit is split at a chunk boundary, so that the end of the
+/// video does not precede its start.
 pub fn list_seek_units(
     chunks: &[LocatedChunk],
     pack: PackRef,
     blocks: BlockRange,
 ) -> Vec<BlockRange> {
-    let mut units: Vec<_> = blocks.split_aligned(UNIT_BLOCK_COUNT).collect();
-    units.sort_by_cached_key(|unit| {
+    let get_min_chunk_length = |unit: BlockRange| {
         let overlapping = chunks.iter().filter(|chunk| {
-            chunk.pack == pack && !get_chunk_blocks(chunk).intersect(*unit).is_empty()
+            chunk.pack == pack && !get_chunk_blocks(chunk).intersect(unit).is_empty()
         });
         overlapping.map(|chunk| chunk.leaf.length).min().unwrap_or(u32::MAX)
-    });
+    };
+    let mut units = Vec::new();
+    for unit in blocks.split_aligned(UNIT_BLOCK_COUNT) {
+        let unit_blocks: Vec<_> = unit.split_aligned(1).collect();
+        let runs = unit_blocks
+            .chunk_by(|left, right| get_min_chunk_length(*left) == get_min_chunk_length(*right));
+        units.extend(
+            runs.map(|run| BlockRange { start: run[0].start, end: run[run.len() - 1].end }),
+        );
+    }
+    units.sort_by_cached_key(|unit| get_min_chunk_length(*unit));
     units
 }
 

@@ -1,10 +1,10 @@
 //! A seek's first bytes come through the routers, and are released before the segment is whole.
 
-use std::time::Duration;
+use std::{sync::mpsc, time::Duration};
 
 use blindcast_client_core::reader::{ReadReport, Reader, ReaderEvent};
 use blindcast_format::{ChunkTree, Payload};
-use blindcast_protocol::{Message, locate::LocateMessage};
+use blindcast_protocol::{Message, Priority, locate::LocateMessage, transfer::TransferMessage};
 use blindcast_sim::{AccessLink, NodeHandle};
 
 use crate::fixture::Cluster;
@@ -42,16 +42,39 @@ fn trace_seek(cluster: &mut Cluster, reader: NodeHandle<Reader>) -> (Vec<Duratio
 }
 
 #[test]
-fn first_part_is_released_before_a_channel_could_deliver() {
+fn first_part_is_released_before_any_channel_opens() {
     let mut cluster = Cluster::start();
     let reader = start_viewer(&mut cluster);
     // The channels of the reachability test expire.
     cluster.world.run_for(Duration::from_secs(40));
     let (video_times, report) = trace_seek(&mut cluster, reader);
-    assert!(video_times.len() > 2, "{video_times:?}");
-    // A request on a new channel is answered one RTT after the channel opens, at the earliest.
-    let earliest_direct_reply = report.connected.map(|connected| connected + RTT);
-    assert!(earliest_direct_reply.is_none_or(|time| time > video_times[0]), "{report:?}");
+    assert!(video_times[0] < 3 * RTT && video_times.len() > 2, "{video_times:?}");
+    assert!(report.connected.is_none_or(|connected| connected > video_times[0]), "{report:?}");
+}
+
+#[test]
+fn push_is_read_from_every_holder_at_seek_priority() {
+    let mut cluster = Cluster::start();
+    let reader = start_viewer(&mut cluster);
+    cluster.world.run_for(Duration::from_secs(40));
+    let (sender, receiver) = mpsc::channel();
+    for &holder in &cluster.holders {
+        let sender = sender.clone();
+        cluster.world.intercept_received(holder, move |_, message| {
+            if let Message::Transfer(TransferMessage::Read(read)) = message
+                && !read.priority.is_repair()
+            {
+                sender.send(read.priority).unwrap();
+            }
+            true
+        });
+    }
+    cluster.start_seek(reader);
+    // The viewer's own requests follow `Located`, which takes one RTT.
+    cluster.world.run_for(RTT);
+    let priorities: Vec<_> = receiver.try_iter().collect();
+    assert!(priorities.len() >= cluster.holders.len(), "{priorities:?}");
+    assert!(priorities.iter().all(|priority| *priority == Priority::Seek), "{priorities:?}");
 }
 
 #[test]
