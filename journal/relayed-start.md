@@ -47,6 +47,30 @@ The same load on routers of 4 Gbit/s, which push whole segments. Each row adds t
 The order matters where the viewer's link is the bottleneck: at 100 ms the first video part came after 307 ms instead of 352. Beside partial pushes it raised duplicates from 4.6% to 6.4%, so those
 are not reordered.
 
+## The first video part
+
+After 40 idle seconds at 100 ms RTT, the first video part was released at 307 ms. I suspected the chunk tree, but the simulator's trace shows it at the viewer at 121 ms.
+The router had sent the first units in order by 101 ms. The viewer's session was in slow start, so each doubling of the bytes ahead of the first part costs a round trip.
+
+The first pushed unit held the last block of the video and the first of the audio. That made 112 KiB up to the first video part, more than the first three flights carry.
+Units of a seek are now split at chunk boundaries, which leaves 96 KiB. The part is released at 258 ms, and the segment is whole at 472 ms as before.
+A seek whose audio starts on a unit boundary gains nothing. The audio and the slow start remain ahead of every first part.
+
+The trace also showed that a router sent five of its six reads at `Prefill`: it treated a path through another router as a hedge. Only a reserved path is one now.
+This changes no time in the idle cluster, and it was not measured under load. It does not apply to routers below 400 Mbit/s, which reserve those paths.
+
+Router distances were reduced by 3 ms, which changed the order of the holders in this seek. The subtraction is removed.
+
+Simulated `internet.toml`, cold load, means of seeds 3 to 8 in ms, with all three changes. The differences are within the variation between seeds. Chromium was not measured.
+
+| | Whole | Playable | Seeks over 2 s, total | Stalled, all loads |
+| --- | --- | --- | --- | --- |
+| Before | 517 / 1,158 | 194 / 718 | 6 | 0.24% |
+| After | 517 / 1,104 | 193 / 735 | 4 | 0.25% |
+
+The cold p99 of seeds 3 and 4 rose from 889 and 936 ms to 1,086 and 1,191 in 8dc3185, which warms a waiting audience and serves short buffers first (warm-audience.md).
+That commit lowered stalls from 1.6 and 1.5% to 0.5 and 0.3%, and the connected premiere's p50 from 566 and 600 ms to 314 and 338.
+
 ## What did not help
 
 Refusing relays for seeks while the router has a queue changed p99 by -34, 0 and +186 ms in three scenarios. With 120 ms between every peer and the routers, channels
