@@ -72,8 +72,8 @@ one run gave 6.5 pictures per second with the smallest rendition, and 3.8 with 7
 
 The first estimate was a constant 3 Mbit/s. On a 1.5 Mbit/s link that stalled for 5.0 s in the first
 two seconds of the film. The rate of the module's download replaced it, which left 2.9 s (one run
-each). That link still stalls: it received 2.5 MB for 12 s of media at about 1 Mbit/s, so duplicate
-reads are the likely cause.
+each). That link still stalls: it received 2.5 MB for 12 s of media at about 1 Mbit/s, because of
+duplicate requests (slow-downlink.md).
 
 The reader's estimate is the best rate of its last three reads. A playback read may use its whole
 deadline, so its rate only bounds the downlink from below. The player therefore keeps its earlier
