@@ -39,7 +39,7 @@ debug servers. A dash means not measured.
 | C | 0.05, -, - | 1.18 | - | violated |
 | D | 0.82, -, - | 1.32 | 6.1, 5.0, 7.3 | kept |
 
-At 0.3 Mbit/s the unchanged fetcher does not stall in the simulator, and receives 1.39 blocks per distinct block.
+At 0.3 Mbit/s the unchanged fetcher does not stall in the simulator, and receives 1.41 blocks per distinct block.
 
 B and C violate P4, and D gains nothing in Chromium. B and D differ only in seeks before the first
 measured queue, so those seeks appear to matter most. B needs evidence that distinguishes a full downlink
