@@ -139,8 +139,10 @@ test("native and browser tabs repair each other", async () => {
 });
 
 test("the player reports that no replica is reachable, and resumes when one returns", async () => {
-  // A new page has buffered only the start of the film.
-  player = await startWatching(player.context(), player.url());
+  // Routers cache the scenes that they relay. Of a new film, they and the page have only the start.
+  const path = await generateFilm(cluster.directory, { name: "Unwatched film" });
+  const { link } = await cluster.runCommand("upload", path);
+  player = await startWatching(player.context(), cluster.getPlayerUrl(link));
   await player.getByRole("button", { name: "Pause" }).click();
   await Promise.all(volunteers.map((page) => page.goto("about:blank")));
   await clickPosition(player, 0.7);
