@@ -70,3 +70,10 @@ and routers sent 6.6%.
 `bench scenarios/internet.toml` on an idle machine, seeds 101 to 103, at babff17, which lacks the unit per lane: connected viewers had a p50 of
 305-345 ms (648-700) and a p99 of 909-962 (1,029-1,344). Unconnected ones had 809-837 (865-882) and 1,457-1,826 (3,200-5,087). Stalls were
 0.4-1.7% (4.1-9.2%).
+
+## Connected peers as caches
+
+A request listed the peers that a viewer had a channel to together with those that it avoided, and routers assigned neither as its caches. That mattered little
+until viewers opened channels to measure their NAT and read 30 s ahead. In the browser test of sharing, with 11 tabs, a viewer then had 9 channels. The router
+filled 7 of 12 lanes, gave up, and sent the hot scene to its holders. My first guess, that the scene cache left nothing for the lanes, was wrong: playing on after each
+seek failed in 3 of 3 runs. The request now has two lists, and only failed peers are left out. The effect on a large premiere was not measured alone.

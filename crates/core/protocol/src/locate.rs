@@ -178,10 +178,12 @@ pub struct Locate {
     /// Asks the router to send the start of a seek itself. The value is the share of the bytes that
     /// the viewer needs for its first frame.
     pub urgent_percent: Option<u8>,
-    /// The router forwards these to the sources that are not in `excluded_peers`.
+    /// The router forwards these to the sources that are neither connected nor failed.
     pub offers: Vec<PreparedOffer>,
-    /// Peers to which the reader has a channel, or which it avoids.
-    pub excluded_peers: Vec<PeerId>,
+    /// Peers to which the reader has a channel.
+    pub connected_peers: Vec<PeerId>,
+    /// Peers that the reader avoids. The router does not assign them as its caches.
+    pub failed_peers: Vec<PeerId>,
     /// The reader's working lanes for this revision. Empty if it cannot use data channels.
     pub lanes: Vec<Option<PeerId>>,
 }

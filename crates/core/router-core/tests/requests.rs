@@ -154,7 +154,7 @@ fn viewer_requests_wait_in_order_for_the_job_that_loads_their_revision() {
     let ticket = Box::new(create_ticket(&fixture.owner, &fixture.revision, TicketId(1)));
     fixture
         .send(SESSION, LocateMessage::Open { request: RequestId(1), ticket, needs_header: false });
-    let (offers, excluded_peers, lanes) = Default::default();
+    let (offers, connected_peers, failed_peers, lanes) = Default::default();
     let (request, chunks) = (RequestId(2), vec![(track, SegmentIndex(0))]);
     let locate = Locate {
         request,
@@ -163,7 +163,8 @@ fn viewer_requests_wait_in_order_for_the_job_that_loads_their_revision() {
         mode: ReadMode::Download,
         urgent_percent: None,
         offers,
-        excluded_peers,
+        connected_peers,
+        failed_peers,
         lanes,
     };
     fixture.send(SESSION, LocateMessage::Locate(Box::new(locate)));

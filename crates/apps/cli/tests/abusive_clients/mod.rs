@@ -108,7 +108,8 @@ fn create_locate(ticket: &Ticket, mode: ReadMode, offer_count: u64) -> Message {
         mode,
         offers: (0..offer_count).map(create_offer).collect(),
         urgent_percent: None,
-        excluded_peers: Vec::new(),
+        connected_peers: Vec::new(),
+        failed_peers: Vec::new(),
         lanes: vec![None; offer_count as usize],
     };
     LocateMessage::Locate(Box::new(locate)).into()

@@ -69,12 +69,12 @@ impl Reader {
             mode: active.options.mode,
             urgent_percent: active.parts.is_empty().then_some(active.options.urgent_percent),
             offers: active.offers.clone(),
-            excluded_peers: connected_peers
+            connected_peers: connected_peers
                 .into_iter()
                 .rev()
-                .chain(failed_peers)
                 .take(MAX_LOCATE_PEER_COUNT)
                 .collect(),
+            failed_peers: failed_peers.into_iter().take(MAX_LOCATE_PEER_COUNT).collect(),
             lanes: lanes.collect(),
         };
         self.endpoint.send_to_router(

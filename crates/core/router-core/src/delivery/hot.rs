@@ -46,7 +46,7 @@ impl Delivery {
             viewer,
             nat: context.network.get_nat(link),
             current_lanes: &locate.lanes,
-            excluded_peers: &locate.excluded_peers,
+            failed_peers: &locate.failed_peers,
             holders: &located.packs[hot_index].holders,
             lane_bytes: lane_units.each_ref().map(count_lane_bytes),
             is_seek: locate.mode == ReadMode::Seek,

@@ -37,7 +37,7 @@ pub(super) struct LaneRequest<'a> {
     pub(super) viewer: PeerId,
     pub(super) nat: NatProfile,
     pub(super) current_lanes: &'a [Option<PeerId>],
-    pub(super) excluded_peers: &'a [PeerId],
+    pub(super) failed_peers: &'a [PeerId],
     /// Holders of the hot pack. Their uplinks are needed to fill the caches.
     pub(super) holders: &'a [Source],
     /// Bytes that the viewer reads now from each lane. A short segment touches only some lanes.
@@ -51,7 +51,7 @@ pub(super) struct LaneRequest<'a> {
 impl LaneRequest<'_> {
     pub(super) fn allows(&self, cache: &Source) -> bool {
         let id = cache.get_id();
-        id != self.viewer && self.nat.can_connect(cache.nat) && !self.excluded_peers.contains(&id)
+        id != self.viewer && self.nat.can_connect(cache.nat) && !self.failed_peers.contains(&id)
     }
 }
 

@@ -162,7 +162,8 @@ fn choose_offer_targets(locate: &Locate, located: &Located, nat: NatProfile) -> 
         source.is_direct
             && source.nat.can_connect(nat)
             && !source.is_fallback
-            && !locate.excluded_peers.contains(&source.get_id())
+            && !locate.connected_peers.contains(&source.get_id())
+            && !locate.failed_peers.contains(&source.get_id())
     };
     let mut targets: Vec<PeerAddress> =
         located.lanes.iter().flatten().filter(is_useful).map(|source| source.address).collect();
@@ -207,7 +208,8 @@ fn check_limits(locate: &Locate) -> Result<(), Denial> {
             "{chunk_count} chunks, expected 1 to {MAX_LOCATE_CHUNK_COUNT}"
         )));
     }
-    match locate.offers.len().max(locate.excluded_peers.len()).max(locate.lanes.len()) {
+    let peer_count = locate.connected_peers.len().max(locate.failed_peers.len());
+    match locate.offers.len().max(peer_count).max(locate.lanes.len()) {
         count if count > MAX_LOCATE_PEER_COUNT => Err(Denial::LimitExceeded(format!(
             "{count} peers, expected at most {MAX_LOCATE_PEER_COUNT}"
         ))),

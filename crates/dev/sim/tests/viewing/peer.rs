@@ -58,7 +58,8 @@ impl Peer {
             mode: ReadMode::Download,
             offers: Vec::new(),
             urgent_percent: None,
-            excluded_peers: Vec::new(),
+            connected_peers: Vec::new(),
+            failed_peers: Vec::new(),
             lanes: Vec::new(),
         };
         cluster.world.call(self.node, |endpoint, _| {
