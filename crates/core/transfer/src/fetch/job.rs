@@ -480,9 +480,12 @@ impl Job {
             let path_index = batch[0].0;
             // A hedge yields to cache fills and to readers that have no path but the router.
             // An unreserved relay is a primary path, so its requests keep their priority.
-            let Path { is_through_router, reserved_until, .. } = self.paths[path_index].path;
+            let Path { origin, is_through_router, reserved_until, .. } =
+                self.paths[path_index].path;
+            let is_primary_relay =
+                matches!(origin, ReadOrigin::Relay(_)) && reserved_until == Timestamp::default();
             let is_hedge = is_through_router
-                && reserved_until > Timestamp::default()
+                && !is_primary_relay
                 && self.paths.iter().any(|state| {
                     !state.is_failed
                         && !state.path.is_through_router
