@@ -283,3 +283,84 @@ The rest is code, which processes share and whose mapped size varies with the st
 | Program | After joining | 22 s after a 150 MiB upload and download on 4 tabs |
 | --- | --- | --- |
 | `blindcast-tab` or `blindcast tab` | 9.7 to 11.5 MiB (1.2 to 2.9) | 11.6 to 12.4 MiB (2.6 to 3.3) |
+
+## Seeks
+
+Seek latency runs from the scheduled time of a seek until its video and audio segments are verified. `bench` figures are real
+processes on shaped links, with native viewers; `sim` figures are simulated. Unless a row says otherwise, there was no seek error,
+wrong byte or lost chunk. Times are in milliseconds.
+
+### Premiere, churn and a router failure
+
+`blindcast bench scenarios/peak.toml --seed N`, at 36c6d56 on one idle 32-core AMD EPYC: 1,000 tabs, 4 routers of which one is paused, 375
+premiere viewers and 15 cold seeks per second.
+
+| Seed | Cold p50 | p99 | max | Premiere p50 | p99 | max | Stalled (%) | Routers' share of bytes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2 | 302 | 578 | 744 | 296 | 749 | 820 | 0 | 6.6% |
+| 3 | 293 | 549 | 726 | 246 | 489 | 720 | 0 | 7.1% |
+| 4 | 299 | 628 | 887 | 253 | 535 | 602 | 0 | 6.3% |
+
+The lower bound for a cold seek is a p50 of 205 and a p99 of 435, without loss, CPU time or other traffic
+(`cargo run --example roofline scenarios/peak.toml`). Chromium viewers take longer than native ones; see [Browser](../docs/browser.md).
+
+### Other scenarios
+
+`blindcast bench` on one 32-core AMD EPYC. `faults.toml` and `repair.toml` ran side by side. The last row is
+from f1262b8, the first from 3b7508c, and the others from 36c6d56. Each cell lists the worst load of the seeds in order. [Bench](../docs/bench.md) compares
+`swarm.toml` with libtorrent, and [Uploading](../docs/uploading.md) has the transfer rates.
+
+| Scenario | Seeds | p50 | p99 | max |
+| --- | --- | --- | --- | --- |
+| `peak.toml --set links.2.loss_ratio=0.005` | 2, 3, 4 | 295, 290, 299 | 686, 687, 714 | 938; 887; 908 |
+| `faults.toml` | 4, 5, 6 | 302, 290, 293 | 606, 578, 560 | 720; 782; 1,131 |
+| `repair.toml` | 3, 4 | 435, 441 | 705, 762 | 975; 1,002 |
+| `repair.toml --set tabs.lifetime.mean_s=1000000` (no churn) | 3, 4, 5 | 389, 388, 390 | 564, 581, 598 | 687; 704; 806 |
+
+### Navalia's population
+
+Each ran once, with 12 routers, a premiere within 10 s and the tabs' full rate of departures.
+
+| | `sim scenarios/navalia.toml` | `bench scenarios/population.toml`, 85 s | The same at a quarter, 150 s |
+| --- | --- | --- | --- |
+| Commit | e1f2969 | 50a50c0 | 1efcf6f |
+| Tabs; premiere viewers | 40,000; 15,000 | 40,000; 15,000 | 10,000; 3,750 |
+| Method | simulated; 60 TB | 116 machines; bitrates and link rates divided by 10 | 38 machines; the same rates |
+| Faults | paused leader; 10% of the tabs close at once | paused leader | machine faults, below |
+| Premiere p50, p99, max | 260, 584, 798 | 378, 940, 1,430 | 326, 744, 916 |
+| Cold p50, p99, max | 319, 624, 2,174 | 321, 945, 1,373 | 293, 794, 1,107 |
+| Seeks over 2 s | 2 of 194,887, after the closure | 0 of 19,173 | 0 of 5,100 |
+| Stalled; routers' share | 0.03%; 8.3% | 0.09%; 9.6% | 0; 7.3% |
+| Lost chunks | 0 of 117 million | 0 of 484,443 | 0 of 74,969 |
+
+Dividing the link rates leaves packets and initial windows as they are, so the slowest viewers (5 Mbit/s) set the p99. In the last
+run every other link class had a p99 under 490. Both real runs predate the downlink probe. With 500 tabs on one machine, it lowers the
+premiere's p99 at these rates from 627-878 to 513-585 ([journal](downlink-limit.md#the-first-seek)).
+The 40,000-tab run predates the routers' [separate state-machine
+thread](../docs/deployment.md): its routers peaked at the one core that they could use, and its busiest machine at 84%.
+
+With 10,000 tabs, a power cut of the leader, a partitioned router, a destroyed tab machine, an empty replacement router and a power
+cut of all routers during uploads lost nothing, in one site and in two sites 80 ms apart. In two sites the first three faults hit the
+premiere's seeks, whose p99 was 585; in one site they hit its playback.
+
+`population-faults.toml` has 20,000 tab processes, 6 routers and 750 premiere viewers at the same rates. It ran on one idle 32-core machine, as ten
+[coordinators](../docs/bench.md) with separate port ranges, and with the routers at the highest scheduling priority. Two routers fail
+and 625 tabs close during the premiere. At 36c6d56 its p99 was 773 and the cold p99 832; the slowest seek took 1,375, and nothing stalled. All routers
+were later killed during uploads, and nothing was lost. The machine peaked at 100% and the busiest router averaged 0.45 cores. In an earlier run beside other
+jobs, the premiere's p99 was 1,755 and 5 of 2,740 seeks took over 2 s.
+
+### Limits
+
+- Beyond its scenario's load a premiere slows down gradually. In simulation, `swarm.toml` with three times the viewers has a p99 of
+  0.9 s, and with five times the arrival rate 1.1 s. Relay-only viewers need their whole bitrate from the routers.
+- `announce` shortens a premiere's median by about 40%. Where routers are as slow as tabs it lengthens the p99: 785 against 572 in a
+  simulated `swarm.toml`.
+- Heavy repair slows seeks: `repair.toml` has 1.3 times the p99 of the same run without churn.
+- After a mass closure a pack may have one holder, and a 10 Mbit/s holder sends at most 1.9 MB in 2 s.
+- A viewer that reads as soon as its title is open has not measured its downlink. At 20 Mbit/s or less that seek can take 400 longer.
+- A new client tries five routers in its first 4 s. If all five are silent, it needs longer than that to open a link.
+- A cold seek takes about nine round trips. At 80-120 ms its p99 is 1.3 s, and the routers relay as much as they can. With 1-2% loss on most links
+  the p99 is 1.6 s and the slowest seek 2.2 s (`bench`, 400 tabs; [journal](downlink-limit.md#a-wrong-rate-confirmed-itself)).
+- If half of the routers or more pause during a premiere, single seeks take up to 2.4 s (simulated).
+- A large router detects another's failure more slowly: after 400 ms, plus 100 ms per 1,000 sessions, and up to 5 s after recent
+  failures.

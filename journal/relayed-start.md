@@ -75,3 +75,22 @@ That commit lowered stalls from 1.6 and 1.5% to 0.5 and 0.3%, and the connected 
 
 Refusing relays for seeks while the router has a queue changed p99 by -34, 0 and +186 ms in three scenarios. With 120 ms between every peer and the routers, channels
 open after 870 ms, playback relays too, and 80 Mbit/s routers are overloaded: 6% of the seeks took over 2 s.
+
+## Against the previous release, on an idle machine
+
+Old and new ran alternately. `docs/performance.md` has the methods and the full new figures.
+
+Chromium, f7a573d against 451b9e0, on the links of 200, 50 and 20 Mbit/s: the median cold seek fell from 1,359, 1,294 and 1,609 ms (24 seeks each, in three runs) to 275, 383 and 510
+(20 each, in one run). Rebuffered seeks fell from 42 of 72 to 3 of 60. The host was contended during the new cold run. Warm routers gained little on the two slower links, probably because
+the viewer's downlink is the limit there; not fetching the non-reference frames is the untried remedy.
+
+`bench scenarios/internet.toml`, the baseline against babff17, seeds 101, 102 and 103:
+
+| | Old p50 | Old p99 | New p50 | New p99 |
+| --- | --- | --- | --- | --- |
+| Cold | 634, 604, 617 | 2,221, 1,652, 1,354 | 552, 522, 538 | 1,397, 1,178, 1,305 |
+| Connected premiere | 700, 682, 648 | 1,029, 1,094, 1,344 | 305, 322, 345 | 932, 909, 962 |
+| Unconnected premiere | 865, 882, 869 | 5,087, 3,482, 3,200 | 837, 809, 827 | 1,534, 1,457, 1,826 |
+
+Seeks over 2 s fell from 25, 11 and 3 to 1, 0 and 1, and stalls from 9.2, 5.6 and 4.1% to 1.7, 0.4 and 0.4%. Later commits changed the order of pushes, the viewers' read-ahead and the
+choice of caches; neither measurement was repeated after them.
