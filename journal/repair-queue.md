@@ -74,3 +74,8 @@ probation are now read only if the others do not suffice.
 ## What did not happen
 
 The code did not shrink. Before the archive tier, `storage` had 5,970 lines and 91 constants, against 5,340 and 115.
+
+## The full lossy scenario
+
+One run at 451b9e0, seed 501, which took about half an hour on 6 threads of a busy machine: 0 of 2,928,192 chunks lost (143,000 at f7a573d), 526 reconstructed, repair p50 16 s and
+p99 55.7 s, 1.005 times the departed bytes. Seeks had a p50 of 980 ms and a p99 of 1,702; 10 of 4,742 took over 2 s, so the run breaks P4. Duplicates were 8.5% and the routers' share 24%.
