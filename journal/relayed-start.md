@@ -93,4 +93,5 @@ the viewer's downlink is the limit there; not fetching the non-reference frames 
 | Unconnected premiere | 865, 882, 869 | 5,087, 3,482, 3,200 | 837, 809, 827 | 1,534, 1,457, 1,826 |
 
 Seeks over 2 s fell from 25, 11 and 3 to 1, 0 and 1, and stalls from 9.2, 5.6 and 4.1% to 1.7, 0.4 and 0.4%. Later commits changed the order of pushes, the viewers' read-ahead and the
-choice of caches; neither measurement was repeated after them.
+choice of caches; Chromium was not measured after them. At e46ae87 the same three `bench` seeds, without the baseline beside them, had a cold p99 of 1,295, 1,111 and 1,225, a connected
+p99 of 1,003, 730 and 794, and 3, 1 and 0 seeks over 2 s. A sweep of seeds 8800000 to 8800999 at that commit broke P4 in 8800221 and 8800460, neither diagnosed.
