@@ -2,7 +2,7 @@
 
 use blindcast_format::{BlockRange, ClusterId, Payload, Signed, Slice};
 use blindcast_protocol::{
-    LinkId, Message, Priority, RequestId, Timestamp,
+    ConnectionId, Message, Priority, RequestId, Timestamp,
     archive::{ArchivePoll, FileLabel, LogPosition, decode_text},
     locate::LocateMessage,
     session::SessionMessage,
@@ -10,7 +10,7 @@ use blindcast_protocol::{
     transfer::TransferMessage,
 };
 use blindcast_transport::{
-    Candidate, CandidateAddress, CandidateKind, Description, DtlsRole, Limits, LinkKind,
+    Candidate, CandidateAddress, CandidateKind, ConnectionKind, Description, DtlsRole, Limits,
     Multiplexer, Transmit,
 };
 
@@ -56,7 +56,7 @@ pub(crate) const ARCHIVE_HEADER: Target = Target {
     },
 };
 
-const LINKS: [LinkId; 3] = [LinkId(1), LinkId(2), LinkId(3)];
+const CONNECTIONS: [ConnectionId; 3] = [ConnectionId(1), ConnectionId(2), ConnectionId(3)];
 
 fn create_messages() -> [Message; 2] {
     let payload = Payload::Bytes(vec![7; 40].into());
@@ -85,10 +85,11 @@ fn create_multiplexer() -> Multiplexer {
         max_reassembly_length: 1024,
         ..Limits::default()
     });
-    let kinds = [LinkKind::WebSocket, LinkKind::DataChannel, LinkKind::DataChannel];
-    for (link, kind) in LINKS.into_iter().zip(kinds) {
-        multiplexer.add_link(link, kind);
-        multiplexer.set_writable(link, true);
+    let kinds =
+        [ConnectionKind::WebSocket, ConnectionKind::DataChannel, ConnectionKind::DataChannel];
+    for (connection, kind) in CONNECTIONS.into_iter().zip(kinds) {
+        multiplexer.add_connection(connection, kind);
+        multiplexer.set_writable(connection, true);
     }
     multiplexer
 }
@@ -99,7 +100,7 @@ fn create_frames() -> Vec<(bool, Vec<u8>)> {
     for (priority, message) in
         [Priority::Control, Priority::Seek].into_iter().zip(create_messages())
     {
-        sender.send(LINKS[0], priority, message);
+        sender.send(CONNECTIONS[0], priority, message);
     }
     let poll_frame = || match sender.poll_transmit(Timestamp(0))? {
         Transmit::Frame { frame, .. } => Some((true, frame)),
@@ -108,22 +109,22 @@ fn create_frames() -> Vec<(bool, Vec<u8>)> {
     std::iter::from_fn(poll_frame).collect()
 }
 
-/// Frames on two links must not affect a third link.
+/// Frames on two connections must not affect a third connection.
 fn check_frames(input: &[u8]) -> bool {
     let Ok(frames) = postcard::from_bytes::<Vec<(bool, Vec<u8>)>>(input) else { return false };
     let mut receiver = create_multiplexer();
     let mut is_accepted = true;
     for (is_websocket, frame) in frames {
-        receiver.receive_frame(LINKS[usize::from(!is_websocket)], &frame, drop);
-        while let Some((link, error)) = receiver.poll_failure() {
-            assert_ne!(link, LINKS[2], "{error}");
-            receiver.remove_link(link);
+        receiver.receive_frame(CONNECTIONS[usize::from(!is_websocket)], &frame, drop);
+        while let Some((connection, error)) = receiver.poll_failure() {
+            assert_ne!(connection, CONNECTIONS[2], "{error}");
+            receiver.remove_connection(connection);
             is_accepted = false;
         }
     }
     let mut messages = Vec::new();
     for (_, frame) in create_frames() {
-        receiver.receive_frame(LINKS[2], &frame, |message| messages.push(message.encode()));
+        receiver.receive_frame(CONNECTIONS[2], &frame, |message| messages.push(message.encode()));
     }
     assert_eq!(messages, create_messages().map(|message| message.encode()));
     is_accepted

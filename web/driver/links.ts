@@ -2,7 +2,7 @@
 
 import type { Remote } from "comlink";
 
-import type { Host, LinkEvents } from "../generated/tab";
+import type { Host, ConnectionEvents } from "../generated/tab";
 import { Channel, type ChannelListener } from "./channel";
 import { ChannelPool } from "./channel-pool";
 import { MonotonicClock } from "./clock";
@@ -14,7 +14,7 @@ export class Links implements Host {
   readonly #channels: ChannelPool;
   readonly #connections: Remote<Connections>;
   readonly #clock = new MonotonicClock();
-  #events?: LinkEvents;
+  #events?: ConnectionEvents;
   #timer?: number;
 
   constructor(connections: Remote<Connections>, spareOfferCount = 0) {
@@ -22,7 +22,7 @@ export class Links implements Host {
     this.#channels = new ChannelPool(connections, spareOfferCount);
   }
 
-  attach(events: LinkEvents): void {
+  attach(events: ConnectionEvents): void {
     this.#events = events;
   }
 
@@ -78,7 +78,7 @@ export class Links implements Host {
   }
 
   /** Returns the receiver of the events of link `id`, unless the link is closed. */
-  #getEvents(id: number): LinkEvents | undefined {
+  #getEvents(id: number): ConnectionEvents | undefined {
     return this.#links.has(id) ? this.#events : undefined;
   }
 

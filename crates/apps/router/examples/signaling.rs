@@ -17,7 +17,7 @@ use blindcast_format::SigningKey;
 use blindcast_native::DriverConfig;
 use blindcast_process::ports::find_free_ports;
 use blindcast_protocol::{
-    Input, LinkId, Message, Node, Outbox, Output, PeerAddress, RouterId, Timestamp,
+    ConnectionId, Input, Message, Node, Outbox, Output, PeerAddress, RouterId, Timestamp,
     session::{Hello, Role, SessionMessage},
     signal::{OfferId, SessionDescription, SignalBody, SignalMessage},
 };
@@ -45,7 +45,7 @@ struct Arguments {
     serve: Option<SocketAddr>,
 }
 
-/// Many peers, each with one session. The peer at index `i` has link `i + 1`.
+/// Many peers, each with one session. The peer at index `i` has connection `i + 1`.
 struct Generator {
     keys: Vec<SigningKey>,
     addresses: Vec<PeerAddress>,
@@ -67,8 +67,8 @@ impl Generator {
         for key in &keys {
             let id = key.get_public_key().to_peer_id();
             addresses.push(PeerAddress { id, gateway: ROUTER, standby: None });
-            let link = outbox.allocate_link();
-            outbox.push(Output::Connect { link, url: url.to_owned() });
+            let connection = outbox.allocate_connection();
+            outbox.push(Output::Connect { connection, url: url.to_owned() });
         }
         Self {
             keys,
@@ -93,20 +93,20 @@ impl Generator {
                 offer: OfferId(batch as u64),
                 body: SignalBody::Offer(self.description.clone()),
             };
-            self.outbox.send_control(LinkId(index as u64 + 1), signal);
+            self.outbox.send_control(ConnectionId(index as u64 + 1), signal);
         }
     }
 
-    fn handle_message(&mut self, link: LinkId, message: Message) {
+    fn handle_message(&mut self, connection: ConnectionId, message: Message) {
         match message {
             Message::Session(SessionMessage::Challenge { router, nonce, .. }) => {
                 let hello = Hello { router, nonce, role: Role::Client };
-                let hello = self.keys[link.0 as usize - 1].sign(hello);
-                self.outbox.send_control(link, SessionMessage::Hello(Box::new(hello)));
+                let hello = self.keys[connection.0 as usize - 1].sign(hello);
+                self.outbox.send_control(connection, SessionMessage::Hello(Box::new(hello)));
             }
             Message::Session(SessionMessage::Welcome(_)) => self.welcomed_count += 1,
             Message::Session(SessionMessage::Ping { sequence }) => {
-                self.outbox.send_control(link, SessionMessage::Pong { sequence });
+                self.outbox.send_control(connection, SessionMessage::Pong { sequence });
             }
             Message::Signal(SignalMessage {
                 from,
@@ -116,7 +116,8 @@ impl Generator {
             }) => {
                 self.relayed_count += 1;
                 let body = SignalBody::Answer(offered);
-                self.outbox.send_control(link, SignalMessage { from: to, to: from, offer, body });
+                self.outbox
+                    .send_control(connection, SignalMessage { from: to, to: from, offer, body });
             }
             Message::Signal(SignalMessage { offer, body: SignalBody::Answer(_), .. }) => {
                 self.relayed_count += 1;
@@ -137,7 +138,7 @@ impl Node for Generator {
 
     fn handle_input(&mut self, _: Timestamp, input: Input) {
         match input {
-            Input::Received { link, message } => self.handle_message(link, message),
+            Input::Received { connection, message } => self.handle_message(connection, message),
             Input::Closed { reason, .. } => self.failures.push_back(reason),
             _ => {}
         }

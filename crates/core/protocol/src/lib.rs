@@ -17,6 +17,6 @@ pub mod time;
 pub mod transfer;
 
 pub use message::{Message, Priority, RequestId};
-pub use node::{EgressRate, Input, LinkId, Node, Outbox, Output};
+pub use node::{ConnectionId, EgressRate, Input, Node, Outbox, Output};
 pub use session::{PeerAddress, RouterId};
 pub use time::{Timestamp, WallTime};

@@ -1,18 +1,18 @@
 //! The contract between a sans-IO state machine and the native, browser or simulator driver.
 //!
-//! A link is a reliable message connection: a WebSocket or a WebRTC data channel. Messages of one
+//! A connection carries messages reliably: a WebSocket or a WebRTC data channel. Messages of one
 //! priority arrive in order; a message may overtake those of a lower priority.
 
 use std::{collections::VecDeque, net::IpAddr, time::Duration};
 
 use crate::{Message, Priority, RequestId, Timestamp, signal::SessionDescription, time::WallTime};
 
-/// Identifies a link within one node. IDs are never reused.
+/// Identifies a connection within one node. IDs are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId(pub u64);
+pub struct ConnectionId(pub u64);
 
-impl LinkId {
-    /// Drivers number accepted links from this value; nodes number their own links below it.
+impl ConnectionId {
+    /// Drivers number accepted connections from this value; nodes number their own connections below it.
     pub const FIRST_ACCEPTED: Self = Self(1 << 48);
 }
 
@@ -38,13 +38,13 @@ pub trait Node {
     /// precedes the inputs of each step.
     fn set_sent_bytes(&mut self, _wire_byte_count: u64) {}
 
-    /// Returns whether an accepted link is exempt, from now on, from the native driver's limits
+    /// Returns whether an accepted connection is exempt, from now on, from the native driver's limits
     /// on the time and the memory that one client may use.
-    fn is_link_trusted(&self, _link: LinkId) -> bool {
+    fn is_connection_trusted(&self, _connection: ConnectionId) -> bool {
         true
     }
 
-    /// Precedes a timeout while the driver lags behind all untrusted links, so that a reply that
+    /// Precedes a timeout while the driver lags behind all untrusted connections, so that a reply that
     /// seems late may only be unread.
     fn handle_overload(&mut self, _now: Timestamp) {}
 }
@@ -53,65 +53,65 @@ pub trait Node {
 pub enum Input {
     /// A router accepted a WebSocket, which is open.
     Accepted {
-        link: LinkId,
+        connection: ConnectionId,
         remote_ip: IpAddr,
     },
     /// The local description that `CreateOffer` or `AcceptOffer` requested. It may be
     /// described again with more candidates, so that the handshake need not wait for STUN.
     Described {
-        link: LinkId,
+        connection: ConnectionId,
         description: SessionDescription,
     },
-    /// A link that this node created is open. No message precedes this input.
+    /// A connection that this node created is open. No message precedes this input.
     Opened {
-        link: LinkId,
+        connection: ConnectionId,
     },
     Received {
-        link: LinkId,
+        connection: ConnectionId,
         message: Message,
     },
-    /// The link failed or the remote node closed it. Not reported after `Output::Close`.
+    /// The connection failed or the remote node closed it. Not reported after `Output::Close`.
     Closed {
-        link: LinkId,
+        connection: ConnectionId,
         reason: String,
     },
 }
 
-/// An instruction to the driver. Drivers ignore instructions for closed links.
+/// An instruction to the driver. Drivers ignore instructions for closed connections.
 #[derive(Debug)]
 pub enum Output {
     /// Opens a WebSocket to a router.
     Connect {
-        link: LinkId,
+        connection: ConnectionId,
         url: String,
     },
-    /// Prepares a data channel. An unanswered offer stays valid until its link is closed.
+    /// Prepares a data channel. An unanswered offer stays valid until its connection is closed.
     CreateOffer {
-        link: LinkId,
+        connection: ConnectionId,
     },
     AcceptOffer {
-        link: LinkId,
+        connection: ConnectionId,
         offer: SessionDescription,
     },
     /// Repeated for each version of the answer. The driver adds the new candidates.
     AcceptAnswer {
-        link: LinkId,
+        connection: ConnectionId,
         answer: SessionDescription,
     },
-    /// Queues a message. If the link is not open yet, the message is sent when it opens.
+    /// Queues a message. If the connection is not open yet, the message is sent when it opens.
     Send {
-        link: LinkId,
+        connection: ConnectionId,
         priority: Priority,
         message: Message,
     },
     /// Discards the queued `TransferMessage::Data` messages of `request` that have not started.
     Discard {
-        link: LinkId,
+        connection: ConnectionId,
         request: RequestId,
     },
-    /// Closes the link after its queued `Priority::Control` messages.
+    /// Closes the connection after its queued `Priority::Control` messages.
     Close {
-        link: LinkId,
+        connection: ConnectionId,
     },
     /// Sets the `host:port` addresses of the STUN servers for later offers and answers.
     SetStunServers {
@@ -168,29 +168,34 @@ impl EgressRate {
     }
 }
 
-/// A node's queue of outputs and its link ID allocator.
+/// A node's queue of outputs and its connection ID allocator.
 #[derive(Debug, Default)]
 pub struct Outbox {
     outputs: VecDeque<Output>,
-    last_link: u64,
+    last_connection: u64,
 }
 
 impl Outbox {
-    pub fn allocate_link(&mut self) -> LinkId {
-        self.last_link += 1;
-        LinkId(self.last_link)
+    pub fn allocate_connection(&mut self) -> ConnectionId {
+        self.last_connection += 1;
+        ConnectionId(self.last_connection)
     }
 
     pub fn push(&mut self, output: Output) {
         self.outputs.push_back(output);
     }
 
-    pub fn send(&mut self, link: LinkId, priority: Priority, message: impl Into<Message>) {
-        self.push(Output::Send { link, priority, message: message.into() });
+    pub fn send(
+        &mut self,
+        connection: ConnectionId,
+        priority: Priority,
+        message: impl Into<Message>,
+    ) {
+        self.push(Output::Send { connection, priority, message: message.into() });
     }
 
-    pub fn send_control(&mut self, link: LinkId, message: impl Into<Message>) {
-        self.send(link, Priority::Control, message);
+    pub fn send_control(&mut self, connection: ConnectionId, message: impl Into<Message>) {
+        self.send(connection, Priority::Control, message);
     }
 
     pub fn pop(&mut self) -> Option<Output> {

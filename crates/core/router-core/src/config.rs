@@ -24,7 +24,7 @@ pub enum ReplicationMode {
 #[derive(Clone)]
 pub struct RouterConfig {
     pub id: RouterId,
-    /// Shared by all routers. It authenticates mesh links and keys the deletion order.
+    /// Shared by all routers. It authenticates mesh connections and keys the deletion order.
     pub cluster_secret: [u8; 32],
     /// Rate of all egress, or `None` to send without pacing.
     pub uplink_bytes_per_s: Option<u64>,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use blindcast_format::MerkleRoot;
-use blindcast_protocol::{LinkId, Message, locate::LocateMessage, transfer::TransferMessage};
+use blindcast_protocol::{ConnectionId, Message, locate::LocateMessage, transfer::TransferMessage};
 use rustc_hash::FxHashMap;
 
 use crate::{context::Context, job::Completion};
@@ -15,9 +15,9 @@ const MAX_TOTAL_LENGTH: usize = 16 << 20;
 #[derive(Default)]
 pub(crate) struct Deferral {
     /// The held requests of each revision that is being loaded, in their order of arrival.
-    loads: BTreeMap<MerkleRoot, Vec<(LinkId, Message)>>,
-    /// The revision that each link waits for.
-    blocked_links: FxHashMap<LinkId, MerkleRoot>,
+    loads: BTreeMap<MerkleRoot, Vec<(ConnectionId, Message)>>,
+    /// The revision that each connection waits for.
+    blocked_connections: FxHashMap<ConnectionId, MerkleRoot>,
     message_count: usize,
     total_length: usize,
 }
@@ -27,7 +27,7 @@ impl Deferral {
     pub(crate) fn admit(
         &mut self,
         context: &mut Context,
-        link: LinkId,
+        connection: ConnectionId,
         message: Message,
         loaded: Option<MerkleRoot>,
     ) -> Option<Message> {
@@ -41,13 +41,16 @@ impl Deferral {
         let unloaded_root = || {
             named_root.filter(|root| Some(*root) != loaded && context.catalog.needs_loading(*root))
         };
-        let Some(root) = self.blocked_links.get(&link).copied().or_else(unloaded_root) else {
+        let Some(root) = self.blocked_connections.get(&connection).copied().or_else(unloaded_root)
+        else {
             return Some(message);
         };
         let length = message.encode().len();
         if self.message_count == MAX_MESSAGE_COUNT || self.total_length + length > MAX_TOTAL_LENGTH
         {
-            context.network.refuse_link(link, "too many requests wait for their titles to load");
+            context
+                .network
+                .refuse_connection(connection, "too many requests wait for their titles to load");
             return None;
         }
         let messages = self.loads.entry(root).or_insert_with(|| {
@@ -57,18 +60,18 @@ impl Deferral {
             });
             Vec::new()
         });
-        messages.push((link, message));
-        self.blocked_links.insert(link, root);
+        messages.push((connection, message));
+        self.blocked_connections.insert(connection, root);
         self.message_count += 1;
         self.total_length += length;
         None
     }
 
     /// Returns the requests that waited for `root`. The caller admits each again.
-    pub(crate) fn release(&mut self, root: MerkleRoot) -> Vec<(LinkId, Message)> {
+    pub(crate) fn release(&mut self, root: MerkleRoot) -> Vec<(ConnectionId, Message)> {
         let messages = self.loads.remove(&root).unwrap_or_default();
-        for (link, message) in &messages {
-            self.blocked_links.remove(link);
+        for (connection, message) in &messages {
+            self.blocked_connections.remove(connection);
             self.message_count -= 1;
             self.total_length -= message.encode().len();
         }

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use blindcast_catalog::{CatalogView, Change, Outcome, Rejection};
 use blindcast_format::MerkleRoot;
 use blindcast_protocol::{
-    Input, LinkId, Message, Node, Output, Timestamp, mesh::MeshMessage, storage::StorageMessage,
-    time::WallTime,
+    ConnectionId, Input, Message, Node, Output, Timestamp, mesh::MeshMessage,
+    storage::StorageMessage, time::WallTime,
 };
 
 use crate::{
@@ -104,9 +104,9 @@ impl Router {
     pub fn handle_job_result(&mut self, now: Timestamp, JobResult(completion): JobResult) {
         match completion {
             Completion::RevisionLoaded(root) => {
-                for (link, message) in self.deferral.release(root) {
-                    if let Some(sender) = self.shared.network.get_sender(link) {
-                        self.deliver(now, link, sender, message, Some(root));
+                for (connection, message) in self.deferral.release(root) {
+                    if let Some(sender) = self.shared.network.get_sender(connection) {
+                        self.deliver(now, connection, sender, message, Some(root));
                     }
                 }
             }
@@ -178,27 +178,36 @@ impl Router {
         }
     }
 
-    fn handle_message(&mut self, now: Timestamp, link: LinkId, sender: Sender, message: Message) {
+    fn handle_message(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        sender: Sender,
+        message: Message,
+    ) {
         let (storage, mut environment) = self.shared.borrow_storage(now);
         let environment = &mut environment;
         match (message, sender) {
             (Message::Storage(StorageMessage::FromTab(message)), Sender::Peer(peer)) => {
-                storage.handle_tab_message(environment, link, peer, message);
+                storage.handle_tab_message(environment, connection, peer, message);
             }
             (Message::Mesh(MeshMessage::Batch(batch)), Sender::Router(router)) => {
                 storage.handle_batch(environment, router, *batch);
             }
             (Message::Transfer(reply), Sender::Peer(_)) if storage.is_challenge_reply(&reply) => {
-                storage.handle_challenge_reply(environment, link, reply);
+                storage.handle_challenge_reply(environment, connection, reply);
             }
             (Message::Owner(message), Sender::Peer(_)) => {
                 let context = &mut self.shared.create_context(now, Component::Owner);
-                self.owner.handle_message(context, link, message);
+                self.owner.handle_message(context, connection, message);
             }
             (message @ (Message::Transfer(_) | Message::Signal(_) | Message::Locate(_)), _) => {
-                self.deliver(now, link, sender, message, None);
+                self.deliver(now, connection, sender, message, None);
             }
-            _ => self.shared.network.refuse_link(link, "unexpected message type on this link"),
+            _ => self
+                .shared
+                .network
+                .refuse_connection(connection, "unexpected message type on this connection"),
         }
     }
 
@@ -206,14 +215,14 @@ impl Router {
     fn deliver(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         sender: Sender,
         message: Message,
         loaded: Option<MerkleRoot>,
     ) {
         let context = &mut self.shared.create_context(now, Component::Delivery);
-        if let Some(message) = self.deferral.admit(context, link, message, loaded) {
-            self.delivery.handle_message(context, link, sender, message);
+        if let Some(message) = self.deferral.admit(context, connection, message, loaded) {
+            self.delivery.handle_message(context, connection, sender, message);
         }
     }
 
@@ -223,11 +232,11 @@ impl Router {
             let (storage, mut environment) = self.shared.borrow_storage(now);
             if let Some(event) = environment.network.poll_event() {
                 storage.handle_network_event(&mut environment, event);
-                if let NetworkEvent::LinkClosed { link, sender } = event {
+                if let NetworkEvent::ConnectionClosed { connection, sender } = event {
                     let context = &mut self.shared.create_context(now, Component::Delivery);
-                    self.delivery.handle_link_closed(context, link, sender);
+                    self.delivery.handle_connection_closed(context, connection, sender);
                     let context = &mut self.shared.create_context(now, Component::Owner);
-                    self.owner.handle_link_closed(context, link);
+                    self.owner.handle_connection_closed(context, connection);
                 } else if let NetworkEvent::RoutersChanged = event {
                     self.rebalancer.postpone_round(now);
                 }
@@ -251,8 +260,8 @@ impl Node for Router {
     type Event = RouterEvent;
 
     fn handle_input(&mut self, now: Timestamp, input: Input) {
-        if let Some((link, sender, message)) = self.shared.network.handle_input(now, input) {
-            self.handle_message(now, link, sender, message);
+        if let Some((connection, sender, message)) = self.shared.network.handle_input(now, input) {
+            self.handle_message(now, connection, sender, message);
         }
         self.process_pending(now);
     }
@@ -297,7 +306,7 @@ impl Node for Router {
         self.shared.network.record_overload(now);
     }
 
-    fn is_link_trusted(&self, link: LinkId) -> bool {
-        matches!(self.shared.network.get_sender(link), Some(Sender::Router(_)))
+    fn is_connection_trusted(&self, connection: ConnectionId) -> bool {
+        matches!(self.shared.network.get_sender(connection), Some(Sender::Router(_)))
     }
 }

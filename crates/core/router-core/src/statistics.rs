@@ -25,14 +25,14 @@ pub struct NetworkStatistics {
     /// Routers that are not live, but whose heartbeats arrive through tabs.
     pub relayed_router_count: u32,
     pub session_count: u64,
-    pub refused_link_count: u64,
+    pub refused_connection_count: u64,
     /// Changes of this router's list of live routers, or of its degradation.
     pub view_change_count: u64,
     /// Periods in which the router could not keep up with its sessions, and started no repair.
     pub overload_count: u64,
     /// Requests to tabs to move a session to another router.
     pub redirect_count: u64,
-    /// Messages other than block data and padding, on all links.
+    /// Messages other than block data and padding, on all connections.
     pub received_control_message_count: u64,
     pub sent_control_message_count: u64,
 }

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use blindcast_format::PublicKey;
 use blindcast_protocol::{
-    Input, LinkId, Message, Node, Output, Timestamp,
+    ConnectionId, Input, Message, Node, Output, Timestamp,
     capability::LIFETIME,
     mesh::{Batch, MeshMessage},
     session::SessionMessage,
@@ -20,20 +20,22 @@ const STEP: Duration = Duration::from_millis(10);
 /// Each router sends this many messages per step, in the order in which it queued them.
 const MESSAGES_PER_STEP: usize = 80;
 
-/// Sessions have the link IDs from this one on.
+/// Sessions have the connection IDs from this one on.
 const FIRST_SESSION: u64 = 1 << 60;
 
-/// Returns the acceptor's ID for a link of `dialer`.
-fn to_accepted_link(dialer: usize, link: LinkId) -> LinkId {
-    LinkId(LinkId::FIRST_ACCEPTED.0 + link.0 * ROUTER_COUNT as u64 + dialer as u64)
+/// Returns the acceptor's ID for a connection of `dialer`.
+fn to_accepted_connection(dialer: usize, connection: ConnectionId) -> ConnectionId {
+    ConnectionId(
+        ConnectionId::FIRST_ACCEPTED.0 + connection.0 * ROUTER_COUNT as u64 + dialer as u64,
+    )
 }
 
 struct Cluster {
     now: Timestamp,
     routers: Vec<Router>,
     queues: Vec<VecDeque<Output>>,
-    /// Both directions of every mesh link: a router and its link, then the other end.
-    links: Vec<[(usize, LinkId); 2]>,
+    /// Both directions of every mesh connection: a router and its connection, then the other end.
+    connections: Vec<[(usize, ConnectionId); 2]>,
     /// The number of batches that each direction has delivered.
     batch_counts: Vec<u64>,
     paused_router: Option<usize>,
@@ -51,7 +53,7 @@ impl Cluster {
             now: START,
             routers: (0..ROUTER_COUNT as u16).map(create_router).collect(),
             queues: (0..ROUTER_COUNT).map(|_| VecDeque::new()).collect(),
-            links: Vec::new(),
+            connections: Vec::new(),
             batch_counts: Vec::new(),
             paused_router: None,
             reported_clock_count: 0,
@@ -59,8 +61,8 @@ impl Cluster {
         };
         cluster.run_for(Duration::from_secs(2));
         for router in &mut cluster.routers {
-            for link in (FIRST_SESSION..FIRST_SESSION + session_count).map(LinkId) {
-                open_session(router, cluster.now, link, Ipv4Addr::LOCALHOST.into());
+            for connection in (FIRST_SESSION..FIRST_SESSION + session_count).map(ConnectionId) {
+                open_session(router, cluster.now, connection, Ipv4Addr::LOCALHOST.into());
             }
         }
         cluster.assert_all_are_live();
@@ -90,28 +92,38 @@ impl Cluster {
     }
 
     fn transmit(&mut self, sender: usize, output: Output) {
-        let find_direction = |link| self.links.iter().position(|[from, _]| *from == (sender, link));
+        let find_direction = |connection| {
+            self.connections.iter().position(|[from, _]| *from == (sender, connection))
+        };
         match output {
-            Output::Connect { link, url } => {
-                let ends = [(sender, link), (url.parse().unwrap(), to_accepted_link(sender, link))];
-                self.links.extend([ends, [ends[1], ends[0]]]);
+            Output::Connect { connection, url } => {
+                let ends = [
+                    (sender, connection),
+                    (url.parse().unwrap(), to_accepted_connection(sender, connection)),
+                ];
+                self.connections.extend([ends, [ends[1], ends[0]]]);
                 self.batch_counts.extend([0, 0]);
-                let input =
-                    Input::Accepted { link: ends[1].1, remote_ip: Ipv4Addr::LOCALHOST.into() };
+                let input = Input::Accepted {
+                    connection: ends[1].1,
+                    remote_ip: Ipv4Addr::LOCALHOST.into(),
+                };
                 self.routers[ends[1].0].handle_input(self.now, input);
             }
-            Output::Send { link, message, .. } if link.0 == FIRST_SESSION => match message {
-                Message::Session(SessionMessage::Ping { sequence }) => {
-                    let message = SessionMessage::Pong { sequence }.into();
-                    self.routers[sender].handle_input(self.now, Input::Received { link, message });
+            Output::Send { connection, message, .. } if connection.0 == FIRST_SESSION => {
+                match message {
+                    Message::Session(SessionMessage::Ping { sequence }) => {
+                        let message = SessionMessage::Pong { sequence }.into();
+                        self.routers[sender]
+                            .handle_input(self.now, Input::Received { connection, message });
+                    }
+                    Message::Clocks(clocks) if sender == 0 => {
+                        self.reported_clock_count = clocks.readings.len()
+                    }
+                    _ => {}
                 }
-                Message::Clocks(clocks) if sender == 0 => {
-                    self.reported_clock_count = clocks.readings.len()
-                }
-                _ => {}
-            },
-            Output::Send { link, mut message, .. } => {
-                let Some(direction) = find_direction(link) else { return };
+            }
+            Output::Send { connection, mut message, .. } => {
+                let Some(direction) = find_direction(connection) else { return };
                 if self.replaces_heartbeats_with_batches
                     && matches!(message, Message::Mesh(MeshMessage::Heartbeat(_)))
                 {
@@ -124,14 +136,15 @@ impl Cluster {
                     batch.sequence = self.batch_counts[direction];
                     self.batch_counts[direction] += 1;
                 }
-                let (receiver, link) = self.links[direction][1];
-                self.routers[receiver].handle_input(self.now, Input::Received { link, message });
-            }
-            Output::Close { link } => {
-                let Some(direction) = find_direction(link) else { return };
-                let (receiver, link) = self.links[direction][1];
+                let (receiver, connection) = self.connections[direction][1];
                 self.routers[receiver]
-                    .handle_input(self.now, Input::Closed { link, reason: String::new() });
+                    .handle_input(self.now, Input::Received { connection, message });
+            }
+            Output::Close { connection } => {
+                let Some(direction) = find_direction(connection) else { return };
+                let (receiver, connection) = self.connections[direction][1];
+                self.routers[receiver]
+                    .handle_input(self.now, Input::Closed { connection, reason: String::new() });
             }
             _ => {}
         }

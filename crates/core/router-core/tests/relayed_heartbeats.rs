@@ -1,4 +1,4 @@
-//! Two routers with no link to each other, and one tab that has a session with each.
+//! Two routers with no connection to each other, and one tab that has a session with each.
 
 mod support;
 
@@ -7,7 +7,7 @@ use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 use blindcast_catalog::{Command, MemoryCatalog, RevocationTarget, preload_revision};
 use blindcast_format::{Revision, SigningKey, TicketId};
 use blindcast_protocol::{
-    Input, LinkId, Message, Node, RequestId, Timestamp, WallTime,
+    ConnectionId, Input, Message, Node, RequestId, Timestamp, WallTime,
     locate::{Denial, LocateMessage},
     session::{Role, SessionMessage},
 };
@@ -17,8 +17,8 @@ use support::{
     take_messages,
 };
 
-const VIEWER: LinkId = LinkId::FIRST_ACCEPTED;
-const CARRIER: LinkId = LinkId(VIEWER.0 + 1);
+const VIEWER: ConnectionId = ConnectionId::FIRST_ACCEPTED;
+const CARRIER: ConnectionId = ConnectionId(VIEWER.0 + 1);
 
 struct Split {
     now: Timestamp,
@@ -41,35 +41,40 @@ impl Split {
         let routers = [0, 1].map(|id| {
             let mut router =
                 Router::new(create_config(id), catalogs[usize::from(id)].clone(), START);
-            for link in (VIEWER.0..CARRIER.0 + tab_count).map(LinkId) {
-                let role = if link == VIEWER { Role::Client } else { Role::Tab };
-                open_session_as(role, &mut router, START, link, Ipv4Addr::LOCALHOST.into());
+            for connection in (VIEWER.0..CARRIER.0 + tab_count).map(ConnectionId) {
+                let role = if connection == VIEWER { Role::Client } else { Role::Tab };
+                open_session_as(role, &mut router, START, connection, Ipv4Addr::LOCALHOST.into());
             }
             router
         });
         Self { now: START, routers, catalogs, owner, revision, withheld: None }
     }
 
-    fn send_message(&mut self, router: usize, link: LinkId, message: impl Into<Message>) {
+    fn send_message(
+        &mut self,
+        router: usize,
+        connection: ConnectionId,
+        message: impl Into<Message>,
+    ) {
         self.routers[router]
-            .handle_input(self.now, Input::Received { link, message: message.into() });
+            .handle_input(self.now, Input::Received { connection, message: message.into() });
     }
 
     fn run_for(&mut self, duration_s: u64) {
         for router in [0, 1].repeat(duration_s as usize * 10) {
             self.now += Duration::from_millis(50);
             self.routers[router].handle_timeout(self.now);
-            for (link, message) in take_messages(&mut self.routers[router]) {
+            for (connection, message) in take_messages(&mut self.routers[router]) {
                 match (&message, self.withheld.as_mut().filter(|_| router == 0)) {
                     (&Message::Session(SessionMessage::Ping { sequence }), _) => {
-                        self.send_message(router, link, SessionMessage::Pong { sequence });
+                        self.send_message(router, connection, SessionMessage::Pong { sequence });
                     }
                     (Message::Session(SessionMessage::Relay { .. }), withheld)
-                        if link == CARRIER =>
+                        if connection == CARRIER =>
                     {
                         match withheld {
                             Some(messages) => messages.push(message),
-                            None => self.send_message(1 - router, link, message),
+                            None => self.send_message(1 - router, connection, message),
                         }
                     }
                     _ => {}

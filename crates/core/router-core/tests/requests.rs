@@ -20,7 +20,7 @@ use blindcast_format::{
     ClusterId, Revision, SegmentIndex, SigningKey, TicketId, TitleId, TrackIndex,
 };
 use blindcast_protocol::{
-    Input, LinkId, Message, Node, PeerAddress, RequestId, RouterId, WallTime,
+    ConnectionId, Input, Message, Node, PeerAddress, RequestId, RouterId, WallTime,
     locate::{Locate, LocateMessage, ReadMode},
     owner::{
         Authorization, OwnerMessage, Part, Request, RequestError, RequestResult, Response,
@@ -37,7 +37,7 @@ use support::{
 
 /// Its encoding is longer than one part of a request.
 const LEAF_COUNT: u32 = 5000;
-const SESSION: LinkId = LinkId::FIRST_ACCEPTED;
+const SESSION: ConnectionId = ConnectionId::FIRST_ACCEPTED;
 
 /// Records whether its one revision has been read.
 struct ColdCatalog {
@@ -94,8 +94,8 @@ impl Fixture {
         Self { router, catalog, owner, revision }
     }
 
-    fn send(&mut self, link: LinkId, message: impl Into<Message>) {
-        self.router.handle_input(START, Input::Received { link, message: message.into() });
+    fn send(&mut self, connection: ConnectionId, message: impl Into<Message>) {
+        self.router.handle_input(START, Input::Received { connection, message: message.into() });
     }
 
     fn send_request(&mut self, request: &Request) {
@@ -136,13 +136,15 @@ impl Fixture {
         &mut self,
         address: [u8; 4],
         message: impl Into<Message>,
-    ) -> Vec<(LinkId, Message)> {
-        let (message, first_link) = (message.into(), SESSION.0 + 100 * u64::from(address[3]));
-        let links = (first_link..first_link + 50).map(LinkId);
-        links
-            .clone()
-            .for_each(|link| open_session(&mut self.router, START, link, IpAddr::from(address)));
-        links.flat_map(|link| [link; 100]).for_each(|link| self.send(link, message.clone()));
+    ) -> Vec<(ConnectionId, Message)> {
+        let (message, first_connection) = (message.into(), SESSION.0 + 100 * u64::from(address[3]));
+        let connections = (first_connection..first_connection + 50).map(ConnectionId);
+        connections.clone().for_each(|connection| {
+            open_session(&mut self.router, START, connection, IpAddr::from(address))
+        });
+        connections
+            .flat_map(|connection| [connection; 100])
+            .for_each(|connection| self.send(connection, message.clone()));
         take_messages(&mut self.router)
     }
 }
@@ -248,7 +250,8 @@ fn sessions_of_one_address_share_a_quota_of_signals_to_a_peer() {
     let signal = SignalMessage { from: to, to, offer: OfferId(1), body };
     for address in [[192, 0, 2, 2], [192, 0, 2, 3]] {
         let messages = fixture.flood_from(address, signal.clone());
-        let forwarded_count = messages.iter().filter(|(link, _)| *link == SESSION).count();
+        let forwarded_count =
+            messages.iter().filter(|(connection, _)| *connection == SESSION).count();
         assert_eq!((forwarded_count, messages.len()), (200, 5000), "the others are rejected");
     }
 }
@@ -261,11 +264,11 @@ fn address_that_floods_locate_requests_is_refused_until_its_quota_refills() {
     };
     let messages = fixture.flood_from([192, 0, 2, 2], LocateMessage::FindProbeTargets);
     assert_eq!(messages.iter().filter(is_refusal).count(), 30);
-    let (link, later) = (LinkId(SESSION.0 + 1), START + Duration::from_secs(1));
-    open_session(&mut fixture.router, later, link, [192, 0, 2, 2].into());
+    let (connection, later) = (ConnectionId(SESSION.0 + 1), START + Duration::from_secs(1));
+    open_session(&mut fixture.router, later, connection, [192, 0, 2, 2].into());
     fixture.router.handle_input(
         later,
-        Input::Received { link, message: LocateMessage::FindProbeTargets.into() },
+        Input::Received { connection, message: LocateMessage::FindProbeTargets.into() },
     );
     assert!(matches!(
         take_messages(&mut fixture.router)[..],

@@ -4,14 +4,14 @@ use std::collections::VecDeque;
 
 use blindcast_format::{BlockRange, PackSerial, PeerId, PublicKey};
 use blindcast_protocol::{
-    LinkId, RouterId, Timestamp,
+    ConnectionId, RouterId, Timestamp,
     capability::{ClockId, LIFETIME, RouterClocks, SignedCapability},
     transfer::{Read, ReadOrigin, RefusalReason},
 };
 use rustc_hash::FxHashMap;
 
-/// Verified capabilities that are remembered per link: those of a reader's concurrent fetches.
-const VERIFIED_COUNT_PER_LINK: usize = 4;
+/// Verified capabilities that are remembered per connection: those of a reader's concurrent fetches.
+const VERIFIED_COUNT_PER_CONNECTION: usize = 4;
 
 /// What a node knows about the routers that issue capabilities.
 pub trait Issuers {
@@ -24,7 +24,7 @@ pub trait Issuers {
 /// The check that routers, tabs, caches and uploaders apply to the reads of peers.
 #[derive(Debug, Default)]
 pub struct ReadAuthorizer {
-    verified: FxHashMap<LinkId, VecDeque<SignedCapability>>,
+    verified: FxHashMap<ConnectionId, VecDeque<SignedCapability>>,
 }
 
 impl ReadAuthorizer {
@@ -33,7 +33,7 @@ impl ReadAuthorizer {
         &mut self,
         now: Timestamp,
         issuers: &impl Issuers,
-        (link, reader): (LinkId, PeerId),
+        (connection, reader): (ConnectionId, PeerId),
         read: &mut Read,
     ) -> Result<(), RefusalReason> {
         let signed = read.capability.as_ref().ok_or(RefusalReason::Denied)?;
@@ -48,12 +48,12 @@ impl ReadAuthorizer {
         if issuers.read_clock(now, expiry.clock).is_none_or(|time| time >= expiry.time) {
             return Err(RefusalReason::Expired);
         }
-        let verified = self.verified.entry(link).or_default();
+        let verified = self.verified.entry(connection).or_default();
         if !verified.contains(signed) {
             if !issuers.is_capability_key(signed.get_signer()) || signed.verify().is_err() {
                 return Err(RefusalReason::Denied);
             }
-            verified.truncate(VERIFIED_COUNT_PER_LINK - 1);
+            verified.truncate(VERIFIED_COUNT_PER_CONNECTION - 1);
             verified.push_front(signed.clone());
         }
         let granted = if is_fill { grant.priority.to_fill_priority() } else { grant.priority };
@@ -61,8 +61,8 @@ impl ReadAuthorizer {
         Ok(())
     }
 
-    pub fn remove_link(&mut self, link: LinkId) {
-        self.verified.remove(&link);
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.verified.remove(&connection);
     }
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::PeerId;
 use blindcast_protocol::{
-    LinkId, Outbox, Output, PeerAddress, Timestamp,
+    ConnectionId, Outbox, Output, PeerAddress, Timestamp,
     signal::{OfferId, PreparedOffer, SessionDescription, SignalBody, SignalMessage},
 };
 
@@ -40,11 +40,11 @@ enum Kind {
         answered_at: Option<Timestamp>,
         resend_at: Option<Timestamp>,
     },
-    /// `reply_link` is the session on which the offer arrived last.
+    /// `reply_connection` is the session on which the offer arrived last.
     Incoming {
         peer: PeerAddress,
         offer: OfferId,
-        reply_link: LinkId,
+        reply_connection: ConnectionId,
     },
 }
 
@@ -60,7 +60,7 @@ struct Channel {
 /// An outgoing channel.
 #[derive(Clone, Copy)]
 pub(crate) struct ChannelStatus {
-    pub(crate) link: LinkId,
+    pub(crate) connection: ConnectionId,
     /// Start of the handshake, or `None` if the channel is open.
     pub(crate) connecting_since: Option<Timestamp>,
 }
@@ -74,7 +74,7 @@ pub(crate) struct ConnectFailure {
 
 #[derive(Debug)]
 pub(crate) struct Channels {
-    channels: BTreeMap<LinkId, Channel>,
+    channels: BTreeMap<ConnectionId, Channel>,
     outgoing_idle_timeout: Duration,
     pub(crate) max_incoming_count: usize,
     /// No channel needs attention before this time.
@@ -94,21 +94,21 @@ impl Channels {
         }
     }
 
-    pub(crate) fn contains(&self, link: LinkId) -> bool {
-        self.channels.contains_key(&link)
+    pub(crate) fn contains(&self, connection: ConnectionId) -> bool {
+        self.channels.contains_key(&connection)
     }
 
     /// Returns the remote peer, whose identity the routers authenticated during signaling.
-    pub(crate) fn get_peer(&self, link: LinkId) -> Option<PeerId> {
-        match self.channels.get(&link)?.kind {
+    pub(crate) fn get_peer(&self, connection: ConnectionId) -> Option<PeerId> {
+        match self.channels.get(&connection)?.kind {
             Kind::Prepared { .. } => None,
             Kind::Outgoing { peer, .. } | Kind::Incoming { peer, .. } => Some(peer.id),
         }
     }
 
     /// Returns when the answer to an outgoing channel's offer arrived.
-    pub(crate) fn get_answer_time(&self, link: LinkId) -> Option<Timestamp> {
-        match self.channels.get(&link)?.kind {
+    pub(crate) fn get_answer_time(&self, connection: ConnectionId) -> Option<Timestamp> {
+        match self.channels.get(&connection)?.kind {
             Kind::Outgoing { answered_at, .. } => answered_at,
             Kind::Prepared { .. } | Kind::Incoming { .. } => None,
         }
@@ -124,11 +124,11 @@ impl Channels {
     }
 
     pub(crate) fn list_outgoing(&self) -> impl DoubleEndedIterator<Item = (PeerId, ChannelStatus)> {
-        self.channels.iter().filter_map(|(&link, channel)| match channel.kind {
+        self.channels.iter().filter_map(|(&connection, channel)| match channel.kind {
             Kind::Outgoing { peer, .. } => Some((
                 peer.id,
                 ChannelStatus {
-                    link,
+                    connection,
                     connecting_since: (!channel.is_open).then_some(channel.active_at),
                 },
             )),
@@ -144,14 +144,16 @@ impl Channels {
         self.check_at = Some(self.check_at.map_or(at, |check_at| check_at.min(at)));
     }
 
-    fn create_offer(&mut self, now: Timestamp, outbox: &mut Outbox) -> LinkId {
-        let link = outbox.allocate_link();
-        outbox.push(Output::CreateOffer { link });
+    fn create_offer(&mut self, now: Timestamp, outbox: &mut Outbox) -> ConnectionId {
+        let connection = outbox.allocate_connection();
+        outbox.push(Output::CreateOffer { connection });
         let kind = Kind::Prepared { lent_until: Timestamp::default() };
-        self.channels
-            .insert(link, Channel { kind, description: None, is_open: false, active_at: now });
+        self.channels.insert(
+            connection,
+            Channel { kind, description: None, is_open: false, active_at: now },
+        );
         self.schedule_check(now + OFFER_LIFETIME);
-        link
+        connection
     }
 
     /// Creates offers until `offer_count` are prepared.
@@ -169,23 +171,23 @@ impl Channels {
         }
     }
 
-    pub(crate) fn list_prepared(&self) -> impl DoubleEndedIterator<Item = LinkId> {
+    pub(crate) fn list_prepared(&self) -> impl DoubleEndedIterator<Item = ConnectionId> {
         let prepared = self
             .channels
             .iter()
             .filter(|(_, channel)| matches!(channel.kind, Kind::Prepared { .. }));
-        prepared.map(|(&link, _)| link)
+        prepared.map(|(&connection, _)| connection)
     }
 
     /// Returns the offers that a router may forward to peers of its choice.
     pub(crate) fn lend_offers(&mut self, now: Timestamp) -> Vec<PreparedOffer> {
-        let lend = |(link, channel): (&LinkId, &mut Channel)| match (
+        let lend = |(connection, channel): (&ConnectionId, &mut Channel)| match (
             &mut channel.kind,
             &channel.description,
         ) {
             (Kind::Prepared { lent_until }, Some(description)) if *lent_until <= now => {
                 *lent_until = now + LEND_DURATION;
-                Some(PreparedOffer { id: OfferId(link.0), description: description.clone() })
+                Some(PreparedOffer { id: OfferId(connection.0), description: description.clone() })
             }
             _ => None,
         };
@@ -194,7 +196,7 @@ impl Channels {
 
     pub(crate) fn release_offer(&mut self, offer: OfferId) {
         if let Some(Channel { kind: Kind::Prepared { lent_until }, .. }) =
-            self.channels.get_mut(&LinkId(offer.0))
+            self.channels.get_mut(&ConnectionId(offer.0))
         {
             *lent_until = Timestamp::default();
         }
@@ -202,7 +204,7 @@ impl Channels {
 
     /// Dedicates a prepared offer to `peer`. The first binding of an offer wins.
     pub(crate) fn bind_offer(&mut self, now: Timestamp, offer: OfferId, peer: PeerAddress) {
-        if let Some(channel) = self.channels.get_mut(&LinkId(offer.0))
+        if let Some(channel) = self.channels.get_mut(&ConnectionId(offer.0))
             && matches!(channel.kind, Kind::Prepared { .. })
         {
             channel.kind =
@@ -223,11 +225,11 @@ impl Channels {
     ) -> Vec<ChannelStatus> {
         let mut channels = self.find_outgoing(peer.id);
         for channel in channels.iter().filter(|channel| channel.connecting_since.is_none()) {
-            self.record_traffic(now, channel.link);
+            self.record_traffic(now, channel.connection);
         }
         while channels.len() < channel_count {
-            let link = self.start_channel(now, peer, sessions, outbox);
-            channels.push(ChannelStatus { link, connecting_since: Some(now) });
+            let connection = self.start_channel(now, peer, sessions, outbox);
+            channels.push(ChannelStatus { connection, connecting_since: Some(now) });
         }
         channels
     }
@@ -238,25 +240,29 @@ impl Channels {
         peer: PeerAddress,
         sessions: &Sessions,
         outbox: &mut Outbox,
-    ) -> LinkId {
+    ) -> ConnectionId {
         let is_available = |channel: &Channel| matches!(channel.kind, Kind::Prepared { lent_until } if lent_until <= now);
-        let prepared =
-            self.channels.iter().find(|(_, channel)| is_available(channel)).map(|(&link, _)| link);
-        let link = prepared.unwrap_or_else(|| self.create_offer(now, outbox));
-        self.bind_offer(now, OfferId(link.0), peer);
-        self.send_description(link, None, sessions, outbox);
-        link
+        let prepared = self
+            .channels
+            .iter()
+            .find(|(_, channel)| is_available(channel))
+            .map(|(&connection, _)| connection);
+        let connection = prepared.unwrap_or_else(|| self.create_offer(now, outbox));
+        self.bind_offer(now, OfferId(connection.0), peer);
+        self.send_description(connection, None, sessions, outbox);
+        connection
     }
 
-    /// Sends an offer on `session_link` if there is one, and an answer on the offer's session.
+    /// Sends an offer on `session_connection` if there is one, and an answer on the offer's session.
     fn send_description(
         &self,
-        link: LinkId,
-        session_link: Option<LinkId>,
+        connection: ConnectionId,
+        session_connection: Option<ConnectionId>,
         sessions: &Sessions,
         outbox: &mut Outbox,
     ) {
-        let Some(Channel { kind, description: Some(description), .. }) = self.channels.get(&link)
+        let Some(Channel { kind, description: Some(description), .. }) =
+            self.channels.get(&connection)
         else {
             return;
         };
@@ -264,45 +270,52 @@ impl Channels {
             Kind::Prepared { .. } => {}
             Kind::Outgoing { peer, .. } => {
                 let body = SignalBody::Offer(description.clone());
-                send_signal(sessions, session_link, peer, OfferId(link.0), body, outbox);
+                send_signal(
+                    sessions,
+                    session_connection,
+                    peer,
+                    OfferId(connection.0),
+                    body,
+                    outbox,
+                );
             }
-            Kind::Incoming { peer, offer, reply_link } => {
+            Kind::Incoming { peer, offer, reply_connection } => {
                 let body = SignalBody::Answer(description.clone());
-                send_signal(sessions, Some(reply_link), peer, offer, body, outbox);
+                send_signal(sessions, Some(reply_connection), peer, offer, body, outbox);
             }
         }
     }
 
     pub(crate) fn handle_described(
         &mut self,
-        link: LinkId,
+        connection: ConnectionId,
         description: SessionDescription,
         sessions: &Sessions,
         outbox: &mut Outbox,
     ) {
-        if let Some(channel) = self.channels.get_mut(&link) {
+        if let Some(channel) = self.channels.get_mut(&connection) {
             channel.description = Some(description);
-            self.send_description(link, None, sessions, outbox);
+            self.send_description(connection, None, sessions, outbox);
         }
     }
 
-    /// Returns the link to close if `signal` rejects an offer.
+    /// Returns the connection to close if `signal` rejects an offer.
     pub(crate) fn handle_signal(
         &mut self,
         now: Timestamp,
-        session_link: LinkId,
+        session_connection: ConnectionId,
         signal: SignalMessage,
         is_accepting: bool,
         sessions: &Sessions,
         outbox: &mut Outbox,
-    ) -> Option<LinkId> {
+    ) -> Option<ConnectionId> {
         let SignalMessage { from, offer, body, .. } = signal;
         let answer = match body {
             SignalBody::Offer(description) => {
                 if !(is_accepting
                     && self.accept_offer(
                         now,
-                        session_link,
+                        session_connection,
                         from,
                         PreparedOffer { id: offer, description },
                         sessions,
@@ -311,7 +324,7 @@ impl Channels {
                 {
                     send_signal(
                         sessions,
-                        Some(session_link),
+                        Some(session_connection),
                         from,
                         offer,
                         SignalBody::Reject,
@@ -325,38 +338,39 @@ impl Channels {
         };
         // The reply may overtake the router's message that names the offer's addressee.
         self.bind_offer(now, offer, from);
-        let link = LinkId(offer.0);
+        let connection = ConnectionId(offer.0);
         let Kind::Outgoing { peer, answered_at, resend_at } =
-            &mut self.channels.get_mut(&link)?.kind
+            &mut self.channels.get_mut(&connection)?.kind
         else {
             return None;
         };
         if peer.id != from.id {
             return None;
         }
-        let Some(answer) = answer else { return answered_at.is_none().then_some(link) };
+        let Some(answer) = answer else { return answered_at.is_none().then_some(connection) };
         (*answered_at, *resend_at) = (answered_at.or(Some(now)), None);
-        outbox.push(Output::AcceptAnswer { link, answer });
+        outbox.push(Output::AcceptAnswer { connection, answer });
         None
     }
 
     fn accept_offer(
         &mut self,
         now: Timestamp,
-        session_link: LinkId,
+        session_connection: ConnectionId,
         from: PeerAddress,
         offer: PreparedOffer,
         sessions: &Sessions,
         outbox: &mut Outbox,
     ) -> bool {
         let mut incoming_count = 0;
-        for (&link, channel) in &mut self.channels {
-            let Kind::Incoming { peer, offer: known_offer, reply_link } = &mut channel.kind else {
+        for (&connection, channel) in &mut self.channels {
+            let Kind::Incoming { peer, offer: known_offer, reply_connection } = &mut channel.kind
+            else {
                 continue;
             };
             if (peer.id, *known_offer) == (from.id, offer.id) {
-                *reply_link = session_link;
-                self.send_description(link, None, sessions, outbox);
+                *reply_connection = session_connection;
+                self.send_description(connection, None, sessions, outbox);
                 return true;
             }
             incoming_count += 1;
@@ -364,33 +378,36 @@ impl Channels {
         if incoming_count >= self.max_incoming_count {
             return false;
         }
-        let link = outbox.allocate_link();
-        outbox.push(Output::AcceptOffer { link, offer: offer.description });
-        let kind = Kind::Incoming { peer: from, offer: offer.id, reply_link: session_link };
-        self.channels
-            .insert(link, Channel { kind, description: None, is_open: false, active_at: now });
+        let connection = outbox.allocate_connection();
+        outbox.push(Output::AcceptOffer { connection, offer: offer.description });
+        let kind =
+            Kind::Incoming { peer: from, offer: offer.id, reply_connection: session_connection };
+        self.channels.insert(
+            connection,
+            Channel { kind, description: None, is_open: false, active_at: now },
+        );
         self.schedule_check(now + OPEN_TIMEOUT);
         true
     }
 
-    /// Returns false if `link` is not a data channel.
-    pub(crate) fn handle_opened(&mut self, now: Timestamp, link: LinkId) -> bool {
-        let Some(channel) = self.channels.get_mut(&link) else { return false };
+    /// Returns false if `connection` is not a data channel.
+    pub(crate) fn handle_opened(&mut self, now: Timestamp, connection: ConnectionId) -> bool {
+        let Some(channel) = self.channels.get_mut(&connection) else { return false };
         (channel.is_open, channel.active_at, channel.description) = (true, now, None);
         self.schedule_check(now + self.outgoing_idle_timeout);
         true
     }
 
-    /// Returns false if `link` is not a data channel.
-    pub(crate) fn record_traffic(&mut self, now: Timestamp, link: LinkId) -> bool {
-        self.channels.get_mut(&link).map(|channel| channel.active_at = now).is_some()
+    /// Returns false if `connection` is not a data channel.
+    pub(crate) fn record_traffic(&mut self, now: Timestamp, connection: ConnectionId) -> bool {
+        self.channels.get_mut(&connection).map(|channel| channel.active_at = now).is_some()
     }
 
-    /// Delays further offers if `link` is a prepared one, since the browser may be at its limit.
-    pub(crate) fn handle_driver_failure(&mut self, now: Timestamp, link: LinkId) {
+    /// Delays further offers if `connection` is a prepared one, since the browser may be at its limit.
+    pub(crate) fn handle_driver_failure(&mut self, now: Timestamp, connection: ConnectionId) {
         if self
             .channels
-            .get(&link)
+            .get(&connection)
             .is_some_and(|channel| matches!(channel.kind, Kind::Prepared { .. }))
         {
             self.prepare_at = now + RESEND_DELAY;
@@ -398,8 +415,8 @@ impl Channels {
         }
     }
 
-    pub(crate) fn remove(&mut self, link: LinkId) -> Option<ConnectFailure> {
-        match self.channels.remove(&link)? {
+    pub(crate) fn remove(&mut self, connection: ConnectionId) -> Option<ConnectFailure> {
+        match self.channels.remove(&connection)? {
             Channel { kind: Kind::Outgoing { peer, answered_at, .. }, is_open: false, .. } => {
                 Some(ConnectFailure { peer: peer.id, is_answered: answered_at.is_some() })
             }
@@ -407,44 +424,44 @@ impl Channels {
         }
     }
 
-    pub(crate) fn list_incoming(&self) -> Vec<LinkId> {
+    pub(crate) fn list_incoming(&self) -> Vec<ConnectionId> {
         let incoming = self
             .channels
             .iter()
             .filter(|(_, channel)| matches!(channel.kind, Kind::Incoming { .. }));
-        incoming.map(|(&link, _)| link).collect()
+        incoming.map(|(&connection, _)| connection).collect()
     }
 
-    /// Resends offers, and returns the links to close.
+    /// Resends offers, and returns the connections to close.
     pub(crate) fn handle_timeout(
         &mut self,
         now: Timestamp,
-        is_used: impl Fn(LinkId) -> bool,
+        is_used: impl Fn(ConnectionId) -> bool,
         sessions: &Sessions,
         outbox: &mut Outbox,
-    ) -> Vec<LinkId> {
+    ) -> Vec<ConnectionId> {
         if self.check_at.take_if(|check_at| *check_at <= now).is_none() {
             return Vec::new();
         }
         let (mut expired, mut resent, mut idle, mut timeouts) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        for (&link, channel) in &mut self.channels {
+        for (&connection, channel) in &mut self.channels {
             let timeout = match &mut channel.kind {
                 Kind::Prepared { lent_until } => {
                     OFFER_LIFETIME.max(*lent_until - channel.active_at)
                 }
                 Kind::Outgoing { .. } if channel.is_open => {
-                    if is_used(link) {
+                    if is_used(connection) {
                         channel.active_at = now;
                     } else {
-                        idle.push((channel.active_at, link));
+                        idle.push((channel.active_at, connection));
                     }
                     self.outgoing_idle_timeout
                 }
                 Kind::Outgoing { resend_at, .. } => {
                     if let Some(resend_at) = resend_at.as_mut().filter(|at| **at <= now) {
                         *resend_at = now + (now - channel.active_at).max(RESEND_DELAY);
-                        resent.push(link);
+                        resent.push(connection);
                     }
                     timeouts.extend(*resend_at);
                     OPEN_TIMEOUT
@@ -453,18 +470,20 @@ impl Channels {
                 Kind::Incoming { .. } => OPEN_TIMEOUT,
             };
             match channel.active_at + timeout {
-                expires_at if expires_at <= now => expired.push(link),
+                expires_at if expires_at <= now => expired.push(connection),
                 expires_at => timeouts.push(expires_at),
             }
         }
         self.check_at = timeouts.into_iter().min();
-        for link in resent {
+        for connection in resent {
             for session in sessions.list() {
-                self.send_description(link, Some(session.link), sessions, outbox);
+                self.send_description(connection, Some(session.connection), sessions, outbox);
             }
         }
         idle.sort_unstable();
-        expired.extend(idle.iter().rev().skip(MAX_IDLE_OUTGOING_COUNT).map(|&(_, link)| link));
+        expired.extend(
+            idle.iter().rev().skip(MAX_IDLE_OUTGOING_COUNT).map(|&(_, connection)| connection),
+        );
         expired
     }
 
@@ -473,19 +492,20 @@ impl Channels {
     }
 }
 
-/// Sends on `preferred_link` if that session still exists, and otherwise on the best one for `to`.
+/// Sends on `preferred_connection` if that session still exists, and otherwise on the best one for `to`.
 pub(crate) fn send_signal(
     sessions: &Sessions,
-    preferred_link: Option<LinkId>,
+    preferred_connection: Option<ConnectionId>,
     to: PeerAddress,
     offer: OfferId,
     body: SignalBody,
     outbox: &mut Outbox,
 ) {
-    let preferred = sessions.list().iter().find(|session| Some(session.link) == preferred_link);
+    let preferred =
+        sessions.list().iter().find(|session| Some(session.connection) == preferred_connection);
     if let (Some(session), Some(from)) =
         (preferred.or_else(|| sessions.rank_for(&to).next()), sessions.get_address())
     {
-        outbox.send_control(session.link, SignalMessage { from, to, offer, body });
+        outbox.send_control(session.connection, SignalMessage { from, to, offer, body });
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use blindcast_format::PeerId;
 use blindcast_protocol::{
-    LinkId, Outbox, Timestamp,
+    ConnectionId, Outbox, Timestamp,
     nat::NatBehavior,
     signal::{SessionDescription, Source},
     transfer::{EchoReply, TransferMessage},
@@ -55,7 +55,7 @@ struct ChannelMeasurement {
 
 /// An outgoing channel, open or not.
 pub(crate) struct DialedChannel {
-    pub(crate) link: LinkId,
+    pub(crate) connection: ConnectionId,
     pub(crate) rtt: Duration,
     pub(crate) expected_open_at: Option<Timestamp>,
 }
@@ -66,7 +66,7 @@ pub(crate) struct Dialer {
     pub(crate) reachability: Reachability,
     pub(crate) nat: NatDetector,
     pub(crate) unreachable_peers: RecentFailures,
-    measurements: FxHashMap<LinkId, ChannelMeasurement>,
+    measurements: FxHashMap<ConnectionId, ChannelMeasurement>,
     rtt_ratio: RelayRttRatio,
     handshake_ratio: RelayRttRatio,
 }
@@ -113,13 +113,14 @@ impl Dialer {
             relay_rtt.mul_f64(1.0 + self.handshake_ratio.0.unwrap_or(MIN_HANDSHAKE_RTT_COUNT));
         let channels = self.channels.connect(now, source.address, channel_count, sessions, outbox);
         let dialed = channels.into_iter().map(|channel| {
-            let measurement = self.measurements.entry(channel.link).or_insert(ChannelMeasurement {
-                relay_rtt: (source.rtt_ms > 0).then_some(relay_rtt),
-                rtt: None,
-                has_spare_capacity: false,
-            });
+            let measurement =
+                self.measurements.entry(channel.connection).or_insert(ChannelMeasurement {
+                    relay_rtt: (source.rtt_ms > 0).then_some(relay_rtt),
+                    rtt: None,
+                    has_spare_capacity: false,
+                });
             DialedChannel {
-                link: channel.link,
+                connection: channel.connection,
                 rtt: measurement.rtt.unwrap_or(expected_rtt),
                 expected_open_at: channel.connecting_since.map(|since| since + open_delay),
             }
@@ -148,12 +149,12 @@ impl Dialer {
         };
         if self
             .measurements
-            .get(&newest.link)
+            .get(&newest.connection)
             .is_some_and(|measurement| measurement.has_spare_capacity)
         {
             return MAX_OUTGOING_COUNT.saturating_sub(self.channels.list_outgoing().count());
         }
-        outbox.send_control(newest.link, TransferMessage::Echo { sent_at: now });
+        outbox.send_control(newest.connection, TransferMessage::Echo { sent_at: now });
         0
     }
 
@@ -161,13 +162,13 @@ impl Dialer {
     pub(crate) fn handle_described(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         description: SessionDescription,
         sessions: &Sessions,
         outbox: &mut Outbox,
-    ) -> Vec<LinkId> {
-        let has_moved = self.nat.handle_described(now, link, &description, sessions, outbox);
-        self.channels.handle_described(link, description, sessions, outbox);
+    ) -> Vec<ConnectionId> {
+        let has_moved = self.nat.handle_described(now, connection, &description, sessions, outbox);
+        self.channels.handle_described(connection, description, sessions, outbox);
         if self.nat.profile.ipv4 == NatBehavior::Symmetric {
             // STUN has shown that UDP works, although most probes would fail.
             self.reachability.handle_channel_opened();
@@ -176,26 +177,26 @@ impl Dialer {
             return Vec::new();
         }
         self.unreachable_peers = RecentFailures::default();
-        self.channels.list_prepared().filter(|other| *other < link).collect()
+        self.channels.list_prepared().filter(|other| *other < connection).collect()
     }
 
-    /// Returns false if `link` is not a data channel.
+    /// Returns false if `connection` is not a data channel.
     pub(crate) fn handle_opened(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         outbox: &mut Outbox,
     ) -> bool {
-        self.nat.handle_opened(link, outbox);
-        if !self.channels.handle_opened(now, link) {
+        self.nat.handle_opened(connection, outbox);
+        if !self.channels.handle_opened(now, connection) {
             return false;
         }
         self.reachability.handle_channel_opened();
-        if let Some(answered_at) = self.channels.get_answer_time(link) {
+        if let Some(answered_at) = self.channels.get_answer_time(connection) {
             // It precedes the first read, so its reply waits behind no data.
-            outbox.send_control(link, TransferMessage::Echo { sent_at: now });
+            outbox.send_control(connection, TransferMessage::Echo { sent_at: now });
             if let Some(relay_rtt) =
-                self.measurements.get(&link).and_then(|measurement| measurement.relay_rtt)
+                self.measurements.get(&connection).and_then(|measurement| measurement.relay_rtt)
             {
                 self.handshake_ratio.record_sample(now - answered_at, relay_rtt);
             }
@@ -207,12 +208,12 @@ impl Dialer {
     pub(crate) fn handle_echo(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         reply: EchoReply,
     ) -> Option<Duration> {
-        let measurement = self.measurements.get_mut(&link)?;
+        let measurement = self.measurements.get_mut(&connection)?;
         // The peer may have altered `sent_at`.
-        let sample = now - reply.sent_at.max(self.channels.get_answer_time(link)?);
+        let sample = now - reply.sent_at.max(self.channels.get_answer_time(connection)?);
         measurement.has_spare_capacity = reply.has_spare_capacity;
         if let (None, Some(relay_rtt)) = (measurement.rtt, measurement.relay_rtt) {
             self.rtt_ratio.record_sample(sample, relay_rtt);
@@ -220,9 +221,9 @@ impl Dialer {
         measurement.rtt.is_none_or(|rtt| sample < rtt).then(|| *measurement.rtt.insert(sample))
     }
 
-    pub(crate) fn remove_link(&mut self, now: Timestamp, link: LinkId) {
-        self.measurements.remove(&link);
-        let Some(failure) = self.channels.remove(link) else { return };
+    pub(crate) fn remove_connection(&mut self, now: Timestamp, connection: ConnectionId) {
+        self.measurements.remove(&connection);
+        let Some(failure) = self.channels.remove(connection) else { return };
         let mut others = self.channels.list_outgoing();
         if !others.any(|(peer, status)| peer == failure.peer && status.connecting_since.is_none()) {
             self.unreachable_peers.insert(now, failure.peer);

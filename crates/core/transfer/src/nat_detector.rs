@@ -11,7 +11,7 @@ use std::{
 
 use blindcast_format::PeerId;
 use blindcast_protocol::{
-    LinkId, Outbox, Output, Timestamp,
+    ConnectionId, Outbox, Output, Timestamp,
     nat::{NatBehavior, NatProfile},
     signal::{OfferId, SessionDescription, SignalBody, SignalMessage, Source},
 };
@@ -28,7 +28,7 @@ const MAX_ATTEMPT_COUNT: u32 = 4;
 
 #[derive(Debug)]
 struct FilterTest {
-    link: LinkId,
+    connection: ConnectionId,
     target: Source,
     /// A target with a public address has answered, so a timeout is due to the filter.
     is_answered: bool,
@@ -66,7 +66,7 @@ impl NatDetector {
     pub(crate) fn handle_described(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         description: &SessionDescription,
         sessions: &Sessions,
         outbox: &mut Outbox,
@@ -84,13 +84,20 @@ impl NatDetector {
             (self.profile.ipv4, self.deadline) =
                 (NatBehavior::Restricted, Some(now + self.test_delay));
         }
-        if let Some(test) = self.test.as_ref().filter(|test| test.link == link) {
+        if let Some(test) = self.test.as_ref().filter(|test| test.connection == connection) {
             description.candidates.retain(|candidate| {
                 get_public_address(candidate).is_some_and(|address| address.is_ipv4())
             });
             if !description.candidates.is_empty() {
                 let body = SignalBody::Offer(description.encode());
-                send_signal(sessions, None, test.target.address, OfferId(link.0), body, outbox);
+                send_signal(
+                    sessions,
+                    None,
+                    test.target.address,
+                    OfferId(connection.0),
+                    body,
+                    outbox,
+                );
             }
         }
         has_moved
@@ -127,9 +134,9 @@ impl NatDetector {
         if let (Some(target), None, Some(_), 1..) =
             (target, &self.test, self.deadline, self.attempt_count)
         {
-            let link = outbox.allocate_link();
-            outbox.push(Output::CreateOffer { link });
-            self.test = Some(FilterTest { link, target: *target, is_answered: false });
+            let connection = outbox.allocate_connection();
+            outbox.push(Output::CreateOffer { connection });
+            self.test = Some(FilterTest { connection, target: *target, is_answered: false });
             self.deadline = Some(now + OPEN_TIMEOUT);
         }
     }
@@ -137,20 +144,22 @@ impl NatDetector {
     /// Takes every signal. [`crate::channels::Channels`] ignores those of the filter test.
     pub(crate) fn handle_signal(&mut self, signal: &SignalMessage, outbox: &mut Outbox) {
         if let (Some(test), SignalBody::Answer(answer)) = (&mut self.test, &signal.body)
-            && (signal.offer.0, signal.from.id) == (test.link.0, test.target.get_id())
+            && (signal.offer.0, signal.from.id) == (test.connection.0, test.target.get_id())
         {
             if let Ok(answer) = Description::decode(answer) {
                 test.is_answered = test.target.nat.ipv4 != NatBehavior::Unknown;
                 let answer = Description { candidates: Vec::new(), ..answer }.encode();
-                outbox.push(Output::AcceptAnswer { link: test.link, answer });
+                outbox.push(Output::AcceptAnswer { connection: test.connection, answer });
             }
         } else if self.deadline.is_some() {
             self.contacted_peers.insert(signal.from.id);
         }
     }
 
-    pub(crate) fn handle_opened(&mut self, link: LinkId, outbox: &mut Outbox) {
-        let Some(test) = self.test.as_ref().filter(|test| test.link == link) else { return };
+    pub(crate) fn handle_opened(&mut self, connection: ConnectionId, outbox: &mut Outbox) {
+        let Some(test) = self.test.as_ref().filter(|test| test.connection == connection) else {
+            return;
+        };
         let is_conclusive = !self.contacted_peers.contains(&test.target.get_id());
         if is_conclusive && self.profile.ipv4 == NatBehavior::Restricted {
             self.profile.ipv4 = NatBehavior::Open;
@@ -159,8 +168,8 @@ impl NatDetector {
     }
 
     fn end_test(&mut self, is_last: bool, outbox: &mut Outbox) {
-        if let Some(FilterTest { link, .. }) = self.test.take() {
-            outbox.push(Output::Close { link });
+        if let Some(FilterTest { connection, .. }) = self.test.take() {
+            outbox.push(Output::Close { connection });
         }
         if is_last {
             (self.deadline, self.contacted_peers) = Default::default();

@@ -118,7 +118,7 @@ impl PathBuilder<'_> {
         }
         let channels = self.dialer.connect(self.now, source, 1, self.sessions, self.outbox);
         let create_path = |channel: &DialedChannel| Path {
-            link: channel.link,
+            connection: channel.connection,
             origin,
             peer: Some(source.get_id()),
             is_through_router: false,
@@ -156,7 +156,7 @@ fn build_router_path(
     reserved_until: Timestamp,
 ) -> Path {
     Path {
-        link: session.link,
+        connection: session.connection,
         origin: source.map_or(ReadOrigin::Upstream, |source| ReadOrigin::Relay(source.address)),
         peer: None,
         is_through_router: true,

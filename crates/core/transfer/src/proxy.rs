@@ -5,7 +5,7 @@
 
 use blindcast_format::{BlockRange, PackRef, Payload, VerifiedSlice};
 use blindcast_protocol::{
-    LinkId, Outbox, Output, Priority, RequestId,
+    ConnectionId, Outbox, Output, Priority, RequestId,
     capability::SignedCapability,
     transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
 };
@@ -22,7 +22,7 @@ const MAX_HELD_COUNT: usize = 6;
 #[derive(Debug)]
 struct Waiter {
     /// `None` for a prefetch, which only fills the cache.
-    link: Option<LinkId>,
+    connection: Option<ConnectionId>,
     request: RequestId,
     priority: Priority,
     missing: Vec<BlockRange>,
@@ -75,9 +75,9 @@ impl Waiter {
     }
 
     fn send_slice(&self, slice: VerifiedSlice, priority: Priority, outbox: &mut Outbox) {
-        if let Some(link) = self.link {
+        if let Some(connection) = self.connection {
             outbox.send(
-                link,
+                connection,
                 priority,
                 TransferMessage::Data { request: self.request, slice: slice.into_slice() },
             );
@@ -164,18 +164,18 @@ impl Proxy {
     /// Sends the cached blocks of the valid `read`, and returns those that nobody fetches yet.
     pub fn handle_read(
         &mut self,
-        link: Option<LinkId>,
+        connection: Option<ConnectionId>,
         read: Read,
         outbox: &mut Outbox,
     ) -> Option<UpstreamRead> {
-        self.handle_split_read(link, read, None, outbox)
+        self.handle_split_read(connection, read, None, outbox)
     }
 
     /// Like [`Self::handle_read`], but with `urgent_count` it is a push, whose later slices yield to the starts
     /// of other seeks.
     pub fn handle_split_read(
         &mut self,
-        link: Option<LinkId>,
+        connection: Option<ConnectionId>,
         read: Read,
         urgent_count: Option<usize>,
         outbox: &mut Outbox,
@@ -186,7 +186,7 @@ impl Proxy {
             urgent_count,
             held: Vec::new(),
         });
-        let mut waiter = Waiter { link, request, priority, missing: Vec::new(), push };
+        let mut waiter = Waiter { connection, request, priority, missing: Vec::new(), push };
         for blocks in slices {
             let gaps = self.cache.read(pack, blocks, |slice| waiter.add_slice(slice, outbox));
             waiter.missing.extend(gaps);
@@ -252,9 +252,9 @@ impl Proxy {
             self.flights.get_mut(&key).expect("a registered fill has a flight");
         let fill = fills.iter().find(|fill| fill.fetch == fetch).expect("a flight lists its fills");
         for waiter in waiters.extract_if(.., |waiter| is_waiting_for(waiter, fill)) {
-            if let Some(link) = waiter.link {
+            if let Some(connection) = waiter.connection {
                 outbox.send_control(
-                    link,
+                    connection,
                     TransferMessage::Refuse { request: waiter.request, reason },
                 );
             }
@@ -262,21 +262,22 @@ impl Proxy {
         self.remove_fills(key, is_unneeded)
     }
 
-    /// Forgets one request of `link`, or all of them. Returns the fills to cancel.
+    /// Forgets one request of `connection`, or all of them. Returns the fills to cancel.
     pub fn cancel_reads(
         &mut self,
-        link: LinkId,
+        connection: ConnectionId,
         request: Option<RequestId>,
         outbox: &mut Outbox,
     ) -> Vec<FetchId> {
         if let Some(request) = request {
-            outbox.push(Output::Discard { link, request });
+            outbox.push(Output::Discard { connection, request });
         }
         let mut keys = Vec::new();
         for (key, flight) in &mut self.flights {
             let waiter_count = flight.waiters.len();
             flight.waiters.retain(|waiter| {
-                waiter.link != Some(link) || request.is_some_and(|id| id != waiter.request)
+                waiter.connection != Some(connection)
+                    || request.is_some_and(|id| id != waiter.request)
             });
             if flight.waiters.len() < waiter_count {
                 keys.push(*key);

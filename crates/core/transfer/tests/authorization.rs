@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use blindcast_format::{BlockRange, PackId, PackRef, PackSerial, PeerId, PublicKey, SigningKey};
 use blindcast_protocol::{
-    LinkId, Priority, RequestId, Timestamp,
+    ConnectionId, Priority, RequestId, Timestamp,
     capability::{Capability, ClockId, ClockReading, ReadGrant},
     transfer::{Read, ReadOrigin, RefusalReason},
 };
@@ -52,7 +52,7 @@ fn authorize_read(
     ReadAuthorizer::default().authorize_read(
         Timestamp(0),
         &Router,
-        (LinkId(1), reader),
+        (ConnectionId(1), reader),
         &mut read,
     )?;
     Ok(read.priority)

@@ -4,17 +4,17 @@ use std::time::Duration;
 
 use blindcast_format::{PackId, PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
-    LinkId, Message, Outbox, Output, PeerAddress, Priority, RouterId, Timestamp,
+    ConnectionId, Message, Outbox, Output, PeerAddress, Priority, RouterId, Timestamp,
     transfer::{Read, ReadOrigin, TransferMessage},
 };
 use blindcast_transfer::{FetchId, FetchSpec, Fetcher, Path};
 
 const NOW: Timestamp = Timestamp(1_000_000_000);
-const ROUTER_LINK: LinkId = LinkId(100);
+const ROUTER_CONNECTION: ConnectionId = ConnectionId(100);
 
 fn create_channel(peer: u8) -> Path {
     Path {
-        link: LinkId(peer.into()),
+        connection: ConnectionId(peer.into()),
         origin: ReadOrigin::Store,
         peer: Some(PeerId([peer; 16])),
         is_through_router: false,
@@ -29,7 +29,13 @@ fn create_channel(peer: u8) -> Path {
 }
 
 fn create_router_path(origin: ReadOrigin) -> Path {
-    Path { link: ROUTER_LINK, origin, peer: None, is_through_router: true, ..create_channel(0) }
+    Path {
+        connection: ROUTER_CONNECTION,
+        origin,
+        peer: None,
+        is_through_router: true,
+        ..create_channel(0)
+    }
 }
 
 fn start_fetch(priority: Priority, paths: Vec<Path>) -> (Fetcher, FetchId, Outbox) {
@@ -47,15 +53,19 @@ fn start_fetch(priority: Priority, paths: Vec<Path>) -> (Fetcher, FetchId, Outbo
     (fetcher, fetch, outbox)
 }
 
-/// Returns each message's link with its read, or with `None` for a cancellation.
-fn drain_requests(outbox: &mut Outbox) -> Vec<(LinkId, Option<Read>)> {
+/// Returns each message's connection with its read, or with `None` for a cancellation.
+fn drain_requests(outbox: &mut Outbox) -> Vec<(ConnectionId, Option<Read>)> {
     let convert = |output| match output {
-        Output::Send { link, message: Message::Transfer(TransferMessage::Read(read)), .. } => {
-            (link, Some(*read))
-        }
         Output::Send {
-            link, message: Message::Transfer(TransferMessage::Cancel { .. }), ..
-        } => (link, None),
+            connection,
+            message: Message::Transfer(TransferMessage::Read(read)),
+            ..
+        } => (connection, Some(*read)),
+        Output::Send {
+            connection,
+            message: Message::Transfer(TransferMessage::Cancel { .. }),
+            ..
+        } => (connection, None),
         other => panic!("unexpected output {other:?}"),
     };
     std::iter::from_fn(|| outbox.pop()).map(convert).collect()
@@ -80,10 +90,10 @@ fn removed_peer_gives_up_its_units_and_can_be_added_again() {
     for (removed, added) in [(1, 2), (2, 1)] {
         fetcher.remove_peer(fetch, PeerId([removed; 16]), &mut outbox);
         fetcher.add_paths(NOW, fetch, vec![create_channel(added)], &mut outbox);
-        let [(_, None), (link, Some(read))] = &drain_requests(&mut outbox)[..] else {
+        let [(_, None), (connection, Some(read))] = &drain_requests(&mut outbox)[..] else {
             panic!("expected a cancellation and a read")
         };
-        assert_eq!((*link, &read.slices), (LinkId(added.into()), &expected));
+        assert_eq!((*connection, &read.slices), (ConnectionId(added.into()), &expected));
     }
 }
 
@@ -98,7 +108,10 @@ fn late_seek_relays_only_if_that_adds_capacity() {
             Path { shared_uplink, reserved_until, ..relay },
         ];
         let requests = drain_requests(&mut start_fetch(Priority::Seek, paths).2);
-        assert_eq!(requests.iter().any(|(link, _)| *link == ROUTER_LINK), is_relayed);
+        assert_eq!(
+            requests.iter().any(|(connection, _)| *connection == ROUTER_CONNECTION),
+            is_relayed
+        );
     }
 }
 
@@ -110,7 +123,8 @@ fn read_from_a_router_is_optional_only_beside_a_channel() {
         (vec![router, create_channel(1)], ReadOrigin::UpstreamIfIdle),
     ] {
         let requests = drain_requests(&mut start_fetch(Priority::Seek, paths).2);
-        let (_, read) = requests.into_iter().find(|(link, _)| *link == ROUTER_LINK).unwrap();
+        let (_, read) =
+            requests.into_iter().find(|(connection, _)| *connection == ROUTER_CONNECTION).unwrap();
         assert_eq!(read.unwrap().origin, expected);
     }
 }

@@ -1,6 +1,6 @@
 //! The content of a `SessionDescription`: one version byte, then postcard.
 //!
-//! Every link has one negotiated data channel with ID 0 on SCTP port 5000, so a description holds
+//! Every connection has one negotiated data channel with ID 0 on SCTP port 5000, so a description holds
 //! only what differs between connections.
 
 use std::net::SocketAddr;
@@ -17,8 +17,8 @@ pub struct Description {
     /// SHA-256 of the DTLS certificate.
     pub fingerprint: [u8; 32],
     pub role: DtlsRole,
-    /// The peer has one UDP socket for all of its links. Two such peers tag their datagrams,
-    /// because addresses cannot distinguish two links between them.
+    /// The peer has one UDP socket for all of its connections. Two such peers tag their datagrams,
+    /// because addresses cannot distinguish two connections between them.
     pub is_socket_shared: bool,
     /// In descending preference.
     pub candidates: Vec<Candidate>,

@@ -1,4 +1,4 @@
-//! Fragmentation and reassembly of the messages of one priority on one link.
+//! Fragmentation and reassembly of the messages of one priority on one connection.
 //!
 //! A frame is a header byte (version in the high nibble, priority in the low one) and the next
 //! bytes of that priority's stream. The stream is a sequence of messages, each preceded by its
@@ -10,7 +10,7 @@ use blindcast_protocol::{Message, Priority, RequestId, transfer::TransferMessage
 
 use crate::traffic::TrafficCounters;
 
-/// Bytes. Bounds the delay that a message of a lower priority causes on its link.
+/// Bytes. Bounds the delay that a message of a lower priority causes on its connection.
 pub const MAX_FRAME_LENGTH: usize = 16 * 1024;
 
 const FRAME_VERSION: u8 = 1;

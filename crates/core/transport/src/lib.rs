@@ -15,7 +15,7 @@ pub use description::{
     Candidate, CandidateAddress, CandidateKind, Description, DescriptionError, DtlsRole,
 };
 pub use frame::{Frame, FrameError, MAX_FRAME_LENGTH};
-pub use limits::{Limits, LinkError};
-pub use multiplexer::{LinkKind, MAX_BUFFERED_LENGTH, Multiplexer, Tap, Transmit};
+pub use limits::{ConnectionError, Limits};
+pub use multiplexer::{ConnectionKind, MAX_BUFFERED_LENGTH, Multiplexer, Tap, Transmit};
 pub use sctp::{SctpAssociation, SctpError};
 pub use traffic::{Traffic, TrafficCounters};

@@ -1,29 +1,29 @@
-//! The memory that links may use, and the errors with which a link fails.
+//! The memory that connections may use, and the errors with which a connection fails.
 
 use blindcast_protocol::message::DecodeError;
 
-use crate::{FrameError, LinkKind};
+use crate::{ConnectionKind, FrameError};
 
 const MIB: usize = 1024 * 1024;
 
-/// Limits in bytes. A link that exceeds a maximum fails.
+/// Limits in bytes. A connection that exceeds a maximum fails.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// Manifests and directory snapshots are the longest messages on a WebSocket.
     pub max_websocket_message_length: usize,
     /// A slice of the maximum block count is the longest message from a peer: on a data channel,
-    /// or received on an untrusted link.
+    /// or received on an untrusted connection.
     pub max_channel_message_length: usize,
-    /// Incomplete received messages of all links. Beyond it, the link that has the most fails,
+    /// Incomplete received messages of all connections. Beyond it, the connection that has the most fails,
     /// an untrusted one if there is any.
     pub max_reassembly_length: usize,
-    /// Unsent pack bytes of one link, which a peer causes by requesting without receiving.
-    /// The link's other unsent messages together may have the maximum length of one message.
+    /// Unsent pack bytes of one connection, which a peer causes by requesting without receiving.
+    /// The connection's other unsent messages together may have the maximum length of one message.
     pub max_queued_payload_length: usize,
-    /// Unsent messages of all untrusted links. Beyond it, the link that has the most fails.
+    /// Unsent messages of all untrusted connections. Beyond it, the connection that has the most fails.
     pub max_untrusted_queued_length: usize,
-    /// Unsent messages of all untrusted links, from which reads on data channels are refused as
-    /// busy. No link fails, and a tab reads its store no faster than it sends.
+    /// Unsent messages of all untrusted connections, from which reads on data channels are refused as
+    /// busy. No connection fails, and a tab reads its store no faster than it sends.
     pub busy_queued_length: usize,
 }
 
@@ -41,21 +41,21 @@ impl Default for Limits {
 }
 
 impl Limits {
-    pub(crate) fn get_max_message_length(&self, kind: LinkKind) -> usize {
+    pub(crate) fn get_max_message_length(&self, kind: ConnectionKind) -> usize {
         match kind {
-            LinkKind::WebSocket => self.max_websocket_message_length,
-            LinkKind::DataChannel => self.max_channel_message_length,
+            ConnectionKind::WebSocket => self.max_websocket_message_length,
+            ConnectionKind::DataChannel => self.max_channel_message_length,
         }
     }
 }
 
 #[derive(Debug, thiserror::Error)]
-pub enum LinkError {
+pub enum ConnectionError {
     #[error(transparent)]
     Frame(#[from] FrameError),
     #[error(transparent)]
     Decode(#[from] DecodeError),
-    #[error("incomplete messages of all links exceed the limit of {limit} bytes")]
+    #[error("incomplete messages of all connections exceed the limit of {limit} bytes")]
     ReassemblyLimit { limit: usize },
     #[error("unsent messages exceed the limit of {limit} bytes")]
     QueueLimit { limit: usize },

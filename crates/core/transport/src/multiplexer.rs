@@ -1,25 +1,25 @@
-//! Schedules the messages of all of a node's links and reassembles the received ones.
+//! Schedules the messages of all of a node's connections and reassembles the received ones.
 //!
-//! Priorities are strict across the node, except under `Saturation`. Within a priority, links take
-//! turns frame by frame and each link sends in FIFO order. Frames leave only for links that the driver
+//! Priorities are strict across the node, except under `Saturation`. Within a priority, connections take
+//! turns frame by frame and each connection sends in FIFO order. Frames leave only for connections that the driver
 //! marks as writable, so messages wait here, where they can be overtaken or discarded, and not in a
 //! socket.
 //!
-//! Polling order: after any other call, drain [`Multiplexer::poll_transmit`], marking each link
+//! Polling order: after any other call, drain [`Multiplexer::poll_transmit`], marking each connection
 //! that becomes full, then [`Multiplexer::poll_failure`], then set a timer from
 //! [`Multiplexer::poll_timeout`].
 
 use std::{collections::VecDeque, sync::Arc};
 
 use blindcast_protocol::{
-    EgressRate, LinkId, Message, Priority, RequestId, Timestamp,
+    ConnectionId, EgressRate, Message, Priority, RequestId, Timestamp,
     message::DecodeError,
     transfer::{RefusalReason, TransferMessage},
 };
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Limits, LinkError,
+    ConnectionError, Limits,
     frame::{Fragmenter, Frame, MAX_FRAME_LENGTH, Reassembler, parse_frame},
     pacer::Pacer,
     saturation::Saturation,
@@ -35,12 +35,12 @@ pub const MAX_BUFFERED_LENGTH: usize = 64 * 1024;
 pub type Tap = Arc<dyn Fn(&[u8]) + Send + Sync>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LinkKind {
+pub enum ConnectionKind {
     WebSocket,
     DataChannel,
 }
 
-impl LinkKind {
+impl ConnectionKind {
     /// Estimates the bytes of the IP packets that carry a frame.
     pub fn estimate_wire_length(self, frame_length: usize) -> usize {
         let (packet_payload_length, packet_overhead) = match self {
@@ -54,29 +54,29 @@ impl LinkKind {
 #[derive(Debug, PartialEq, Eq)]
 pub enum Transmit<F = Vec<u8>> {
     /// Send `frame` as one binary message.
-    Frame { link: LinkId, frame: F },
-    /// The multiplexer has removed a closing link. Close it after the frames that it was given.
-    Close { link: LinkId },
+    Frame { connection: ConnectionId, frame: F },
+    /// The multiplexer has removed a closing connection. Close it after the frames that it was given.
+    Close { connection: ConnectionId },
 }
 
-struct Link<F: Frame> {
-    kind: LinkKind,
+struct Connection<F: Frame> {
+    kind: ConnectionKind,
     fragmenters: [Fragmenter<F>; PRIORITY_COUNT],
     reassemblers: [Reassembler; PRIORITY_COUNT],
-    /// Whether the link is in the round-robin queue of each priority.
+    /// Whether the connection is in the round-robin queue of each priority.
     is_scheduled: [bool; PRIORITY_COUNT],
     is_writable: bool,
     is_closing: bool,
-    /// `None` for a trusted link; otherwise its share of `Multiplexer::untrusted_queued_length`.
+    /// `None` for a trusted connection; otherwise its share of `Multiplexer::untrusted_queued_length`.
     untrusted_queued_length: Option<usize>,
 }
 
-impl<F: Frame> Link<F> {
+impl<F: Frame> Connection<F> {
     fn get_reassembly_length(&self) -> usize {
         self.reassemblers.iter().map(Reassembler::get_allocated_length).sum()
     }
 
-    /// Updates the link's share of `total` after its queues have changed.
+    /// Updates the connection's share of `total` after its queues have changed.
     fn recount_queues(&mut self, total: &mut usize) {
         let Some(counted) = &mut self.untrusted_queued_length else { return };
         let lengths =
@@ -86,21 +86,21 @@ impl<F: Frame> Link<F> {
     }
 }
 
-/// Calls that name an unknown link do nothing.
+/// Calls that name an unknown connection do nothing.
 #[derive(Default)]
 pub struct Multiplexer<F: Frame = Vec<u8>> {
     limits: Limits,
-    links: FxHashMap<LinkId, Box<Link<F>>>,
+    connections: FxHashMap<ConnectionId, Box<Connection<F>>>,
     /// Round-robin queues. An entry is dropped when it turns out to have nothing to send.
-    schedules: [VecDeque<LinkId>; PRIORITY_COUNT],
+    schedules: [VecDeque<ConnectionId>; PRIORITY_COUNT],
     pacer: Option<Pacer>,
     saturation: Saturation,
     reassembly_length: usize,
     untrusted_queued_length: usize,
-    /// Stays set once a link has been untrusted.
-    has_untrusted_links: bool,
-    closed_links: VecDeque<LinkId>,
-    failures: VecDeque<(LinkId, LinkError)>,
+    /// Stays set once a connection has been untrusted.
+    has_untrusted_connections: bool,
+    closed_connections: VecDeque<ConnectionId>,
+    failures: VecDeque<(ConnectionId, ConnectionError)>,
     traffic: Traffic,
     sent_wire_bytes: u64,
     tap: Option<Tap>,
@@ -126,9 +126,9 @@ impl<F: Frame> Multiplexer<F> {
         self.sent_wire_bytes
     }
 
-    /// Adds a link that is not writable yet.
-    pub fn add_link(&mut self, link: LinkId, kind: LinkKind) {
-        let state = Link {
+    /// Adds a connection that is not writable yet.
+    pub fn add_connection(&mut self, connection: ConnectionId, kind: ConnectionKind) {
+        let state = Connection {
             kind,
             fragmenters: Default::default(),
             reassemblers: Default::default(),
@@ -137,44 +137,49 @@ impl<F: Frame> Multiplexer<F> {
             is_closing: false,
             untrusted_queued_length: None,
         };
-        self.links.insert(link, Box::new(state));
-        self.set_trusted(link, kind == LinkKind::WebSocket);
+        self.connections.insert(connection, Box::new(state));
+        self.set_trusted(connection, kind == ConnectionKind::WebSocket);
     }
 
-    /// Drops a link and everything queued for it.
-    pub fn remove_link(&mut self, link: LinkId) {
-        if let Some(state) = self.links.remove(&link) {
+    /// Drops a connection and everything queued for it.
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        if let Some(state) = self.connections.remove(&connection) {
             self.reassembly_length -= state.get_reassembly_length();
             self.untrusted_queued_length -= state.untrusted_queued_length.unwrap_or(0);
         }
     }
 
     /// A WebSocket starts as trusted, and a data channel as untrusted. See [`Limits`].
-    pub fn set_trusted(&mut self, link: LinkId, is_trusted: bool) {
-        let Some(state) = self.links.get_mut(&link) else { return };
+    pub fn set_trusted(&mut self, connection: ConnectionId, is_trusted: bool) {
+        let Some(state) = self.connections.get_mut(&connection) else { return };
         self.untrusted_queued_length -= state.untrusted_queued_length.unwrap_or(0);
-        self.has_untrusted_links |= !is_trusted;
+        self.has_untrusted_connections |= !is_trusted;
         state.untrusted_queued_length = (!is_trusted).then_some(0);
         state.recount_queues(&mut self.untrusted_queued_length);
     }
 
-    /// Sends only the queued control messages of `link`, then yields [`Transmit::Close`].
-    pub fn close_link(&mut self, link: LinkId) {
-        let Some(state) = self.links.get_mut(&link) else { return };
+    /// Sends only the queued control messages of `connection`, then yields [`Transmit::Close`].
+    pub fn close_connection(&mut self, connection: ConnectionId) {
+        let Some(state) = self.connections.get_mut(&connection) else { return };
         state.is_closing = true;
         let [control, others @ ..] = &mut state.fragmenters;
         others.fill_with(Fragmenter::default);
         if control.is_empty() {
-            self.finish_closing(link);
+            self.finish_closing(connection);
         }
     }
 
-    /// Marks whether `link` is open and its transport has room for another frame.
-    pub fn set_writable(&mut self, link: LinkId, is_writable: bool) {
-        let Some(state) = self.links.get_mut(&link) else { return };
+    /// Marks whether `connection` is open and its transport has room for another frame.
+    pub fn set_writable(&mut self, connection: ConnectionId, is_writable: bool) {
+        let Some(state) = self.connections.get_mut(&connection) else { return };
         if state.is_writable != is_writable {
             state.is_writable = is_writable;
-            schedule_link(&mut self.schedules, link, state, self.has_untrusted_links);
+            schedule_connection(
+                &mut self.schedules,
+                connection,
+                state,
+                self.has_untrusted_connections,
+            );
         }
     }
 
@@ -186,63 +191,73 @@ impl<F: Frame> Multiplexer<F> {
         self.pacer = Some(pacer);
     }
 
-    pub fn send(&mut self, link: LinkId, priority: Priority, message: Message) {
-        let Some(state) = self.links.get_mut(&link).filter(|state| !state.is_closing) else {
+    pub fn send(&mut self, connection: ConnectionId, priority: Priority, message: Message) {
+        let Some(state) = self.connections.get_mut(&connection).filter(|state| !state.is_closing)
+        else {
             return;
         };
         let is_data = message.get_payload_length().is_some();
         state.fragmenters[priority as usize].push(message);
         state.recount_queues(&mut self.untrusted_queued_length);
-        schedule_link(&mut self.schedules, link, state, self.has_untrusted_links);
+        schedule_connection(&mut self.schedules, connection, state, self.has_untrusted_connections);
         let length: usize = state.fragmenters.iter().map(|f| f.get_queued_length(is_data)).sum();
         let limit = match is_data {
             true => self.limits.max_queued_payload_length,
             false => self.limits.get_max_message_length(state.kind),
         };
         if length > limit {
-            self.fail_link(link, LinkError::QueueLimit { limit });
+            self.fail_connection(connection, ConnectionError::QueueLimit { limit });
         }
         let limit = self.limits.max_untrusted_queued_length;
         while self.untrusted_queued_length > limit {
-            let largest = self.links.iter().max_by_key(|(_, state)| state.untrusted_queued_length);
-            let (&link, _) = largest.expect("untrusted_queued_length is a sum over the links");
-            self.fail_link(link, LinkError::QueueLimit { limit });
+            let largest =
+                self.connections.iter().max_by_key(|(_, state)| state.untrusted_queued_length);
+            let (&connection, _) =
+                largest.expect("untrusted_queued_length is a sum over the connections");
+            self.fail_connection(connection, ConnectionError::QueueLimit { limit });
         }
     }
 
-    pub fn discard(&mut self, link: LinkId, request: RequestId) {
-        if let Some(state) = self.links.get_mut(&link).filter(|state| !state.is_closing) {
+    pub fn discard(&mut self, connection: ConnectionId, request: RequestId) {
+        if let Some(state) = self.connections.get_mut(&connection).filter(|state| !state.is_closing)
+        {
             state.fragmenters.iter_mut().for_each(|fragmenter| fragmenter.discard(request));
             state.recount_queues(&mut self.untrusted_queued_length);
         }
     }
 
-    /// Passes each message that `frame` completes to `deliver`. An invalid frame fails the link.
-    pub fn receive_frame(&mut self, link: LinkId, frame: &[u8], mut deliver: impl FnMut(Message)) {
-        self.charge_acknowledgements(link, frame.len());
+    /// Passes each message that `frame` completes to `deliver`. An invalid frame fails the connection.
+    pub fn receive_frame(
+        &mut self,
+        connection: ConnectionId,
+        frame: &[u8],
+        mut deliver: impl FnMut(Message),
+    ) {
+        self.charge_acknowledgements(connection, frame.len());
         let mut messages = Vec::new();
-        let result = self.read_frame(link, frame, |message| messages.push(message));
+        let result = self.read_frame(connection, frame, |message| messages.push(message));
         messages
             .into_iter()
-            .filter_map(|message| self.admit_message(link, message))
+            .filter_map(|message| self.admit_message(connection, message))
             .for_each(&mut deliver);
         if let Err(error) = result {
-            self.fail_link(link, error);
+            self.fail_connection(connection, error);
         }
         let limit = self.limits.max_reassembly_length;
         while self.reassembly_length > limit {
-            let largest = self.links.iter().max_by_key(|(_, state)| {
+            let largest = self.connections.iter().max_by_key(|(_, state)| {
                 let length = state.get_reassembly_length();
                 (length > 0 && state.untrusted_queued_length.is_some(), length)
             });
-            let (&link, _) = largest.expect("reassembly_length is a sum over the links");
-            self.fail_link(link, LinkError::ReassemblyLimit { limit });
+            let (&connection, _) =
+                largest.expect("reassembly_length is a sum over the connections");
+            self.fail_connection(connection, ConnectionError::ReassemblyLimit { limit });
         }
     }
 
     /// The part of [`Self::receive_frame`] that charges the egress for `length` received bytes.
-    pub fn charge_acknowledgements(&mut self, link: LinkId, length: usize) {
-        if self.is_data_channel(link) {
+    pub fn charge_acknowledgements(&mut self, connection: ConnectionId, length: usize) {
+        if self.is_data_channel(connection) {
             let wire_length = length / EgressRate::BYTES_PER_ACKNOWLEDGEMENT_BYTE;
             self.sent_wire_bytes += wire_length as u64;
             self.pacer.iter_mut().for_each(|pacer| pacer.charge(Priority::Control, wire_length));
@@ -251,28 +266,30 @@ impl<F: Frame> Multiplexer<F> {
 
     /// The part of [`Self::receive_frame`] that enforces [`Limits::busy_queued_length`], because a
     /// node cannot see its queues. Returns `message` unless it is refused.
-    pub fn admit_message(&mut self, link: LinkId, message: Message) -> Option<Message> {
+    pub fn admit_message(&mut self, connection: ConnectionId, message: Message) -> Option<Message> {
         match message {
             Message::Transfer(TransferMessage::Read(read))
                 if self.untrusted_queued_length >= self.limits.busy_queued_length
-                    && self.is_data_channel(link) =>
+                    && self.is_data_channel(connection) =>
             {
                 let refusal =
                     TransferMessage::Refuse { request: read.request, reason: RefusalReason::Busy };
-                self.send(link, Priority::Control, refusal.into());
+                self.send(connection, Priority::Control, refusal.into());
                 None
             }
             message => Some(message),
         }
     }
 
-    fn is_data_channel(&self, link: LinkId) -> bool {
-        self.links.get(&link).is_some_and(|state| state.kind == LinkKind::DataChannel)
+    fn is_data_channel(&self, connection: ConnectionId) -> bool {
+        self.connections
+            .get(&connection)
+            .is_some_and(|state| state.kind == ConnectionKind::DataChannel)
     }
 
     pub fn poll_transmit(&mut self, now: Timestamp) -> Option<Transmit<F>> {
-        if let Some(link) = self.closed_links.pop_front() {
-            return Some(Transmit::Close { link });
+        if let Some(connection) = self.closed_connections.pop_front() {
+            return Some(Transmit::Close { connection });
         }
         if let Some(pacer) = &mut self.pacer {
             pacer.refill(now);
@@ -282,24 +299,24 @@ impl<F: Frame> Multiplexer<F> {
                 break;
             }
             if self.saturation.take_websocket_turn()
-                && let Some((priority, link)) = self.find_waiting_websocket()
-                && let Some(frame) = self.create_frame(now, link, priority)
+                && let Some((priority, connection)) = self.find_waiting_websocket()
+                && let Some(frame) = self.create_frame(now, connection, priority)
             {
-                return Some(Transmit::Frame { link, frame });
+                return Some(Transmit::Frame { connection, frame });
             }
-            while let Some(link) = self.schedules[priority as usize].pop_front() {
-                let Some(state) = self.links.get_mut(&link) else { continue };
+            while let Some(connection) = self.schedules[priority as usize].pop_front() {
+                let Some(state) = self.connections.get_mut(&connection) else { continue };
                 state.is_scheduled[priority as usize] = false;
-                if let Some(frame) = self.create_frame(now, link, priority) {
-                    return Some(Transmit::Frame { link, frame });
+                if let Some(frame) = self.create_frame(now, connection, priority) {
+                    return Some(Transmit::Frame { connection, frame });
                 }
             }
         }
         None
     }
 
-    /// Returns a link that the multiplexer has removed because of an error. The driver closes it.
-    pub fn poll_failure(&mut self) -> Option<(LinkId, LinkError)> {
+    /// Returns a connection that the multiplexer has removed because of an error. The driver closes it.
+    pub fn poll_failure(&mut self) -> Option<(ConnectionId, ConnectionError)> {
         self.failures.pop_front()
     }
 
@@ -310,27 +327,32 @@ impl<F: Frame> Multiplexer<F> {
     }
 
     /// Returns the writable WebSocket that has the unsent message of the highest priority.
-    fn find_waiting_websocket(&self) -> Option<(Priority, LinkId)> {
+    fn find_waiting_websocket(&self) -> Option<(Priority, ConnectionId)> {
         let websockets = self
-            .links
+            .connections
             .iter()
-            .filter(|(_, state)| state.kind == LinkKind::WebSocket && state.is_writable);
-        let waiting = websockets.filter_map(|(&link, state)| {
+            .filter(|(_, state)| state.kind == ConnectionKind::WebSocket && state.is_writable);
+        let waiting = websockets.filter_map(|(&connection, state)| {
             let index = state.fragmenters.iter().position(|fragmenter| !fragmenter.is_empty())?;
-            Some((Priority::ALL[index], link))
+            Some((Priority::ALL[index], connection))
         });
         waiting.min()
     }
 
-    fn create_frame(&mut self, now: Timestamp, link: LinkId, priority: Priority) -> Option<F> {
-        let state = self.links.get_mut(&link)?;
+    fn create_frame(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        priority: Priority,
+    ) -> Option<F> {
+        let state = self.connections.get_mut(&connection)?;
         let fragmenter = &mut state.fragmenters[priority as usize];
         if !state.is_writable || fragmenter.is_empty() {
             return None;
         }
         let counters = match state.kind {
-            LinkKind::WebSocket => &mut self.traffic.websocket_sent,
-            LinkKind::DataChannel => &mut self.traffic.channel_sent,
+            ConnectionKind::WebSocket => &mut self.traffic.websocket_sent,
+            ConnectionKind::DataChannel => &mut self.traffic.channel_sent,
         };
         let frame = fragmenter.create_frame(priority, MAX_FRAME_LENGTH, counters);
         let wire_length = state.kind.estimate_wire_length(frame.get_length());
@@ -338,26 +360,32 @@ impl<F: Frame> Multiplexer<F> {
         if let Some(pacer) = &mut self.pacer {
             pacer.charge(priority, wire_length);
         }
-        if state.kind == LinkKind::DataChannel {
+        if state.kind == ConnectionKind::DataChannel {
             self.saturation.record_channel_frame(now, priority);
         }
         let is_finished = state.is_closing && fragmenter.is_empty();
         state.recount_queues(&mut self.untrusted_queued_length);
         if is_finished {
-            self.finish_closing(link);
+            self.finish_closing(connection);
         } else {
-            schedule_link(&mut self.schedules, link, state, self.has_untrusted_links);
+            schedule_connection(
+                &mut self.schedules,
+                connection,
+                state,
+                self.has_untrusted_connections,
+            );
         }
         Some(frame)
     }
 
     fn read_frame(
         &mut self,
-        link: LinkId,
+        connection: ConnectionId,
         frame: &[u8],
         mut deliver: impl FnMut(Message),
-    ) -> Result<(), LinkError> {
-        let Some(state) = self.links.get_mut(&link).filter(|state| !state.is_closing) else {
+    ) -> Result<(), ConnectionError> {
+        let Some(state) = self.connections.get_mut(&connection).filter(|state| !state.is_closing)
+        else {
             return Ok(());
         };
         let mut limit = self.limits.get_max_message_length(state.kind);
@@ -365,8 +393,8 @@ impl<F: Frame> Multiplexer<F> {
             limit = limit.min(self.limits.max_channel_message_length);
         }
         let counters = match state.kind {
-            LinkKind::WebSocket => &mut self.traffic.websocket_received,
-            LinkKind::DataChannel => &mut self.traffic.channel_received,
+            ConnectionKind::WebSocket => &mut self.traffic.websocket_received,
+            ConnectionKind::DataChannel => &mut self.traffic.channel_received,
         };
         let (priority, mut stream) = parse_frame(frame)?;
         let reassembler = &mut state.reassemblers[priority as usize];
@@ -389,32 +417,32 @@ impl<F: Frame> Multiplexer<F> {
         Ok(())
     }
 
-    fn finish_closing(&mut self, link: LinkId) {
-        self.remove_link(link);
-        self.closed_links.push_back(link);
+    fn finish_closing(&mut self, connection: ConnectionId) {
+        self.remove_connection(connection);
+        self.closed_connections.push_back(connection);
     }
 
-    fn fail_link(&mut self, link: LinkId, error: LinkError) {
-        self.remove_link(link);
-        self.failures.push_back((link, error));
+    fn fail_connection(&mut self, connection: ConnectionId, error: ConnectionError) {
+        self.remove_connection(connection);
+        self.failures.push_back((connection, error));
     }
 }
 
-fn schedule_link<F: Frame>(
-    schedules: &mut [VecDeque<LinkId>; PRIORITY_COUNT],
-    link: LinkId,
-    state: &mut Link<F>,
-    has_untrusted_links: bool,
+fn schedule_connection<F: Frame>(
+    schedules: &mut [VecDeque<ConnectionId>; PRIORITY_COUNT],
+    connection: ConnectionId,
+    state: &mut Connection<F>,
+    has_untrusted_connections: bool,
 ) {
     // A router's heartbeat must not wait for a message to each of thousands of sessions.
-    let is_preferred = has_untrusted_links && state.untrusted_queued_length.is_none();
+    let is_preferred = has_untrusted_connections && state.untrusted_queued_length.is_none();
     for (index, schedule) in schedules.iter_mut().enumerate() {
         if state.is_writable && !state.is_scheduled[index] && !state.fragmenters[index].is_empty() {
             state.is_scheduled[index] = true;
             if is_preferred && index == Priority::Control as usize {
-                schedule.push_front(link);
+                schedule.push_front(connection);
             } else {
-                schedule.push_back(link);
+                schedule.push_back(connection);
             }
         }
     }

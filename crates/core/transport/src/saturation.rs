@@ -1,4 +1,4 @@
-//! Keeps data channels from starving a peer's links to its routers.
+//! Keeps data channels from starving a peer's connections to its routers.
 //!
 //! Any ticket holder can open dozens of channels to a tab and read at the highest priority. Once
 //! channels have been sending for longer than a seek takes, every second frame is offered to the

@@ -15,7 +15,7 @@ const CANDIDATE_TYPES: [(CandidateKind, &str, u32); 3] = [
 ];
 
 impl Description {
-    /// Reads a browser's local description. Candidates that links cannot use (TCP) are omitted.
+    /// Reads a browser's local description. Candidates that connections cannot use (TCP) are omitted.
     pub fn from_sdp(sdp: &str) -> Result<Self, DescriptionError> {
         let mut candidates = Vec::new();
         for candidate in list_attributes(sdp, "candidate").filter_map(parse_candidate) {

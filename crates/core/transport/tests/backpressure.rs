@@ -2,20 +2,22 @@
 
 use blindcast_format::{PackId, PackRef, PackSerial};
 use blindcast_protocol::{
-    LinkId, Message, Priority, RequestId, Timestamp,
+    ConnectionId, Message, Priority, RequestId, Timestamp,
     storage::TabMessage,
     transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
 };
-use blindcast_transport::{Limits, LinkKind, Multiplexer, Transmit};
+use blindcast_transport::{ConnectionKind, Limits, Multiplexer, Transmit};
 
-const SESSION: LinkId = LinkId(1);
-const CHANNEL: LinkId = LinkId(2);
+const SESSION: ConnectionId = ConnectionId(1);
+const CHANNEL: ConnectionId = ConnectionId(2);
 
 fn create_multiplexer() -> Multiplexer {
     let mut multiplexer = Multiplexer::new(Limits { busy_queued_length: 10, ..Limits::default() });
-    for (link, kind) in [(SESSION, LinkKind::WebSocket), (CHANNEL, LinkKind::DataChannel)] {
-        multiplexer.add_link(link, kind);
-        multiplexer.set_writable(link, true);
+    for (connection, kind) in
+        [(SESSION, ConnectionKind::WebSocket), (CHANNEL, ConnectionKind::DataChannel)]
+    {
+        multiplexer.add_connection(connection, kind);
+        multiplexer.set_writable(connection, true);
     }
     multiplexer
 }
@@ -23,13 +25,13 @@ fn create_multiplexer() -> Multiplexer {
 /// Returns the messages that `receiver` delivers.
 fn transfer_frames(sender: &mut Multiplexer, receiver: &mut Multiplexer) -> Vec<Message> {
     let mut messages = Vec::new();
-    while let Some(Transmit::Frame { link, frame }) = sender.poll_transmit(Timestamp(0)) {
-        receiver.receive_frame(link, &frame, |message| messages.push(message));
+    while let Some(Transmit::Frame { connection, frame }) = sender.poll_transmit(Timestamp(0)) {
+        receiver.receive_frame(connection, &frame, |message| messages.push(message));
     }
     messages
 }
 
-fn is_read_delivered(tab: &mut Multiplexer, link: LinkId) -> bool {
+fn is_read_delivered(tab: &mut Multiplexer, connection: ConnectionId) -> bool {
     let pack = PackRef { serial: PackSerial(0), id: PackId([0; 32]), length: 1 };
     let (slices, origin) = (vec![pack.get_all_blocks()], ReadOrigin::Store);
     let read = Read {
@@ -41,7 +43,7 @@ fn is_read_delivered(tab: &mut Multiplexer, link: LinkId) -> bool {
         capability: None,
     };
     let mut reader = create_multiplexer();
-    reader.send(link, Priority::Control, TransferMessage::Read(Box::new(read)).into());
+    reader.send(connection, Priority::Control, TransferMessage::Read(Box::new(read)).into());
     !transfer_frames(&mut reader, tab).is_empty()
 }
 

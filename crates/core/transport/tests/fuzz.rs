@@ -11,7 +11,7 @@ use blindcast_protocol::{Message, Priority, signal::SessionDescription};
 use blindcast_transport::{Description, Limits};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use support::{
-    BROWSER_SDP, LINKS, START, create_data, create_multiplexer, create_ping, drain_frames,
+    BROWSER_SDP, CONNECTIONS, START, create_data, create_multiplexer, create_ping, drain_frames,
 };
 
 const MAX_INPUT_LENGTH: usize = 4096;
@@ -77,18 +77,18 @@ fn decoded_message_has_a_stable_encoding() {
 }
 
 #[test]
-fn invalid_frame_fails_its_own_link_only() {
+fn invalid_frame_fails_its_own_connection_only() {
     let mut sender = create_multiplexer(Limits::default());
-    sender.send(LINKS[0], Priority::Control, create_ping());
-    sender.send(LINKS[0], Priority::Seek, create_data(1, 50));
-    sender.send(LINKS[0], Priority::Seek, create_data(2, 50));
+    sender.send(CONNECTIONS[0], Priority::Control, create_ping());
+    sender.send(CONNECTIONS[0], Priority::Seek, create_data(1, 50));
+    sender.send(CONNECTIONS[0], Priority::Seek, create_data(2, 50));
     let corpus: Vec<_> = drain_frames(&mut sender, START).into_iter().map(|(_, f)| f).collect();
     let valid_frame = corpus[0].clone();
     let shapes = run_fuzzer(corpus, |input| {
         let mut receiver = create_multiplexer(Limits::default());
-        (0..3).for_each(|_| receiver.receive_frame(LINKS[0], input, drop));
+        (0..3).for_each(|_| receiver.receive_frame(CONNECTIONS[0], input, drop));
         let mut delivered_count = 0;
-        receiver.receive_frame(LINKS[1], &valid_frame, |_| delivered_count += 1);
+        receiver.receive_frame(CONNECTIONS[1], &valid_frame, |_| delivered_count += 1);
         assert_eq!(delivered_count, 1, "input {input:?}");
         get_shape(&receiver.poll_failure())
     });

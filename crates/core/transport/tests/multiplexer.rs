@@ -4,38 +4,40 @@ mod support;
 
 use std::time::Duration;
 
-use blindcast_protocol::{EgressRate, LinkId, Priority, RequestId, Timestamp};
+use blindcast_protocol::{ConnectionId, EgressRate, Priority, RequestId, Timestamp};
 use blindcast_transport::{
-    FrameError, Limits, LinkError, LinkKind, MAX_FRAME_LENGTH, Multiplexer, Transmit,
+    ConnectionError, ConnectionKind, FrameError, Limits, MAX_FRAME_LENGTH, Multiplexer, Transmit,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use support::{LINKS, START, create_data, create_multiplexer, create_ping, drain_frames};
+use support::{CONNECTIONS, START, create_data, create_multiplexer, create_ping, drain_frames};
 
-/// Returns the link and the encoding of each message that `frames` complete.
-fn receive_all(frames: &[(LinkId, Vec<u8>)]) -> Vec<(LinkId, Vec<u8>)> {
+/// Returns the connection and the encoding of each message that `frames` complete.
+fn receive_all(frames: &[(ConnectionId, Vec<u8>)]) -> Vec<(ConnectionId, Vec<u8>)> {
     let (mut receiver, mut messages) = (create_multiplexer(Limits::default()), Vec::new());
-    for (link, frame) in frames {
-        receiver.receive_frame(*link, frame, |message| messages.push((*link, message.encode())));
+    for (connection, frame) in frames {
+        receiver.receive_frame(*connection, frame, |message| {
+            messages.push((*connection, message.encode()))
+        });
     }
     assert!(receiver.poll_failure().is_none());
     messages
 }
 
-fn poll_frame(multiplexer: &mut Multiplexer) -> (LinkId, Vec<u8>) {
+fn poll_frame(multiplexer: &mut Multiplexer) -> (ConnectionId, Vec<u8>) {
     match multiplexer.poll_transmit(START) {
-        Some(Transmit::Frame { link, frame }) => (link, frame),
+        Some(Transmit::Frame { connection, frame }) => (connection, frame),
         other => panic!("expected a frame, actual {other:?}"),
     }
 }
 
 #[test]
-fn keeps_order_within_each_link_and_priority() {
+fn keeps_order_within_each_connection_and_priority() {
     for seed in 0..50 {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut sender = create_multiplexer(Limits::default());
         let (mut sent, mut frames) = (Vec::new(), Vec::new());
         for request in 0..200 {
-            let link = LINKS[rng.random_range(0..LINKS.len())];
+            let connection = CONNECTIONS[rng.random_range(0..CONNECTIONS.len())];
             let priority = Priority::ALL[rng.random_range(0..Priority::ALL.len())];
             let length = match rng.random_range(0..3) {
                 0 => rng.random_range(0..100),
@@ -43,18 +45,18 @@ fn keeps_order_within_each_link_and_priority() {
                 _ => rng.random_range(0..4 * MAX_FRAME_LENGTH),
             };
             let message = create_data(request, length);
-            sent.push((link, priority, message.encode()));
-            sender.send(link, priority, message);
-            sender.set_writable(link, rng.random_bool(0.7));
-            if let Some(Transmit::Frame { link, frame }) = sender.poll_transmit(START) {
-                frames.push((link, frame));
+            sent.push((connection, priority, message.encode()));
+            sender.send(connection, priority, message);
+            sender.set_writable(connection, rng.random_bool(0.7));
+            if let Some(Transmit::Frame { connection, frame }) = sender.poll_transmit(START) {
+                frames.push((connection, frame));
             }
         }
-        LINKS.into_iter().for_each(|link| sender.set_writable(link, true));
+        CONNECTIONS.into_iter().for_each(|connection| sender.set_writable(connection, true));
         frames.extend(drain_frames(&mut sender, START));
-        for (link, bytes) in receive_all(&frames) {
+        for (connection, bytes) in receive_all(&frames) {
             let priority = sent.iter().find(|entry| entry.2 == bytes).expect("a sent message").1;
-            let oldest = sent.iter().position(|entry| (entry.0, entry.1) == (link, priority));
+            let oldest = sent.iter().position(|entry| (entry.0, entry.1) == (connection, priority));
             assert!(sent.remove(oldest.unwrap()).2 == bytes, "seed {seed}");
         }
         assert!(sent.is_empty(), "seed {seed}");
@@ -64,29 +66,31 @@ fn keeps_order_within_each_link_and_priority() {
 #[test]
 fn higher_priority_interrupts_a_started_message() {
     let mut sender = create_multiplexer(Limits::default());
-    sender.send(LINKS[0], Priority::Bulk, create_data(1, 100_000));
+    sender.send(CONNECTIONS[0], Priority::Bulk, create_data(1, 100_000));
     let mut frames = vec![poll_frame(&mut sender)];
-    sender.send(LINKS[0], Priority::Control, create_ping());
+    sender.send(CONNECTIONS[0], Priority::Control, create_ping());
     frames.push(poll_frame(&mut sender));
-    assert_eq!(receive_all(&frames), [(LINKS[0], create_ping().encode())]);
+    assert_eq!(receive_all(&frames), [(CONNECTIONS[0], create_ping().encode())]);
 }
 
 #[test]
-fn links_of_one_priority_alternate_and_full_links_wait() {
+fn connections_of_one_priority_alternate_and_full_connections_wait() {
     let mut sender = create_multiplexer(Limits::default());
-    LINKS.into_iter().for_each(|link| sender.send(link, Priority::Seek, create_data(1, 20_000)));
-    sender.set_writable(LINKS[1], false);
-    let links: Vec<_> =
-        drain_frames(&mut sender, START).into_iter().map(|(link, _)| link).collect();
-    assert_eq!(links, [LINKS[0], LINKS[2], LINKS[0], LINKS[2]]);
-    sender.set_writable(LINKS[1], true);
+    CONNECTIONS
+        .into_iter()
+        .for_each(|connection| sender.send(connection, Priority::Seek, create_data(1, 20_000)));
+    sender.set_writable(CONNECTIONS[1], false);
+    let connections: Vec<_> =
+        drain_frames(&mut sender, START).into_iter().map(|(connection, _)| connection).collect();
+    assert_eq!(connections, [CONNECTIONS[0], CONNECTIONS[2], CONNECTIONS[0], CONNECTIONS[2]]);
+    sender.set_writable(CONNECTIONS[1], true);
     assert_eq!(receive_all(&drain_frames(&mut sender, START)).len(), 1);
 }
 
 #[test]
 fn coalesces_small_messages() {
     let mut sender = create_multiplexer(Limits::default());
-    (0..100).for_each(|_| sender.send(LINKS[0], Priority::Control, create_ping()));
+    (0..100).for_each(|_| sender.send(CONNECTIONS[0], Priority::Control, create_ping()));
     let frames = drain_frames(&mut sender, START);
     assert_eq!((frames.len(), receive_all(&frames).len()), (1, 100));
     assert_eq!(sender.get_traffic().channel_sent.control_message_count, 100);
@@ -96,12 +100,12 @@ fn coalesces_small_messages() {
 fn discard_spares_started_messages_and_other_requests() {
     let mut sender = create_multiplexer(Limits::default());
     for request in [1, 1, 2, 1] {
-        sender.send(LINKS[0], Priority::Seek, create_data(request, 20_000));
+        sender.send(CONNECTIONS[0], Priority::Seek, create_data(request, 20_000));
     }
     let mut frames = vec![poll_frame(&mut sender)];
-    sender.discard(LINKS[0], RequestId(1));
+    sender.discard(CONNECTIONS[0], RequestId(1));
     frames.extend(drain_frames(&mut sender, START));
-    let expected = [1, 2].map(|request| (LINKS[0], create_data(request, 20_000).encode()));
+    let expected = [1, 2].map(|request| (CONNECTIONS[0], create_data(request, 20_000).encode()));
     assert!(receive_all(&frames) == expected);
     assert_eq!(sender.get_traffic().channel_sent.payload_bytes[Priority::Seek as usize], 40_000);
 }
@@ -109,11 +113,11 @@ fn discard_spares_started_messages_and_other_requests() {
 #[test]
 fn close_sends_only_control_messages() {
     let mut sender = create_multiplexer(Limits::default());
-    sender.send(LINKS[0], Priority::Seek, create_data(1, 10));
-    sender.send(LINKS[0], Priority::Control, create_ping());
-    sender.close_link(LINKS[0]);
-    assert_eq!(receive_all(&[poll_frame(&mut sender)]), [(LINKS[0], create_ping().encode())]);
-    assert_eq!(sender.poll_transmit(START), Some(Transmit::Close { link: LINKS[0] }));
+    sender.send(CONNECTIONS[0], Priority::Seek, create_data(1, 10));
+    sender.send(CONNECTIONS[0], Priority::Control, create_ping());
+    sender.close_connection(CONNECTIONS[0]);
+    assert_eq!(receive_all(&[poll_frame(&mut sender)]), [(CONNECTIONS[0], create_ping().encode())]);
+    assert_eq!(sender.poll_transmit(START), Some(Transmit::Close { connection: CONNECTIONS[0] }));
     assert_eq!(sender.poll_transmit(START), None);
 }
 
@@ -121,11 +125,11 @@ fn close_sends_only_control_messages() {
 fn pacing_keeps_the_rate_and_charges_unpaced_traffic() {
     let mut sender = create_multiplexer(Limits::default());
     sender.set_egress_rate(START, create_rate(EgressRate::UNLIMITED_LEAD));
-    sender.send(LINKS[0], Priority::Bulk, create_data(1, 800_000));
-    sender.send(LINKS[1], Priority::Seek, create_data(2, 200_000));
+    sender.send(CONNECTIONS[0], Priority::Bulk, create_data(1, 800_000));
+    sender.send(CONNECTIONS[1], Priority::Seek, create_data(2, 200_000));
     let mut frames = drain_frames(&mut sender, START);
     assert_eq!(receive_all(&frames).len(), 1);
-    assert!(frames.iter().all(|(link, _)| *link == LINKS[1]));
+    assert!(frames.iter().all(|(connection, _)| *connection == CONNECTIONS[1]));
     let mut now = START;
     while let Some(deadline) = sender.poll_timeout() {
         assert!(deadline > now);
@@ -133,7 +137,8 @@ fn pacing_keeps_the_rate_and_charges_unpaced_traffic() {
         frames.extend(drain_frames(&mut sender, now));
     }
     frames.pop();
-    let get_wire_length = |frame: &[u8]| LinkKind::DataChannel.estimate_wire_length(frame.len());
+    let get_wire_length =
+        |frame: &[u8]| ConnectionKind::DataChannel.estimate_wire_length(frame.len());
     let wire_length: usize = frames.iter().map(|(_, frame)| get_wire_length(frame)).sum();
     assert!((now - START).abs_diff(Duration::from_micros(wire_length as u64)).as_micros() < 100);
 }
@@ -153,7 +158,7 @@ fn only_repair_waits_for_the_rate_of_repair() {
             let mut sender = create_multiplexer(Limits::default());
             let rate = EgressRate { repair_bytes_per_s: 200_000, ..create_rate(Duration::ZERO) };
             sender.set_egress_rate(START, rate);
-            sender.send(LINKS[0], priority, create_data(1, 2_000_000));
+            sender.send(CONNECTIONS[0], priority, create_data(1, 2_000_000));
             let times = (0..1000).map(|elapsed_ms| START + Duration::from_millis(elapsed_ms));
             times.map(|now| drain_frames(&mut sender, now).len()).sum::<usize>()
         });
@@ -164,7 +169,7 @@ fn only_repair_waits_for_the_rate_of_repair() {
 fn seek_runs_ahead_of_the_rate_by_its_lead_only() {
     let mut sender = create_multiplexer(Limits::default());
     sender.set_egress_rate(START, create_rate(Duration::from_millis(40)));
-    sender.send(LINKS[0], Priority::Seek, create_data(1, 800_000));
+    sender.send(CONNECTIONS[0], Priority::Seek, create_data(1, 800_000));
     // A frame costs 15.6 ms, so the third starts within the lead.
     assert_eq!(drain_frames(&mut sender, START).len(), 3);
     let deadline = sender.poll_timeout().unwrap();
@@ -175,13 +180,13 @@ fn seek_runs_ahead_of_the_rate_by_its_lead_only() {
 #[test]
 fn acknowledgements_of_received_frames_delay_paced_messages() {
     let mut remote = create_multiplexer(Limits::default());
-    remote.send(LINKS[0], Priority::Bulk, create_data(1, 1_200_000));
+    remote.send(CONNECTIONS[0], Priority::Bulk, create_data(1, 1_200_000));
     let mut node = create_multiplexer(Limits::default());
     node.set_egress_rate(START, create_rate(Duration::ZERO));
-    for (link, frame) in drain_frames(&mut remote, START) {
-        node.receive_frame(link, &frame, drop);
+    for (connection, frame) in drain_frames(&mut remote, START) {
+        node.receive_frame(connection, &frame, drop);
     }
-    node.send(LINKS[1], Priority::Bulk, create_data(2, 1000));
+    node.send(CONNECTIONS[1], Priority::Bulk, create_data(2, 1000));
     assert!(drain_frames(&mut node, START).is_empty());
     let delay = node.poll_timeout().unwrap() - START;
     assert!(delay.abs_diff(Duration::from_millis(50)) < Duration::from_millis(2), "{delay:?}");
@@ -191,7 +196,7 @@ fn acknowledgements_of_received_frames_delay_paced_messages() {
 fn idle_time_and_rate_changes_grant_no_burst() {
     let mut sender = create_multiplexer(Limits::default());
     sender.set_egress_rate(Timestamp(0), EgressRate::limit_all(1_000_000));
-    sender.send(LINKS[0], Priority::Seek, create_data(1, 800_000));
+    sender.send(CONNECTIONS[0], Priority::Seek, create_data(1, 800_000));
     assert_eq!(drain_frames(&mut sender, START).len(), 1);
     sender.set_egress_rate(START, EgressRate::limit_all(1_100_000));
     assert_eq!(drain_frames(&mut sender, START).len(), 0);
@@ -200,30 +205,33 @@ fn idle_time_and_rate_changes_grant_no_burst() {
 #[test]
 fn refuses_oversized_message_at_its_first_frame() {
     let mut sender = create_multiplexer(Limits::default());
-    sender.send(LINKS[0], Priority::Seek, create_data(1, 4 << 20));
+    sender.send(CONNECTIONS[0], Priority::Seek, create_data(1, 4 << 20));
     let mut receiver = create_multiplexer(Limits::default());
-    receiver.receive_frame(LINKS[0], &poll_frame(&mut sender).1, |_| panic!("delivered"));
+    receiver.receive_frame(CONNECTIONS[0], &poll_frame(&mut sender).1, |_| panic!("delivered"));
     let (_, error) = receiver.poll_failure().unwrap();
-    assert!(matches!(error, LinkError::Frame(FrameError::MessageTooLong { .. })), "{error}");
+    assert!(matches!(error, ConnectionError::Frame(FrameError::MessageTooLong { .. })), "{error}");
 }
 
 #[test]
-fn reassembly_limit_fails_the_largest_link_only() {
+fn reassembly_limit_fails_the_largest_connection_only() {
     let mut sender = create_multiplexer(Limits::default());
-    sender.send(LINKS[0], Priority::Seek, create_data(1, 2_000_000));
-    sender.send(LINKS[1], Priority::Seek, create_data(2, 300_000));
+    sender.send(CONNECTIONS[0], Priority::Seek, create_data(1, 2_000_000));
+    sender.send(CONNECTIONS[1], Priority::Seek, create_data(2, 300_000));
     let limits = Limits { max_reassembly_length: 600_000, ..Limits::default() };
-    let (mut receiver, mut delivered_links) = (create_multiplexer(limits), Vec::new());
-    for (link, frame) in drain_frames(&mut sender, START) {
-        receiver.receive_frame(link, &frame, |_| delivered_links.push(link));
+    let (mut receiver, mut delivered_connections) = (create_multiplexer(limits), Vec::new());
+    for (connection, frame) in drain_frames(&mut sender, START) {
+        receiver.receive_frame(connection, &frame, |_| delivered_connections.push(connection));
     }
-    assert_eq!(delivered_links, [LINKS[1]]);
-    let (link, error) = receiver.poll_failure().unwrap();
-    assert!(link == LINKS[0] && matches!(error, LinkError::ReassemblyLimit { .. }), "{error}");
+    assert_eq!(delivered_connections, [CONNECTIONS[1]]);
+    let (connection, error) = receiver.poll_failure().unwrap();
+    assert!(
+        connection == CONNECTIONS[0] && matches!(error, ConnectionError::ReassemblyLimit { .. }),
+        "{error}"
+    );
 }
 
 #[test]
-fn link_that_never_drains_fails_at_the_queue_limit() {
+fn connection_that_never_drains_fails_at_the_queue_limit() {
     let limits = Limits {
         max_queued_payload_length: 1000,
         max_channel_message_length: 1000,
@@ -231,10 +239,13 @@ fn link_that_never_drains_fails_at_the_queue_limit() {
     };
     for message in [create_data(1, 10), create_ping()] {
         let mut sender = create_multiplexer(limits);
-        (0..100).for_each(|_| sender.send(LINKS[0], Priority::Seek, message.clone()));
+        (0..100).for_each(|_| sender.send(CONNECTIONS[0], Priority::Seek, message.clone()));
         assert!(sender.poll_failure().is_none());
-        (0..1000).for_each(|_| sender.send(LINKS[0], Priority::Seek, message.clone()));
-        assert!(matches!(sender.poll_failure(), Some((_, LinkError::QueueLimit { limit: 1000 }))));
+        (0..1000).for_each(|_| sender.send(CONNECTIONS[0], Priority::Seek, message.clone()));
+        assert!(matches!(
+            sender.poll_failure(),
+            Some((_, ConnectionError::QueueLimit { limit: 1000 }))
+        ));
         assert_eq!(sender.poll_transmit(START), None);
     }
 }
@@ -242,55 +253,64 @@ fn link_that_never_drains_fails_at_the_queue_limit() {
 #[test]
 fn untrusted_websocket_has_the_message_limit_of_a_peer() {
     let mut sender = create_multiplexer(Limits::default());
-    sender.send(LINKS[0], Priority::Seek, create_data(1, 4 << 20));
+    sender.send(CONNECTIONS[0], Priority::Seek, create_data(1, 4 << 20));
     let (_, frame) = poll_frame(&mut sender);
     let mut receiver = Multiplexer::new(Limits::default());
-    LINKS.iter().for_each(|link| receiver.add_link(*link, LinkKind::WebSocket));
-    receiver.set_trusted(LINKS[1], false);
-    LINKS.iter().for_each(|link| receiver.receive_frame(*link, &frame, |_| panic!("delivered")));
-    assert_eq!(receiver.poll_failure().map(|(link, _)| link), Some(LINKS[1]));
+    CONNECTIONS
+        .iter()
+        .for_each(|connection| receiver.add_connection(*connection, ConnectionKind::WebSocket));
+    receiver.set_trusted(CONNECTIONS[1], false);
+    CONNECTIONS.iter().for_each(|connection| {
+        receiver.receive_frame(*connection, &frame, |_| panic!("delivered"))
+    });
+    assert_eq!(receiver.poll_failure().map(|(connection, _)| connection), Some(CONNECTIONS[1]));
     assert!(receiver.poll_failure().is_none());
 }
 
 #[test]
-fn queues_of_untrusted_links_share_a_limit() {
+fn queues_of_untrusted_connections_share_a_limit() {
     let mut sender =
         create_multiplexer(Limits { max_untrusted_queued_length: 1000, ..Limits::default() });
-    sender.set_trusted(LINKS[0], true);
+    sender.set_trusted(CONNECTIONS[0], true);
     for _ in 0..2 {
         drain_frames(&mut sender, START);
-        sender.send(LINKS[0], Priority::Seek, create_data(1, 5000));
-        sender.send(LINKS[1], Priority::Seek, create_data(2, 700));
-        sender.send(LINKS[2], Priority::Seek, create_data(3, 200));
+        sender.send(CONNECTIONS[0], Priority::Seek, create_data(1, 5000));
+        sender.send(CONNECTIONS[1], Priority::Seek, create_data(2, 700));
+        sender.send(CONNECTIONS[2], Priority::Seek, create_data(3, 200));
         assert!(sender.poll_failure().is_none());
     }
-    sender.send(LINKS[2], Priority::Seek, create_data(4, 200));
-    assert_eq!(sender.poll_failure().map(|(link, _)| link), Some(LINKS[1]));
+    sender.send(CONNECTIONS[2], Priority::Seek, create_data(4, 200));
+    assert_eq!(sender.poll_failure().map(|(connection, _)| connection), Some(CONNECTIONS[1]));
     assert!(sender.poll_failure().is_none());
 }
 
 #[test]
-fn control_messages_of_trusted_links_precede_those_of_untrusted_ones() {
+fn control_messages_of_trusted_connections_precede_those_of_untrusted_ones() {
     let mut sender = create_multiplexer(Limits::default());
-    sender.set_trusted(LINKS[2], true);
-    LINKS.iter().for_each(|link| sender.send(*link, Priority::Control, create_ping()));
-    let links: Vec<_> =
-        drain_frames(&mut sender, START).into_iter().map(|(link, _)| link).collect();
-    assert_eq!(links, [LINKS[2], LINKS[0], LINKS[1]]);
+    sender.set_trusted(CONNECTIONS[2], true);
+    CONNECTIONS
+        .iter()
+        .for_each(|connection| sender.send(*connection, Priority::Control, create_ping()));
+    let connections: Vec<_> =
+        drain_frames(&mut sender, START).into_iter().map(|(connection, _)| connection).collect();
+    assert_eq!(connections, [CONNECTIONS[2], CONNECTIONS[0], CONNECTIONS[1]]);
 }
 
 #[test]
 fn websocket_gets_every_second_frame_once_channels_have_sent_for_a_second() {
-    let (mut sender, websocket) = (create_multiplexer(Limits::default()), LinkId(9));
-    sender.add_link(websocket, LinkKind::WebSocket);
+    let (mut sender, websocket) = (create_multiplexer(Limits::default()), ConnectionId(9));
+    sender.add_connection(websocket, ConnectionKind::WebSocket);
     sender.set_writable(websocket, true);
     sender.set_egress_rate(START, EgressRate::limit_all(1_000_000));
-    LINKS.iter().for_each(|link| sender.send(*link, Priority::Fill, create_data(1, 1 << 20)));
+    CONNECTIONS
+        .iter()
+        .for_each(|connection| sender.send(*connection, Priority::Fill, create_data(1, 1 << 20)));
     sender.send(websocket, Priority::Playback, create_data(2, 1 << 20));
     let websocket_ratios = [0..1000, 1000..2000].map(|milliseconds| {
         let times = milliseconds.map(|elapsed_ms| START + Duration::from_millis(elapsed_ms));
         let frames: Vec<_> = times.flat_map(|now| drain_frames(&mut sender, now)).collect();
-        frames.iter().filter(|(link, _)| *link == websocket).count() as f64 / frames.len() as f64
+        frames.iter().filter(|(connection, _)| *connection == websocket).count() as f64
+            / frames.len() as f64
     });
     assert!(matches!(websocket_ratios, [0.0, 0.45..0.55]), "{websocket_ratios:?}");
 }

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use blindcast_protocol::{Input, LinkId, Message, Node, Output, Timestamp, time::WallTime};
+use blindcast_protocol::{ConnectionId, Input, Message, Node, Output, Timestamp, time::WallTime};
 use blindcast_testkit::{network::Internet, scenario::Direction};
 
 use crate::{
@@ -188,9 +188,10 @@ impl<A: Application> Host<A> {
                 interface.poll_input()
             });
             let Some(mut input) = input else { break };
-            let mut accepted_link = None;
-            if let Input::Received { link, message } = &mut input {
-                accepted_link = Some(*link).filter(|link| *link > LinkId::FIRST_ACCEPTED);
+            let mut accepted_connection = None;
+            if let Input::Received { connection, message } = &mut input {
+                accepted_connection = Some(*connection)
+                    .filter(|connection| *connection > ConnectionId::FIRST_ACCEPTED);
                 if self
                     .receive_interceptor
                     .as_mut()
@@ -202,8 +203,10 @@ impl<A: Application> Host<A> {
             trace_activity(context, &input);
             node.set_sent_bytes(interface.get_multiplexed_bytes());
             node.handle_input(context.now, input);
-            if let Some(link) = accepted_link.filter(|link| node.is_link_trusted(*link)) {
-                interface.trust_link(link);
+            if let Some(connection) =
+                accepted_connection.filter(|connection| node.is_connection_trusted(*connection))
+            {
+                interface.trust_connection(connection);
             }
         }
         if let Some(time) = node.poll_timeout() {
@@ -318,8 +321,8 @@ impl<A: Application> Host<A> {
         let now = context.now;
         match signal {
             Signal::Packet(packet) => process.interface.handle_packet(context, packet),
-            Signal::Deferred { incarnation, link, action } => {
-                process.interface.handle_deferred(context, incarnation, link, action)
+            Signal::Deferred { incarnation, connection, action } => {
+                process.interface.handle_deferred(context, incarnation, connection, action)
             }
             Signal::PacerTimer => {}
             Signal::NodeTimer => {

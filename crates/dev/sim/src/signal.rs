@@ -1,6 +1,6 @@
 //! Everything that can happen to an actor.
 
-use blindcast_protocol::{LinkId, Timestamp};
+use blindcast_protocol::{ConnectionId, Timestamp};
 use blindcast_testkit::scenario::Direction;
 
 use crate::{
@@ -23,7 +23,7 @@ pub(crate) enum Signal {
     Packet(Packet),
     Deferred {
         incarnation: u32,
-        link: LinkId,
+        connection: ConnectionId,
         action: Deferred,
     },
     Control(Control),

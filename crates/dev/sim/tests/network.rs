@@ -4,12 +4,12 @@ use std::{collections::VecDeque, time::Duration};
 
 use blindcast_format::{BlockRange, PackId, PackRef, PackSerial, Slice};
 use blindcast_protocol::{
-    EgressRate, Input, LinkId, Message, Node, Outbox, Output, Priority, RequestId, Timestamp,
+    ConnectionId, EgressRate, Input, Message, Node, Outbox, Output, Priority, RequestId, Timestamp,
     session::SessionMessage, transfer::TransferMessage,
 };
 use blindcast_sim::{AccessLink, Control, NodeHandle, World, WorldConfig};
 
-const LINK: LinkId = LinkId(1);
+const CONNECTION: ConnectionId = ConnectionId(1);
 const RTT: Duration = Duration::from_millis(40);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -31,7 +31,7 @@ impl Probe {
                 request: RequestId(request),
                 slice: Slice::model(&pack, blocks),
             };
-            self.outbox.send(LINK, priority, data);
+            self.outbox.send(CONNECTION, priority, data);
         }
     }
 }
@@ -85,10 +85,10 @@ impl Pair {
                 other => panic!("expected a description, actual {other:?}"),
             }
         };
-        let offer = describe(client, Output::CreateOffer { link: LINK });
-        let answer = describe(server, Output::AcceptOffer { link: LINK, offer });
+        let offer = describe(client, Output::CreateOffer { connection: CONNECTION });
+        let answer = describe(server, Output::AcceptOffer { connection: CONNECTION, offer });
         world.call(client, |probe, _| {
-            probe.outbox.push(Output::AcceptAnswer { link: LINK, answer })
+            probe.outbox.push(Output::AcceptAnswer { connection: CONNECTION, answer })
         });
         Self { world, client, server }
     }
@@ -97,7 +97,7 @@ impl Pair {
     fn measure_read(&mut self, kib: u32) -> f64 {
         let (start, block_count) = (self.world.get_time(), kib / 16);
         self.world.call(self.client, |probe, _| {
-            probe.outbox.send_control(LINK, SessionMessage::Ping { sequence: block_count })
+            probe.outbox.send_control(CONNECTION, SessionMessage::Ping { sequence: block_count })
         });
         let mut arrivals = Vec::new();
         let end = self.world.run_until(TIMEOUT, |world| {
@@ -172,7 +172,7 @@ fn higher_priority_overtakes_and_discard_spares_only_the_started_message() {
     pair.world.call(pair.server, |probe, _| {
         probe.send_blocks(Priority::Bulk, 2, 2);
         probe.send_blocks(Priority::Seek, 3, 2);
-        probe.outbox.push(Output::Discard { link: LINK, request: RequestId(1) });
+        probe.outbox.push(Output::Discard { connection: CONNECTION, request: RequestId(1) });
     });
     pair.world.run_for(TIMEOUT);
     let requests: Vec<_> = list_arrivals(pair.world.take_events(pair.client))

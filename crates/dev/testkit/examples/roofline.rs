@@ -16,7 +16,7 @@ use blindcast_testkit::{
     scenario::Load,
     workload::PlayableTime,
 };
-use blindcast_transport::{LinkKind, shaping::Direction};
+use blindcast_transport::{ConnectionKind, shaping::Direction};
 use rand::seq::IndexedRandom;
 
 const SAMPLE_COUNT: usize = 12_000;
@@ -37,9 +37,9 @@ struct Window {
 }
 
 impl Window {
-    fn new(kind: LinkKind, connection_count: f64, first_byte_ms: f64, rtt_ms: f64) -> Self {
+    fn new(kind: ConnectionKind, connection_count: f64, first_byte_ms: f64, rtt_ms: f64) -> Self {
         let (length, gain) =
-            if kind == LinkKind::WebSocket { (14_480.0, 1.0) } else { (11_600.0, 0.5) };
+            if kind == ConnectionKind::WebSocket { (14_480.0, 1.0) } else { (11_600.0, 0.5) };
         Self {
             next_round_ms: first_byte_ms,
             rtt_ms,
@@ -62,7 +62,7 @@ impl Window {
 }
 
 /// Returns the payload bytes per millisecond.
-fn get_rate(link: &AccessLink, direction: Direction, kind: LinkKind) -> f64 {
+fn get_rate(link: &AccessLink, direction: Direction, kind: ConnectionKind) -> f64 {
     const LENGTH: usize = 100_000_000;
     let time =
         LinkQueue::new(link, direction).push(Timestamp(0), kind, get_wire_length(kind, LENGTH));
@@ -106,22 +106,23 @@ impl Model {
             let cache_count = if self.is_premiere { CHANNELS_PER_HOLDER } else { 1.0 };
             (
                 Window::new(
-                    LinkKind::DataChannel,
+                    ConnectionKind::DataChannel,
                     CHANNELS_PER_HOLDER * f64::from(can_connect),
                     first_byte_ms,
                     peer_rtt_ms,
                 ),
-                Window::new(LinkKind::WebSocket, 1.0, reply_ms + rtt_ms, rtt_ms),
-                get_rate(&holder, Direction::Uplink, LinkKind::DataChannel) * cache_count,
+                Window::new(ConnectionKind::WebSocket, 1.0, reply_ms + rtt_ms, rtt_ms),
+                get_rate(&holder, Direction::Uplink, ConnectionKind::DataChannel) * cache_count,
             )
         });
         let upstream_ms =
             sources.iter().map(|source| source.1.next_round_ms).fold(f64::MAX, f64::min);
         let first_byte_ms = if self.is_premiere { reply_ms } else { upstream_ms };
         let mut relay =
-            Window::new(LinkKind::WebSocket, SESSION_COUNT, first_byte_ms, viewer_rtt_ms);
-        let downlink_rate = get_rate(viewer, Direction::Downlink, LinkKind::WebSocket);
-        let router_rate = SESSION_COUNT * get_rate(&router, Direction::Uplink, LinkKind::WebSocket);
+            Window::new(ConnectionKind::WebSocket, SESSION_COUNT, first_byte_ms, viewer_rtt_ms);
+        let downlink_rate = get_rate(viewer, Direction::Downlink, ConnectionKind::WebSocket);
+        let router_rate =
+            SESSION_COUNT * get_rate(&router, Direction::Uplink, ConnectionKind::WebSocket);
         let (mut received, mut buffered) = (0.0, f64::from(length) * f64::from(self.is_premiere));
         let mut playable = PlayableTime::new([length], self.segment_duration);
         let mut now_ms = 0.0;

@@ -34,13 +34,13 @@ async fn run_transfer(arguments: Arguments, sender_runtime: runtime::Handle) {
     };
     let mut sender = sender_runtime.spawn(async move { start_peer() }).await.unwrap();
     let mut receiver = start_peer();
-    let (link, _) = match arguments.websocket {
+    let (connection, _) = match arguments.websocket {
         true => receiver.open_websocket(&mut sender).await,
         false => receiver.open_channel(&mut sender).await,
     };
     for index in 0..arguments.size_mib + PIPELINE_DEPTH {
         if index < arguments.size_mib {
-            receiver.send(link, Priority::Control, create_request(REQUEST_LENGTH));
+            receiver.send(connection, Priority::Control, create_request(REQUEST_LENGTH));
         }
         if index >= PIPELINE_DEPTH {
             for _ in 0..REQUEST_LENGTH / SLICE_LENGTH {

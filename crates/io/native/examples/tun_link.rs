@@ -11,7 +11,7 @@ use blindcast_testkit::{
     network::AccessLink,
     shaping::{Wire, get_release_time},
 };
-use blindcast_transport::{LinkKind, shaping::Direction};
+use blindcast_transport::{ConnectionKind, shaping::Direction};
 use clap::Parser;
 use tun_rs::DeviceBuilder;
 
@@ -74,7 +74,7 @@ async fn main() -> anyhow::Result<()> {
         let now = get_time();
         if let Some((direction, packet, target)) = arrival
             && let Some(time) =
-                wire.transmit(now, direction, LinkKind::DataChannel, packet.len() as u32)
+                wire.transmit(now, direction, ConnectionKind::DataChannel, packet.len() as u32)
         {
             // Peers delay what they send, but routers do not.
             let is_delayed =

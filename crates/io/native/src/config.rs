@@ -25,7 +25,7 @@ pub struct DriverConfig {
     pub trusted_certificates_pem: Option<Vec<u8>>,
     /// Without a tap, a file in `BLINDCAST_CAPTURE_DIRECTORY`, if that is set, gets each message.
     pub tap: Option<Tap>,
-    /// Bytes. A longer received message closes its link.
+    /// Bytes. A longer received message closes its connection.
     pub max_websocket_message_length: usize,
 }
 

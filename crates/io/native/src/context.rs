@@ -1,4 +1,4 @@
-//! The state that WebSocket links and data channel links share.
+//! The state that WebSocket connections and data channel connections share.
 
 use std::{
     cmp::Reverse,
@@ -6,13 +6,13 @@ use std::{
     sync::Arc,
 };
 
-use blindcast_protocol::{Input, LinkId, Timestamp};
+use blindcast_protocol::{ConnectionId, Input, Timestamp};
 use blindcast_transport::{
     Multiplexer,
     shaping::{Direction, LinkShaper},
 };
 
-pub(crate) struct LinkContext {
+pub(crate) struct ConnectionContext {
     pub(crate) now: Timestamp,
     pub(crate) multiplexer: Multiplexer,
     /// Inputs that the node has not handled yet.
@@ -28,10 +28,10 @@ pub(crate) struct Outage {
     pub(crate) is_outbound_blocked: bool,
 }
 
-impl LinkContext {
-    pub(crate) fn receive_frame(&mut self, link: LinkId, frame: &[u8]) {
-        self.multiplexer.receive_frame(link, frame, |message| {
-            self.inputs.push_back(Input::Received { link, message });
+impl ConnectionContext {
+    pub(crate) fn receive_frame(&mut self, connection: ConnectionId, frame: &[u8]) {
+        self.multiplexer.receive_frame(connection, frame, |message| {
+            self.inputs.push_back(Input::Received { connection, message });
         });
     }
 
@@ -39,22 +39,22 @@ impl LinkContext {
         self.shaper.as_ref()?.get_deadline(direction)
     }
 
-    pub(crate) fn report_closed(&mut self, link: LinkId, reason: impl ToString) {
-        self.multiplexer.remove_link(link);
-        self.inputs.push_back(Input::Closed { link, reason: reason.to_string() });
+    pub(crate) fn report_closed(&mut self, connection: ConnectionId, reason: impl ToString) {
+        self.multiplexer.remove_connection(connection);
+        self.inputs.push_back(Input::Closed { connection, reason: reason.to_string() });
     }
 }
 
-/// One timer per link. A timer that moves later fires early, and its link then sets it again, so
+/// One timer per connection. A timer that moves later fires early, and its connection then sets it again, so
 /// the deadlines that every packet postpones cost nothing.
 #[derive(Default)]
-pub(crate) struct LinkTimers(BinaryHeap<Reverse<(Timestamp, LinkId)>>);
+pub(crate) struct ConnectionTimers(BinaryHeap<Reverse<(Timestamp, ConnectionId)>>);
 
-impl LinkTimers {
-    /// `armed_time` is the link's record of its earliest entry.
+impl ConnectionTimers {
+    /// `armed_time` is the connection's record of its earliest entry.
     pub(crate) fn arm(
         &mut self,
-        link: LinkId,
+        connection: ConnectionId,
         armed_time: &mut Option<Timestamp>,
         deadline: Option<Timestamp>,
     ) {
@@ -62,12 +62,12 @@ impl LinkTimers {
             && armed_time.is_none_or(|armed_time| deadline < armed_time)
         {
             *armed_time = Some(deadline);
-            self.0.push(Reverse((deadline, link)));
+            self.0.push(Reverse((deadline, connection)));
         }
     }
 
     /// Removes the entries that are due. The caller ignores one that differs from `armed_time`.
-    pub(crate) fn take_expired(&mut self, now: Timestamp) -> Vec<(Timestamp, LinkId)> {
+    pub(crate) fn take_expired(&mut self, now: Timestamp) -> Vec<(Timestamp, ConnectionId)> {
         let mut expired = Vec::new();
         while self.get_deadline().is_some_and(|deadline| deadline <= now) {
             expired.extend(self.0.pop().map(|Reverse(entry)| entry));

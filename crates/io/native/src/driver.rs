@@ -107,7 +107,7 @@ impl<N: Node> Driver<N> {
             }
         };
         if is_stopping {
-            self.network.close_all_links();
+            self.network.close_all_connections();
             let now = self.network.context.now;
             self.shutdown_deadline.get_or_insert(now + SHUTDOWN_TIMEOUT);
         }
@@ -128,12 +128,12 @@ impl<N: Node> Driver<N> {
     /// Applies the requests of handles and returns whether one of them asked for a shutdown.
     fn exchange_control(&mut self) -> bool {
         let mut control = self.shared.lock_control();
-        let Network { context, websockets, known_links, .. } = &mut *self.network;
+        let Network { context, websockets, known_connections, .. } = &mut *self.network;
         if std::mem::replace(&mut context.outage, control.outage) != control.outage {
             websockets.wake_all();
         }
         for socket in control.accepted_sockets.drain(..) {
-            known_links.insert(websockets.accept(context, socket));
+            known_connections.insert(websockets.accept(context, socket));
         }
         control.is_stopping
     }
@@ -159,11 +159,11 @@ impl<N: Node> Driver<N> {
                 handle_event(&mut node, now, event);
             } else if let Some(input) = self.network.pop_input() {
                 node.handle_input(now, input);
-            } else if let Some(link) = last_turn.take() {
+            } else if let Some(connection) = last_turn.take() {
                 let Network { websockets, context, .. } = &mut *self.network;
-                websockets.finish_turn(context, link, node.is_link_trusted(link));
-            } else if let Some(link) = self.network.take_turn() {
-                last_turn = Some(link);
+                websockets.finish_turn(context, connection, node.is_connection_trusted(connection));
+            } else if let Some(connection) = self.network.take_turn() {
+                last_turn = Some(connection);
             } else {
                 let deadline = node.poll_timeout();
                 if has_handled_timeout || deadline.is_none_or(|deadline| deadline > now) {

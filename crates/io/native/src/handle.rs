@@ -117,7 +117,7 @@ impl<N> Handle<N> {
         self.guard.0.lock_control().traffic
     }
 
-    /// Closes every link after its queued control messages and waits for the driver to end.
+    /// Closes every connection after its queued control messages and waits for the driver to end.
     pub async fn shutdown(&self) {
         self.guard.0.update_control(|control| control.is_stopping = true);
         // No value is ever sent, so this returns when the driver drops the sender.

@@ -7,14 +7,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use blindcast_protocol::{Input, LinkId, Output, Timestamp};
-use blindcast_transport::{Limits, LinkKind, Multiplexer, Transmit};
+use blindcast_protocol::{ConnectionId, Input, Output, Timestamp};
+use blindcast_transport::{ConnectionKind, Limits, Multiplexer, Transmit};
 use rustc_hash::FxHashSet;
 
 use crate::{
     DriverConfig,
     clock::{find_earliest, get_time},
-    context::{LinkContext, Outage},
+    context::{ConnectionContext, Outage},
     time_share::TimeShare,
     webrtc::Channels,
     websocket::WebSockets,
@@ -23,16 +23,16 @@ use crate::{
 /// Frames sent between two polls of the sockets, which bounds the delay of received messages.
 const MAX_FRAMES_PER_STEP: usize = 256;
 
-/// Least time in one step for the turns of untrusted links.
+/// Least time in one step for the turns of untrusted connections.
 const MIN_TURNS_DURATION: Duration = Duration::from_millis(1);
 
-/// All links of a node.
+/// All connections of a node.
 pub(crate) struct Network {
-    pub(crate) context: LinkContext,
+    pub(crate) context: ConnectionContext,
     pub(crate) websockets: WebSockets,
     channels: Channels,
-    /// The links that the node has neither closed nor been told are closed.
-    pub(crate) known_links: FxHashSet<LinkId>,
+    /// The connections that the node has neither closed nor been told are closed.
+    pub(crate) known_connections: FxHashSet<ConnectionId>,
     turns_share: TimeShare,
     transmit_share: TimeShare,
 }
@@ -44,7 +44,7 @@ impl Network {
             ..Limits::default()
         });
         multiplexer.set_tap(config.create_tap());
-        let context = LinkContext {
+        let context = ConnectionContext {
             now: get_time(),
             multiplexer,
             inputs: VecDeque::new(),
@@ -55,13 +55,13 @@ impl Network {
             context,
             websockets: WebSockets::new(config.trusted_certificates_pem.as_deref())?,
             channels: Channels::new(&config),
-            known_links: FxHashSet::default(),
+            known_connections: FxHashSet::default(),
             turns_share: TimeShare::default(),
             transmit_share: TimeShare::default(),
         })
     }
 
-    /// Reads the sockets and handles the links' timers. Returns whether data is left unread.
+    /// Reads the sockets and handles the connections' timers. Returns whether data is left unread.
     pub(crate) fn receive(&mut self, task: &mut Context<'_>) -> bool {
         self.turns_share.start_step();
         self.transmit_share.start_step();
@@ -72,9 +72,9 @@ impl Network {
         self.channels.receive(task, &mut self.context)
     }
 
-    /// Serves the next untrusted link and returns it, unless the step's time for turns is over.
-    pub(crate) fn take_turn(&mut self) -> Option<LinkId> {
-        let now = self.websockets.has_waiting_link().then(Instant::now)?;
+    /// Serves the next untrusted connection and returns it, unless the step's time for turns is over.
+    pub(crate) fn take_turn(&mut self) -> Option<ConnectionId> {
+        let now = self.websockets.has_waiting_connection().then(Instant::now)?;
         let has_time = self.turns_share.has_time(now, MIN_TURNS_DURATION);
         has_time.then(|| self.websockets.take_turn(&mut self.context, now))?
     }
@@ -90,11 +90,11 @@ impl Network {
         loop {
             let input = self.context.inputs.pop_front()?;
             let is_known = match &input {
-                Input::Closed { link, .. } => self.known_links.remove(link),
-                Input::Accepted { link, .. }
-                | Input::Described { link, .. }
-                | Input::Opened { link }
-                | Input::Received { link, .. } => self.known_links.contains(link),
+                Input::Closed { connection, .. } => self.known_connections.remove(connection),
+                Input::Accepted { connection, .. }
+                | Input::Described { connection, .. }
+                | Input::Opened { connection }
+                | Input::Received { connection, .. } => self.known_connections.contains(connection),
             };
             if is_known {
                 return Some(input);
@@ -104,28 +104,30 @@ impl Network {
 
     pub(crate) fn apply_output(&mut self, output: Output) {
         match output {
-            Output::Connect { link, url } => {
-                self.add_link(link, LinkKind::WebSocket);
-                self.websockets.connect(&self.context, link, url);
+            Output::Connect { connection, url } => {
+                self.add_connection(connection, ConnectionKind::WebSocket);
+                self.websockets.connect(&self.context, connection, url);
             }
-            Output::CreateOffer { link } => {
-                self.add_link(link, LinkKind::DataChannel);
-                self.channels.create_offer(link);
+            Output::CreateOffer { connection } => {
+                self.add_connection(connection, ConnectionKind::DataChannel);
+                self.channels.create_offer(connection);
             }
-            Output::AcceptOffer { link, offer } => {
-                self.add_link(link, LinkKind::DataChannel);
-                self.channels.accept_offer(&mut self.context, link, &offer);
+            Output::AcceptOffer { connection, offer } => {
+                self.add_connection(connection, ConnectionKind::DataChannel);
+                self.channels.accept_offer(&mut self.context, connection, &offer);
             }
-            Output::AcceptAnswer { link, answer } => {
-                self.channels.accept_answer(&mut self.context, link, &answer);
+            Output::AcceptAnswer { connection, answer } => {
+                self.channels.accept_answer(&mut self.context, connection, &answer);
             }
-            Output::Send { link, priority, message } => {
-                self.context.multiplexer.send(link, priority, message);
+            Output::Send { connection, priority, message } => {
+                self.context.multiplexer.send(connection, priority, message);
             }
-            Output::Discard { link, request } => self.context.multiplexer.discard(link, request),
-            Output::Close { link } => {
-                self.known_links.remove(&link);
-                self.close_link(link);
+            Output::Discard { connection, request } => {
+                self.context.multiplexer.discard(connection, request)
+            }
+            Output::Close { connection } => {
+                self.known_connections.remove(&connection);
+                self.close_connection(connection);
             }
             Output::SetStunServers { addresses } => self.channels.set_stun_servers(addresses),
             Output::SetEgressRate(rate) => {
@@ -134,21 +136,21 @@ impl Network {
         }
     }
 
-    fn add_link(&mut self, link: LinkId, kind: LinkKind) {
-        self.known_links.insert(link);
-        self.context.multiplexer.add_link(link, kind);
+    fn add_connection(&mut self, connection: ConnectionId, kind: ConnectionKind) {
+        self.known_connections.insert(connection);
+        self.context.multiplexer.add_connection(connection, kind);
     }
 
-    fn close_link(&mut self, link: LinkId) {
-        self.context.multiplexer.close_link(link);
-        self.websockets.begin_closing(&mut self.context, link);
-        self.channels.begin_closing(&mut self.context, link);
+    fn close_connection(&mut self, connection: ConnectionId) {
+        self.context.multiplexer.close_connection(connection);
+        self.websockets.begin_closing(&mut self.context, connection);
+        self.channels.begin_closing(&mut self.context, connection);
     }
 
-    pub(crate) fn close_all_links(&mut self) {
+    pub(crate) fn close_all_connections(&mut self) {
         self.context.inputs.clear();
-        for link in std::mem::take(&mut self.known_links) {
-            self.close_link(link);
+        for connection in std::mem::take(&mut self.known_connections) {
+            self.close_connection(connection);
         }
     }
 
@@ -161,42 +163,44 @@ impl Network {
         {
             has_frames = self.transmit_batch(task);
         }
-        has_frames || !self.context.inputs.is_empty() || self.websockets.has_waiting_link()
+        has_frames || !self.context.inputs.is_empty() || self.websockets.has_waiting_connection()
     }
 
     /// Returns whether more frames may be ready.
     fn transmit_batch(&mut self, task: &mut Context<'_>) -> bool {
         let context = &mut self.context;
-        while let Some((link, error)) = context.multiplexer.poll_failure() {
-            tracing::debug!(link = link.0, %error, "closing a link");
-            self.websockets.remove(link);
-            self.channels.remove(context, link);
-            context.report_closed(link, error);
+        while let Some((connection, error)) = context.multiplexer.poll_failure() {
+            tracing::debug!(connection = connection.0, %error, "closing a connection");
+            self.websockets.remove(connection);
+            self.channels.remove(context, connection);
+            context.report_closed(connection, error);
         }
         let mut frame_count = 0;
         while frame_count < MAX_FRAMES_PER_STEP && !context.outage.is_outbound_blocked {
             match context.multiplexer.poll_transmit(context.now) {
-                Some(Transmit::Frame { link, frame }) if self.websockets.contains(link) => {
-                    self.websockets.send_frame(context, link, frame);
+                Some(Transmit::Frame { connection, frame })
+                    if self.websockets.contains(connection) =>
+                {
+                    self.websockets.send_frame(context, connection, frame);
                 }
-                Some(Transmit::Frame { link, frame }) => {
-                    self.channels.send_frame(context, link, frame);
+                Some(Transmit::Frame { connection, frame }) => {
+                    self.channels.send_frame(context, connection, frame);
                 }
-                Some(Transmit::Close { link }) => {
-                    self.websockets.finish_sending(link);
-                    self.channels.finish_sending(context, link);
+                Some(Transmit::Close { connection }) => {
+                    self.websockets.finish_sending(connection);
+                    self.channels.finish_sending(context, connection);
                 }
                 None => break,
             }
             frame_count += 1;
         }
-        let has_unblocked_link = self.websockets.flush(context);
+        let has_unblocked_connection = self.websockets.flush(context);
         self.channels.flush(task, context);
-        frame_count == MAX_FRAMES_PER_STEP || has_unblocked_link
+        frame_count == MAX_FRAMES_PER_STEP || has_unblocked_connection
     }
 
     pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
-        let LinkContext { multiplexer, outage, .. } = &self.context;
+        let ConnectionContext { multiplexer, outage, .. } = &self.context;
         find_earliest([
             multiplexer.poll_timeout().filter(|_| !outage.is_outbound_blocked),
             self.websockets.get_deadline(),

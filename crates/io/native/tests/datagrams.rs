@@ -82,7 +82,7 @@ async fn damaged_copies_of_datagrams_cause_no_panic_and_no_wrong_data() {
                 description.candidates[0].address = CandidateAddress::Ip(proxy_address);
                 description.encode()
             };
-            let (link, offer) = offerer.create_offer().await;
+            let (connection, offer) = offerer.create_offer().await;
             let answer = answerer.accept_offer(redirect(&offer)).await;
             let mut rng = StdRng::seed_from_u64(seed);
             tokio::spawn(forward_datagrams(
@@ -98,13 +98,13 @@ async fn damaged_copies_of_datagrams_cause_no_panic_and_no_wrong_data() {
                     vec![damaged, bytes.to_vec()]
                 },
             ));
-            offerer.push(Output::AcceptAnswer { link, answer: redirect(&answer) });
+            offerer.push(Output::AcceptAnswer { connection, answer: redirect(&answer) });
             let is_open = matches!(offerer.receive_input().await, Input::Opened { .. });
             if is_open {
-                offerer.download(link, 30_000).await;
+                offerer.download(connection, 30_000).await;
             }
             // Panics if the driver has.
-            answerer.create_link(|link| Output::CreateOffer { link });
+            answerer.create_connection(|connection| Output::CreateOffer { connection });
             while !matches!(answerer.receive_input().await, Input::Described { .. }) {}
             is_open
         });

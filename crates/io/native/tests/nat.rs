@@ -25,13 +25,13 @@ fn start_peer(link: AccessLink, server: SocketAddr) -> Peer {
 
 async fn check_pair(links: [AccessLink; 2], server: SocketAddr) {
     let [mut offerer, mut answerer] = links.map(|link| start_peer(link, server));
-    let (link, offer) = offerer.create_offer().await;
-    offerer.push(Output::AcceptAnswer { link, answer: answerer.accept_offer(offer).await });
+    let (connection, offer) = offerer.create_offer().await;
+    offerer.push(Output::AcceptAnswer { connection, answer: answerer.accept_offer(offer).await });
     if links[0].can_connect_over_ipv4(&links[1], [true; 2])
         || links[0].can_connect_over_ipv6(&links[1])
     {
         offerer.expect_open().await;
-        offerer.download(link, 50_000).await;
+        offerer.download(connection, 50_000).await;
     } else {
         assert!(timeout(Duration::from_secs(2), offerer.expect_open()).await.is_err(), "{links:?}");
     }

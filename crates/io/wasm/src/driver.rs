@@ -2,11 +2,13 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use blindcast_protocol::{Input, LinkId, Node, Output, Timestamp, signal::SessionDescription};
-use blindcast_transport::{Description, LinkKind, Multiplexer, Transmit};
+use blindcast_protocol::{
+    ConnectionId, Input, Node, Output, Timestamp, signal::SessionDescription,
+};
+use blindcast_transport::{ConnectionKind, Description, Multiplexer, Transmit};
 use wasm_bindgen::prelude::*;
 
-use crate::host::{Host, decode_link, encode_link, get_wall_time};
+use crate::host::{Host, decode_connection, encode_connection, get_wall_time};
 
 type EventHandler<N> = Box<dyn Fn(&Rc<Driver<N>>, <N as Node>::Event)>;
 
@@ -33,7 +35,7 @@ impl<N: Node + 'static> Driver<N> {
         let state = State { node, host, multiplexer: Multiplexer::default(), timer_deadline: None };
         let driver =
             Rc::new(Self { state: RefCell::new(state), handle_event: Box::new(handle_event) });
-        driver.update(|state, _| state.host.attach(LinkEvents(driver.clone())));
+        driver.update(|state, _| state.host.attach(ConnectionEvents(driver.clone())));
         driver
     }
 
@@ -63,8 +65,8 @@ impl<N: Node> State<N> {
         loop {
             if let Some(output) = self.node.poll_output() {
                 self.execute_output(now, output);
-            } else if let Some((link, error)) = self.multiplexer.poll_failure() {
-                self.fail_link(now, link, error.to_string());
+            } else if let Some((connection, error)) = self.multiplexer.poll_failure() {
+                self.fail_connection(now, connection, error.to_string());
             } else if let Some(transmit) = self.multiplexer.poll_transmit(now) {
                 self.execute_transmit(transmit);
             } else if let Some(event) = self.node.poll_event() {
@@ -86,26 +88,28 @@ impl<N: Node> State<N> {
 
     fn execute_output(&mut self, now: Timestamp, output: Output) {
         match output {
-            Output::Connect { link, url } => {
-                self.multiplexer.add_link(link, LinkKind::WebSocket);
-                self.host.connect(encode_link(link), &url);
+            Output::Connect { connection, url } => {
+                self.multiplexer.add_connection(connection, ConnectionKind::WebSocket);
+                self.host.connect(encode_connection(connection), &url);
             }
-            Output::CreateOffer { link } => self.create_channel(link, None),
-            Output::AcceptOffer { link, offer } => {
-                if let Some(sdp) = self.convert_to_sdp(now, link, &offer) {
-                    self.create_channel(link, Some(sdp));
+            Output::CreateOffer { connection } => self.create_channel(connection, None),
+            Output::AcceptOffer { connection, offer } => {
+                if let Some(sdp) = self.convert_to_sdp(now, connection, &offer) {
+                    self.create_channel(connection, Some(sdp));
                 }
             }
-            Output::AcceptAnswer { link, answer } => {
-                if let Some(sdp) = self.convert_to_sdp(now, link, &answer) {
-                    self.host.accept_answer(encode_link(link), &sdp);
+            Output::AcceptAnswer { connection, answer } => {
+                if let Some(sdp) = self.convert_to_sdp(now, connection, &answer) {
+                    self.host.accept_answer(encode_connection(connection), &sdp);
                 }
             }
-            Output::Send { link, priority, message } => {
-                self.multiplexer.send(link, priority, message);
+            Output::Send { connection, priority, message } => {
+                self.multiplexer.send(connection, priority, message);
             }
-            Output::Discard { link, request } => self.multiplexer.discard(link, request),
-            Output::Close { link } => self.multiplexer.close_link(link),
+            Output::Discard { connection, request } => {
+                self.multiplexer.discard(connection, request)
+            }
+            Output::Close { connection } => self.multiplexer.close_connection(connection),
             Output::SetStunServers { addresses } => self.host.set_stun_servers(addresses),
             Output::SetEgressRate(rate) => self.multiplexer.set_egress_rate(now, rate),
         }
@@ -113,37 +117,37 @@ impl<N: Node> State<N> {
 
     fn execute_transmit(&mut self, transmit: Transmit) {
         match transmit {
-            Transmit::Frame { link, frame } => {
-                if !self.host.send(encode_link(link), &frame) {
-                    self.multiplexer.set_writable(link, false);
+            Transmit::Frame { connection, frame } => {
+                if !self.host.send(encode_connection(connection), &frame) {
+                    self.multiplexer.set_writable(connection, false);
                 }
             }
-            Transmit::Close { link } => self.host.close(encode_link(link)),
+            Transmit::Close { connection } => self.host.close(encode_connection(connection)),
         }
     }
 
-    fn create_channel(&mut self, link: LinkId, offer_sdp: Option<String>) {
-        self.multiplexer.add_link(link, LinkKind::DataChannel);
-        self.host.create_channel(encode_link(link), offer_sdp);
+    fn create_channel(&mut self, connection: ConnectionId, offer_sdp: Option<String>) {
+        self.multiplexer.add_connection(connection, ConnectionKind::DataChannel);
+        self.host.create_channel(encode_connection(connection), offer_sdp);
     }
 
-    /// Fails `link` if `description` is invalid.
+    /// Fails `connection` if `description` is invalid.
     fn convert_to_sdp(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         description: &SessionDescription,
     ) -> Option<String> {
         Description::decode(description)
-            .inspect_err(|error| self.fail_link(now, link, error.to_string()))
+            .inspect_err(|error| self.fail_connection(now, connection, error.to_string()))
             .map(|description| description.to_sdp())
             .ok()
     }
 
-    fn fail_link(&mut self, now: Timestamp, link: LinkId, reason: String) {
-        self.multiplexer.remove_link(link);
-        self.host.close(encode_link(link));
-        self.node.handle_input(now, Input::Closed { link, reason });
+    fn fail_connection(&mut self, now: Timestamp, connection: ConnectionId, reason: String) {
+        self.multiplexer.remove_connection(connection);
+        self.host.close(encode_connection(connection));
+        self.node.handle_input(now, Input::Closed { connection, reason });
     }
 
     fn handle_host_event(&mut self, now: Timestamp, event: HostEvent<'_>) {
@@ -152,35 +156,35 @@ impl<N: Node> State<N> {
                 self.timer_deadline = None;
                 self.node.handle_timeout(now);
             }
-            HostEvent::Described(link, sdp) => match Description::from_sdp(sdp) {
+            HostEvent::Described(connection, sdp) => match Description::from_sdp(sdp) {
                 Ok(description) => {
                     let description = description.encode();
-                    self.node.handle_input(now, Input::Described { link, description });
+                    self.node.handle_input(now, Input::Described { connection, description });
                 }
-                Err(error) => self.fail_link(now, link, error.to_string()),
+                Err(error) => self.fail_connection(now, connection, error.to_string()),
             },
-            HostEvent::Opened(link) => {
-                self.multiplexer.set_writable(link, true);
-                self.node.handle_input(now, Input::Opened { link });
+            HostEvent::Opened(connection) => {
+                self.multiplexer.set_writable(connection, true);
+                self.node.handle_input(now, Input::Opened { connection });
             }
-            HostEvent::Writable(link) => self.multiplexer.set_writable(link, true),
-            HostEvent::Frame(link, frame) => {
-                self.multiplexer.receive_frame(link, frame, |message| {
-                    self.node.handle_input(now, Input::Received { link, message });
+            HostEvent::Writable(connection) => self.multiplexer.set_writable(connection, true),
+            HostEvent::Frame(connection, frame) => {
+                self.multiplexer.receive_frame(connection, frame, |message| {
+                    self.node.handle_input(now, Input::Received { connection, message });
                 });
             }
-            HostEvent::Failed(link, reason) => self.fail_link(now, link, reason),
+            HostEvent::Failed(connection, reason) => self.fail_connection(now, connection, reason),
         }
     }
 }
 
 enum HostEvent<'a> {
     Timeout,
-    Described(LinkId, &'a str),
-    Opened(LinkId),
-    Writable(LinkId),
-    Frame(LinkId, &'a [u8]),
-    Failed(LinkId, String),
+    Described(ConnectionId, &'a str),
+    Opened(ConnectionId),
+    Writable(ConnectionId),
+    Frame(ConnectionId, &'a [u8]),
+    Failed(ConnectionId, String),
 }
 
 /// Erases the node type, because an exported class cannot be generic.
@@ -196,37 +200,37 @@ impl<N: Node + 'static> HostEventHandler for Driver<N> {
 
 /// The host's calls into the driver.
 #[wasm_bindgen]
-pub struct LinkEvents(Rc<dyn HostEventHandler>);
+pub struct ConnectionEvents(Rc<dyn HostEventHandler>);
 
 #[wasm_bindgen]
-impl LinkEvents {
+impl ConnectionEvents {
     #[wasm_bindgen(js_name = handleTimeout)]
     pub fn handle_timeout(&self) {
         self.0.clone().dispatch_event(HostEvent::Timeout);
     }
 
     #[wasm_bindgen(js_name = handleDescribed)]
-    pub fn handle_described(&self, link: f64, sdp: &str) {
-        self.0.clone().dispatch_event(HostEvent::Described(decode_link(link), sdp));
+    pub fn handle_described(&self, connection: f64, sdp: &str) {
+        self.0.clone().dispatch_event(HostEvent::Described(decode_connection(connection), sdp));
     }
 
     #[wasm_bindgen(js_name = handleOpened)]
-    pub fn handle_opened(&self, link: f64) {
-        self.0.clone().dispatch_event(HostEvent::Opened(decode_link(link)));
+    pub fn handle_opened(&self, connection: f64) {
+        self.0.clone().dispatch_event(HostEvent::Opened(decode_connection(connection)));
     }
 
     #[wasm_bindgen(js_name = handleWritable)]
-    pub fn handle_writable(&self, link: f64) {
-        self.0.clone().dispatch_event(HostEvent::Writable(decode_link(link)));
+    pub fn handle_writable(&self, connection: f64) {
+        self.0.clone().dispatch_event(HostEvent::Writable(decode_connection(connection)));
     }
 
     #[wasm_bindgen(js_name = handleFrame)]
-    pub fn handle_frame(&self, link: f64, frame: &[u8]) {
-        self.0.clone().dispatch_event(HostEvent::Frame(decode_link(link), frame));
+    pub fn handle_frame(&self, connection: f64, frame: &[u8]) {
+        self.0.clone().dispatch_event(HostEvent::Frame(decode_connection(connection), frame));
     }
 
     #[wasm_bindgen(js_name = handleFailed)]
-    pub fn handle_failed(&self, link: f64, reason: String) {
-        self.0.clone().dispatch_event(HostEvent::Failed(decode_link(link), reason));
+    pub fn handle_failed(&self, connection: f64, reason: String) {
+        self.0.clone().dispatch_event(HostEvent::Failed(decode_connection(connection), reason));
     }
 }

@@ -1,28 +1,28 @@
 //! The browser objects that `web/driver/links.ts` operates for the driver.
 
-use blindcast_protocol::{LinkId, Timestamp, time::WallTime};
+use blindcast_protocol::{ConnectionId, Timestamp, time::WallTime};
 use wasm_bindgen::prelude::*;
 
-use crate::driver::LinkEvents;
+use crate::driver::ConnectionEvents;
 
 #[wasm_bindgen(typescript_custom_section)]
 const HOST_INTERFACE: &str = r#"
-/** Sockets, data channels, a clock and a timer. No method calls `LinkEvents` synchronously. */
+/** Sockets, data channels, a clock and a timer. No method calls `ConnectionEvents` synchronously. */
 export interface Host {
-    attach(events: LinkEvents): void;
+    attach(events: ConnectionEvents): void;
     /** Reads a monotonic clock that excludes suspension. */
     getTimeMs(): number;
     /** Replaces the timer that calls `handleTimeout`. */
     setTimer(delayMs: number): void;
     setStunServers(addresses: string[]): void;
-    connect(link: number, url: string): void;
+    connect(connection: number, url: string): void;
     /** Creates a data channel and describes it: as an answer to `offerSdp`, or else as an offer. */
-    createChannel(link: number, offerSdp: string | undefined): void;
-    acceptAnswer(link: number, answerSdp: string): void;
-    /** Copies `frame`. Returns false if the link is full until `handleWritable`. */
-    send(link: number, frame: Uint8Array<ArrayBuffer>): boolean;
-    /** Closes the link after the frames that it was given, and reports nothing more about it. */
-    close(link: number): void;
+    createChannel(connection: number, offerSdp: string | undefined): void;
+    acceptAnswer(connection: number, answerSdp: string): void;
+    /** Copies `frame`. Returns false if the connection is full until `handleWritable`. */
+    send(connection: number, frame: Uint8Array<ArrayBuffer>): boolean;
+    /** Closes the connection after the frames that it was given, and reports nothing more about it. */
+    close(connection: number): void;
 }
 "#;
 
@@ -32,7 +32,7 @@ extern "C" {
     pub type Host;
 
     #[wasm_bindgen(method)]
-    pub(crate) fn attach(this: &Host, events: LinkEvents);
+    pub(crate) fn attach(this: &Host, events: ConnectionEvents);
     #[wasm_bindgen(method, js_name = getTimeMs)]
     fn get_time_ms(this: &Host) -> f64;
     #[wasm_bindgen(method, js_name = setTimer)]
@@ -40,15 +40,15 @@ extern "C" {
     #[wasm_bindgen(method, js_name = setStunServers)]
     pub(crate) fn set_stun_servers(this: &Host, addresses: Vec<String>);
     #[wasm_bindgen(method)]
-    pub(crate) fn connect(this: &Host, link: f64, url: &str);
+    pub(crate) fn connect(this: &Host, connection: f64, url: &str);
     #[wasm_bindgen(method, js_name = createChannel)]
-    pub(crate) fn create_channel(this: &Host, link: f64, offer_sdp: Option<String>);
+    pub(crate) fn create_channel(this: &Host, connection: f64, offer_sdp: Option<String>);
     #[wasm_bindgen(method, js_name = acceptAnswer)]
-    pub(crate) fn accept_answer(this: &Host, link: f64, answer_sdp: &str);
+    pub(crate) fn accept_answer(this: &Host, connection: f64, answer_sdp: &str);
     #[wasm_bindgen(method)]
-    pub(crate) fn send(this: &Host, link: f64, frame: &[u8]) -> bool;
+    pub(crate) fn send(this: &Host, connection: f64, frame: &[u8]) -> bool;
     #[wasm_bindgen(method)]
-    pub(crate) fn close(this: &Host, link: f64);
+    pub(crate) fn close(this: &Host, connection: f64);
 }
 
 impl Host {
@@ -61,13 +61,13 @@ pub(crate) fn get_wall_time() -> WallTime {
     WallTime((js_sys::Date::now() * 1000.0) as u64)
 }
 
-/// The conversion is exact, because a node's own link IDs are below 2^48.
-pub(crate) fn encode_link(link: LinkId) -> f64 {
-    link.0 as f64
+/// The conversion is exact, because a node's own connection IDs are below 2^48.
+pub(crate) fn encode_connection(connection: ConnectionId) -> f64 {
+    connection.0 as f64
 }
 
-pub(crate) fn decode_link(link: f64) -> LinkId {
-    LinkId(link as u64)
+pub(crate) fn decode_connection(connection: f64) -> ConnectionId {
+    ConnectionId(connection as u64)
 }
 
 #[wasm_bindgen]

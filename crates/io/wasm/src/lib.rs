@@ -9,7 +9,7 @@ mod tab;
 #[cfg(feature = "viewer")]
 mod viewer;
 
-pub use driver::LinkEvents;
+pub use driver::ConnectionEvents;
 pub use host::Host;
 #[cfg(feature = "tab")]
 pub use tab::{Volunteer, check_record, write_record};

@@ -7,7 +7,8 @@ use std::{collections::BTreeMap, convert::Infallible};
 use blindcast_format::{BlockRange, PackRef, SigningKey, Ticket};
 use blindcast_native::{DriverConfig, Handle, get_time};
 use blindcast_protocol::{
-    Input, LinkId, Message, Node, Outbox, Output, PeerAddress, Priority, RequestId, Timestamp,
+    ConnectionId, Input, Message, Node, Outbox, Output, PeerAddress, Priority, RequestId,
+    Timestamp,
     capability::SignedCapability,
     locate::{LocateMessage, ReadMode},
     session::{Hello, Role, SessionMessage},
@@ -93,9 +94,9 @@ struct Viewer {
     capability: Option<SignedCapability>,
     pack: PackRef,
     holders: Vec<PeerAddress>,
-    session: LinkId,
+    session: ConnectionId,
     address: Option<PeerAddress>,
-    channels: BTreeMap<LinkId, Channel>,
+    channels: BTreeMap<ConnectionId, Channel>,
     next_round: Timestamp,
     opened_count: usize,
     block_count: u32,
@@ -106,8 +107,8 @@ impl Viewer {
     fn new(target: &Target, behavior: ChannelBehavior) -> Self {
         let (mut outbox, pack) = (Outbox::default(), target.located.chunks[0].pack);
         let sources = target.located.packs.iter().find(|sources| sources.serial == pack.serial);
-        let session = outbox.allocate_link();
-        outbox.push(Output::Connect { link: session, url: target.urls[0].clone() });
+        let session = outbox.allocate_connection();
+        outbox.push(Output::Connect { connection: session, url: target.urls[0].clone() });
         Self {
             behavior,
             identity: generate_identity(),
@@ -125,27 +126,29 @@ impl Viewer {
         }
     }
 
-    fn handle_message(&mut self, link: LinkId, message: Message) {
+    fn handle_message(&mut self, connection: ConnectionId, message: Message) {
         match message {
             Message::Session(SessionMessage::Challenge { router, nonce, .. }) => {
                 let hello = self.identity.sign(Hello { router, nonce, role: Role::Client });
                 let id = hello.get_signer().to_peer_id();
                 self.address = Some(PeerAddress { id, gateway: router, standby: None });
-                self.outbox.send_control(link, SessionMessage::Hello(Box::new(hello)));
-                self.outbox.send_control(link, create_open(&self.ticket));
-                self.outbox.send_control(link, create_locate(&self.ticket, ReadMode::Seek, 0));
+                self.outbox.send_control(connection, SessionMessage::Hello(Box::new(hello)));
+                self.outbox.send_control(connection, create_open(&self.ticket));
+                self.outbox
+                    .send_control(connection, create_locate(&self.ticket, ReadMode::Seek, 0));
             }
             Message::Locate(LocateMessage::Located(located)) => {
                 self.capability = Some(located.capability)
             }
             Message::Signal(SignalMessage { offer, body: SignalBody::Answer(answer), .. }) => {
-                self.outbox.push(Output::AcceptAnswer { link: LinkId(offer.0), answer });
+                self.outbox
+                    .push(Output::AcceptAnswer { connection: ConnectionId(offer.0), answer });
             }
             Message::Signal(SignalMessage { offer, body: SignalBody::Reject, .. }) => {
-                self.close_channel(LinkId(offer.0));
+                self.close_channel(ConnectionId(offer.0));
             }
             Message::Transfer(reply) => {
-                let Some(channel) = self.channels.get_mut(&link) else { return };
+                let Some(channel) = self.channels.get_mut(&connection) else { return };
                 channel.pending_block_count = match reply {
                     TransferMessage::Data { .. } => {
                         self.block_count += 1;
@@ -158,25 +161,27 @@ impl Viewer {
         }
     }
 
-    fn close_channel(&mut self, link: LinkId) {
-        self.channels.remove(&link);
-        self.outbox.push(Output::Close { link });
+    fn close_channel(&mut self, connection: ConnectionId) {
+        self.channels.remove(&connection);
+        self.outbox.push(Output::Close { connection });
     }
 
     fn create_missing_channels(&mut self) {
         for &holder in &self.holders {
             let count = self.channels.values().filter(|channel| channel.holder == holder).count();
             for _ in count..CHANNELS_PER_HOLDER {
-                let link = self.outbox.allocate_link();
-                self.outbox.push(Output::CreateOffer { link });
+                let connection = self.outbox.allocate_connection();
+                self.outbox.push(Output::CreateOffer { connection });
                 let channel = Channel { holder, is_open: false, pending_block_count: 0 };
-                self.channels.insert(link, channel);
+                self.channels.insert(connection, channel);
             }
         }
     }
 
     fn send_reads(&mut self) {
-        for (&link, channel) in self.channels.iter_mut().filter(|(_, channel)| channel.is_open) {
+        for (&connection, channel) in
+            self.channels.iter_mut().filter(|(_, channel)| channel.is_open)
+        {
             let (read_count, priority) = match self.behavior {
                 ChannelBehavior::IdleChannels | ChannelBehavior::HandshakeFlood => return,
                 ChannelBehavior::ContinuousReads(priority) => {
@@ -197,7 +202,7 @@ impl Viewer {
                     capability: self.capability.clone(),
                 };
                 assert!(read.is_valid(), "the pack has under {READ_BLOCK_COUNT} blocks");
-                self.outbox.send_control(link, TransferMessage::Read(Box::new(read)));
+                self.outbox.send_control(connection, TransferMessage::Read(Box::new(read)));
             }
         }
     }
@@ -208,23 +213,23 @@ impl Node for Viewer {
 
     fn handle_input(&mut self, _: Timestamp, input: Input) {
         match input {
-            Input::Described { link, description } => {
-                if let Some((from, channel)) = self.address.zip(self.channels.get(&link)) {
-                    let (offer, body) = (OfferId(link.0), SignalBody::Offer(description));
+            Input::Described { connection, description } => {
+                if let Some((from, channel)) = self.address.zip(self.channels.get(&connection)) {
+                    let (offer, body) = (OfferId(connection.0), SignalBody::Offer(description));
                     let signal = SignalMessage { from, to: channel.holder, offer, body };
                     self.outbox.send_control(self.session, signal);
                 }
             }
-            Input::Opened { link } => {
-                let Some(channel) = self.channels.get_mut(&link) else { return };
+            Input::Opened { connection } => {
+                let Some(channel) = self.channels.get_mut(&connection) else { return };
                 channel.is_open = true;
                 self.opened_count += 1;
                 if self.behavior == ChannelBehavior::HandshakeFlood {
-                    self.close_channel(link);
+                    self.close_channel(connection);
                 }
             }
-            Input::Received { link, message } => self.handle_message(link, message),
-            Input::Closed { link, .. } => _ = self.channels.remove(&link),
+            Input::Received { connection, message } => self.handle_message(connection, message),
+            Input::Closed { connection, .. } => _ = self.channels.remove(&connection),
             Input::Accepted { .. } => {}
         }
     }

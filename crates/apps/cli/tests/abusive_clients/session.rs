@@ -5,10 +5,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::{Context, ensure};
 use blindcast_format::SigningKey;
 use blindcast_protocol::{
-    LinkId, Message, Priority, Timestamp,
+    ConnectionId, Message, Priority, Timestamp,
     session::{Hello, Role, SessionMessage},
 };
-use blindcast_transport::{LinkKind, Multiplexer, Transmit};
+use blindcast_transport::{ConnectionKind, Multiplexer, Transmit};
 use futures_util::{
     SinkExt, StreamExt,
     stream::{SplitSink, SplitStream},
@@ -18,7 +18,7 @@ use tokio_tungstenite::{WebSocketStream, tungstenite};
 
 /// Unlike 127.0.0.1, where the cluster and the viewers are, it has the limits of any address.
 const SOURCE_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
-const LINK: LinkId = LinkId(1);
+const CONNECTION: ConnectionId = ConnectionId(1);
 
 type Socket = WebSocketStream<TcpStream>;
 
@@ -31,14 +31,16 @@ pub(super) struct Reader {
 
 fn create_multiplexer() -> Multiplexer {
     let mut multiplexer = Multiplexer::default();
-    multiplexer.add_link(LINK, LinkKind::WebSocket);
-    multiplexer.set_writable(LINK, true);
+    multiplexer.add_connection(CONNECTION, ConnectionKind::WebSocket);
+    multiplexer.set_writable(CONNECTION, true);
     multiplexer
 }
 
 pub(super) fn encode_frames(messages: impl IntoIterator<Item = Message>) -> Vec<Vec<u8>> {
     let mut multiplexer = create_multiplexer();
-    messages.into_iter().for_each(|message| multiplexer.send(LINK, Priority::Control, message));
+    messages
+        .into_iter()
+        .for_each(|message| multiplexer.send(CONNECTION, Priority::Control, message));
     let poll_frame = || match multiplexer.poll_transmit(Timestamp(0))? {
         Transmit::Frame { frame, .. } => Some(frame),
         Transmit::Close { .. } => None,
@@ -91,7 +93,8 @@ impl Reader {
     pub(super) async fn receive(&mut self) -> anyhow::Result<Vec<Message>> {
         let frame = self.socket.next().await.context("the router closed the connection")??;
         let mut messages = Vec::new();
-        self.multiplexer.receive_frame(LINK, &frame.into_data(), |message| messages.push(message));
+        self.multiplexer
+            .receive_frame(CONNECTION, &frame.into_data(), |message| messages.push(message));
         Ok(messages)
     }
 }

@@ -3,7 +3,7 @@
 use blindcast_catalog::AccessError;
 use blindcast_format::{MerkleRoot, PackSerial, Ticket, TicketError, TitleId, VerifiedTicket};
 use blindcast_protocol::{
-    LinkId, RequestId, Timestamp,
+    ConnectionId, RequestId, Timestamp,
     locate::{Denial, LocateMessage},
 };
 use rustc_hash::FxHashMap;
@@ -42,7 +42,7 @@ impl OpenTitle {
 }
 
 struct PendingOpen {
-    link: LinkId,
+    connection: ConnectionId,
     request: RequestId,
     ticket: Ticket,
     needs_header: bool,
@@ -50,7 +50,7 @@ struct PendingOpen {
 
 #[derive(Default)]
 pub(super) struct Access {
-    sessions: FxHashMap<LinkId, Vec<OpenTitle>>,
+    sessions: FxHashMap<ConnectionId, Vec<OpenTitle>>,
     pending: FxHashMap<CatalogToken, PendingOpen>,
 }
 
@@ -59,19 +59,21 @@ impl Access {
         self.sessions.len() as u64
     }
 
-    pub(super) fn list_viewers(&self, root: MerkleRoot) -> Vec<LinkId> {
-        self.sessions.keys().copied().filter(|&link| self.is_open(link, root)).collect()
+    pub(super) fn list_viewers(&self, root: MerkleRoot) -> Vec<ConnectionId> {
+        self.sessions.keys().copied().filter(|&connection| self.is_open(connection, root)).collect()
     }
 
-    pub(super) fn list_open_titles(&mut self) -> impl Iterator<Item = (LinkId, &mut OpenTitle)> {
-        self.sessions
-            .iter_mut()
-            .flat_map(|(&link, titles)| titles.iter_mut().map(move |title| (link, title)))
+    pub(super) fn list_open_titles(
+        &mut self,
+    ) -> impl Iterator<Item = (ConnectionId, &mut OpenTitle)> {
+        self.sessions.iter_mut().flat_map(|(&connection, titles)| {
+            titles.iter_mut().map(move |title| (connection, title))
+        })
     }
 
-    pub(super) fn is_open(&self, link: LinkId, root: MerkleRoot) -> bool {
+    pub(super) fn is_open(&self, connection: ConnectionId, root: MerkleRoot) -> bool {
         self.sessions
-            .get(&link)
+            .get(&connection)
             .is_some_and(|titles| titles.iter().any(|title| title.get_root() == root))
     }
 
@@ -79,30 +81,30 @@ impl Access {
     pub(super) fn authorize(
         &mut self,
         context: &Context,
-        link: LinkId,
+        connection: ConnectionId,
         root: MerkleRoot,
     ) -> Result<&mut OpenTitle, Denial> {
-        let titles = self.sessions.get_mut(&link).ok_or(Denial::NotOpen)?;
+        let titles = self.sessions.get_mut(&connection).ok_or(Denial::NotOpen)?;
         let title =
             titles.iter_mut().find(|title| title.get_root() == root).ok_or(Denial::NotOpen)?;
         title.check(context).map(|()| title)
     }
 
-    pub(super) fn has_valid_ticket(&self, context: &Context, link: LinkId) -> bool {
+    pub(super) fn has_valid_ticket(&self, context: &Context, connection: ConnectionId) -> bool {
         self.sessions
-            .get(&link)
+            .get(&connection)
             .is_some_and(|titles| titles.iter().any(|title| title.check(context).is_ok()))
     }
 
     pub(super) fn open(
         &mut self,
         context: &mut Context,
-        link: LinkId,
+        connection: ConnectionId,
         request: RequestId,
         ticket: Ticket,
         needs_header: bool,
     ) {
-        let open = PendingOpen { link, request, ticket, needs_header };
+        let open = PendingOpen { connection, request, ticket, needs_header };
         match self.try_open(context, &open) {
             Ok(()) => {}
             // The local replica may lack a revision that has just been saved.
@@ -121,7 +123,7 @@ impl Access {
         is_current: bool,
     ) {
         let Some(open) = self.pending.remove(&token) else { return };
-        if context.network.get_session(open.link).is_none() {
+        if context.network.get_session(open.connection).is_none() {
             return;
         }
         match self.try_open(context, &open) {
@@ -137,7 +139,7 @@ impl Access {
         let (revision, ticket) =
             context.catalog.check_ticket(context.wall_time, &open.ticket).map_err(convert_error)?;
         context.network.denials.check_ticket(revision.get_header().get_title_id(), &ticket)?;
-        let titles = self.sessions.entry(open.link).or_default();
+        let titles = self.sessions.entry(open.connection).or_default();
         titles.retain(|title| title.get_root() != revision.get_root());
         if titles.len() == MAX_TITLE_COUNT {
             titles.remove(0);
@@ -153,19 +155,20 @@ impl Access {
             open.needs_header.then(|| Box::new(revision.get_header().get_signed().clone()));
         context
             .network
-            .send_control(open.link, LocateMessage::Opened { request: open.request, header });
+            .send_control(open.connection, LocateMessage::Opened { request: open.request, header });
         Ok(())
     }
 
-    pub(super) fn remove_session(&mut self, link: LinkId) {
-        self.sessions.remove(&link);
+    pub(super) fn remove_session(&mut self, connection: ConnectionId) {
+        self.sessions.remove(&connection);
     }
 }
 
 fn refuse_open(context: &mut Context, open: &PendingOpen, denial: Denial) {
-    context
-        .network
-        .send_control(open.link, LocateMessage::OpenRefused { request: open.request, denial });
+    context.network.send_control(
+        open.connection,
+        LocateMessage::OpenRefused { request: open.request, denial },
+    );
 }
 
 fn convert_error(error: AccessError) -> Denial {

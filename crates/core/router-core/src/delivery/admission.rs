@@ -2,7 +2,7 @@
 
 use blindcast_format::BLOCK_LENGTH;
 use blindcast_protocol::{
-    LinkId, Priority,
+    ConnectionId, Priority,
     transfer::{EchoReply, Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 
@@ -27,27 +27,27 @@ impl Delivery {
     pub(super) fn handle_transfer(
         &mut self,
         context: &mut Context,
-        link: LinkId,
+        connection: ConnectionId,
         mut message: TransferMessage,
     ) {
         if let TransferMessage::Echo { sent_at } = message {
             let reply = EchoReply { sent_at, remote_time: context.now, has_spare_capacity: false };
-            return context.network.send_control(link, TransferMessage::EchoReply(reply));
+            return context.network.send_control(connection, TransferMessage::EchoReply(reply));
         }
         if let TransferMessage::Read(read) = &mut message
-            && let Err(reason) = self.admit_read(context, link, read)
+            && let Err(reason) = self.admit_read(context, connection, read)
         {
             let refusal = TransferMessage::Refuse { request: read.request, reason };
-            return context.network.send_control(link, refusal);
+            return context.network.send_control(connection, refusal);
         }
-        self.relay.handle_message(context, link, message);
+        self.relay.handle_message(context, connection, message);
     }
 
     /// Reserves egress for `read`, or refuses it.
     fn admit_read(
         &mut self,
         context: &mut Context,
-        link: LinkId,
+        connection: ConnectionId,
         read: &mut Read,
     ) -> Result<(), RefusalReason> {
         if read.origin == ReadOrigin::UpstreamIfIdle {
@@ -59,21 +59,21 @@ impl Delivery {
         if !read.is_valid() || read.origin == ReadOrigin::Store {
             return Err(RefusalReason::Denied);
         }
-        match (context.network.get_session(link), read.origin) {
+        match (context.network.get_session(connection), read.origin) {
             (Some(&Session { peer, .. }), _) => {
                 self.authorizer.authorize_read(
                     context.now,
                     &*context.network,
-                    (link, peer),
+                    (connection, peer),
                     read,
                 )?;
                 // The router reads upstream in its own name, for all readers together.
                 read.capability = None;
-                self.admit_session_read(context, link, read)?;
+                self.admit_session_read(context, connection, read)?;
             }
             // A read passes through at most two routers, so it cannot loop.
-            (None, ReadOrigin::Relay(peer)) if context.network.get_peer_link(peer.id).is_some() => {
-            }
+            (None, ReadOrigin::Relay(peer))
+                if context.network.get_peer_connection(peer.id).is_some() => {}
             (None, _) => return Err(RefusalReason::Missing),
         }
         // Full buffers and downloads delay no waiting viewer.
@@ -87,17 +87,17 @@ impl Delivery {
     pub(super) fn admit_session_read(
         &mut self,
         context: &mut Context,
-        link: LinkId,
+        connection: ConnectionId,
         read: &mut Read,
     ) -> Result<(), RefusalReason> {
         let Context { now, network, .. } = context;
-        let allowances = self.allowances.entry(link).or_default();
+        let allowances = self.allowances.entry(connection).or_default();
         let byte_count = f64::from(read.get_block_count() * BLOCK_LENGTH);
         let fill_count = self.relay.get_fill_count();
         let is_contended = 2 * fill_count >= MAX_FILL_COUNT;
         if fill_count >= MAX_FILL_COUNT
             || !allowances.relay_bytes.try_spend(*now, byte_count, network.get_uplink_bytes_per_s())
-            || !network.admit_relay(*now, link, byte_count, is_contended)
+            || !network.admit_relay(*now, connection, byte_count, is_contended)
         {
             return Err(RefusalReason::Busy);
         }
@@ -107,7 +107,7 @@ impl Delivery {
                 byte_count,
                 SEEK_BYTES_PER_S,
                 SEEK_BURST_BYTES,
-            ) && network.admit_seek(*now, link, byte_count))
+            ) && network.admit_seek(*now, connection, byte_count))
         {
             read.priority = Priority::Playback;
         }

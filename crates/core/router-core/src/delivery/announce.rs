@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::MerkleRoot;
-use blindcast_protocol::{LinkId, Timestamp, locate::LocateMessage};
+use blindcast_protocol::{ConnectionId, Timestamp, locate::LocateMessage};
 
 use super::{Delivery, locate::broadcast};
 use crate::context::Context;
@@ -44,18 +44,23 @@ impl Delivery {
         {
             announcements.remove(&oldest);
         }
-        for link in self.access.list_viewers(root) {
-            self.notify_premiere(context, link, root);
+        for connection in self.access.list_viewers(root) {
+            self.notify_premiere(context, connection, root);
         }
     }
 
     /// Tells a viewer of an announced title to keep channels to its lanes open.
-    pub(super) fn notify_premiere(&self, context: &mut Context, link: LinkId, root: MerkleRoot) {
+    pub(super) fn notify_premiere(
+        &self,
+        context: &mut Context,
+        connection: ConnectionId,
+        root: MerkleRoot,
+    ) {
         if let Some(&expires_at) =
-            self.announcements.0.get(&root).filter(|_| self.access.is_open(link, root))
+            self.announcements.0.get(&root).filter(|_| self.access.is_open(connection, root))
         {
             context.network.send_control(
-                link,
+                connection,
                 LocateMessage::Premiere { root, duration: expires_at - context.now },
             );
         }

@@ -30,22 +30,23 @@ impl Delivery {
         let min_count = (context.network.get_uplink_bytes_per_s() / MIN_VIEWER_BYTES_PER_S)
             .max(MIN_VIEWER_COUNT);
         let mut audiences: BTreeMap<MerkleRoot, Vec<_>> = BTreeMap::new();
-        for (link, title) in
+        for (connection, title) in
             self.access.list_open_titles().filter(|(_, title)| title.playhead.is_waiting())
         {
-            audiences.entry(title.get_root()).or_default().push((link, title));
+            audiences.entry(title.get_root()).or_default().push((connection, title));
         }
         for (root, mut viewers) in audiences {
             if (viewers.len() as u64) < min_count {
                 continue;
             }
             viewers.retain(|(_, title)| title.warm_until - context.now <= 2 * WARM_MARGIN);
-            viewers.sort_unstable_by_key(|(link, title)| (title.warm_until, *link));
-            for (link, title) in viewers.into_iter().take(MAX_NOTIFICATION_COUNT) {
+            viewers.sort_unstable_by_key(|(connection, title)| (title.warm_until, *connection));
+            for (connection, title) in viewers.into_iter().take(MAX_NOTIFICATION_COUNT) {
                 title.warm_until = context.now + WARM_DURATION + WARM_MARGIN;
-                context
-                    .network
-                    .send_control(link, LocateMessage::Premiere { root, duration: WARM_DURATION });
+                context.network.send_control(
+                    connection,
+                    LocateMessage::Premiere { root, duration: WARM_DURATION },
+                );
             }
         }
     }

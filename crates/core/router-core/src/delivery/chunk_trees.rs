@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange, ChunkId, ChunkTree, MAX_CHUNK_LENGTH};
 use blindcast_protocol::{
-    LinkId, Timestamp,
+    ConnectionId, Timestamp,
     locate::{LocateMessage, Located, TreeRequest},
 };
 use blindcast_transfer::Proxy;
@@ -33,8 +33,8 @@ type Key = (ChunkId, u32);
 
 #[derive(Default)]
 struct PendingTree {
-    waiting_links: Vec<LinkId>,
-    asked_links: Vec<LinkId>,
+    waiting_connections: Vec<ConnectionId>,
+    asked_connections: Vec<ConnectionId>,
     expires_at: Timestamp,
 }
 
@@ -85,12 +85,12 @@ fn build_cached_tree(cache: &mut Proxy, request: &TreeRequest) -> Option<ChunkTr
 }
 
 impl ChunkTrees {
-    /// Sends each requested tree to `link`, a viewer's or another router's, once it is here.
+    /// Sends each requested tree to `connection`, a viewer's or another router's, once it is here.
     pub(super) fn send_trees(
         &mut self,
         context: &mut Context,
         cache: &mut Proxy,
-        link: LinkId,
+        connection: ConnectionId,
         requests: &[TreeRequest],
     ) {
         for requests in requests.chunk_by(|left, right| left.chunk_id == right.chunk_id) {
@@ -102,9 +102,9 @@ impl ChunkTrees {
             }
             match self.trees.get(&key) {
                 Some(tree) => {
-                    context.network.send_control(link, LocateMessage::ChunkTree(tree.clone()))
+                    context.network.send_control(connection, LocateMessage::ChunkTree(tree.clone()))
                 }
-                None => self.request_tree(context, link, key, requests),
+                None => self.request_tree(context, connection, key, requests),
             }
         }
     }
@@ -112,7 +112,7 @@ impl ChunkTrees {
     fn request_tree(
         &mut self,
         context: &mut Context,
-        link: LinkId,
+        connection: ConnectionId,
         key: Key,
         requests: &[TreeRequest],
     ) {
@@ -121,19 +121,19 @@ impl ChunkTrees {
             *pending =
                 PendingTree { expires_at: context.now + REQUEST_TIMEOUT, ..PendingTree::default() };
         }
-        if pending.waiting_links.last() != Some(&link) {
-            pending.waiting_links.push(link);
+        if pending.waiting_connections.last() != Some(&connection) {
+            pending.waiting_connections.push(connection);
         }
         for request in requests {
             // A request passes through at most two routers, so it cannot loop.
-            let next_hop = match context.network.get_session(link) {
+            let next_hop = match context.network.get_session(connection) {
                 Some(_) => context.network.find_route(&request.holder),
-                None => context.network.get_peer_link(request.holder.id),
+                None => context.network.get_peer_connection(request.holder.id),
             };
             if let Some(next_hop) =
-                next_hop.filter(|next_hop| !pending.asked_links.contains(next_hop))
+                next_hop.filter(|next_hop| !pending.asked_connections.contains(next_hop))
             {
-                pending.asked_links.push(next_hop);
+                pending.asked_connections.push(next_hop);
                 context
                     .network
                     .send_control(next_hop, LocateMessage::ReadChunkTree(Box::new(*request)));
@@ -149,8 +149,8 @@ impl ChunkTrees {
         let Some((key, pending)) = self.pending.remove_entry(&(chunk_id, block_count)) else {
             return;
         };
-        for link in pending.waiting_links {
-            context.network.send_control(link, LocateMessage::ChunkTree(tree.clone()));
+        for connection in pending.waiting_connections {
+            context.network.send_control(connection, LocateMessage::ChunkTree(tree.clone()));
         }
         if !self.trees.contains_key(&key) {
             self.keep_tree(key, tree);

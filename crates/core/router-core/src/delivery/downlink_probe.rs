@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use blindcast_protocol::{
-    LinkId, Priority, Timestamp,
+    ConnectionId, Priority, Timestamp,
     locate::{LocateMessage, MAX_PROBED_BYTES_PER_S, PROBE_LENGTH},
 };
 
@@ -22,7 +22,7 @@ const TIMER_TOLERANCE: Duration = Duration::from_millis(2);
 const MAX_QUEUE_DURATION: Duration = Duration::from_millis(400);
 
 pub(super) struct ProbeQueue {
-    links: VecDeque<LinkId>,
+    connections: VecDeque<ConnectionId>,
     interval: Duration,
     send_at: Timestamp,
     is_router_slow: bool,
@@ -32,42 +32,43 @@ impl ProbeQueue {
     pub(super) fn new(uplink_bytes_per_s: u64) -> Self {
         let bytes_per_s = UPLINK_SHARE * uplink_bytes_per_s.max(1) as f64;
         Self {
-            links: VecDeque::new(),
+            connections: VecDeque::new(),
             interval: Duration::from_secs_f64(PROBE_LENGTH as f64 / bytes_per_s),
             send_at: Timestamp::default(),
             is_router_slow: uplink_bytes_per_s < 2 * MAX_PROBED_BYTES_PER_S,
         }
     }
 
-    pub(super) fn push_request(&mut self, link: LinkId, is_repeat: bool) {
+    pub(super) fn push_request(&mut self, connection: ConnectionId, is_repeat: bool) {
         let max_duration = if is_repeat { 2 * MAX_QUEUE_DURATION } else { MAX_QUEUE_DURATION };
-        if self.interval * (self.links.len() as u32) < max_duration {
-            self.links.push_back(link);
+        if self.interval * (self.connections.len() as u32) < max_duration {
+            self.connections.push_back(connection);
         }
     }
 
     /// Sends the probes that are due. A router that is not idle drops all requests.
     pub(super) fn send_probes(&mut self, context: &mut Context, is_idle: bool) {
         if !is_idle {
-            self.links.clear();
+            self.connections.clear();
         }
-        while let Some(link) = self.pop_due_link(context.now) {
+        while let Some(connection) = self.pop_due_connection(context.now) {
             // Messages of different priorities never share a frame.
             let marker = LocateMessage::ProbeMarker { is_router_slow: self.is_router_slow };
-            context.network.send_control(link, marker);
+            context.network.send_control(connection, marker);
             let padding = LocateMessage::ProbePadding(vec![0; PROBE_LENGTH].into());
-            context.network.send(link, Priority::Fill, padding);
+            context.network.send(connection, Priority::Fill, padding);
         }
     }
 
-    fn pop_due_link(&mut self, now: Timestamp) -> Option<LinkId> {
-        let link = self.links.pop_front_if(|_| self.send_at <= now + TIMER_TOLERANCE)?;
+    fn pop_due_connection(&mut self, now: Timestamp) -> Option<ConnectionId> {
+        let connection =
+            self.connections.pop_front_if(|_| self.send_at <= now + TIMER_TOLERANCE)?;
         self.send_at = self.send_at.max(now) + self.interval;
-        Some(link)
+        Some(connection)
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
-        (!self.links.is_empty()).then_some(self.send_at)
+        (!self.connections.is_empty()).then_some(self.send_at)
     }
 }
 
@@ -78,13 +79,13 @@ mod tests {
     #[test]
     fn burst_of_requests_is_bounded_and_leaves_one_by_one() {
         let mut queue = ProbeQueue::new(10_000_000);
-        (0..1000).for_each(|link| queue.push_request(LinkId(link), false));
-        queue.push_request(LinkId(1000), true);
-        let mut links = Vec::new();
+        (0..1000).for_each(|connection| queue.push_request(ConnectionId(connection), false));
+        queue.push_request(ConnectionId(1000), true);
+        let mut connections = Vec::new();
         while let Some(now) = queue.poll_timeout() {
-            links.push(queue.pop_due_link(now).unwrap().0);
-            assert_eq!(queue.pop_due_link(now), None);
+            connections.push(queue.pop_due_connection(now).unwrap().0);
+            assert_eq!(queue.pop_due_connection(now), None);
         }
-        assert_eq!(links, (0..134).chain([1000]).collect::<Vec<_>>());
+        assert_eq!(connections, (0..134).chain([1000]).collect::<Vec<_>>());
     }
 }

@@ -7,13 +7,13 @@
 use std::time::Duration;
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef};
-use blindcast_protocol::{LinkId, RouterId, Timestamp, signal::Source, transfer::ReadOrigin};
+use blindcast_protocol::{ConnectionId, RouterId, Timestamp, signal::Source, transfer::ReadOrigin};
 use blindcast_transfer::{Affinity, Path};
 
 use crate::context::Context;
 
 /// Carries this router's own reads of its tabs to its proxy, where they merge with other routers'.
-pub(super) const LOOPBACK: LinkId = LinkId(0);
+pub(super) const LOOPBACK: ConnectionId = ConnectionId(0);
 
 /// Units over which a hot range is divided among its holders.
 const HOLDER_STRIPE_PERIOD: u32 = 32;
@@ -38,8 +38,8 @@ pub(super) fn build_paths(
     origin: ReadOrigin,
     is_starved: bool,
 ) -> Vec<Path> {
-    let create_path = |link, origin, source: &Source| Path {
-        link,
+    let create_path = |connection, origin, source: &Source| Path {
+        connection,
         origin,
         peer: (origin == ReadOrigin::Store).then_some(source.get_id()),
         is_through_router: origin != ReadOrigin::Store,
@@ -52,10 +52,10 @@ pub(super) fn build_paths(
         shared_uplink: None,
     };
     let create_shortest_path = |source: &Source| {
-        let link = context.network.find_route(&source.address)?;
-        let is_local = context.network.get_peer_link(source.get_id()) == Some(link);
+        let connection = context.network.find_route(&source.address)?;
+        let is_local = context.network.get_peer_connection(source.get_id()) == Some(connection);
         Some(create_path(
-            link,
+            connection,
             if is_local { ReadOrigin::Store } else { ReadOrigin::Relay(source.address) },
             source,
         ))
@@ -87,9 +87,9 @@ pub(super) fn build_paths(
             routers.into_iter().flatten().map(move |router| (holder, router))
         });
         let paths = sessions.filter_map(|(holder, router)| {
-            let path = match find_link(context, router)? {
+            let path = match find_connection(context, router)? {
                 LOOPBACK => create_shortest_path(holder)?,
-                link => create_path(link, ReadOrigin::Relay(holder.address), holder),
+                connection => create_path(connection, ReadOrigin::Relay(holder.address), holder),
             };
             let session_count = 1 + u64::from(holder.address.standby.is_some());
             Some(Path { bytes_per_s: path.bytes_per_s / session_count, ..path })
@@ -101,11 +101,12 @@ pub(super) fn build_paths(
     let mut paths = Vec::new();
     for holder in &holders {
         let routers = [Some(holder.address.gateway), holder.address.standby].into_iter().flatten();
-        let links: Vec<LinkId> = routers.filter_map(|router| find_link(context, router)).collect();
-        for &link in &links {
-            let mut path = create_path(link, ReadOrigin::Relay(holder.address), holder);
-            path.bytes_per_s /= links.len() as u64;
-            if link != LOOPBACK {
+        let connections: Vec<ConnectionId> =
+            routers.filter_map(|router| find_connection(context, router)).collect();
+        for &connection in &connections {
+            let mut path = create_path(connection, ReadOrigin::Relay(holder.address), holder);
+            path.bytes_per_s /= connections.len() as u64;
+            if connection != LOOPBACK {
                 path.bytes_per_s = path.bytes_per_s.min(uplink_bytes_per_s / REMOTE_PATH_DIVISOR);
             }
             paths.push(path);
@@ -140,10 +141,10 @@ pub(super) fn reserve_mesh_paths(context: &Context, units: &[BlockRange], paths:
     }
 }
 
-fn find_link(context: &Context, router: RouterId) -> Option<LinkId> {
+fn find_connection(context: &Context, router: RouterId) -> Option<ConnectionId> {
     if router == context.network.get_router_id() {
         Some(LOOPBACK)
     } else {
-        context.network.get_router_link(router)
+        context.network.get_router_connection(router)
     }
 }

@@ -2,7 +2,7 @@
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef, PeerId, Revision};
 use blindcast_protocol::{
-    LinkId, Priority, RequestId,
+    ConnectionId, Priority, RequestId,
     locate::{LANE_COUNT, Locate, Located, ReadMode},
     signal::Source,
     transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, TransferMessage},
@@ -17,7 +17,7 @@ impl Delivery {
     pub(super) fn assign_lanes(
         &mut self,
         context: &mut Context,
-        (link, viewer): (LinkId, PeerId),
+        (connection, viewer): (ConnectionId, PeerId),
         locate: &Locate,
         revision: &Revision,
         spans: &[(PackRef, BlockRange)],
@@ -42,9 +42,9 @@ impl Delivery {
         let request = LaneRequest {
             title_id: revision.get_header().get_title_id(),
             root: locate.root,
-            link,
+            connection,
             viewer,
-            nat: context.network.get_nat(link),
+            nat: context.network.get_nat(connection),
             current_lanes: &locate.lanes,
             failed_peers: &locate.failed_peers,
             holders: &located.packs[hot_index].holders,
@@ -111,8 +111,8 @@ fn estimate_bytes_per_s(revision: &Revision) -> u64 {
 
 /// Has a cache fill its lane before the viewer's handshake ends.
 fn send_prefetch(context: &mut Context, cache: &Source, read: Read) {
-    let Some(link) = context.network.get_peer_link(cache.get_id()) else { return };
-    context.network.send_control(link, TransferMessage::Prefetch(Box::new(read)));
+    let Some(connection) = context.network.get_peer_connection(cache.get_id()) else { return };
+    context.network.send_control(connection, TransferMessage::Prefetch(Box::new(read)));
 }
 
 fn create_prefetch(pack: PackRef, units: &[BlockRange]) -> Read {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindcast_format::{MerkleRoot, PeerId, TitleId};
 use blindcast_protocol::{
-    LinkId, Timestamp,
+    ConnectionId, Timestamp,
     locate::{LANE_COUNT, LocateMessage},
     nat::{NatBehavior, NatProfile},
     signal::Source,
@@ -33,7 +33,7 @@ const MAX_CHILD_COUNT: usize = 4;
 pub(super) struct LaneRequest<'a> {
     pub(super) title_id: TitleId,
     pub(super) root: MerkleRoot,
-    pub(super) link: LinkId,
+    pub(super) connection: ConnectionId,
     pub(super) viewer: PeerId,
     pub(super) nat: NatProfile,
     pub(super) current_lanes: &'a [Option<PeerId>],
@@ -57,7 +57,7 @@ impl LaneRequest<'_> {
 
 pub(super) struct Cache {
     pub(super) source: Source,
-    pub(super) viewers: Vec<(LinkId, Timestamp)>,
+    pub(super) viewers: Vec<(ConnectionId, Timestamp)>,
     /// When the cache would finish the seeks that were sent to it, and all reads at its share of the
     /// uplink.
     seeks_until: Timestamp,
@@ -83,8 +83,8 @@ impl Cache {
     }
 
     pub(super) fn record_read(&mut self, now: Timestamp, request: &LaneRequest, byte_count: f64) {
-        self.viewers.retain(|(link, _)| *link != request.link);
-        self.viewers.push((request.link, now));
+        self.viewers.retain(|(connection, _)| *connection != request.connection);
+        self.viewers.push((request.connection, now));
         let duration =
             Duration::from_secs_f64(byte_count / self.source.get_payload_bytes_per_s() as f64);
         self.busy_until = self.busy_until.max(now) + duration.div_f64(UPLINK_SHARE);
@@ -97,7 +97,7 @@ impl Cache {
 /// Gives each cache without a valid parent an earlier cache as its parent, which excludes cycles.
 ///
 /// `is_renewal` also names the unchanged parents, which keeps the channels to them open.
-pub(super) fn link_caches(context: &mut Context, caches: &mut [Cache], is_renewal: bool) {
+pub(super) fn connection_caches(context: &mut Context, caches: &mut [Cache], is_renewal: bool) {
     for index in 0..caches.len() {
         let Cache { source, parent: previous, .. } = caches[index];
         let earlier = caches[..index].iter().map(|cache| cache.source);
@@ -107,9 +107,9 @@ pub(super) fn link_caches(context: &mut Context, caches: &mut [Cache], is_renewa
             .or_else(|| reachable.find(|parent| count_children(parent.get_id()) < MAX_CHILD_COUNT));
         caches[index].parent = parent.map(|parent| parent.get_id());
         if (caches[index].parent != previous || (is_renewal && parent.is_some()))
-            && let Some(link) = context.network.get_peer_link(source.get_id())
+            && let Some(connection) = context.network.get_peer_connection(source.get_id())
         {
-            context.network.send_control(link, LocateMessage::SetParent(parent));
+            context.network.send_control(connection, LocateMessage::SetParent(parent));
         }
     }
 }

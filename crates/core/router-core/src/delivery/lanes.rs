@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     budget::MAX_IDLE_BACKLOG,
-    lane::{Cache, LaneRequest, find_cache, find_least_loaded_cache, link_caches},
+    lane::{Cache, LaneRequest, connection_caches, find_cache, find_least_loaded_cache},
 };
 use crate::context::Context;
 
@@ -91,8 +91,8 @@ impl Lanes {
         let address = PeerAddress { id, gateway: context.network.get_router_id(), standby: None };
         let nat = context
             .network
-            .get_peer_link(id)
-            .map(|link| context.network.get_nat(link))
+            .get_peer_connection(id)
+            .map(|connection| context.network.get_nat(connection))
             .unwrap_or_default();
         self.sharers.insert(
             id,
@@ -129,7 +129,7 @@ impl Lanes {
             title.refresh_at = now + REFRESH_INTERVAL;
             for caches in &mut title.lanes {
                 self.refresh_caches(context, caches);
-                link_caches(context, caches, false);
+                connection_caches(context, caches, false);
             }
         }
         // A viewer that has not measured its NAT yet prefers the caches that every viewer reaches.
@@ -165,7 +165,7 @@ impl Lanes {
                     caches.push(self.allocate_cache(context, request, idle_peers)?);
                     self.fills_until = self.fills_until.max(now)
                         + Duration::from_secs_f64(byte_count / self.uplink_bytes_per_s);
-                    link_caches(context, caches, false);
+                    connection_caches(context, caches, false);
                     Some(caches.len() - 1)
                 })
             });
@@ -186,7 +186,7 @@ impl Lanes {
 
     pub(super) fn renew_parents(&mut self, context: &mut Context) {
         for caches in self.titles.values_mut().flat_map(|title| &mut title.lanes) {
-            link_caches(context, caches, true);
+            connection_caches(context, caches, true);
         }
     }
 

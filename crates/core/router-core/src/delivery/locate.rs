@@ -2,7 +2,7 @@
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange, LocatedChunk, PackRef, PeerId};
 use blindcast_protocol::{
-    LinkId, PeerAddress,
+    ConnectionId, PeerAddress,
     capability::ReadGrant,
     locate::{
         Demand, Denial, Locate, LocateMessage, Located, MAX_LOCATE_CHUNK_COUNT,
@@ -24,35 +24,38 @@ impl Delivery {
     pub(super) fn handle_locate(
         &mut self,
         context: &mut Context,
-        link: LinkId,
+        connection: ConnectionId,
         peer: PeerId,
         locate: Locate,
     ) {
         self.statistics.locate_count += 1;
-        let mut located = match self.locate_chunks(context, link, peer, &locate) {
+        let mut located = match self.locate_chunks(context, connection, peer, &locate) {
             Ok(located) => located,
             Err(denial) => {
                 self.statistics.denied_count += 1;
                 return context.network.send_control(
-                    link,
+                    connection,
                     LocateMessage::LocateRefused { request: locate.request, denial },
                 );
             }
         };
         let urgent_percent = locate.urgent_percent.filter(|_| locate.mode == ReadMode::Seek);
         let (pushes, tree_requests) = urgent_percent.map_or_else(Default::default, |percent| {
-            (self.plan_pushes(context, link, percent, &mut located), list_tree_requests(&located))
+            (
+                self.plan_pushes(context, connection, percent, &mut located),
+                list_tree_requests(&located),
+            )
         });
-        let targets = choose_offer_targets(&locate, &located, context.network.get_nat(link));
+        let targets = choose_offer_targets(&locate, &located, context.network.get_nat(connection));
         if locate.mode == ReadMode::Seek {
-            context.network.pad_reply(link);
+            context.network.pad_reply(connection);
         }
         located.forwarded_offers =
             locate.offers.iter().map(|offer| offer.id).zip(targets.iter().copied()).collect();
-        context.network.send_control(link, LocateMessage::Located(Box::new(located)));
-        self.chunk_trees.send_trees(context, &mut self.relay.proxy, link, &tree_requests);
+        context.network.send_control(connection, LocateMessage::Located(Box::new(located)));
+        self.chunk_trees.send_trees(context, &mut self.relay.proxy, connection, &tree_requests);
         for (read, urgent_count) in pushes {
-            self.relay.push_blocks(context, link, read, urgent_count);
+            self.relay.push_blocks(context, connection, read, urgent_count);
         }
         let from =
             PeerAddress { id: peer, gateway: context.network.get_router_id(), standby: None };
@@ -63,19 +66,19 @@ impl Delivery {
                 offer: offer.id,
                 body: SignalBody::Offer(offer.description),
             };
-            self.forward_signal(context, link, Sender::Peer(peer), signal);
+            self.forward_signal(context, connection, Sender::Peer(peer), signal);
         }
     }
 
     fn locate_chunks(
         &mut self,
         context: &mut Context,
-        link: LinkId,
+        connection: ConnectionId,
         peer: PeerId,
         locate: &Locate,
     ) -> Result<Located, Denial> {
         check_limits(locate)?;
-        let title = self.access.authorize(context, link, locate.root)?;
+        let title = self.access.authorize(context, connection, locate.root)?;
         let revision = context.catalog.get_revision(locate.root).ok_or(Denial::Unavailable)?;
         let locate_chunk = |&(track, segment)| {
             let chunk =
@@ -144,7 +147,7 @@ impl Delivery {
             seek_deadline: seek_deadline.max(buffer / 2),
         };
         if !locate.lanes.is_empty() {
-            self.assign_lanes(context, (link, peer), locate, &revision, &spans, &mut located);
+            self.assign_lanes(context, (connection, peer), locate, &revision, &spans, &mut located);
         }
         if locate.mode == ReadMode::Seek {
             self.statistics.seek_count += 1;
@@ -236,12 +239,12 @@ fn list_spans(chunks: &[LocatedChunk]) -> Vec<(PackRef, BlockRange)> {
 }
 
 pub(super) fn broadcast(context: &mut Context, message: &LocateMessage) {
-    let links: Vec<LinkId> = context
+    let connections: Vec<ConnectionId> = context
         .network
         .list_live_routers()
-        .filter_map(|router| context.network.get_router_link(router))
+        .filter_map(|router| context.network.get_router_connection(router))
         .collect();
-    for link in links {
-        context.network.send_control(link, message.clone());
+    for connection in connections {
+        context.network.send_control(connection, message.clone());
     }
 }

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use blindcast_catalog::{Outcome, Rejection};
 use blindcast_format::PeerId;
-use blindcast_protocol::{LinkId, Message, Timestamp, locate::LocateMessage};
+use blindcast_protocol::{ConnectionId, Message, Timestamp, locate::LocateMessage};
 use blindcast_transfer::ReadAuthorizer;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -67,7 +67,7 @@ pub const SEEK_LATENCY_BOUNDS_MS: [u32; 10] = [100, 200, 300, 400, 500, 600, 700
 pub(crate) struct Delivery {
     access: Access,
     authorizer: ReadAuthorizer,
-    allowances: FxHashMap<LinkId, SessionAllowances>,
+    allowances: FxHashMap<ConnectionId, SessionAllowances>,
     announcements: Announcements,
     probes: ProbeQueue,
     chunk_trees: ChunkTrees,
@@ -102,13 +102,15 @@ impl Delivery {
     pub(crate) fn handle_message(
         &mut self,
         context: &mut Context,
-        link: LinkId,
+        connection: ConnectionId,
         sender: Sender,
         message: Message,
     ) {
         match (message, sender) {
-            (Message::Signal(signal), _) => self.forward_signal(context, link, sender, signal),
-            (Message::Transfer(message), _) => self.handle_transfer(context, link, message),
+            (Message::Signal(signal), _) => {
+                self.forward_signal(context, connection, sender, signal)
+            }
+            (Message::Transfer(message), _) => self.handle_transfer(context, connection, message),
             (Message::Locate(LocateMessage::Demand(demand)), Sender::Router(_)) => {
                 let holders = context.storage.get_sources(demand.serial);
                 self.heat.record_remote(context.now, demand, &holders);
@@ -117,7 +119,7 @@ impl Delivery {
                 self.warm_premiere(context, root)
             }
             (Message::Locate(LocateMessage::ReadChunkTree(request)), Sender::Router(_)) => {
-                self.chunk_trees.send_trees(context, &mut self.relay.proxy, link, &[*request])
+                self.chunk_trees.send_trees(context, &mut self.relay.proxy, connection, &[*request])
             }
             (Message::Locate(LocateMessage::ChunkTree(tree)), _) => {
                 self.chunk_trees.handle_tree(context, tree)
@@ -125,10 +127,12 @@ impl Delivery {
             (Message::Locate(message), Sender::Peer(peer)) => match message {
                 LocateMessage::Open { request, ticket, needs_header } => {
                     let root = ticket.get_root();
-                    self.access.open(context, link, request, *ticket, needs_header);
-                    self.notify_premiere(context, link, root);
+                    self.access.open(context, connection, request, *ticket, needs_header);
+                    self.notify_premiere(context, connection, root);
                 }
-                LocateMessage::Locate(locate) => self.handle_locate(context, link, peer, *locate),
+                LocateMessage::Locate(locate) => {
+                    self.handle_locate(context, connection, peer, *locate)
+                }
                 LocateMessage::Report { peer: suspect, pack, .. } => {
                     self.lanes.record_report(context.now, suspect, peer);
                     context.report_source(suspect, pack.serial);
@@ -141,13 +145,13 @@ impl Delivery {
                 }
                 LocateMessage::Share { rtt_ms } => self.lanes.add_sharer(context, peer, rtt_ms),
                 LocateMessage::ProbeDownlink { is_repeat }
-                    if self.access.has_valid_ticket(context, link) =>
+                    if self.access.has_valid_ticket(context, connection) =>
                 {
-                    self.probes.push_request(link, is_repeat);
+                    self.probes.push_request(connection, is_repeat);
                     self.probes.send_probes(context, self.relay.budget.is_idle(context.now));
                 }
                 LocateMessage::FindProbeTargets => {
-                    self.probe_targets.send_targets(context, link, peer)
+                    self.probe_targets.send_targets(context, connection, peer)
                 }
                 _ => {}
             },
@@ -155,16 +159,16 @@ impl Delivery {
         }
     }
 
-    pub(crate) fn handle_link_closed(
+    pub(crate) fn handle_connection_closed(
         &mut self,
         context: &mut Context,
-        link: LinkId,
+        connection: ConnectionId,
         sender: Sender,
     ) {
-        self.access.remove_session(link);
-        self.authorizer.remove_link(link);
-        self.allowances.remove(&link);
-        self.relay.handle_link_closed(context, link);
+        self.access.remove_session(connection);
+        self.authorizer.remove_connection(connection);
+        self.allowances.remove(&connection);
+        self.relay.handle_connection_closed(context, connection);
         if let Sender::Peer(peer) = sender {
             self.lanes.remove_sharer(peer);
         }

@@ -6,7 +6,7 @@
 
 use blindcast_format::BLOCK_LENGTH;
 use blindcast_protocol::{
-    LinkId, Priority,
+    ConnectionId, Priority,
     locate::{Located, Push, list_block_ranges},
     transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin},
 };
@@ -29,7 +29,7 @@ impl Delivery {
     pub(super) fn plan_pushes(
         &mut self,
         context: &mut Context,
-        link: LinkId,
+        connection: ConnectionId,
         urgent_percent: u8,
         located: &mut Located,
     ) -> Vec<PlannedPush> {
@@ -66,7 +66,7 @@ impl Delivery {
             let (request, unit_count) = (context.network.allocate_request(), slices.len());
             let mut read =
                 Read { request, pack, slices, priority: Priority::Seek, origin, capability: None };
-            if unit_count == 0 || self.admit_session_read(context, link, &mut read).is_err() {
+            if unit_count == 0 || self.admit_session_read(context, connection, &mut read).is_err() {
                 break;
             }
             self.relay.budget.reserve_egress(context.now, read.get_block_count() * BLOCK_LENGTH);

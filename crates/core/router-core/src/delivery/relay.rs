@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindcast_protocol::{
-    LinkId, Message, Outbox, Output, Timestamp,
+    ConnectionId, Message, Outbox, Output, Timestamp,
     transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 use blindcast_transfer::{FetchEvent, FetchId, Fetcher, Proxy};
@@ -50,10 +50,10 @@ impl Relay {
     pub(super) fn handle_message(
         &mut self,
         context: &mut Context,
-        link: LinkId,
+        connection: ConnectionId,
         message: TransferMessage,
     ) {
-        self.dispatch(context, link, message);
+        self.dispatch(context, connection, message);
         self.flush(context);
     }
 
@@ -61,11 +61,11 @@ impl Relay {
     pub(super) fn push_blocks(
         &mut self,
         context: &mut Context,
-        link: LinkId,
+        connection: ConnectionId,
         read: Read,
         urgent_count: usize,
     ) {
-        self.serve_read(context, Some(link), read, Some(urgent_count));
+        self.serve_read(context, Some(connection), read, Some(urgent_count));
         self.flush(context);
     }
 
@@ -75,10 +75,14 @@ impl Relay {
         self.flush(context);
     }
 
-    pub(super) fn handle_link_closed(&mut self, context: &mut Context, link: LinkId) {
-        let fills = self.proxy.cancel_reads(link, None, &mut self.outbox);
+    pub(super) fn handle_connection_closed(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+    ) {
+        let fills = self.proxy.cancel_reads(connection, None, &mut self.outbox);
         self.cancel_fills(fills);
-        self.fetcher.handle_link_closed(context.now, link, &mut self.outbox);
+        self.fetcher.handle_connection_closed(context.now, connection, &mut self.outbox);
         self.flush(context);
     }
 
@@ -91,26 +95,26 @@ impl Relay {
         self.fetcher.poll_timeout()
     }
 
-    fn dispatch(&mut self, context: &Context, link: LinkId, message: TransferMessage) {
+    fn dispatch(&mut self, context: &Context, connection: ConnectionId, message: TransferMessage) {
         match message {
-            TransferMessage::Read(read) => self.serve_read(context, Some(link), *read, None),
+            TransferMessage::Read(read) => self.serve_read(context, Some(connection), *read, None),
             TransferMessage::Cancel { request } => {
-                let fills = self.proxy.cancel_reads(link, Some(request), &mut self.outbox);
+                let fills = self.proxy.cancel_reads(connection, Some(request), &mut self.outbox);
                 self.cancel_fills(fills);
             }
-            reply => self.fetcher.handle_reply(context.now, link, reply, &mut self.outbox),
+            reply => self.fetcher.handle_reply(context.now, connection, reply, &mut self.outbox),
         }
     }
 
     fn serve_read(
         &mut self,
         context: &Context,
-        link: Option<LinkId>,
+        connection: Option<ConnectionId>,
         read: Read,
         urgent_count: Option<usize>,
     ) {
         if let Some(upstream) =
-            self.proxy.handle_split_read(link, read, urgent_count, &mut self.outbox)
+            self.proxy.handle_split_read(connection, read, urgent_count, &mut self.outbox)
         {
             let mut paths = build_paths(context, &upstream.pack, upstream.origin, false);
             if upstream.origin == ReadOrigin::Holders && !is_mesh_cheap(context) {
@@ -136,9 +140,11 @@ impl Relay {
             match self.outbox.pop() {
                 None => return,
                 Some(Output::Send {
-                    link: LOOPBACK, message: Message::Transfer(message), ..
+                    connection: LOOPBACK,
+                    message: Message::Transfer(message),
+                    ..
                 }) => self.dispatch(context, LOOPBACK, message),
-                Some(Output::Discard { link: LOOPBACK, .. }) => {}
+                Some(Output::Discard { connection: LOOPBACK, .. }) => {}
                 Some(output) => {
                     if let Output::Send { priority, message, .. } = &output
                         && let Some(byte_count) = message.get_payload_length()

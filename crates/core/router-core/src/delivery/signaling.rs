@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use blindcast_format::PeerId;
 use blindcast_protocol::{
-    LinkId, PeerAddress,
+    ConnectionId, PeerAddress,
     locate::LocateMessage,
     nat::NatBehavior,
     session::Role,
@@ -21,7 +21,7 @@ impl Delivery {
     pub(super) fn forward_signal(
         &mut self,
         context: &mut Context,
-        link: LinkId,
+        connection: ConnectionId,
         sender: Sender,
         mut signal: SignalMessage,
     ) {
@@ -31,14 +31,16 @@ impl Delivery {
             return;
         }
         let next_hop = match sender {
-            Sender::Peer(_) if !context.network.admit_signal(context.now, link, signal.to.id) => {
+            Sender::Peer(_)
+                if !context.network.admit_signal(context.now, connection, signal.to.id) =>
+            {
                 None
             }
             Sender::Peer(peer) => {
                 signal.from.id = peer;
                 context.network.find_route(&signal.to)
             }
-            Sender::Router(_) => context.network.get_peer_link(signal.to.id),
+            Sender::Router(_) => context.network.get_peer_connection(signal.to.id),
         };
         match (next_hop, &signal.body) {
             (Some(next_hop), _) => {
@@ -52,7 +54,7 @@ impl Delivery {
                     offer: signal.offer,
                     body: SignalBody::Reject,
                 };
-                context.network.send_control(link, rejection);
+                context.network.send_control(connection, rejection);
             }
             (None, _) => {}
         }
@@ -67,7 +69,12 @@ pub(super) struct ProbeTargets {
 }
 
 impl ProbeTargets {
-    pub(super) fn send_targets(&mut self, context: &mut Context, link: LinkId, peer: PeerId) {
+    pub(super) fn send_targets(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        peer: PeerId,
+    ) {
         // The distance between IDs spreads the probes of different peers over the tabs.
         let get_distance = |id: PeerId| {
             u128::from_le_bytes(id.0)
@@ -87,22 +94,23 @@ impl ProbeTargets {
         }
         let gateway = context.network.get_router_id();
         self.unverified_tabs
-            .retain(|id| *id != peer && context.network.get_peer_link(*id).is_some());
+            .retain(|id| *id != peer && context.network.get_peer_connection(*id).is_some());
         let unverified = self.unverified_tabs.iter().filter_map(|&id| {
             Some(Source {
                 address: PeerAddress { id, gateway, standby: None },
                 uplink_kbit_s: 0,
                 rtt_ms: 0,
                 is_direct: true,
-                nat: context.network.get_nat(context.network.get_peer_link(id)?),
+                nat: context.network.get_nat(context.network.get_peer_connection(id)?),
                 is_fallback: false,
             })
         });
         targets.extend(unverified.filter(is_suitable).take(PROBE_TARGET_COUNT - targets.len()));
-        if context.network.get_session(link).is_some_and(|session| session.role == Role::Tab) {
+        if context.network.get_session(connection).is_some_and(|session| session.role == Role::Tab)
+        {
             self.unverified_tabs.push_front(peer);
             self.unverified_tabs.truncate(2 * PROBE_TARGET_COUNT);
         }
-        context.network.send_control(link, LocateMessage::ProbeTargets(targets));
+        context.network.send_control(connection, LocateMessage::ProbeTargets(targets));
     }
 }

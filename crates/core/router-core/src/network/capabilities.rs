@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use blindcast_format::{BlockRange, PackSerial, PeerId, PublicKey, SigningKey};
 use blindcast_protocol::{
-    LinkId, Priority, RouterId, Timestamp,
+    ConnectionId, Priority, RouterId, Timestamp,
     capability::{
         Capability, ClockId, ClockReading, LIFETIME, ReadGrant, RouterClocks, SignedCapability,
     },
@@ -35,7 +35,7 @@ pub(super) struct CapabilityIssuer {
     next_mesh_update: Timestamp,
     next_session_update: Timestamp,
     /// Sessions that the current update has not reached.
-    outdated_links: Vec<LinkId>,
+    outdated_connections: Vec<ConnectionId>,
 }
 
 impl CapabilityIssuer {
@@ -48,7 +48,7 @@ impl CapabilityIssuer {
             remote_clocks: BTreeMap::new(),
             next_mesh_update: now,
             next_session_update: now,
-            outdated_links: Vec::new(),
+            outdated_connections: Vec::new(),
         }
     }
 
@@ -88,10 +88,10 @@ impl Network {
         self.issue_capability(now, ReadGrant { peer, ranges, priority, is_forwardable: false })
     }
 
-    pub(super) fn send_clocks(&mut self, now: Timestamp, link: LinkId) {
+    pub(super) fn send_clocks(&mut self, now: Timestamp, connection: ConnectionId) {
         let capability_key = self.issuer.key.get_public_key();
         let readings = self.issuer.list_readings(now).collect();
-        self.send_control(link, RouterClocks { capability_key, readings });
+        self.send_control(connection, RouterClocks { capability_key, readings });
     }
 
     pub(super) fn handle_clocks(
@@ -132,14 +132,16 @@ impl Network {
         self.expire_remote_clocks(now);
         if self.issuer.next_session_update <= now {
             self.issuer.next_session_update = now + SESSION_INTERVAL;
-            self.issuer.outdated_links = self.peer_links.values().copied().collect();
+            self.issuer.outdated_connections = self.peer_connections.values().copied().collect();
         }
-        let remaining_count = self.issuer.outdated_links.len().saturating_sub(VIEW_COUNT_PER_TICK);
-        let mut links = self.issuer.outdated_links.split_off(remaining_count);
+        let remaining_count =
+            self.issuer.outdated_connections.len().saturating_sub(VIEW_COUNT_PER_TICK);
+        let mut connections = self.issuer.outdated_connections.split_off(remaining_count);
         if self.issuer.next_mesh_update <= now {
             self.issuer.next_mesh_update = now + MESH_INTERVAL;
-            links.extend(self.remotes.keys().filter_map(|router| self.get_mesh_link(*router)));
+            connections
+                .extend(self.remotes.keys().filter_map(|router| self.get_mesh_connection(*router)));
         }
-        links.into_iter().for_each(|link| self.send_clocks(now, link));
+        connections.into_iter().for_each(|connection| self.send_clocks(now, connection));
     }
 }

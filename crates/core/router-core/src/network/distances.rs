@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::{LinkId, RouterId, Timestamp, session::SessionMessage, signal::Source};
+use blindcast_protocol::{
+    ConnectionId, RouterId, Timestamp, session::SessionMessage, signal::Source,
+};
 
 use super::Network;
 
@@ -28,14 +30,15 @@ impl Network {
     pub(super) fn ping_routers(&mut self, now: Timestamp) {
         for remote in self.remotes.values_mut().filter(|remote| remote.ping_at <= now) {
             remote.ping_at = now + PING_INTERVAL;
-            if let Some(link) = remote.link.filter(|_| remote.is_open) {
-                self.outbox.send_control(link, SessionMessage::Ping { sequence: now.0 as u32 });
+            if let Some(connection) = remote.connection.filter(|_| remote.is_open) {
+                self.outbox
+                    .send_control(connection, SessionMessage::Ping { sequence: now.0 as u32 });
             }
         }
     }
 
-    pub(super) fn answer_router_ping(&mut self, link: LinkId, sequence: u32) {
-        self.send_control(link, SessionMessage::Pong { sequence });
+    pub(super) fn answer_router_ping(&mut self, connection: ConnectionId, sequence: u32) {
+        self.send_control(connection, SessionMessage::Pong { sequence });
     }
 
     pub(super) fn handle_router_pong(&mut self, now: Timestamp, router: RouterId, sequence: u32) {

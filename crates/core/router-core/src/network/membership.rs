@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use blindcast_catalog::CatalogView;
 use blindcast_protocol::{
-    LinkId, RouterId, Timestamp,
+    ConnectionId, RouterId, Timestamp,
     mesh::{Heartbeat, MeshMessage},
     session::RouterInfo,
 };
@@ -35,7 +35,7 @@ const MAX_ROUTER_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(super) struct Remote {
     pub(super) url: String,
-    pub(super) link: Option<LinkId>,
+    pub(super) connection: Option<ConnectionId>,
     pub(super) is_open: bool,
     pub(super) last_dial: Timestamp,
     pub(super) last_heard: Timestamp,
@@ -68,18 +68,18 @@ impl Remote {
 }
 
 impl Network {
-    /// Returns the link to another router if that router is live.
-    pub(crate) fn get_router_link(&self, router: RouterId) -> Option<LinkId> {
-        self.remotes.get(&router).filter(|remote| remote.is_live)?.link
+    /// Returns the connection to another router if that router is live.
+    pub(crate) fn get_router_connection(&self, router: RouterId) -> Option<ConnectionId> {
+        self.remotes.get(&router).filter(|remote| remote.is_live)?.connection
     }
 
-    /// Returns the authenticated link to another router, live or not.
-    pub(crate) fn get_mesh_link(&self, router: RouterId) -> Option<LinkId> {
-        self.remotes.get(&router).filter(|remote| remote.is_open)?.link
+    /// Returns the authenticated connection to another router, live or not.
+    pub(crate) fn get_mesh_connection(&self, router: RouterId) -> Option<ConnectionId> {
+        self.remotes.get(&router).filter(|remote| remote.is_open)?.connection
     }
 
     pub(crate) fn is_router_live(&self, router: RouterId) -> bool {
-        router == self.config.id || self.get_router_link(router).is_some()
+        router == self.config.id || self.get_router_connection(router).is_some()
     }
 
     /// Returns the live routers in ID order, including this one.
@@ -154,8 +154,10 @@ impl Network {
         if let (CatalogFreshness::RolledBack, Some(reason)) =
             (freshness, freshness.describe_refusal())
         {
-            let links: Vec<_> = self.peer_links.values().copied().collect();
-            links.into_iter().for_each(|link| self.refuse_link(link, reason));
+            let connections: Vec<_> = self.peer_connections.values().copied().collect();
+            connections
+                .into_iter()
+                .for_each(|connection| self.refuse_connection(connection, reason));
         }
         self.update_view(now);
     }
@@ -165,7 +167,10 @@ impl Network {
         let records = catalog.list_routers();
         let is_listed = |router: &RouterId| records.iter().any(|record| record.id == *router);
         let removed: Vec<_> = self.remotes.extract_if(.., |id, _| !is_listed(id)).collect();
-        removed.iter().filter_map(|(_, remote)| remote.link).for_each(|link| self.close_link(link));
+        removed
+            .iter()
+            .filter_map(|(_, remote)| remote.connection)
+            .for_each(|connection| self.close_connection(connection));
         for record in records.iter().filter(|record| record.id != self.config.id) {
             self.remotes.entry(record.id).or_default().url.clone_from(&record.url);
         }
@@ -217,7 +222,7 @@ impl Network {
     /// since, but they are still a load on the cluster.
     pub(super) fn get_router_timeout(&self) -> Duration {
         let session_counts = self.recent_deaths.iter().map(|(_, session_count)| *session_count);
-        let session_count = session_counts.fold(self.peer_links.len(), usize::max);
+        let session_count = session_counts.fold(self.peer_connections.len(), usize::max);
         let step_count = session_count / 1000 * (1 + self.recent_deaths.len());
         let base = self.config.router_timeout;
         (base + TIMEOUT_PER_THOUSAND_SESSIONS * step_count as u32).min(MAX_ROUTER_TIMEOUT.max(base))
@@ -230,9 +235,10 @@ impl Network {
             live: self.list_live_routers().collect(),
             is_degraded: self.is_degraded(),
         };
-        let links: Vec<_> = self.remotes.keys().filter_map(|id| self.get_mesh_link(*id)).collect();
-        for link in links {
-            self.send_control(link, MeshMessage::Heartbeat(heartbeat.clone()));
+        let connections: Vec<_> =
+            self.remotes.keys().filter_map(|id| self.get_mesh_connection(*id)).collect();
+        for connection in connections {
+            self.send_control(connection, MeshMessage::Heartbeat(heartbeat.clone()));
         }
     }
 
@@ -265,7 +271,7 @@ impl Network {
                 remote.has_timed_out |= now - remote.last_heard > timeout;
                 remote.is_live = remote.is_heard() && remote.hears(own_id);
                 if info.is_live && !remote.is_live {
-                    self.recent_deaths.push((now, self.peer_links.len()));
+                    self.recent_deaths.push((now, self.peer_connections.len()));
                 }
                 is_changed |=
                     std::mem::replace(&mut info.is_live, remote.is_live) != remote.is_live;

@@ -1,4 +1,4 @@
-//! Authenticated links to peers and to other routers, and their liveness.
+//! Authenticated connections to peers and to other routers, and their liveness.
 
 mod capabilities;
 mod denials;
@@ -19,8 +19,8 @@ use std::{
 use blindcast_catalog::CatalogView;
 use blindcast_format::{ClusterId, PeerId};
 use blindcast_protocol::{
-    EgressRate, Input, LinkId, Message, Outbox, Output, PeerAddress, Priority, RequestId, RouterId,
-    Timestamp,
+    ConnectionId, EgressRate, Input, Message, Outbox, Output, PeerAddress, Priority, RequestId,
+    RouterId, Timestamp,
     mesh::MeshMessage,
     session::{ClusterView, SessionMessage},
     storage::{StorageMessage, TabMessage},
@@ -36,7 +36,7 @@ use self::{
 };
 use crate::{CatalogFreshness, NetworkStatistics, RouterConfig, deadlines::DeadlineQueue};
 
-/// Time in which a link must authenticate.
+/// Time in which a connection must authenticate.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Share of the configured uplink that is used, so that queues form where priorities apply.
@@ -48,7 +48,7 @@ const OVERLOAD_RECOVERY_DURATION: Duration = Duration::from_millis(700);
 /// Lower request IDs belong to the fetcher of `delivery`.
 const FIRST_REQUEST: u64 = 1 << 62;
 
-/// The authenticated remote end of a link.
+/// The authenticated remote end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Sender {
     Peer(PeerId),
@@ -57,8 +57,8 @@ pub(crate) enum Sender {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum NetworkEvent {
-    LinkClosed {
-        link: LinkId,
+    ConnectionClosed {
+        connection: ConnectionId,
         sender: Sender,
     },
     MeshOpened {
@@ -66,14 +66,14 @@ pub(crate) enum NetworkEvent {
     },
     /// A monitored session did not answer a ping in time, or sent a message after that.
     SilenceChanged {
-        link: LinkId,
+        connection: ConnectionId,
         is_silent: bool,
     },
     /// A router, possibly this one, was added or removed, or changed its liveness or degradation.
     RoutersChanged,
 }
 
-enum Link {
+enum Connection {
     Challenged { nonce: [u8; 16], remote_ip: IpAddr },
     Dialed(Dial),
     Session(Session),
@@ -86,10 +86,10 @@ pub(crate) struct Network {
     random: StdRng,
     outbox: Outbox,
     events: VecDeque<NetworkEvent>,
-    links: FxHashMap<LinkId, Link>,
-    peer_links: FxHashMap<PeerId, LinkId>,
+    connections: FxHashMap<ConnectionId, Connection>,
+    peer_connections: FxHashMap<PeerId, ConnectionId>,
     /// Handshake timeouts and session liveness checks.
-    checks: DeadlineQueue<LinkId>,
+    checks: DeadlineQueue<ConnectionId>,
     quotas: Quotas,
     issuer: capabilities::CapabilityIssuer,
     remotes: BTreeMap<RouterId, Remote>,
@@ -99,7 +99,7 @@ pub(crate) struct Network {
     recent_deaths: Vec<(Timestamp, usize)>,
     view: ClusterView,
     /// Sessions that have not been sent the current view, and how many this tick may still send.
-    outdated_links: Vec<LinkId>,
+    outdated_connections: Vec<ConnectionId>,
     view_allowance: usize,
     is_draining: bool,
     has_machine_fault: bool,
@@ -130,15 +130,15 @@ impl Network {
             random,
             outbox,
             events: VecDeque::new(),
-            links: FxHashMap::default(),
-            peer_links: FxHashMap::default(),
+            connections: FxHashMap::default(),
+            peer_connections: FxHashMap::default(),
             checks: DeadlineQueue::default(),
             quotas: Quotas::default(),
             issuer: capabilities::CapabilityIssuer::new(config, now),
             remotes: BTreeMap::new(),
             recent_deaths: Vec::new(),
             view: ClusterView { routers: Vec::new(), is_degraded: true },
-            outdated_links: Vec::new(),
+            outdated_connections: Vec::new(),
             view_allowance: 0,
             is_draining: false,
             has_machine_fault: false,
@@ -160,35 +160,35 @@ impl Network {
         self.cluster
     }
 
-    pub(crate) fn get_session(&self, link: LinkId) -> Option<&Session> {
-        match self.links.get(&link)? {
-            Link::Session(session) => Some(session),
+    pub(crate) fn get_session(&self, connection: ConnectionId) -> Option<&Session> {
+        match self.connections.get(&connection)? {
+            Connection::Session(session) => Some(session),
             _ => None,
         }
     }
 
-    pub(crate) fn get_sender(&self, link: LinkId) -> Option<Sender> {
-        match self.links.get(&link)? {
-            Link::Session(session) => Some(Sender::Peer(session.peer)),
-            Link::Mesh(router) => Some(Sender::Router(*router)),
-            Link::Challenged { .. } | Link::Dialed(_) => None,
+    pub(crate) fn get_sender(&self, connection: ConnectionId) -> Option<Sender> {
+        match self.connections.get(&connection)? {
+            Connection::Session(session) => Some(Sender::Peer(session.peer)),
+            Connection::Mesh(router) => Some(Sender::Router(*router)),
+            Connection::Challenged { .. } | Connection::Dialed(_) => None,
         }
     }
 
     /// Returns the session of `peer` with this router, as its gateway or as its standby.
-    pub(crate) fn get_peer_link(&self, peer: PeerId) -> Option<LinkId> {
-        self.peer_links.get(&peer).copied()
+    pub(crate) fn get_peer_connection(&self, peer: PeerId) -> Option<ConnectionId> {
+        self.peer_connections.get(&peer).copied()
     }
 
-    /// Returns the next hop to a peer: its session, or the link to its live gateway or standby.
+    /// Returns the next hop to a peer: its session, or the connection to its live gateway or standby.
     ///
     /// A session that `address` does not name comes last, because a peer that departed silently and
     /// returned through other routers has left it behind.
-    pub(crate) fn find_route(&self, address: &PeerAddress) -> Option<LinkId> {
-        let session = self.get_peer_link(address.id);
+    pub(crate) fn find_route(&self, address: &PeerAddress) -> Option<ConnectionId> {
+        let session = self.get_peer_connection(address.id);
         (session.filter(|_| address.uses_router(self.get_router_id())))
-            .or_else(|| self.get_router_link(address.gateway))
-            .or_else(|| self.get_router_link(address.standby?))
+            .or_else(|| self.get_router_connection(address.gateway))
+            .or_else(|| self.get_router_connection(address.standby?))
             .or(session)
     }
 
@@ -202,18 +202,23 @@ impl Network {
         self.last_overload.is_some_and(|time| now - time < OVERLOAD_RECOVERY_DURATION)
     }
 
-    /// Returns an ID for a request that this router sends on any link.
+    /// Returns an ID for a request that this router sends on any connection.
     pub(crate) fn allocate_request(&mut self) -> RequestId {
         self.last_request += 1;
         RequestId(self.last_request)
     }
 
-    pub(crate) fn send(&mut self, link: LinkId, priority: Priority, message: impl Into<Message>) {
-        self.push_output(Output::Send { link, priority, message: message.into() });
+    pub(crate) fn send(
+        &mut self,
+        connection: ConnectionId,
+        priority: Priority,
+        message: impl Into<Message>,
+    ) {
+        self.push_output(Output::Send { connection, priority, message: message.into() });
     }
 
-    pub(crate) fn send_control(&mut self, link: LinkId, message: impl Into<Message>) {
-        self.send(link, Priority::Control, message);
+    pub(crate) fn send_control(&mut self, connection: ConnectionId, message: impl Into<Message>) {
+        self.send(connection, Priority::Control, message);
     }
 
     pub(crate) fn push_output(&mut self, output: Output) {
@@ -223,17 +228,17 @@ impl Network {
         self.outbox.push(output);
     }
 
-    /// Sends `reason` and closes the link.
-    pub(crate) fn refuse_link(&mut self, link: LinkId, reason: &str) {
-        tracing::debug!(?link, reason, "refusing link");
-        self.statistics.refused_link_count += 1;
-        self.send_control(link, SessionMessage::Refuse { reason: reason.to_owned() });
-        self.close_link(link);
+    /// Sends `reason` and closes the connection.
+    pub(crate) fn refuse_connection(&mut self, connection: ConnectionId, reason: &str) {
+        tracing::debug!(?connection, reason, "refusing connection");
+        self.statistics.refused_connection_count += 1;
+        self.send_control(connection, SessionMessage::Refuse { reason: reason.to_owned() });
+        self.close_connection(connection);
     }
 
-    pub(crate) fn close_link(&mut self, link: LinkId) {
-        self.outbox.push(Output::Close { link });
-        self.remove_link(link);
+    pub(crate) fn close_connection(&mut self, connection: ConnectionId) {
+        self.outbox.push(Output::Close { connection });
+        self.remove_connection(connection);
     }
 
     pub(crate) fn poll_output(&mut self) -> Option<Output> {
@@ -257,22 +262,26 @@ impl Network {
             relayed_router_count: (self.remotes.keys())
                 .filter(|router| self.is_router_alive_through_tabs(self.last_tick, **router))
                 .count() as u32,
-            session_count: self.peer_links.len() as u64,
+            session_count: self.peer_connections.len() as u64,
             ..self.statistics
         }
     }
 
-    /// Returns a message that another part of the router handles, with its link and sender.
+    /// Returns a message that another part of the router handles, with its connection and sender.
     pub(crate) fn handle_input(
         &mut self,
         now: Timestamp,
         input: Input,
-    ) -> Option<(LinkId, Sender, Message)> {
+    ) -> Option<(ConnectionId, Sender, Message)> {
         self.detect_stall(now);
         match input {
-            Input::Accepted { link, remote_ip } => self.challenge_link(now, link, remote_ip),
-            Input::Received { link, message } => return self.handle_message(now, link, message),
-            Input::Closed { link, .. } => self.remove_link(link),
+            Input::Accepted { connection, remote_ip } => {
+                self.challenge_connection(now, connection, remote_ip)
+            }
+            Input::Received { connection, message } => {
+                return self.handle_message(now, connection, message);
+            }
+            Input::Closed { connection, .. } => self.remove_connection(connection),
             Input::Described { .. } | Input::Opened { .. } => {}
         }
         None
@@ -284,15 +293,17 @@ impl Network {
         if self.cluster.is_none() {
             self.load_routers(now, catalog);
         }
-        while let Some(link) = self.checks.pop_expired(now) {
-            match self.links.get(&link) {
-                Some(Link::Session(_)) => self.check_session(now, link),
-                Some(Link::Challenged { .. }) => self.refuse_link(link, "handshake timed out"),
+        while let Some(connection) = self.checks.pop_expired(now) {
+            match self.connections.get(&connection) {
+                Some(Connection::Session(_)) => self.check_session(now, connection),
+                Some(Connection::Challenged { .. }) => {
+                    self.refuse_connection(connection, "handshake timed out")
+                }
                 _ => {}
             }
         }
         self.quotas.remove_unused(now);
-        self.maintain_mesh_links(now);
+        self.maintain_mesh_connections(now);
         self.ping_routers(now);
         self.distribute_clocks(now);
         self.view_allowance = sessions::VIEW_COUNT_PER_TICK;
@@ -302,15 +313,20 @@ impl Network {
         self.send_views();
     }
 
-    fn challenge_link(&mut self, now: Timestamp, link: LinkId, remote_ip: IpAddr) {
+    fn challenge_connection(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        remote_ip: IpAddr,
+    ) {
         let Some(cluster) = self.cluster else {
-            return self.refuse_link(link, "the router has not joined its cluster yet");
+            return self.refuse_connection(connection, "the router has not joined its cluster yet");
         };
         let nonce = self.random.random();
-        self.links.insert(link, Link::Challenged { nonce, remote_ip });
-        self.checks.push(now + HANDSHAKE_TIMEOUT, link);
+        self.connections.insert(connection, Connection::Challenged { nonce, remote_ip });
+        self.checks.push(now + HANDSHAKE_TIMEOUT, connection);
         self.send_control(
-            link,
+            connection,
             SessionMessage::Challenge { cluster, router: self.config.id, nonce },
         );
     }
@@ -318,57 +334,64 @@ impl Network {
     fn handle_message(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         message: Message,
-    ) -> Option<(LinkId, Sender, Message)> {
+    ) -> Option<(ConnectionId, Sender, Message)> {
         self.statistics.received_control_message_count += u64::from(!is_data(&message));
-        match (self.links.get(&link)?, message) {
-            (Link::Session(_), message) => return self.handle_session_message(now, link, message),
-            (&Link::Mesh(router), Message::Mesh(MeshMessage::Heartbeat(heartbeat))) => {
+        match (self.connections.get(&connection)?, message) {
+            (Connection::Session(_), message) => {
+                return self.handle_session_message(now, connection, message);
+            }
+            (&Connection::Mesh(router), Message::Mesh(MeshMessage::Heartbeat(heartbeat))) => {
                 self.handle_heartbeat(now, router, heartbeat);
             }
-            (&Link::Mesh(router), Message::Clocks(clocks)) => {
+            (&Connection::Mesh(router), Message::Clocks(clocks)) => {
                 self.handle_clocks(now, router, &clocks)
             }
-            (Link::Mesh(_), Message::Session(SessionMessage::Relay { heartbeat, .. })) => {
-                self.handle_relayed_heartbeat(now, link, &heartbeat);
+            (Connection::Mesh(_), Message::Session(SessionMessage::Relay { heartbeat, .. })) => {
+                self.handle_relayed_heartbeat(now, connection, &heartbeat);
             }
-            (Link::Mesh(_), Message::Session(SessionMessage::Ping { sequence })) => {
-                self.answer_router_ping(link, sequence);
+            (Connection::Mesh(_), Message::Session(SessionMessage::Ping { sequence })) => {
+                self.answer_router_ping(connection, sequence);
             }
-            (&Link::Mesh(router), Message::Session(SessionMessage::Pong { sequence })) => {
+            (&Connection::Mesh(router), Message::Session(SessionMessage::Pong { sequence })) => {
                 self.handle_router_pong(now, router, sequence);
             }
-            (&Link::Mesh(router), message) => {
+            (&Connection::Mesh(router), message) => {
                 // A heartbeat may be waiting behind megabytes that this router has yet to apply.
                 self.remotes.entry(router).and_modify(|remote| remote.record_message(now));
-                return Some((link, Sender::Router(router), message));
+                return Some((connection, Sender::Router(router), message));
             }
-            (&Link::Dialed(dial), message) => self.continue_dial(now, link, dial, message),
+            (&Connection::Dialed(dial), message) => {
+                self.continue_dial(now, connection, dial, message)
+            }
             (
-                &Link::Challenged { nonce, remote_ip },
+                &Connection::Challenged { nonce, remote_ip },
                 Message::Session(SessionMessage::Hello(hello)),
-            ) => self.open_session(now, link, nonce, remote_ip, &hello),
+            ) => self.open_session(now, connection, nonce, remote_ip, &hello),
             (
-                &Link::Challenged { nonce: challenge, .. },
+                &Connection::Challenged { nonce: challenge, .. },
                 Message::Mesh(MeshMessage::Hello { router, nonce, mac }),
-            ) => self.accept_router(now, link, router, [challenge, nonce], mac),
-            (Link::Challenged { .. }, _) => self.refuse_link(link, "expected a hello message"),
+            ) => self.accept_router(now, connection, router, [challenge, nonce], mac),
+            (Connection::Challenged { .. }, _) => {
+                self.refuse_connection(connection, "expected a hello message")
+            }
         }
         None
     }
 
-    fn remove_link(&mut self, link: LinkId) {
-        let sender = self.get_sender(link);
-        self.events.extend(sender.map(|sender| NetworkEvent::LinkClosed { link, sender }));
-        match self.links.remove(&link) {
-            Some(Link::Session(session)) => {
-                self.peer_links.remove(&session.peer);
+    fn remove_connection(&mut self, connection: ConnectionId) {
+        let sender = self.get_sender(connection);
+        self.events
+            .extend(sender.map(|sender| NetworkEvent::ConnectionClosed { connection, sender }));
+        match self.connections.remove(&connection) {
+            Some(Connection::Session(session)) => {
+                self.peer_connections.remove(&session.peer);
             }
-            Some(Link::Mesh(router) | Link::Dialed(Dial { router, .. })) => {
-                self.detach_mesh_link(router);
+            Some(Connection::Mesh(router) | Connection::Dialed(Dial { router, .. })) => {
+                self.detach_mesh_connection(router);
             }
-            Some(Link::Challenged { .. }) | None => {}
+            Some(Connection::Challenged { .. }) | None => {}
         }
     }
 }

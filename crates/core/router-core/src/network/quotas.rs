@@ -1,14 +1,14 @@
 //! Rate limits that all sessions of one client network share.
 //!
 //! Identities are free, so a limit per session bounds nothing. These limits protect what the
-//! driver's fair scheduling does not: the links of tabs, the caches and the router's uplink
+//! driver's fair scheduling does not: the connections of tabs, the caches and the router's uplink
 //! (journal/abusive-clients.md).
 
 use std::{net::IpAddr, time::Duration};
 
 use blindcast_format::PeerId;
 use blindcast_protocol::{
-    LinkId, Timestamp,
+    ConnectionId, Timestamp,
     session::{get_client_network, is_local_network},
 };
 use rustc_hash::FxHashMap;
@@ -74,23 +74,32 @@ impl Network {
         self.config.get_uplink_bytes_per_s()
     }
 
-    /// Returns true also if `link` has no quota, as another router's has none.
-    fn spend_quota(&mut self, link: LinkId, try_spend: impl FnOnce(&mut Quota) -> bool) -> bool {
-        let session = self.get_session(link).filter(|_| self.config.has_address_limits);
+    /// Returns true also if `connection` has no quota, as another router's has none.
+    fn spend_quota(
+        &mut self,
+        connection: ConnectionId,
+        try_spend: impl FnOnce(&mut Quota) -> bool,
+    ) -> bool {
+        let session = self.get_session(connection).filter(|_| self.config.has_address_limits);
         let network = session.map(|session| get_client_network(session.remote_ip));
         (network.filter(|network| !is_local_network(*network)))
             .is_none_or(|network| try_spend(self.quotas.by_network.entry(network).or_default()))
     }
 
-    pub(super) fn admit_locate(&mut self, now: Timestamp, link: LinkId) -> bool {
-        self.spend_quota(link, |quota| {
+    pub(super) fn admit_locate(&mut self, now: Timestamp, connection: ConnectionId) -> bool {
+        self.spend_quota(connection, |quota| {
             quota.locates.try_spend(now, 1.0, LOCATES_PER_S, LOCATE_BURST)
         })
     }
 
-    pub(crate) fn admit_signal(&mut self, now: Timestamp, link: LinkId, addressee: PeerId) -> bool {
+    pub(crate) fn admit_signal(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        addressee: PeerId,
+    ) -> bool {
         let bucket = usize::from(addressee.0[0]) % ADDRESSEE_BUCKET_COUNT;
-        self.spend_quota(link, |quota| {
+        self.spend_quota(connection, |quota| {
             quota.signals[bucket].try_spend(now, 1.0, SIGNALS_PER_S, SIGNAL_BURST)
         })
     }
@@ -98,12 +107,12 @@ impl Network {
     pub(crate) fn admit_relay(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         byte_count: f64,
         is_contended: bool,
     ) -> bool {
         let uplink_bytes_per_s = self.get_uplink_bytes_per_s();
-        self.spend_quota(link, |quota| {
+        self.spend_quota(connection, |quota| {
             (!is_contended
                 || quota.contended_reads.try_spend(
                     now,
@@ -116,9 +125,14 @@ impl Network {
     }
 
     /// Returns whether an admitted read may keep seek priority.
-    pub(crate) fn admit_seek(&mut self, now: Timestamp, link: LinkId, byte_count: f64) -> bool {
+    pub(crate) fn admit_seek(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        byte_count: f64,
+    ) -> bool {
         let bytes_per_s = SEEK_UPLINK_SHARE * self.get_uplink_bytes_per_s() as f64;
-        self.spend_quota(link, |quota| {
+        self.spend_quota(connection, |quota| {
             quota.seek_bytes.try_spend(now, byte_count, bytes_per_s, SEEK_BURST_BYTES)
         })
     }

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use blindcast_protocol::{
-    LinkId, RouterId, Timestamp,
+    ConnectionId, RouterId, Timestamp,
     session::{SessionMessage, SessionSlot},
 };
 
-use super::{Link, Network};
+use super::{Connection, Network};
 
 /// A tab's previous address stays usable for one move, and viewers keep it while they play a pack.
 const MIN_REDIRECT_INTERVAL: Duration = Duration::from_secs(60);
@@ -34,23 +34,23 @@ impl RedirectBackoff {
 }
 
 impl Network {
-    pub(crate) fn allows_redirect(&self, now: Timestamp, link: LinkId) -> bool {
-        self.get_session(link).is_some_and(|session| session.redirects.next_redirect <= now)
+    pub(crate) fn allows_redirect(&self, now: Timestamp, connection: ConnectionId) -> bool {
+        self.get_session(connection).is_some_and(|session| session.redirects.next_redirect <= now)
     }
 
     pub(crate) fn send_redirect(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         target: RouterId,
         slot: SessionSlot,
     ) {
         if let Some(info) = self.view.routers.iter().find(|info| info.id == target)
-            && let Some(Link::Session(session)) = self.links.get_mut(&link)
+            && let Some(Connection::Session(session)) = self.connections.get_mut(&connection)
         {
             session.redirects.record_redirect(now);
             self.statistics.redirect_count += 1;
-            self.send_control(link, SessionMessage::Redirect { url: info.url.clone(), slot });
+            self.send_control(connection, SessionMessage::Redirect { url: info.url.clone(), slot });
         }
     }
 }

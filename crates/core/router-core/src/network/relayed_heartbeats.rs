@@ -1,4 +1,4 @@
-//! Heartbeats that tabs carry between routers that have no link to each other, and the denials in them.
+//! Heartbeats that tabs carry between routers that have no connection to each other, and the denials in them.
 //!
 //! A heartbeat proves that its sender runs only if it echoes a recent stamp of the receiver, so a
 //! tab gains nothing by delaying or replaying one. See `journal/relayed-heartbeats.md`.
@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use blindcast_catalog::CatalogView;
 use blindcast_format::{Signed, SigningKey};
 use blindcast_protocol::{
-    LinkId, RouterId, Timestamp,
+    ConnectionId, RouterId, Timestamp,
     session::{HeartbeatStamp, Role, RouterHeartbeat, SessionMessage},
 };
 use rand::seq::IteratorRandom;
@@ -39,7 +39,7 @@ pub(super) struct RelayedHeartbeats {
     incarnation: u64,
     next_round: Timestamp,
     /// The tabs that have not carried a heartbeat in this cycle.
-    unused_links: Vec<LinkId>,
+    unused_connections: Vec<ConnectionId>,
     senders: BTreeMap<RouterId, HeartbeatSender>,
 }
 
@@ -48,7 +48,7 @@ struct HeartbeatSender {
     received_at: Timestamp,
     denial_count: u64,
     /// The link that delivered `stamp`, and so leads back to the sender.
-    link: LinkId,
+    connection: ConnectionId,
     /// The latest time of this router that the sender has echoed.
     echoed_time: Option<Timestamp>,
 }
@@ -75,7 +75,7 @@ impl RelayedHeartbeats {
             key: SigningKey::from_seed(&seed),
             incarnation,
             next_round: Timestamp::default(),
-            unused_links: Vec::new(),
+            unused_connections: Vec::new(),
             senders: BTreeMap::new(),
         }
     }
@@ -97,19 +97,22 @@ impl Network {
         self.relayed.next_round = now + HEARTBEAT_INTERVAL;
         let routers: Vec<_> =
             self.remotes.keys().copied().filter(|router| !self.is_router_live(*router)).collect();
-        let mut links = if routers.is_empty() { Vec::new() } else { self.select_carriers() };
-        links.extend(self.remotes.keys().filter_map(|router| {
+        let mut connections = if routers.is_empty() { Vec::new() } else { self.select_carriers() };
+        connections.extend(self.remotes.keys().filter_map(|router| {
             let sender = self.relayed.senders.get(router);
-            let carrier =
-                sender.map(|sender| sender.link).filter(|link| self.links.contains_key(link));
-            self.get_router_link(*router).or(carrier)
+            let carrier = sender
+                .map(|sender| sender.connection)
+                .filter(|connection| self.connections.contains_key(connection));
+            self.get_router_connection(*router).or(carrier)
         }));
-        links.sort_unstable();
-        links.dedup();
+        connections.sort_unstable();
+        connections.dedup();
         let heartbeat = self.create_heartbeat(now, catalog);
         let heartbeat = Box::new(self.relayed.key.sign(heartbeat));
         let message = SessionMessage::Relay { routers, heartbeat };
-        links.into_iter().for_each(|link| self.send_control(link, message.clone()));
+        connections
+            .into_iter()
+            .for_each(|connection| self.send_control(connection, message.clone()));
     }
 
     fn create_heartbeat(&mut self, now: Timestamp, catalog: &dyn CatalogView) -> RouterHeartbeat {
@@ -135,22 +138,23 @@ impl Network {
     }
 
     /// Returns the sessions of this round's share of the tabs.
-    fn select_carriers(&mut self) -> Vec<LinkId> {
-        if self.relayed.unused_links.is_empty() {
-            let is_tab = |link: &LinkId| {
-                self.get_session(*link).is_some_and(|session| session.role == Role::Tab)
+    fn select_carriers(&mut self) -> Vec<ConnectionId> {
+        if self.relayed.unused_connections.is_empty() {
+            let is_tab = |connection: &ConnectionId| {
+                self.get_session(*connection).is_some_and(|session| session.role == Role::Tab)
             };
-            self.relayed.unused_links = self.peer_links.values().copied().filter(is_tab).collect();
+            self.relayed.unused_connections =
+                self.peer_connections.values().copied().filter(is_tab).collect();
         }
-        let count = self.peer_links.len().div_ceil(CYCLE_ROUND_COUNT).max(MIN_CARRIER_COUNT);
-        let unused_links = &mut self.relayed.unused_links;
-        unused_links.split_off(unused_links.len().saturating_sub(count))
+        let count = self.peer_connections.len().div_ceil(CYCLE_ROUND_COUNT).max(MIN_CARRIER_COUNT);
+        let unused_connections = &mut self.relayed.unused_connections;
+        unused_connections.split_off(unused_connections.len().saturating_sub(count))
     }
 
     pub(super) fn handle_relayed_heartbeat(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         signed: &Signed<RouterHeartbeat>,
     ) {
         // Many tabs deliver each heartbeat, and only the first costs a signature check.
@@ -162,14 +166,16 @@ impl Network {
             return;
         }
         let Ok(heartbeat) = signed.verify() else {
-            return self.refuse_link(link, "a relayed heartbeat has an invalid signature");
+            return self
+                .refuse_connection(connection, "a relayed heartbeat has an invalid signature");
         };
         let echo =
             heartbeat.echoes.iter().find(|echo| echo.incarnation == self.relayed.incarnation);
         let echoed_time =
             echo.map(|echo| echo.time).max(previous.and_then(|sender| sender.echoed_time));
         let denial_count = heartbeat.denial_count;
-        let sender = HeartbeatSender { stamp, received_at: now, denial_count, link, echoed_time };
+        let sender =
+            HeartbeatSender { stamp, received_at: now, denial_count, connection, echoed_time };
         self.relayed.senders.insert(router, sender);
         self.denials.extend(heartbeat.first_denial_number, &heartbeat.denials);
     }

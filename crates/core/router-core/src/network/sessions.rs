@@ -4,7 +4,7 @@ use std::{net::IpAddr, time::Duration};
 
 use blindcast_format::{PeerId, Signed};
 use blindcast_protocol::{
-    LinkId, Message, Timestamp,
+    ConnectionId, Message, Timestamp,
     locate::LocateMessage,
     nat::NatProfile,
     session::{Hello, Role, SessionMessage},
@@ -13,7 +13,7 @@ use blindcast_protocol::{
 use bytes::Bytes;
 
 use super::{
-    Link, Network, NetworkEvent, Sender, quotas::LOCATES_PER_S, redirects::RedirectBackoff,
+    Connection, Network, NetworkEvent, Sender, quotas::LOCATES_PER_S, redirects::RedirectBackoff,
 };
 use crate::{Allowance, CatalogFreshness};
 
@@ -66,53 +66,67 @@ pub(crate) struct Session {
 
 impl Network {
     /// Turns fast silence detection on or off. Turning it on sends a ping, which measures the RTT.
-    pub(crate) fn set_monitored(&mut self, now: Timestamp, link: LinkId, is_monitored: bool) {
-        let Some(Link::Session(session)) = self.links.get_mut(&link) else { return };
+    pub(crate) fn set_monitored(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        is_monitored: bool,
+    ) {
+        let Some(Connection::Session(session)) = self.connections.get_mut(&connection) else {
+            return;
+        };
         session.is_monitored = is_monitored;
         if is_monitored {
             // The tab has just registered, which may have been a move.
             session.redirects = RedirectBackoff::new(now);
-            self.send_ping(now, link);
-            self.schedule_check(link, now + MONITORED_PING_INTERVAL_STEP);
+            self.send_ping(now, connection);
+            self.schedule_check(connection, now + MONITORED_PING_INTERVAL_STEP);
         }
     }
 
-    pub(crate) fn get_nat(&self, link: LinkId) -> NatProfile {
-        self.get_session(link).map(|session| session.nat).unwrap_or_default()
+    pub(crate) fn get_nat(&self, connection: ConnectionId) -> NatProfile {
+        self.get_session(connection).map(|session| session.nat).unwrap_or_default()
     }
 
     /// Call it before a short reply that blocks will follow. Linux's BBR takes no RTT sample from a
     /// short packet, so after 10 idle seconds it would hold the blocks to four packets per round trip
     /// (journal/router-sockets.md).
-    pub(crate) fn pad_reply(&mut self, link: LinkId) {
-        self.send_control(link, SessionMessage::Padding(Bytes::from_static(&REPLY_PADDING)));
+    pub(crate) fn pad_reply(&mut self, connection: ConnectionId) {
+        self.send_control(connection, SessionMessage::Padding(Bytes::from_static(&REPLY_PADDING)));
     }
 
     pub(super) fn open_session(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         nonce: [u8; 16],
         remote_ip: IpAddr,
         hello: &Signed<Hello>,
     ) {
-        if self.peer_links.len() >= self.config.max_session_count {
+        if self.peer_connections.len() >= self.config.max_session_count {
             let limit = self.config.max_session_count;
-            return self
-                .refuse_link(link, &format!("the router is at its limit of {limit} sessions"));
+            return self.refuse_connection(
+                connection,
+                &format!("the router is at its limit of {limit} sessions"),
+            );
         }
         let role = match hello.verify() {
             Ok(hello) if hello.router == self.config.id && hello.nonce == nonce => hello.role,
-            _ => return self.refuse_link(link, "the hello message does not sign the challenge"),
+            _ => {
+                return self.refuse_connection(
+                    connection,
+                    "the hello message does not sign the challenge",
+                );
+            }
         };
         if let Some(reason) = self.catalog_freshness.describe_refusal()
             && (role, self.catalog_freshness) != (Role::Tab, CatalogFreshness::Unconfirmed)
         {
-            return self.refuse_link(link, reason);
+            return self.refuse_connection(connection, reason);
         }
         let peer = hello.get_signer().to_peer_id();
-        if let Some(previous) = self.get_peer_link(peer) {
-            self.refuse_link(previous, "a newer session has the same identity");
+        if let Some(previous) = self.get_peer_connection(peer) {
+            self.refuse_connection(previous, "a newer session has the same identity");
         }
         let session = Session {
             peer,
@@ -130,20 +144,22 @@ impl Network {
             requests: Allowance::default(),
             redirects: RedirectBackoff::new(now),
         };
-        self.links.insert(link, Link::Session(session));
-        self.peer_links.insert(peer, link);
-        self.schedule_check(link, now + PING_INTERVAL);
-        self.send_control(link, SessionMessage::Welcome(self.view.clone()));
-        self.send_clocks(now, link);
+        self.connections.insert(connection, Connection::Session(session));
+        self.peer_connections.insert(peer, connection);
+        self.schedule_check(connection, now + PING_INTERVAL);
+        self.send_control(connection, SessionMessage::Welcome(self.view.clone()));
+        self.send_clocks(now, connection);
     }
 
     pub(super) fn handle_session_message(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         message: Message,
-    ) -> Option<(LinkId, Sender, Message)> {
-        let Some(Link::Session(session)) = self.links.get_mut(&link) else { return None };
+    ) -> Option<(ConnectionId, Sender, Message)> {
+        let Some(Connection::Session(session)) = self.connections.get_mut(&connection) else {
+            return None;
+        };
         let sender = Sender::Peer(session.peer);
         session.last_received = now;
         session.is_pong_pending = false;
@@ -151,7 +167,10 @@ impl Network {
             let factor = if session.role == Role::Tab { TAB_RATE_FACTOR } else { 1 };
             let rate = f64::from(self.config.max_requests_per_s.saturating_mul(factor).max(1));
             if !session.requests.try_spend(now, 1.0, rate, rate * BURST_DURATION_S) {
-                self.refuse_link(link, &format!("more than {rate} requests per second"));
+                self.refuse_connection(
+                    connection,
+                    &format!("more than {rate} requests per second"),
+                );
                 return None;
             }
         }
@@ -166,45 +185,47 @@ impl Network {
             session.nat = nat;
         }
         if std::mem::take(&mut session.is_silent) {
-            self.events.push_back(NetworkEvent::SilenceChanged { link, is_silent: false });
-            self.schedule_check(link, now + MONITORED_PING_INTERVAL_STEP);
+            self.events.push_back(NetworkEvent::SilenceChanged { connection, is_silent: false });
+            self.schedule_check(connection, now + MONITORED_PING_INTERVAL_STEP);
         }
         match message {
             Message::Session(SessionMessage::Ping { sequence }) => {
-                self.send_control(link, SessionMessage::Pong { sequence });
+                self.send_control(connection, SessionMessage::Pong { sequence });
             }
             Message::Session(SessionMessage::Pong { .. } | SessionMessage::Nat(_)) => {}
             Message::Session(SessionMessage::Relay { heartbeat, .. }) => {
-                self.handle_relayed_heartbeat(now, link, &heartbeat);
+                self.handle_relayed_heartbeat(now, connection, &heartbeat);
             }
             // A peer chooses its role, so a client may have opened a tab's session.
             Message::Locate(LocateMessage::Open { .. }) | Message::Owner(_)
                 if let Some(reason) = self.catalog_freshness.describe_refusal() =>
             {
-                self.refuse_link(link, reason);
+                self.refuse_connection(connection, reason);
             }
-            Message::Locate(_) if !self.admit_locate(now, link) => {
+            Message::Locate(_) if !self.admit_locate(now, connection) => {
                 let reason = format!(
                     "more than {LOCATES_PER_S} locate requests per second from this address"
                 );
-                self.refuse_link(link, &reason);
+                self.refuse_connection(connection, &reason);
             }
-            message => return Some((link, sender, message)),
+            message => return Some((connection, sender, message)),
         }
         None
     }
 
-    pub(super) fn check_session(&mut self, now: Timestamp, link: LinkId) {
-        let step_count = self.peer_links.len().div_ceil(1000) as u32;
+    pub(super) fn check_session(&mut self, now: Timestamp, connection: ConnectionId) {
+        let step_count = self.peer_connections.len().div_ceil(1000) as u32;
         let monitored_interval =
             (MONITORED_PING_INTERVAL_STEP * step_count).min(MAX_MONITORED_PING_INTERVAL);
-        let Some(Link::Session(session)) = self.links.get_mut(&link) else { return };
+        let Some(Connection::Session(session)) = self.connections.get_mut(&connection) else {
+            return;
+        };
         if now < session.next_check {
             return;
         }
         let interval = if session.is_monitored { monitored_interval } else { PING_INTERVAL };
         if std::mem::replace(&mut session.ping_interval, interval) != interval {
-            self.outbox.send_control(link, SessionMessage::PingInterval(interval));
+            self.outbox.send_control(connection, SessionMessage::PingInterval(interval));
         }
         // Pongs that arrived while this process did not run, or was overloaded, are still unread.
         let wait_start =
@@ -214,51 +235,51 @@ impl Network {
             if now < due {
                 due
             } else {
-                self.send_ping(now, link);
+                self.send_ping(now, connection);
                 now + interval.min(PONG_TIMEOUT)
             }
         } else if now - wait_start < PONG_TIMEOUT {
             (wait_start + PONG_TIMEOUT).min(now + interval)
         } else if now - wait_start < CLOSE_TIMEOUT {
             if session.is_monitored && !std::mem::replace(&mut session.is_silent, true) {
-                self.events.push_back(NetworkEvent::SilenceChanged { link, is_silent: true });
+                self.events.push_back(NetworkEvent::SilenceChanged { connection, is_silent: true });
             }
             wait_start + CLOSE_TIMEOUT
         } else {
-            return self.close_link(link);
+            return self.close_connection(connection);
         };
-        self.schedule_check(link, next_check);
+        self.schedule_check(connection, next_check);
     }
 
     /// Replaces a broadcast in progress, so that a session receives only the latest view.
     pub(super) fn broadcast_view(&mut self) {
-        self.outdated_links = self.peer_links.values().copied().collect();
+        self.outdated_connections = self.peer_connections.values().copied().collect();
         self.send_views();
     }
 
     /// Small clusters are told at once. In a large one, the views are paced so that they do not
     /// delay the heartbeats, which would change the view again.
     pub(super) fn send_views(&mut self) {
-        let is_small = self.peer_links.len() <= VIEW_COUNT_PER_TICK;
+        let is_small = self.peer_connections.len() <= VIEW_COUNT_PER_TICK;
         while (is_small || self.view_allowance > 0)
-            && let Some(link) = self.outdated_links.pop()
+            && let Some(connection) = self.outdated_connections.pop()
         {
             self.view_allowance = self.view_allowance.saturating_sub(1);
-            self.send_control(link, SessionMessage::Welcome(self.view.clone()));
+            self.send_control(connection, SessionMessage::Welcome(self.view.clone()));
         }
     }
 
-    fn send_ping(&mut self, now: Timestamp, link: LinkId) {
-        if let Some(Link::Session(session)) = self.links.get_mut(&link) {
+    fn send_ping(&mut self, now: Timestamp, connection: ConnectionId) {
+        if let Some(Connection::Session(session)) = self.connections.get_mut(&connection) {
             (session.last_ping, session.is_pong_pending) = (now, true);
-            self.send_control(link, SessionMessage::Ping { sequence: now.0 as u32 });
+            self.send_control(connection, SessionMessage::Ping { sequence: now.0 as u32 });
         }
     }
 
-    fn schedule_check(&mut self, link: LinkId, time: Timestamp) {
-        if let Some(Link::Session(session)) = self.links.get_mut(&link) {
+    fn schedule_check(&mut self, connection: ConnectionId, time: Timestamp) {
+        if let Some(Connection::Session(session)) = self.connections.get_mut(&connection) {
             session.next_check = time;
-            self.checks.push(time, link);
+            self.checks.push(time, connection);
         }
     }
 }

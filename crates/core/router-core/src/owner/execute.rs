@@ -168,7 +168,7 @@ fn authorize_deletion(
     }
 }
 
-/// Returns the operator as the requester, because a refund must end its link on a frozen title too.
+/// Returns the operator as the requester, because a refund must end its connection on a frozen title too.
 fn authorize_delegated_revocation(
     context: &Context,
     key: PublicKey,
@@ -240,7 +240,7 @@ fn authorize_pack(
 fn describe_uploader(context: &Context, caller: Caller, address: PeerAddress) -> Source {
     let rtt = context
         .network
-        .get_session(caller.link)
+        .get_session(caller.connection)
         .and_then(|session| session.rtt)
         .unwrap_or_default();
     let rtt_ms = rtt.as_millis().try_into().unwrap_or(u16::MAX);
@@ -249,7 +249,7 @@ fn describe_uploader(context: &Context, caller: Caller, address: PeerAddress) ->
         uplink_kbit_s: 0,
         rtt_ms,
         is_direct: true,
-        nat: context.network.get_nat(caller.link),
+        nat: context.network.get_nat(caller.connection),
         is_fallback: false,
     }
 }

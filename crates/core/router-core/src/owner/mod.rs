@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindcast_catalog::{CatalogView, Outcome, Rejection};
 use blindcast_format::{MerkleRoot, PublicKey, Signed};
 use blindcast_protocol::{
-    LinkId, RequestId,
+    ConnectionId, RequestId,
     owner::{
         Authorization, MAX_PART_LENGTH, MAX_PENDING_REQUEST_COUNT, MAX_REQUEST_LENGTH,
         OwnerMessage, Part, PartAssembler, Request, RequestError, RequestResult, Response,
@@ -34,7 +34,7 @@ use crate::{
 
 #[derive(Clone, Copy)]
 struct Caller {
-    link: LinkId,
+    connection: ConnectionId,
     request: RequestId,
     key: PublicKey,
 }
@@ -69,7 +69,7 @@ enum CatalogWait {
 
 #[derive(Default)]
 pub(crate) struct Owner {
-    sessions: BTreeMap<LinkId, OwnerSession>,
+    sessions: BTreeMap<ConnectionId, OwnerSession>,
     catalog_waits: BTreeMap<CatalogToken, (Caller, CatalogWait)>,
     confirmations: BTreeMap<ConfirmationId, Caller>,
     announcements: Vec<MerkleRoot>,
@@ -79,20 +79,22 @@ impl Owner {
     pub(crate) fn handle_message(
         &mut self,
         context: &mut Context,
-        link: LinkId,
+        connection: ConnectionId,
         message: OwnerMessage,
     ) {
         let OwnerMessage::Request { id, authorization, part } = message else {
-            return context.network.refuse_link(link, "a router accepts no owner response");
+            return context
+                .network
+                .refuse_connection(connection, "a router accepts no owner response");
         };
-        let caller = Caller { link, request: id, key: authorization.get_signer() };
-        if !self.sessions.contains_key(&link)
+        let caller = Caller { connection, request: id, key: authorization.get_signer() };
+        if !self.sessions.contains_key(&connection)
             && let Err(error) = check_router_url(context, authorization.get_unverified())
         {
             return send_parts(context, caller, Part::split(&RequestResult::Err(error)));
         }
-        let Some(session) = self.authenticate_session(context, link, *authorization) else {
-            return context.network.refuse_link(link, "invalid owner authorization");
+        let Some(session) = self.authenticate_session(context, connection, *authorization) else {
+            return context.network.refuse_connection(connection, "invalid owner authorization");
         };
         // Only members may make the router buffer a long request.
         let is_long = !part.is_whole() && context.catalog.get_member(caller.key).is_some();
@@ -119,7 +121,7 @@ impl Owner {
         OwnerJobResult(caller, output): OwnerJobResult,
     ) {
         match output {
-            _ if !self.sessions.contains_key(&caller.link) => {}
+            _ if !self.sessions.contains_key(&caller.connection) => {}
             JobOutput::Request(request) => self.handle_request(context, caller, request),
             JobOutput::EncodedResponse(parts) => self.send_response(context, caller, parts),
             JobOutput::TitlePacks(packs) => {
@@ -158,19 +160,19 @@ impl Owner {
     fn authenticate_session(
         &mut self,
         context: &Context,
-        link: LinkId,
+        connection: ConnectionId,
         authorization: Signed<Authorization>,
     ) -> Option<&mut OwnerSession> {
-        if !self.sessions.contains_key(&link) {
+        if !self.sessions.contains_key(&connection) {
             let cluster = context.network.get_cluster_id()?;
-            let peer = context.network.get_session(link)?.peer;
+            let peer = context.network.get_session(connection)?.peer;
             if authorization.verify().map(|value| (value.cluster, value.peer))
                 != Ok((cluster, peer))
             {
                 return None;
             }
         }
-        let session = self.sessions.entry(link).or_insert_with(|| OwnerSession {
+        let session = self.sessions.entry(connection).or_insert_with(|| OwnerSession {
             authorization: authorization.clone(),
             assembler: PartAssembler::default(),
             pending: BTreeSet::new(),
@@ -232,7 +234,7 @@ impl Owner {
     }
 
     fn send_response(&mut self, context: &mut Context, caller: Caller, parts: Vec<Part>) {
-        let Some(session) = self.sessions.get_mut(&caller.link) else { return };
+        let Some(session) = self.sessions.get_mut(&caller.connection) else { return };
         session.pending.remove(&caller.request);
         send_parts(context, caller, parts);
     }
@@ -276,12 +278,18 @@ impl Owner {
         }
     }
 
-    pub(crate) fn handle_link_closed(&mut self, context: &mut Context, link: LinkId) {
-        if self.sessions.remove(&link).is_none() {
+    pub(crate) fn handle_connection_closed(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+    ) {
+        if self.sessions.remove(&connection).is_none() {
             return;
         }
-        self.catalog_waits.retain(|_, (caller, _)| caller.link != link);
-        for (id, _) in self.confirmations.extract_if(.., |_, caller| caller.link == link) {
+        self.catalog_waits.retain(|_, (caller, _)| caller.connection != connection);
+        for (id, _) in
+            self.confirmations.extract_if(.., |_, caller| caller.connection == connection)
+        {
             context.storage.cancel_confirmation(id);
         }
     }
@@ -303,7 +311,7 @@ fn send_parts(context: &mut Context, caller: Caller, parts: Vec<Part>) {
     for part in parts {
         let priority = part.get_priority();
         context.network.send(
-            caller.link,
+            caller.connection,
             priority,
             OwnerMessage::Response { id: caller.request, part },
         );

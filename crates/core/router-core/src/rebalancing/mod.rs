@@ -76,18 +76,20 @@ impl Rebalancer {
             return;
         }
         let moves: Vec<_> = (storage.list_idle_tabs())
-            .filter(|(link, address)| network.allows_redirect(now, *link) && !is_cache(address.id))
-            .filter_map(|(link, address)| {
+            .filter(|(connection, address)| {
+                network.allows_redirect(now, *connection) && !is_cache(address.id)
+            })
+            .filter_map(|(connection, address)| {
                 distributions.iter().find_map(|sessions| {
                     let target = sessions.draw_target(&address, &mut self.random)?;
-                    Some((link, address.id, sessions.slot, target))
+                    Some((connection, address.id, sessions.slot, target))
                 })
             })
             .take(MAX_REDIRECT_COUNT)
             .collect();
-        for (link, peer, slot, target) in moves {
+        for (connection, peer, slot, target) in moves {
             storage.prepare_move(environment, peer);
-            environment.network.send_redirect(now, link, target, slot);
+            environment.network.send_redirect(now, connection, target, slot);
         }
     }
 }

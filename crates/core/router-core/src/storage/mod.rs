@@ -29,7 +29,7 @@ use std::time::Duration;
 use blindcast_catalog::{CatalogView, Change, PackStatus};
 use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
-    LinkId, PeerAddress, RouterId, Timestamp,
+    ConnectionId, PeerAddress, RouterId, Timestamp,
     mesh::{Batch, DirectoryUpdate, GatewayLoad, RouterRequest},
     owner::Holders,
     signal::Source,
@@ -190,8 +190,8 @@ impl Storage {
         self.shared.directory.list_tabs().map(|tab| tab.record.address)
     }
 
-    /// Returns the links and addresses of this gateway's tabs that may move to another.
-    pub(crate) fn list_idle_tabs(&self) -> impl Iterator<Item = (LinkId, PeerAddress)> {
+    /// Returns the connections and addresses of this gateway's tabs that may move to another.
+    pub(crate) fn list_idle_tabs(&self) -> impl Iterator<Item = (ConnectionId, PeerAddress)> {
         self.gateway.list_idle_tabs()
     }
 
@@ -284,7 +284,7 @@ impl Storage {
     pub(crate) fn handle_tab_message(
         &mut self,
         environment: &mut Environment,
-        link: LinkId,
+        connection: ConnectionId,
         peer: PeerId,
         message: TabMessage,
     ) {
@@ -292,7 +292,7 @@ impl Storage {
             TabMessage::Report { peer, serial } => self.report_source(peer, serial),
             message => {
                 let scope = &mut self.shared.create_scope(environment);
-                self.gateway.handle_message(scope, link, peer, message);
+                self.gateway.handle_message(scope, connection, peer, message);
             }
         }
     }
@@ -304,11 +304,11 @@ impl Storage {
     pub(crate) fn handle_challenge_reply(
         &mut self,
         environment: &mut Environment,
-        link: LinkId,
+        connection: ConnectionId,
         message: TransferMessage,
     ) {
         let scope = &mut self.shared.create_scope(environment);
-        self.gateway.handle_challenge_reply(scope, link, message);
+        self.gateway.handle_challenge_reply(scope, connection, message);
     }
 
     pub(crate) fn handle_batch(
@@ -320,8 +320,10 @@ impl Storage {
         let scope = &mut self.shared.create_scope(environment);
         if !scope.replication.accept_batch(from, &batch) {
             tracing::warn!(router = from.0, batch.sequence, "directory batch is out of sequence");
-            let link = scope.network.get_mesh_link(from);
-            return link.into_iter().for_each(|link| scope.network.close_link(link));
+            let connection = scope.network.get_mesh_connection(from);
+            return connection
+                .into_iter()
+                .for_each(|connection| scope.network.close_connection(connection));
         }
         for update in batch.updates.iter() {
             scope.directory.apply_update(scope.now, from, update);
@@ -346,12 +348,12 @@ impl Storage {
     ) {
         let scope = &mut self.shared.create_scope(environment);
         match event {
-            NetworkEvent::LinkClosed { link, sender: Sender::Peer(peer) } => {
+            NetworkEvent::ConnectionClosed { connection, sender: Sender::Peer(peer) } => {
                 let is_moving = self.synchronization.are_tabs_moving(scope);
-                self.gateway.remove_tab(scope, link, peer, is_moving);
+                self.gateway.remove_tab(scope, connection, peer, is_moving);
             }
-            NetworkEvent::SilenceChanged { link, is_silent } => {
-                self.gateway.set_silent(scope, link, is_silent);
+            NetworkEvent::SilenceChanged { connection, is_silent } => {
+                self.gateway.set_silent(scope, connection, is_silent);
             }
             NetworkEvent::MeshOpened { router } => {
                 // The router's snapshot attaches the tabs that it still has.
@@ -363,7 +365,7 @@ impl Storage {
                 snapshot.extend(scope.directory.popularity.create_snapshot());
                 scope.replication.open_stream(scope.now, scope.network, router, snapshot);
             }
-            NetworkEvent::LinkClosed { sender: Sender::Router(router), .. } => {
+            NetworkEvent::ConnectionClosed { sender: Sender::Router(router), .. } => {
                 scope.directory.detach_gateway(scope.now, router);
                 scope.replication.close_stream(router);
                 self.coordinator.restart_tasks(scope, |gateway| gateway == router);

@@ -1,6 +1,6 @@
 //! The ordered stream from this router to each other one: directory updates, load and requests.
 //!
-//! A stream lasts as long as its link, and starts with a snapshot of this gateway's tabs.
+//! A stream lasts as long as its connection, and starts with a snapshot of this gateway's tabs.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -59,7 +59,7 @@ impl Replication {
         }
     }
 
-    /// Returns `None` for a router whose snapshot has not arrived on its current link.
+    /// Returns `None` for a router whose snapshot has not arrived on its current connection.
     pub(super) fn get_load(&self, router: RouterId) -> Option<&GatewayLoad> {
         if router == self.own_id {
             return Some(&self.own_load);
@@ -78,7 +78,7 @@ impl Replication {
         self.has_pending = true;
     }
 
-    /// A request to a router with no link is dropped. Requesters retry.
+    /// A request to a router with no connection is dropped. Requesters retry.
     pub(super) fn send_request(&mut self, router: RouterId, request: RouterRequest) {
         if router == self.own_id {
             self.local_requests.push_back(request);
@@ -172,8 +172,8 @@ impl Stream {
             Batch { sequence: self.sent_count, updates, is_snapshot_complete, load, requests };
         self.sent_count += 1;
         // Below `Control`, so that a snapshot does not delay heartbeats.
-        if let Some(link) = network.get_mesh_link(router) {
-            network.send(link, Priority::Fill, MeshMessage::Batch(Box::new(batch)));
+        if let Some(connection) = network.get_mesh_connection(router) {
+            network.send(connection, Priority::Fill, MeshMessage::Batch(Box::new(batch)));
         }
     }
 }

@@ -76,7 +76,7 @@ impl Synchronization {
     }
 
     /// A router that loses its majority is degraded until it has the snapshot of every router that
-    /// is live for it or for another. Its links open one at a time.
+    /// is live for it or for another. Its connections open one at a time.
     pub(super) fn update_readiness(&mut self, scope: &mut Scope) {
         if !scope.network.has_majority() {
             self.last_minority = scope.now;
@@ -136,9 +136,9 @@ fn remove_departed_tabs(scope: &mut Scope) {
         if routers.clone().any(|router| network.is_router_alive_through_tabs(now, router)) {
             *detached_at = now;
         }
-        // A gateway whose link is open again is about to send its snapshot.
-        let is_snapshot_pending =
-            network.get_mesh_link(gateway).is_some() && replication.get_load(gateway).is_none();
+        // A gateway whose connection is open again is about to send its snapshot.
+        let is_snapshot_pending = network.get_mesh_connection(gateway).is_some()
+            && replication.get_load(gateway).is_none();
         let has_live_router = routers.any(|router| network.is_router_live(router));
         let grace_period = if has_live_router { GRACE_PERIOD } else { RECONNECTION_GRACE_PERIOD };
         !is_snapshot_pending && now - *detached_at >= grace_period

@@ -11,7 +11,7 @@ use blindcast_format::{
     TitleId, TrackHeader, TrackIndex,
 };
 use blindcast_protocol::{
-    Input, LinkId, Message, Node, Output, RouterId, Timestamp, WallTime,
+    ConnectionId, Input, Message, Node, Output, RouterId, Timestamp, WallTime,
     session::{Hello, Role, SessionMessage},
 };
 use blindcast_router_core::{Router, RouterConfig};
@@ -36,41 +36,46 @@ pub(crate) fn create_catalog(router_count: u16, operator: PublicKey) -> MemoryCa
     catalog
 }
 
-pub(crate) fn take_messages(router: &mut Router) -> Vec<(LinkId, Message)> {
+pub(crate) fn take_messages(router: &mut Router) -> Vec<(ConnectionId, Message)> {
     let outputs = std::iter::from_fn(|| router.poll_output());
     let messages = outputs.filter_map(|output| match output {
-        Output::Send { link, message, .. } => Some((link, message)),
+        Output::Send { connection, message, .. } => Some((connection, message)),
         _ => None,
     });
     messages.collect()
 }
 
-pub(crate) fn derive_session_key(link: LinkId) -> SigningKey {
-    SigningKey::from_seed(blake3::hash(&link.0.to_le_bytes()).as_bytes())
+pub(crate) fn derive_session_key(connection: ConnectionId) -> SigningKey {
+    SigningKey::from_seed(blake3::hash(&connection.0.to_le_bytes()).as_bytes())
 }
 
 /// Opens a client's session, and discards the router's pending outputs.
-pub(crate) fn open_session(router: &mut Router, now: Timestamp, link: LinkId, remote_ip: IpAddr) {
-    open_session_as(Role::Client, router, now, link, remote_ip);
+pub(crate) fn open_session(
+    router: &mut Router,
+    now: Timestamp,
+    connection: ConnectionId,
+    remote_ip: IpAddr,
+) {
+    open_session_as(Role::Client, router, now, connection, remote_ip);
 }
 
 pub(crate) fn open_session_as(
     role: Role,
     router: &mut Router,
     now: Timestamp,
-    link: LinkId,
+    connection: ConnectionId,
     remote_ip: IpAddr,
 ) {
-    router.handle_input(now, Input::Accepted { link, remote_ip });
+    router.handle_input(now, Input::Accepted { connection, remote_ip });
     let Some((_, Message::Session(SessionMessage::Challenge { router: id, nonce, .. }))) =
         take_messages(router).pop()
     else {
         panic!("the router sent no challenge");
     };
-    let hello = derive_session_key(link).sign(Hello { router: id, nonce, role });
+    let hello = derive_session_key(connection).sign(Hello { router: id, nonce, role });
     router.handle_input(
         now,
-        Input::Received { link, message: SessionMessage::Hello(Box::new(hello)).into() },
+        Input::Received { connection, message: SessionMessage::Hello(Box::new(hello)).into() },
     );
     take_messages(router);
 }

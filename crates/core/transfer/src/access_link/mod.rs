@@ -11,7 +11,7 @@ mod tests;
 
 use std::time::Duration;
 
-use blindcast_protocol::{EgressRate, LinkId, Priority, Timestamp, transfer::EchoReply};
+use blindcast_protocol::{ConnectionId, EgressRate, Priority, Timestamp, transfer::EchoReply};
 
 use self::{
     controller::{RateController, SATURATION_RATIO},
@@ -74,7 +74,7 @@ pub(crate) struct AccessLink {
     /// Of the uplink and of the downlink. `None` in a client, and until a tab's first measurement.
     controllers: Option<[RateController; 2]>,
     /// By session, the one with the latest reply first.
-    delays: Vec<(LinkId, DelayEstimator)>,
+    delays: Vec<(ConnectionId, DelayEstimator)>,
     /// The start of the current interval, or `None` while the node is idle.
     interval_start: Option<(Timestamp, Counters)>,
     has_transfer: bool,
@@ -83,7 +83,7 @@ pub(crate) struct AccessLink {
     plateau_bytes_per_s: f64,
     echo_at: Option<Timestamp>,
     /// The session and time of the latest echo.
-    last_echo: Option<(LinkId, Timestamp)>,
+    last_echo: Option<(ConnectionId, Timestamp)>,
 }
 
 impl AccessLink {
@@ -182,42 +182,44 @@ impl AccessLink {
     pub(crate) fn update_sessions(
         &mut self,
         now: Timestamp,
-        mut sessions: Vec<LinkId>,
-    ) -> Vec<LinkId> {
-        self.delays.retain(|(link, _)| sessions.contains(link));
-        sessions.retain(|session| self.delays.iter().all(|(link, _)| link != session));
-        self.delays.extend(sessions.iter().map(|link| (*link, DelayEstimator::new(now))));
+        mut sessions: Vec<ConnectionId>,
+    ) -> Vec<ConnectionId> {
+        self.delays.retain(|(connection, _)| sessions.contains(connection));
+        sessions.retain(|session| self.delays.iter().all(|(connection, _)| connection != session));
+        self.delays
+            .extend(sessions.iter().map(|connection| (*connection, DelayEstimator::new(now))));
         sessions
     }
 
     /// Returns the session on which to send an echo.
-    pub(crate) fn handle_timeout(&mut self, now: Timestamp) -> Option<LinkId> {
+    pub(crate) fn handle_timeout(&mut self, now: Timestamp) -> Option<ConnectionId> {
         self.echo_at.take_if(|echo_at| *echo_at <= now)?;
-        let links = self.delays.iter().map(|(link, _)| *link);
-        let link = links.min_by_key(|link| self.last_echo.is_some_and(|(last, _)| last == *link));
+        let connections = self.delays.iter().map(|(connection, _)| *connection);
+        let connection = connections
+            .min_by_key(|connection| self.last_echo.is_some_and(|(last, _)| last == *connection));
         let is_active = std::mem::take(&mut self.has_transfer) || self.is_uplink_saturated();
-        let Some(link) = link.filter(|_| is_active) else {
+        let Some(connection) = connection.filter(|_| is_active) else {
             self.interval_start = None;
             return None;
         };
-        (self.last_echo, self.echo_at) = (Some((link, now)), Some(now + ECHO_TIMEOUT));
-        Some(link)
+        (self.last_echo, self.echo_at) = (Some((connection, now)), Some(now + ECHO_TIMEOUT));
+        Some(connection)
     }
 
     /// Returns whether the rates may have changed.
     pub(crate) fn handle_echo(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         reply: EchoReply,
         counters: Counters,
     ) -> bool {
-        let Some(index) = self.delays.iter().position(|(session, _)| *session == link) else {
+        let Some(index) = self.delays.iter().position(|(session, _)| *session == connection) else {
             return false;
         };
         self.delays.swap(0, index);
         self.delays[0].1.record_echo(now, reply.sent_at, reply.remote_time);
-        let is_latest = self.last_echo == Some((link, reply.sent_at));
+        let is_latest = self.last_echo == Some((connection, reply.sent_at));
         let (Some(controllers), Some(start), true) =
             (&mut self.controllers, &mut self.interval_start, is_latest)
         else {

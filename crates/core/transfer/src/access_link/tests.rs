@@ -8,7 +8,7 @@ use super::*;
 
 const MBIT_S: f64 = 125_000.0;
 const PACKET_LENGTH: f64 = 1500.0;
-const SESSIONS: [LinkId; 2] = [LinkId(1), LinkId(2)];
+const SESSIONS: [ConnectionId; 2] = [ConnectionId(1), ConnectionId(2)];
 
 /// Times are milliseconds.
 #[derive(Clone, Debug)]
@@ -50,7 +50,7 @@ fn run_home(home: &Home, period_ms: Range<u64>) -> Outcome {
     let get_time = |milliseconds: u64| Timestamp(1000 * milliseconds);
     let (mut link, mut rng) = (AccessLink::default(), StdRng::seed_from_u64(1));
     link.start((home.first_estimate_mbit_s * MBIT_S) as u64);
-    let mut echo_links = link.update_sessions(get_time(0), SESSIONS.to_vec());
+    let mut echo_connections = link.update_sessions(get_time(0), SESSIONS.to_vec());
     let bytes_per_ms = home.uplink_mbit_s * MBIT_S / 1000.0;
     let (mut sent_bytes, mut queue_ms, mut upload_window) = (0.0, 0.0, 10.0 * PACKET_LENGTH);
     let (mut replies, mut samples, mut recovered_ms) = (VecDeque::new(), Vec::new(), 0);
@@ -58,7 +58,7 @@ fn run_home(home: &Home, period_ms: Range<u64>) -> Outcome {
         let (now, counts) =
             (get_time(now_ms), Counters { sent_bytes: sent_bytes as u64, ..Counters::default() });
         link.record_transfer(now, counts);
-        for session in echo_links.drain(..).chain(link.handle_timeout(now)) {
+        for session in echo_connections.drain(..).chain(link.handle_timeout(now)) {
             let router_ms = u64::from(session == SESSIONS[0] && now_ms > 0 && rng.random())
                 * home.router_delay_ms;
             let spike_ms = u64::from(now_ms % 10_000 >= 9_500) * home.spike_ms;

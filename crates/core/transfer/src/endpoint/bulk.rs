@@ -80,7 +80,7 @@ impl Endpoint {
             if status.connecting_since.is_none()
                 && active.sources.holders.iter().any(|source| source.get_id() == peer)
             {
-                self.outbox.send_control(status.link, TransferMessage::Echo { sent_at: now });
+                self.outbox.send_control(status.connection, TransferMessage::Echo { sent_at: now });
             }
         }
     }

@@ -140,7 +140,7 @@ impl Endpoint {
     pub fn connect_sources(&mut self, now: Timestamp, sources: &SourceSet) {
         for path in self.build_paths(now, sources, None, false) {
             if !path.is_through_router && path.expected_open_at.is_none() {
-                self.outbox.send_control(path.link, TransferMessage::Echo { sent_at: now });
+                self.outbox.send_control(path.connection, TransferMessage::Echo { sent_at: now });
             }
         }
         self.process_changes(now);

@@ -14,8 +14,8 @@ use std::{
 
 use blindcast_format::{BlockRange, ClusterId, PackRef, Payload, PeerId, SigningKey, Slice};
 use blindcast_protocol::{
-    EgressRate, Input, LinkId, Message, Node, Outbox, Output, PeerAddress, Priority, RouterId,
-    Timestamp,
+    ConnectionId, EgressRate, Input, Message, Node, Outbox, Output, PeerAddress, Priority,
+    RouterId, Timestamp,
     locate::LocateMessage,
     message::VersionMismatch,
     nat::NatProfile,
@@ -311,8 +311,9 @@ impl Endpoint {
     ) -> bool {
         let session = self.sessions.list().iter().find(|session| session.router == router);
         let greeted = self.sessions.get_first_greeted().filter(|greeted| greeted.0 == router);
-        let link = session.map(|session| session.link).or(greeted.map(|(_, link)| link));
-        link.map(|link| self.outbox.send(link, priority, message)).is_some()
+        let connection =
+            session.map(|session| session.connection).or(greeted.map(|(_, connection)| connection));
+        connection.map(|connection| self.outbox.send(connection, priority, message)).is_some()
     }
 
     pub fn push_output(&mut self, output: Output) {
@@ -327,8 +328,8 @@ impl Endpoint {
 
     /// Ends the session with the gateway, which runs but cannot serve. The standby takes over.
     pub fn replace_gateway(&mut self, now: Timestamp, reason: &str) {
-        if let Some(link) = self.sessions.list().first().map(|session| session.link) {
-            self.sessions.handle_closed(now, link, reason, &mut self.outbox);
+        if let Some(connection) = self.sessions.list().first().map(|session| session.connection) {
+            self.sessions.handle_closed(now, connection, reason, &mut self.outbox);
             self.process_changes(now);
         }
     }
@@ -368,37 +369,43 @@ impl Endpoint {
         self.dialer.is_direct()
     }
 
-    fn handle_message(&mut self, now: Timestamp, link: LinkId, message: Message) {
-        let router = self.sessions.record_traffic(now, link);
+    fn handle_message(&mut self, now: Timestamp, connection: ConnectionId, message: Message) {
+        let router = self.sessions.record_traffic(now, connection);
         match (message, router) {
             (Message::Session(message), _) => {
                 let is_challenge = matches!(message, SessionMessage::Challenge { .. });
-                let refusal = self.sessions.handle_message(now, link, message, &mut self.outbox);
+                let refusal =
+                    self.sessions.handle_message(now, connection, message, &mut self.outbox);
                 let greeted = self
                     .sessions
                     .get_first_greeted()
-                    .filter(|greeted| is_challenge && greeted.1 == link);
+                    .filter(|greeted| is_challenge && greeted.1 == connection);
                 self.events.extend(greeted.map(|(router, _)| EndpointEvent::HelloSent { router }));
                 self.events.extend(refusal.map(|reason| EndpointEvent::SessionRefused { reason }));
             }
             (Message::Incompatible(mismatch), _) => {
-                let refusal = self.sessions.handle_mismatch(now, link, mismatch, &mut self.outbox);
+                let refusal =
+                    self.sessions.handle_mismatch(now, connection, mismatch, &mut self.outbox);
                 self.events.extend(refusal.map(|reason| EndpointEvent::SessionRefused { reason }));
             }
             (Message::Clocks(clocks), Some(router)) => {
                 self.clocks.update(now, router, clocks, &self.list_routers());
             }
             (Message::Transfer(message), _)
-                if router.is_some() || self.dialer.channels.record_traffic(now, link) =>
+                if router.is_some() || self.dialer.channels.record_traffic(now, connection) =>
             {
                 match message {
-                    TransferMessage::Read(read) => self.handle_read(now, link, *read),
+                    TransferMessage::Read(read) => self.handle_read(now, connection, *read),
                     TransferMessage::Prefetch(read) if router.is_some() => {
                         self.handle_prefetch(now, *read)
                     }
-                    TransferMessage::Cancel { request } => self.cancel_reads(link, Some(request)),
-                    TransferMessage::Echo { sent_at } => self.answer_echo(now, link, sent_at),
-                    TransferMessage::EchoReply(reply) => self.handle_echo_reply(now, link, reply),
+                    TransferMessage::Cancel { request } => {
+                        self.cancel_reads(connection, Some(request))
+                    }
+                    TransferMessage::Echo { sent_at } => self.answer_echo(now, connection, sent_at),
+                    TransferMessage::EchoReply(reply) => {
+                        self.handle_echo_reply(now, connection, reply)
+                    }
                     reply => {
                         if let TransferMessage::Data { slice, .. } = &reply {
                             self.totals.received_bytes += slice.payload.len() as u64;
@@ -407,7 +414,7 @@ impl Endpoint {
                                 self.measure_downlink_queue(now);
                             }
                         }
-                        self.fetcher.handle_reply(now, link, reply, &mut self.outbox);
+                        self.fetcher.handle_reply(now, connection, reply, &mut self.outbox);
                     }
                 }
             }
@@ -416,13 +423,13 @@ impl Endpoint {
                 let is_accepting = self.is_serving && !self.is_relay_only;
                 let rejected = self.dialer.channels.handle_signal(
                     now,
-                    link,
+                    connection,
                     signal,
                     is_accepting,
                     &self.sessions,
                     &mut self.outbox,
                 );
-                rejected.into_iter().for_each(|link| self.close_channel(now, link));
+                rejected.into_iter().for_each(|connection| self.close_channel(now, connection));
             }
             (Message::Locate(LocateMessage::ProbeTargets(targets)), Some(_)) => {
                 if !targets.is_empty() && self.dialer.reachability.accept_targets(now) {
@@ -434,7 +441,7 @@ impl Endpoint {
                 }
             }
             (Message::Locate(LocateMessage::ReadChunkTree(request)), Some(_)) => {
-                self.handle_tree_request(link, &request)
+                self.handle_tree_request(connection, &request)
             }
             (Message::Locate(LocateMessage::SetParent(parent)), Some(_)) => {
                 self.set_parent(now, parent)
@@ -453,26 +460,26 @@ impl Endpoint {
     fn report_nat(&mut self) {
         let nat = self.get_nat();
         for session in self.sessions.list().iter().filter(|_| nat != NatProfile::default()) {
-            self.outbox.send_control(session.link, SessionMessage::Nat(nat));
+            self.outbox.send_control(session.connection, SessionMessage::Nat(nat));
         }
     }
 
-    fn close_channel(&mut self, now: Timestamp, link: LinkId) {
-        self.outbox.push(Output::Close { link });
-        self.remove_link(now, link);
+    fn close_channel(&mut self, now: Timestamp, connection: ConnectionId) {
+        self.outbox.push(Output::Close { connection });
+        self.remove_connection(now, connection);
     }
 
-    fn remove_link(&mut self, now: Timestamp, link: LinkId) {
-        self.dialer.remove_link(now, link);
-        self.authorizer.remove_link(link);
-        self.cancel_reads(link, None);
-        self.fetcher.handle_link_closed(now, link, &mut self.outbox);
+    fn remove_connection(&mut self, now: Timestamp, connection: ConnectionId) {
+        self.dialer.remove_connection(now, connection);
+        self.authorizer.remove_connection(connection);
+        self.cancel_reads(connection, None);
+        self.fetcher.handle_connection_closed(now, connection, &mut self.outbox);
     }
 
     /// Propagates the effects of an input or call between the parts, and reports them.
     fn process_changes(&mut self, now: Timestamp) {
-        while let Some(link) = self.sessions.poll_closed_link() {
-            self.remove_link(now, link);
+        while let Some(connection) = self.sessions.poll_closed_connection() {
+            self.remove_connection(now, connection);
         }
         let address = self.get_address();
         if address != self.reported_address {
@@ -486,9 +493,9 @@ impl Endpoint {
             let offer = self.dialer.channels.list_prepared().next_back();
             if address.is_some()
                 && self.dialer.nat.suspect_move()
-                && let Some(link) = offer
+                && let Some(connection) = offer
             {
-                self.close_channel(now, link);
+                self.close_channel(now, connection);
             }
         }
         let reachability = (self.get_reachability(), self.get_nat());
@@ -512,28 +519,30 @@ impl Node for Endpoint {
 
     fn handle_input(&mut self, now: Timestamp, input: Input) {
         match input {
-            Input::Accepted { link, .. } => self.outbox.push(Output::Close { link }),
-            Input::Described { link, description } => {
-                for link in self.dialer.handle_described(
+            Input::Accepted { connection, .. } => self.outbox.push(Output::Close { connection }),
+            Input::Described { connection, description } => {
+                for connection in self.dialer.handle_described(
                     now,
-                    link,
+                    connection,
                     description,
                     &self.sessions,
                     &mut self.outbox,
                 ) {
-                    self.close_channel(now, link);
+                    self.close_channel(now, connection);
                 }
             }
-            Input::Opened { link } => {
-                if self.dialer.handle_opened(now, link, &mut self.outbox) {
-                    self.fetcher.handle_link_opened(now, link, &mut self.outbox);
+            Input::Opened { connection } => {
+                if self.dialer.handle_opened(now, connection, &mut self.outbox) {
+                    self.fetcher.handle_connection_opened(now, connection, &mut self.outbox);
                 }
             }
-            Input::Received { link, message } => self.handle_message(now, link, message),
-            Input::Closed { link, reason } => {
-                self.dialer.channels.handle_driver_failure(now, link);
-                self.sessions.handle_closed(now, link, &reason, &mut self.outbox);
-                self.remove_link(now, link);
+            Input::Received { connection, message } => {
+                self.handle_message(now, connection, message)
+            }
+            Input::Closed { connection, reason } => {
+                self.dialer.channels.handle_driver_failure(now, connection);
+                self.sessions.handle_closed(now, connection, &reason, &mut self.outbox);
+                self.remove_connection(now, connection);
             }
         }
         self.process_changes(now);
@@ -541,19 +550,19 @@ impl Node for Endpoint {
 
     fn handle_timeout(&mut self, now: Timestamp) {
         self.sessions.handle_timeout(now, &mut self.outbox);
-        let is_used = |link| self.fetcher.is_link_used(link);
-        for link in
+        let is_used = |connection| self.fetcher.is_connection_used(connection);
+        for connection in
             self.dialer.channels.handle_timeout(now, is_used, &self.sessions, &mut self.outbox)
         {
-            self.close_channel(now, link);
+            self.close_channel(now, connection);
         }
         if self.dialer.reachability.handle_timeout(now)
             | self.dialer.nat.handle_timeout(now, &mut self.outbox)
         {
             self.send_to_gateway(Priority::Control, LocateMessage::FindProbeTargets);
         }
-        if let Some(link) = self.access_link.handle_timeout(now) {
-            self.outbox.send_control(link, TransferMessage::Echo { sent_at: now });
+        if let Some(connection) = self.access_link.handle_timeout(now) {
+            self.outbox.send_control(connection, TransferMessage::Echo { sent_at: now });
         }
         self.fetcher.handle_timeout(now, &mut self.outbox);
         self.process_changes(now);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindcast_protocol::{
-    LinkId, Output, Timestamp,
+    ConnectionId, Output, Timestamp,
     transfer::{EchoReply, TransferMessage},
 };
 
@@ -50,9 +50,9 @@ impl Endpoint {
     }
 
     pub(super) fn measure_new_sessions(&mut self, now: Timestamp) {
-        let links = self.sessions.list().iter().map(|session| session.link).collect();
-        for link in self.access_link.update_sessions(now, links) {
-            self.outbox.send_control(link, TransferMessage::Echo { sent_at: now });
+        let connections = self.sessions.list().iter().map(|session| session.connection).collect();
+        for connection in self.access_link.update_sessions(now, connections) {
+            self.outbox.send_control(connection, TransferMessage::Echo { sent_at: now });
         }
     }
 
@@ -61,29 +61,40 @@ impl Endpoint {
         if !self.is_tab && now >= self.next_queue_sample {
             self.next_queue_sample = now + QUEUE_SAMPLE_INTERVAL;
             for session in self.sessions.list() {
-                self.outbox.send_control(session.link, TransferMessage::Echo { sent_at: now });
+                self.outbox
+                    .send_control(session.connection, TransferMessage::Echo { sent_at: now });
             }
         }
     }
 
-    pub(super) fn answer_echo(&mut self, now: Timestamp, link: LinkId, sent_at: Timestamp) {
+    pub(super) fn answer_echo(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        sent_at: Timestamp,
+    ) {
         let has_spare_capacity =
             !self.access_link.is_uplink_saturated() && self.dialer.channels.has_spare_incoming();
         let reply = EchoReply { sent_at, remote_time: now, has_spare_capacity };
-        self.outbox.send_control(link, TransferMessage::EchoReply(reply));
+        self.outbox.send_control(connection, TransferMessage::EchoReply(reply));
     }
 
-    pub(super) fn handle_echo_reply(&mut self, now: Timestamp, link: LinkId, reply: EchoReply) {
-        if let Some(rtt) = self.dialer.handle_echo(now, link, reply) {
-            self.fetcher.record_rtt(link, rtt);
+    pub(super) fn handle_echo_reply(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        reply: EchoReply,
+    ) {
+        if let Some(rtt) = self.dialer.handle_echo(now, connection, reply) {
+            self.fetcher.record_rtt(connection, rtt);
         }
-        if self.dialer.channels.contains(link) {
+        if self.dialer.channels.contains(connection) {
             if !reply.has_spare_capacity {
-                self.fetcher.record_busy_server(now, link);
+                self.fetcher.record_busy_server(now, connection);
             }
             return;
         }
-        if !self.access_link.handle_echo(now, link, reply, self.get_counters(now)) {
+        if !self.access_link.handle_echo(now, connection, reply, self.get_counters(now)) {
             return self.fetcher.record_downlink_queue(self.access_link.get_downlink_queue_s());
         }
         self.apply_rates();

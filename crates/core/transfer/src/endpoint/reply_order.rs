@@ -4,10 +4,10 @@
 
 use std::collections::BTreeMap;
 
-use blindcast_protocol::{LinkId, RequestId};
+use blindcast_protocol::{ConnectionId, RequestId};
 
 /// A request, and the position of one of its replies.
-pub(super) type ReplyKey = (LinkId, RequestId, u64);
+pub(super) type ReplyKey = (ConnectionId, RequestId, u64);
 
 #[derive(Debug)]
 pub(super) struct ReplyOrder<T> {
@@ -21,9 +21,13 @@ impl<T> ReplyOrder<T> {
         Self { replies: BTreeMap::new(), last_sequence: 0 }
     }
 
-    pub(super) fn reserve_reply(&mut self, link: LinkId, request: RequestId) -> ReplyKey {
+    pub(super) fn reserve_reply(
+        &mut self,
+        connection: ConnectionId,
+        request: RequestId,
+    ) -> ReplyKey {
         self.last_sequence += 1;
-        let key = (link, request, self.last_sequence);
+        let key = (connection, request, self.last_sequence);
         self.replies.insert(key, None);
         key
     }
@@ -31,11 +35,11 @@ impl<T> ReplyOrder<T> {
     /// Returns the replies of the same request that no longer wait for an earlier one.
     pub(super) fn complete_reply(
         &mut self,
-        key @ (link, request, _): ReplyKey,
+        key @ (connection, request, _): ReplyKey,
         reply: T,
     ) -> Vec<T> {
         self.replies.insert(key, Some(reply));
-        let (first, last) = ((link, request, 0), (link, request, u64::MAX));
+        let (first, last) = ((connection, request, 0), (connection, request, u64::MAX));
         let pending = self.replies.range(first..last).find(|(_, reply)| reply.is_none());
         let end = pending.map_or(last, |(key, _)| *key);
         self.replies.extract_if(first..end, |_, _| true).filter_map(|(_, reply)| reply).collect()
@@ -49,7 +53,8 @@ mod tests {
     #[test]
     fn reply_waits_only_for_earlier_ones_of_its_request() {
         let mut order = ReplyOrder::new();
-        let keys = [1, 1, 2, 1].map(|request| order.reserve_reply(LinkId(1), RequestId(request)));
+        let keys =
+            [1, 1, 2, 1].map(|request| order.reserve_reply(ConnectionId(1), RequestId(request)));
         let released = [1, 2, 0, 3].map(|index| order.complete_reply(keys[index], index));
         assert_eq!(released, [vec![], vec![2], vec![0, 1], vec![3]]);
         assert!(order.replies.is_empty());

@@ -2,7 +2,7 @@
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange, ChunkTree, MAX_CHUNK_LENGTH, Slice};
 use blindcast_protocol::{
-    LinkId, Priority, RequestId, Timestamp,
+    ConnectionId, Priority, RequestId, Timestamp,
     locate::{LocateMessage, TreeRequest},
     transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
 };
@@ -41,19 +41,19 @@ impl Endpoint {
     }
 
     fn send_reply(&mut self, token: ReadToken, slice: Option<Slice>) {
-        let ReadToken { key: (link, request, _), priority, block_count, chunk } = token;
+        let ReadToken { key: (connection, request, _), priority, block_count, chunk } = token;
         self.pending_block_count -= u64::from(block_count);
         match (slice, chunk) {
             (Some(slice), Some((offset, length))) => {
                 let end = slice.payload.len().min((offset + length) as usize);
                 let tree = ChunkTree::build(&slice.payload.slice(end.min(offset as usize)..end));
-                self.outbox.send_control(link, LocateMessage::ChunkTree(tree.into()));
+                self.outbox.send_control(connection, LocateMessage::ChunkTree(tree.into()));
             }
             (None, Some(_)) => {}
             (Some(slice), None) => {
-                self.outbox.send(link, priority, TransferMessage::Data { request, slice });
+                self.outbox.send(connection, priority, TransferMessage::Data { request, slice });
             }
-            (None, None) => self.refuse_read(link, request, RefusalReason::Missing),
+            (None, None) => self.refuse_read(connection, request, RefusalReason::Missing),
         }
     }
 
@@ -70,29 +70,29 @@ impl Endpoint {
                 .channels
                 .list_incoming()
                 .into_iter()
-                .for_each(|link| self.close_channel(now, link));
+                .for_each(|connection| self.close_channel(now, connection));
         }
         self.process_changes(now);
     }
 
-    pub(super) fn handle_read(&mut self, now: Timestamp, link: LinkId, mut read: Read) {
-        if let Err(reason) = self.authorize_read(now, link, &mut read) {
-            return self.refuse_read(link, read.request, reason);
+    pub(super) fn handle_read(&mut self, now: Timestamp, connection: ConnectionId, mut read: Read) {
+        if let Err(reason) = self.authorize_read(now, connection, &mut read) {
+            return self.refuse_read(connection, read.request, reason);
         }
         self.record_transfer(now);
         match read.origin {
             ReadOrigin::Store
                 if self.pending_block_count >= MAX_PENDING_BLOCK_COUNT
-                    && self.dialer.channels.contains(link) =>
+                    && self.dialer.channels.contains(connection) =>
             {
-                self.refuse_read(link, read.request, RefusalReason::Busy);
+                self.refuse_read(connection, read.request, RefusalReason::Busy);
             }
             ReadOrigin::Store => {
                 self.pending_block_count += u64::from(read.get_block_count());
                 let Read { request, pack, priority, .. } = read;
                 let create_event = |blocks: BlockRange| {
                     let token = ReadToken {
-                        key: self.reply_order.reserve_reply(link, request),
+                        key: self.reply_order.reserve_reply(connection, request),
                         priority,
                         block_count: blocks.len(),
                         chunk: None,
@@ -104,11 +104,11 @@ impl Endpoint {
             ReadOrigin::Upstream
                 if self.is_caching && self.proxy.get_fill_count() >= MAX_FILL_COUNT =>
             {
-                self.refuse_read(link, read.request, RefusalReason::Busy);
+                self.refuse_read(connection, read.request, RefusalReason::Busy);
             }
             ReadOrigin::Upstream if self.is_caching => {
                 if let Some(upstream_read) =
-                    self.proxy.handle_read(Some(link), read, &mut self.outbox)
+                    self.proxy.handle_read(Some(connection), read, &mut self.outbox)
                 {
                     self.start_fill(now, upstream_read);
                 }
@@ -116,7 +116,9 @@ impl Endpoint {
             ReadOrigin::Upstream
             | ReadOrigin::UpstreamIfIdle
             | ReadOrigin::Relay(_)
-            | ReadOrigin::Holders => self.refuse_read(link, read.request, RefusalReason::Denied),
+            | ReadOrigin::Holders => {
+                self.refuse_read(connection, read.request, RefusalReason::Denied)
+            }
         }
     }
 
@@ -124,27 +126,27 @@ impl Endpoint {
     fn authorize_read(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         read: &mut Read,
     ) -> Result<(), RefusalReason> {
         if !self.is_serving || !read.is_valid() {
             return Err(RefusalReason::Denied);
         }
-        if !self.dialer.channels.contains(link) {
+        if !self.dialer.channels.contains(connection) {
             return Ok(());
         }
-        let reader = self.dialer.channels.get_peer(link).ok_or(RefusalReason::Denied)?;
-        self.authorizer.authorize_read(now, &self.clocks, (link, reader), read)
+        let reader = self.dialer.channels.get_peer(connection).ok_or(RefusalReason::Denied)?;
+        self.authorizer.authorize_read(now, &self.clocks, (connection, reader), read)
     }
 
-    /// `link` must be a router's.
-    pub(super) fn handle_tree_request(&mut self, link: LinkId, request: &TreeRequest) {
+    /// `connection` must be a router's.
+    pub(super) fn handle_tree_request(&mut self, connection: ConnectionId, request: &TreeRequest) {
         let TreeRequest { pack, offset, length, .. } = *request;
         let blocks = BlockRange::cover(offset..offset.saturating_add(length));
         if self.is_serving && length <= MAX_CHUNK_LENGTH && pack.get_all_blocks().contains(blocks) {
             self.pending_block_count += u64::from(blocks.len());
             let token = ReadToken {
-                key: self.reply_order.reserve_reply(link, RequestId(0)),
+                key: self.reply_order.reserve_reply(connection, RequestId(0)),
                 priority: Priority::Seek,
                 block_count: blocks.len(),
                 chunk: Some((offset % BLOCK_LENGTH, length)),
@@ -163,12 +165,12 @@ impl Endpoint {
         }
     }
 
-    pub(super) fn cancel_reads(&mut self, link: LinkId, request: Option<RequestId>) {
-        let fills = self.proxy.cancel_reads(link, request, &mut self.outbox);
+    pub(super) fn cancel_reads(&mut self, connection: ConnectionId, request: Option<RequestId>) {
+        let fills = self.proxy.cancel_reads(connection, request, &mut self.outbox);
         fills.into_iter().for_each(|fill| self.cancel_fetch(fill));
     }
 
-    fn refuse_read(&mut self, link: LinkId, request: RequestId, reason: RefusalReason) {
-        self.outbox.send_control(link, TransferMessage::Refuse { request, reason });
+    fn refuse_read(&mut self, connection: ConnectionId, request: RequestId, reason: RefusalReason) {
+        self.outbox.send_control(connection, TransferMessage::Refuse { request, reason });
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use blindcast_format::{PackRef, PeerId, Slice};
 use blindcast_protocol::{
-    LinkId, Outbox, Priority, Timestamp,
+    ConnectionId, Outbox, Priority, Timestamp,
     capability::SignedCapability,
     locate::Push,
     transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, RefusalReason, TransferMessage},
@@ -140,8 +140,8 @@ impl Job {
         self.paths.iter().any(|state| !state.is_failed)
     }
 
-    pub(super) fn uses_link(&self, link: LinkId) -> bool {
-        self.paths.iter().any(|state| state.path.link == link && !state.is_failed)
+    pub(super) fn uses_connection(&self, connection: ConnectionId) -> bool {
+        self.paths.iter().any(|state| state.path.connection == connection && !state.is_failed)
     }
 
     pub(super) fn add_path(
@@ -151,7 +151,8 @@ impl Job {
         estimator: Option<PathEstimator>,
     ) {
         let is_known = self.paths.iter().any(|state| {
-            !state.is_removed && (state.path.link, state.path.origin) == (path.link, path.origin)
+            !state.is_removed
+                && (state.path.connection, state.path.origin) == (path.connection, path.origin)
         });
         if is_known || self.paths.len() == 1 << PATH_INDEX_BIT_COUNT {
             return;
@@ -171,22 +172,24 @@ impl Job {
         self.paths.push(state);
     }
 
-    pub(super) fn open_link(&mut self, now: Timestamp, link: LinkId) {
+    pub(super) fn open_connection(&mut self, now: Timestamp, connection: ConnectionId) {
         self.report.first_channel_delay.get_or_insert(now - self.started_at);
-        for state in self.paths.iter_mut().filter(|state| state.path.link == link) {
+        for state in self.paths.iter_mut().filter(|state| state.path.connection == connection) {
             state.path.expected_open_at = None;
         }
     }
 
-    pub(super) fn record_rtt(&mut self, link: LinkId, rtt: Duration) {
-        for state in self.paths.iter_mut().filter(|state| state.path.link == link) {
+    pub(super) fn record_rtt(&mut self, connection: ConnectionId, rtt: Duration) {
+        for state in self.paths.iter_mut().filter(|state| state.path.connection == connection) {
             state.estimator.record_rtt(rtt, state.path.bytes_per_s);
         }
     }
 
-    pub(super) fn record_busy_server(&mut self, now: Timestamp, link: LinkId) {
-        for state in
-            self.paths.iter_mut().filter(|state| state.path.link == link && !self.is_interactive)
+    pub(super) fn record_busy_server(&mut self, now: Timestamp, connection: ConnectionId) {
+        for state in self
+            .paths
+            .iter_mut()
+            .filter(|state| state.path.connection == connection && !self.is_interactive)
         {
             state.busy_at = now;
         }
@@ -196,8 +199,8 @@ impl Job {
         self.paths[path_index].estimator
     }
 
-    pub(super) fn close_link(&mut self, link: LinkId) {
-        for state in self.paths.iter_mut().filter(|state| state.path.link == link) {
+    pub(super) fn close_connection(&mut self, connection: ConnectionId) {
+        for state in self.paths.iter_mut().filter(|state| state.path.connection == connection) {
             state.is_failed = true;
             state.queue.clear();
         }
@@ -339,7 +342,7 @@ impl Job {
         let state = &self.paths[path_index];
         if !state.queue.is_empty() {
             let request = state.request;
-            outbox.send_control(state.path.link, TransferMessage::Cancel { request });
+            outbox.send_control(state.path.connection, TransferMessage::Cancel { request });
         }
     }
 
@@ -516,7 +519,7 @@ impl Job {
                 },
                 capability: self.capability.clone(),
             };
-            outbox.send_control(state.path.link, TransferMessage::Read(Box::new(read)));
+            outbox.send_control(state.path.connection, TransferMessage::Read(Box::new(read)));
         }
     }
 }

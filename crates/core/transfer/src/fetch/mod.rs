@@ -14,7 +14,7 @@ use std::{
 
 use blindcast_format::{BlockRange, PackRef, PeerId, VerifiedSlice};
 use blindcast_protocol::{
-    LinkId, Outbox, Priority, RequestId, Timestamp,
+    ConnectionId, Outbox, Priority, RequestId, Timestamp,
     capability::SignedCapability,
     locate::Push,
     transfer::{ReadOrigin, TransferMessage},
@@ -30,8 +30,8 @@ pub use blindcast_protocol::transfer::SourceFault;
 /// Blocks per unit of a seek and of an [`Affinity`]. Small units show a path's progress early.
 pub const UNIT_BLOCK_COUNT: u32 = 2;
 
-/// Estimators that are kept for the paths of one link: those to the holders of a few packs.
-const MAX_LINK_PATH_COUNT: usize = 8;
+/// Estimators that are kept for the paths of one connection: those to the holders of a few packs.
+const MAX_CONNECTION_PATH_COUNT: usize = 8;
 
 /// A request ID holds the fetch ID above these bits and the path index in them.
 const PATH_INDEX_BIT_COUNT: u32 = 12;
@@ -95,15 +95,15 @@ pub enum FetchEvent {
 pub struct Fetcher {
     jobs: FxHashMap<FetchId, Job>,
     timers: BTreeSet<(Timestamp, FetchId)>,
-    /// The paths of each link that delivered last, the latest first.
-    estimators: FxHashMap<LinkId, Vec<(ReadOrigin, PathEstimator)>>,
+    /// The paths of each connection that delivered last, the latest first.
+    estimators: FxHashMap<ConnectionId, Vec<(ReadOrigin, PathEstimator)>>,
     events: VecDeque<FetchEvent>,
     window: ReceiveWindow,
     pacer: RequestPacer,
     /// The fetches that wait for the pacer.
     paced: BTreeSet<FetchId>,
     /// The fetch and the path index of each request that a router started.
-    pushes: FxHashMap<(LinkId, RequestId), (FetchId, usize)>,
+    pushes: FxHashMap<(ConnectionId, RequestId), (FetchId, usize)>,
     last_fetch: u64,
 }
 
@@ -132,7 +132,7 @@ impl Fetcher {
         let fetch = FetchId(self.last_fetch);
         let mut job = Job::new(now, fetch, spec);
         if let Some((path, push)) = push {
-            self.pushes.insert((path.link, push.request), (fetch, 0));
+            self.pushes.insert((path.connection, push.request), (fetch, 0));
             job.add_pushed_path(now, path, push);
         }
         self.jobs.insert(fetch, job);
@@ -149,7 +149,7 @@ impl Fetcher {
     ) {
         let Some(job) = self.jobs.get_mut(&fetch) else { return };
         for path in paths {
-            let mut known = self.estimators.get(&path.link).into_iter().flatten();
+            let mut known = self.estimators.get(&path.connection).into_iter().flatten();
             let estimator = known.find(|(origin, _)| *origin == path.origin).map(|entry| entry.1);
             job.add_path(now, path, estimator);
         }
@@ -198,12 +198,12 @@ impl Fetcher {
         }
     }
 
-    pub(crate) fn record_rtt(&mut self, link: LinkId, rtt: Duration) {
-        self.jobs.values_mut().for_each(|job| job.record_rtt(link, rtt));
+    pub(crate) fn record_rtt(&mut self, connection: ConnectionId, rtt: Duration) {
+        self.jobs.values_mut().for_each(|job| job.record_rtt(connection, rtt));
     }
 
-    pub(crate) fn record_busy_server(&mut self, now: Timestamp, link: LinkId) {
-        self.jobs.values_mut().for_each(|job| job.record_busy_server(now, link));
+    pub(crate) fn record_busy_server(&mut self, now: Timestamp, connection: ConnectionId) {
+        self.jobs.values_mut().for_each(|job| job.record_busy_server(now, connection));
     }
 
     pub fn cancel(&mut self, fetch: FetchId, outbox: &mut Outbox) {
@@ -222,24 +222,38 @@ impl Fetcher {
         self.jobs.get(&fetch).is_some_and(Job::has_path)
     }
 
-    pub fn is_link_used(&self, link: LinkId) -> bool {
-        self.jobs.values().any(|job| job.uses_link(link))
+    pub fn is_connection_used(&self, connection: ConnectionId) -> bool {
+        self.jobs.values().any(|job| job.uses_connection(connection))
     }
 
-    pub fn handle_link_opened(&mut self, now: Timestamp, link: LinkId, outbox: &mut Outbox) {
-        self.update_link_users(now, link, outbox, |job| job.open_link(now, link));
+    pub fn handle_connection_opened(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        outbox: &mut Outbox,
+    ) {
+        self.update_connection_users(now, connection, outbox, |job| {
+            job.open_connection(now, connection)
+        });
     }
 
-    pub fn handle_link_closed(&mut self, now: Timestamp, link: LinkId, outbox: &mut Outbox) {
-        self.estimators.remove(&link);
-        self.update_link_users(now, link, outbox, |job| job.close_link(link));
+    pub fn handle_connection_closed(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        outbox: &mut Outbox,
+    ) {
+        self.estimators.remove(&connection);
+        self.update_connection_users(now, connection, outbox, |job| {
+            job.close_connection(connection)
+        });
     }
 
     /// Handles `Data` and `Refuse`, and ignores other messages.
     pub fn handle_reply(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         reply: TransferMessage,
         outbox: &mut Outbox,
     ) {
@@ -248,19 +262,22 @@ impl Fetcher {
         else {
             return;
         };
-        let (fetch, path_index) = self.pushes.get(&(link, request)).copied().unwrap_or((
+        let (fetch, path_index) = self.pushes.get(&(connection, request)).copied().unwrap_or((
             FetchId(request.0 >> PATH_INDEX_BIT_COUNT),
             (request.0 % (1 << PATH_INDEX_BIT_COUNT)) as usize,
         ));
         let Some(job) = self.jobs.get_mut(&fetch) else { return };
-        let Some(path) = job.get_path(path_index).filter(|path| path.link == link) else { return };
+        let Some(path) = job.get_path(path_index).filter(|path| path.connection == connection)
+        else {
+            return;
+        };
         match reply {
             TransferMessage::Data { slice, .. } => {
                 let origin = path.origin;
                 job.handle_slice(now, path_index, slice, outbox, &mut self.events);
-                let estimators = self.estimators.entry(link).or_default();
+                let estimators = self.estimators.entry(connection).or_default();
                 estimators.retain(|entry| entry.0 != origin);
-                estimators.truncate(MAX_LINK_PATH_COUNT - 1);
+                estimators.truncate(MAX_CONNECTION_PATH_COUNT - 1);
                 estimators.insert(0, (origin, job.get_estimator(path_index)));
             }
             TransferMessage::Refuse { reason, .. } => {
@@ -309,14 +326,14 @@ impl Fetcher {
         timers.map(|(time, _)| time).min()
     }
 
-    fn update_link_users(
+    fn update_connection_users(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         outbox: &mut Outbox,
         update: impl Fn(&mut Job),
     ) {
-        let users = self.jobs.iter_mut().filter(|(_, job)| job.uses_link(link));
+        let users = self.jobs.iter_mut().filter(|(_, job)| job.uses_connection(connection));
         let mut fetches: Vec<FetchId> = users
             .map(|(&fetch, job)| {
                 update(job);

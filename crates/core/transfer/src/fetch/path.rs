@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use blindcast_format::{BlockRange, PeerId};
-use blindcast_protocol::{LinkId, RequestId, Timestamp, transfer::ReadOrigin};
+use blindcast_protocol::{ConnectionId, RequestId, Timestamp, transfer::ReadOrigin};
 
 use super::{UNIT_BLOCK_COUNT, estimator::PathEstimator};
 
@@ -32,7 +32,7 @@ impl Affinity {
 
 #[derive(Clone, Debug)]
 pub struct Path {
-    pub link: LinkId,
+    pub connection: ConnectionId,
     pub origin: ReadOrigin,
     /// The peer that is responsible for the content, or `None` for a router's own reply.
     pub peer: Option<PeerId>,
@@ -41,11 +41,11 @@ pub struct Path {
     pub rtt: Duration,
     /// The payload rate that the source advertises for this path.
     pub bytes_per_s: u64,
-    /// When the link is expected to open, or `None` if it is open.
+    /// When the connection is expected to open, or `None` if it is open.
     pub expected_open_at: Option<Timestamp>,
     /// The path takes a unit only if paths with an earlier value would deliver it after this time.
     pub reserved_until: Timestamp,
-    /// The link outlives fetches and may have a large congestion window, so the first requests
+    /// The connection outlives fetches and may have a large congestion window, so the first requests
     /// are sized by `bytes_per_s`.
     pub is_persistent: bool,
     pub affinity: Option<Affinity>,

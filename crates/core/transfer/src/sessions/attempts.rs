@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::{LinkId, RouterId, Timestamp, session::SessionSlot};
+use blindcast_protocol::{ConnectionId, RouterId, Timestamp, session::SessionSlot};
 
 use super::backoff::Phase;
 
@@ -28,7 +28,7 @@ const MAX_WELCOME_DELAY: Duration = Duration::from_millis(1500);
 
 #[derive(Debug)]
 pub(super) struct Attempt {
-    pub(super) link: LinkId,
+    pub(super) connection: ConnectionId,
     pub(super) url: String,
     pub(super) started_at: Timestamp,
     pub(super) phase: Phase,

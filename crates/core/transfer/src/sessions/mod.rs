@@ -1,6 +1,6 @@
 //! A peer's sessions with its gateway router and its standby router.
 //!
-//! A session ends when its link closes, when its router does not answer a ping, or when the other
+//! A session ends when its connection closes, when its router does not answer a ping, or when the other
 //! router reports that router as dead. The standby then becomes the gateway without a round trip.
 
 mod attempts;
@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use blindcast_format::{ClusterId, PeerId, SigningKey};
 use blindcast_protocol::{
-    LinkId, Outbox, Output, PeerAddress, RouterId, Timestamp,
+    ConnectionId, Outbox, Output, PeerAddress, RouterId, Timestamp,
     message::VersionMismatch,
     session::{ClusterView, Hello, Role, SessionMessage, SessionSlot},
 };
@@ -54,7 +54,7 @@ pub(crate) struct Sessions {
     retired: Option<RetiredSession>,
     /// When another attempt may become possible.
     connect_at: Option<Timestamp>,
-    closed_links: Vec<LinkId>,
+    closed_connections: Vec<ConnectionId>,
     stun_addresses: Vec<String>,
     pub(crate) cluster_id: Option<ClusterId>,
     pub(crate) is_url_order_kept: bool,
@@ -85,7 +85,7 @@ impl Sessions {
             sessions: Vec::new(),
             retired: None,
             connect_at: None,
-            closed_links: Vec::new(),
+            closed_connections: Vec::new(),
             stun_addresses: Vec::new(),
             cluster_id: None,
             is_url_order_kept: false,
@@ -110,10 +110,12 @@ impl Sessions {
     }
 
     /// Returns the attempt that sent its hello first, unless there is a session.
-    pub(crate) fn get_first_greeted(&self) -> Option<(RouterId, LinkId)> {
+    pub(crate) fn get_first_greeted(&self) -> Option<(RouterId, ConnectionId)> {
         let attempts = self.attempts.iter().filter(|_| self.sessions.is_empty());
-        let greeted = attempts.filter_map(|attempt| Some((attempt.hello?, attempt.link)));
-        greeted.min_by_key(|((_, hello_at), _)| *hello_at).map(|((router, _), link)| (router, link))
+        let greeted = attempts.filter_map(|attempt| Some((attempt.hello?, attempt.connection)));
+        greeted
+            .min_by_key(|((_, hello_at), _)| *hello_at)
+            .map(|((router, _), connection)| (router, connection))
     }
 
     pub(crate) fn get_address(&self) -> Option<PeerAddress> {
@@ -134,12 +136,18 @@ impl Sessions {
         tail.iter().chain(head)
     }
 
-    /// Records traffic on `link`. Returns its router if it belongs to a session.
-    pub(crate) fn record_traffic(&mut self, now: Timestamp, link: LinkId) -> Option<RouterId> {
-        if let Some(retired) = self.retired.as_ref().filter(|retired| retired.link == link) {
+    /// Records traffic on `connection`. Returns its router if it belongs to a session.
+    pub(crate) fn record_traffic(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+    ) -> Option<RouterId> {
+        if let Some(retired) =
+            self.retired.as_ref().filter(|retired| retired.connection == connection)
+        {
             return Some(retired.router);
         }
-        let session = self.sessions.iter_mut().find(|session| session.link == link)?;
+        let session = self.sessions.iter_mut().find(|session| session.connection == connection)?;
         session.record_traffic(now);
         Some(session.router)
     }
@@ -162,23 +170,25 @@ impl Sessions {
     pub(crate) fn handle_message(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         message: SessionMessage,
         outbox: &mut Outbox,
     ) -> Option<String> {
         match message {
             SessionMessage::Challenge { cluster, router, nonce } => {
-                self.record_challenge(now, link);
-                let attempt = self.attempts.iter_mut().find(|attempt| attempt.link == link)?;
+                self.record_challenge(now, connection);
+                let attempt =
+                    self.attempts.iter_mut().find(|attempt| attempt.connection == connection)?;
                 attempt.hello = Some((router, now));
                 self.cluster_id = Some(cluster);
                 let hello = self.identity.sign(Hello { router, nonce, role: self.role });
-                outbox.send_control(link, SessionMessage::Hello(Box::new(hello)));
+                outbox.send_control(connection, SessionMessage::Hello(Box::new(hello)));
             }
-            SessionMessage::Welcome(view) => self.handle_welcome(now, link, view, outbox),
+            SessionMessage::Welcome(view) => self.handle_welcome(now, connection, view, outbox),
             SessionMessage::Refuse { reason } => {
                 // A refused redirect leaves both sessions as they were.
-                let is_failure = self.close(now, link, &reason, outbox) && !self.are_all_healthy();
+                let is_failure =
+                    self.close(now, connection, &reason, outbox) && !self.are_all_healthy();
                 if is_failure {
                     self.last_refusal.clone_from(&self.last_error);
                 }
@@ -186,23 +196,27 @@ impl Sessions {
                 return is_failure.then_some(reason);
             }
             SessionMessage::Ping { sequence } => {
-                outbox.send_control(link, SessionMessage::Pong { sequence })
+                outbox.send_control(connection, SessionMessage::Pong { sequence })
             }
             SessionMessage::Pong { .. } => {
-                self.sessions.iter_mut().find(|session| session.link == link)?.handle_pong(now);
+                self.sessions
+                    .iter_mut()
+                    .find(|session| session.connection == connection)?
+                    .handle_pong(now);
                 self.promote_standby();
             }
             SessionMessage::PingInterval(interval) => {
-                self.sessions.iter().find(|session| session.link == link)?;
+                self.sessions.iter().find(|session| session.connection == connection)?;
                 self.ping_policy.set_router_interval(interval);
             }
             SessionMessage::Redirect { url, slot } => {
-                self.handle_redirect(now, link, url, slot, outbox)
+                self.handle_redirect(now, connection, url, slot, outbox)
             }
             SessionMessage::Relay { ref routers, .. } => {
-                let mut others = self.sessions.iter().filter(|session| session.link != link);
+                let mut others =
+                    self.sessions.iter().filter(|session| session.connection != connection);
                 let other = others.find(|session| routers.contains(&session.router))?;
-                outbox.send_control(other.link, message);
+                outbox.send_control(other.connection, message);
             }
             SessionMessage::Hello(_) | SessionMessage::Nat(_) | SessionMessage::Padding(_) => {}
         }
@@ -213,17 +227,17 @@ impl Sessions {
     pub(crate) fn handle_mismatch(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         mismatch: VersionMismatch,
         outbox: &mut Outbox,
     ) -> Option<String> {
-        self.attempts.iter().find(|attempt| attempt.link == link)?;
+        self.attempts.iter().find(|attempt| attempt.connection == connection)?;
         if mismatch.is_local_outdated() {
             self.required_upgrade = Some(mismatch);
         }
         self.handle_message(
             now,
-            link,
+            connection,
             SessionMessage::Refuse { reason: mismatch.to_string() },
             outbox,
         )
@@ -232,19 +246,20 @@ impl Sessions {
     fn handle_welcome(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         view: ClusterView,
         outbox: &mut Outbox,
     ) {
-        let is_new_session = self.sessions.iter().all(|session| session.link != link);
-        if let Some(index) = self.attempts.iter().position(|attempt| attempt.link == link)
+        let is_new_session = self.sessions.iter().all(|session| session.connection != connection);
+        if let Some(index) =
+            self.attempts.iter().position(|attempt| attempt.connection == connection)
             && let Some((router, hello_at)) = self.attempts[index].hello
         {
             let Attempt { url, slot, .. } = self.attempts.remove(index);
             // The router's own URL identifies it in later views.
             let advertised = view.routers.iter().find(|info| info.id == router);
             let advertised_url = advertised.map_or(&url, |info| &info.url).clone();
-            let mut session = Session::new(now, link, router, advertised_url, now - hello_at);
+            let mut session = Session::new(now, connection, router, advertised_url, now - hello_at);
             session.partition_urls = list_partition_urls(&view);
             let is_accepted = match slot.filter(|_| self.are_all_healthy()) {
                 Some(slot) => !view.is_degraded && self.complete_redirect(now, session, slot),
@@ -252,14 +267,16 @@ impl Sessions {
             };
             if !is_accepted {
                 self.candidates.record_failure(now, &url, &mut self.rng);
-                outbox.push(Output::Close { link });
+                outbox.push(Output::Close { connection });
                 return self.connect(now, outbox);
             }
             self.candidates.record_success(&url);
             (self.last_refusal, self.required_upgrade) = (None, None);
             tracing::debug!(peer = ?self.peer_id, ?now, url, "session started");
         }
-        let Some(session) = self.sessions.iter_mut().find(|session| session.link == link) else {
+        let Some(session) =
+            self.sessions.iter_mut().find(|session| session.connection == connection)
+        else {
             return;
         };
         let was_healthy = !is_new_session && session.degraded_check_at.is_none();
@@ -280,9 +297,11 @@ impl Sessions {
             let other = self
                 .sessions
                 .iter()
-                .find(|session| session.router == info.id && session.link != link);
-            if let Some(other_link) = other.filter(|_| !is_live).map(|session| session.link) {
-                self.close(now, other_link, "another router reports it as dead", outbox);
+                .find(|session| session.router == info.id && session.connection != connection);
+            if let Some(other_connection) =
+                other.filter(|_| !is_live).map(|session| session.connection)
+            {
+                self.close(now, other_connection, "another router reports it as dead", outbox);
             }
         }
         // Either router may be degraded only because the other has failed.
@@ -320,7 +339,7 @@ impl Sessions {
             other.is_overdue || (is_full && other.is_pinged() && !is_useful)
         };
         while let Some(overdue) = self.sessions.iter().find(|other| is_suspected(other)) {
-            self.close(now, overdue.link, "ping timed out", outbox);
+            self.close(now, overdue.connection, "ping timed out", outbox);
         }
         // Two URLs may name one router.
         if self.has_router(session.router) {
@@ -331,7 +350,7 @@ impl Sessions {
             && self.sessions.iter().all(|other| !session.partition_urls.contains(&other.url))
             && standby.degraded_check_at.is_some()
         {
-            self.close(now, standby.link, "router is degraded", outbox);
+            self.close(now, standby.connection, "router is degraded", outbox);
         }
         let is_needed = self.sessions.len() < SESSION_COUNT;
         self.sessions.extend(is_needed.then_some(session));
@@ -359,12 +378,18 @@ impl Sessions {
         }
     }
 
-    /// Ends the session or attempt on `link`. Returns false if there is none.
-    fn close(&mut self, now: Timestamp, link: LinkId, reason: &str, outbox: &mut Outbox) -> bool {
+    /// Ends the session or attempt on `connection`. Returns false if there is none.
+    fn close(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        reason: &str,
+        outbox: &mut Outbox,
+    ) -> bool {
         self.reset_backoff(now);
         let session_url = self
             .sessions
-            .extract_if(.., |session| session.link == link)
+            .extract_if(.., |session| session.connection == connection)
             .next()
             .map(|session| session.url);
         if session_url.is_some() {
@@ -372,13 +397,13 @@ impl Sessions {
         }
         let attempt_url = self
             .attempts
-            .extract_if(.., |attempt| attempt.link == link)
+            .extract_if(.., |attempt| attempt.connection == connection)
             .next()
             .map(|attempt| attempt.url);
         let Some(url) = session_url.or(attempt_url) else { return false };
-        outbox.push(Output::Close { link });
-        tracing::debug!(peer = ?self.peer_id, ?now, url, reason, "closing a router link");
-        self.closed_links.push(link);
+        outbox.push(Output::Close { connection });
+        tracing::debug!(peer = ?self.peer_id, ?now, url, reason, "closing a router connection");
+        self.closed_connections.push(connection);
         self.candidates.record_failure(now, &url, &mut self.rng);
         self.last_error = Some(format!("router {url}: {reason}"));
         true
@@ -387,11 +412,11 @@ impl Sessions {
     pub(crate) fn handle_closed(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         reason: &str,
         outbox: &mut Outbox,
     ) {
-        if self.close(now, link, reason, outbox) {
+        if self.close(now, connection, reason, outbox) {
             self.connect(now, outbox);
         }
     }
@@ -480,22 +505,22 @@ impl Sessions {
         let is_ordered = self.is_url_order_kept && self.last_error.is_none();
         let chosen = if is_ordered { urls.first() } else { urls.choose(&mut self.rng) };
         let Some((url, _)) = chosen.cloned() else { return false };
-        self.open_link(now, url, None, outbox);
+        self.open_connection(now, url, None, outbox);
         true
     }
 
-    fn open_link(
+    fn open_connection(
         &mut self,
         now: Timestamp,
         url: String,
         slot: Option<SessionSlot>,
         outbox: &mut Outbox,
     ) {
-        let link = outbox.allocate_link();
+        let connection = outbox.allocate_connection();
         tracing::debug!(peer = ?self.peer_id, ?now, url, "connecting to a router");
-        outbox.push(Output::Connect { link, url: url.clone() });
+        outbox.push(Output::Connect { connection, url: url.clone() });
         let phase = self.backoff.record_attempt(now, &mut self.rng);
-        self.attempts.push(Attempt { link, url, started_at: now, phase, slot, hello: None });
+        self.attempts.push(Attempt { connection, url, started_at: now, phase, slot, hello: None });
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Timestamp, outbox: &mut Outbox) {
@@ -506,13 +531,13 @@ impl Sessions {
         let expired_attempts = self.attempts.iter().filter(|attempt| attempt.get_deadline() <= now);
         expired_attempts.clone().for_each(|attempt| self.backoff.record_timeout(attempt.phase));
         let mut failures: Vec<_> =
-            expired_attempts.map(|attempt| (attempt.link, "connection timed out")).collect();
+            expired_attempts.map(|attempt| (attempt.connection, "connection timed out")).collect();
         let mut needs_replacement = false;
         let was_gateway_pinged = self.sessions.first().is_some_and(Session::is_pinged);
         for (index, session) in self.sessions.iter_mut().enumerate() {
             let was_overdue = session.is_overdue;
             if !session.check_liveness(now, index, self.ping_policy, outbox) {
-                failures.push((session.link, "ping timed out"));
+                failures.push((session.connection, "ping timed out"));
             }
             needs_replacement |= session.is_isolated() && session.is_overdue && !was_overdue;
             if session.degraded_check_at.is_some_and(|check_at| check_at <= now) {
@@ -526,8 +551,8 @@ impl Sessions {
         if is_gateway_late || self.sessions.iter().any(|session| session.is_overdue) {
             self.check_routers(now, outbox);
         }
-        for (link, reason) in failures {
-            self.close(now, link, reason, outbox);
+        for (connection, reason) in failures {
+            self.close(now, connection, reason, outbox);
         }
         self.promote_standby();
         if needs_replacement && self.attempts.len() < MAX_ATTEMPT_COUNT {
@@ -536,9 +561,9 @@ impl Sessions {
         self.connect(now, outbox);
     }
 
-    /// Returns the link of a session that has ended.
-    pub(crate) fn poll_closed_link(&mut self) -> Option<LinkId> {
-        self.closed_links.pop()
+    /// Returns the connection of a session that has ended.
+    pub(crate) fn poll_closed_connection(&mut self) -> Option<ConnectionId> {
+        self.closed_connections.pop()
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {

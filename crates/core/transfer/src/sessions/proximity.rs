@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use blindcast_protocol::{
-    LinkId, Outbox, Output, Timestamp,
+    ConnectionId, Outbox, Output, Timestamp,
     session::{Role, SessionSlot},
 };
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -80,10 +80,12 @@ impl Sessions {
             || !self.peer_id.0[0].is_multiple_of(8)
     }
 
-    /// Does nothing unless `link` is a timing connection. A winner of the race becomes an attempt.
-    pub(super) fn record_challenge(&mut self, now: Timestamp, link: LinkId) {
+    /// Does nothing unless `connection` is a timing connection. A winner of the race becomes an attempt.
+    pub(super) fn record_challenge(&mut self, now: Timestamp, connection: ConnectionId) {
         let Proximity { stage, timing_connections, close_at, .. } = &mut self.proximity;
-        let Some(index) = timing_connections.iter().position(|timing| timing.link == link) else {
+        let Some(index) =
+            timing_connections.iter().position(|timing| timing.connection == connection)
+        else {
             return;
         };
         let greeted_count = self.attempts.iter().filter(|attempt| attempt.hello.is_some()).count();
@@ -97,8 +99,8 @@ impl Sessions {
 
     pub(super) fn update_proximity(&mut self, now: Timestamp, outbox: &mut Outbox) {
         if self.proximity.close_at.take_if(|close_at| *close_at <= now).is_some() {
-            for Attempt { link, .. } in self.proximity.timing_connections.drain(..) {
-                outbox.push(Output::Close { link });
+            for Attempt { connection, .. } in self.proximity.timing_connections.drain(..) {
+                outbox.push(Output::Close { connection });
             }
         }
         let is_settled = self.are_all_healthy()
@@ -146,10 +148,10 @@ impl Sessions {
     ) {
         self.proximity.close_at = Some(now + timeout);
         for url in urls {
-            let link = outbox.allocate_link();
-            outbox.push(Output::Connect { link, url: url.clone() });
+            let connection = outbox.allocate_connection();
+            outbox.push(Output::Connect { connection, url: url.clone() });
             let timing = Attempt {
-                link,
+                connection,
                 url,
                 started_at: now,
                 phase: Phase::Burst,
@@ -180,7 +182,7 @@ impl Sessions {
                 (2 * self.proximity.move_interval).clamp(MIN_MOVE_INTERVAL, MAX_MOVE_INTERVAL);
             (self.proximity.move_interval, self.proximity.settled_at) = (interval, now + interval);
             self.reset_backoff(now);
-            self.open_link(now, url.clone(), Some(slot), outbox);
+            self.open_connection(now, url.clone(), Some(slot), outbox);
         }
     }
 }

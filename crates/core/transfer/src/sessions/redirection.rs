@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::{LinkId, Outbox, Output, RouterId, Timestamp, session::SessionSlot};
+use blindcast_protocol::{ConnectionId, Outbox, Output, RouterId, Timestamp, session::SessionSlot};
 
 use super::{SESSION_COUNT, Session, Sessions, attempts::MAX_GATEWAY_RTT_EXCESS};
 
@@ -13,7 +13,7 @@ const RETIREMENT_DURATION: Duration = Duration::from_secs(5);
 /// A replaced standby session. It still receives requests, but is not in the peer's address.
 #[derive(Debug)]
 pub(super) struct RetiredSession {
-    pub(super) link: LinkId,
+    pub(super) connection: ConnectionId,
     pub(super) router: RouterId,
     pub(super) close_at: Timestamp,
 }
@@ -26,19 +26,21 @@ impl Sessions {
     pub(super) fn handle_redirect(
         &mut self,
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         url: String,
         slot: SessionSlot,
         outbox: &mut Outbox,
     ) {
         let is_idle = self.attempts.is_empty() && self.retired.is_none();
         let is_distant = self.needs_near_router(slot) && self.candidates.is_distant(&url);
-        if is_distant || !(is_idle && self.are_all_healthy() && self.sessions[0].link == link) {
+        if is_distant
+            || !(is_idle && self.are_all_healthy() && self.sessions[0].connection == connection)
+        {
             return;
         }
         if self.list_unused_candidates().any(|candidate| candidate.url == url) {
             self.reset_backoff(now);
-            self.open_link(now, url, Some(slot), outbox);
+            self.open_connection(now, url, Some(slot), outbox);
         } else if self.sessions[1].url == url && self.is_near_enough(&self.sessions[1], slot) {
             self.sessions.swap(slot as usize, 1);
         }
@@ -56,8 +58,9 @@ impl Sessions {
         if self.has_router(session.router) || !self.is_near_enough(&session, slot) {
             return false;
         }
-        let Session { link, router, .. } = std::mem::replace(&mut self.sessions[1], session);
-        self.retired = Some(RetiredSession { link, router, close_at: now + RETIREMENT_DURATION });
+        let Session { connection, router, .. } = std::mem::replace(&mut self.sessions[1], session);
+        self.retired =
+            Some(RetiredSession { connection, router, close_at: now + RETIREMENT_DURATION });
         self.sessions.swap(slot as usize, 1);
         true
     }
@@ -69,8 +72,8 @@ impl Sessions {
 
     pub(super) fn close_retired_session(&mut self, now: Timestamp, outbox: &mut Outbox) {
         if let Some(retired) = self.retired.take_if(|retired| retired.close_at <= now) {
-            outbox.push(Output::Close { link: retired.link });
-            self.closed_links.push(retired.link);
+            outbox.push(Output::Close { connection: retired.connection });
+            self.closed_connections.push(retired.connection);
         }
     }
 }

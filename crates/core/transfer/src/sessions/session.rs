@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::{LinkId, Outbox, RouterId, Timestamp, session::SessionMessage};
+use blindcast_protocol::{ConnectionId, Outbox, RouterId, Timestamp, session::SessionMessage};
 
 use super::SESSION_COUNT;
 
@@ -51,7 +51,7 @@ impl PingPolicy {
 
 #[derive(Debug)]
 pub(crate) struct Session {
-    pub(crate) link: LinkId,
+    pub(crate) connection: ConnectionId,
     pub(crate) router: RouterId,
     pub(crate) rtt: Duration,
     pub(crate) url: String,
@@ -69,13 +69,13 @@ pub(crate) struct Session {
 impl Session {
     pub(super) fn new(
         now: Timestamp,
-        link: LinkId,
+        connection: ConnectionId,
         router: RouterId,
         url: String,
         rtt: Duration,
     ) -> Self {
         Self {
-            link,
+            connection,
             router,
             rtt,
             url,
@@ -105,7 +105,7 @@ impl Session {
         self.pinged_at.is_some()
     }
 
-    /// Has no margin for the peer's own link, so it applies only after another router has answered.
+    /// Has no margin for the peer's own connection, so it applies only after another router has answered.
     pub(super) fn is_pong_late(&self, now: Timestamp) -> bool {
         self.pinged_at.is_some_and(|pinged_at| now - pinged_at > 2 * self.rtt)
     }
@@ -149,7 +149,7 @@ impl Session {
     pub(super) fn send_ping(&mut self, now: Timestamp, outbox: &mut Outbox) {
         if self.pinged_at.is_none() {
             self.pinged_at = Some(now);
-            outbox.send_control(self.link, SessionMessage::Ping { sequence: 0 });
+            outbox.send_control(self.connection, SessionMessage::Ping { sequence: 0 });
         }
     }
 

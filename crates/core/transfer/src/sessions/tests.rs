@@ -20,8 +20,14 @@ fn establish_sessions(outbox: &mut Outbox) -> Sessions {
     let mut sessions = start_sessions(outbox);
     sessions.attempts.clear();
     for index in 0..2 {
-        let (link, url) = (outbox.allocate_link(), format!("ws://router{index}"));
-        sessions.sessions.push(Session::new(START, link, RouterId(index), url, Duration::ZERO));
+        let (connection, url) = (outbox.allocate_connection(), format!("ws://router{index}"));
+        sessions.sessions.push(Session::new(
+            START,
+            connection,
+            RouterId(index),
+            url,
+            Duration::ZERO,
+        ));
     }
     sessions
 }
@@ -65,7 +71,7 @@ fn count_attempts_after_challenge(challenge_ms: u64) -> usize {
     let mut sessions = start_sessions(outbox);
     run_until(&mut sessions, challenge_ms, outbox);
     let now = START + Duration::from_millis(challenge_ms);
-    sessions.handle_message(now, sessions.attempts[0].link, create_challenge(0), outbox);
+    sessions.handle_message(now, sessions.attempts[0].connection, create_challenge(0), outbox);
     run_until(&mut sessions, challenge_ms + 1499, outbox);
     sessions.attempts.len()
 }
@@ -85,8 +91,8 @@ fn reports_a_refusal_rather_than_a_later_connection_error() {
     let outbox = &mut Outbox::default();
     let mut sessions = start_sessions(outbox);
     let refusal = SessionMessage::Refuse { reason: "the catalog is stale".to_owned() };
-    sessions.handle_message(START, sessions.attempts[0].link, refusal, outbox);
-    sessions.handle_closed(START, sessions.attempts[0].link, "connection refused", outbox);
+    sessions.handle_message(START, sessions.attempts[0].connection, refusal, outbox);
+    sessions.handle_closed(START, sessions.attempts[0].connection, "connection refused", outbox);
     assert!(sessions.get_last_error().unwrap().ends_with("the catalog is stale"));
 }
 
@@ -109,7 +115,7 @@ impl Sessions {
 
     fn receive_redirect(&mut self, router: u16, slot: SessionSlot, outbox: &mut Outbox) {
         let redirect = SessionMessage::Redirect { url: format!("ws://router{router}"), slot };
-        self.handle_message(START, self.sessions[0].link, redirect, outbox);
+        self.handle_message(START, self.sessions[0].connection, redirect, outbox);
     }
 
     /// Redirects to router 2, whose `reply` to the hello takes `rtt_ms`.
@@ -121,10 +127,10 @@ impl Sessions {
         outbox: &mut Outbox,
     ) {
         self.receive_redirect(2, slot, outbox);
-        let link = self.attempts[0].link;
-        self.handle_message(START, link, create_challenge(2), outbox);
+        let connection = self.attempts[0].connection;
+        self.handle_message(START, connection, create_challenge(2), outbox);
         let now = START + Duration::from_millis(rtt_ms);
-        assert_eq!(self.handle_message(now, link, reply, outbox), None);
+        assert_eq!(self.handle_message(now, connection, reply, outbox), None);
     }
 }
 
@@ -139,16 +145,16 @@ fn redirect_keeps_the_gateway_session_and_closes_the_replaced_standby_later() {
     {
         let outbox = &mut Outbox::default();
         let mut sessions = establish_sessions(outbox);
-        let replaced_link = sessions.sessions[1].link;
+        let replaced_connection = sessions.sessions[1].connection;
         // Unlike in a failover, an unanswered ping ends no session.
         sessions.check_routers(START, outbox);
         sessions.follow_redirect(slot, create_welcome(false), rtt_ms, outbox);
         assert_eq!(sessions.list_router_ids(), expected);
         run_until(&mut sessions, 1000, outbox);
-        assert_eq!(sessions.poll_closed_link(), None);
-        assert_eq!(sessions.record_traffic(START, replaced_link), Some(RouterId(1)));
+        assert_eq!(sessions.poll_closed_connection(), None);
+        assert_eq!(sessions.record_traffic(START, replaced_connection), Some(RouterId(1)));
         run_until(&mut sessions, 5100, outbox);
-        assert!(sessions.closed_links.contains(&replaced_link));
+        assert!(sessions.closed_connections.contains(&replaced_connection));
     }
 }
 
@@ -180,13 +186,19 @@ fn standby_that_a_degraded_gateway_reports_as_dead_is_promoted_only_after_a_pong
     for (is_live, expected) in [(true, [1, 0]), (false, [0, 1])] {
         let outbox = &mut Outbox::default();
         let mut sessions = establish_sessions(outbox);
-        let [gateway_link, standby_link] = [0, 1].map(|index| sessions.sessions[index].link);
+        let [gateway_connection, standby_connection] =
+            [0, 1].map(|index| sessions.sessions[index].connection);
         let url = "ws://router1".to_owned();
         let routers = vec![RouterInfo { id: RouterId(1), url, stun_address: None, is_live }];
         let view = SessionMessage::Welcome(ClusterView { routers, is_degraded: true });
-        sessions.handle_message(START, gateway_link, view, outbox);
+        sessions.handle_message(START, gateway_connection, view, outbox);
         assert_eq!(sessions.list_router_ids(), expected);
-        sessions.handle_message(START, standby_link, SessionMessage::Pong { sequence: 0 }, outbox);
+        sessions.handle_message(
+            START,
+            standby_connection,
+            SessionMessage::Pong { sequence: 0 },
+            outbox,
+        );
         assert_eq!(sessions.list_router_ids(), [1, 0]);
     }
 }

@@ -4,11 +4,11 @@
 
 use blindcast_format::{BlockRange, Payload, Slice};
 use blindcast_protocol::{
-    LinkId, Message, RequestId, Timestamp, session::SessionMessage, transfer::TransferMessage,
+    ConnectionId, Message, RequestId, Timestamp, session::SessionMessage, transfer::TransferMessage,
 };
-use blindcast_transport::{Limits, LinkKind, Multiplexer, Transmit};
+use blindcast_transport::{ConnectionKind, Limits, Multiplexer, Transmit};
 
-pub const LINKS: [LinkId; 3] = [LinkId(1), LinkId(2), LinkId(3)];
+pub const CONNECTIONS: [ConnectionId; 3] = [ConnectionId(1), ConnectionId(2), ConnectionId(3)];
 pub const START: Timestamp = Timestamp(1_000_000_000);
 
 /// An offer in the form that Chromium writes, with every kind of candidate.
@@ -32,12 +32,12 @@ a=mid:0\r
 a=sctp-port:5000\r
 ";
 
-/// Returns a multiplexer whose `LINKS` are writable data channels.
+/// Returns a multiplexer whose `CONNECTIONS` are writable data channels.
 pub fn create_multiplexer(limits: Limits) -> Multiplexer {
     let mut multiplexer = Multiplexer::new(limits);
-    for link in LINKS {
-        multiplexer.add_link(link, LinkKind::DataChannel);
-        multiplexer.set_writable(link, true);
+    for connection in CONNECTIONS {
+        multiplexer.add_connection(connection, ConnectionKind::DataChannel);
+        multiplexer.set_writable(connection, true);
     }
     multiplexer
 }
@@ -52,10 +52,10 @@ pub fn create_ping() -> Message {
     SessionMessage::Ping { sequence: 1 }.into()
 }
 
-pub fn drain_frames(multiplexer: &mut Multiplexer, now: Timestamp) -> Vec<(LinkId, Vec<u8>)> {
+pub fn drain_frames(multiplexer: &mut Multiplexer, now: Timestamp) -> Vec<(ConnectionId, Vec<u8>)> {
     std::iter::from_fn(|| match multiplexer.poll_transmit(now)? {
-        Transmit::Frame { link, frame } => Some((link, frame)),
-        Transmit::Close { link } => panic!("unexpected close of {link:?}"),
+        Transmit::Frame { connection, frame } => Some((connection, frame)),
+        Transmit::Close { connection } => panic!("unexpected close of {connection:?}"),
     })
     .collect()
 }

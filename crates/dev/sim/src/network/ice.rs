@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use blindcast_protocol::{LinkId, signal::SessionDescription};
+use blindcast_protocol::{ConnectionId, signal::SessionDescription};
 use blindcast_testkit::network::{AccessLink, Nat};
 use blindcast_transport::{Candidate, CandidateAddress, CandidateKind, Description, DtlsRole};
 
@@ -49,7 +49,7 @@ pub(super) fn describe_socket(
         ));
     }
     let mut fingerprint = [0; 32];
-    postcard::to_slice(&(socket.host.0, socket.incarnation, socket.link.0), &mut fingerprint)
+    postcard::to_slice(&(socket.host.0, socket.incarnation, socket.connection.0), &mut fingerprint)
         .expect("three integers fit in a fingerprint");
     let (ufrag, password, role) = ("u".repeat(4), "p".repeat(24), DtlsRole::Either);
     let is_socket_shared = !link.is_browser;
@@ -58,7 +58,7 @@ pub(super) fn describe_socket(
 
 pub(super) fn parse_description(description: &SessionDescription) -> Option<(Socket, Families)> {
     let description = Description::decode(description).ok()?;
-    let (host, incarnation, link) = postcard::from_bytes(&description.fingerprint).ok()?;
+    let (host, incarnation, connection) = postcard::from_bytes(&description.fingerprint).ok()?;
     let mut families = Families::default();
     for candidate in description.candidates {
         if let CandidateAddress::Ip(address) = candidate.address {
@@ -66,10 +66,13 @@ pub(super) fn parse_description(description: &SessionDescription) -> Option<(Soc
             families.has_ipv6 |= address.is_ipv6();
         }
     }
-    Some((Socket { host: ActorId(host), incarnation, link: LinkId(link) }, families))
+    Some((
+        Socket { host: ActorId(host), incarnation, connection: ConnectionId(connection) },
+        families,
+    ))
 }
 
-/// Takes the link of each end, with the families in which it has the other's candidates.
+/// Takes the connection of each end, with the families in which it has the other's candidates.
 pub(super) fn can_connect(left: (&AccessLink, Families), right: (&AccessLink, Families)) -> bool {
     left.0.can_connect_over_ipv4(right.0, [left.1.has_ipv4, right.1.has_ipv4])
         || (left.1.has_ipv6 && right.1.has_ipv6 && left.0.can_connect_over_ipv6(right.0))

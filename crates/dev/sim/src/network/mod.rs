@@ -13,10 +13,10 @@ mod setup;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use blindcast_protocol::{Input, LinkId, Output, Timestamp};
+use blindcast_protocol::{ConnectionId, Input, Output, Timestamp};
 pub use blindcast_testkit::network::AccessLink;
 use blindcast_testkit::network::{Flow, Internet};
-use blindcast_transport::{LinkKind, Multiplexer};
+use blindcast_transport::{ConnectionKind, Multiplexer};
 use rustc_hash::FxHashMap;
 
 use self::{
@@ -43,8 +43,8 @@ pub(crate) fn format_url(host: ActorId) -> String {
     format!("{URL_PREFIX}{}", host.0)
 }
 
-/// The sending side of a link whose other end has answered.
-struct Connection {
+/// The sending side of a connection whose other end has answered.
+struct SendStream {
     route: Route,
     flow: Flow<ModeledFrame>,
     /// Bytes of sent frames that no packet has reported to the receiver yet.
@@ -53,18 +53,18 @@ struct Connection {
     advance_at: Option<Timestamp>,
 }
 
-struct Link {
-    kind: LinkKind,
+struct Connection {
+    kind: ConnectionKind,
     remote: Option<Socket>,
     remote_families: Families,
-    connection: Option<Box<Connection>>,
+    send_stream: Option<Box<SendStream>>,
     is_open: bool,
     is_writable: bool,
-    /// The node has closed the link, and gets no further input from it.
+    /// The node has closed the connection, and gets no further input from it.
     is_closing: bool,
     /// The multiplexer has no further frames.
     is_sending_finished: bool,
-    /// A link is one ordered stream, so nothing arrives or is delivered before these times.
+    /// A connection is one ordered stream, so nothing arrives or is delivered before these times.
     last_arrival: Timestamp,
     last_delivery: Timestamp,
 }
@@ -100,8 +100,8 @@ pub(crate) struct Interface {
     incarnation: u32,
     multiplexer: Multiplexer<ModeledFrame>,
     pacer_timer: Timer,
-    links: FxHashMap<LinkId, Link>,
-    last_accepted_link: LinkId,
+    connections: FxHashMap<ConnectionId, Connection>,
+    last_accepted_connection: ConnectionId,
     stun_server_count: usize,
     inputs: VecDeque<Input>,
     pub(crate) egress: Egress,
@@ -120,8 +120,8 @@ impl Interface {
             incarnation,
             multiplexer: Multiplexer::default(),
             pacer_timer: Timer::default(),
-            links: FxHashMap::default(),
-            last_accepted_link: LinkId::FIRST_ACCEPTED,
+            connections: FxHashMap::default(),
+            last_accepted_connection: ConnectionId::FIRST_ACCEPTED,
             stun_server_count: 0,
             inputs: VecDeque::new(),
             egress: Egress::default(),
@@ -130,15 +130,21 @@ impl Interface {
 
     pub(crate) fn handle_output(&mut self, context: &mut Context<'_>, output: Output) {
         match output {
-            Output::Connect { link, url } => self.connect(context, link, &url),
-            Output::CreateOffer { link } => self.create_offer(context, link),
-            Output::AcceptOffer { link, offer } => self.accept_offer(context, link, &offer),
-            Output::AcceptAnswer { link, answer } => self.accept_answer(context, link, &answer),
-            Output::Send { link, priority, message } => {
-                self.multiplexer.send(link, priority, message)
+            Output::Connect { connection, url } => self.connect(context, connection, &url),
+            Output::CreateOffer { connection } => self.create_offer(context, connection),
+            Output::AcceptOffer { connection, offer } => {
+                self.accept_offer(context, connection, &offer)
             }
-            Output::Discard { link, request } => self.multiplexer.discard(link, request),
-            Output::Close { link } => self.close(context, link),
+            Output::AcceptAnswer { connection, answer } => {
+                self.accept_answer(context, connection, &answer)
+            }
+            Output::Send { connection, priority, message } => {
+                self.multiplexer.send(connection, priority, message)
+            }
+            Output::Discard { connection, request } => {
+                self.multiplexer.discard(connection, request)
+            }
+            Output::Close { connection } => self.close(context, connection),
             Output::SetStunServers { addresses } => self.stun_server_count = addresses.len(),
             Output::SetEgressRate(rate) => self.multiplexer.set_egress_rate(context.now, rate),
         }
@@ -150,21 +156,21 @@ impl Interface {
 
     pub(crate) fn poll_input(&mut self) -> Option<Input> {
         loop {
-            let (link, message) = match self.inputs.pop_front()? {
-                Input::Received { link, message } => (link, message),
+            let (connection, message) = match self.inputs.pop_front()? {
+                Input::Received { connection, message } => (connection, message),
                 input => return Some(input),
             };
-            if self.links.get(&link).is_some_and(|link| !link.is_closing)
-                && let Some(message) = self.multiplexer.admit_message(link, message)
+            if self.connections.get(&connection).is_some_and(|connection| !connection.is_closing)
+                && let Some(message) = self.multiplexer.admit_message(connection, message)
             {
-                return Some(Input::Received { link, message });
+                return Some(Input::Received { connection, message });
             }
         }
     }
 
-    /// Lifts the multiplexer's limits from an accepted link, as `Node::is_link_trusted` allows.
-    pub(crate) fn trust_link(&mut self, link: LinkId) {
-        self.multiplexer.set_trusted(link, true);
+    /// Lifts the multiplexer's limits from an accepted connection, as `Node::is_connection_trusted` allows.
+    pub(crate) fn trust_connection(&mut self, connection: ConnectionId) {
+        self.multiplexer.set_trusted(connection, true);
     }
 
     /// Returns the driver's own estimate of its egress.
@@ -177,17 +183,17 @@ impl Interface {
         self.modem.uplink.get_total_length()
     }
 
-    /// Ends every link. After a silent stop, only the ICE agents of data channels notice.
+    /// Ends every connection. After a silent stop, only the ICE agents of data channels notice.
     pub(crate) fn stop(mut self, context: &mut Context<'_>, is_silent: bool) {
         self.set_blocked(context, false);
-        let mut links: Vec<_> = self.links.drain().collect();
-        links.sort_unstable_by_key(|(id, _)| *id);
-        for (_, link) in links {
-            let Some(to) = link.remote else { continue };
-            let time = match (is_silent, link.kind) {
-                (false, _) => link.get_close_time(context.now, &self.modem.access_link),
-                (true, LinkKind::DataChannel) => context.now + CHANNEL_FAILURE_TIMEOUT,
-                (true, LinkKind::WebSocket) => continue,
+        let mut connections: Vec<_> = self.connections.drain().collect();
+        connections.sort_unstable_by_key(|(id, _)| *id);
+        for (_, connection) in connections {
+            let Some(to) = connection.remote else { continue };
+            let time = match (is_silent, connection.kind) {
+                (false, _) => connection.get_close_time(context.now, &self.modem.access_link),
+                (true, ConnectionKind::DataChannel) => context.now + CHANNEL_FAILURE_TIMEOUT,
+                (true, ConnectionKind::WebSocket) => continue,
             };
             context.send(to.host, time, Signal::Packet(Packet::Close { to }));
         }
@@ -203,41 +209,52 @@ impl Interface {
         // One delay for all preserves their order, also relative to later traffic.
         let delay = signals.iter().map(|(_, delay, _)| *delay).max().unwrap_or_default();
         let time = context.now + delay;
-        self.links.values_mut().for_each(|link| link.last_arrival = link.last_arrival.max(time));
+        self.connections
+            .values_mut()
+            .for_each(|connection| connection.last_arrival = connection.last_arrival.max(time));
         signals.into_iter().for_each(|(to, _, signal)| context.send(to, time, signal));
     }
 
-    fn get_socket(&self, context: &Context<'_>, link: LinkId) -> Socket {
-        Socket { host: context.actor, incarnation: self.incarnation, link }
+    fn get_socket(&self, context: &Context<'_>, connection: ConnectionId) -> Socket {
+        Socket { host: context.actor, incarnation: self.incarnation, connection }
     }
 
-    fn find_link(&mut self, socket: Socket) -> Option<&mut Link> {
-        self.links.get_mut(&socket.link).filter(|_| socket.incarnation == self.incarnation)
+    fn find_connection(&mut self, socket: Socket) -> Option<&mut Connection> {
+        self.connections
+            .get_mut(&socket.connection)
+            .filter(|_| socket.incarnation == self.incarnation)
     }
 
-    fn add_link(&mut self, id: LinkId, kind: LinkKind) -> &mut Link {
-        self.multiplexer.add_link(id, kind);
-        self.links.entry(id).or_insert(Link::new(kind))
+    fn add_connection(&mut self, id: ConnectionId, kind: ConnectionKind) -> &mut Connection {
+        self.multiplexer.add_connection(id, kind);
+        self.connections.entry(id).or_insert(Connection::new(kind))
     }
 
-    /// Forgets a link without telling its other end.
-    fn remove_link(&mut self, id: LinkId) -> Option<Link> {
-        self.multiplexer.remove_link(id);
-        self.links.remove(&id)
+    /// Forgets a connection without telling its other end.
+    fn remove_connection(&mut self, id: ConnectionId) -> Option<Connection> {
+        self.multiplexer.remove_connection(id);
+        self.connections.remove(&id)
     }
 
-    fn defer(&self, context: &mut Context<'_>, time: Timestamp, link: LinkId, action: Deferred) {
-        context.schedule(time, Signal::Deferred { incarnation: self.incarnation, link, action });
+    fn defer(
+        &self,
+        context: &mut Context<'_>,
+        time: Timestamp,
+        connection: ConnectionId,
+        action: Deferred,
+    ) {
+        context
+            .schedule(time, Signal::Deferred { incarnation: self.incarnation, connection, action });
     }
 }
 
-impl Link {
-    fn new(kind: LinkKind) -> Self {
+impl Connection {
+    fn new(kind: ConnectionKind) -> Self {
         Self {
             kind,
             remote: None,
             remote_families: Families::default(),
-            connection: None,
+            send_stream: None,
             is_open: false,
             is_writable: false,
             is_closing: false,
@@ -249,7 +266,7 @@ impl Link {
 
     fn get_close_time(&self, now: Timestamp, own: &AccessLink) -> Timestamp {
         // Before the path is known, the host's own round trip is a safe bound on the lookahead.
-        let latency = self.connection.as_ref().map(|connection| connection.route.latency);
+        let latency = self.send_stream.as_ref().map(|send_stream| send_stream.route.latency);
         let latency = latency.unwrap_or(Duration::from_secs_f64(own.rtt_s).max(MIN_LATENCY));
         (now + latency).max(self.last_arrival)
     }

@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::{LinkId, Message};
+use blindcast_protocol::{ConnectionId, Message};
 use blindcast_testkit::network::AccessLink;
 
 use crate::engine::ActorId;
 
-/// One end of a link. The incarnation tells the links of a restarted host from its earlier ones.
+/// One end of a connection. The incarnation tells the connections of a restarted host from its earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Socket {
     pub(super) host: ActorId,
     pub(super) incarnation: u32,
-    pub(super) link: LinkId,
+    pub(super) connection: ConnectionId,
 }
 
 /// The address families in which a description has a public candidate.
@@ -22,7 +22,7 @@ pub(super) struct Families {
     pub(super) has_ipv6: bool,
 }
 
-/// The sender of a packet that sets a link up.
+/// The sender of a packet that sets a connection up.
 pub(crate) struct Caller {
     pub(super) socket: Socket,
     pub(super) access_link: AccessLink,
@@ -34,7 +34,7 @@ pub(crate) struct Caller {
     pub(super) families: Families,
 }
 
-/// Consecutive frames of one link, at the time when their last byte reaches the downlink.
+/// Consecutive frames of one connection, at the time when their last byte reaches the downlink.
 pub(crate) struct Frames {
     pub(super) wire_length: u32,
     pub(super) last_frame_number: u64,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindcast_protocol::Timestamp;
 use blindcast_testkit::network::{AccessLink, Internet, LinkQueue, Path, Transmission};
-use blindcast_transport::{LinkKind, shaping::Direction};
+use blindcast_transport::{ConnectionKind, shaping::Direction};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 /// No packet arrives sooner. This bounds how far parallel shards may run ahead of each other.
@@ -38,7 +38,7 @@ impl Modem {
     }
 
     /// Returns what the queues and the jitter add to a round trip.
-    pub(super) fn get_round_trip_delay(&self, now: Timestamp, kind: LinkKind) -> Duration {
+    pub(super) fn get_round_trip_delay(&self, now: Timestamp, kind: ConnectionKind) -> Duration {
         let directions = [(&self.uplink, Direction::Uplink), (&self.downlink, Direction::Downlink)];
         directions
             .map(|(queue, direction)| {
@@ -49,9 +49,9 @@ impl Modem {
     }
 }
 
-/// The way from a host to the other end of one link.
+/// The way from a host to the other end of one connection.
 pub(super) struct Route {
-    kind: LinkKind,
+    kind: ConnectionKind,
     pub(super) remote: AccessLink,
     pub(super) latency: Duration,
     pub(super) rtt: Duration,
@@ -65,7 +65,7 @@ impl Route {
     pub(super) fn new(
         internet: &Internet,
         modem: &mut Modem,
-        kind: LinkKind,
+        kind: ConnectionKind,
         remote: AccessLink,
     ) -> Self {
         let own = &modem.access_link;

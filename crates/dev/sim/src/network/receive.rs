@@ -1,8 +1,8 @@
-//! The receiving side of links.
+//! The receiving side of connections.
 
 use std::time::Duration;
 
-use blindcast_protocol::{Input, LinkId, Timestamp};
+use blindcast_protocol::{ConnectionId, Input, Timestamp};
 
 use super::{
     Deferred, Interface, Packet,
@@ -14,7 +14,7 @@ use crate::{
     signal::{Context, Signal},
 };
 
-/// Received bytes for each byte of acknowledgements, indexed by `LinkKind`. Every second packet is
+/// Received bytes for each byte of acknowledgements, indexed by `ConnectionKind`. Every second packet is
 /// acknowledged.
 const BYTES_PER_ACKNOWLEDGEMENT_BYTE: [u32; 2] = [58, 26];
 
@@ -32,7 +32,7 @@ impl Interface {
             | Packet::Handshake { caller, .. }
             | Packet::Established { caller, .. } => Some(caller.socket),
             Packet::Frames { to, .. } | Packet::Congestion { to, .. } | Packet::Close { to } => {
-                self.find_link(*to).and_then(|link| link.remote)
+                self.find_connection(*to).and_then(|connection| connection.remote)
             }
         };
         sender.is_some_and(|sender| hosts.contains(&sender.host))
@@ -46,13 +46,14 @@ impl Interface {
             }
             Packet::Frames { to, frames } => _ = self.receive_frames(context, to, frames),
             Packet::Congestion { to, frame_number, delay, is_lost } => {
-                self.advance_flow(context, to.link, None);
-                let connection = self.find_link(to).and_then(|link| link.connection.as_mut());
-                let Some(connection) = connection else { return };
-                connection.flow.delay_acknowledgements(frame_number, now + delay);
+                self.advance_flow(context, to.connection, None);
+                let send_stream =
+                    self.find_connection(to).and_then(|connection| connection.send_stream.as_mut());
+                let Some(send_stream) = send_stream else { return };
+                send_stream.flow.delay_acknowledgements(frame_number, now + delay);
                 if is_lost {
-                    let rtt_us = connection.route.rtt.as_micros() as u64;
-                    connection.flow.report_loss(now + delay, Timestamp(now.0 - rtt_us));
+                    let rtt_us = send_stream.route.rtt.as_micros() as u64;
+                    send_stream.flow.report_loss(now + delay, Timestamp(now.0 - rtt_us));
                 }
             }
             Packet::Close { to } => self.deliver(context, to, now, Deferred::Close),
@@ -66,9 +67,14 @@ impl Interface {
         frames: Frames,
     ) -> Option<()> {
         let Frames { wire_length, last_frame_number: frame_number, messages } = frames;
-        let link = self.links.get(&to.link).filter(|_| to.incarnation == self.incarnation)?;
-        let (now, kind, route, modem) =
-            (context.now, link.kind, &link.connection.as_ref()?.route, &mut self.modem);
+        let connection =
+            self.connections.get(&to.connection).filter(|_| to.incarnation == self.incarnation)?;
+        let (now, kind, route, modem) = (
+            context.now,
+            connection.kind,
+            &connection.send_stream.as_ref()?.route,
+            &mut self.modem,
+        );
         let rate = modem.access_link.downlink_bytes_per_s.max(route.remote.uplink_bytes_per_s);
         let first_byte_time = Timestamp(now.0 - (f64::from(wire_length) / rate * 1e6) as u64);
         // Dropped packets still enter the queue, where they stand for their retransmissions.
@@ -82,12 +88,13 @@ impl Interface {
                 wire_length / BYTES_PER_ACKNOWLEDGEMENT_BYTE[kind as usize],
             );
         }
-        self.multiplexer.charge_acknowledgements(to.link, wire_length as usize);
+        self.multiplexer.charge_acknowledgements(to.connection, wire_length as usize);
         if is_lost || (delay >= MIN_REPORTED_DELAY && wire_length > MIN_REPORTED_LENGTH) {
-            let packet = Packet::Congestion { to: link.remote?, frame_number, delay, is_lost };
+            let packet =
+                Packet::Congestion { to: connection.remote?, frame_number, delay, is_lost };
             self.egress.transmit(
                 context,
-                link.remote?.host,
+                connection.remote?.host,
                 now + route.latency,
                 Signal::Packet(packet),
             );
@@ -99,7 +106,7 @@ impl Interface {
         Some(())
     }
 
-    /// Performs `action` at `time`, but after everything that arrived on the link before it.
+    /// Performs `action` at `time`, but after everything that arrived on the connection before it.
     pub(super) fn deliver(
         &mut self,
         context: &mut Context<'_>,
@@ -107,44 +114,46 @@ impl Interface {
         time: Timestamp,
         action: Deferred,
     ) {
-        let Some(link) = self.find_link(to) else { return };
-        if time <= context.now && link.last_delivery < context.now {
-            return self.handle_deferred(context, to.incarnation, to.link, action);
+        let Some(connection) = self.find_connection(to) else { return };
+        if time <= context.now && connection.last_delivery < context.now {
+            return self.handle_deferred(context, to.incarnation, to.connection, action);
         }
-        link.last_delivery = link.last_delivery.max(time);
-        let time = link.last_delivery;
-        self.defer(context, time, to.link, action);
+        connection.last_delivery = connection.last_delivery.max(time);
+        let time = connection.last_delivery;
+        self.defer(context, time, to.connection, action);
     }
 
     pub(crate) fn handle_deferred(
         &mut self,
         context: &mut Context<'_>,
         incarnation: u32,
-        link: LinkId,
+        connection: ConnectionId,
         action: Deferred,
     ) {
-        let socket = Socket { host: context.actor, incarnation, link };
-        let Some(state) = self.find_link(socket) else { return };
+        let socket = Socket { host: context.actor, incarnation, connection };
+        let Some(state) = self.find_connection(socket) else { return };
         match action {
             Deferred::Describe => {
                 let description =
                     describe_socket(socket, &self.modem.access_link, self.stun_server_count);
-                self.inputs.push_back(Input::Described { link, description });
+                self.inputs.push_back(Input::Described { connection, description });
             }
             Deferred::Open => {
                 state.is_open = true;
-                self.inputs.push_back(Input::Opened { link });
-                self.advance_flow(context, link, None);
+                self.inputs.push_back(Input::Opened { connection });
+                self.advance_flow(context, connection, None);
             }
-            Deferred::Advance => self.advance_flow(context, link, None),
-            Deferred::Deliver(messages) => self
-                .inputs
-                .extend(messages.into_iter().map(|message| Input::Received { link, message })),
-            Deferred::ConnectTimeout if state.connection.is_some() => {}
+            Deferred::Advance => self.advance_flow(context, connection, None),
+            Deferred::Deliver(messages) => self.inputs.extend(
+                messages.into_iter().map(|message| Input::Received { connection, message }),
+            ),
+            Deferred::ConnectTimeout if state.send_stream.is_some() => {}
             Deferred::ConnectTimeout | Deferred::Close => {
-                if self.remove_link(link).is_some_and(|state| !state.is_closing) {
-                    self.inputs
-                        .push_back(Input::Closed { link, reason: "connection ended".into() });
+                if self.remove_connection(connection).is_some_and(|state| !state.is_closing) {
+                    self.inputs.push_back(Input::Closed {
+                        connection,
+                        reason: "send_stream ended".into(),
+                    });
                 }
             }
         }

@@ -1,11 +1,11 @@
-//! The sending side of links.
+//! The sending side of connections.
 
-use blindcast_protocol::{Input, LinkId, Timestamp};
+use blindcast_protocol::{ConnectionId, Input, Timestamp};
 use blindcast_testkit::network::{get_send_buffer_length, get_wire_length};
 use blindcast_transport::Transmit;
 
 use super::{
-    Connection, Deferred, Interface, Packet, frame::ModeledFrame, packet::Frames, path::RoutedPath,
+    Deferred, Interface, Packet, SendStream, frame::ModeledFrame, packet::Frames, path::RoutedPath,
 };
 use crate::signal::{Context, Signal};
 
@@ -22,16 +22,20 @@ impl Interface {
         self.pacer_timer.fire(context.now);
         while let Some(transmit) = self.multiplexer.poll_transmit(context.now) {
             match transmit {
-                Transmit::Frame { link, frame } => self.advance_flow(context, link, Some(frame)),
-                Transmit::Close { link } => {
-                    self.links.entry(link).and_modify(|link| link.is_sending_finished = true);
-                    self.advance_flow(context, link, None);
+                Transmit::Frame { connection, frame } => {
+                    self.advance_flow(context, connection, Some(frame))
+                }
+                Transmit::Close { connection } => {
+                    self.connections
+                        .entry(connection)
+                        .and_modify(|connection| connection.is_sending_finished = true);
+                    self.advance_flow(context, connection, None);
                 }
             }
         }
-        while let Some((link, error)) = self.multiplexer.poll_failure() {
-            self.inputs.push_back(Input::Closed { link, reason: error.to_string() });
-            self.finish_closing(context, link);
+        while let Some((connection, error)) = self.multiplexer.poll_failure() {
+            self.inputs.push_back(Input::Closed { connection, reason: error.to_string() });
+            self.finish_closing(context, connection);
         }
         if let Some(time) = self.multiplexer.poll_timeout() {
             let time =
@@ -40,30 +44,37 @@ impl Interface {
         }
     }
 
-    /// Brings the flow of link `id` up to date, adds `frame`, and reports what will arrive.
+    /// Brings the flow of connection `id` up to date, adds `frame`, and reports what will arrive.
     pub(super) fn advance_flow(
         &mut self,
         context: &mut Context<'_>,
-        id: LinkId,
+        id: ConnectionId,
         frame: Option<ModeledFrame>,
     ) {
-        let Some(link) = self.links.get_mut(&id).filter(|link| link.is_open) else { return };
-        let (Some(connection), Some(to)) = (&mut link.connection, link.remote) else { return };
-        let Connection { route, flow, unreported_length, advance_at } = &mut **connection;
+        let Some(connection) =
+            self.connections.get_mut(&id).filter(|connection| connection.is_open)
+        else {
+            return;
+        };
+        let (Some(send_stream), Some(to)) = (&mut connection.send_stream, connection.remote) else {
+            return;
+        };
+        let SendStream { route, flow, unreported_length, advance_at } = &mut **send_stream;
         let (now, path) = (context.now, &mut RoutedPath(&mut self.modem, route));
-        match frame.map(|frame| (get_wire_length(link.kind, frame.length), frame)) {
+        match frame.map(|frame| (get_wire_length(connection.kind, frame.length), frame)) {
             Some((wire_length, frame)) => flow.push_frame(now, path, frame, wire_length),
             None => flow.advance(now, path),
         }
         while let Some((last_frame_number, arrival_time, frame)) = flow.pop_frame() {
-            link.last_arrival = link.last_arrival.max(arrival_time).max(now + route.latency);
-            *unreported_length += get_wire_length(link.kind, frame.length);
+            connection.last_arrival =
+                connection.last_arrival.max(arrival_time).max(now + route.latency);
+            *unreported_length += get_wire_length(connection.kind, frame.length);
             let max_length = route.remote.downlink_bytes_per_s * MAX_UNREPORTED_S;
             if !frame.messages.is_empty() || f64::from(*unreported_length) >= max_length {
                 let wire_length = std::mem::take(unreported_length);
                 let frames = Frames { wire_length, last_frame_number, messages: frame.messages };
                 let signal = Signal::Packet(Packet::Frames { to, frames });
-                self.egress.transmit(context, to.host, link.last_arrival, signal);
+                self.egress.transmit(context, to.host, connection.last_arrival, signal);
             }
         }
         if let Some(time) = flow.get_deadline()
@@ -71,32 +82,33 @@ impl Interface {
         {
             *advance_at = Some(time);
             let (incarnation, action) = (self.incarnation, Deferred::Advance);
-            context.schedule(time, Signal::Deferred { incarnation, link: id, action });
+            context.schedule(time, Signal::Deferred { incarnation, connection: id, action });
         }
-        let is_writable = flow.get_unsent_length() < get_send_buffer_length(link.kind);
-        if link.is_sending_finished && flow.is_empty() {
+        let is_writable = flow.get_unsent_length() < get_send_buffer_length(connection.kind);
+        if connection.is_sending_finished && flow.is_empty() {
             self.finish_closing(context, id);
-        } else if std::mem::replace(&mut link.is_writable, is_writable) != is_writable {
+        } else if std::mem::replace(&mut connection.is_writable, is_writable) != is_writable {
             self.multiplexer.set_writable(id, is_writable);
         }
     }
 
-    pub(super) fn close(&mut self, context: &mut Context<'_>, id: LinkId) {
-        let Some(link) = self.links.get_mut(&id) else { return };
-        link.is_closing = true;
-        if link.is_open {
-            self.multiplexer.close_link(id)
+    pub(super) fn close(&mut self, context: &mut Context<'_>, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.is_closing = true;
+        if connection.is_open {
+            self.multiplexer.close_connection(id)
         } else {
             self.finish_closing(context, id)
         }
     }
 
-    fn finish_closing(&mut self, context: &mut Context<'_>, id: LinkId) {
+    fn finish_closing(&mut self, context: &mut Context<'_>, id: ConnectionId) {
         // Before a handshake, the other end does not know this one and times out by itself.
-        if let Some(link) = self.remove_link(id).filter(|link| link.connection.is_some())
-            && let Some(to) = link.remote
+        if let Some(connection) =
+            self.remove_connection(id).filter(|connection| connection.send_stream.is_some())
+            && let Some(to) = connection.remote
         {
-            let time = link.get_close_time(context.now, &self.modem.access_link);
+            let time = connection.get_close_time(context.now, &self.modem.access_link);
             self.egress.transmit(context, to.host, time, Signal::Packet(Packet::Close { to }));
         }
     }

@@ -1,9 +1,9 @@
 //! What a viewer reports when its routers use another wire version.
 
 use blindcast_client_core::reader::{ReadError, ReaderEvent};
-use blindcast_protocol::{LinkId, message::WIRE_VERSION};
+use blindcast_protocol::{ConnectionId, message::WIRE_VERSION};
 use blindcast_sim::AccessLink;
-use blindcast_transport::{LinkKind, Multiplexer};
+use blindcast_transport::{ConnectionKind, Multiplexer};
 
 use crate::fixture::{Cluster, TIMEOUT};
 
@@ -12,9 +12,9 @@ fn open_title_on_version(router_version: u8) -> ReadError {
     let reader = cluster.start_reader(AccessLink::new(40.0, 20.0), false);
     cluster.world.intercept_received(reader.host, move |_, message| {
         let mut multiplexer: Multiplexer = Multiplexer::default();
-        multiplexer.add_link(LinkId(1), LinkKind::WebSocket);
+        multiplexer.add_connection(ConnectionId(1), ConnectionKind::WebSocket);
         let control_frame = [0x10, 1, 0, 0, 0, router_version];
-        multiplexer.receive_frame(LinkId(1), &control_frame, |decoded| *message = decoded);
+        multiplexer.receive_frame(ConnectionId(1), &control_frame, |decoded| *message = decoded);
         true
     });
     match cluster.world.run_until(TIMEOUT, |world| world.take_events(reader).pop()) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindcast_protocol::Timestamp;
-use blindcast_transport::{LinkKind, shaping::Direction};
+use blindcast_transport::{ConnectionKind, shaping::Direction};
 
 use super::AccessLink;
 
@@ -52,7 +52,7 @@ impl LinkQueue {
     pub fn new(link: &AccessLink, direction: Direction) -> Self {
         let rate = [link.uplink_bytes_per_s, link.downlink_bytes_per_s][direction as usize];
         let payload_rate = BROWSER_CHANNEL_BYTES_PER_S[direction as usize];
-        let channel_rate = LinkKind::DataChannel.estimate_wire_length(payload_rate) as f64;
+        let channel_rate = ConnectionKind::DataChannel.estimate_wire_length(payload_rate) as f64;
         Self {
             link: Server::new(rate),
             channels: (link.is_browser && channel_rate < rate).then(|| Server::new(channel_rate)),
@@ -61,26 +61,26 @@ impl LinkQueue {
         }
     }
 
-    fn get_channel_server(&self, kind: LinkKind) -> Option<&Server> {
-        self.channels.as_ref().filter(|_| kind == LinkKind::DataChannel)
+    fn get_channel_server(&self, kind: ConnectionKind) -> Option<&Server> {
+        self.channels.as_ref().filter(|_| kind == ConnectionKind::DataChannel)
     }
 
     /// Returns how long a packet that arrives at `now` waits.
-    pub fn get_delay(&self, now: Timestamp, kind: LinkKind) -> Duration {
+    pub fn get_delay(&self, now: Timestamp, kind: ConnectionKind) -> Duration {
         let channel_time_ns = self.get_channel_server(kind).map_or(0, |server| server.idle_time_ns);
         Timestamp(self.link.idle_time_ns.max(channel_time_ns) / 1000) - now
     }
 
     /// Returns the room in the buffer. A packet is dropped if there is none.
-    pub fn get_free_length(&self, now: Timestamp, kind: LinkKind) -> u32 {
+    pub fn get_free_length(&self, now: Timestamp, kind: ConnectionKind) -> u32 {
         let get_length = |server: &Server| server.get_free_length(now, self.buffer_ns);
         get_length(&self.link).min(self.get_channel_server(kind).map_or(u32::MAX, get_length))
     }
 
     /// Queues `length` bytes, whatever the room, and returns when the last of them leaves.
-    pub fn push(&mut self, now: Timestamp, kind: LinkKind, length: u32) -> Timestamp {
+    pub fn push(&mut self, now: Timestamp, kind: ConnectionKind, length: u32) -> Timestamp {
         self.total_length += u64::from(length);
-        let channels = self.channels.as_mut().filter(|_| kind == LinkKind::DataChannel);
+        let channels = self.channels.as_mut().filter(|_| kind == ConnectionKind::DataChannel);
         self.link.push(now, length).max(channels.map_or(now, |server| server.push(now, length)))
     }
 

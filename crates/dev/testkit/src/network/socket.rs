@@ -1,17 +1,17 @@
-//! What the sockets of both kinds of link add to frames, and how many they hold.
+//! What the sockets of both kinds of connection add to frames, and how many they hold.
 
-use blindcast_transport::{LinkKind, MAX_BUFFERED_LENGTH, MAX_FRAME_LENGTH};
+use blindcast_transport::{ConnectionKind, MAX_BUFFERED_LENGTH, MAX_FRAME_LENGTH};
 
 /// Bytes of WebSocket and TLS framing around each frame.
 const WEBSOCKET_OVERHEAD: usize = 28;
 
 /// Returns the bytes of the IP packets that carry a frame.
-pub fn get_wire_length(kind: LinkKind, frame_length: usize) -> u32 {
-    let overhead = if kind == LinkKind::WebSocket { WEBSOCKET_OVERHEAD } else { 0 };
+pub fn get_wire_length(kind: ConnectionKind, frame_length: usize) -> u32 {
+    let overhead = if kind == ConnectionKind::WebSocket { WEBSOCKET_OVERHEAD } else { 0 };
     kind.estimate_wire_length(frame_length + overhead) as u32
 }
 
 /// Returns the unsent bytes from which the drivers give a socket no further frame.
-pub fn get_send_buffer_length(kind: LinkKind) -> usize {
-    if kind == LinkKind::WebSocket { 2 * MAX_FRAME_LENGTH } else { MAX_BUFFERED_LENGTH }
+pub fn get_send_buffer_length(kind: ConnectionKind) -> usize {
+    if kind == ConnectionKind::WebSocket { 2 * MAX_FRAME_LENGTH } else { MAX_BUFFERED_LENGTH }
 }

@@ -18,7 +18,7 @@ use std::{
 
 use blindcast_protocol::Timestamp;
 use blindcast_transport::{
-    LinkKind, SctpAssociation,
+    ConnectionKind, SctpAssociation,
     shaping::{Direction, LinkShaper, StreamShaper},
 };
 use rustc_hash::FxHashMap;
@@ -153,7 +153,8 @@ impl Shaper {
             }
         };
         let length = datagram.len() as u32 + IP_AND_UDP_HEADER_LENGTH;
-        let time = self.wire.lock().transmit(now, direction, LinkKind::DataChannel, length)?;
+        let time =
+            self.wire.lock().transmit(now, direction, ConnectionKind::DataChannel, length)?;
         *count += 1;
         delayed[direction as usize]
             .insert((get_release_time(time + delay), *count), (address, datagram));

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use blindcast_protocol::Timestamp;
 use blindcast_transport::{
-    LinkKind,
+    ConnectionKind,
     shaping::{Direction, StreamShaper},
 };
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use crate::network::{
     Algorithm, Flow, Path, Transmission, get_send_buffer_length, get_wire_length,
 };
 
-const KIND: LinkKind = LinkKind::WebSocket;
+const KIND: ConnectionKind = ConnectionKind::WebSocket;
 
 /// Bytes for each segment, of which every second one is acknowledged.
 const ACKNOWLEDGEMENT_LENGTH: u32 = 26;

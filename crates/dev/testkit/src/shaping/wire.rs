@@ -6,7 +6,7 @@ use std::{
 };
 
 use blindcast_protocol::Timestamp;
-use blindcast_transport::{LinkKind, shaping::Direction};
+use blindcast_transport::{ConnectionKind, shaping::Direction};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use crate::network::{AccessLink, LinkQueue};
@@ -59,7 +59,7 @@ impl Wire {
         &mut self,
         now: Timestamp,
         direction: Direction,
-        kind: LinkKind,
+        kind: ConnectionKind,
         length: u32,
     ) -> Option<Timestamp> {
         // A router's queue is in its own kernel, which blocks the sender instead of dropping.
@@ -74,7 +74,7 @@ impl Wire {
         &mut self,
         now: Timestamp,
         direction: Direction,
-        kind: LinkKind,
+        kind: ConnectionKind,
         length: u32,
     ) -> Timestamp {
         let time = self.get_queue(direction).push(now, kind, length)

@@ -10,7 +10,7 @@ mod support;
 use std::time::{Duration, Instant};
 
 use blindcast_native::DriverConfig;
-use blindcast_protocol::{Input, LinkId, Output, signal::SessionDescription};
+use blindcast_protocol::{ConnectionId, Input, Output, signal::SessionDescription};
 use clap::{Parser, ValueEnum};
 use proxy::Proxy;
 use support::{Peer, browser::Browser, create_shape};
@@ -49,14 +49,16 @@ enum Implementation {
 }
 
 enum Endpoint {
-    Native(Peer, LinkId),
+    Native(Peer, ConnectionId),
     Chromium(Box<Browser>),
 }
 
 impl Endpoint {
     async fn start(implementation: Implementation) -> Self {
         match implementation {
-            Implementation::Native => Self::Native(Peer::start(DriverConfig::default()), LinkId(0)),
+            Implementation::Native => {
+                Self::Native(Peer::start(DriverConfig::default()), ConnectionId(0))
+            }
             Implementation::Chromium => Self::Chromium(Box::new(Browser::launch().await)),
         }
     }
@@ -76,9 +78,9 @@ impl Endpoint {
 
     async fn create_offer(&mut self) -> SessionDescription {
         match self {
-            Self::Native(peer, link) => {
+            Self::Native(peer, connection) => {
                 let offer;
-                (*link, offer) = peer.create_offer().await;
+                (*connection, offer) = peer.create_offer().await;
                 offer
             }
             Self::Chromium(browser) => browser.create_offer().await,
@@ -97,12 +99,12 @@ impl Endpoint {
         let prepared = Browser::prepare_download(length);
         let start = Instant::now();
         match self {
-            Self::Native(peer, link) => {
+            Self::Native(peer, connection) => {
                 if let Some(answer) = answer {
-                    peer.push(Output::AcceptAnswer { link: *link, answer });
+                    peer.push(Output::AcceptAnswer { connection: *connection, answer });
                     assert!(matches!(peer.receive_input().await, Input::Opened { .. }));
                 }
-                peer.download(*link, length).await;
+                peer.download(*connection, length).await;
             }
             Self::Chromium(browser) => {
                 if let Some(answer) = answer {

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use blindcast_protocol::{Input, LinkId, Timestamp};
+use blindcast_protocol::{ConnectionId, Input, Timestamp};
 use blindcast_transport::{
     Candidate, Description, DescriptionError, DtlsRole, MAX_BUFFERED_LENGTH, SctpAssociation,
     SctpError,
@@ -14,7 +14,7 @@ use super::{
     ice::{IceAgent, Ufrag},
     udp::DatagramQueue,
 };
-use crate::{clock::find_earliest, context::LinkContext, sctp::Association};
+use crate::{clock::find_earliest, context::ConnectionContext, sctp::Association};
 
 /// Starts a datagram that has the receiver's ufrag before its DTLS records. STUN and DTLS do not
 /// use this value (RFC 7983).
@@ -76,7 +76,7 @@ struct Remote {
 
 /// Until it has a remote description, a channel holds only its ICE credentials.
 pub(super) struct Channel {
-    link: LinkId,
+    connection: ConnectionId,
     ice: IceAgent,
     is_offerer: bool,
     remote: Option<Remote>,
@@ -93,9 +93,9 @@ pub(super) struct Channel {
 }
 
 impl Channel {
-    pub(super) fn new(link: LinkId, ufrag: Ufrag, is_offerer: bool) -> Self {
+    pub(super) fn new(connection: ConnectionId, ufrag: Ufrag, is_offerer: bool) -> Self {
         Self {
-            link,
+            connection,
             ice: IceAgent::new(ufrag, is_offerer),
             is_offerer,
             remote: None,
@@ -208,7 +208,7 @@ impl Channel {
     }
 
     /// Notifies the peer, which otherwise notices only the silence.
-    pub(super) fn close(mut self, context: &mut LinkContext, resources: &mut Resources) {
+    pub(super) fn close(mut self, context: &mut ConnectionContext, resources: &mut Resources) {
         if let Some(sctp) = &mut self.sctp {
             sctp.abort();
             // The session may be the reason for closing, so errors are expected.
@@ -255,7 +255,7 @@ impl Channel {
     /// Moves data between the layers. Called after every other method that changes the channel.
     pub(super) fn advance(
         &mut self,
-        context: &mut LinkContext,
+        context: &mut ConnectionContext,
         resources: &mut Resources,
     ) -> Result<(), ChannelError> {
         while let Some((address, message)) = self.ice.poll_transmit() {
@@ -275,14 +275,14 @@ impl Channel {
         self.exchange_packets(context, resources)?;
         if let Some(sctp) = self.sctp.as_ref().filter(|_| self.is_open) {
             let has_capacity = sctp.get_unsent_length() < MAX_BUFFERED_LENGTH;
-            context.multiplexer.set_writable(self.link, has_capacity);
+            context.multiplexer.set_writable(self.connection, has_capacity);
         }
         Ok(())
     }
 
     fn exchange_packets(
         &mut self,
-        context: &mut LinkContext,
+        context: &mut ConnectionContext,
         resources: &mut Resources,
     ) -> Result<(), ChannelError> {
         let (Some(dtls), Some(remote), Some((address, _))) =
@@ -292,9 +292,9 @@ impl Channel {
         };
         let Resources { outbound, dtls_buffer, .. } = resources;
         let buffer = dtls_buffer.get_or_insert_with(|| Box::new([0; BUFFER_LENGTH]));
-        let (now, link) = (context.now, self.link);
+        let (now, connection) = (context.now, self.connection);
         // The DTLS client completes its handshake first, so its INIT is the earlier one.
-        let start_sctp = |context: &LinkContext| {
+        let start_sctp = |context: &ConnectionContext| {
             let emulated =
                 context.shaper.as_ref().and_then(|shaper| shaper.create_association(now));
             emulated.unwrap_or_else(|| Box::new(Association::new(now, !remote.is_dtls_client)))
@@ -312,11 +312,11 @@ impl Channel {
                     let sctp = self.sctp.get_or_insert_with(|| start_sctp(context));
                     let input_count = context.inputs.len();
                     sctp.handle_packet(now, packet, &mut |frame| {
-                        context.receive_frame(link, frame)
+                        context.receive_frame(connection, frame)
                     })?;
                     if sctp.is_established() && !std::mem::replace(&mut self.is_open, true) {
                         // The packet that completes the handshake may also carry a message.
-                        context.inputs.insert(input_count, Input::Opened { link });
+                        context.inputs.insert(input_count, Input::Opened { connection });
                     }
                 }
                 Some(DtlsEvent::Progress) => {}

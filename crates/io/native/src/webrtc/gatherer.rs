@@ -1,6 +1,6 @@
 //! Discovers the server-reflexive addresses of the node's socket and keeps its NAT mapping alive.
 //!
-//! All links share the result, so an offer or an answer costs no STUN request.
+//! All connections share the result, so an offer or an answer costs no STUN request.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

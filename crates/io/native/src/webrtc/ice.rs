@@ -1,6 +1,6 @@
-//! ICE (RFC 8445) for one link on the node's shared socket.
+//! ICE (RFC 8445) for one connection on the node's shared socket.
 //!
-//! Like Chromium, a link sends data on the first path whose check succeeds. Waiting for the
+//! Like Chromium, a connection sends data on the first path whose check succeeds. Waiting for the
 //! nomination would cost the answerer a round trip.
 
 use std::{
@@ -35,7 +35,7 @@ const LOCAL_ADDRESSES: [SocketAddr; 2] = [
     SocketAddr::new(IpAddr::V6(Ipv6Addr::LOCALHOST), 9),
 ];
 
-/// Identifies a link in checks and in tagged datagrams. Unique within a node.
+/// Identifies a connection in checks and in tagged datagrams. Unique within a node.
 pub(super) type Ufrag = [u8; 4];
 
 pub(super) struct IceAgent {

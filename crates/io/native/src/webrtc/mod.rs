@@ -1,4 +1,4 @@
-//! The data channel links of a node, all on one UDP socket.
+//! The data channel connections of a node, all on one UDP socket.
 
 mod channel;
 mod dtls;
@@ -13,7 +13,7 @@ use std::{
     task::Context,
 };
 
-use blindcast_protocol::{Input, LinkId, Timestamp, signal::SessionDescription};
+use blindcast_protocol::{ConnectionId, Input, Timestamp, signal::SessionDescription};
 use blindcast_transport::{
     Candidate, CandidateAddress, CandidateKind, Description, shaping::Direction,
 };
@@ -21,7 +21,7 @@ pub use stun::serve_stun;
 pub use udp::bind_udp_socket;
 
 use self::{gatherer::Gatherer, table::ChannelTable, udp::DatagramSocket};
-use crate::{DriverConfig, clock::find_earliest, context::LinkContext};
+use crate::{DriverConfig, clock::find_earliest, context::ConnectionContext};
 
 /// The most recent addresses are kept when the host moves between networks.
 const MAX_HOST_ADDRESS_COUNT: usize = 4;
@@ -31,14 +31,14 @@ pub(crate) struct Channels {
     gatherer: Gatherer,
     /// Bound at first use, so a router has none.
     socket: Option<DatagramSocket>,
-    /// A bind without a free port is slow, so after a failure only a new link causes another.
+    /// A bind without a free port is slow, so after a failure only a new connection causes another.
     has_bind_failed: bool,
     /// `None` selects by the first of `host_ips`.
     bind_ip: Option<IpAddr>,
     bind_port: u16,
     host_ips: Vec<IpAddr>,
-    /// Links whose local description waits for the socket or for the first STUN response.
-    undescribed_links: Vec<LinkId>,
+    /// Connections whose local description waits for the socket or for the first STUN response.
+    undescribed_connections: Vec<ConnectionId>,
 }
 
 impl Channels {
@@ -51,17 +51,17 @@ impl Channels {
             bind_ip: config.udp_ip,
             bind_port: config.udp_port,
             host_ips: config.udp_ip.into_iter().filter(|ip| !ip.is_unspecified()).collect(),
-            undescribed_links: Vec::new(),
+            undescribed_connections: Vec::new(),
         }
     }
 
-    pub(crate) fn is_idle(&self, context: &LinkContext) -> bool {
+    pub(crate) fn is_idle(&self, context: &ConnectionContext) -> bool {
         context.get_shaper_deadline(Direction::Uplink).is_none()
             && self.table.is_empty()
             && self.table.resources.outbound.is_empty()
     }
 
-    pub(crate) fn get_deadline(&self, context: &LinkContext) -> Option<Timestamp> {
+    pub(crate) fn get_deadline(&self, context: &ConnectionContext) -> Option<Timestamp> {
         let outbound = &self.table.resources.outbound;
         find_earliest([
             self.table.get_deadline(),
@@ -85,65 +85,82 @@ impl Channels {
         self.gatherer.set_servers(addresses);
     }
 
-    pub(crate) fn create_offer(&mut self, link: LinkId) {
-        self.table.insert(link, true);
-        self.undescribed_links.push(link);
+    pub(crate) fn create_offer(&mut self, connection: ConnectionId) {
+        self.table.insert(connection, true);
+        self.undescribed_connections.push(connection);
     }
 
     pub(crate) fn accept_offer(
         &mut self,
-        context: &mut LinkContext,
-        link: LinkId,
+        context: &mut ConnectionContext,
+        connection: ConnectionId,
         offer: &SessionDescription,
     ) {
-        self.table.insert(link, false);
-        self.undescribed_links.push(link);
-        self.accept_answer(context, link, offer);
+        self.table.insert(connection, false);
+        self.undescribed_connections.push(connection);
+        self.accept_answer(context, connection, offer);
     }
 
     pub(crate) fn accept_answer(
         &mut self,
-        context: &mut LinkContext,
-        link: LinkId,
+        context: &mut ConnectionContext,
+        connection: ConnectionId,
         answer: &SessionDescription,
     ) {
         let (now, is_local) = (context.now, self.host_ips.iter().any(IpAddr::is_loopback));
-        self.table.update(context, link, |channel| {
+        self.table.update(context, connection, |channel| {
             let description = Description::decode(answer)?;
             channel.set_remote(now, &description, list_usable_addresses(&description, is_local));
             Ok(())
         });
     }
 
-    pub(crate) fn send_frame(&mut self, context: &mut LinkContext, link: LinkId, frame: Vec<u8>) {
+    pub(crate) fn send_frame(
+        &mut self,
+        context: &mut ConnectionContext,
+        connection: ConnectionId,
+        frame: Vec<u8>,
+    ) {
         let now = context.now;
-        self.table.update(context, link, |channel| {
+        self.table.update(context, connection, |channel| {
             channel.send_frame(now, frame);
             Ok(())
         });
     }
 
-    pub(crate) fn begin_closing(&mut self, context: &mut LinkContext, link: LinkId) {
+    pub(crate) fn begin_closing(
+        &mut self,
+        context: &mut ConnectionContext,
+        connection: ConnectionId,
+    ) {
         let now = context.now;
-        self.table.update(context, link, |channel| {
+        self.table.update(context, connection, |channel| {
             channel.begin_closing(now);
             Ok(())
         });
     }
 
-    pub(crate) fn finish_sending(&mut self, context: &mut LinkContext, link: LinkId) {
-        self.table.update(context, link, |channel| {
+    pub(crate) fn finish_sending(
+        &mut self,
+        context: &mut ConnectionContext,
+        connection: ConnectionId,
+    ) {
+        self.table.update(context, connection, |channel| {
             channel.finish_sending();
             Ok(())
         });
     }
 
-    pub(crate) fn remove(&mut self, context: &mut LinkContext, link: LinkId) {
-        self.table.remove(context, link);
+    pub(crate) fn remove(&mut self, context: &mut ConnectionContext, connection: ConnectionId) {
+        self.table.remove(context, connection);
     }
 
     /// Handles received datagrams and timeouts. Returns whether the socket may have more.
-    pub(crate) fn receive(&mut self, task: &mut Context<'_>, context: &mut LinkContext) -> bool {
+    pub(crate) fn receive(
+        &mut self,
+        task: &mut Context<'_>,
+        context: &mut ConnectionContext,
+    ) -> bool {
         let has_more = self.socket.as_mut().is_some_and(|socket| {
             socket.receive(task, context, |context, source, datagram| {
                 // The first byte tells STUN from DTLS (RFC 7983).
@@ -161,7 +178,7 @@ impl Channels {
     }
 
     /// Completes pending descriptions and sends the datagrams that are due.
-    pub(crate) fn flush(&mut self, task: &mut Context<'_>, context: &mut LinkContext) {
+    pub(crate) fn flush(&mut self, task: &mut Context<'_>, context: &mut ConnectionContext) {
         let is_preparing = self.gatherer.has_servers() && !self.has_bind_failed;
         if self.socket.is_none() && (is_preparing || !self.table.is_empty()) {
             self.bind_socket(context);
@@ -173,12 +190,12 @@ impl Channels {
         });
         socket.flush(task, context, outbound);
         let port = socket.get_local_address().port();
-        if !self.undescribed_links.is_empty() && !self.gatherer.is_gathering() {
-            self.describe_links(context, port);
+        if !self.undescribed_connections.is_empty() && !self.gatherer.is_gathering() {
+            self.describe_connections(context, port);
         }
     }
 
-    fn bind_socket(&mut self, context: &mut LinkContext) {
+    fn bind_socket(&mut self, context: &mut ConnectionContext) {
         let Some(&host_ip) = self.host_ips.first() else { return };
         let default_ip = if host_ip.is_loopback() { host_ip } else { Ipv6Addr::UNSPECIFIED.into() };
         let address = SocketAddr::new(self.bind_ip.unwrap_or(default_ip), self.bind_port);
@@ -190,16 +207,17 @@ impl Channels {
             }
             Err(error) => {
                 self.has_bind_failed = true;
-                for link in std::mem::take(&mut self.undescribed_links) {
+                for connection in std::mem::take(&mut self.undescribed_connections) {
                     tracing::warn!(%address, %error, "cannot bind the UDP socket");
-                    self.table.remove(context, link);
-                    context.report_closed(link, format!("cannot bind UDP {address}: {error}"));
+                    self.table.remove(context, connection);
+                    context
+                        .report_closed(connection, format!("cannot bind UDP {address}: {error}"));
                 }
             }
         }
     }
 
-    fn describe_links(&mut self, context: &mut LinkContext, port: u16) {
+    fn describe_connections(&mut self, context: &mut ConnectionContext, port: u16) {
         let ips = self.host_ips.iter().flat_map(|&ip| {
             context.shaper.as_ref().map_or(vec![ip], |shaper| shaper.list_host_ips(ip))
         });
@@ -210,10 +228,10 @@ impl Channels {
             .map(|(kind, address)| Candidate { kind, address: CandidateAddress::Ip(address) })
             .collect();
         let fingerprint = self.table.resources.get_identity().fingerprint;
-        for link in std::mem::take(&mut self.undescribed_links) {
-            if let Some(channel) = self.table.get_channel(link) {
+        for connection in std::mem::take(&mut self.undescribed_connections) {
+            if let Some(channel) = self.table.get_channel(connection) {
                 let description = channel.describe(fingerprint, candidates.clone()).encode();
-                context.inputs.push_back(Input::Described { link, description });
+                context.inputs.push_back(Input::Described { connection, description });
             }
         }
     }

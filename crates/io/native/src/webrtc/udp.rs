@@ -15,7 +15,7 @@ use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 use tokio::{io::Interest, net::UdpSocket};
 
-use crate::{clock::find_earliest, context::LinkContext, dual_stack::bind_dual_stack};
+use crate::{clock::find_earliest, context::ConnectionContext, dual_stack::bind_dual_stack};
 
 /// Bytes. With segmentation offload, one buffer holds many datagrams of one peer.
 const BATCH_LENGTH: usize = 64 * 1024;
@@ -55,7 +55,7 @@ impl DatagramQueue {
     /// Queues an outgoing datagram that consists of `prefix` and `body`.
     pub(super) fn send(
         &mut self,
-        context: &mut LinkContext,
+        context: &mut ConnectionContext,
         address: SocketAddr,
         prefix: &[u8],
         body: &[u8],
@@ -136,7 +136,7 @@ impl DatagramSocket {
 
     pub(super) fn get_deadline(
         &self,
-        context: &LinkContext,
+        context: &ConnectionContext,
         outbound: &DatagramQueue,
     ) -> Option<Timestamp> {
         find_earliest([
@@ -150,8 +150,8 @@ impl DatagramSocket {
     pub(super) fn receive(
         &mut self,
         task: &mut Context<'_>,
-        context: &mut LinkContext,
-        mut deliver: impl FnMut(&mut LinkContext, SocketAddr, &[u8]),
+        context: &mut ConnectionContext,
+        mut deliver: impl FnMut(&mut ConnectionContext, SocketAddr, &[u8]),
     ) -> bool {
         for (address, datagram) in pop_shaped_datagrams(context, Direction::Downlink) {
             deliver(context, address, &datagram);
@@ -200,7 +200,7 @@ impl DatagramSocket {
     pub(super) fn flush(
         &mut self,
         task: &mut Context<'_>,
-        context: &LinkContext,
+        context: &ConnectionContext,
         outbound: &mut DatagramQueue,
     ) {
         self.is_send_blocked = false;
@@ -232,7 +232,10 @@ impl DatagramSocket {
     }
 }
 
-fn pop_shaped_datagrams(context: &LinkContext, direction: Direction) -> Vec<(SocketAddr, Vec<u8>)> {
+fn pop_shaped_datagrams(
+    context: &ConnectionContext,
+    direction: Direction,
+) -> Vec<(SocketAddr, Vec<u8>)> {
     context
         .shaper
         .as_ref()

@@ -6,7 +6,7 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use blindcast_protocol::{LinkId, Timestamp};
+use blindcast_protocol::{ConnectionId, Timestamp};
 use blindcast_transport::{
     MAX_FRAME_LENGTH,
     shaping::{Direction, StreamShaper},
@@ -16,7 +16,7 @@ use bytes::Bytes;
 use super::{BoxedSocket, offload::offload_socket};
 use crate::{
     clock::find_earliest,
-    context::{LinkContext, Outage},
+    context::{ConnectionContext, Outage},
 };
 
 /// Bytes gathered for one write system call.
@@ -39,7 +39,7 @@ pub(super) struct FrameStream {
 
 impl FrameStream {
     /// `url` is `None` for an accepted socket.
-    pub(super) fn new(socket: BoxedSocket, context: &LinkContext, url: Option<&str>) -> Self {
+    pub(super) fn new(socket: BoxedSocket, context: &ConnectionContext, url: Option<&str>) -> Self {
         let open_stream = |direction| context.shaper.as_ref()?.open_stream(url, direction);
         Self {
             socket,
@@ -68,7 +68,7 @@ impl FrameStream {
             && has_flow_capacity(&self.uplink)
     }
 
-    pub(super) fn push_frame(&mut self, context: &mut LinkContext, frame: Bytes) {
+    pub(super) fn push_frame(&mut self, context: &mut ConnectionContext, frame: Bytes) {
         if let Some(flow) = &mut self.uplink {
             flow.push_frame(context.now, frame);
         } else {
@@ -81,7 +81,7 @@ impl FrameStream {
     pub(super) fn write_frames(
         &mut self,
         task: &mut Context<'_>,
-        context: &mut LinkContext,
+        context: &mut ConnectionContext,
         is_last: bool,
     ) {
         while let Some(frame) = pop_due_frame(&mut self.uplink, context) {
@@ -115,12 +115,12 @@ impl FrameStream {
     pub(super) fn read_frames(
         &mut self,
         task: &mut Context<'_>,
-        context: &mut LinkContext,
-        link: LinkId,
+        context: &mut ConnectionContext,
+        connection: ConnectionId,
         max_count: usize,
     ) -> io::Result<bool> {
         while let Some(frame) = pop_due_frame(&mut self.downlink, context) {
-            context.receive_frame(link, &frame);
+            context.receive_frame(connection, &frame);
         }
         let mut frame_count = 0;
         while self.end_reason.is_none() && has_flow_capacity(&self.downlink) {
@@ -132,7 +132,7 @@ impl FrameStream {
             let item = item.unwrap_or_else(|| Err(io::Error::other("closed by the remote node")));
             match (item, &mut self.downlink) {
                 (Ok(Some(frame)), Some(flow)) => flow.push_frame(context.now, frame),
-                (Ok(Some(frame)), ..) => context.receive_frame(link, &frame),
+                (Ok(Some(frame)), ..) => context.receive_frame(connection, &frame),
                 (Ok(None), ..) => {}
                 (Err(error), ..) => self.end_reason = Some(error),
             }
@@ -154,7 +154,7 @@ fn has_flow_capacity(flow: &Option<Box<dyn StreamShaper>>) -> bool {
 
 fn pop_due_frame(
     flow: &mut Option<Box<dyn StreamShaper>>,
-    context: &mut LinkContext,
+    context: &mut ConnectionContext,
 ) -> Option<Bytes> {
     flow.as_mut()?.pop_frame(context.now)
 }

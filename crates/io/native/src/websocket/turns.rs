@@ -1,6 +1,6 @@
-//! The order in which a node handles the messages of links that it does not trust.
+//! The order in which a node handles the messages of connections that it does not trust.
 //!
-//! Client networks take turns of equal duration, and within a turn the network's links alternate
+//! Client networks take turns of equal duration, and within a turn the network's connections alternate
 //! every few messages. No client is slowed while the node has spare time, and one that floods the
 //! node delays a message of another network by one turn (journal/abusive-clients.md).
 
@@ -10,25 +10,25 @@ use std::{
     time::{Duration, Instant},
 };
 
-use blindcast_protocol::LinkId;
+use blindcast_protocol::ConnectionId;
 use rustc_hash::FxHashMap;
 
-/// A turn ends with the first link after this time. It spans dozens of ordinary messages.
+/// A turn ends with the first connection after this time. It spans dozens of ordinary messages.
 const TURN_DURATION: Duration = Duration::from_micros(250);
 
-/// The node is overloaded if no link waited less than this during a whole window. A flood delays
+/// The node is overloaded if no connection waited less than this during a whole window. A flood delays
 /// only its own network, so it cannot cause that while any other client is active.
 const OVERLOAD_WAIT: Duration = Duration::from_millis(50);
 const OVERLOAD_WINDOW: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Turns {
-    /// The waiting links of each network in `order`, and since when each waits.
-    links: FxHashMap<IpAddr, VecDeque<(LinkId, Instant)>>,
+    /// The waiting connections of each network in `order`, and since when each waits.
+    connections: FxHashMap<IpAddr, VecDeque<(ConnectionId, Instant)>>,
     order: VecDeque<IpAddr>,
     /// Start of the first network's turn.
     turn_start: Option<Instant>,
-    /// Since when every link has waited too long.
+    /// Since when every connection has waited too long.
     late_since: Option<Instant>,
 }
 
@@ -41,17 +41,17 @@ impl Turns {
         self.late_since.is_some_and(|since| now - since >= OVERLOAD_WINDOW)
     }
 
-    /// Adds a link that is not waiting yet.
-    pub(super) fn push(&mut self, network: IpAddr, link: LinkId, now: Instant) {
-        let links = self.links.entry(network).or_insert_with(|| {
+    /// Adds a connection that is not waiting yet.
+    pub(super) fn push(&mut self, network: IpAddr, connection: ConnectionId, now: Instant) {
+        let connections = self.connections.entry(network).or_insert_with(|| {
             self.order.push_back(network);
             VecDeque::new()
         });
-        links.push_back((link, now));
+        connections.push_back((connection, now));
     }
 
-    /// Removes and returns the link whose messages are next.
-    pub(super) fn pop(&mut self, now: Instant) -> Option<LinkId> {
+    /// Removes and returns the connection whose messages are next.
+    pub(super) fn pop(&mut self, now: Instant) -> Option<ConnectionId> {
         if self.turn_start.take_if(|start| now - *start >= TURN_DURATION).is_some() {
             self.order.rotate_left(1);
         }
@@ -60,13 +60,15 @@ impl Turns {
                 self.late_since = None;
                 return None;
             };
-            if let Some((link, since)) = self.links.get_mut(network).and_then(VecDeque::pop_front) {
+            if let Some((connection, since)) =
+                self.connections.get_mut(network).and_then(VecDeque::pop_front)
+            {
                 self.turn_start.get_or_insert(now);
                 self.late_since =
                     (now - since >= OVERLOAD_WAIT).then(|| self.late_since.unwrap_or(now));
-                return Some(link);
+                return Some(connection);
             }
-            self.links.remove(network);
+            self.connections.remove(network);
             self.order.pop_front();
             self.turn_start = None;
         }
@@ -78,29 +80,29 @@ mod tests {
     use super::*;
 
     #[test]
-    fn network_with_many_busy_links_delays_another_by_one_turn() {
+    fn network_with_many_busy_connections_delays_another_by_one_turn() {
         let (busy, quiet) = ([192, 0, 2, 1].into(), [192, 0, 2, 2].into());
         let (mut turns, start) = (Turns::default(), Instant::now());
-        (0..1000).for_each(|link| turns.push(busy, LinkId(link), start));
-        turns.push(quiet, LinkId(1000), start);
+        (0..1000).for_each(|connection| turns.push(busy, ConnectionId(connection), start));
+        turns.push(quiet, ConnectionId(1000), start);
         let served: Vec<_> =
             (0..5).map(|index| turns.pop(start + TURN_DURATION / 2 * index)).collect();
-        assert_eq!(served, [0, 1, 1000, 2, 3].map(|link| Some(LinkId(link))));
+        assert_eq!(served, [0, 1, 1000, 2, 3].map(|connection| Some(ConnectionId(connection))));
         while turns.pop(start).is_some() {}
-        assert!(turns.is_empty() && turns.links.is_empty());
+        assert!(turns.is_empty() && turns.connections.is_empty());
     }
 
     #[test]
     fn is_overloaded_only_while_every_network_waits() {
         let (busy, quiet) = ([192, 0, 2, 1].into(), [192, 0, 2, 2].into());
         let (mut turns, start) = (Turns::default(), Instant::now());
-        (0..1000).for_each(|link| turns.push(busy, LinkId(link), start));
+        (0..1000).for_each(|connection| turns.push(busy, ConnectionId(connection), start));
         let later = start + OVERLOAD_WAIT + OVERLOAD_WINDOW;
         turns.pop(start + OVERLOAD_WAIT);
         turns.pop(later);
         assert!(turns.is_overloaded(later));
-        turns.push(quiet, LinkId(1000), later);
-        assert_eq!(turns.pop(later + TURN_DURATION), Some(LinkId(1000)));
+        turns.push(quiet, ConnectionId(1000), later);
+        assert_eq!(turns.pop(later + TURN_DURATION), Some(ConnectionId(1000)));
         assert!(!turns.is_overloaded(later + TURN_DURATION));
     }
 }

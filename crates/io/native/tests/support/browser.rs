@@ -9,8 +9,10 @@ use axum::{
     routing::get,
 };
 use blindcast_native::{bind_listener, serve_stun};
-use blindcast_protocol::{LinkId, Message, Priority, Timestamp, signal::SessionDescription};
-use blindcast_transport::{Description, LinkKind, MAX_BUFFERED_LENGTH, Multiplexer, Transmit};
+use blindcast_protocol::{ConnectionId, Message, Priority, Timestamp, signal::SessionDescription};
+use blindcast_transport::{
+    ConnectionKind, Description, MAX_BUFFERED_LENGTH, Multiplexer, Transmit,
+};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::{
@@ -129,10 +131,10 @@ fn decode_sdp(description: &SessionDescription) -> Value {
 }
 
 fn create_frames(messages: impl IntoIterator<Item = Message>) -> Vec<Vec<u8>> {
-    let (mut multiplexer, link) = (Multiplexer::default(), LinkId(1));
-    multiplexer.add_link(link, LinkKind::DataChannel);
-    multiplexer.set_writable(link, true);
-    messages.into_iter().for_each(|message| multiplexer.send(link, Priority::Seek, message));
+    let (mut multiplexer, connection) = (Multiplexer::default(), ConnectionId(1));
+    multiplexer.add_connection(connection, ConnectionKind::DataChannel);
+    multiplexer.set_writable(connection, true);
+    messages.into_iter().for_each(|message| multiplexer.send(connection, Priority::Seek, message));
     std::iter::from_fn(|| match multiplexer.poll_transmit(Timestamp::default())? {
         Transmit::Frame { frame, .. } => Some(frame),
         Transmit::Close { .. } => None,

@@ -14,7 +14,7 @@ use axum::{
 use blindcast_format::{BlockRange, Payload, Slice};
 use blindcast_native::{DriverConfig, Handle, bind_listener, spawn};
 use blindcast_protocol::{
-    Input, LinkId, Message, Node, Outbox, Output, Priority, RequestId, Timestamp,
+    ConnectionId, Input, Message, Node, Outbox, Output, Priority, RequestId, Timestamp,
     session::SessionMessage, signal::SessionDescription, transfer::TransferMessage,
 };
 use blindcast_testkit::{network::AccessLink, shaping::Shaper};
@@ -40,11 +40,11 @@ impl Node for ScriptedNode {
     fn handle_input(&mut self, _: Timestamp, input: Input) {
         match input {
             Input::Received {
-                link,
+                connection,
                 message: Message::Session(SessionMessage::Ping { sequence }),
             } => {
                 for message in create_response(sequence as usize) {
-                    self.outbox.send(link, Priority::Seek, message);
+                    self.outbox.send(connection, Priority::Seek, message);
                 }
             }
             input => self.inputs.push_back(input),
@@ -134,14 +134,17 @@ impl Peer {
         self.handle.call(|node, _| node.outbox.push(output));
     }
 
-    pub fn send(&self, link: LinkId, priority: Priority, message: impl Into<Message>) {
-        self.push(Output::Send { link, priority, message: message.into() });
+    pub fn send(&self, connection: ConnectionId, priority: Priority, message: impl Into<Message>) {
+        self.push(Output::Send { connection, priority, message: message.into() });
     }
 
-    pub fn create_link(&self, create_output: impl FnOnce(LinkId) -> Output) -> LinkId {
-        let link = self.handle.call(|node, _| node.outbox.allocate_link());
-        self.push(create_output(link));
-        link
+    pub fn create_connection(
+        &self,
+        create_output: impl FnOnce(ConnectionId) -> Output,
+    ) -> ConnectionId {
+        let connection = self.handle.call(|node, _| node.outbox.allocate_connection());
+        self.push(create_output(connection));
+        connection
     }
 
     pub async fn receive_input(&mut self) -> Input {
@@ -155,17 +158,17 @@ impl Peer {
         }
     }
 
-    pub async fn expect_open(&mut self) -> LinkId {
+    pub async fn expect_open(&mut self) -> ConnectionId {
         match self.receive_input().await {
-            Input::Opened { link } | Input::Accepted { link, .. } => link,
-            input => panic!("expected an open link, actual {input:?}"),
+            Input::Opened { connection } | Input::Accepted { connection, .. } => connection,
+            input => panic!("expected an open connection, actual {input:?}"),
         }
     }
 
     pub async fn expect_closed(&mut self) -> String {
         match self.receive_input().await {
             Input::Closed { reason, .. } => reason,
-            input => panic!("expected a closed link, actual {input:?}"),
+            input => panic!("expected a closed connection, actual {input:?}"),
         }
     }
 
@@ -180,8 +183,8 @@ impl Peer {
     }
 
     /// Requests `length` bytes from the remote node and waits for all of them.
-    pub async fn download(&mut self, link: LinkId, length: usize) {
-        self.send(link, Priority::Control, create_request(length));
+    pub async fn download(&mut self, connection: ConnectionId, length: usize) {
+        self.send(connection, Priority::Control, create_request(length));
         let mut received_length = 0;
         while received_length < length {
             let (_, bytes) = self.expect_data().await;
@@ -191,27 +194,27 @@ impl Peer {
         assert_eq!(received_length, length);
     }
 
-    pub async fn create_offer(&mut self) -> (LinkId, SessionDescription) {
-        let link = self.create_link(|link| Output::CreateOffer { link });
-        (link, self.expect_description().await)
+    pub async fn create_offer(&mut self) -> (ConnectionId, SessionDescription) {
+        let connection = self.create_connection(|connection| Output::CreateOffer { connection });
+        (connection, self.expect_description().await)
     }
 
     pub async fn accept_offer(&mut self, offer: SessionDescription) -> SessionDescription {
-        self.create_link(|link| Output::AcceptOffer { link, offer });
+        self.create_connection(|connection| Output::AcceptOffer { connection, offer });
         self.expect_description().await
     }
 
     /// Opens a data channel and returns its ID on this peer and on `other`.
-    pub async fn open_channel(&mut self, other: &mut Peer) -> (LinkId, LinkId) {
-        let (link, offer) = self.create_offer().await;
-        self.push(Output::AcceptAnswer { link, answer: other.accept_offer(offer).await });
+    pub async fn open_channel(&mut self, other: &mut Peer) -> (ConnectionId, ConnectionId) {
+        let (connection, offer) = self.create_offer().await;
+        self.push(Output::AcceptAnswer { connection, answer: other.accept_offer(offer).await });
         (self.expect_open().await, other.expect_open().await)
     }
 
     /// Opens a WebSocket and returns its ID on this peer and on `server`.
-    pub async fn open_websocket(&mut self, server: &mut Peer) -> (LinkId, LinkId) {
+    pub async fn open_websocket(&mut self, server: &mut Peer) -> (ConnectionId, ConnectionId) {
         let url = server.listen();
-        self.create_link(|link| Output::Connect { link, url });
+        self.create_connection(|connection| Output::Connect { connection, url });
         (self.expect_open().await, server.expect_open().await)
     }
 }

@@ -55,7 +55,7 @@ impl Gateway {
     pub(super) fn update_archives(&mut self, scope: &mut Scope, change: &Change) {
         if matches!(change, Change::ArchivesChanged | Change::Reset) {
             for tab in self.archives.keys().filter_map(|peer| self.tabs.get(peer)) {
-                refuse_retired_archive(scope, tab.link, tab.record.address.id);
+                refuse_retired_archive(scope, tab.connection, tab.record.address.id);
             }
         }
         for archive in self.archives.values_mut().filter(|archive| archive.is_inventory_complete) {
@@ -95,7 +95,7 @@ impl Gateway {
                     let bytes = remaining.split_to(remaining.len().min(MANIFEST_PART_LENGTH));
                     let part =
                         GatewayMessage::ManifestPart { root, bytes, is_last: remaining.is_empty() };
-                    scope.network.send(tab.link, Priority::Bulk, part);
+                    scope.network.send(tab.connection, Priority::Bulk, part);
                 }
             }
         }

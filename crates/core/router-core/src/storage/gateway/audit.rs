@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use blindcast_format::{BlockRange, PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
-    LinkId, Priority, RequestId, Timestamp,
+    ConnectionId, Priority, RequestId, Timestamp,
     mesh::{Exclusion, PlacementOutcome},
     transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
 };
@@ -50,7 +50,7 @@ pub(super) enum Purpose {
 
 pub(super) struct Challenge {
     peer: PeerId,
-    link: LinkId,
+    connection: ConnectionId,
     pack: PackRef,
     blocks: BlockRange,
     purpose: Purpose,
@@ -192,11 +192,11 @@ impl Gateway {
         pack: PackRef,
         purpose: Purpose,
     ) {
-        let Some(link) = self.tabs.get(&peer).map(|tab| tab.link) else { return };
+        let Some(connection) = self.tabs.get(&peer).map(|tab| tab.connection) else { return };
         let start = scope.random.random_range(0..pack.get_all_blocks().end.max(1));
         let (request, blocks) =
             (scope.network.allocate_request(), BlockRange { start, end: start + 1 });
-        self.challenges.insert(request, Challenge { peer, link, pack, blocks, purpose });
+        self.challenges.insert(request, Challenge { peer, connection, pack, blocks, purpose });
         self.request_deadlines.push(scope.now + CHALLENGE_TIMEOUT, request);
         let read = Read {
             request,
@@ -206,7 +206,7 @@ impl Gateway {
             origin: ReadOrigin::Store,
             capability: None,
         };
-        scope.network.send_control(link, TransferMessage::Read(Box::new(read)));
+        scope.network.send_control(connection, TransferMessage::Read(Box::new(read)));
     }
 
     pub(in crate::storage) fn is_challenge_reply(&self, message: &TransferMessage) -> bool {
@@ -217,7 +217,7 @@ impl Gateway {
     pub(in crate::storage) fn handle_challenge_reply(
         &mut self,
         scope: &mut Scope,
-        link: LinkId,
+        connection: ConnectionId,
         message: TransferMessage,
     ) {
         let (TransferMessage::Data { request, .. } | TransferMessage::Refuse { request, .. }) =
@@ -226,7 +226,7 @@ impl Gateway {
             return;
         };
         let Some(challenge) =
-            self.challenges.get(&request).filter(|challenge| challenge.link == link)
+            self.challenges.get(&request).filter(|challenge| challenge.connection == connection)
         else {
             return;
         };
@@ -257,12 +257,13 @@ impl Gateway {
     }
 
     fn conclude_challenge(&mut self, scope: &mut Scope, request: RequestId, verdict: Verdict) {
-        let Some(Challenge { peer, link, pack, purpose, .. }) = self.challenges.remove(&request)
+        let Some(Challenge { peer, connection, pack, purpose, .. }) =
+            self.challenges.remove(&request)
         else {
             return;
         };
         let serial = pack.serial;
-        let tab = self.tabs.get_mut(&peer).filter(|tab| tab.link == link);
+        let tab = self.tabs.get_mut(&peer).filter(|tab| tab.connection == connection);
         let is_new_replica = matches!(purpose, Purpose::NewReplica);
         let is_registered = tab.is_some();
         // A paused or silent tab is already uncounted, and a pack may be deleted during a challenge.

@@ -123,7 +123,8 @@ impl Gateway {
     pub(super) fn check_measurements(&mut self, scope: &mut Scope, peer: PeerId) {
         let Some(tab) = self.tabs.get_mut(&peer) else { return };
         let (now, measurement) = (scope.now, &mut tab.measurement);
-        if let Some(rtt) = scope.network.get_session(tab.link).and_then(|session| session.rtt) {
+        if let Some(rtt) = scope.network.get_session(tab.connection).and_then(|session| session.rtt)
+        {
             let rtt_ms = rtt.as_millis().min(u16::MAX.into()) as u16;
             if rtt_ms.abs_diff(measurement.rtt_ms) > measurement.rtt_ms / 4 {
                 measurement.rtt_ms = rtt_ms;
@@ -185,8 +186,11 @@ impl Gateway {
         }
         burst.received_at[burst.received_count as usize] = scope.now;
         burst.received_count += 1;
-        let rtt =
-            scope.network.get_session(tab.link).and_then(|session| session.rtt).unwrap_or_default();
+        let rtt = scope
+            .network
+            .get_session(tab.connection)
+            .and_then(|session| session.rtt)
+            .unwrap_or_default();
         // The second term limits the effect of an overstated round-trip time.
         let elapsed = scope.now - burst.requested_at;
         let duration = elapsed.saturating_sub(rtt).max(elapsed / 3);
@@ -228,9 +232,10 @@ impl Gateway {
         if let Some(tab) = self.tabs.get_mut(&peer) {
             tab.measurement.burst =
                 Some(Burst { requested_at: scope.now, received_count: 0, ..burst });
-            scope
-                .network
-                .send_control(tab.link, GatewayMessage::MeasureUplink { length: burst.length });
+            scope.network.send_control(
+                tab.connection,
+                GatewayMessage::MeasureUplink { length: burst.length },
+            );
         }
     }
 

@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 use blindcast_catalog::Change;
 use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
-    LinkId, RequestId, Timestamp,
+    ConnectionId, RequestId, Timestamp,
     mesh::{DirectoryUpdate, Exclusion, GatewayLoad, TabRecord, TaskId},
     signal::Source,
     storage::{Connectivity, GatewayMessage, MAX_SLOT_COUNT, ReadError, TabMessage, TabStatus},
@@ -43,7 +43,7 @@ const MAX_QUOTA_BYTES: u64 = 1 << 40;
 type Tabs = FxHashMap<PeerId, LocalTab>;
 
 struct LocalTab {
-    link: LinkId,
+    connection: ConnectionId,
     /// As last published.
     record: TabRecord,
     registered_at: Timestamp,
@@ -167,16 +167,18 @@ impl Gateway {
     pub(super) fn handle_message(
         &mut self,
         scope: &mut Scope,
-        link: LinkId,
+        connection: ConnectionId,
         peer: PeerId,
         message: TabMessage,
     ) {
         if let TabMessage::Register(registration) = message {
-            return self.register_tab(scope, link, peer, *registration);
+            return self.register_tab(scope, connection, peer, *registration);
         }
-        let Some(tab) = self.tabs.get_mut(&peer).filter(|tab| tab.link == link) else { return };
+        let Some(tab) = self.tabs.get_mut(&peer).filter(|tab| tab.connection == connection) else {
+            return;
+        };
         match message {
-            TabMessage::Unregister => self.remove_tab(scope, link, peer, true),
+            TabMessage::Unregister => self.remove_tab(scope, connection, peer, true),
             TabMessage::ArchiveInventory { serials, manifests, is_last } => {
                 self.add_archive_inventory(scope, peer, serials, manifests, is_last);
             }
@@ -273,7 +275,7 @@ impl Gateway {
         let archive = self.archives.get(&peer);
         let record =
             tab.derive_record(archive.is_some_and(|archive| archive.is_inventory_complete));
-        let record = TabRecord { nat: scope.network.get_nat(tab.link), ..record };
+        let record = TabRecord { nat: scope.network.get_nat(tab.connection), ..record };
         if record != tab.record {
             if record.is_direct != tab.record.is_direct {
                 self.pools[usize::from(!tab.record.is_direct)].set(peer, 0);
@@ -288,7 +290,7 @@ impl Gateway {
 
     fn send_to_tab(&self, scope: &mut Scope, peer: PeerId, message: GatewayMessage) {
         if let Some(tab) = self.tabs.get(&peer) {
-            scope.network.send_control(tab.link, message);
+            scope.network.send_control(tab.connection, message);
         }
     }
 

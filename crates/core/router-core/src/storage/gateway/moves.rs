@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindcast_format::PeerId;
-use blindcast_protocol::{LinkId, PeerAddress};
+use blindcast_protocol::{ConnectionId, PeerAddress};
 
 use super::Gateway;
 use crate::storage::Scope;
@@ -14,7 +14,9 @@ const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 impl Gateway {
     /// Returns the counted tabs that have a standby, and no state that another gateway would lack:
     /// no work in progress and no failed challenge.
-    pub(in crate::storage) fn list_idle_tabs(&self) -> impl Iterator<Item = (LinkId, PeerAddress)> {
+    pub(in crate::storage) fn list_idle_tabs(
+        &self,
+    ) -> impl Iterator<Item = (ConnectionId, PeerAddress)> {
         let idle_tabs = self.tabs.iter().filter(|(peer, tab)| {
             tab.accepts_orders()
                 && tab.status.standby.is_some()
@@ -23,7 +25,7 @@ impl Gateway {
                 && !self.reconstructions.is_helper(**peer)
                 && !self.measured_tabs.contains(peer)
         });
-        idle_tabs.map(|(_, tab)| (tab.link, tab.record.address))
+        idle_tabs.map(|(_, tab)| (tab.connection, tab.record.address))
     }
 
     /// Gives the tab no order, and takes the end of its session for a move, until the move times out.

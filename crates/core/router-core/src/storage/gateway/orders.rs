@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
-    LinkId, Priority, RequestId, RouterId, Timestamp,
+    ConnectionId, Priority, RequestId, RouterId, Timestamp,
     capability::RENEWAL_INTERVAL,
     mesh::{Destination, DirectoryUpdate, Placement, PlacementOutcome, RouterRequest, TaskId},
     storage::{CopyFailure, CopyOrder, CopySources, GatewayMessage},
@@ -70,7 +70,7 @@ impl Order {
                 .all(|holder| scope.directory.transfers.is_sending_expedited(holder.get_id()))
     }
 
-    fn send_to_tab(&self, scope: &mut Scope, link: LinkId, peer: PeerId) {
+    fn send_to_tab(&self, scope: &mut Scope, connection: ConnectionId, peer: PeerId) {
         let Some((_, placement)) = self.placement.as_ref().filter(|_| !self.is_written) else {
             return;
         };
@@ -79,7 +79,7 @@ impl Order {
             scope.network.issue_copy_capability(scope.now, peer, priority, [self.pack.serial]);
         let order =
             CopyOrder { pack: self.pack, sources: placement.sources.clone(), priority, capability };
-        scope.network.send_control(link, GatewayMessage::Copy(Box::new(order)));
+        scope.network.send_control(connection, GatewayMessage::Copy(Box::new(order)));
     }
 }
 
@@ -117,7 +117,7 @@ impl Gateway {
             is_relayed: !tab.record.is_direct,
             ..order
         };
-        order.send_to_tab(scope, tab.link, peer);
+        order.send_to_tab(scope, tab.connection, peer);
         tab.orders.push(order);
         self.refresh_tab(scope, peer);
     }
@@ -145,7 +145,7 @@ impl Gateway {
             send_outcome(scope, previous_coordinator, &previous, PlacementOutcome::Busy);
         }
         if (previous.sources, previous.is_urgent) != (placement.sources, placement.is_urgent) {
-            order.send_to_tab(scope, tab.link, tab.record.address.id);
+            order.send_to_tab(scope, tab.connection, tab.record.address.id);
         }
     }
 
@@ -203,7 +203,7 @@ impl Gateway {
                 order.lease.extend_step(now);
             }
             if order.lease.try_renew(now) {
-                order.send_to_tab(scope, tab.link, peer);
+                order.send_to_tab(scope, tab.connection, peer);
             } else {
                 expired.push(order.pack.serial);
             }
@@ -226,7 +226,7 @@ impl Gateway {
                 if tab.orders.len() > 2 * usize::from(super::MAX_SLOT_COUNT) {
                     return scope
                         .network
-                        .refuse_link(tab.link, "too many packs that were not ordered");
+                        .refuse_connection(tab.connection, "too many packs that were not ordered");
                 }
                 tab.orders.push(Order::new(scope.now, pack, 0));
             }

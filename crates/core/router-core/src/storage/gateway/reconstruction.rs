@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use blindcast_format::{BlockRange, PackRef, PackSerial, PeerId, Stripe};
 use blindcast_protocol::{
-    LinkId, Priority, RequestId, Timestamp,
+    ConnectionId, Priority, RequestId, Timestamp,
     capability::RENEWAL_INTERVAL,
     mesh::{Offer, RouterRequest, TabRecord},
     nat::NatBehavior,
@@ -41,7 +41,7 @@ const PART_LIFETIME: Duration = Duration::from_secs(600);
 struct Share {
     blocks: BlockRange,
     helper: PeerId,
-    link: LinkId,
+    connection: ConnectionId,
     request: RequestId,
     lease: Lease,
     status: DecodingStatus,
@@ -210,14 +210,14 @@ impl Reconstruction {
         &self,
         scope: &mut Scope,
         blocks: BlockRange,
-        (helper, link): (PeerId, LinkId),
+        (helper, connection): (PeerId, ConnectionId),
     ) -> Share {
         let row_count = self.stripe.list_packs().count() as u64;
         let row_bytes = blocks.to_byte_range(self.stripe.get_shard_length()).len() as u64;
         let lease = Lease::new(scope.now, row_count * row_bytes, row_count);
         let (request, status) =
             (scope.network.allocate_request(), DecodingStatus::Reading { byte_count: 0 });
-        let share = Share { blocks, helper, link, request, lease, status };
+        let share = Share { blocks, helper, connection, request, lease, status };
         self.send_order(scope, &share);
         share
     }
@@ -254,7 +254,7 @@ impl Reconstruction {
                 rows,
             ),
         };
-        scope.network.send_control(share.link, GatewayMessage::Decode(Box::new(order)));
+        scope.network.send_control(share.connection, GatewayMessage::Decode(Box::new(order)));
     }
 
     /// Repeats the orders that are due or name a departed source, and replaces failed helpers. Returns false if it cannot.
@@ -275,14 +275,14 @@ impl Reconstruction {
             let is_expired = is_due && !share.lease.try_renew(scope.now);
             let is_present = tabs
                 .get(&share.helper)
-                .is_some_and(|tab| tab.link == share.link && tab.record.is_counted());
+                .is_some_and(|tab| tab.connection == share.connection && tab.record.is_counted());
             let is_failed = match share.status {
                 DecodingStatus::Reading { .. } => is_expired,
                 DecodingStatus::Finished(_) => false,
                 DecodingStatus::Failed => true,
             };
             if is_failed || !is_present {
-                scope.network.send_control(share.link, GatewayMessage::CancelDecoding);
+                scope.network.send_control(share.connection, GatewayMessage::CancelDecoding);
                 let busy =
                     others.list_helpers().chain(self.shares.iter().map(|share| share.helper));
                 let successor = rank_helpers(scope, tabs, busy.collect()).first().copied();
@@ -325,13 +325,17 @@ impl Reconstruction {
 
     fn release_helpers(&self, scope: &mut Scope) {
         self.shares.iter().for_each(|share| {
-            scope.network.send_control(share.link, GatewayMessage::CancelDecoding)
+            scope.network.send_control(share.connection, GatewayMessage::CancelDecoding)
         });
     }
 }
 
 /// Returns the tabs other than `busy` that could decode, those with the most idle downlink first.
-fn rank_helpers(scope: &mut Scope, tabs: &Tabs, busy: FxHashSet<PeerId>) -> Vec<(PeerId, LinkId)> {
+fn rank_helpers(
+    scope: &mut Scope,
+    tabs: &Tabs,
+    busy: FxHashSet<PeerId>,
+) -> Vec<(PeerId, ConnectionId)> {
     let has_direct_tab = scope.list_loads().any(|load| load.direct.quota_bytes > 0);
     let mut candidates: Vec<_> = (tabs.iter())
         .filter(|(peer, tab)| {
@@ -349,5 +353,5 @@ fn rank_helpers(scope: &mut Scope, tabs: &Tabs, busy: FxHashSet<PeerId>) -> Vec<
             rate * scope.random.random_range(64..128),
         ))
     });
-    candidates.into_iter().map(|(peer, tab)| (*peer, tab.link)).collect()
+    candidates.into_iter().map(|(peer, tab)| (*peer, tab.connection)).collect()
 }

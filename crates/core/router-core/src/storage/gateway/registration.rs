@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use blindcast_catalog::PackStatus;
 use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
-    LinkId, PeerAddress,
+    ConnectionId, PeerAddress,
     mesh::{DirectoryUpdate, Exclusion, PlacementOutcome, TabRecord},
     session::Role,
     storage::{Connectivity, GatewayMessage, MAX_INVENTORY_LENGTH, Registration},
@@ -42,7 +42,7 @@ impl Gateway {
     pub(super) fn register_tab(
         &mut self,
         scope: &mut Scope,
-        link: LinkId,
+        connection: ConnectionId,
         peer: PeerId,
         registration: Registration,
     ) {
@@ -54,31 +54,34 @@ impl Gateway {
             is_store_redundant,
             inventory,
         } = registration;
-        let Some(session) = scope.network.get_session(link) else { return };
+        let Some(session) = scope.network.get_session(connection) else { return };
         let domain =
             derive_domain(Some(session.remote_ip).filter(|_| self.has_client_addresses), peer);
         if session.role != Role::Tab || inventory.len() > MAX_INVENTORY_LENGTH {
             let reason = format!(
                 "a registration needs a tab session and at most {MAX_INVENTORY_LENGTH} packs"
             );
-            return scope.network.refuse_link(link, &reason);
+            return scope.network.refuse_connection(connection, &reason);
         }
         if archive_token.is_some_and(|token| self.archive_token != token) {
-            return scope
-                .network
-                .refuse_link(link, "the archive token does not belong to this cluster");
+            return scope.network.refuse_connection(
+                connection,
+                "the archive token does not belong to this cluster",
+            );
         }
-        if archive_token.is_some() && refuse_retired_archive(scope, link, peer) {
+        if archive_token.is_some() && refuse_retired_archive(scope, connection, peer) {
             return;
         }
         let previous = scope.directory.get_tab(peer).map(|tab| tab.record);
         if let Some(previous) = previous.filter(|previous| previous.counter >= counter) {
             let counter = previous.counter;
-            return scope.network.send_control(link, GatewayMessage::StaleRegistration { counter });
+            return scope
+                .network
+                .send_control(connection, GatewayMessage::StaleRegistration { counter });
         }
         self.release_tab(scope, peer);
 
-        let (serials, unknown_serials) = classify_inventory(scope, link, inventory);
+        let (serials, unknown_serials) = classify_inventory(scope, connection, inventory);
         let is_new_claim = |serial: &&PackSerial| !scope.directory.is_holder(peer, **serial);
         let new_claims: Vec<_> = serials.iter().filter(is_new_claim).copied().collect();
         let is_archive = archive_token.is_some();
@@ -106,7 +109,7 @@ impl Gateway {
             is_trusted,
         };
         let mut tab = LocalTab {
-            link,
+            connection,
             record,
             registered_at: scope.now,
             status,
@@ -132,7 +135,7 @@ impl Gateway {
         let retained_serials: Vec<_> = serials.iter().filter(is_retained).copied().collect();
         scope.directory.changed_packs.extend(retained_serials);
         scope.publish_update(DirectoryUpdate::Register { record: Box::new(tab.record), serials });
-        scope.network.set_monitored(scope.now, link, true);
+        scope.network.set_monitored(scope.now, connection, true);
         self.tabs.insert(peer, tab);
         if is_archive {
             self.archives.insert(peer, Archive::default());
@@ -145,15 +148,15 @@ impl Gateway {
         self.refresh_tab(scope, peer);
     }
 
-    /// Handles the end of a tab's registration on `link`.
+    /// Handles the end of a tab's registration on `connection`.
     pub(in crate::storage) fn remove_tab(
         &mut self,
         scope: &mut Scope,
-        link: LinkId,
+        connection: ConnectionId,
         peer: PeerId,
         is_moving: bool,
     ) {
-        if let Some(tab) = self.tabs.get(&peer).filter(|tab| tab.link == link) {
+        if let Some(tab) = self.tabs.get(&peer).filter(|tab| tab.connection == connection) {
             let is_moving = is_moving || scope.now < tab.move_deadline;
             self.release_tab(scope, peer);
             scope.statistics.departure_count += u64::from(!is_moving);
@@ -204,7 +207,8 @@ impl Gateway {
         };
         let is_within_limit =
             entry.packs.contains(&serial) || entry.excluded_packs.len() < MAX_INVENTORY_LENGTH;
-        let (live_serials, unknown_serials) = classify_inventory(scope, tab.link, vec![serial]);
+        let (live_serials, unknown_serials) =
+            classify_inventory(scope, tab.connection, vec![serial]);
         if is_within_limit && !(live_serials.is_empty() && unknown_serials.is_empty()) {
             scope.publish_update(DirectoryUpdate::Exclude { tab: peer, serial, reason });
         }
@@ -220,13 +224,15 @@ impl Gateway {
     pub(in crate::storage) fn set_silent(
         &mut self,
         scope: &mut Scope,
-        link: LinkId,
+        connection: ConnectionId,
         is_silent: bool,
     ) {
-        let Some(peer) = scope.network.get_session(link).map(|session| session.peer) else {
+        let Some(peer) = scope.network.get_session(connection).map(|session| session.peer) else {
             return;
         };
-        let Some(tab) = self.tabs.get_mut(&peer).filter(|tab| tab.link == link) else { return };
+        let Some(tab) = self.tabs.get_mut(&peer).filter(|tab| tab.connection == connection) else {
+            return;
+        };
         tab.is_silent = is_silent;
         scope.statistics.silent_count += u64::from(is_silent);
         scope.statistics.false_silent_count += u64::from(!is_silent);
@@ -257,7 +263,7 @@ impl Gateway {
     /// Publishes those of `serials` that are live, and has the tab delete those that were removed.
     pub(super) fn add_claims(&mut self, scope: &mut Scope, peer: PeerId, serials: Vec<PackSerial>) {
         let Some(tab) = self.tabs.get_mut(&peer) else { return };
-        let (live_serials, unknown_serials) = classify_inventory(scope, tab.link, serials);
+        let (live_serials, unknown_serials) = classify_inventory(scope, tab.connection, serials);
         tab.unknown_serials.extend(unknown_serials);
         tab.unknown_serials.truncate(MAX_INVENTORY_LENGTH);
         for &serial in &live_serials {
@@ -295,24 +301,28 @@ impl Gateway {
         self.pools[usize::from(!tab.record.is_direct)].set(peer, 0);
         self.archives.remove(&peer);
         self.measured_tabs.retain(|measured| *measured != peer);
-        scope.network.set_monitored(scope.now, tab.link, false);
+        scope.network.set_monitored(scope.now, tab.connection, false);
     }
 }
 
-/// Ends the session on `link`, and returns true, if the operator has retired the archive `peer`.
-pub(super) fn refuse_retired_archive(scope: &mut Scope, link: LinkId, peer: PeerId) -> bool {
+/// Ends the session on `connection`, and returns true, if the operator has retired the archive `peer`.
+pub(super) fn refuse_retired_archive(
+    scope: &mut Scope,
+    connection: ConnectionId,
+    peer: PeerId,
+) -> bool {
     let mut archives = scope.catalog.list_archives().into_iter();
     let is_retired = archives.any(|(key, archive)| archive.is_retired && key.to_peer_id() == peer);
     if is_retired {
-        scope.network.refuse_link(link, "the operator has retired this archive");
+        scope.network.refuse_connection(connection, "the operator has retired this archive");
     }
     is_retired
 }
 
-/// Returns the live or retained packs and the unknown ones, and has the tab on `link` delete the removed ones.
+/// Returns the live or retained packs and the unknown ones, and has the tab on `connection` delete the removed ones.
 fn classify_inventory(
     scope: &mut Scope,
-    link: LinkId,
+    connection: ConnectionId,
     mut serials: Vec<PackSerial>,
 ) -> (Vec<PackSerial>, Vec<PackSerial>) {
     let mut unknown_serials = Vec::new();
@@ -325,7 +335,7 @@ fn classify_inventory(
             PackStatus::Unknown => unknown_serials.push(serial),
             PackStatus::Removed => {
                 scope.statistics.collected_replica_count += 1;
-                scope.network.send_control(link, GatewayMessage::Discard { serial });
+                scope.network.send_control(connection, GatewayMessage::Discard { serial });
             }
         }
         false
