@@ -77,6 +77,9 @@ pub fn merge_film(
 ) -> anyhow::Result<Metadata> {
     let is_packaged = |name: &str| film.find_track(name).is_some();
     let has_same_timeline = latest.as_ref().is_some_and(|latest| latest.timeline == film.timeline);
+    // The same cut can share chunks with the latest revision, which needs the same stored form.
+    let base = latest.as_ref().filter(|_| has_same_timeline);
+    let packaging_version = base.unwrap_or(film).packaging_version;
     let mut tracks = latest.map(|latest| latest.tracks).unwrap_or_default();
     tracks.retain(|track| !track.is_video() || is_packaged(&track.name));
     let tracks = merge_tracks(tracks, &film.tracks, removed_names)?;
@@ -87,5 +90,5 @@ pub fn merge_film(
             track.name
         );
     }
-    Ok(Metadata { tracks, ..film.clone() })
+    Ok(Metadata { tracks, packaging_version, ..film.clone() })
 }

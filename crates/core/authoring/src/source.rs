@@ -1,10 +1,13 @@
 //! Raw files and packaged tracks as sources for the uploader.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use anyhow::ensure;
 use blindcast_client_core::owner::{Source, SourceSegment, SourceTrack};
 use blindcast_format::{SegmentIndex, TrackIndex};
+use blindcast_keys::CIPHERTEXT_OVERHEAD;
+pub use blindcast_packaging::SegmentedTrack;
+use blindcast_packaging::layout::{MIN_PACKAGING_VERSION, SeekIndex, reorder_segment};
 use blindcast_title::Metadata;
 
 use crate::identity::HashedInput;
@@ -12,11 +15,16 @@ use crate::identity::HashedInput;
 /// Segments per key range of a raw file. A change of length re-encrypts only the last range.
 const RAW_RANGE_LENGTH: usize = 256;
 
+/// Bytes of seek indexes in one revision header, which is half of that header's limit.
+const MAX_TOTAL_INDEX_LENGTH: usize = 512 << 10;
+
 /// Segmented tracks, which are numbered as in their own metadata.
 pub trait PackagedTracks: Send + Sync + 'static {
     fn get_metadata(&self) -> &Metadata;
-    fn get_initialization(&self, track: TrackIndex) -> Vec<u8>;
+    /// Returns `None` for subtitles.
+    fn get_table(&self, track: TrackIndex) -> Option<&SegmentedTrack>;
     fn get_segment_length(&self, track: TrackIndex, segment: SegmentIndex) -> usize;
+    /// Returns a CMAF fragment or a WebVTT document.
     fn read_segment(&self, track: TrackIndex, segment: SegmentIndex) -> io::Result<Vec<u8>>;
 }
 
@@ -58,13 +66,17 @@ pub fn create_source(
         "the film lasts {duration_ms} ms: expected at most {}",
         u32::MAX
     );
+    let reordered = film.as_ref().filter(|_| metadata.packaging_version >= MIN_PACKAGING_VERSION);
+    let seek_indexes = reordered.map(create_seek_indexes).unwrap_or_default();
     let (tracks, film_indices): (Vec<_>, Vec<_>) = (metadata.tracks.iter())
         .map(|track| {
             match film
                 .as_ref()
                 .and_then(|film| Some((film, film.get_metadata().find_track(&track.name)?)))
             {
-                Some((film, index)) => (describe_track(film, index), Some(index)),
+                Some((film, index)) => {
+                    (describe_track(film, index, seek_indexes.get(&index)), Some(index))
+                }
                 None => (SourceTrack::inherit(track.name.clone()), None),
             }
         })
@@ -78,12 +90,36 @@ pub fn create_source(
         let packaged = film.as_ref().zip(film_indices[usize::from(track.0)]);
         let (film, track) =
             packaged.ok_or_else(|| io::Error::other("an inherited track has no plaintext"))?;
-        film.read_segment(track, segment).map(|bytes| buffer.copy_from_slice(&bytes))
+        let mut bytes = film.read_segment(track, segment)?;
+        if let Some((table, index)) = film.get_table(track).zip(seek_indexes.get(&track))
+            && index.is_reordered(segment)
+        {
+            bytes = reorder_segment(table.get_header(), &bytes).map_err(io::Error::other)?;
+        }
+        buffer.copy_from_slice(&bytes);
+        Ok(())
     };
     Ok(Source { metadata, cut, tracks, reader: Arc::new(read_segment) })
 }
 
-fn describe_track(film: &impl PackagedTracks, track_index: TrackIndex) -> SourceTrack {
+fn create_seek_indexes(film: &impl PackagedTracks) -> BTreeMap<TrackIndex, SeekIndex> {
+    let (metadata, mut total_length) = (film.get_metadata(), 0);
+    let indexes = metadata.iter_tracks().filter_map(|(track, _)| {
+        Some((track, SeekIndex::create(film.get_table(track)?, metadata, CIPHERTEXT_OVERHEAD)?))
+    });
+    let is_within_limit = |(_, index): &(_, SeekIndex)| {
+        total_length += index.encode().len();
+        total_length <= MAX_TOTAL_INDEX_LENGTH
+    };
+    indexes.take_while(is_within_limit).collect()
+}
+
+fn describe_track(
+    film: &impl PackagedTracks,
+    track_index: TrackIndex,
+    seek_index: Option<&SeekIndex>,
+) -> SourceTrack {
+    let cmaf_header = film.get_table(track_index).map(SegmentedTrack::create_initialization);
     let metadata = film.get_metadata();
     let track = &metadata.tracks[usize::from(track_index.0)];
     let ranges =
@@ -98,7 +134,9 @@ fn describe_track(film: &impl PackagedTracks, track_index: TrackIndex) -> Source
     };
     SourceTrack {
         name: track.name.clone(),
-        initialization: film.get_initialization(track_index),
+        initialization: [cmaf_header, seek_index.map(SeekIndex::encode)]
+            .map(Option::unwrap_or_default)
+            .concat(),
         range_lengths: ranges.clone().map(|range| range.len() as u32).collect(),
         segments: ranges.flatten().map(SegmentIndex).map(describe_segment).collect(),
     }

@@ -4,10 +4,13 @@
 //! the plaintext encrypted with the tag as the nonce. Reusing a key reveals only whether two
 //! plaintexts are equal, which deduplication requires.
 
+use std::ops::Range;
+
 use chacha20::{
     XChaCha20,
-    cipher::{KeyIvInit, StreamCipher},
+    cipher::{KeyIvInit, StreamCipher, StreamCipherSeek},
 };
+use rangemap::RangeSet;
 
 use crate::secret::Secret;
 
@@ -81,17 +84,17 @@ pub struct KnownPlaintext {
     pub bytes: [u8; 16],
 }
 
-/// Decrypts a ciphertext as its parts arrive.
+/// Decrypts a ciphertext as its parts arrive, in any order.
 ///
-/// The tag covers the whole plaintext, so it cannot protect a prefix. The caller therefore proves
+/// The tag covers the whole plaintext, so it cannot protect a part. The caller therefore proves
 /// each part against the Merkle root, and known plaintext tests the key before any byte is released.
 pub struct PrefixDecryptor {
     key: Secret,
     associated_data: Vec<u8>,
     known: KnownPlaintext,
-    ciphertext_length: usize,
-    /// The version and the tag, then plaintext.
+    /// The version and the tag, then plaintext. Parts stay ciphertext until the tag has arrived.
     buffer: Vec<u8>,
+    received: RangeSet<usize>,
     keystream: Option<XChaCha20>,
     is_released: bool,
 }
@@ -103,31 +106,42 @@ impl PrefixDecryptor {
         ciphertext_length: usize,
         known: KnownPlaintext,
     ) -> Self {
-        let buffer = Vec::with_capacity(ciphertext_length);
-        Self {
-            key,
-            associated_data,
-            known,
-            ciphertext_length,
-            buffer,
-            keystream: None,
-            is_released: false,
-        }
+        let (buffer, received) = (vec![0; ciphertext_length], RangeSet::new());
+        Self { key, associated_data, known, buffer, received, keystream: None, is_released: false }
     }
 
-    /// Decrypts the next `part` of the ciphertext. The last part is checked against the tag.
+    /// Decrypts the `part` that follows the received prefix of the ciphertext.
     pub fn push_part(&mut self, part: &[u8]) -> Result<(), DecryptError> {
+        self.push_part_at(self.get_prefix().len(), part)
+    }
+
+    /// Decrypts the bytes of `part` that are new. A part that completes the ciphertext is checked
+    /// against the tag.
+    pub fn push_part_at(&mut self, offset: usize, part: &[u8]) -> Result<(), DecryptError> {
         self.is_released = false;
-        let start = self.buffer.len().max(CIPHERTEXT_OVERHEAD);
-        self.buffer.extend_from_slice(part);
-        let is_complete = self.buffer.len() >= self.ciphertext_length;
-        if self.buffer.len() < CIPHERTEXT_OVERHEAD && !is_complete {
+        let end = offset.checked_add(part.len()).filter(|end| *end <= self.buffer.len());
+        let range = offset..end.ok_or(DecryptError::Malformed)?;
+        let mut encrypted: Vec<_> = self.received.gaps(&range).collect();
+        for gap in &encrypted {
+            self.buffer[gap.clone()].copy_from_slice(&part[gap.start - offset..gap.end - offset]);
+            self.received.insert(gap.clone());
+        }
+        let is_complete = self.get_prefix().len() == self.buffer.len();
+        if self.get_prefix().len() < CIPHERTEXT_OVERHEAD && !is_complete {
             return Ok(());
         }
-        let tag = *split_tag(&self.buffer)?.0;
-        let keystream = self.keystream.get_or_insert_with(|| create_keystream(&self.key, &tag));
-        keystream.apply_keystream(&mut self.buffer[start..]);
-        let plaintext = &self.buffer[CIPHERTEXT_OVERHEAD..];
+        let tag = *split_tag(self.get_prefix())?.0;
+        let keystream = self.keystream.get_or_insert_with(|| {
+            encrypted = self.received.iter().cloned().collect();
+            create_keystream(&self.key, &tag)
+        });
+        for range in encrypted {
+            let [start, end] =
+                [range.start, range.end].map(|end| end.saturating_sub(CIPHERTEXT_OVERHEAD));
+            keystream.seek(start);
+            keystream.apply_keystream(&mut self.buffer[CIPHERTEXT_OVERHEAD..][start..end]);
+        }
+        let plaintext = &self.get_prefix()[CIPHERTEXT_OVERHEAD..];
         let KnownPlaintext { offset, bytes } = &self.known;
         match plaintext.get(*offset..offset + bytes.len()) {
             Some(actual) => check_match(bytes, actual)?,
@@ -141,13 +155,25 @@ impl PrefixDecryptor {
         Ok(())
     }
 
-    /// Returns the bytes of ciphertext that were pushed.
-    pub fn get_received_length(&self) -> usize {
-        self.buffer.len()
+    fn get_prefix(&self) -> &[u8] {
+        &self.buffer[..self.received.get(&0).map_or(0, |range| range.end)]
     }
 
-    /// Returns the plaintext so far. It is empty until the key is tested, and after an error.
+    /// Returns the bytes of ciphertext that were pushed, without repetitions.
+    pub fn get_received_length(&self) -> usize {
+        self.received.iter().map(Range::len).sum()
+    }
+
+    /// Returns the plaintext up to the first gap. It is empty until the key is tested, and after an error.
     pub fn get_plaintext(&self) -> &[u8] {
-        if self.is_released { &self.buffer[CIPHERTEXT_OVERHEAD..] } else { &[] }
+        if self.is_released { &self.get_prefix()[CIPHERTEXT_OVERHEAD..] } else { &[] }
+    }
+
+    /// Returns a `range` of the plaintext, if the key is tested and all of the range has arrived.
+    pub fn get_range(&self, range: Range<usize>) -> Option<&[u8]> {
+        let [start, end] =
+            [range.start, range.end].map(|end| end.saturating_add(CIPHERTEXT_OVERHEAD));
+        let bytes = self.buffer.get(start..end).filter(|_| self.is_released)?;
+        self.received.gaps(&(start..end)).next().is_none().then_some(bytes)
     }
 }

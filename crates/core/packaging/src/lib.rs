@@ -8,6 +8,7 @@ mod edit_list;
 mod error;
 pub mod ladder;
 pub mod language;
+pub mod layout;
 pub mod mp4;
 mod mux;
 pub mod plan;
@@ -23,8 +24,8 @@ pub use mux::{MuxTrack, Muxer, mux_clip, shift_media_segment};
 pub use subtitles::{join_subtitle_segments, shift_subtitle_segment};
 pub use track::SegmentedTrack;
 
-/// Version of the stored form of segments. It is under every Merkle root, so after a change no
-/// upload can heal an earlier revision.
+/// Version of the stored form of a new title's segments. A title keeps its version until its keys
+/// change, so that an upload can reproduce its chunks to heal or reuse them.
 pub const PACKAGING_VERSION: u32 = 1;
 
 /// Bytes. Three holders with slow uplinks deliver this much well within the seek deadline.

@@ -15,6 +15,7 @@ pub struct SegmentedTrack {
     samples: Vec<Sample>,
     /// Index of each segment's first sample, then the sample count.
     boundaries: Vec<usize>,
+    disposable_flags: Vec<bool>,
 }
 
 impl SegmentedTrack {
@@ -58,7 +59,16 @@ impl SegmentedTrack {
         if let Some(segment) = boundaries.windows(2).position(|pair| pair[0] >= pair[1]) {
             return Err(malformed(format!("segment {segment} has no samples")));
         }
-        Ok(Self { header, samples, boundaries })
+        Ok(Self { header, samples, boundaries, disposable_flags: Vec::new() })
+    }
+
+    /// Records `TrackHeader::is_disposable` of each video sample, for the stored layout.
+    pub fn set_disposable_flags(&mut self, flags: Vec<bool>) {
+        self.disposable_flags = flags;
+    }
+
+    pub(crate) fn get_disposable_flags(&self) -> &[bool] {
+        &self.disposable_flags
     }
 
     pub fn get_header(&self) -> &TrackHeader {

@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use blindcast_authoring::source::{self, PackagedTracks};
+use blindcast_authoring::source::{self, PackagedTracks, SegmentedTrack};
 use blindcast_client_core::owner::Source;
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_media::PackagedFilm;
@@ -33,8 +33,8 @@ impl PackagedTracks for FilmTracks {
         &self.0.metadata
     }
 
-    fn get_initialization(&self, track: TrackIndex) -> Vec<u8> {
-        self.0.get_initialization(track)
+    fn get_table(&self, track: TrackIndex) -> Option<&SegmentedTrack> {
+        self.0.get_table(track)
     }
 
     fn get_segment_length(&self, track: TrackIndex, segment: SegmentIndex) -> usize {

@@ -201,9 +201,10 @@ impl Upload {
             .inspect_err(|_| work.clone().remove())?;
         film.notes.iter().for_each(|note| self.display.print_note(note));
 
-        create_source(
-            &merge_film(latest, &film.metadata, &self.options.removals.names)?,
-            Some(film),
-        )
+        let mut metadata = merge_film(latest, &film.metadata, &self.options.removals.names)?;
+        if self.options.rotate_keys {
+            metadata.packaging_version = film.metadata.packaging_version;
+        }
+        create_source(&metadata, Some(film))
     }
 }

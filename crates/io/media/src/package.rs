@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io, path::Path};
 
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_packaging::{
-    PACKAGING_VERSION,
+    PACKAGING_VERSION, SegmentedTrack,
     ladder::{EncodingTarget, Ladder},
     language::describe_track,
     number_duplicate_labels,
@@ -299,14 +299,19 @@ impl PackagedFilm {
         Ok(())
     }
 
-    /// Returns the CMAF header of `track`, which is empty for subtitles.
+    /// Returns the sample table of a video or audio track.
     ///
     /// Like the other accessors, it panics on an index that `metadata` does not describe.
-    pub fn get_initialization(&self, track: TrackIndex) -> Vec<u8> {
+    pub fn get_table(&self, track: TrackIndex) -> Option<&SegmentedTrack> {
         match &self.tracks[usize::from(track.0)] {
-            TrackContent::Samples(samples) => samples.table.create_initialization(),
-            TrackContent::Subtitles(_) => Vec::new(),
+            TrackContent::Samples(samples) => Some(&samples.table),
+            TrackContent::Subtitles(_) => None,
         }
+    }
+
+    /// Returns the CMAF header of `track`, which is empty for subtitles.
+    pub fn get_initialization(&self, track: TrackIndex) -> Vec<u8> {
+        self.get_table(track).map_or(Vec::new(), SegmentedTrack::create_initialization)
     }
 
     pub fn get_segment_length(&self, track: TrackIndex, segment: SegmentIndex) -> usize {

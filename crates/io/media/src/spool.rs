@@ -39,6 +39,8 @@ pub(crate) struct TrackPart {
     pub(crate) samples: Vec<Sample>,
     /// Position of each sample's data in `file`.
     offsets: Vec<u64>,
+    /// Empty unless the track is H.264.
+    disposable_flags: Vec<bool>,
     file: DataFile,
 }
 
@@ -53,7 +55,7 @@ impl TrackPart {
         let path = directory.join(output_index.to_string());
         let mut reader = BufReader::new(File::open(&path)?);
         let (mut header, mut samples, mut offsets) = (None, Vec::new(), Vec::new());
-        let mut buffer = Vec::new();
+        let (mut buffer, mut disposable_flags) = (Vec::new(), Vec::new());
         while let Some(name) = read_box(&mut reader, &mut buffer)? {
             match (&name, &header) {
                 (b"moof", _) => continue,
@@ -61,9 +63,12 @@ impl TrackPart {
                     header = Some(TrackHeader { media_time: 0, ..parse_initialization(&buffer)? });
                 }
                 (b"mdat", Some(header)) => {
-                    let (fragment_samples, data) = parse_fragment(header, &buffer)?;
+                    let (fragment_samples, mut data) = parse_fragment(header, &buffer)?;
                     let mut offset = reader.stream_position()? - data.len() as u64;
                     for sample in fragment_samples {
+                        let frame =
+                            data.split_off(..sample.length as usize).filter(|_| header.is_h264());
+                        disposable_flags.extend(frame.map(|frame| header.is_disposable(frame)));
                         offsets.push(offset);
                         offset += u64::from(sample.length);
                         samples.push(sample);
@@ -78,7 +83,7 @@ impl TrackPart {
             header.zip(earliest).ok_or_else(|| MediaError::Mismatch("it has no frames".into()))?;
         let shift = header.to_ticks(first_time) - earliest;
         samples.iter_mut().for_each(|sample| sample.decode_time += shift);
-        Ok(Self { header, samples, offsets, file: DataFile::Named(path) })
+        Ok(Self { header, samples, offsets, disposable_flags, file: DataFile::Named(path) })
     }
 
     /// Opens the file, so that the part outlives its directory.
@@ -115,16 +120,19 @@ impl SpooledTrack {
     pub(crate) fn join_parts(parts: Vec<TrackPart>, plan: &Plan) -> Result<Self, PackagingError> {
         let header = parts[0].header.clone();
         let (mut samples, mut locations, mut files) = (Vec::new(), Vec::new(), Vec::new());
+        let mut disposable_flags = Vec::new();
         for part in parts {
             if part.header != header {
                 let cause = "the decoder configuration differs between the parts of a track";
                 return Err(PackagingError::MalformedMp4(cause.into()));
             }
             samples.extend(part.samples);
+            disposable_flags.extend(part.disposable_flags);
             locations.extend(part.offsets.iter().map(|offset| (files.len(), *offset)));
             files.push(part.file);
         }
-        let table = SegmentedTrack::cut_segments(header, samples, plan.get_segment_starts())?;
+        let mut table = SegmentedTrack::cut_segments(header, samples, plan.get_segment_starts())?;
+        table.set_disposable_flags(disposable_flags);
         Ok(Self { table, locations, files })
     }
 

@@ -20,7 +20,7 @@ use blindcast_client_core::reader::ReadMode;
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_media::{add_mpegts_timestamp_map, convert_to_mpegts};
 use blindcast_packaging::{
-    EditListConverter, TrackHeader, shift_media_segment, shift_subtitle_segment,
+    EditListConverter, TrackHeader, layout::SeekIndex, shift_media_segment, shift_subtitle_segment,
 };
 use blindcast_title::{ExcerptSegment, OpenTitle, Playlists, Resource, SegmentFormat, TrackKind};
 use serde::Serialize;
@@ -214,7 +214,9 @@ impl Server {
             Resource::MediaPlaylist(track) => {
                 playlists.create_media_playlist(track).map(Into::into)
             }
-            Resource::Initialization(track) => title.decrypt_initialization(track).ok(),
+            Resource::Initialization(track) => {
+                title.decrypt_initialization(track).ok().map(SeekIndex::remove_box)
+            }
             Resource::Segment(track, index, _) | Resource::SubtitleSegment(track, index) => {
                 let position = self.tracks.get(&track).and_then(|served| {
                     served.segments.binary_search_by_key(&index, |segment| segment.index).ok()

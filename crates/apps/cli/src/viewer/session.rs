@@ -16,13 +16,14 @@ use blindcast_format::{SigningKey, TrackIndex, VerifiedChunk};
 use blindcast_keys::Link;
 use blindcast_native::{Driver, DriverConfig, Handle, get_time, parse_router_url};
 use blindcast_packaging::{
-    TrackHeader, join_subtitle_segments, parse_initialization, shift_subtitle_segment,
+    TrackHeader, join_subtitle_segments, layout::restore_segment, parse_initialization,
+    shift_subtitle_segment,
 };
 use blindcast_protocol::{
     locate::{Denial, MAX_LOCATE_CHUNK_COUNT},
     session::Role,
 };
-use blindcast_title::OpenTitle;
+use blindcast_title::{OpenTitle, Track};
 use tokio::sync::oneshot;
 
 /// How long a download repeats a read that fails for a reason that may pass.
@@ -152,7 +153,7 @@ impl Session {
         })?;
         let title = self.title.clone();
         let decrypt_chunks = move || -> Result<Vec<_>, _> {
-            chunks.into_iter().map(|chunk| title.decrypt_chunk(&chunk)).collect()
+            chunks.into_iter().map(|chunk| decode_chunk(&title, &chunk)).collect()
         };
         Ok((tokio::task::spawn_blocking(decrypt_chunks).await??, report))
     }
@@ -207,6 +208,15 @@ impl Session {
         let root = self.title.get_header().get_root();
         self.handle.call(|reader, now| reader.prepare(now, root, &[position]));
     }
+}
+
+/// Returns a CMAF fragment, a WebVTT document or a part of a raw file.
+fn decode_chunk(title: &OpenTitle, chunk: &VerifiedChunk) -> anyhow::Result<Vec<u8>> {
+    let mut plaintext = title.decrypt_chunk(chunk)?;
+    if title.get_metadata().get_track(chunk.get_leaf().track).is_some_and(Track::is_video) {
+        restore_segment(&mut plaintext)?;
+    }
+    Ok(plaintext)
 }
 
 fn is_transient(error: &ReadError) -> bool {

@@ -54,3 +54,18 @@ fn checks_the_tag_with_the_last_part() {
     assert_eq!(decryptor.push_part(&ciphertext[100..]), Err(DecryptError::TagMismatch));
     assert!(decryptor.get_plaintext().is_empty());
 }
+
+#[test]
+fn releases_ranges_in_any_order_only_after_the_key_is_tested() {
+    for track_name in ["video", "audio"] {
+        let (plaintext, ciphertext, mut decryptor) = start_decryption(track_name);
+        decryptor.push_part_at(200, &ciphertext[200..250]).unwrap();
+        assert_eq!(decryptor.get_range(180..220), None);
+        let is_accepted = decryptor.push_part_at(0, &ciphertext[..100]).is_ok();
+        assert_eq!(is_accepted, track_name == "video");
+        assert_eq!(decryptor.get_range(180..220), is_accepted.then(|| &plaintext[180..220]));
+        assert_eq!(decryptor.get_range(70..180), None);
+        assert_eq!(decryptor.push_part_at(50, &ciphertext[50..]).is_ok(), is_accepted);
+        assert_eq!(decryptor.get_plaintext() == plaintext, is_accepted);
+    }
+}

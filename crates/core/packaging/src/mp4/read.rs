@@ -32,7 +32,7 @@ pub fn read_box(
 }
 
 /// Returns the body of the first box at `path`, such as `moov/trak`.
-pub(super) fn find_box<'a>(mut bytes: &'a [u8], path: &str) -> Result<&'a [u8], PackagingError> {
+pub(crate) fn find_box<'a>(mut bytes: &'a [u8], path: &str) -> Result<&'a [u8], PackagingError> {
     for name in path.split('/') {
         loop {
             let length = bytes.first_chunk().map_or(0, |word| u32::from_be_bytes(*word)) as usize;
@@ -110,11 +110,11 @@ pub fn parse_fragment_prefix(
     let moof_length = prefix.first_chunk().map_or(0, |word| u32::from_be_bytes(*word));
     let data_offset = (moof_length as usize).saturating_add(8);
     (data_offset <= prefix.len())
-        .then(|| Ok((parse_samples(header, prefix)?, data_offset)))
+        .then(|| Ok((parse_samples(header.media_time, prefix)?, data_offset)))
         .transpose()
 }
 
-fn parse_samples(header: &TrackHeader, bytes: &[u8]) -> Result<Vec<Sample>, PackagingError> {
+pub(crate) fn parse_samples(media_time: i64, bytes: &[u8]) -> Result<Vec<Sample>, PackagingError> {
     let fragment = find_box(bytes, "moof/traf")?;
     let mut tfhd = find_box(fragment, "tfhd")?;
     let (flags, _track_id) = (tfhd.try_get_u32()?, tfhd.try_get_u32()?);
@@ -128,8 +128,7 @@ fn parse_samples(header: &TrackHeader, bytes: &[u8]) -> Result<Vec<Sample>, Pack
 
     let mut tfdt = find_box(fragment, "tfdt")?;
     let version = tfdt.try_get_u32()?;
-    let mut decode_time =
-        get_versioned_field(&mut tfdt, version)?.saturating_sub(header.media_time);
+    let mut decode_time = get_versioned_field(&mut tfdt, version)?.saturating_sub(media_time);
 
     let mut trun = find_box(fragment, "trun")?;
     let (flags, sample_count) = (trun.try_get_u32()?, trun.try_get_u32()?);
@@ -157,7 +156,7 @@ pub fn parse_fragment<'a>(
     header: &TrackHeader,
     bytes: &'a [u8],
 ) -> Result<(Vec<Sample>, &'a [u8]), PackagingError> {
-    let (samples, data) = (parse_samples(header, bytes)?, find_box(bytes, "mdat")?);
+    let (samples, data) = (parse_samples(header.media_time, bytes)?, find_box(bytes, "mdat")?);
     let expected: u64 = samples.iter().map(|sample| u64::from(sample.length)).sum();
     if expected != data.len() as u64 {
         return Err(create_malformed_error(format!(

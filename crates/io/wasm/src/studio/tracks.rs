@@ -194,7 +194,7 @@ impl TrackSet {
         &mut self,
         name: String,
         size: [u32; 2],
-        track: SpooledTrack,
+        mut track: SpooledTrack,
         expected_times: impl ExactSizeIterator<Item = i64>,
     ) -> anyhow::Result<()> {
         let (header, samples) = (track.table.get_header(), track.table.get_samples());
@@ -202,14 +202,16 @@ impl TrackSet {
         let mut times: Vec<_> = samples.iter().map(get_time).collect();
         times.sort_unstable();
         compare_frame_times(expected_times, times.into_iter()).map_err(anyhow::Error::msg)?;
-        let mut data = Vec::new();
+        let (mut data, mut disposable_flags) = (Vec::new(), Vec::new());
         for (sample, offset) in samples.iter().zip(&track.offsets) {
             data.resize(sample.length as usize, 0);
             self.spool.read_exact_at(&mut data, *offset)?;
             if let Some(hazard) = header.find_seek_hazard(&data, sample.is_sync) {
                 return Err(anyhow!("the frame at {:.1} s {hazard}", to_seconds(get_time(sample))));
             }
+            disposable_flags.push(header.is_disposable(&data));
         }
+        track.table.set_disposable_flags(disposable_flags);
         self.metadata.tracks.push(track.table.describe_video(
             name,
             size,
@@ -225,10 +227,10 @@ impl PackagedTracks for TrackSet {
         &self.metadata
     }
 
-    fn get_initialization(&self, track: TrackIndex) -> Vec<u8> {
+    fn get_table(&self, track: TrackIndex) -> Option<&SegmentedTrack> {
         match &self.contents[usize::from(track.0)] {
-            TrackContent::Samples(track) => track.table.create_initialization(),
-            TrackContent::Subtitles(_) => Vec::new(),
+            TrackContent::Samples(track) => Some(&track.table),
+            TrackContent::Subtitles(_) => None,
         }
     }
 
