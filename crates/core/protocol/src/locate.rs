@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    PeerAddress, Priority, RequestId,
+    PeerAddress, Priority, RequestId, RouterId,
     capability::SignedCapability,
     signal::{OfferId, PreparedOffer, Source},
     transfer::{ReadOrigin, SourceFault},
@@ -140,13 +140,16 @@ pub struct TreeRequest {
 /// Blocks that a router sends behind `Located`, as if the viewer had read them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Push {
+    /// The sender: the router that replies, or the request's `other_router`.
+    pub router: RouterId,
     /// Names the blocks in `Data`, `Refuse` and `Cancel`.
     pub request: RequestId,
     pub pack: PackRef,
-    /// One of the request's block ranges, and how many of its first units are sent.
-    pub blocks: BlockRange,
-    pub unit_count: u32,
+    /// Units of one of the request's block ranges, in the order of need.
+    pub units: Vec<BlockRange>,
     pub origin: ReadOrigin,
+    /// The router's forecast of the time from `Located` to the last unit.
+    pub expected_duration: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +181,8 @@ pub struct Locate {
     /// Asks the router to send the start of a seek itself. The value is the share of the bytes that
     /// the viewer needs for its first frame.
     pub urgent_percent: Option<u8>,
+    /// The reader's other router, which may send a part of the push.
+    pub other_router: Option<RouterId>,
     /// The router forwards these to the sources that are neither connected nor failed.
     pub offers: Vec<PreparedOffer>,
     /// Peers to which the reader has a channel.

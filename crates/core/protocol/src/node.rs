@@ -102,6 +102,8 @@ pub enum Output {
     Send {
         connection: ConnectionId,
         priority: Priority,
+        /// Orders `TransferMessage::Data` within its priority, the earliest first. `None` is due at once.
+        deadline: Option<Timestamp>,
         message: Message,
     },
     /// Discards the queued `TransferMessage::Data` messages of `request` that have not started.
@@ -191,7 +193,7 @@ impl Outbox {
         priority: Priority,
         message: impl Into<Message>,
     ) {
-        self.push(Output::Send { connection, priority, message: message.into() });
+        self.push(Output::Send { connection, priority, deadline: None, message: message.into() });
     }
 
     pub fn send_control(&mut self, connection: ConnectionId, message: impl Into<Message>) {

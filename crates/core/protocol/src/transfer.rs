@@ -1,5 +1,7 @@
 //! Block reads. Seeks, playback, relay, cache fills, repair and uploads all use these messages.
 
+use std::time::Duration;
+
 use blindcast_format::{BlockRange, PackRef, Slice};
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +57,9 @@ pub struct Read {
     /// Disjoint ranges in the order of need. The server sends each as one slice, or as several if it has them in parts.
     pub slices: Vec<BlockRange>,
     pub priority: Priority,
+    /// Time until the reader needs the slices, or `None` if no viewer waits for them. A router sends
+    /// the earliest first.
+    pub deadline: Option<Duration>,
     pub origin: ReadOrigin,
     /// `None` only in a router's own reads, on links that authenticate it as a router.
     pub capability: Option<SignedCapability>,

@@ -116,6 +116,7 @@ impl UpstreamRead {
             units: self.units.clone(),
             priority: self.priority,
             is_interactive: !self.priority.is_repair(),
+            deadline: None,
             capability: self.capability.clone(),
         }
     }
@@ -180,7 +181,7 @@ impl Proxy {
         urgent_count: Option<usize>,
         outbox: &mut Outbox,
     ) -> Option<UpstreamRead> {
-        let Read { request, pack, slices, priority, origin, capability } = read;
+        let Read { request, pack, slices, priority, origin, capability, .. } = read;
         let push = urgent_count.map(|urgent_count| PushOrder {
             units: slices.clone(),
             urgent_count,

@@ -42,6 +42,7 @@ fn authorize_read(
     origin: ReadOrigin,
 ) -> Result<Priority, RefusalReason> {
     let mut read = Read {
+        deadline: None,
         request: RequestId(1),
         pack: PackRef { serial: PackSerial(1), id: PackId([0; 32]), length: 1 << 20 },
         slices: vec![BLOCKS],

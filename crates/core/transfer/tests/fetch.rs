@@ -42,6 +42,7 @@ fn start_fetch(priority: Priority, paths: Vec<Path>) -> (Fetcher, FetchId, Outbo
     let pack = PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 1 << 20 };
     let units = pack.get_all_blocks().split_aligned(2).collect();
     let spec = FetchSpec {
+        deadline: None,
         pack,
         units,
         priority,

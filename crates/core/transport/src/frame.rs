@@ -6,7 +6,7 @@
 
 use std::{borrow::Cow, collections::VecDeque, ops::Range};
 
-use blindcast_protocol::{Message, Priority, RequestId, transfer::TransferMessage};
+use blindcast_protocol::{Message, Priority, RequestId, Timestamp, transfer::TransferMessage};
 
 use crate::traffic::TrafficCounters;
 
@@ -93,10 +93,18 @@ enum QueuedMessage<F: Frame> {
         message: Box<Message>,
         request: RequestId,
         payload_length: usize,
+        deadline: Option<Timestamp>,
     },
 }
 
 impl<F: Frame> QueuedMessage<F> {
+    fn get_deadline(&self) -> Option<Timestamp> {
+        match self {
+            Self::Encoded(_) => None,
+            Self::Data { deadline, .. } => *deadline,
+        }
+    }
+
     fn get_class_index(&self) -> usize {
         usize::from(matches!(self, Self::Data { .. }))
     }
@@ -115,11 +123,17 @@ pub(crate) struct Fragmenter<F: Frame> {
     queued_lengths: [usize; 2],
     /// The encoding of a partly sent message, and its unsent part.
     started: Option<(F::Encoding, Range<usize>)>,
+    started_deadline: Option<Timestamp>,
 }
 
 impl<F: Frame> Default for Fragmenter<F> {
     fn default() -> Self {
-        Self { queue: VecDeque::new(), queued_lengths: [0; 2], started: None }
+        Self {
+            queue: VecDeque::new(),
+            queued_lengths: [0; 2],
+            started: None,
+            started_deadline: None,
+        }
     }
 }
 
@@ -133,17 +147,35 @@ impl<F: Frame> Fragmenter<F> {
         self.queued_lengths[usize::from(is_data)]
     }
 
-    pub(crate) fn push(&mut self, message: Message) {
+    /// Returns the deadline of the next frame.
+    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+        if self.started.is_some() {
+            self.started_deadline
+        } else {
+            self.queue.front()?.get_deadline()
+        }
+    }
+
+    /// Data with a `deadline` overtakes the last queued messages that have later ones.
+    pub(crate) fn push(&mut self, message: Message, deadline: Option<Timestamp>) {
         let queued = match &message {
             Message::Transfer(TransferMessage::Data { request, slice }) => QueuedMessage::Data {
                 request: *request,
                 payload_length: slice.payload.len(),
                 message: Box::new(message),
+                deadline,
             },
             _ => QueuedMessage::Encoded(F::encode_message(message)),
         };
         self.queued_lengths[queued.get_class_index()] += queued.get_length();
-        self.queue.push_back(queued);
+        let overtaken_count = queued.get_deadline().map_or(0, |deadline| {
+            self.queue
+                .iter()
+                .rev()
+                .take_while(|other| other.get_deadline() > Some(deadline))
+                .count()
+        });
+        self.queue.insert(self.queue.len() - overtaken_count, queued);
     }
 
     pub(crate) fn discard(&mut self, discarded: RequestId) {
@@ -189,6 +221,7 @@ impl<F: Frame> Fragmenter<F> {
                 return frame;
             };
             self.queued_lengths[next.get_class_index()] -= next.get_length();
+            self.started_deadline = next.get_deadline();
             let ((encoding, length), payload_length) = match next {
                 QueuedMessage::Encoded(encoded) => (encoded, None),
                 QueuedMessage::Data { message, payload_length, .. } => {

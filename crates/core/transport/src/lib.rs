@@ -6,6 +6,7 @@ mod limits;
 mod multiplexer;
 mod pacer;
 mod saturation;
+mod schedule;
 mod sctp;
 mod sdp;
 pub mod shaping;

@@ -1,9 +1,9 @@
 //! Schedules the messages of all of a node's connections and reassembles the received ones.
 //!
-//! Priorities are strict across the node, except under `Saturation`. Within a priority, connections take
-//! turns frame by frame and each connection sends in FIFO order. Frames leave only for connections that the driver
-//! marks as writable, so messages wait here, where they can be overtaken or discarded, and not in a
-//! socket.
+//! Priorities are strict across the node, except under `Saturation`. Within a priority, `Schedule`
+//! orders the connections, and each one sends by deadline and otherwise in FIFO order. Frames leave
+//! only for connections that the driver marks as writable, so messages wait here, where they can be
+//! overtaken or discarded, and not in a socket.
 //!
 //! Polling order: after any other call, drain [`Multiplexer::poll_transmit`], marking each connection
 //! that becomes full, then [`Multiplexer::poll_failure`], then set a timer from
@@ -23,6 +23,7 @@ use crate::{
     frame::{Fragmenter, Frame, MAX_FRAME_LENGTH, Reassembler, parse_frame},
     pacer::Pacer,
     saturation::Saturation,
+    schedule::Schedule,
     traffic::Traffic,
 };
 
@@ -63,8 +64,8 @@ struct Connection<F: Frame> {
     kind: ConnectionKind,
     fragmenters: [Fragmenter<F>; PRIORITY_COUNT],
     reassemblers: [Reassembler; PRIORITY_COUNT],
-    /// Whether the connection is in the round-robin queue of each priority.
-    is_scheduled: [bool; PRIORITY_COUNT],
+    /// The deadline with which the connection is in the schedule of each priority, if it is.
+    entries: [Option<Timestamp>; PRIORITY_COUNT],
     is_writable: bool,
     is_closing: bool,
     /// `None` for a trusted connection; otherwise its share of `Multiplexer::untrusted_queued_length`.
@@ -91,8 +92,7 @@ impl<F: Frame> Connection<F> {
 pub struct Multiplexer<F: Frame = Vec<u8>> {
     limits: Limits,
     connections: FxHashMap<ConnectionId, Box<Connection<F>>>,
-    /// Round-robin queues. An entry is dropped when it turns out to have nothing to send.
-    schedules: [VecDeque<ConnectionId>; PRIORITY_COUNT],
+    schedules: [Schedule; PRIORITY_COUNT],
     pacer: Option<Pacer>,
     saturation: Saturation,
     reassembly_length: usize,
@@ -132,7 +132,7 @@ impl<F: Frame> Multiplexer<F> {
             kind,
             fragmenters: Default::default(),
             reassemblers: Default::default(),
-            is_scheduled: Default::default(),
+            entries: Default::default(),
             is_writable: false,
             is_closing: false,
             untrusted_queued_length: None,
@@ -192,12 +192,23 @@ impl<F: Frame> Multiplexer<F> {
     }
 
     pub fn send(&mut self, connection: ConnectionId, priority: Priority, message: Message) {
+        self.send_with_deadline(connection, priority, None, message);
+    }
+
+    /// See `Output::Send`.
+    pub fn send_with_deadline(
+        &mut self,
+        connection: ConnectionId,
+        priority: Priority,
+        deadline: Option<Timestamp>,
+        message: Message,
+    ) {
         let Some(state) = self.connections.get_mut(&connection).filter(|state| !state.is_closing)
         else {
             return;
         };
         let is_data = message.get_payload_length().is_some();
-        state.fragmenters[priority as usize].push(message);
+        state.fragmenters[priority as usize].push(message, deadline);
         state.recount_queues(&mut self.untrusted_queued_length);
         schedule_connection(&mut self.schedules, connection, state, self.has_untrusted_connections);
         let length: usize = state.fragmenters.iter().map(|f| f.get_queued_length(is_data)).sum();
@@ -222,6 +233,12 @@ impl<F: Frame> Multiplexer<F> {
         if let Some(state) = self.connections.get_mut(&connection).filter(|state| !state.is_closing)
         {
             state.fragmenters.iter_mut().for_each(|fragmenter| fragmenter.discard(request));
+            schedule_connection(
+                &mut self.schedules,
+                connection,
+                state,
+                self.has_untrusted_connections,
+            );
             state.recount_queues(&mut self.untrusted_queued_length);
         }
     }
@@ -304,9 +321,9 @@ impl<F: Frame> Multiplexer<F> {
             {
                 return Some(Transmit::Frame { connection, frame });
             }
-            while let Some(connection) = self.schedules[priority as usize].pop_front() {
+            while let Some(connection) = self.schedules[priority as usize].pop(now) {
                 let Some(state) = self.connections.get_mut(&connection) else { continue };
-                state.is_scheduled[priority as usize] = false;
+                state.entries[priority as usize] = None;
                 if let Some(frame) = self.create_frame(now, connection, priority) {
                     return Some(Transmit::Frame { connection, frame });
                 }
@@ -429,7 +446,7 @@ impl<F: Frame> Multiplexer<F> {
 }
 
 fn schedule_connection<F: Frame>(
-    schedules: &mut [VecDeque<ConnectionId>; PRIORITY_COUNT],
+    schedules: &mut [Schedule; PRIORITY_COUNT],
     connection: ConnectionId,
     state: &mut Connection<F>,
     has_untrusted_connections: bool,
@@ -437,13 +454,16 @@ fn schedule_connection<F: Frame>(
     // A router's heartbeat must not wait for a message to each of thousands of sessions.
     let is_preferred = has_untrusted_connections && state.untrusted_queued_length.is_none();
     for (index, schedule) in schedules.iter_mut().enumerate() {
-        if state.is_writable && !state.is_scheduled[index] && !state.fragmenters[index].is_empty() {
-            state.is_scheduled[index] = true;
-            if is_preferred && index == Priority::Control as usize {
-                schedule.push_front(connection);
-            } else {
-                schedule.push_back(connection);
+        if !state.is_writable || state.fragmenters[index].is_empty() {
+            continue;
+        }
+        let deadline = state.fragmenters[index].get_deadline().unwrap_or_default();
+        match state.entries[index].replace(deadline) {
+            Some(previous) => schedule.move_deadline(connection, previous, deadline),
+            None if is_preferred && index == Priority::Control as usize => {
+                schedule.push_front(connection)
             }
+            None => schedule.push(connection, deadline),
         }
     }
 }

@@ -35,6 +35,7 @@ fn is_read_delivered(tab: &mut Multiplexer, connection: ConnectionId) -> bool {
     let pack = PackRef { serial: PackSerial(0), id: PackId([0; 32]), length: 1 };
     let (slices, origin) = (vec![pack.get_all_blocks()], ReadOrigin::Store);
     let read = Read {
+        deadline: None,
         request: RequestId(7),
         pack,
         slices,

@@ -314,3 +314,35 @@ fn websocket_gets_every_second_frame_once_channels_have_sent_for_a_second() {
     });
     assert!(matches!(websocket_ratios, [0.0, 0.45..0.55]), "{websocket_ratios:?}");
 }
+
+/// Queues two frames on each connection, the later connections with earlier deadlines.
+fn create_sender_with_deadlines() -> Multiplexer {
+    let mut sender = create_multiplexer(Limits::default());
+    for (connection, deadline_s) in CONNECTIONS.into_iter().zip([3, 2, 1]) {
+        let deadline = Some(START + Duration::from_secs(deadline_s));
+        sender.send_with_deadline(connection, Priority::Seek, deadline, create_data(1, 20_000));
+    }
+    sender
+}
+
+fn list_senders(sender: &mut Multiplexer, now: Timestamp) -> Vec<ConnectionId> {
+    drain_frames(sender, now).into_iter().map(|(connection, _)| connection).collect()
+}
+
+#[test]
+fn earliest_deadline_is_first_and_due_connections_take_turns() {
+    let actual = list_senders(&mut create_sender_with_deadlines(), START);
+    assert_eq!(actual, [2, 2, 1, 1, 0, 0].map(|index| CONNECTIONS[index]));
+    let actual = list_senders(&mut create_sender_with_deadlines(), START + Duration::from_secs(2));
+    assert_eq!(actual, [2, 1, 2, 1, 0, 0].map(|index| CONNECTIONS[index]));
+}
+
+#[test]
+fn earlier_deadline_overtakes_the_queued_data_of_its_connection() {
+    let mut sender = create_sender_with_deadlines();
+    let deadline = Some(START + Duration::from_millis(1));
+    sender.send_with_deadline(CONNECTIONS[0], Priority::Seek, deadline, create_data(2, 100));
+    let messages = receive_all(&drain_frames(&mut sender, START));
+    assert_eq!(messages[0], (CONNECTIONS[0], create_data(2, 100).encode()));
+    assert_eq!(messages.len(), 4);
+}

@@ -119,8 +119,10 @@ impl Network {
             Output::AcceptAnswer { connection, answer } => {
                 self.channels.accept_answer(&mut self.context, connection, &answer);
             }
-            Output::Send { connection, priority, message } => {
-                self.context.multiplexer.send(connection, priority, message);
+            Output::Send { connection, priority, deadline, message } => {
+                self.context
+                    .multiplexer
+                    .send_with_deadline(connection, priority, deadline, message);
             }
             Output::Discard { connection, request } => {
                 self.context.multiplexer.discard(connection, request)

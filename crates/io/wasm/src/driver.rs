@@ -103,8 +103,8 @@ impl<N: Node> State<N> {
                     self.host.accept_answer(encode_connection(connection), &sdp);
                 }
             }
-            Output::Send { connection, priority, message } => {
-                self.multiplexer.send(connection, priority, message);
+            Output::Send { connection, priority, deadline, message } => {
+                self.multiplexer.send_with_deadline(connection, priority, deadline, message);
             }
             Output::Discard { connection, request } => {
                 self.multiplexer.discard(connection, request)

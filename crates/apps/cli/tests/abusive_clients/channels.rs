@@ -194,6 +194,7 @@ impl Viewer {
                 let slices =
                     (0..READ_BLOCK_COUNT).map(|start| BlockRange { start, end: start + 1 });
                 let read = Read {
+                    deadline: Some(std::time::Duration::ZERO),
                     request: RequestId(0),
                     pack: self.pack,
                     slices: slices.collect(),

@@ -108,6 +108,7 @@ fn create_locate(ticket: &Ticket, mode: ReadMode, offer_count: u64) -> Message {
         mode,
         offers: (0..offer_count).map(create_offer).collect(),
         urgent_percent: None,
+        other_router: None,
         connected_peers: Vec::new(),
         failed_peers: Vec::new(),
         lanes: vec![None; offer_count as usize],
@@ -170,6 +171,7 @@ impl Target {
                 let (request, priority, origin) =
                     (RequestId(number), Priority::Seek, ReadOrigin::Upstream);
                 TransferMessage::Read(Box::new(Read {
+                    deadline: Some(Duration::ZERO),
                     request,
                     pack: chunk.pack,
                     slices,

@@ -68,6 +68,10 @@ impl Reader {
             chunks: active.positions.clone(),
             mode: active.options.mode,
             urgent_percent: active.parts.is_empty().then_some(active.options.urgent_percent),
+            other_router: routers
+                .iter()
+                .copied()
+                .find(|other| *other != router && active.report.locate_count == 1),
             offers: active.offers.clone(),
             connected_peers: connected_peers
                 .into_iter()

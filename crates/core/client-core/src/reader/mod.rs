@@ -269,7 +269,7 @@ impl Reader {
                 self.handle_located(now, router, &mut located);
                 for push in located.pushes {
                     let cancel = TransferMessage::Cancel { request: push.request };
-                    self.endpoint.send_to_router(router, Priority::Control, cancel);
+                    self.endpoint.send_to_router(push.router, Priority::Control, cancel);
                 }
             }
             LocateMessage::ChunkTree(tree) => self.handle_chunk_tree(now, &tree),

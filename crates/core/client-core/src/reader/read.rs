@@ -9,7 +9,7 @@ use blindcast_format::{
 use blindcast_protocol::{
     Priority, RouterId, Timestamp,
     locate::{
-        ChunkPosition, LocateMessage, Located, ReadMode, get_chunk_blocks, list_block_ranges,
+        ChunkPosition, LocateMessage, Located, Push, ReadMode, get_chunk_blocks, list_block_ranges,
     },
     signal::{PreparedOffer, Source},
 };
@@ -149,16 +149,15 @@ impl ActiveRead {
             let Span { pack, blocks, .. } = span;
             let fetch = match self.options.mode {
                 ReadMode::Seek => {
-                    let push = located
-                        .pushes
-                        .extract_if(.., |push| (push.pack, push.blocks) == (pack, blocks))
-                        .next();
+                    let is_in_span = |push: &mut Push| {
+                        push.pack == pack && push.units.iter().all(|unit| blocks.contains(*unit))
+                    };
+                    let pushes = located.pushes.extract_if(.., is_in_span).collect();
                     let deadline = self.started_at + located.seek_deadline.min(MAX_SEEK_DEADLINE);
-                    let (chunks, push) =
-                        (&located.chunks, push.as_ref().map(|push| (router, push)));
+                    let chunks = &located.chunks;
                     endpoint.start_seek(
                         now,
-                        SeekRequest { pack, blocks, chunks, sources, deadline, push },
+                        SeekRequest { pack, blocks, chunks, sources, deadline, pushes },
                     )
                 }
                 mode @ (ReadMode::Playback | ReadMode::Download) => {

@@ -123,6 +123,7 @@ fn create_prefetch(pack: PackRef, units: &[BlockRange]) -> Read {
         pack,
         slices,
         priority: Priority::Seek,
+        deadline: None,
         origin: ReadOrigin::Upstream,
         capability: None,
     }

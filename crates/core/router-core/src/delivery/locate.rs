@@ -11,7 +11,6 @@ use blindcast_protocol::{
     nat::NatProfile,
     signal::{SignalBody, SignalMessage, Source},
 };
-use blindcast_transfer::UNIT_BLOCK_COUNT;
 
 use super::{Delivery, chunk_trees::list_tree_requests};
 use crate::{context::Context, network::Sender};
@@ -178,8 +177,12 @@ fn choose_offer_targets(locate: &Locate, located: &Located, nat: NatProfile) -> 
             holders.push((source, 1));
         }
     }
-    let pushed_bytes: u32 =
-        located.pushes.iter().map(|push| push.unit_count * UNIT_BLOCK_COUNT * BLOCK_LENGTH).sum();
+    let pushed_bytes: u32 = located
+        .pushes
+        .iter()
+        .flat_map(|push| &push.units)
+        .map(|unit| unit.len() * BLOCK_LENGTH)
+        .sum();
     let byte_count = count_bytes(&located.chunks).saturating_sub(pushed_bytes.into());
     let is_seek = matches!(locate.mode, ReadMode::Seek | ReadMode::Prepare);
     let channel_count = if is_seek {

@@ -58,14 +58,21 @@ impl Delivery {
             urgent_count.min(allowed_count)
         };
         let mut reads = Vec::new();
-        for ((pack, blocks), mut slices) in ranges.into_iter().zip(unit_lists) {
+        for ((pack, _), mut slices) in ranges.into_iter().zip(unit_lists) {
             slices.truncate(remaining_count);
             let is_hot =
                 located.packs.iter().any(|sources| sources.serial == pack.serial && sources.is_hot);
             let origin = if is_hot { ReadOrigin::Upstream } else { ReadOrigin::Holders };
             let (request, unit_count) = (context.network.allocate_request(), slices.len());
-            let mut read =
-                Read { request, pack, slices, priority: Priority::Seek, origin, capability: None };
+            let mut read = Read {
+                request,
+                pack,
+                slices,
+                priority: Priority::Seek,
+                deadline: None,
+                origin,
+                capability: None,
+            };
             if unit_count == 0 || self.admit_session_read(context, connection, &mut read).is_err() {
                 break;
             }
@@ -73,8 +80,9 @@ impl Delivery {
             located.pushes.push(Push {
                 request,
                 pack,
-                blocks,
-                unit_count: unit_count as u32,
+                router: context.network.get_router_id(),
+                units: read.slices.clone(),
+                expected_duration: located.seek_deadline,
                 origin,
             });
             reads.push((read, urgent_count));

@@ -74,7 +74,7 @@ pub(crate) enum NetworkEvent {
 }
 
 enum Connection {
-    Challenged { nonce: [u8; 16], remote_ip: IpAddr },
+    Challenged { nonce: [u8; 16], remote_ip: IpAddr, sent_at: Timestamp },
     Dialed(Dial),
     Session(Session),
     Mesh(RouterId),
@@ -214,7 +214,12 @@ impl Network {
         priority: Priority,
         message: impl Into<Message>,
     ) {
-        self.push_output(Output::Send { connection, priority, message: message.into() });
+        self.push_output(Output::Send {
+            connection,
+            priority,
+            deadline: None,
+            message: message.into(),
+        });
     }
 
     pub(crate) fn send_control(&mut self, connection: ConnectionId, message: impl Into<Message>) {
@@ -323,7 +328,8 @@ impl Network {
             return self.refuse_connection(connection, "the router has not joined its cluster yet");
         };
         let nonce = self.random.random();
-        self.connections.insert(connection, Connection::Challenged { nonce, remote_ip });
+        self.connections
+            .insert(connection, Connection::Challenged { nonce, remote_ip, sent_at: now });
         self.checks.push(now + HANDSHAKE_TIMEOUT, connection);
         self.send_control(
             connection,
@@ -366,9 +372,9 @@ impl Network {
                 self.continue_dial(now, connection, dial, message)
             }
             (
-                &Connection::Challenged { nonce, remote_ip },
+                &Connection::Challenged { nonce, remote_ip, sent_at },
                 Message::Session(SessionMessage::Hello(hello)),
-            ) => self.open_session(now, connection, nonce, remote_ip, &hello),
+            ) => self.open_session(now, connection, nonce, remote_ip, now - sent_at, &hello),
             (
                 &Connection::Challenged { nonce: challenge, .. },
                 Message::Mesh(MeshMessage::Hello { router, nonce, mac }),

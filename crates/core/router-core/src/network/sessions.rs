@@ -50,6 +50,8 @@ pub(crate) struct Session {
     pub(crate) remote_ip: IpAddr,
     /// Lowest recent round-trip time; `None` until the first pong.
     pub(crate) rtt: Option<Duration>,
+    /// Time from the challenge to the hello.
+    handshake_rtt: Duration,
     pub(crate) nat: NatProfile,
     is_monitored: bool,
     /// The value in the latest `SessionMessage::PingInterval`.
@@ -84,6 +86,13 @@ impl Network {
         }
     }
 
+    /// Returns the round trip of a session, which need not have been pinged.
+    #[expect(dead_code)]
+    pub(crate) fn get_session_rtt(&self, connection: ConnectionId) -> Duration {
+        self.get_session(connection)
+            .map_or(Duration::ZERO, |session| session.rtt.unwrap_or(session.handshake_rtt))
+    }
+
     pub(crate) fn get_nat(&self, connection: ConnectionId) -> NatProfile {
         self.get_session(connection).map(|session| session.nat).unwrap_or_default()
     }
@@ -101,6 +110,7 @@ impl Network {
         connection: ConnectionId,
         nonce: [u8; 16],
         remote_ip: IpAddr,
+        handshake_rtt: Duration,
         hello: &Signed<Hello>,
     ) {
         if self.peer_connections.len() >= self.config.max_session_count {
@@ -133,6 +143,7 @@ impl Network {
             role,
             remote_ip,
             rtt: None,
+            handshake_rtt,
             nat: NatProfile::default(),
             is_monitored: false,
             ping_interval: PING_INTERVAL,

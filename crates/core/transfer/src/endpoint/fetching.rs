@@ -109,9 +109,15 @@ impl Endpoint {
         // Aligned units are the same for every reader, so caches never split them.
         let units = gaps.iter().flat_map(|gap| gap.split_aligned(unit_length)).collect();
         let capability = self.capabilities.find(pack.serial, blocks);
-        let spec =
-            FetchSpec { pack, units, priority, is_interactive: deadline.is_some(), capability };
-        let fetch = self.register_fetch(now, (spec, None), sources, deadline, slices);
+        let spec = FetchSpec {
+            pack,
+            units,
+            priority,
+            is_interactive: deadline.is_some(),
+            deadline,
+            capability,
+        };
+        let fetch = self.register_fetch(now, (spec, Vec::new()), sources, deadline, slices);
         self.process_changes(now);
         fetch
     }
@@ -205,7 +211,7 @@ impl Endpoint {
         let sources = SourceSet { holders: Vec::new(), lanes, is_hot: true };
         let fetch = self.register_fetch(
             now,
-            (read.to_fetch_spec(), None),
+            (read.to_fetch_spec(), Vec::new()),
             sources,
             Some(deadline),
             Vec::new(),
@@ -216,7 +222,7 @@ impl Endpoint {
     pub(super) fn register_fetch(
         &mut self,
         now: Timestamp,
-        (spec, push): (FetchSpec, Option<(Path, &Push)>),
+        (spec, pushes): (FetchSpec, Vec<(Path, Push)>),
         sources: SourceSet,
         deadline: Option<Timestamp>,
         slices: Vec<VerifiedSlice>,
@@ -227,7 +233,7 @@ impl Endpoint {
             spec.units.iter().map(|unit| u64::from(unit.len() * BLOCK_LENGTH)).sum();
         let paths = self.build_paths(now, &sources, deadline, false);
         let priority = spec.priority;
-        let fetch = self.fetcher.create_job(now, spec, push);
+        let fetch = self.fetcher.create_job(now, spec, pushes);
         self.fetcher.add_paths(now, fetch, paths, &mut self.outbox);
         self.fetches.insert(
             fetch,

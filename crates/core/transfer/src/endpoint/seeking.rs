@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange, LocatedChunk, PackRef, Payload, VerifiedSlice};
 use blindcast_protocol::{
-    Priority, RouterId, Timestamp,
+    Priority, Timestamp,
     locate::{Push, get_chunk_blocks},
 };
 
@@ -19,7 +19,7 @@ pub struct SeekRequest<'a> {
     pub sources: SourceSet,
     /// Bytes that would arrive later are relayed.
     pub deadline: Timestamp,
-    pub push: Option<(RouterId, &'a Push)>,
+    pub pushes: Vec<Push>,
 }
 
 /// Returns the units of `blocks` in the order in which a seek needs them. Shorter chunks come first,
@@ -52,19 +52,24 @@ pub fn list_seek_units(
 impl Endpoint {
     /// Starts a fetch that also reports `EndpointEvent::FetchProgressed`.
     pub fn start_seek(&mut self, now: Timestamp, request: SeekRequest) -> FetchId {
-        let SeekRequest { pack, blocks, chunks, sources, deadline, push } = request;
+        let SeekRequest { pack, blocks, chunks, sources, deadline, pushes } = request;
         let spec = FetchSpec {
             pack,
             units: list_seek_units(chunks, pack, blocks),
             priority: Priority::Seek,
             is_interactive: true,
+            deadline: Some(deadline),
             capability: self.capabilities.find(pack.serial, blocks),
         };
-        let push = push.and_then(|(router, push)| {
-            let session = self.sessions.list().iter().find(|session| session.router == router)?;
-            Some((build_push_path(session, push.origin, &sources.holders, deadline), push))
-        });
-        let fetch = self.register_fetch(now, (spec, push), sources, Some(deadline), Vec::new());
+        let pushes = pushes
+            .into_iter()
+            .filter_map(|push| {
+                let session =
+                    self.sessions.list().iter().find(|session| session.router == push.router)?;
+                Some((build_push_path(session, push.origin, &sources.holders, deadline), push))
+            })
+            .collect();
+        let fetch = self.register_fetch(now, (spec, pushes), sources, Some(deadline), Vec::new());
         self.fetches.entry(fetch).and_modify(|active| active.is_reporting_progress = true);
         self.process_changes(now);
         fetch

@@ -64,6 +64,7 @@ pub(super) struct Job {
     pub(super) priority: Priority,
     capability: Option<SignedCapability>,
     pub(super) is_interactive: bool,
+    deadline: Option<Timestamp>,
     units: Vec<Unit>,
     missing_unit_count: usize,
     paths: Vec<PathState>,
@@ -90,6 +91,7 @@ impl Job {
             priority: spec.priority,
             capability: spec.capability,
             is_interactive: spec.is_interactive,
+            deadline: spec.deadline,
             missing_unit_count: spec.units.len(),
             units: spec.units.into_iter().map(Unit::new).collect(),
             paths: Vec::new(),
@@ -154,7 +156,7 @@ impl Job {
             !state.is_removed
                 && (state.path.connection, state.path.origin) == (path.connection, path.origin)
         });
-        if is_known || self.paths.len() == 1 << PATH_INDEX_BIT_COUNT {
+        if is_known || self.paths.len() >= 1 << PATH_INDEX_BIT_COUNT {
             return;
         }
         if !path.is_through_router && path.expected_open_at.is_none() {
@@ -167,8 +169,11 @@ impl Job {
     pub(super) fn add_pushed_path(&mut self, now: Timestamp, path: Path, push: &Push) {
         let mut state = PathState::new(now, path, push.request, None);
         state.is_pushed = true;
-        (0..push.unit_count.min(self.units.len() as u32))
-            .for_each(|unit_index| state.record_request(now, unit_index));
+        for (unit_index, unit) in (0..).zip(&self.units) {
+            if push.units.contains(&unit.blocks) {
+                state.record_request(now, unit_index);
+            }
+        }
         self.paths.push(state);
     }
 
@@ -513,6 +518,7 @@ impl Job {
                     Priority::Seek if is_hedge => Priority::Prefill,
                     priority => priority,
                 },
+                deadline: self.deadline.map(|deadline| deadline - now),
                 origin: match state.path.origin {
                     ReadOrigin::Upstream if is_hedge => ReadOrigin::UpstreamIfIdle,
                     origin => origin,

@@ -47,6 +47,8 @@ pub struct FetchSpec {
     pub priority: Priority,
     /// Whether a viewer waits, which justifies duplicate requests for small gains.
     pub is_interactive: bool,
+    /// When the blocks are needed. Reads name it to their servers.
+    pub deadline: Option<Timestamp>,
     /// `None` in a router.
     pub capability: Option<SignedCapability>,
 }
@@ -115,25 +117,25 @@ impl Fetcher {
         paths: Vec<Path>,
         outbox: &mut Outbox,
     ) -> FetchId {
-        let fetch = self.create_job(now, spec, None);
+        let fetch = self.create_job(now, spec, Vec::new());
         self.add_paths(now, fetch, paths, outbox);
         fetch
     }
 
-    /// Creates a fetch that requests nothing before [`Self::add_paths`]. Its first units may already
-    /// be on their way over a path.
+    /// Creates a fetch that requests nothing before [`Self::add_paths`]. The units of `pushes` are
+    /// already on their way.
     pub(crate) fn create_job(
         &mut self,
         now: Timestamp,
         spec: FetchSpec,
-        push: Option<(Path, &Push)>,
+        pushes: Vec<(Path, Push)>,
     ) -> FetchId {
         self.last_fetch += 1;
         let fetch = FetchId(self.last_fetch);
         let mut job = Job::new(now, fetch, spec);
-        if let Some((path, push)) = push {
-            self.pushes.insert((path.connection, push.request), (fetch, 0));
-            job.add_pushed_path(now, path, push);
+        for (path_index, (path, push)) in pushes.into_iter().enumerate() {
+            self.pushes.insert((path.connection, push.request), (fetch, path_index));
+            job.add_pushed_path(now, path, &push);
         }
         self.jobs.insert(fetch, job);
         fetch

@@ -138,8 +138,8 @@ impl Interface {
             Output::AcceptAnswer { connection, answer } => {
                 self.accept_answer(context, connection, &answer)
             }
-            Output::Send { connection, priority, message } => {
-                self.multiplexer.send(connection, priority, message)
+            Output::Send { connection, priority, deadline, message } => {
+                self.multiplexer.send_with_deadline(connection, priority, deadline, message)
             }
             Output::Discard { connection, request } => {
                 self.multiplexer.discard(connection, request)

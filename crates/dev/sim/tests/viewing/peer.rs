@@ -58,6 +58,7 @@ impl Peer {
             mode: ReadMode::Download,
             offers: Vec::new(),
             urgent_percent: None,
+            other_router: None,
             connected_peers: Vec::new(),
             failed_peers: Vec::new(),
             lanes: Vec::new(),

@@ -135,7 +135,7 @@ impl Peer {
     }
 
     pub fn send(&self, connection: ConnectionId, priority: Priority, message: impl Into<Message>) {
-        self.push(Output::Send { connection, priority, message: message.into() });
+        self.push(Output::Send { connection, priority, deadline: None, message: message.into() });
     }
 
     pub fn create_connection(

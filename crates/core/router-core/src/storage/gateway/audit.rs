@@ -199,6 +199,7 @@ impl Gateway {
         self.challenges.insert(request, Challenge { peer, connection, pack, blocks, purpose });
         self.request_deadlines.push(scope.now + CHALLENGE_TIMEOUT, request);
         let read = Read {
+            deadline: None,
             request,
             pack,
             slices: vec![blocks],
