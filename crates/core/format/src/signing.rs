@@ -5,8 +5,8 @@ use std::fmt;
 use ed25519_dalek::{Signature, Signer, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use crate::PeerId;
 pub use crate::ids::PublicKey;
+use crate::{PeerId, signature_cache::SignatureCacheKey};
 
 /// A type whose values can be signed.
 pub trait Signable: Serialize {
@@ -35,8 +35,11 @@ impl SigningKey {
     }
 
     pub fn sign<T: Signable>(&self, value: T) -> Signed<T> {
-        let signature = self.0.sign(&compute_digest(&value));
-        Signed { value, signer: self.get_public_key(), signature }
+        let digest = compute_digest(&value);
+        let signed =
+            Signed { value, signer: self.get_public_key(), signature: self.0.sign(&digest) };
+        signed.get_cache_key(&digest).into_iter().for_each(SignatureCacheKey::record_valid);
+        signed
     }
 }
 
@@ -64,10 +67,19 @@ pub struct Signed<T> {
 impl<T: Signable> Signed<T> {
     /// Returns the value if the signature is valid. The caller decides whether to trust the signer.
     pub fn verify(&self) -> Result<&T, SignatureError> {
-        VerifyingKey::from_bytes(&self.signer.0)
-            .and_then(|key| key.verify_strict(&compute_digest(&self.value), &self.signature))
-            .map(|()| &self.value)
-            .map_err(|_| SignatureError { domain: T::DOMAIN, signer: self.signer })
+        let digest = compute_digest(&self.value);
+        let cache_key = self.get_cache_key(&digest);
+        if !cache_key.as_ref().is_some_and(SignatureCacheKey::is_cached) {
+            VerifyingKey::from_bytes(&self.signer.0)
+                .and_then(|key| key.verify_strict(&digest, &self.signature))
+                .map_err(|_| SignatureError { domain: T::DOMAIN, signer: self.signer })?;
+            cache_key.into_iter().for_each(SignatureCacheKey::record_valid);
+        }
+        Ok(&self.value)
+    }
+
+    fn get_cache_key(&self, digest: &[u8; 32]) -> Option<SignatureCacheKey> {
+        SignatureCacheKey::new(digest, &self.signer.0, &self.signature.to_bytes())
     }
 
     pub fn get_signer(&self) -> PublicKey {
@@ -83,4 +95,25 @@ impl<T: Signable> Signed<T> {
 fn compute_digest<T: Signable>(value: &T) -> [u8; 32] {
     let encoding = postcard::to_vec(value).expect("signable values have an encoding");
     blake3::derive_key(T::DOMAIN, &encoding)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Signable for u8 {
+        const DOMAIN: &'static str = "blindcast test byte";
+    }
+
+    #[test]
+    fn cache_accepts_no_other_value_signer_or_signature() {
+        crate::enable_signature_cache(1);
+        let other = SigningKey::from_seed(&[2; 32]).sign(7_u8);
+        let signed = SigningKey::from_seed(&[1; 32]).sign(7_u8);
+        assert!(Signed { value: 8, ..signed }.verify().is_err());
+        assert!(Signed { signer: other.signer, ..signed }.verify().is_err());
+        let forged = Signed { signature: other.signature, ..signed };
+        assert!(forged.verify().is_err() && forged.verify().is_err());
+        assert_eq!((signed.verify(), other.verify()), (Ok(&7), Ok(&7)));
+    }
 }

@@ -15,6 +15,10 @@ mod signal;
 mod sweep;
 mod world;
 
+/// A simulation waits mostly for memory, which this allocator keeps compact and in huge pages.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 pub use applications::TabSpecification;
 pub use command::{Command, run};
 pub use config::WorldConfig;

@@ -24,6 +24,9 @@ use crate::{
 /// Interval at which [`World::run_until`] evaluates its condition.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+/// About 10 s of the signatures of 40,000 tabs.
+const SIGNATURE_CACHE_SLOT_COUNT: usize = 1 << 18;
+
 /// A node that [`World::spawn`] created.
 pub struct NodeHandle<N> {
     pub host: ActorId,
@@ -58,6 +61,7 @@ impl World {
 
     /// Adds the cluster's own records to `catalog`, and starts the routers on it.
     pub fn with_catalog(config: WorldConfig, catalog: MemoryCatalog) -> Self {
+        blindcast_format::enable_signature_cache(SIGNATURE_CACHE_SLOT_COUNT);
         let router_shard_count = config.get_router_shard_count();
         let router_latency =
             get_latency(&Default::default(), &config.router_link, &config.router_link);
