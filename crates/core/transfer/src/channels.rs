@@ -75,6 +75,7 @@ pub(crate) struct ConnectFailure {
 #[derive(Debug)]
 pub(crate) struct Channels {
     channels: BTreeMap<ConnectionId, Channel>,
+    open_count: usize,
     outgoing_idle_timeout: Duration,
     pub(crate) max_incoming_count: usize,
     /// No channel needs attention before this time.
@@ -87,6 +88,7 @@ impl Channels {
     pub(crate) fn new(outgoing_idle_timeout: Duration) -> Self {
         Self {
             channels: BTreeMap::new(),
+            open_count: 0,
             outgoing_idle_timeout,
             max_incoming_count: MAX_INCOMING_COUNT,
             check_at: None,
@@ -120,7 +122,7 @@ impl Channels {
     }
 
     pub(crate) fn count_open(&self) -> usize {
-        self.channels.values().filter(|channel| channel.is_open).count()
+        self.open_count
     }
 
     pub(crate) fn list_outgoing(&self) -> impl DoubleEndedIterator<Item = (PeerId, ChannelStatus)> {
@@ -393,6 +395,7 @@ impl Channels {
     /// Returns false if `connection` is not a data channel.
     pub(crate) fn handle_opened(&mut self, now: Timestamp, connection: ConnectionId) -> bool {
         let Some(channel) = self.channels.get_mut(&connection) else { return false };
+        self.open_count += usize::from(!channel.is_open);
         (channel.is_open, channel.active_at, channel.description) = (true, now, None);
         self.schedule_check(now + self.outgoing_idle_timeout);
         true
@@ -416,7 +419,9 @@ impl Channels {
     }
 
     pub(crate) fn remove(&mut self, connection: ConnectionId) -> Option<ConnectFailure> {
-        match self.channels.remove(&connection)? {
+        let channel = self.channels.remove(&connection)?;
+        self.open_count -= usize::from(channel.is_open);
+        match channel {
             Channel { kind: Kind::Outgoing { peer, answered_at, .. }, is_open: false, .. } => {
                 Some(ConnectFailure { peer: peer.id, is_answered: answered_at.is_some() })
             }
