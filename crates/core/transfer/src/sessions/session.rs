@@ -15,7 +15,13 @@ const PING_INTERVAL_MARGIN: Duration = Duration::from_millis(150);
 /// A ping is overdue after two round trips and this margin. If every session's ping is overdue,
 /// other routers are tried at once, and the first that answers replaces the sessions.
 const PING_OVERDUE_MARGIN: Duration = Duration::from_millis(100);
+
+/// Silence after a ping that ends the session.
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Longest time by which other messages postpone a ping's deadlines. Its pong may be queued behind
+/// them, but they do not show that the router receives.
+const MAX_PONG_QUEUE_DELAY: Duration = Duration::from_secs(3);
 
 /// An overloaded router loses a new session sooner than this.
 const STABLE_DURATION: Duration = Duration::from_secs(5);
@@ -59,6 +65,7 @@ pub(crate) struct Session {
     received_at: Timestamp,
     /// Send time of the unanswered ping.
     pinged_at: Option<Timestamp>,
+    /// Only a pong clears it.
     pub(super) is_overdue: bool,
     /// When a degraded session is next considered for replacement.
     pub(super) degraded_check_at: Option<Timestamp>,
@@ -105,13 +112,13 @@ impl Session {
         self.pinged_at.is_some()
     }
 
-    /// Has no margin for the peer's own connection, so it applies only after another router has answered.
+    /// Has no margin for the peer's access link, so it applies only after another router has answered.
     pub(super) fn is_pong_late(&self, now: Timestamp) -> bool {
         self.pinged_at.is_some_and(|pinged_at| now - pinged_at > 2 * self.rtt)
     }
 
     pub(super) fn record_traffic(&mut self, now: Timestamp) {
-        (self.received_at, self.is_overdue) = (now, self.is_overdue && self.is_isolated());
+        self.received_at = now;
     }
 
     pub(super) fn handle_pong(&mut self, now: Timestamp) {
@@ -133,12 +140,6 @@ impl Session {
         if self.get_ping_timeout(index, policy) <= now {
             match self.pinged_at {
                 None => self.send_ping(now, outbox),
-                // An isolated router may send without receiving.
-                Some(_) if self.is_isolated() && !self.is_overdue => self.is_overdue = true,
-                // Any message that arrived after the ping shows that the router is running.
-                Some(pinged_at) if self.received_at > pinged_at => {
-                    (self.pinged_at, self.is_overdue) = (None, false)
-                }
                 Some(_) if self.is_overdue => return false,
                 Some(_) => self.is_overdue = true,
             }
@@ -155,9 +156,13 @@ impl Session {
 
     /// Returns when the next ping is due, overdue or failed. `index` is 0 for the gateway.
     pub(super) fn get_ping_timeout(&self, index: usize, policy: PingPolicy) -> Timestamp {
-        match (self.pinged_at, policy.router_interval.filter(|_| index == 0)) {
-            (Some(pinged_at), _) if self.is_overdue => pinged_at + PING_TIMEOUT + 2 * self.rtt,
-            (Some(pinged_at), _) => pinged_at + policy.get_overdue_margin() + 2 * self.rtt,
+        // An isolated router may be isolated because it receives nothing.
+        let queue_delay = if self.is_isolated() { Duration::ZERO } else { MAX_PONG_QUEUE_DELAY };
+        let wait_start =
+            self.pinged_at.map(|time| self.received_at.clamp(time, time + queue_delay));
+        match (wait_start, policy.router_interval.filter(|_| index == 0)) {
+            (Some(start), _) if self.is_overdue => start + PING_TIMEOUT + 2 * self.rtt,
+            (Some(start), _) => start + policy.get_overdue_margin() + 2 * self.rtt,
             (None, Some(interval)) => self.received_at + interval + PING_INTERVAL_MARGIN + self.rtt,
             (None, None) => self.received_at + PING_INTERVALS[index],
         }

@@ -202,3 +202,31 @@ fn standby_that_a_degraded_gateway_reports_as_dead_is_promoted_only_after_a_pong
         assert_eq!(sessions.list_router_ids(), [1, 0]);
     }
 }
+
+/// Pings the gateway, which then sends a message every 50 ms. Returns the routers after 6 s.
+fn list_routers_after_ping(pong_delay_ms: Option<u64>) -> Vec<u16> {
+    let outbox = &mut Outbox::default();
+    let mut sessions = establish_sessions(outbox);
+    let connection = sessions.sessions[0].connection;
+    sessions.sessions[0].send_ping(START, outbox);
+    for elapsed_ms in (50..=6000).step_by(50) {
+        run_until(&mut sessions, elapsed_ms, outbox);
+        let now = START + Duration::from_millis(elapsed_ms);
+        sessions.record_traffic(now, connection);
+        if pong_delay_ms == Some(elapsed_ms) {
+            assert!(sessions.sessions[0].is_healthy());
+            sessions.handle_message(now, connection, SessionMessage::Pong { sequence: 0 }, outbox);
+        }
+    }
+    sessions.list_router_ids()
+}
+
+#[test]
+fn leaves_a_router_that_sends_but_answers_no_ping() {
+    assert_eq!(list_routers_after_ping(None), [1]);
+}
+
+#[test]
+fn keeps_a_router_whose_pong_is_queued_behind_data() {
+    assert_eq!(list_routers_after_ping(Some(2500)), [0, 1]);
+}
