@@ -34,7 +34,7 @@ impl Storefront {
     pub(crate) async fn find_denial(&self, revision: &Revision) -> ApiResult<Option<String>> {
         let link = revision.issuer.issue_link(&[], TicketId(rand::random()), None);
         let identity = SigningKey::from_seed(&rand::random());
-        let router_urls = self.client_config.router_urls.clone();
+        let router_urls = self.client_config.list_router_urls();
         let config = EndpointConfig::new(router_urls, identity, Role::Client, rand::random());
         let mut reader = Reader::new(EndpointConfig { is_relay_only: true, ..config }, get_time());
         reader.open_title(get_time(), link.map_err(ApiError::internal)?.ticket);

@@ -77,10 +77,11 @@ pub struct ServerOptions {
 }
 
 pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> anyhow::Result<()> {
-    let client_config = ClientConfig {
+    let mut client_config = ClientConfig {
         root_secret: None,
         ..ClientConfig::load_with_routers(config_path, options.router_urls)?
     };
+    client_config.state.directory = Some(options.data_dir.join("client-state"));
     if let Some(directory) = &options.web_dir {
         ensure!(
             directory.join("index.html").is_file(),

@@ -7,7 +7,7 @@ use crate::{
     Archive, CatalogTime, Change, Cluster, Command, Member, Outcome, Rejection, RouterRecord,
     schema::{
         Archives, Clock, Clusters, CounterRow, Counters, Members, PackRow, Packs, RemovedRouters,
-        Routers, Takedowns, Titles, UnknownSerials, UsedInvitations,
+        RestrictedOwners, Routers, Takedowns, Titles, UnknownSerials, UsedInvitations,
     },
     serials::record_removal,
     table::{StorageError, StorageResult, WriteTables},
@@ -93,7 +93,13 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
             Command::Join { key, ref invitation } => self.accept_invitation(key, invitation)?,
             Command::RemoveMember { key } => {
                 self.update_member(key, |member| member.is_enrolled = false)?;
+                self.tables.remove::<RestrictedOwners>(&key)?;
             }
+            Command::RemoveAndRestrictMember { key, revoked_period } => {
+                self.update_member(key, |member| member.is_enrolled = false)?;
+                self.restrict_owner(key, revoked_period)?;
+            }
+            Command::RegisterCredential(id) => self.register_credential(id)?,
             Command::SetRouter(ref router) => self.set_router(router)?,
             Command::RemoveRouter { id } => {
                 if self.tables.list_all::<Routers>()?.iter().all(|(other, _)| *other == id) {
@@ -188,6 +194,7 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
 
     fn enroll_member(&mut self, key: PublicKey, name: &str, quota_bytes: u64) -> ApplyResult {
         check_limit("member name length", name.len(), MAX_TEXT_LENGTH)?;
+        self.tables.remove::<RestrictedOwners>(&key)?;
         Ok(self.update_member(key, |member| {
             *member = Member { name: name.into(), quota_bytes, is_enrolled: true, ..*member };
         })?)
@@ -196,9 +203,9 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
     fn accept_invitation(&mut self, key: PublicKey, invitation: &Invitation) -> ApplyResult {
         match self.tables.get::<Members>(&key)? {
             Some(member) if member.is_enrolled => return Ok(()),
+            None if self.tables.get::<RestrictedOwners>(&key)?.is_none() => {}
             // The key may be stolen, so only the operator can end the freeze of its titles.
-            Some(_) => return Err(Rejection::NotEnrolled { owner: key }.into()),
-            None => {}
+            _ => return Err(Rejection::NotEnrolled { owner: key }.into()),
         }
         if self.tables.get::<UsedInvitations>(&invitation.id)?.is_some() {
             return Err(Rejection::InvitationUsed.into());

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use blindcast_format::{
     MerkleRoot, PackId, PackRef, PackSerial, PublicKey, Revision, SignedHeader, TicketId, TitleId,
 };
-use blindcast_protocol::{RouterId, WallTime, invitation::Invitation};
+use blindcast_protocol::{RouterId, WallTime, invitation::Invitation, session::CredentialId};
 use serde::{Deserialize, Serialize};
 
 use crate::{CatalogTime, Cluster, LivePack, RouterRecord};
@@ -66,6 +66,7 @@ pub enum Command {
         quota_bytes: u64,
     },
     /// Freezes an owner's titles: they remain, and only the operator can change them.
+    /// Routers honor every ticket that its key signs.
     RemoveMember {
         key: PublicKey,
     },
@@ -170,6 +171,14 @@ pub enum Command {
         key: PublicKey,
         is_conflicting: bool,
     },
+    /// Records that a ticket or delegation, whose signature the proposer has checked, exists.
+    RegisterCredential(CredentialId),
+    /// Like `RemoveMember`, but routers honor only the owner's registered tickets and delegations,
+    /// less those registered within `revoked_period` before this command.
+    RemoveAndRestrictMember {
+        key: PublicKey,
+        revoked_period: Option<Duration>,
+    },
 }
 
 impl Command {
@@ -181,6 +190,7 @@ impl Command {
                 | Self::DeleteTitleVersion { .. }
                 | Self::SetTakedown { .. }
                 | Self::RemoveMember { .. }
+                | Self::RemoveAndRestrictMember { .. }
         )
     }
 

@@ -15,6 +15,7 @@
 mod apply;
 mod clock;
 mod command;
+mod credentials;
 mod deletion;
 mod leases;
 mod memory;
@@ -33,6 +34,7 @@ pub use command::{
     Change, Command, LeaseId, MAX_LEASE_COUNT, MAX_LEASE_DURATION, MAX_RESERVATION_PACK_COUNT,
     Outcome, PackReservation, Rejection, RevocationTarget,
 };
+pub use credentials::CredentialStatus;
 pub use deletion::RETENTION_PERIOD;
 pub use memory::MemoryCatalog;
 pub use records::{

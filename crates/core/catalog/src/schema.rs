@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use blindcast_format::{MerkleRoot, PackId, PackRef, PackSerial, PublicKey, Revision, TitleId};
-use blindcast_protocol::{RouterId, session::AccessDenial};
+use blindcast_protocol::{RouterId, WallTime, session::AccessDenial};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -126,4 +126,8 @@ define_tables! {
     Denials, denials: u64 => AccessDenial;
     DenialCount, denial_count: () => u64;
     UsedInvitations, used_invitations: [u8; 16] => ();
+    /// The time of registration of each `CredentialId`.
+    Credentials, credentials: (PublicKey, [u8; 32]) => WallTime;
+    /// Removed members whose tickets and delegations are valid only if they are in `Credentials`.
+    RestrictedOwners, restricted_owners: PublicKey => ();
 }

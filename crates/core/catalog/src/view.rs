@@ -6,11 +6,16 @@ use blindcast_format::{
     MerkleRoot, PackSerial, PublicKey, Revision, Stripe, Ticket, TicketError, TitleId,
     VerifiedTicket,
 };
-use blindcast_protocol::{WallTime, session::AccessDenial};
+use blindcast_protocol::{
+    WallTime,
+    session::{AccessDenial, CredentialId},
+};
 
 use crate::{
     Archive, CatalogTime, Cluster, DeletedTitle, LivePack, LiveSerials, Member, PackStatus,
-    RevocationTarget, RouterRecord, SerialSet, Title, TitleHead, Totals, scan_live_serials,
+    RevocationTarget, RouterRecord, SerialSet, Title, TitleHead, Totals,
+    credentials::{CredentialStatus, read_credential_status},
+    scan_live_serials,
     schema::{
         Archives, Clock, Clusters, Counters, DeletedTitles, DenialCount, Denials, Leases, Members,
         OwnerTitles, Packs, Reservations, RetainedPacks, RevisionNumber, RevisionNumbers,
@@ -53,6 +58,8 @@ pub trait CatalogView: Send + Sync {
     fn is_taken_down(&self, title: TitleId) -> bool;
     /// Returns true also after a storage failure.
     fn is_revoked(&self, title: TitleId, target: RevocationTarget) -> bool;
+    /// Returns `Refused` also after a storage failure.
+    fn get_credential_status(&self, id: CredentialId) -> CredentialStatus;
     fn list_revision_roots(&self) -> Vec<MerkleRoot>;
     /// Takes about a microsecond for a cached revision, and milliseconds for another.
     fn get_revision(&self, root: MerkleRoot) -> Option<Arc<Revision>>;
@@ -182,6 +189,10 @@ impl<S: TableSource> CatalogView for S {
 
     fn is_revoked(&self, title: TitleId, target: RevocationTarget) -> bool {
         self.read(|tables| tables.get::<Revocations>(&(title, target.to_key()))) != Some(None)
+    }
+
+    fn get_credential_status(&self, id: CredentialId) -> CredentialStatus {
+        self.read(|tables| read_credential_status(tables, id)).unwrap_or(CredentialStatus::Refused)
     }
 
     fn list_revision_roots(&self) -> Vec<MerkleRoot> {
@@ -348,6 +359,9 @@ fn find_denial(
     }
     if tables.get::<Takedowns>(&title)?.is_some() {
         return Ok(Some(AccessError::TakenDown { title }));
+    }
+    if read_credential_status(tables, CredentialId::from(ticket))? == CredentialStatus::Refused {
+        return Ok(Some(AccessError::Revoked));
     }
     let delegate = ticket.get_delegate().map(RevocationTarget::Delegate);
     for target in delegate.into_iter().chain([RevocationTarget::Ticket(claims.id)]) {

@@ -70,6 +70,15 @@ impl Signable for Delegation {
     const DOMAIN: &'static str = "blindcast v1 delegation";
 }
 
+impl<T: Signable> Signed<T> {
+    /// Returns a hash of the value and its domain. Does not verify the signature.
+    pub fn compute_credential_digest(&self) -> [u8; 32] {
+        let encoding = postcard::to_vec(&(T::DOMAIN, self.get_unverified()))
+            .expect("signable values have an encoding");
+        blake3::derive_key("blindcast v2 credential digest", &encoding)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
     claims: Signed<TicketClaims>,
@@ -138,7 +147,11 @@ impl Ticket {
         if !is_authorized {
             return Err(TicketError::UnauthorizedIssuer(issuer));
         }
-        let ticket = VerifiedTicket { claims, delegate: self.delegation.as_ref().map(|_| issuer) };
+        let (delegate, credential_digest) = match &self.delegation {
+            None => (None, self.claims.compute_credential_digest()),
+            Some(delegation) => (Some(issuer), delegation.compute_credential_digest()),
+        };
+        let ticket = VerifiedTicket { claims, owner, delegate, credential_digest };
         ticket.check_expiry(now_s).map(|()| ticket)
     }
 }
@@ -148,6 +161,8 @@ impl Ticket {
 pub struct VerifiedTicket {
     claims: TicketClaims,
     delegate: Option<PublicKey>,
+    owner: PublicKey,
+    credential_digest: [u8; 32],
 }
 
 impl VerifiedTicket {
@@ -159,6 +174,15 @@ impl VerifiedTicket {
     /// Returns the issuer, unless it is the owner.
     pub fn get_delegate(&self) -> Option<PublicKey> {
         self.delegate
+    }
+
+    pub fn get_owner(&self) -> PublicKey {
+        self.owner
+    }
+
+    /// Returns the digest of what the owner signed: the claims, or the issuer's delegation.
+    pub fn get_credential_digest(&self) -> [u8; 32] {
+        self.credential_digest
     }
 
     pub fn check_expiry(&self, now_s: u64) -> Result<(), TicketError> {

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use blindcast_format::{
     ClusterId, Delegation, Epoch, MerkleRoot, PackId, PackRef, PeerId, PublicKey, Revision,
-    Signable, Signed, SignedHeader, StripeGeometry, TicketId, TitleId,
+    Signable, Signed, SignedHeader, StripeGeometry, Ticket, TicketId, TitleId,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -97,6 +97,10 @@ pub enum Request {
     /// Prepares the routers for a premiere of the title's latest revision.
     Announce {
         title: TitleId,
+    },
+    /// Keeps the link with `ticket` working if its owner is removed before anyone has opened it.
+    RegisterTicket {
+        ticket: Box<Ticket>,
     },
     /// A delegate may send it, with the `delegation` that names it.
     RevokeTicket {

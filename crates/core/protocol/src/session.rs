@@ -8,7 +8,9 @@ use std::{
     time::Duration,
 };
 
-use blindcast_format::{ClusterId, PeerId, PublicKey, Signable, Signed, TicketId, TitleId};
+use blindcast_format::{
+    ClusterId, Delegation, PeerId, PublicKey, Signable, Signed, TicketId, TitleId, VerifiedTicket,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -130,12 +132,34 @@ pub struct HeartbeatStamp {
     pub time: Timestamp,
 }
 
+/// Names a ticket or a delegation that `owner` signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CredentialId {
+    pub owner: PublicKey,
+    pub digest: [u8; 32],
+}
+
+impl From<&VerifiedTicket> for CredentialId {
+    fn from(ticket: &VerifiedTicket) -> Self {
+        Self { owner: ticket.get_owner(), digest: ticket.get_credential_digest() }
+    }
+}
+
+impl From<&Signed<Delegation>> for CredentialId {
+    fn from(delegation: &Signed<Delegation>) -> Self {
+        Self { owner: delegation.get_signer(), digest: delegation.compute_credential_digest() }
+    }
+}
+
 /// The tickets that one catalog command has stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AccessDenial {
     Title(TitleId),
     Ticket(TitleId, TicketId),
     Delegate(TitleId, PublicKey),
+    /// Every ticket and delegation of this owner that the catalog has not registered.
+    UnregisteredCredentials(PublicKey),
+    Credential(CredentialId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,10 +1,12 @@
 //! What `delivery` and `owner` can use while they handle an input.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use blindcast_catalog::{CatalogView, Command};
+use blindcast_catalog::{CatalogView, Command, CredentialStatus};
 use blindcast_format::{PackRef, PackSerial, PeerId};
-use blindcast_protocol::{Timestamp, owner::Holders, signal::Source, time::WallTime};
+use blindcast_protocol::{
+    Timestamp, owner::Holders, session::CredentialId, signal::Source, time::WallTime,
+};
 
 use crate::{
     Job,
@@ -12,6 +14,9 @@ use crate::{
     network::Network,
     storage::{ConfirmationId, Environment, Storage},
 };
+
+/// Registrations that wait for their commit. A further credential is registered at a later open.
+const MAX_PENDING_REGISTRATION_COUNT: usize = 256;
 
 /// A request to the host. `Router::handle_catalog_result` answers those that have a token.
 #[derive(Debug)]
@@ -43,11 +48,14 @@ pub struct CatalogToken {
 pub(crate) enum Component {
     Delivery,
     Owner,
+    /// A proposal of [`Context::register_credential`].
+    Registration,
 }
 
 #[derive(Default)]
 pub(crate) struct CatalogRequests {
     pub(crate) events: VecDeque<RouterEvent>,
+    pub(crate) registrations: BTreeMap<CatalogToken, CredentialId>,
     last_number: u64,
 }
 
@@ -68,6 +76,21 @@ impl Context<'_> {
         let token = self.allocate_token();
         self.catalog_requests.events.push_back(RouterEvent::Propose { token, command });
         token
+    }
+
+    /// Proposes the registration of a verified credential, unless it has one or one is pending.
+    pub(crate) fn register_credential(&mut self, id: CredentialId) {
+        let pending = &self.catalog_requests.registrations;
+        if self.catalog.get_credential_status(id) == CredentialStatus::Unregistered
+            && pending.len() < MAX_PENDING_REGISTRATION_COUNT
+            && pending.values().all(|other| *other != id)
+        {
+            let token =
+                CatalogToken { component: Component::Registration, ..self.allocate_token() };
+            let command = Command::RegisterCredential(id);
+            self.catalog_requests.registrations.insert(token, id);
+            self.catalog_requests.events.push_back(RouterEvent::Propose { token, command });
+        }
     }
 
     pub(crate) fn request_read_barrier(&mut self) -> CatalogToken {

@@ -97,6 +97,7 @@ impl Router {
         match token.component {
             Component::Delivery => self.delivery.handle_catalog_result(context, token, result),
             Component::Owner => self.owner.handle_catalog_result(context, token, result),
+            Component::Registration => _ = context.catalog_requests.registrations.remove(&token),
         }
         self.process_pending(now);
     }

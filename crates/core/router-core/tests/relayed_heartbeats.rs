@@ -4,7 +4,7 @@ mod support;
 
 use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 
-use blindcast_catalog::{Command, MemoryCatalog, RevocationTarget, preload_revision};
+use blindcast_catalog::{CatalogView, Command, MemoryCatalog, RevocationTarget, preload_revision};
 use blindcast_format::{Revision, SigningKey, TicketId};
 use blindcast_protocol::{
     ConnectionId, Input, Message, Node, RequestId, Timestamp, WallTime,
@@ -145,4 +145,22 @@ fn one_honest_tab_among_thousands_delivers_denials_within_25_seconds() {
     apply_commands(&split.catalogs[1], &commands);
     split.run_for(1);
     assert_eq!([599, 600].map(|id| split.open_ticket(id)), [Err(Denial::Revoked), Ok(())]);
+}
+
+#[test]
+fn removal_of_a_member_reaches_a_router_without_a_leader() {
+    let mut split = Split::start(1);
+    for (id, time) in [(1, WallTime(0)), (2, WallTime(9_000_000))] {
+        let ticket = create_ticket(&split.owner, &split.revision, TicketId(id));
+        for catalog in &split.catalogs {
+            let credential = (&catalog.check_ticket(time, &ticket).unwrap().1).into();
+            catalog.apply(time, &Command::RegisterCredential(credential)).result.unwrap();
+        }
+    }
+    let (key, revoked_period) = (split.owner.get_public_key(), Some(Duration::from_secs(5)));
+    let removal = Command::RemoveAndRestrictMember { key, revoked_period };
+    split.catalogs[0].apply(WallTime(10_000_000), &removal).result.unwrap();
+    assert!((1..=3).all(|id| split.open_ticket(id).is_ok()));
+    split.run_for(3);
+    assert_eq!([1, 2, 3].map(|id| split.open_ticket(id).is_ok()), [true, false, false]);
 }

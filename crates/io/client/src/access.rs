@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::{
     ClientConfig, Report,
-    request::{describe_archiving, execute_withdrawal, fetch_summary},
+    request::{describe_archiving, execute_withdrawal, fetch_summary, register_link},
 };
 
 /// Bytes of one command-line argument on Linux, which is how `download` and `play` take a link.
@@ -65,6 +65,7 @@ pub(crate) fn grant_link(config: &ClientConfig, options: GrantOptions) -> anyhow
         "the link would have {} characters, and commands accept {MAX_LINK_LENGTH}: name fewer chapters or tracks",
         text.len()
     );
+    register_link(config, &link)?;
     let ticket_id = claims.id.to_string();
     Ok(Report {
         json: json!({ "link": text, "ticket_id": ticket_id, "expires_at": claims.expiry_s }),

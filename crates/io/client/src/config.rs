@@ -17,7 +17,7 @@ use crate::{passphrase::LockedSecret, state::DeviceState};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClientConfig {
-    /// WebSocket URLs. One reachable router suffices.
+    /// WebSocket URLs. One reachable router suffices, and the device then remembers the others.
     pub router_urls: Vec<String>,
     /// The storefront to which titles are published, and in whose player links open.
     pub storefront_url: Option<String>,
@@ -134,8 +134,24 @@ impl ClientConfig {
         Ok(DriverConfig { trusted_certificates_pem, ..DriverConfig::default() })
     }
 
+    /// Returns `router_urls`, then the further routers that their cluster reported last.
+    pub fn list_router_urls(&self) -> Vec<String> {
+        let remembered = self.state.open_cluster_urls(&self.router_urls).into_iter();
+        let further =
+            remembered.flat_map(|file| file.value).filter(|url| !self.router_urls.contains(url));
+        self.router_urls.iter().cloned().chain(further).collect()
+    }
+
+    pub(crate) fn remember_cluster_urls(&self, urls: Vec<String>) {
+        match self.state.open_cluster_urls(&self.router_urls) {
+            Ok(_) if urls.is_empty() => {}
+            Ok(mut file) => file.update_value(|value| *value = urls),
+            Err(error) => tracing::warn!("cannot remember the cluster's routers: {error:#}"),
+        }
+    }
+
     pub(crate) fn create_owner_client_config(&self) -> OwnerClientConfig {
-        let router_urls = self.router_urls.clone();
+        let router_urls = self.list_router_urls();
         OwnerClientConfig { router_urls, seed: rand::random(), is_relay_only: self.relay_only }
     }
 

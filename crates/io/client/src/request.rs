@@ -7,7 +7,7 @@ use blindcast_authoring::summary::{
 };
 use blindcast_client_core::owner::{ClientEvent, OwnerClient, OwnerClientConfig};
 use blindcast_format::{ClusterId, SigningKey, TitleId};
-use blindcast_keys::LinkIssuer;
+use blindcast_keys::{Link, LinkIssuer};
 use blindcast_protocol::owner::{Request, RequestError, Response, TitleSummary};
 
 use crate::ClientConfig;
@@ -49,6 +49,7 @@ async fn send_to_cluster(
         Err(create_timeout_error(handle.call(|client, _| client.describe_delay())))
     });
     *cluster = handle.call(|client, _| client.get_cluster_id());
+    config.remember_cluster_urls(handle.call(|client, _| client.get_cluster_urls().to_vec()));
     handle.shutdown().await;
     result
 }
@@ -69,6 +70,12 @@ pub(crate) fn execute_request(config: &ClientConfig, request: Request) -> anyhow
         )),
         _ => error,
     })
+}
+
+/// Has the routers log `link`, so that it keeps working if its owner is removed.
+pub(crate) fn register_link(config: &ClientConfig, link: &Link) -> anyhow::Result<()> {
+    execute_request(config, Request::RegisterTicket { ticket: link.ticket.clone().into() })
+        .map(drop)
 }
 
 /// Sends a revocation or a deletion, and returns whether an archive has recorded it.

@@ -9,7 +9,10 @@ use blindcast_keys::LinkIssuer;
 use blindcast_native::memory;
 use serde_json::json;
 
-use crate::{ClientConfig, FileSpool, Report, RunnerConfig, progress::ProgressDisplay, run_upload};
+use crate::{
+    ClientConfig, FileSpool, Report, RunnerConfig, progress::ProgressDisplay,
+    request::register_link, run_upload,
+};
 
 /// Bytes of input per additional endpoint, so that small uploads open no further sessions.
 const BYTES_PER_SENDER: u64 = 128 << 20;
@@ -64,7 +67,11 @@ pub(crate) fn create_report(config: &ClientConfig, saved: &SavedUpload) -> anyho
     let SavedUpload { ref revision, new_chunk_count, healed_pack_count, is_archived } = *saved;
     let header = revision.get_header();
     let issuer = LinkIssuer::for_owner(config.get_owner()?, header.clone());
-    let link = config.format_link(&issue_link(&issuer, &[], &[], TicketId(rand::random()), None)?);
+    let link = issue_link(&issuer, &[], &[], TicketId(rand::random()), None)?;
+    if let Err(error) = register_link(config, &link) {
+        tracing::warn!("routers will register the link when it is first opened: {error:#}");
+    }
+    let link = config.format_link(&link);
     let (title_id, chunk_count) = (header.get_title_id(), header.get_leaf_count());
     let pack_count = revision.list_all_packs().count();
     let holders = if is_archived {

@@ -13,7 +13,7 @@ const VERSION: &str = "v1";
 /// A directory beside the client configuration. Without one, nothing is remembered.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DeviceState {
-    pub(crate) directory: Option<PathBuf>,
+    pub directory: Option<PathBuf>,
 }
 
 /// A JSON file with one value.
@@ -28,10 +28,15 @@ impl DeviceState {
         &self,
         router_urls: &[String],
     ) -> anyhow::Result<StateFile<Option<ClusterId>>> {
-        self.open_file(&format!(
-            "cluster-{:.16}",
-            blake3::hash(router_urls.join(" ").as_bytes()).to_hex()
-        ))
+        self.open_file(&format!("cluster-{}", hash_urls(router_urls)))
+    }
+
+    /// Opens the latest list of routers that the cluster at `router_urls` reported.
+    pub(crate) fn open_cluster_urls(
+        &self,
+        router_urls: &[String],
+    ) -> anyhow::Result<StateFile<Vec<String>>> {
+        self.open_file(&format!("routers-{}", hash_urls(router_urls)))
     }
 
     pub(crate) fn open_title(&self, title: TitleId) -> anyhow::Result<StateFile<TitleState>> {
@@ -46,6 +51,10 @@ impl DeviceState {
         let value = path.as_deref().filter(|path| path.exists()).map(read_json).transpose()?;
         Ok(StateFile { path, value: value.unwrap_or_default() })
     }
+}
+
+fn hash_urls(urls: &[String]) -> String {
+    format!("{:.16}", blake3::hash(urls.join(" ").as_bytes()).to_hex())
 }
 
 impl<T: Clone + PartialEq + Serialize> StateFile<T> {

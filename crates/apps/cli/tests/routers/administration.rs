@@ -115,3 +115,30 @@ fn waiting_covers_a_router_that_the_answering_router_has_missed() {
         assert_eq!(waiting.join().unwrap()["router_count"], 4);
     });
 }
+
+#[test]
+fn removal_revokes_recent_links_unless_the_key_is_trusted() {
+    let fixture = Fixture::start(1);
+    let cluster = &fixture.cluster;
+    let link = cluster.grant_link(&fixture.files[0].0.title_id, &[]);
+    let members = cluster.run_command(&["member", "list"]);
+    let key = members["members"][0]["key"].as_str().unwrap();
+    cluster.run_command(&["member", "remove", key]);
+    cluster.download_link(&link, "granted");
+    cluster.run_command(&["member", "remove", key, "--revoke-since=1h"]);
+    cluster.assert_failure(&["download", &link, "--output=denied"], "revoked");
+    cluster.run_command(&["member", "remove", key, "--trust-key"]);
+    cluster.download_link(&link, "trusted");
+}
+
+#[test]
+fn owner_keeps_working_after_its_only_configured_router_is_gone() {
+    let mut fixture = Fixture::start(3);
+    let path = fixture.cluster.get_config_path();
+    let mut config = blindcast_client::ClientConfig::load(Some(&path)).unwrap();
+    config.router_urls.truncate(1);
+    config.save(&path).unwrap();
+    fixture.cluster.run_command(&["status"]);
+    fixture.routers[0].stop(Signal::KILL);
+    fixture.save_file();
+}

@@ -44,10 +44,16 @@ pub enum MemberCommand {
         #[arg(long, value_name = "URL", env = "BLINDCAST_STOREFRONT")]
         storefront_url: Option<String>,
     },
-    /// Freeze a member's titles: they remain, and only the operator can change them
+    /// Freeze a member's titles: its links keep playing, and its key can make no new link or change
     Remove {
         #[arg(value_parser = PublicKey::from_checked_text)]
         key: PublicKey,
+        /// Also revoke the links and delegations registered this recently, such as since a theft
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        revoke_since: Option<Duration>,
+        /// Keep honoring every link that the key signs, unopened links of earlier releases included
+        #[arg(long, conflicts_with = "revoke_since")]
+        trust_key: bool,
     },
     /// List the members with their usage
     List,
@@ -88,9 +94,14 @@ impl MemberCommand {
                 let expires_at = link.invitation.get_unverified().expiry_s;
                 Ok(Report { json: json!({ "link": text, "expires_at": expires_at }), text })
             }
-            Self::Remove { key } => {
+            Self::Remove { key, revoke_since, trust_key } => {
                 find_member(key).with_context(|| format!("{key} is not a member"))?;
-                let receipt = client.execute(&Command::RemoveMember { key }).await?;
+                let command = if trust_key {
+                    Command::RemoveMember { key }
+                } else {
+                    Command::RemoveAndRestrictMember { key, revoked_period: revoke_since }
+                };
+                let receipt = client.execute(&command).await?;
                 Ok(Report { text: format!("Removed member {key}."), json: json!({ "key": key }) }
                     .add_receipt(receipt))
             }

@@ -139,6 +139,15 @@ impl OwnerClient {
         self.cluster
     }
 
+    /// Returns the URLs of the cluster's routers, or none unless the expected cluster has answered.
+    pub fn get_cluster_urls(&self) -> &[String] {
+        if self.endpoint.get_cluster_id() == self.cluster {
+            self.endpoint.get_cluster_urls()
+        } else {
+            &[]
+        }
+    }
+
     pub(crate) fn get_address(&self) -> Option<PeerAddress> {
         self.endpoint.get_address()
     }

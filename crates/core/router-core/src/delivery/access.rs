@@ -33,7 +33,7 @@ impl OpenTitle {
     }
 
     fn check(&self, context: &Context) -> Result<(), Denial> {
-        context.network.denials.check_ticket(self.title, &self.ticket)?;
+        context.network.denials.check_ticket(context.catalog, self.title, &self.ticket)?;
         context
             .catalog
             .check_access(context.wall_time, self.title, &self.ticket)
@@ -138,7 +138,12 @@ impl Access {
     fn try_open(&mut self, context: &mut Context, open: &PendingOpen) -> Result<(), Denial> {
         let (revision, ticket) =
             context.catalog.check_ticket(context.wall_time, &open.ticket).map_err(convert_error)?;
-        context.network.denials.check_ticket(revision.get_header().get_title_id(), &ticket)?;
+        context.network.denials.check_ticket(
+            context.catalog,
+            revision.get_header().get_title_id(),
+            &ticket,
+        )?;
+        context.register_credential((&ticket).into());
         let titles = self.sessions.entry(open.connection).or_default();
         titles.retain(|title| title.get_root() != revision.get_root());
         if titles.len() == MAX_TITLE_COUNT {

@@ -3,9 +3,12 @@
 //! They are kept only in memory: a restarted router serves no viewer until its catalog has every
 //! command that was committed before its start.
 
-use blindcast_catalog::CatalogView;
+use blindcast_catalog::{CatalogView, CredentialStatus};
 use blindcast_format::{TitleId, VerifiedTicket};
-use blindcast_protocol::{locate::Denial, session::AccessDenial};
+use blindcast_protocol::{
+    locate::Denial,
+    session::{AccessDenial, CredentialId},
+};
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
@@ -40,15 +43,21 @@ impl RelayedDenials {
 
     pub(crate) fn check_ticket(
         &self,
+        catalog: &dyn CatalogView,
         title: TitleId,
         ticket: &VerifiedTicket,
     ) -> Result<(), Denial> {
         let delegate = ticket.get_delegate().map(|key| AccessDenial::Delegate(title, key));
+        let credential = CredentialId::from(ticket);
+        let is_refused_credential =
+            self.numbers.contains_key(&AccessDenial::UnregisteredCredentials(credential.owner))
+                && catalog.get_credential_status(credential) != CredentialStatus::Registered;
         let is_denied =
             [AccessDenial::Title(title), AccessDenial::Ticket(title, ticket.get_claims().id)]
                 .into_iter()
                 .chain(delegate)
+                .chain([AccessDenial::Credential(credential)])
                 .any(|denial| self.numbers.contains_key(&denial));
-        if is_denied { Err(Denial::Revoked) } else { Ok(()) }
+        if is_denied || is_refused_credential { Err(Denial::Revoked) } else { Ok(()) }
     }
 }

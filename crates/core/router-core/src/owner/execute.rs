@@ -1,16 +1,17 @@
 //! Authorization of each request, and its translation to catalog and storage operations.
 
 use blindcast_catalog::{
-    Command, LeaseId, LivePack, Member, Outcome, PackReservation, PackStatus, Rejection,
-    RevocationTarget, Title,
+    AccessError, Command, CredentialStatus, LeaseId, LivePack, Member, Outcome, PackReservation,
+    PackStatus, Rejection, RevocationTarget, Title,
 };
 use blindcast_format::{
     Delegation, MAX_PACK_LENGTH, MerkleRoot, PackRef, PublicKey, Signed, TitleId,
 };
 use blindcast_protocol::{
-    PeerAddress,
+    PeerAddress, WallTime,
     invitation::Invitation,
     owner::{Holders, NewPack, Request, RequestError, RequestResult, Response},
+    session::CredentialId,
     signal::Source,
 };
 
@@ -97,6 +98,13 @@ pub(super) fn plan_action(
             authorize_member(context, key)?;
             Command::Undelete { owner: key, title, root, headers: headers.clone() }
         }
+        Request::RegisterTicket { ref ticket } => {
+            // A link with a short lifetime may have expired already.
+            let (revision, ticket) = (context.catalog.check_ticket(WallTime(0), ticket))
+                .map_err(convert_access_error)?;
+            authorize_title(context, key, revision.get_header().get_title_id())?;
+            Command::RegisterCredential((&ticket).into())
+        }
         Request::RevokeTicket { title, ticket, ref delegation } => {
             let requester = match delegation {
                 Some(delegation) => {
@@ -168,7 +176,7 @@ fn authorize_deletion(
     }
 }
 
-/// Returns the operator as the requester, because a refund must end its connection on a frozen title too.
+/// Returns the operator as the requester, because a refund must end its link on a frozen title too.
 fn authorize_delegated_revocation(
     context: &Context,
     key: PublicKey,
@@ -195,7 +203,11 @@ fn authorize_delegate(
                 .expiry_s
                 .is_none_or(|expiry_s| context.wall_time.to_unix_seconds() < expiry_s)
     });
-    if !is_valid || context.catalog.is_revoked(title, RevocationTarget::Delegate(key)) {
+    let status = context.catalog.get_credential_status(CredentialId::from(signed));
+    if !is_valid
+        || status == CredentialStatus::Refused
+        || context.catalog.is_revoked(title, RevocationTarget::Delegate(key))
+    {
         let cause = format!("the delegation of title {title} is invalid, expired or revoked");
         return Err(RequestError::Refused(cause));
     }
@@ -262,6 +274,13 @@ fn convert_pack(
         return Err(RequestError::Refused(cause));
     }
     Ok(PackReservation { id, length, is_parity })
+}
+
+fn convert_access_error(error: AccessError) -> RequestError {
+    match error {
+        AccessError::Unavailable => RequestError::Unavailable(error.to_string()),
+        _ => RequestError::Refused(error.to_string()),
+    }
 }
 
 pub(super) fn convert_outcome(result: Result<Outcome, Rejection>) -> RequestResult {

@@ -260,6 +260,11 @@ impl Endpoint {
         self.sessions.cluster_id
     }
 
+    /// Returns the URLs of the cluster's routers, or none before the first session.
+    pub fn get_cluster_urls(&self) -> &[String] {
+        &self.sessions.cluster_urls
+    }
+
     /// Returns the URL at which this endpoint connected to its gateway.
     pub fn get_gateway_url(&self) -> Option<&str> {
         self.sessions.list().first().map(|session| session.url.as_str())

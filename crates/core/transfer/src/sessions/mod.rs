@@ -57,6 +57,8 @@ pub(crate) struct Sessions {
     closed_connections: Vec<ConnectionId>,
     stun_addresses: Vec<String>,
     pub(crate) cluster_id: Option<ClusterId>,
+    /// The routers of the latest cluster view.
+    pub(crate) cluster_urls: Vec<String>,
     pub(crate) is_url_order_kept: bool,
     last_error: Option<String>,
     /// The latest refusal since a session started. It explains more than a later connection error.
@@ -88,6 +90,7 @@ impl Sessions {
             closed_connections: Vec::new(),
             stun_addresses: Vec::new(),
             cluster_id: None,
+            cluster_urls: Vec::new(),
             is_url_order_kept: false,
             last_error: None,
             last_refusal: None,
@@ -312,6 +315,7 @@ impl Sessions {
         }
         self.promote_standby();
         self.update_stun_servers(&view, outbox);
+        self.cluster_urls = view.routers.into_iter().map(|info| info.url).collect();
         self.connect(now, outbox);
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindcast_catalog::{CatalogView, Command};
 use blindcast_client_core::owner::{ClientEvent, OwnerClient};
 use blindcast_client_core::reader::ReaderEvent;
-use blindcast_format::{SigningKey, TitleId};
+use blindcast_format::{SigningKey, TicketId, TitleId, VerifiedHeader};
 use blindcast_keys::{DelegatedTitle, Link, LinkIssuer, RootSecret};
 use blindcast_protocol::health::TitleState;
 use blindcast_protocol::owner::{Holders, NewPack, Request, RequestError, RequestResult, Response};
@@ -89,12 +89,8 @@ fn delayed_copy_of_a_deletion_keeps_a_title_that_was_uploaded_again() {
 fn delegate_revokes_tickets_until_it_is_revoked() {
     let (mut cluster, film) = (Cluster::start(6), Film::default());
     let header = cluster.upload_film(&film).revision.get_header().clone();
-    let signing_key = SigningKey::from_seed(&[5; 32]);
-    let delegate = signing_key.get_public_key();
-    let DelegatedTitle { title_key, delegation, .. } =
-        DelegatedTitle::create(&cluster.owner, &header, delegate, None);
-    let issuer =
-        LinkIssuer { header, title_key, signing_key, delegation: Some(delegation.clone()) };
+    let issuer = cluster.create_delegate(&header, 5);
+    let delegate = issuer.signing_key.get_public_key();
     let [first, second] = [(); 2].map(|()| {
         let link = cluster.issue_link(&issuer, &film);
         assert!(cluster.is_delivered(&link));
@@ -103,7 +99,7 @@ fn delegate_revokes_tickets_until_it_is_revoked() {
     let revoke_link = |link: &Link| Request::RevokeTicket {
         title: TITLE,
         ticket: link.ticket.get_unverified_claims().id,
-        delegation: Some(delegation.clone().into()),
+        delegation: issuer.delegation.clone().map(Box::new),
     };
     assert!(cluster.send_request(&SigningKey::from_seed(&[6; 32]), revoke_link(&second)).is_err());
     cluster.send_request(&issuer.signing_key, revoke_link(&first)).unwrap();
@@ -204,4 +200,75 @@ fn delegate_learns_whether_its_title_is_frozen() {
         let request = Request::CheckOwner { delegation: delegation.clone().into() };
         assert_eq!(cluster.send_request(&delegate, request).is_err(), is_frozen);
     }
+}
+
+impl Cluster {
+    fn create_delegate(&self, header: &VerifiedHeader, seed: u8) -> LinkIssuer {
+        let signing_key = SigningKey::from_seed(&[seed; 32]);
+        let DelegatedTitle { title_key, delegation, .. } =
+            DelegatedTitle::create(&self.owner, header, signing_key.get_public_key(), None);
+        LinkIssuer { header: header.clone(), title_key, signing_key, delegation: Some(delegation) }
+    }
+
+    fn remove_and_restrict_owner(&mut self, revoked_period: Option<Duration>) {
+        let key = self.owner.derive_signing_key().get_public_key();
+        self.world.commit(Command::RemoveAndRestrictMember { key, revoked_period }).unwrap();
+    }
+}
+
+fn sign_link(issuer: &LinkIssuer, ticket_id: u64) -> Link {
+    issuer.issue_link(&[], TicketId(ticket_id), None).unwrap()
+}
+
+#[test]
+fn removal_keeps_earlier_links_and_refuses_whatever_the_key_signs_later() {
+    let mut cluster = Cluster::start(6);
+    let header = cluster.upload_film(&Film::default()).revision.get_header().clone();
+    let owner = LinkIssuer::for_owner(&cluster.owner, header.clone());
+    let [storefront, later_delegate] = [5, 6].map(|seed| cluster.create_delegate(&header, seed));
+    let [registered, opened] = [1, 2].map(|ticket_id| sign_link(&owner, ticket_id));
+    let register_link =
+        |link: &Link| Request::RegisterTicket { ticket: link.ticket.clone().into() };
+    cluster.send_request(&owner.signing_key, register_link(&registered)).unwrap();
+    assert!(cluster.is_delivered(&opened) && cluster.is_delivered(&sign_link(&storefront, 3)));
+    cluster.world.run_for(Duration::from_secs(1));
+    cluster.remove_and_restrict_owner(None);
+
+    let reused_id = owner.issue_link(&[], TicketId(1), Some(u64::MAX)).unwrap();
+    let later_links = [sign_link(&owner, 4), reused_id, sign_link(&later_delegate, 1)];
+    for link in &later_links {
+        assert!(cluster.send_request(&owner.signing_key, register_link(link)).is_err());
+        assert!(!cluster.is_delivered(link));
+    }
+    let rental = sign_link(&storefront, 5);
+    let revoke_rental = |cluster: &mut Cluster, issuer: &LinkIssuer| {
+        let delegation = issuer.delegation.clone().map(Box::new);
+        let request = Request::RevokeTicket { title: TITLE, ticket: TicketId(5), delegation };
+        cluster.send_request(&issuer.signing_key, request)
+    };
+    assert!(revoke_rental(&mut cluster, &owner).is_err());
+    assert!(revoke_rental(&mut cluster, &later_delegate).is_err());
+    assert!([&registered, &opened, &rental].iter().all(|link| cluster.is_delivered(link)));
+    revoke_rental(&mut cluster, &storefront).unwrap();
+    assert!(!cluster.is_delivered(&rental));
+
+    cluster.world.enroll_owner(owner.signing_key.get_public_key());
+    assert!(later_links.iter().all(|link| cluster.is_delivered(link)));
+}
+
+#[test]
+fn removal_revokes_the_links_and_delegations_registered_since_a_theft() {
+    let mut cluster = Cluster::start(6);
+    let header = cluster.upload_film(&Film::default()).revision.get_header().clone();
+    let owner = LinkIssuer::for_owner(&cluster.owner, header.clone());
+    let [earlier, later] = [1, 2].map(|seed| {
+        let delegate = cluster.create_delegate(&header, seed);
+        let links = [&owner, &delegate].map(|issuer| sign_link(issuer, seed.into()));
+        assert!(links.iter().all(|link| cluster.is_delivered(link)));
+        cluster.world.run_for(Duration::from_secs(20));
+        links
+    });
+    cluster.remove_and_restrict_owner(Some(Duration::from_secs(30)));
+    assert!(earlier.iter().all(|link| cluster.is_delivered(link)));
+    assert!(!later.iter().any(|link| cluster.is_delivered(link)));
 }

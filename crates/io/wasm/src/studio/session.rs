@@ -124,8 +124,9 @@ impl Studio {
         let LinkTerms { ticket_id, expires_at, chapter_numbers } = terms.to_rust()?;
         let summary = self.fetch_summary(title_id.parse()?).await?;
         let issuer = open_deliverable_title(&self.owner, &summary)?;
-        Ok(issue_link(&issuer, &[], &chapter_numbers, ticket_id.parse()?, expires_at)?
-            .to_fragment())
+        let link = issue_link(&issuer, &[], &chapter_numbers, ticket_id.parse()?, expires_at)?;
+        self.send_request(Request::RegisterTicket { ticket: link.ticket.clone().into() }).await?;
+        Ok(link.to_fragment())
     }
 
     /// Returns the ticket ID of `link`, and fails if revoking it for this title would do nothing.

@@ -1,0 +1,69 @@
+//! The tickets and delegations that existed while their owner was a member.
+//!
+//! A signature has no date, so only the log can tell them from those that a stolen key signs
+//! later. See `journal/credential-registration.md`.
+
+use std::time::Duration;
+
+use blindcast_format::PublicKey;
+use blindcast_protocol::session::{AccessDenial, CredentialId};
+
+use crate::{
+    Rejection,
+    apply::{ApplyResult, Transaction},
+    schema::{Credentials, RestrictedOwners},
+    table::{ReadTables, StorageResult, WriteTables},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CredentialStatus {
+    Registered,
+    /// Valid until its owner is restricted.
+    Unregistered,
+    /// Unregistered, and its owner is restricted.
+    Refused,
+}
+
+pub(crate) fn read_credential_status(
+    tables: &impl ReadTables,
+    CredentialId { owner, digest }: CredentialId,
+) -> StorageResult<CredentialStatus> {
+    Ok(if tables.get::<Credentials>(&(owner, digest))?.is_some() {
+        CredentialStatus::Registered
+    } else if tables.get::<RestrictedOwners>(&owner)?.is_some() {
+        CredentialStatus::Refused
+    } else {
+        CredentialStatus::Unregistered
+    })
+}
+
+impl<T: WriteTables> Transaction<'_, T> {
+    pub(crate) fn register_credential(&mut self, id: CredentialId) -> ApplyResult {
+        match read_credential_status(self.tables, id)? {
+            CredentialStatus::Registered => Ok(()),
+            CredentialStatus::Unregistered => {
+                Ok(self.tables.insert::<Credentials>((id.owner, id.digest), self.wall_time)?)
+            }
+            CredentialStatus::Refused => Err(Rejection::NotEnrolled { owner: id.owner }.into()),
+        }
+    }
+
+    pub(crate) fn restrict_owner(
+        &mut self,
+        owner: PublicKey,
+        revoked_period: Option<Duration>,
+    ) -> StorageResult<()> {
+        if self.tables.get::<RestrictedOwners>(&owner)?.is_none() {
+            self.tables.insert::<RestrictedOwners>(owner, ())?;
+            self.record_denial(AccessDenial::UnregisteredCredentials(owner))?;
+        }
+        let Some(revoked_period) = revoked_period else { return Ok(()) };
+        for (digest, registration_time) in self.tables.list_prefix::<Credentials, _, _>(owner)? {
+            if registration_time + revoked_period >= self.wall_time {
+                self.tables.remove::<Credentials>(&(owner, digest))?;
+                self.record_denial(AccessDenial::Credential(CredentialId { owner, digest }))?;
+            }
+        }
+        Ok(())
+    }
+}
