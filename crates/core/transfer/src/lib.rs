@@ -24,7 +24,7 @@ pub use endpoint::{
     TransferTotals, list_seek_units,
 };
 pub use fetch::{
-    Affinity, FetchEvent, FetchId, FetchReport, FetchSpec, Fetcher, Path, SourceFault,
+    Affinity, FetchEvent, FetchId, FetchReport, FetchSpec, Fetcher, Path, PathRole, SourceFault,
     UNIT_BLOCK_COUNT,
 };
 pub use paths::SourceSet;

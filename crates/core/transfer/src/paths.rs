@@ -3,12 +3,12 @@
 //! Router egress is scarce, so relayed paths are reserved until the fetch's deadline: they carry
 //! only the bytes that data channels are predicted to deliver late.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use blindcast_protocol::{Outbox, Timestamp, signal::Source, transfer::ReadOrigin};
 
 use crate::{
-    Affinity, Path,
+    Affinity, Path, PathRole,
     dialer::{DialedChannel, Dialer},
     failures::RecentFailures,
     sessions::{Session, Sessions},
@@ -19,9 +19,6 @@ const SECOND_ROUTER_DELAY: Duration = Duration::from_millis(100);
 
 /// A lane takes over another's late units this long after the routers, which have them already.
 const TAKEOVER_DELAY: Duration = Duration::from_millis(700);
-
-/// Deadline of a fetch that has none. Relay then starts only when every data channel has failed.
-const UNLIMITED_DURATION: Duration = Duration::from_secs(86_400);
 
 /// Where the blocks of one fetch come from.
 #[derive(Clone, Debug, Default)]
@@ -36,6 +33,8 @@ pub struct SourceSet {
 
 pub(crate) struct PathBuilder<'a> {
     pub(crate) now: Timestamp,
+    /// A viewer reads saved packs, whose holders the routers know.
+    pub(crate) is_viewer: bool,
     pub(crate) sessions: &'a Sessions,
     pub(crate) dialer: &'a mut Dialer,
     pub(crate) outbox: &'a mut Outbox,
@@ -50,7 +49,11 @@ impl PathBuilder<'_> {
         deadline: Option<Timestamp>,
         is_starved: bool,
     ) -> Vec<Path> {
-        let relay_at = deadline.unwrap_or(self.now + UNLIMITED_DURATION);
+        let get_role = |delay: Duration| {
+            deadline.map_or(PathRole::Fallback, |deadline| PathRole::Reserve {
+                until: deadline + delay,
+            })
+        };
         let mut paths = Vec::new();
         // A cache also serves the empty lanes next to its own, so all readers make it fetch the same.
         let lanes: Vec<(u32, Source)> = (0..)
@@ -65,7 +68,7 @@ impl PathBuilder<'_> {
             let affinity = Affinity {
                 period,
                 residues: start..end,
-                exclusive_until: relay_at + TAKEOVER_DELAY,
+                exclusive_until: deadline.unwrap_or(self.now) + TAKEOVER_DELAY,
             };
             paths.extend(self.build_direct_paths(source, ReadOrigin::Upstream, Some(affinity)));
         }
@@ -74,7 +77,12 @@ impl PathBuilder<'_> {
             let delay =
                 if sources.holders.is_empty() { SECOND_ROUTER_DELAY } else { Duration::ZERO };
             for (rank, session) in (0..).zip(self.sessions.list()) {
-                paths.push(build_router_path(session, None, relay_at + rank * delay));
+                paths.push(build_router_path(
+                    session,
+                    ReadOrigin::Upstream,
+                    &[],
+                    get_role(rank * delay),
+                ));
             }
         }
         let is_preferred = |source: &Source| {
@@ -82,26 +90,35 @@ impl PathBuilder<'_> {
         };
         let is_exhaustive =
             is_starved || !(sources.is_hot || sources.holders.iter().any(is_preferred));
-        let holders = sources
-            .holders
-            .iter()
-            .filter(|source| is_exhaustive || (!sources.is_hot && is_preferred(source)));
-        for source in holders.collect::<Vec<_>>() {
-            let first_index = paths.len();
+        let mut holders = sources.holders.clone();
+        holders.retain(|source| is_exhaustive || (!sources.is_hot && is_preferred(source)));
+        for source in &holders {
             paths.extend(self.build_direct_paths(source, ReadOrigin::Store, None));
-            let sessions = self
-                .sessions
-                .rank_for(&source.address)
-                .take(if deadline.is_some() || is_starved { 2 } else { 1 });
+        }
+        let router_count = if deadline.is_some() || is_starved { 2 } else { 1 };
+        if self.is_viewer && !holders.is_empty() {
+            // A block of a router's own tab costs no other router its egress.
+            let mut sessions: Vec<&Session> =
+                self.sessions.list().iter().take(router_count).collect();
+            sessions.sort_by_key(|session| {
+                let local =
+                    holders.iter().filter(|source| source.address.uses_router(session.router));
+                Reverse(local.map(Source::get_payload_bytes_per_s).sum::<u64>())
+            });
             for (rank, session) in (0..).zip(sessions) {
-                paths.push(build_router_path(
-                    session,
-                    Some(source),
-                    relay_at + rank * SECOND_ROUTER_DELAY,
-                ));
+                let role = get_role(rank * SECOND_ROUTER_DELAY);
+                paths.push(build_router_path(session, ReadOrigin::Holders, &holders, role));
             }
-            let shared_uplink = deadline.map(|_| source.get_id());
-            paths[first_index..].iter_mut().for_each(|path| path.shared_uplink = shared_uplink);
+        }
+        // During a failover, a router may reach a holder that it does not list yet.
+        for source in holders.iter().filter(|_| is_starved || !self.is_viewer) {
+            let origin = ReadOrigin::Relay(source.address);
+            for (rank, session) in
+                (0..).zip(self.sessions.rank_for(&source.address).take(router_count))
+            {
+                let role = get_role(rank * SECOND_ROUTER_DELAY);
+                paths.push(build_router_path(session, origin, &[*source], role));
+            }
         }
         paths
     }
@@ -121,51 +138,35 @@ impl PathBuilder<'_> {
             connection: channel.connection,
             origin,
             peer: Some(source.get_id()),
-            is_through_router: false,
+            role: PathRole::Direct,
             rtt: channel.rtt,
             bytes_per_s: source.get_payload_bytes_per_s() / channels.len() as u64,
             expected_open_at: channel.expected_open_at,
-            reserved_until: Timestamp::default(),
             is_persistent: false,
             affinity: affinity.clone(),
-            shared_uplink: None,
         };
         channels.iter().map(create_path).collect()
     }
 }
 
-/// Returns the path on which the router of `session` pushes blocks from `origin`.
-pub(crate) fn build_push_path(
+/// Returns the path on which the router of `session` reads from `holders`, or from its cache if
+/// there are none.
+pub(crate) fn build_router_path(
     session: &Session,
     origin: ReadOrigin,
     holders: &[Source],
-    reserved_until: Timestamp,
+    role: PathRole,
 ) -> Path {
-    let holder_rtt = holders.iter().map(Source::get_rtt).min().unwrap_or_default();
-    Path {
-        origin,
-        rtt: session.rtt + holder_rtt,
-        ..build_router_path(session, None, reserved_until)
-    }
-}
-
-/// Returns the path that relays `source`, or that reads the router's cache if there is no source.
-fn build_router_path(
-    session: &Session,
-    source: Option<&Source>,
-    reserved_until: Timestamp,
-) -> Path {
+    let uplinks = holders.iter().map(Source::get_payload_bytes_per_s);
     Path {
         connection: session.connection,
-        origin: source.map_or(ReadOrigin::Upstream, |source| ReadOrigin::Relay(source.address)),
+        origin,
         peer: None,
-        is_through_router: true,
-        rtt: session.rtt + source.map_or(Duration::ZERO, Source::get_rtt),
-        bytes_per_s: source.map_or(u64::MAX, Source::get_payload_bytes_per_s),
+        role,
+        rtt: session.rtt + holders.iter().map(Source::get_rtt).min().unwrap_or_default(),
+        bytes_per_s: uplinks.reduce(u64::saturating_add).unwrap_or(u64::MAX),
         expected_open_at: None,
-        reserved_until,
         is_persistent: false,
         affinity: None,
-        shared_uplink: None,
     }
 }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use blindcast_format::{PackId, PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
-    ConnectionId, Message, Outbox, Output, PeerAddress, Priority, RouterId, Timestamp,
+    ConnectionId, Message, Outbox, Output, Priority, Timestamp,
     transfer::{Read, ReadOrigin, TransferMessage},
 };
-use blindcast_transfer::{FetchId, FetchSpec, Fetcher, Path};
+use blindcast_transfer::{FetchId, FetchSpec, Fetcher, Path, PathRole};
 
 const NOW: Timestamp = Timestamp(1_000_000_000);
 const ROUTER_CONNECTION: ConnectionId = ConnectionId(100);
@@ -17,14 +17,12 @@ fn create_channel(peer: u8) -> Path {
         connection: ConnectionId(peer.into()),
         origin: ReadOrigin::Store,
         peer: Some(PeerId([peer; 16])),
-        is_through_router: false,
+        role: PathRole::Direct,
         rtt: Duration::from_millis(40),
         bytes_per_s: 1_000_000,
         expected_open_at: None,
-        reserved_until: Timestamp::default(),
         is_persistent: false,
         affinity: None,
-        shared_uplink: None,
     }
 }
 
@@ -33,7 +31,7 @@ fn create_router_path(origin: ReadOrigin) -> Path {
         connection: ROUTER_CONNECTION,
         origin,
         peer: None,
-        is_through_router: true,
+        role: PathRole::Relay,
         ..create_channel(0)
     }
 }
@@ -100,20 +98,25 @@ fn removed_peer_gives_up_its_units_and_can_be_added_again() {
 
 #[test]
 fn late_seek_relays_only_if_that_adds_capacity() {
-    let holder = PeerAddress { id: PeerId([1; 16]), gateway: RouterId(0), standby: None };
-    for (shared_uplink, is_relayed) in [(None, true), (Some(holder.id), false)] {
-        let reserved_until = NOW + Duration::from_millis(400);
-        let relay = create_router_path(ReadOrigin::Relay(holder));
-        let paths = vec![
-            Path { shared_uplink, ..create_channel(1) },
-            Path { shared_uplink, reserved_until, ..relay },
-        ];
+    for (bytes_per_s, is_relayed) in [(10_000_000, true), (1_000_000, false)] {
+        let role = PathRole::Reserve { until: NOW + Duration::from_millis(400) };
+        let relay = Path { role, bytes_per_s, ..create_router_path(ReadOrigin::Holders) };
+        let paths = vec![create_channel(1), relay];
         let requests = drain_requests(&mut start_fetch(Priority::Seek, paths).2);
-        assert_eq!(
-            requests.iter().any(|(connection, _)| *connection == ROUTER_CONNECTION),
-            is_relayed
-        );
+        assert_eq!(requests.iter().any(|request| request.0 == ROUTER_CONNECTION), is_relayed);
     }
+}
+
+#[test]
+fn relay_takes_the_first_units_while_a_channel_opens() {
+    let open_at = NOW + Duration::from_millis(400);
+    let role = PathRole::Reserve { until: open_at + Duration::from_millis(400) };
+    let paths = vec![
+        Path { expected_open_at: Some(open_at), ..create_channel(1) },
+        Path { role, bytes_per_s: 10_000_000, ..create_router_path(ReadOrigin::Holders) },
+    ];
+    let (connection, read) = drain_requests(&mut start_fetch(Priority::Seek, paths).2).remove(0);
+    assert_eq!((connection, read.unwrap().slices[0].start), (ROUTER_CONNECTION, 0));
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! The viewer's state machine. It returns ciphertext that is verified against a title's Merkle
 //! root, or an explicit error, and holds no decryption key.
 
-mod downlink_probe;
 mod error;
 mod locating;
 mod premiere;
@@ -25,7 +24,7 @@ pub use blindcast_transfer::{EndpointConfig, TransferTotals};
 use serde::{Deserialize, Serialize};
 
 pub use crate::reader::error::{ReadError, ReplyError};
-use crate::reader::{downlink_probe::DownlinkProbe, read::ActiveRead, titles::Title};
+use crate::reader::{read::ActiveRead, titles::Title};
 
 /// Channels that one seek can open. Several to one holder shorten slow start
 /// (journal/cold-seek.md).
@@ -105,7 +104,6 @@ pub struct Reader {
     endpoint: Endpoint,
     titles: BTreeMap<MerkleRoot, Title>,
     reads: BTreeMap<ReadId, ActiveRead>,
-    downlink_probe: DownlinkProbe,
     /// Bytes per second during the latest reads.
     rate_samples: VecDeque<f64>,
     last_request: u64,
@@ -121,7 +119,6 @@ impl Reader {
             endpoint,
             titles: BTreeMap::new(),
             reads: BTreeMap::new(),
-            downlink_probe: DownlinkProbe::default(),
             rate_samples: VecDeque::new(),
             last_request: 0,
             events: VecDeque::new(),
@@ -214,9 +211,6 @@ impl Reader {
     }
 
     fn process_endpoint_events(&mut self, now: Timestamp) {
-        if !self.reads.is_empty() {
-            self.downlink_probe.record_active_read(now);
-        }
         while let Some(event) = self.endpoint.poll_event() {
             match event {
                 EndpointEvent::SessionsChanged { .. } | EndpointEvent::HelloSent { .. } => {
@@ -276,10 +270,6 @@ impl Reader {
             LocateMessage::LocateRefused { request, denial } => {
                 self.handle_denial(now, router, ReadId(request.0), denial)
             }
-            LocateMessage::ProbeMarker { is_router_slow } => {
-                self.downlink_probe.handle_marker(now, is_router_slow)
-            }
-            LocateMessage::ProbePadding(_) => self.handle_probe_padding(now),
             // Only the gateway assigns the lanes.
             LocateMessage::Premiere { root, duration }
                 if self.endpoint.list_request_routers().first() == Some(&router) =>
@@ -315,7 +305,6 @@ impl Node for Reader {
         self.handle_open_timeouts(now);
         self.handle_locate_timeouts(now);
         self.warm_premieres(now);
-        self.handle_probe_timeout(now);
         self.process_endpoint_events(now);
     }
 
@@ -330,10 +319,6 @@ impl Node for Reader {
     fn poll_timeout(&self) -> Option<Timestamp> {
         let read_timeouts = self.reads.values().filter_map(ActiveRead::get_locate_time);
         let title_timeouts = self.titles.values().filter_map(Title::get_timeout);
-        read_timeouts
-            .chain(title_timeouts)
-            .chain(self.poll_probe_timeout())
-            .chain(self.endpoint.poll_timeout())
-            .min()
+        read_timeouts.chain(title_timeouts).chain(self.endpoint.poll_timeout()).min()
     }
 }

@@ -156,7 +156,6 @@ impl Reader {
                 (title.header, title.pending) = (Some(header.clone()), None);
                 self.events.push_back(ReaderEvent::TitleOpened { header });
                 self.resend_lost_locates(now);
-                self.downlink_probe.schedule_start(now);
             }
             // The other router, or a later attempt, may succeed.
             Err(

@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef};
-use blindcast_protocol::{ConnectionId, RouterId, Timestamp, signal::Source, transfer::ReadOrigin};
-use blindcast_transfer::{Affinity, Path};
+use blindcast_protocol::{ConnectionId, RouterId, signal::Source, transfer::ReadOrigin};
+use blindcast_transfer::{Affinity, Path, PathRole};
 
 use crate::context::Context;
 
@@ -42,14 +42,12 @@ pub(super) fn build_paths(
         connection,
         origin,
         peer: (origin == ReadOrigin::Store).then_some(source.get_id()),
-        is_through_router: origin != ReadOrigin::Store,
+        role: if origin == ReadOrigin::Store { PathRole::Direct } else { PathRole::Relay },
         rtt: source.get_rtt(),
         bytes_per_s: source.get_payload_bytes_per_s(),
         expected_open_at: None,
-        reserved_until: Timestamp::default(),
         is_persistent: true,
         affinity: None,
-        shared_uplink: None,
     };
     let create_shortest_path = |source: &Source| {
         let connection = context.network.find_route(&source.address)?;
@@ -136,8 +134,8 @@ pub(super) fn is_mesh_cheap(context: &Context) -> bool {
 pub(super) fn reserve_mesh_paths(context: &Context, units: &[BlockRange], paths: &mut [Path]) {
     let byte_count: u32 = units.iter().map(|unit| unit.len() * BLOCK_LENGTH).sum();
     let egress_s = 2.0 * f64::from(byte_count) / context.network.get_uplink_bytes_per_s() as f64;
-    for path in paths.iter_mut().filter(|path| path.is_through_router) {
-        path.reserved_until = context.now + Duration::from_secs_f64(egress_s);
+    for path in paths.iter_mut().filter(|path| path.role == PathRole::Relay) {
+        path.role = PathRole::Reserve { until: context.now + Duration::from_secs_f64(egress_s) };
     }
 }
 

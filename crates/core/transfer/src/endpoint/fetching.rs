@@ -13,7 +13,7 @@ use blindcast_protocol::{
 
 use super::{Endpoint, EndpointEvent, bulk::Checkpoint};
 use crate::{
-    FetchEvent, FetchId, FetchSpec, Path, SourceSet, UNIT_BLOCK_COUNT, UpstreamRead,
+    FetchEvent, FetchId, FetchSpec, Path, PathRole, SourceSet, UNIT_BLOCK_COUNT, UpstreamRead,
     paths::PathBuilder,
 };
 
@@ -145,7 +145,7 @@ impl Endpoint {
     /// Opens channels to `sources` ahead of a fetch, and keeps the open ones from timing out.
     pub fn connect_sources(&mut self, now: Timestamp, sources: &SourceSet) {
         for path in self.build_paths(now, sources, None, false) {
-            if !path.is_through_router && path.expected_open_at.is_none() {
+            if path.role == PathRole::Direct && path.expected_open_at.is_none() {
                 self.outbox.send_control(path.connection, TransferMessage::Echo { sent_at: now });
             }
         }
@@ -182,11 +182,6 @@ impl Endpoint {
     /// Returns the verified bytes of a running fetch, resumed ones included.
     pub fn get_fetch_progress(&self, fetch: FetchId) -> u64 {
         self.fetches.get(&fetch).map_or(0, |active| active.verified_bytes)
-    }
-
-    /// Sizes the receive window for a downlink that a probe has shown to be slow.
-    pub fn set_probed_downlink(&mut self, bytes_per_s: f64) {
-        self.fetcher.set_probed_downlink(bytes_per_s);
     }
 
     pub fn cancel_fetch(&mut self, fetch: FetchId) {
@@ -263,6 +258,7 @@ impl Endpoint {
     ) -> Vec<Path> {
         let mut builder = PathBuilder {
             now,
+            is_viewer: !self.is_tab,
             sessions: &self.sessions,
             dialer: &mut self.dialer,
             outbox: &mut self.outbox,

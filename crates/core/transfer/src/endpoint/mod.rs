@@ -203,7 +203,7 @@ impl Endpoint {
             sent_wire_bytes: 0,
             next_queue_sample: now,
             retained_blocks: RetainedBlocks::default(),
-            fetcher: Fetcher::default(),
+            fetcher: Fetcher::new(config.role == Role::Client),
             proxy: Proxy::new(CACHE_CAPACITY),
             authorizer: ReadAuthorizer::default(),
             clocks: ReportedClocks::default(),
@@ -415,9 +415,6 @@ impl Endpoint {
                         if let TransferMessage::Data { slice, .. } = &reply {
                             self.totals.received_bytes += slice.payload.len() as u64;
                             self.record_transfer(now);
-                            if self.fetcher.is_seeking() {
-                                self.measure_downlink_queue(now);
-                            }
                         }
                         self.fetcher.handle_reply(now, connection, reply, &mut self.outbox);
                     }

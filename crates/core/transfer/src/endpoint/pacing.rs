@@ -95,7 +95,7 @@ impl Endpoint {
             return;
         }
         if !self.access_link.handle_echo(now, connection, reply, self.get_counters(now)) {
-            return self.fetcher.record_downlink_queue(self.access_link.get_downlink_queue_s());
+            return;
         }
         self.apply_rates();
         if let Some((reported, bytes_per_s)) =

@@ -9,7 +9,7 @@ use blindcast_protocol::{
 };
 
 use super::Endpoint;
-use crate::{FetchId, FetchSpec, SourceSet, UNIT_BLOCK_COUNT, paths::build_push_path};
+use crate::{FetchId, FetchSpec, PathRole, SourceSet, UNIT_BLOCK_COUNT, paths::build_router_path};
 
 pub struct SeekRequest<'a> {
     pub pack: PackRef,
@@ -61,12 +61,13 @@ impl Endpoint {
             deadline: Some(deadline),
             capability: self.capabilities.find(pack.serial, blocks),
         };
+        let role = PathRole::Reserve { until: deadline };
         let pushes = pushes
             .into_iter()
             .filter_map(|push| {
                 let session =
                     self.sessions.list().iter().find(|session| session.router == push.router)?;
-                Some((build_push_path(session, push.origin, &sources.holders, deadline), push))
+                Some((build_router_path(session, push.origin, &sources.holders, role), push))
             })
             .collect();
         let fetch = self.register_fetch(now, (spec, pushes), sources, Some(deadline), Vec::new());

@@ -18,8 +18,28 @@ const MAX_LATENCY_GROWTH: f64 = 1.25;
 /// Seconds by which timers and event loops delay a message.
 const SCHEDULING_DELAY_S: f64 = 0.025;
 
-/// Seconds. A shorter round trip is below the resolution of a browser's clock.
-const MIN_RTT_S: f64 = 0.001;
+/// A browser's clock cannot measure a shorter duration.
+pub(super) const CLOCK_RESOLUTION: Duration = Duration::from_millis(1);
+
+/// When the next bytes of a path arrive. Times are seconds from now.
+pub(super) struct Forecast {
+    pub(super) start_s: f64,
+    pub(super) bytes_per_s: f64,
+    /// The round trip in which the rate doubles, and the rate at which it stops.
+    pub(super) slow_start: Option<(f64, f64)>,
+}
+
+impl Forecast {
+    pub(super) fn predict_arrival_s(&self, byte_count: f64) -> f64 {
+        let duration_s = byte_count / self.bytes_per_s;
+        self.start_s
+            + self.slow_start.map_or(duration_s, |(rtt_s, max_bytes_per_s)| {
+                (rtt_s * (1.0 + duration_s / rtt_s).log2())
+                    .max(byte_count / max_bytes_per_s)
+                    .min(duration_s)
+            })
+    }
+}
 
 /// Times are seconds. Successive fetches on a path continue one estimator.
 #[derive(Clone, Copy, Debug)]
@@ -30,21 +50,19 @@ pub(super) struct PathEstimator {
     /// Exponentially weighted sums over the deliveries.
     recent_bytes: f64,
     recent_duration_s: f64,
-    total_bytes: f64,
     /// True until a delivery is slower than the earlier ones.
-    pub(super) is_in_slow_start: bool,
+    is_in_slow_start: bool,
 }
 
 impl PathEstimator {
     pub(super) fn new(rtt: Duration, max_bytes_per_s: u64) -> Self {
-        let rtt_s = rtt.as_secs_f64().max(MIN_RTT_S);
+        let rtt_s = rtt.max(CLOCK_RESOLUTION).as_secs_f64();
         let recent_bytes = INITIAL_WINDOW.min(max_bytes_per_s.max(1) as f64 * rtt_s);
         Self {
             rtt_s,
             latency_s: None,
             recent_bytes,
             recent_duration_s: rtt_s,
-            total_bytes: 0.0,
             is_in_slow_start: true,
         }
     }
@@ -58,7 +76,7 @@ impl PathEstimator {
     /// Records bytes that arrived `latency` after their request, and `gap` after the previous
     /// delivery or, on an idle path, after that request.
     pub(super) fn record_delivery(&mut self, byte_count: f64, latency: Duration, gap: Duration) {
-        let latency_s = latency.as_secs_f64().max(MIN_RTT_S);
+        let latency_s = latency.max(CLOCK_RESOLUTION).as_secs_f64();
         let growth = if gap >= latency { MAX_LATENCY_GROWTH } else { 1.0 };
         self.latency_s =
             Some(self.latency_s.map_or(latency_s, |lowest_s| latency_s.min(growth * lowest_s)));
@@ -69,7 +87,6 @@ impl PathEstimator {
         self.is_in_slow_start &= byte_count >= duration_s * self.get_bytes_per_s();
         self.recent_bytes = weight * self.recent_bytes + byte_count;
         self.recent_duration_s = weight * self.recent_duration_s + duration_s;
-        self.total_bytes += byte_count;
     }
 
     pub(super) fn get_bytes_per_s(&self) -> f64 {
@@ -81,10 +98,19 @@ impl PathEstimator {
         self.get_bytes_per_s() * (gain * self.latency_s.unwrap_or(self.rtt_s) + SCHEDULING_DELAY_S)
     }
 
-    /// Returns how many of `requested_bytes` can be in the network at once. A congestion window
-    /// grows by at most the bytes that it has delivered.
-    pub(super) fn bound_flight_bytes(&self, requested_bytes: f64) -> f64 {
-        requested_bytes.min(self.total_bytes.max(2.0 * INITIAL_WINDOW))
+    /// Predicts the bytes of a sender that starts now, and whose rate grows up to `max_bytes_per_s`.
+    pub(super) fn create_forecast(&self, max_bytes_per_s: u64) -> Forecast {
+        let slow_start = self.is_in_slow_start.then_some((self.rtt_s, max_bytes_per_s as f64));
+        Forecast { start_s: 0.0, bytes_per_s: self.get_bytes_per_s(), slow_start }
+    }
+
+    /// Keeps the measurements only if they are better than `initial`, and expects further growth.
+    pub(super) fn restart_from(self, initial: Self) -> Self {
+        if self.get_bytes_per_s() > initial.get_bytes_per_s() {
+            Self { is_in_slow_start: true, rtt_s: initial.rtt_s, latency_s: None, ..self }
+        } else {
+            initial
+        }
     }
 }
 

@@ -12,50 +12,15 @@ use blindcast_protocol::{
 
 use super::{
     FetchEvent, FetchId, FetchReport, FetchSpec, PATH_INDEX_BIT_COUNT, SourceFault,
+    config::FetchConfig,
     create_request_id,
     estimator::PathEstimator,
     pacer::RequestPacer,
-    path::{Path, PathState},
-    schedule::{PlanInput, Unit, plan_requests},
-    window::ReceiveWindow,
+    path::{Path, PathRole, PathState},
+    schedule::{PlanInput, PlannedRequest, plan_requests},
+    units::Units,
+    window::{Downlink, ReceiveWindow},
 };
-
-struct Policy {
-    /// Delay that is not worth a duplicate request or a relay. It is also the interval between plans
-    /// when no slice arrives, and the margin of the probe timeout.
-    tolerance: Duration,
-    /// Interval between `Starved` events.
-    starvation_interval: Duration,
-    /// A path that has requests and delivers nothing for this long has failed.
-    stall_timeout: Duration,
-}
-
-const SEEK_POLICY: Policy = Policy {
-    tolerance: Duration::from_millis(25),
-    starvation_interval: Duration::from_millis(500),
-    stall_timeout: Duration::from_secs(4),
-};
-
-const PLAYBACK_POLICY: Policy = Policy {
-    tolerance: Duration::from_millis(200),
-    starvation_interval: Duration::from_secs(1),
-    stall_timeout: Duration::from_secs(6),
-};
-
-/// Bulk transfers yield to all other traffic at the sender, so long gaps are normal.
-const BULK_POLICY: Policy = Policy {
-    tolerance: Duration::from_millis(1500),
-    starvation_interval: Duration::from_secs(4),
-    stall_timeout: Duration::from_secs(25),
-};
-
-/// Delay before the next request to a server whose refusal may be temporary.
-const RETRY_DELAY: Duration = Duration::from_millis(150);
-
-/// A peer that sent nothing for this long while other paths completed the fetch is reported: a
-/// holder during a seek, and any peer during playback, which allows for a cache's own fill.
-const SUSPICIOUS_SEEK_SILENCE: Duration = Duration::from_millis(300);
-const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(900);
 
 #[derive(Debug)]
 pub(super) struct Job {
@@ -65,19 +30,17 @@ pub(super) struct Job {
     capability: Option<SignedCapability>,
     pub(super) is_interactive: bool,
     deadline: Option<Timestamp>,
-    units: Vec<Unit>,
-    missing_unit_count: usize,
+    units: Units,
     paths: Vec<PathState>,
     started_at: Timestamp,
     progress_at: Timestamp,
     starved_at: Timestamp,
-    first_direct_request_at: Option<Timestamp>,
     /// This fetch's part of the receive window.
-    flight_bytes: u64,
+    pub(super) window_bytes: u64,
     /// This fetch's part of the pacer's window.
     pub(super) repair_bytes: u64,
     /// Since when a request has waited for the pacer.
-    pub(super) paced_since: Option<Timestamp>,
+    paced_since: Option<Timestamp>,
     is_pathless: bool,
     pub(super) tick_at: Timestamp,
     report: FetchReport,
@@ -92,14 +55,12 @@ impl Job {
             capability: spec.capability,
             is_interactive: spec.is_interactive,
             deadline: spec.deadline,
-            missing_unit_count: spec.units.len(),
-            units: spec.units.into_iter().map(Unit::new).collect(),
+            units: Units::new(spec.units),
             paths: Vec::new(),
             started_at: now,
             progress_at: now,
             starved_at: now,
-            first_direct_request_at: None,
-            flight_bytes: 0,
+            window_bytes: 0,
             repair_bytes: 0,
             paced_since: None,
             is_pathless: false,
@@ -108,18 +69,27 @@ impl Job {
         }
     }
 
-    fn get_policy(&self) -> &'static Policy {
-        match (self.is_interactive, self.priority <= Priority::Seek) {
-            (true, true) => &SEEK_POLICY,
-            (true, false) => &PLAYBACK_POLICY,
-            (false, _) => &BULK_POLICY,
+    fn get_config(&self) -> &'static FetchConfig {
+        FetchConfig::for_class(self.priority, self.is_interactive)
+    }
+
+    /// Logs one step of an interactive fetch. Its pack and its start time identify the fetch.
+    fn trace_step(&self, now: Timestamp, step: std::fmt::Arguments) {
+        if self.is_interactive {
+            let (serial, elapsed_ms) = (self.pack.serial.0, (now - self.started_at).as_millis());
+            let (start, priority) = (self.started_at.0, self.priority);
+            tracing::trace!("pack {serial} start {start} {priority:?} +{elapsed_ms} ms: {step}");
         }
+    }
+
+    pub(super) fn get_pacer_entry(&self) -> Option<(Priority, Timestamp, FetchId)> {
+        Some((self.priority, self.paced_since?, self.id))
     }
 
     pub(super) fn set_priority(&mut self, priority: Priority, outbox: &mut Outbox) {
         if priority < std::mem::replace(&mut self.priority, priority) {
             self.cancel_requests(outbox);
-            self.paths.iter_mut().for_each(|state| state.queue.clear());
+            self.paths.iter_mut().for_each(|state| state.clear_queue(&mut self.units));
         }
     }
 
@@ -131,7 +101,7 @@ impl Job {
     }
 
     pub(super) fn is_complete(&self) -> bool {
-        self.missing_unit_count == 0
+        self.units.is_complete()
     }
 
     pub(super) fn get_path(&self, path_index: usize) -> Option<&Path> {
@@ -159,25 +129,28 @@ impl Job {
         if is_known || self.paths.len() >= 1 << PATH_INDEX_BIT_COUNT {
             return;
         }
-        if !path.is_through_router && path.expected_open_at.is_none() {
+        if path.role == PathRole::Direct && path.expected_open_at.is_none() {
             self.report.first_channel_delay.get_or_insert(now - self.started_at);
         }
+        self.trace_step(now, format_args!("path {} is {path:?}", self.paths.len()));
         let request = create_request_id(self.id, self.paths.len());
         self.paths.push(PathState::new(now, path, request, estimator));
     }
 
     pub(super) fn add_pushed_path(&mut self, now: Timestamp, path: Path, push: &Push) {
+        self.trace_step(now, format_args!("path {} pushes {push:?}", self.paths.len()));
         let mut state = PathState::new(now, path, push.request, None);
-        state.is_pushed = true;
-        for (unit_index, unit) in (0..).zip(&self.units) {
-            if push.units.contains(&unit.blocks) {
-                state.record_request(now, unit_index);
+        state.pushed_until = Some(now + push.expected_duration);
+        for unit_index in 0..self.units.len() {
+            if push.units.contains(&self.units[unit_index].blocks) {
+                state.record_request(now, &mut self.units, unit_index);
             }
         }
         self.paths.push(state);
     }
 
     pub(super) fn open_connection(&mut self, now: Timestamp, connection: ConnectionId) {
+        self.trace_step(now, format_args!("{connection:?} opened"));
         self.report.first_channel_delay.get_or_insert(now - self.started_at);
         for state in self.paths.iter_mut().filter(|state| state.path.connection == connection) {
             state.path.expected_open_at = None;
@@ -200,14 +173,17 @@ impl Job {
         }
     }
 
-    pub(super) fn get_estimator(&self, path_index: usize) -> PathEstimator {
-        self.paths[path_index].estimator
+    /// Returns the paths that have delivered.
+    pub(super) fn list_estimators(&self) -> impl Iterator<Item = (&Path, PathEstimator)> {
+        let measured =
+            self.paths.iter().filter(|state| !state.is_failed && state.delivered_bytes > 0);
+        measured.map(|state| (&state.path, state.estimator))
     }
 
     pub(super) fn close_connection(&mut self, connection: ConnectionId) {
         for state in self.paths.iter_mut().filter(|state| state.path.connection == connection) {
             state.is_failed = true;
-            state.queue.clear();
+            state.clear_queue(&mut self.units);
         }
     }
 
@@ -232,11 +208,12 @@ impl Job {
         now: Timestamp,
         path_index: usize,
         slice: Slice,
+        window: Option<&mut ReceiveWindow>,
         outbox: &mut Outbox,
         events: &mut VecDeque<FetchEvent>,
     ) {
         let blocks = slice.blocks;
-        let queued = self.paths[path_index].queue.iter().map(|request| request.unit_index as usize);
+        let queued = self.paths[path_index].queue.iter().map(|request| request.unit_index);
         let found_index = queued
             .clone()
             .chain(0..self.units.len())
@@ -245,54 +222,33 @@ impl Job {
             (found_index.is_some(), found_index.or(queued.min()).unwrap_or(0));
         let Some(slice) = is_requested.then(|| slice.verify(&self.pack).ok()).flatten() else {
             // A router verifies what it relays, so its invalid slice is not the holder's fault.
-            let is_holder_at_fault = !self.paths[path_index].path.is_through_router;
+            let is_holder_at_fault = self.paths[path_index].path.role == PathRole::Direct;
             let blocks = self.units[unit_index].blocks;
             let fault = is_holder_at_fault.then_some(SourceFault::Corrupt { blocks });
             return self.fail_path(path_index, fault, outbox, events);
         };
-        let (unit, state) = (&mut self.units[unit_index], &mut self.paths[path_index]);
+        self.trace_step(now, format_args!("path {path_index} delivered unit {unit_index}"));
+        let state = &mut self.paths[path_index];
         let byte_count = slice.get_payload().len();
         if self.report.path_count == 0 {
             self.report.first_slice_delay = now - self.started_at;
         }
         self.report.path_count += u32::from(state.delivered_bytes == 0);
-        if state.path.is_through_router {
-            self.report.relayed_bytes += byte_count as u64;
-        } else {
+        if state.path.role == PathRole::Direct {
             self.report.direct_bytes += byte_count as u64;
+        } else {
+            self.report.relayed_bytes += byte_count as u64;
         }
-        state.record_delivery(now, unit_index as u32, byte_count);
-        let mask = unit.get_mask(blocks);
-        if unit.missing_mask & mask != 0 {
-            unit.missing_mask &= !mask;
-            self.missing_unit_count -= usize::from(unit.missing_mask == 0);
+        if self.units.record_blocks(unit_index, blocks) {
             self.progress_at = now;
             events.push_back(FetchEvent::Slice { fetch: self.id, slice });
         }
-        if unit.missing_mask == 0 {
-            state.queue.retain(|request| request.unit_index as usize != unit_index);
+        let sent_at = state.record_delivery(now, &mut self.units, unit_index, byte_count);
+        if let Some((window, sent_at)) = window.zip(sent_at) {
+            let is_pushed = state.pushed_until.is_some() && sent_at == self.started_at;
+            let rtts = self.paths.iter().map(|state| state.path.rtt).filter(|_| !is_pushed);
+            window.record_delivery(now, sent_at, rtts.min().unwrap_or_default(), byte_count as u32);
         }
-    }
-
-    /// Returns whether a viewer seeks over several channels, which can overflow its downlink together.
-    fn uses_window(&self) -> bool {
-        self.is_interactive
-            && self.priority == Priority::Seek
-            && self.paths.len() > 1
-            && self.paths.iter().any(|state| !state.path.is_through_router)
-    }
-
-    /// Returns the mean rate of a seek's channels since its first request. Slices complete in bursts,
-    /// so a shorter interval would overstate it.
-    pub(super) fn measure_seek_rate(&self, now: Timestamp) -> Option<f64> {
-        let elapsed_s =
-            (now - self.first_direct_request_at.filter(|_| self.uses_window())?).as_secs_f64();
-        let rtt_s = self.paths.iter().map(|state| state.estimator.rtt_s).reduce(f64::min)?;
-        Some(self.report.direct_bytes as f64 / (elapsed_s - rtt_s).max(rtt_s))
-    }
-
-    pub(super) fn release_window(&mut self, window: &mut ReceiveWindow) {
-        window.flight_bytes -= std::mem::take(&mut self.flight_bytes);
     }
 
     pub(super) fn handle_refusal(
@@ -303,19 +259,18 @@ impl Job {
         outbox: &mut Outbox,
         events: &mut VecDeque<FetchEvent>,
     ) {
+        self.trace_step(now, format_args!("path {path_index} refused: {reason:?}"));
+        let retry_delay = self.get_config().retry_delay;
         let state = &mut self.paths[path_index];
-        let Path { is_through_router, origin, .. } = state.path;
+        let Path { role, origin, .. } = state.path;
         // During a failover, a router may see the holder a moment later.
         let is_relay_retried =
-            self.is_interactive && is_through_router && origin != ReadOrigin::Upstream;
+            self.is_interactive && role != PathRole::Direct && origin != ReadOrigin::Upstream;
         if is_relay_retried || matches!(reason, RefusalReason::Busy | RefusalReason::Expired) {
-            state.paused_until = now + RETRY_DELAY;
-            if reason == RefusalReason::Missing {
-                // A near router without a route must not keep the units from a distant one that has one.
-                state.path.reserved_until =
-                    state.path.reserved_until.max(state.paused_until) + RETRY_DELAY;
-            }
-            return state.queue.clear();
+            state.paused_until = now + retry_delay;
+            // A near router without a route must not keep the units from a distant one that has one.
+            state.is_suspect = role != PathRole::Direct && reason != RefusalReason::Busy;
+            return state.clear_queue(&mut self.units);
         }
         let is_missing = reason == RefusalReason::Missing && origin == ReadOrigin::Store;
         let fault = is_missing.then_some(SourceFault::Missing);
@@ -332,7 +287,7 @@ impl Job {
         self.cancel_path(path_index, outbox);
         let state = &mut self.paths[path_index];
         state.is_failed = true;
-        state.queue.clear();
+        state.clear_queue(&mut self.units);
         if let (Some(peer), Some(fault)) = (state.path.peer, fault) {
             events.push_back(FetchEvent::SourceFailed {
                 fetch: self.id,
@@ -360,14 +315,15 @@ impl Job {
         let caches = self.paths.iter().filter(|state| state.path.affinity.is_some());
         let silent_count = caches.clone().filter(|state| state.delivered_bytes == 0).count();
         let is_overloaded = 2 * silent_count > caches.count();
-        let is_reporting = self.is_interactive && !is_overloaded;
-        for state in self.paths.iter().filter(|state| is_reporting && state.delivered_bytes == 0) {
-            let is_holder_seek =
-                self.priority <= Priority::Seek && state.path.origin == ReadOrigin::Store;
-            let max_silence =
-                if is_holder_seek { SUSPICIOUS_SEEK_SILENCE } else { SUSPICIOUS_SILENCE };
+        let config = self.get_config();
+        for state in self.paths.iter().filter(|state| !is_overloaded && state.delivered_bytes == 0)
+        {
+            let max_silence = match state.path.origin {
+                ReadOrigin::Store => config.max_holder_silence,
+                _ => config.max_cache_silence,
+            };
             if let Some(peer) = state.path.peer
-                && !state.queue.is_empty()
+                && state.is_timed_out
                 && now - state.progress_at >= max_silence
             {
                 let fault = SourceFault::Stalled;
@@ -387,28 +343,30 @@ impl Job {
     pub(super) fn advance(
         &mut self,
         now: Timestamp,
-        window: &mut ReceiveWindow,
+        window: Option<&mut ReceiveWindow>,
         pacer: &mut RequestPacer,
         has_turn: bool,
         outbox: &mut Outbox,
         events: &mut VecDeque<FetchEvent>,
     ) {
-        let policy = self.get_policy();
-        for path_index in 0..self.paths.len() {
-            let state = &self.paths[path_index];
-            let silence = now - state.progress_at.max(state.busy_at);
-            if !state.queue.is_empty() && silence >= policy.stall_timeout {
-                self.fail_path(path_index, Some(SourceFault::Stalled), outbox, events);
-            }
-        }
+        let config = self.get_config();
         if self.tick_at <= now {
-            self.tick_at = now + policy.tolerance;
+            self.tick_at = now + config.tolerance;
+            self.fail_stalled_paths(now, outbox, events);
         }
-
-        let requests = self.choose_requests(now, window, pacer, has_turn);
+        let mut window = window.filter(|_| self.is_interactive);
+        let downlink = self.update_window(now, window.as_deref_mut());
+        let unit_delay = self.get_unit_delay(downlink);
+        for state in &mut self.paths {
+            state.check_probe_timeout(now, config.tolerance + unit_delay);
+        }
+        let requests = self.choose_requests(now, downlink, pacer, has_turn);
         self.send_requests(now, requests, outbox);
+        self.update_window(now, window);
+
         let has_path = self.has_path();
-        let is_idle = now - self.progress_at.max(self.starved_at) >= policy.starvation_interval;
+        let is_idle = now - self.progress_at.max(self.starved_at) >= config.starvation_interval
+            && now - self.progress_at >= unit_delay;
         if is_idle || (!has_path && !self.is_pathless) {
             self.starved_at = now;
             events.push_back(FetchEvent::Starved {
@@ -419,19 +377,51 @@ impl Job {
         self.is_pathless = !has_path;
     }
 
-    /// Returns the planned requests that the window and the pacer allow now.
+    fn fail_stalled_paths(
+        &mut self,
+        now: Timestamp,
+        outbox: &mut Outbox,
+        events: &mut VecDeque<FetchEvent>,
+    ) {
+        for path_index in 0..self.paths.len() {
+            let state = &self.paths[path_index];
+            let silence = now - state.progress_at.max(state.busy_at);
+            if !state.queue.is_empty() && silence >= self.get_config().stall_timeout {
+                self.fail_path(path_index, Some(SourceFault::Stalled), outbox, events);
+            }
+        }
+    }
+
+    fn count_queued_bytes(&self) -> u64 {
+        self.paths.iter().map(|state| state.queued_bytes).sum()
+    }
+
+    fn update_window(&mut self, now: Timestamp, window: Option<&mut ReceiveWindow>) -> Downlink {
+        window.map_or(Downlink::UNLIMITED, |window| {
+            let queued_bytes = self.count_queued_bytes();
+            window.replace_outstanding(now, &mut self.window_bytes, queued_bytes)
+        })
+    }
+
+    /// Returns the time in which `downlink` carries the next unit of every path that may be sending.
+    fn get_unit_delay(&self, downlink: Downlink) -> Duration {
+        let sending = self.paths.iter().filter(|state| !state.is_timed_out);
+        let byte_counts = sending.filter_map(|state| Some(state.queue.front()?.byte_count));
+        Duration::from_secs_f64(
+            byte_counts.map(u64::from).sum::<u64>() as f64 / downlink.bytes_per_s,
+        )
+    }
+
+    /// Returns the planned requests that the pacer allows now.
     fn choose_requests(
         &mut self,
         now: Timestamp,
-        window: &mut ReceiveWindow,
+        downlink: Downlink,
         pacer: &mut RequestPacer,
         has_turn: bool,
-    ) -> Vec<(usize, u32)> {
-        let queued =
-            self.paths.iter().flat_map(|state| &state.queue).filter(|_| self.priority.is_repair());
-        let queued_bytes = queued
-            .map(|request| u64::from(self.units[request.unit_index as usize].get_byte_count()));
-        pacer.replace_outstanding(&mut self.repair_bytes, queued_bytes.sum());
+    ) -> Vec<PlannedRequest> {
+        let repair_bytes = if self.priority.is_repair() { self.count_queued_bytes() } else { 0 };
+        pacer.replace_outstanding(&mut self.repair_bytes, repair_bytes);
         if !has_turn || pacer.get_ready_time(self.priority).is_none_or(|ready_at| ready_at > now) {
             self.paced_since.get_or_insert(now);
             if self.paths.iter().all(|state| state.queue.is_empty()) {
@@ -439,93 +429,72 @@ impl Job {
             }
             return Vec::new();
         }
-        self.release_window(window);
-        // Starvation shows that slow paths hold the window while the downlink is idle.
-        let has_starved = self.starved_at > self.started_at;
-        let share = (self.uses_window() && !has_starved).then(|| {
-            let fetch_bytes: u32 = self.units.iter().map(Unit::get_byte_count).sum();
-            window.get_share(fetch_bytes.into())
-        });
-        let (mut requests, flight_bytes) = plan_requests(PlanInput {
+        let mut requests = plan_requests(PlanInput {
             now,
+            config: self.get_config(),
             units: &self.units,
             paths: &self.paths,
-            is_interactive: self.is_interactive,
-            tolerance: self.get_policy().tolerance,
-            window: share.flatten(),
+            downlink,
+            max_bytes: pacer.get_window_room(self.priority),
         });
-        if share.is_some() {
-            self.flight_bytes = flight_bytes as u64;
-            window.flight_bytes += self.flight_bytes;
-        }
-        let first_paced_index = requests.iter().position(|&(_, unit_index)| {
-            !pacer.admit_request(
-                now,
-                self.priority,
-                self.units[unit_index as usize].get_byte_count(),
-                &mut self.repair_bytes,
-            )
+        let first_paced_index = requests.iter().position(|request| {
+            let byte_count = self.units[request.unit_index].get_byte_count();
+            !pacer.admit_request(now, self.priority, byte_count, &mut self.repair_bytes)
         });
         self.paced_since = first_paced_index.map(|_| now);
         requests.truncate(first_paced_index.unwrap_or(requests.len()));
         requests
     }
 
+    /// Returns whether a direct path works or, unless a seek's handshake is overdue, may open.
+    fn has_direct_path(&self, now: Timestamp) -> bool {
+        self.paths.iter().any(|PathState { path, is_failed, .. }| {
+            let is_overdue = path.expected_open_at.is_some_and(|open_at| open_at <= now);
+            !is_failed
+                && path.role == PathRole::Direct
+                && !(is_overdue && self.priority == Priority::Seek)
+        })
+    }
+
     fn send_requests(
         &mut self,
         now: Timestamp,
-        mut requests: Vec<(usize, u32)>,
+        mut requests: Vec<PlannedRequest>,
         outbox: &mut Outbox,
     ) {
-        requests.sort_unstable();
         let unit_lengths =
-            requests.iter().map(|&(_, unit_index)| self.units[unit_index as usize].blocks.len());
-        let max_unit_length = unit_lengths.max().unwrap_or(1);
-        let path_requests = requests.chunk_by(|left, right| left.0 == right.0);
+            requests.iter().map(|request| self.units[request.unit_index].blocks.len());
+        let Some(max_unit_length) = unit_lengths.max() else { return };
+        requests.sort_unstable();
+        let path_requests = requests.chunk_by(|left, right| left.path_index == right.path_index);
         for batch in path_requests
             .flat_map(|batch| batch.chunks((MAX_READ_BLOCK_COUNT / max_unit_length) as usize))
         {
-            let path_index = batch[0].0;
-            // A hedge yields to cache fills and to readers that have no path but the router.
-            // An unreserved relay is a primary path, so its requests keep their priority.
-            let Path { origin, is_through_router, reserved_until, .. } =
-                self.paths[path_index].path;
-            let is_primary_relay =
-                matches!(origin, ReadOrigin::Relay(_)) && reserved_until == Timestamp::default();
-            let is_hedge = is_through_router
-                && !is_primary_relay
-                && self.paths.iter().any(|state| {
-                    !state.is_failed
-                        && !state.path.is_through_router
-                        && state
-                            .path
-                            .expected_open_at
-                            .is_none_or(|open_at| self.priority != Priority::Seek || now < open_at)
-                });
-            let state = &mut self.paths[path_index];
-            if !state.path.is_through_router {
-                self.first_direct_request_at.get_or_insert(now);
+            for &PlannedRequest { path_index, unit_index } in batch {
+                self.trace_step(now, format_args!("path {path_index} requested unit {unit_index}"));
+                self.paths[path_index].record_request(now, &mut self.units, unit_index);
             }
-            batch.iter().for_each(|&(_, unit_index)| state.record_request(now, unit_index));
-            let read = Read {
-                request: state.request,
+            let PathState { path, request, .. } = &self.paths[batch[0].path_index];
+            let mut read = Read {
+                request: *request,
                 pack: self.pack,
-                slices: batch
-                    .iter()
-                    .map(|&(_, unit_index)| self.units[unit_index as usize].blocks)
-                    .collect(),
-                priority: match self.priority {
-                    Priority::Seek if is_hedge => Priority::Prefill,
-                    priority => priority,
-                },
+                slices: batch.iter().map(|request| self.units[request.unit_index].blocks).collect(),
+                priority: self.priority,
                 deadline: self.deadline.map(|deadline| deadline - now),
-                origin: match state.path.origin {
-                    ReadOrigin::Upstream if is_hedge => ReadOrigin::UpstreamIfIdle,
-                    origin => origin,
-                },
+                origin: path.origin,
                 capability: self.capability.clone(),
             };
-            outbox.send_control(state.path.connection, TransferMessage::Read(Box::new(read)));
+            // A router's hot blocks go first to cache fills and to readers that have no other path.
+            if path.origin == ReadOrigin::Upstream
+                && path.role != PathRole::Direct
+                && self.has_direct_path(now)
+            {
+                read.origin = ReadOrigin::UpstreamIfIdle;
+                if read.priority == Priority::Seek {
+                    read.priority = Priority::Prefill;
+                }
+            }
+            outbox.send_control(path.connection, TransferMessage::Read(Box::new(read)));
         }
     }
 }

@@ -1,10 +1,12 @@
 //! Fetches block ranges over several paths at once and verifies every slice.
 
+mod config;
 mod estimator;
 mod job;
 mod pacer;
 mod path;
 mod schedule;
+mod units;
 mod window;
 
 use std::{
@@ -23,7 +25,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::pacer::RequestLimits;
-pub use self::path::{Affinity, Path};
+pub use self::path::{Affinity, Path, PathRole};
 use self::{estimator::PathEstimator, job::Job, pacer::RequestPacer, window::ReceiveWindow};
 pub use blindcast_protocol::transfer::SourceFault;
 
@@ -100,16 +102,21 @@ pub struct Fetcher {
     /// The paths of each connection that delivered last, the latest first.
     estimators: FxHashMap<ConnectionId, Vec<(ReadOrigin, PathEstimator)>>,
     events: VecDeque<FetchEvent>,
-    window: ReceiveWindow,
+    /// `None` in routers and tabs, whose concurrent fetches are unrelated.
+    window: Option<ReceiveWindow>,
     pacer: RequestPacer,
-    /// The fetches that wait for the pacer.
-    paced: BTreeSet<FetchId>,
+    /// The fetches that wait for the pacer: by priority, then in the order of arrival.
+    paced: BTreeSet<(Priority, Timestamp, FetchId)>,
     /// The fetch and the path index of each request that a router started.
     pushes: FxHashMap<(ConnectionId, RequestId), (FetchId, usize)>,
     last_fetch: u64,
 }
 
 impl Fetcher {
+    pub(crate) fn new(is_viewer: bool) -> Self {
+        Self { window: is_viewer.then(ReceiveWindow::default), ..Self::default() }
+    }
+
     pub fn start(
         &mut self,
         now: Timestamp,
@@ -161,7 +168,9 @@ impl Fetcher {
     /// A higher priority also replaces the outstanding requests, from the fetch's next plan.
     pub fn set_priority(&mut self, fetch: FetchId, priority: Priority, outbox: &mut Outbox) {
         if let Some(job) = self.jobs.get_mut(&fetch) {
+            job.get_pacer_entry().map(|entry| self.paced.remove(&entry));
             job.set_priority(priority, outbox);
+            self.paced.extend(job.get_pacer_entry());
         }
     }
 
@@ -186,20 +195,6 @@ impl Fetcher {
         self.pacer.get_occupancy(now)
     }
 
-    pub(crate) fn set_probed_downlink(&mut self, bytes_per_s: f64) {
-        self.window.bytes_per_s = Some(bytes_per_s);
-    }
-
-    pub(crate) fn is_seeking(&self) -> bool {
-        self.window.flight_bytes > 0
-    }
-
-    pub(crate) fn record_downlink_queue(&mut self, queue_s: f64) {
-        if self.is_seeking() {
-            self.window.record_queue(queue_s);
-        }
-    }
-
     pub(crate) fn record_rtt(&mut self, connection: ConnectionId, rtt: Duration) {
         self.jobs.values_mut().for_each(|job| job.record_rtt(connection, rtt));
     }
@@ -210,9 +205,15 @@ impl Fetcher {
 
     pub fn cancel(&mut self, fetch: FetchId, outbox: &mut Outbox) {
         if let Some(mut job) = self.jobs.remove(&fetch) {
-            job.release_window(&mut self.window);
+            self.window.iter_mut().for_each(|window| window.remove_outstanding(job.window_bytes));
             self.pacer.replace_outstanding(&mut job.repair_bytes, 0);
-            self.paced.remove(&fetch);
+            job.get_pacer_entry().map(|entry| self.paced.remove(&entry));
+            for (path, estimator) in job.list_estimators() {
+                let estimators = self.estimators.entry(path.connection).or_default();
+                estimators.retain(|entry| entry.0 != path.origin);
+                estimators.truncate(MAX_CONNECTION_PATH_COUNT - 1);
+                estimators.insert(0, (path.origin, estimator));
+            }
             self.pushes.retain(|_, (pushed, _)| *pushed != fetch);
             self.timers.remove(&(job.tick_at, fetch));
             job.cancel_requests(outbox);
@@ -269,18 +270,13 @@ impl Fetcher {
             (request.0 % (1 << PATH_INDEX_BIT_COUNT)) as usize,
         ));
         let Some(job) = self.jobs.get_mut(&fetch) else { return };
-        let Some(path) = job.get_path(path_index).filter(|path| path.connection == connection)
-        else {
+        if job.get_path(path_index).is_none_or(|path| path.connection != connection) {
             return;
-        };
+        }
         match reply {
             TransferMessage::Data { slice, .. } => {
-                let origin = path.origin;
-                job.handle_slice(now, path_index, slice, outbox, &mut self.events);
-                let estimators = self.estimators.entry(connection).or_default();
-                estimators.retain(|entry| entry.0 != origin);
-                estimators.truncate(MAX_CONNECTION_PATH_COUNT - 1);
-                estimators.insert(0, (origin, job.get_estimator(path_index)));
+                let window = self.window.as_mut();
+                job.handle_slice(now, path_index, slice, window, outbox, &mut self.events);
             }
             TransferMessage::Refuse { reason, .. } => {
                 job.handle_refusal(now, path_index, reason, outbox, &mut self.events);
@@ -308,14 +304,8 @@ impl Fetcher {
         }
     }
 
-    /// Returns the fetch that is first at the pacer: by priority, then in the order of arrival.
-    fn find_first_paced(&self) -> Option<(Priority, Timestamp, FetchId)> {
-        let jobs = self.paced.iter().map(|fetch| (&self.jobs[fetch], *fetch));
-        jobs.filter_map(|(job, fetch)| Some((job.priority, job.paced_since?, fetch))).min()
-    }
-
     fn get_next_turn(&self) -> Option<(Timestamp, FetchId)> {
-        let (priority, _, fetch) = self.find_first_paced()?;
+        let &(priority, _, fetch) = self.paced.first()?;
         Some((self.pacer.get_ready_time(priority)?, fetch))
     }
 
@@ -350,23 +340,20 @@ impl Fetcher {
 
     fn advance(&mut self, now: Timestamp, fetch: FetchId, outbox: &mut Outbox) {
         self.pacer.update_occupancy(now);
-        let first_paced = self.find_first_paced();
+        let first_paced = self.paced.first().copied();
         let job = self.jobs.get_mut(&fetch).expect("timers and callers name only active fetches");
         if job.is_complete() {
-            if let Some(bytes_per_s) = job.measure_seek_rate(now) {
-                self.window.record_seek(bytes_per_s);
-            }
             job.report_completion(now, &mut self.events);
             return self.cancel(fetch, outbox);
         }
         let has_turn = first_paced
             .is_none_or(|(priority, _, first)| first == fetch || job.priority < priority);
-        let previous_tick_at = job.tick_at;
-        job.advance(now, &mut self.window, &mut self.pacer, has_turn, outbox, &mut self.events);
-        if job.paced_since.is_some() {
-            self.paced.insert(fetch);
-        } else {
-            self.paced.remove(&fetch);
+        let (previous_tick_at, previous_entry) = (job.tick_at, job.get_pacer_entry());
+        let window = self.window.as_mut();
+        job.advance(now, window, &mut self.pacer, has_turn, outbox, &mut self.events);
+        if job.get_pacer_entry() != previous_entry {
+            previous_entry.map(|entry| self.paced.remove(&entry));
+            self.paced.extend(job.get_pacer_entry());
         }
         if job.tick_at != previous_tick_at {
             self.timers.remove(&(previous_tick_at, fetch));

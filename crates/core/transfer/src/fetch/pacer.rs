@@ -74,9 +74,14 @@ impl RequestPacer {
         if !priority.is_repair() {
             return Some(self.total.busy_until);
         }
-        let has_room =
-            self.window_bytes.is_none_or(|window_bytes| self.outstanding_bytes < window_bytes);
-        has_room.then(|| self.total.busy_until.max(self.repair.busy_until))
+        (self.get_window_room(priority) > 0)
+            .then(|| self.total.busy_until.max(self.repair.busy_until))
+    }
+
+    /// Returns the bytes that the window still allows for requests of `priority`.
+    pub(super) fn get_window_room(&self, priority: Priority) -> u64 {
+        let window_bytes = self.window_bytes.filter(|_| priority.is_repair());
+        window_bytes.map_or(u64::MAX, |bytes| bytes.saturating_sub(self.outstanding_bytes))
     }
 
     /// Returns whether `byte_count` bytes may be requested now, and if so charges them.

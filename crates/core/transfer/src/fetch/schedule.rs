@@ -1,100 +1,55 @@
-//! Decides which path requests which unit.
+//! Decides which path requests which unit (journal/fetch-planner.md).
 //!
 //! Every unit is planned on the path that is predicted to deliver it first. Only the start of each
-//! path's plan is requested, and the rest is planned again when a slice arrives or time passes, so
-//! a slow or silent path never holds many units. A requested unit is requested again on another
-//! path if that is predicted to be clearly faster. Each time that all of a unit's paths pass their
-//! probe timeout, their number doubles.
+//! path's plan is requested, and planning stops once every pipeline is full, so a slow or silent
+//! path never holds many units. A unit is requested again in two cases:
+//!
+//! - All of its paths have passed their probe timeout. Their number then doubles.
+//! - The receive window has room, and another path is predicted to be clearly faster.
 
-use std::time::Duration;
-
-use blindcast_format::{BLOCK_LENGTH, BlockRange};
-use blindcast_protocol::Timestamp;
+use blindcast_protocol::{Timestamp, transfer::ReadOrigin};
 
 use super::{
-    path::{Forecast, PathState},
-    window::WindowShare,
+    config::FetchConfig,
+    estimator::Forecast,
+    path::{PathRole, PathState},
+    units::{Unit, Units},
+    window::Downlink,
 };
-
-/// Paths within their probe timeout that may have one unit outstanding at once.
-const MAX_COPY_COUNT: usize = 2;
-
-/// Units that a viewer's path may always have outstanding, so that it is never idle for a round trip.
-const MIN_QUEUE_LENGTH: usize = 2;
-
-/// Bytes that a viewer's fetch requests at once when there is no choice of path. Bounds the
-/// server's queue.
-const MAX_SINGLE_PATH_BYTES: f64 = 4.0 * 1024.0 * 1024.0;
-
-/// Growth per round trip that a path's requests allow. Requests that wait at a source are outside the
-/// network, and would arrive together if it sped up, so a copy keeps few of them.
-const INTERACTIVE_PIPELINE_GAIN: f64 = 2.0;
-const BULK_PIPELINE_GAIN: f64 = 1.25;
-
-/// Share of a unit's remaining time that a duplicate or a reserved path must save.
-const MIN_GAIN_RATIO: f64 = 0.25;
-
-#[derive(Debug)]
-pub(super) struct Unit {
-    pub(super) blocks: BlockRange,
-    /// Bit `i` is set until block `blocks.start + i` arrives.
-    pub(super) missing_mask: u128,
-}
-
-impl Unit {
-    pub(super) fn new(blocks: BlockRange) -> Self {
-        let mut unit = Self { blocks, missing_mask: 0 };
-        unit.missing_mask = unit.get_mask(blocks);
-        unit
-    }
-
-    /// Returns the bits of `blocks`, which the unit must contain.
-    pub(super) fn get_mask(&self, blocks: BlockRange) -> u128 {
-        u128::MAX >> (128 - blocks.len()) << (blocks.start - self.blocks.start)
-    }
-
-    pub(super) fn get_byte_count(&self) -> u32 {
-        self.blocks.len() * BLOCK_LENGTH
-    }
-}
 
 pub(super) struct PlanInput<'a> {
     pub(super) now: Timestamp,
-    pub(super) units: &'a [Unit],
+    pub(super) config: &'a FetchConfig,
+    pub(super) units: &'a Units,
     pub(super) paths: &'a [PathState],
-    pub(super) is_interactive: bool,
-    /// See `Policy::tolerance`.
-    pub(super) tolerance: Duration,
-    pub(super) window: Option<WindowShare>,
+    pub(super) downlink: Downlink,
+    /// Planning stops after the first request that starts beyond this many bytes.
+    pub(super) max_bytes: u64,
 }
 
-/// Times are seconds from now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct PlannedRequest {
+    pub(super) path_index: usize,
+    pub(super) unit_index: usize,
+}
+
+/// A path that may take units. Times are seconds from now.
 struct Candidate<'a> {
     path_index: usize,
     state: &'a PathState,
     forecast: Forecast,
     reserved_s: f64,
-    exclusive_s: f64,
     planned_bytes: f64,
-    queue_length: usize,
-    /// Cleared once a planned unit is left unrequested, to keep requests in plan order.
-    can_request: bool,
+    planned_count: usize,
+    pipeline_bytes: f64,
 }
 
 impl Candidate<'_> {
-    fn predict_arrival_s(&self, unit: &Unit) -> f64 {
-        let byte_count = self.planned_bytes + f64::from(unit.get_byte_count());
-        self.forecast.predict_arrival_s(byte_count).max(self.state.estimator.rtt_s)
-    }
-
-    /// A server that is still busy with its own units is as likely to be late as the other. An idle
-    /// holder needs no fill, so unlike a cache it qualifies even if it owns no unit of the fetch.
-    fn may_take_over(&self, current: Choice) -> bool {
-        let is_idle_holder = self.state.path.is_through_router && self.state.queue.is_empty();
-        current.arrival_s > self.exclusive_s
-            && (self.state.delivered_bytes > 0
-                || (is_idle_holder && current.candidate_index.is_none()))
-            && self.state.queue.len() <= MIN_QUEUE_LENGTH
+    fn can_request(&self, config: &FetchConfig) -> bool {
+        self.state.path.expected_open_at.is_none()
+            && !self.state.is_timed_out
+            && (self.planned_bytes < self.pipeline_bytes
+                || self.planned_count < config.min_queue_length)
     }
 
     fn is_owner(&self, unit: &Unit) -> bool {
@@ -102,257 +57,281 @@ impl Candidate<'_> {
     }
 }
 
-/// The best prediction for a unit so far.
+/// When a unit would arrive from a candidate.
 #[derive(Clone, Copy)]
-struct Choice {
-    arrival_s: f64,
-    reserved_s: f64,
-    /// A router is pushing the unit from all holders, so a relay could not be faster.
-    is_pushed: bool,
-    /// `None` if the unit is already requested.
-    candidate_index: Option<usize>,
+struct Arrival {
+    time_s: f64,
+    candidate_index: usize,
 }
 
-/// The requests for one missing unit.
+/// A missing unit that is requested.
 #[derive(Clone, Copy)]
 struct Outstanding {
-    unit_index: u32,
-    best: Choice,
-    copy_count: usize,
-    timed_out_count: usize,
+    unit_index: usize,
+    earliest: Arrival,
+    /// Its paths that are within their probe timeout.
+    live_count: usize,
 }
 
 struct Planner<'a> {
     input: PlanInput<'a>,
-    /// Paths that may take units, ordered by `reserved_s`.
+    /// Ordered by `reserved_s`.
     candidates: Vec<Candidate<'a>>,
-    /// Requested from paths within their probe timeout.
-    outstanding_bytes: f64,
-    /// The part of that which can be in the network at once.
-    flight_bytes: f64,
-    requests: Vec<(usize, u32)>,
+    /// The sum over the candidates that are within their probe timeout.
+    planned_bytes: f64,
+    requests: Vec<PlannedRequest>,
 }
 
-/// Returns the requests to send now, as pairs of path index and unit index, and the bytes in flight
-/// after them.
-pub(super) fn plan_requests(input: PlanInput) -> (Vec<(usize, u32)>, f64) {
-    let (units, candidates) = (input.units, Vec::with_capacity(input.paths.len()));
-    let mut planner = Planner {
-        input,
-        candidates,
-        outstanding_bytes: 0.0,
-        flight_bytes: 0.0,
-        requests: Vec::new(),
-    };
-    let mut outstanding = planner.add_candidates();
-    for (unit_index, _) in (0..).zip(units).filter(|(_, unit)| unit.missing_mask != 0) {
-        if outstanding.binary_search_by_key(&unit_index, |unit| unit.unit_index).is_err() {
-            if !planner.candidates.iter().any(|candidate| candidate.can_request) {
-                return (planner.requests, planner.flight_bytes);
-            }
-            planner.plan_unit(unit_index, None);
-        }
+/// Returns the requests to send now.
+pub(super) fn plan_requests(input: PlanInput) -> Vec<PlannedRequest> {
+    let mut planner = Planner::new(input);
+    if planner.candidates.iter().any(|candidate| !candidate.state.is_live()) {
+        planner.plan_lost_units();
     }
-    outstanding.retain(|unit| {
-        unit.copy_count - unit.timed_out_count < MAX_COPY_COUNT
-            && unit.best.arrival_s > planner.input.tolerance.as_secs_f64()
-    });
-    outstanding.sort_by(|left, right| right.best.arrival_s.total_cmp(&left.best.arrival_s));
-    for unit in outstanding {
-        let added_count = if unit.timed_out_count == unit.copy_count { unit.copy_count } else { 1 };
-        (0..added_count).for_each(|_| planner.plan_unit(unit.unit_index, Some(unit.best)));
+    if planner.plan_unrequested_units()
+        && planner.candidates.iter().any(|candidate| planner.can_duplicate(candidate))
+    {
+        planner.plan_duplicates();
     }
-    (planner.requests, planner.flight_bytes)
+    planner.requests
 }
 
-impl Planner<'_> {
-    /// Returns the outstanding units in ascending order.
-    fn add_candidates(&mut self) -> Vec<Outstanding> {
-        let PlanInput { now, units, paths, is_interactive, tolerance, window } = self.input;
-        let get_offset_s = |time: Timestamp| (time.0 as f64 - now.0 as f64) / 1e6;
-        // Bytes that a slow downlink makes late would be as late through a router.
-        let min_relay_s = window.map(|window| {
-            let missing = units.iter().filter(|unit| unit.missing_mask != 0);
-            f64::from(missing.map(Unit::get_byte_count).sum::<u32>()) / window.bytes_per_s
-        });
-        let may_relay = is_interactive
-            || paths.iter().all(|state| state.is_failed || state.path.is_through_router);
-        let mut outstanding = Vec::new();
-        for (path_index, state) in paths.iter().enumerate() {
-            let path = &state.path;
-            if !state.is_usable(now)
-                || (path.is_through_router && !may_relay && state.queue.is_empty())
-            {
-                continue;
-            }
-            let min_reserved_s = min_relay_s.filter(|_| path.is_through_router).unwrap_or(f64::MIN);
-            let reserved_s = get_offset_s(path.reserved_until).max(min_reserved_s);
-            let next_unit = state.queue.first().map(|request| &units[request.unit_index as usize]);
-            let forecast =
-                state.create_forecast(now, next_unit.map_or(0, Unit::get_byte_count), tolerance);
-            let mut planned_bytes = 0.0;
-            for request in &state.queue {
-                let unit = &units[request.unit_index as usize];
-                planned_bytes += f64::from(unit.get_byte_count());
-                let arrival_s = forecast.predict_arrival_s(planned_bytes);
-                // A duplicate of a push that is on time would only compete with it on the downlink.
-                let is_on_time =
-                    state.is_pushed && arrival_s <= reserved_s && !forecast.is_timed_out;
-                let arrival_s = if is_on_time { 0.0 } else { arrival_s };
-                outstanding.extend((unit.missing_mask != 0).then_some(Outstanding {
-                    unit_index: request.unit_index,
-                    best: Choice {
-                        arrival_s,
-                        reserved_s: if state.is_pushed { f64::MIN } else { reserved_s },
-                        is_pushed: state.is_pushed && !forecast.is_timed_out,
-                        candidate_index: None,
-                    },
-                    copy_count: 1,
-                    timed_out_count: forecast.is_timed_out.into(),
-                }));
-            }
-            if !forecast.is_timed_out {
-                self.outstanding_bytes += planned_bytes;
-                self.flight_bytes += state.estimator.bound_flight_bytes(planned_bytes);
-            }
-            self.candidates.push(Candidate {
+impl<'a> Planner<'a> {
+    fn new(input: PlanInput<'a>) -> Self {
+        let PlanInput { now, config, paths, .. } = input;
+        let has_direct_path =
+            paths.iter().any(|state| !state.is_failed && state.path.role == PathRole::Direct);
+        let create_candidate = |(path_index, state): (usize, &'a PathState)| {
+            let reserved_s = match state.path.role {
+                _ if state.is_failed || now < state.paused_until => return None,
+                PathRole::Fallback if has_direct_path && state.queue.is_empty() => return None,
+                PathRole::Fallback => f64::MAX,
+                PathRole::Reserve { until } => (until.0 as f64 - now.0 as f64) / 1e6,
+                PathRole::Direct | PathRole::Relay => f64::MIN,
+            };
+            Some(Candidate {
                 path_index,
                 state,
+                forecast: state.create_forecast(now),
                 reserved_s,
-                exclusive_s: path
-                    .affinity
-                    .as_ref()
-                    .map_or(0.0, |affinity| get_offset_s(affinity.exclusive_until)),
-                planned_bytes,
-                queue_length: state.queue.len(),
-                can_request: path.expected_open_at.is_none() && !forecast.is_timed_out,
-                forecast,
-            });
+                planned_bytes: state.queued_bytes as f64,
+                planned_count: state.queue.len(),
+                pipeline_bytes: state.get_pipeline_bytes(config.pipeline_gain),
+            })
+        };
+        let mut candidates = Vec::with_capacity(paths.len());
+        candidates.extend(paths.iter().enumerate().filter_map(create_candidate));
+        candidates.sort_by(|left, right| left.reserved_s.total_cmp(&right.reserved_s));
+        if let [candidate] = &mut candidates[..] {
+            candidate.pipeline_bytes = candidate.pipeline_bytes.max(config.single_path_bytes);
         }
-        self.candidates.sort_by(|left, right| left.reserved_s.total_cmp(&right.reserved_s));
+        let live = candidates.iter().filter(|candidate| !candidate.state.is_timed_out);
+        let planned_bytes = live.map(|candidate| candidate.planned_bytes).sum();
+        Self { input, candidates, planned_bytes, requests: Vec::new() }
+    }
+
+    /// A duplicate must find the downlink idle when its first byte arrives.
+    fn can_duplicate(&self, candidate: &Candidate) -> bool {
+        candidate.can_request(self.input.config)
+            && self.input.downlink.backlog_s <= candidate.state.estimator.rtt_s
+    }
+
+    /// Returns the outstanding units in ascending order.
+    fn list_outstanding(&self) -> Vec<Outstanding> {
+        let mut outstanding = Vec::new();
+        for (candidate_index, Candidate { state, forecast, .. }) in
+            self.candidates.iter().enumerate()
+        {
+            let mut byte_count = 0.0;
+            for request in &state.queue {
+                byte_count += f64::from(request.byte_count);
+                if self.input.units[request.unit_index].is_missing() {
+                    let time_s = forecast.predict_arrival_s(byte_count);
+                    outstanding.push(Outstanding {
+                        unit_index: request.unit_index,
+                        earliest: Arrival { time_s, candidate_index },
+                        live_count: usize::from(state.is_live()),
+                    });
+                }
+            }
+        }
         outstanding.sort_by_key(|unit| unit.unit_index);
         outstanding.dedup_by(|copy, unit| {
             let is_same = copy.unit_index == unit.unit_index;
             if is_same {
-                unit.copy_count += 1;
-                unit.timed_out_count += copy.timed_out_count;
-                unit.best =
-                    if copy.best.arrival_s < unit.best.arrival_s { copy.best } else { unit.best };
+                unit.live_count += copy.live_count;
+                if copy.earliest.time_s < unit.earliest.time_s {
+                    unit.earliest = copy.earliest;
+                }
             }
             is_same
         });
         outstanding
     }
 
-    fn plan_unit(&mut self, unit_index: u32, outstanding: Option<Choice>) {
-        let unit = &self.input.units[unit_index as usize];
-        let choice = self.choose_path(unit_index, unit, outstanding);
-        let Some(index) = choice.and_then(|choice| choice.candidate_index) else { return };
-        let is_only_path = self.input.is_interactive && self.candidates.len() == 1;
-        let candidate = &mut self.candidates[index];
-        let (estimator, unit_bytes) =
-            (&candidate.state.estimator, f64::from(unit.get_byte_count()));
-        let (gain, min_queue_length) = if self.input.is_interactive {
-            (INTERACTIVE_PIPELINE_GAIN, MIN_QUEUE_LENGTH)
-        } else {
-            (BULK_PIPELINE_GAIN, 1)
-        };
-        let pipeline_bytes = if is_only_path {
-            MAX_SINGLE_PATH_BYTES
-        } else {
-            candidate.state.get_pipeline_bytes(gain)
-        };
-        let added_bytes = estimator.bound_flight_bytes(candidate.planned_bytes + unit_bytes)
-            - estimator.bound_flight_bytes(candidate.planned_bytes);
-        // A unit is as long as the queue of a slow link, so the window is rounded to the nearest one.
-        let has_window = self.flight_bytes == 0.0
-            || self.input.window.is_none_or(|window| {
-                self.flight_bytes + added_bytes / 2.0 < window.get_byte_count(estimator.rtt_s)
-            });
-        candidate.can_request &= has_window
-            && (candidate.planned_bytes < pipeline_bytes
-                || candidate.queue_length < min_queue_length
-                || candidate.is_owner(unit));
-        candidate.planned_bytes += unit_bytes;
-        if candidate.can_request {
-            self.outstanding_bytes += unit_bytes;
-            self.flight_bytes += added_bytes;
-            candidate.queue_length += 1;
-            self.requests.push((candidate.path_index, unit_index));
-        }
-    }
-
-    /// Returns the seconds until a holder has sent `unit` after everything that is planned on its
-    /// uplink. A relay avoids a handshake and a lossy path, but adds no capacity.
-    fn bound_relay_arrival(&self, relay: &Candidate, unit: &Unit) -> f64 {
-        let path = &relay.state.path;
-        if !path.is_through_router || path.shared_uplink.is_none() {
-            return 0.0;
-        }
-        let sharing = self
-            .candidates
-            .iter()
-            .filter(|other| other.state.path.shared_uplink == path.shared_uplink);
-        let byte_count = sharing.map(|other| other.planned_bytes).sum::<f64>()
-            + f64::from(unit.get_byte_count());
-        relay.state.estimator.rtt_s + byte_count / path.bytes_per_s.max(1) as f64
-    }
-
-    fn choose_path(
-        &self,
-        unit_index: u32,
-        unit: &Unit,
-        outstanding: Option<Choice>,
-    ) -> Option<Choice> {
-        // A duplicate queues at the downlink behind everything that is already requested.
-        let window = outstanding.and(self.input.window);
-        let min_arrival_s =
-            window.map_or(0.0, |window| self.outstanding_bytes / window.bytes_per_s);
-        let create_choice = |index: usize, candidate: &Candidate| Choice {
-            arrival_s: candidate
-                .predict_arrival_s(unit)
-                .max(min_arrival_s)
-                .max(self.bound_relay_arrival(candidate, unit)),
-            reserved_s: candidate.reserved_s,
-            is_pushed: false,
-            candidate_index: Some(index),
-        };
-        let has_unit = |candidate: &Candidate| {
-            candidate.state.queue.iter().any(|request| request.unit_index == unit_index)
-                || self.requests.contains(&(candidate.path_index, unit_index))
-        };
-        let owner =
-            self.candidates.iter().enumerate().find(|(_, candidate)| candidate.is_owner(unit));
-        let mut best =
-            outstanding.or_else(|| owner.map(|(index, candidate)| create_choice(index, candidate)));
-        let mut is_committed = best.is_some();
-        for (index, candidate) in self.candidates.iter().enumerate() {
-            let is_foreign = candidate.state.path.affinity.is_some() && !candidate.is_owner(unit);
-            if (is_foreign && best.is_some_and(|current| !candidate.may_take_over(current)))
-                || (candidate.state.path.is_through_router
-                    && outstanding.is_some_and(|current| current.is_pushed))
-                || (outstanding.is_some() && (!candidate.can_request || has_unit(candidate)))
-            {
-                continue;
+    fn plan_lost_units(&mut self) {
+        for unit in self.list_outstanding().into_iter().filter(|unit| unit.live_count == 0) {
+            // A silent cache usually waits for its fill, so it keeps its forecast.
+            let path = &self.candidates[unit.earliest.candidate_index].state.path;
+            let current = path.affinity.is_some().then_some(unit.earliest);
+            for _ in 0..self.input.units[unit.unit_index].request_count {
+                self.plan_copy(unit.unit_index, current, |planner, candidate| {
+                    current.is_none() || candidate.can_request(planner.input.config)
+                });
             }
-            let Some(current) = best else {
-                best = Some(create_choice(index, candidate));
-                continue;
-            };
-            let is_costlier = candidate.reserved_s > current.reserved_s;
-            if is_costlier && current.arrival_s <= candidate.reserved_s {
+        }
+    }
+
+    /// Returns false if `max_bytes` ended the plan.
+    fn plan_unrequested_units(&mut self) -> bool {
+        let PlanInput { config, units, max_bytes, .. } = self.input;
+        let (mut slots, mut requested_bytes, mut has_room) = (Vec::new(), 0, true);
+        let has_affinity =
+            self.candidates.iter().any(|candidate| candidate.state.path.affinity.is_some());
+        for unit_index in units.list_unrequested() {
+            if !has_room || !self.candidates.iter().any(|candidate| candidate.can_request(config)) {
                 break;
             }
-            let min_gain_s = if is_committed || is_costlier {
-                self.input.tolerance.as_secs_f64().max(MIN_GAIN_RATIO * current.arrival_s)
+            let unit = &units[unit_index];
+            let owner = self.candidates.iter().position(|candidate| candidate.is_owner(unit));
+            let current = owner.map(|index| self.predict_arrival(index, unit));
+            let Some(arrival) = self.find_earlier_arrival(unit, current, |_| true).or(current)
+            else {
+                break;
+            };
+            let candidate = &self.candidates[arrival.candidate_index];
+            let is_requested = candidate.can_request(config)
+                || (candidate.is_owner(unit)
+                    && candidate.state.path.expected_open_at.is_none()
+                    && !candidate.state.is_timed_out);
+            if is_requested {
+                has_room = requested_bytes < max_bytes;
+                requested_bytes += u64::from(unit.get_byte_count());
+            }
+            slots.push((arrival.time_s, is_requested.then_some(candidate.path_index)));
+            self.add_unit(arrival.candidate_index, unit);
+        }
+        // A reserved path is planned last but may deliver first, so it takes the units needed first.
+        if !has_affinity {
+            slots.sort_by(|left, right| left.0.total_cmp(&right.0));
+        }
+        for ((_, path_index), unit_index) in slots.into_iter().zip(units.list_unrequested()) {
+            self.requests
+                .extend(path_index.map(|path_index| PlannedRequest { path_index, unit_index }));
+        }
+        has_room
+    }
+
+    fn plan_duplicates(&mut self) {
+        let PlanInput { now, config, .. } = self.input;
+        let mut outstanding = self.list_outstanding();
+        outstanding.retain(|unit| {
+            let state = self.candidates[unit.earliest.candidate_index].state;
+            unit.live_count == 1
+                && unit.earliest.time_s > config.tolerance.as_secs_f64()
+                && state.is_measured(now)
+        });
+        outstanding.sort_by(|left, right| right.earliest.time_s.total_cmp(&left.earliest.time_s));
+        for unit in outstanding {
+            self.plan_copy(unit.unit_index, Some(unit.earliest), Self::can_duplicate);
+        }
+    }
+
+    /// Plans a further request for a unit, if an eligible candidate is faster than `current`.
+    fn plan_copy(
+        &mut self,
+        unit_index: usize,
+        current: Option<Arrival>,
+        is_eligible: impl Fn(&Self, &Candidate) -> bool,
+    ) {
+        let unit = &self.input.units[unit_index];
+        let arrival = self.find_earlier_arrival(unit, current, |candidate| {
+            let path_index = candidate.path_index;
+            is_eligible(self, candidate)
+                && candidate.state.queue.iter().all(|request| request.unit_index != unit_index)
+                && !self.requests.contains(&PlannedRequest { path_index, unit_index })
+        });
+        let Some(Arrival { candidate_index, .. }) = arrival else { return };
+        let candidate = &self.candidates[candidate_index];
+        if candidate.can_request(self.input.config) {
+            self.requests.push(PlannedRequest { path_index: candidate.path_index, unit_index });
+        }
+        self.add_unit(candidate_index, unit);
+    }
+
+    fn add_unit(&mut self, candidate_index: usize, unit: &Unit) {
+        let (candidate, byte_count) =
+            (&mut self.candidates[candidate_index], f64::from(unit.get_byte_count()));
+        candidate.planned_bytes += byte_count;
+        candidate.planned_count += 1;
+        self.planned_bytes += byte_count;
+        self.input.downlink.backlog_s += byte_count / self.input.downlink.bytes_per_s;
+    }
+
+    fn predict_arrival(&self, candidate_index: usize, unit: &Unit) -> Arrival {
+        let Candidate { state, forecast, planned_bytes, .. } = &self.candidates[candidate_index];
+        let byte_count = f64::from(unit.get_byte_count());
+        // A router avoids a handshake and a lossy path, but adds nothing to the holders' uplinks.
+        let uplink_s = match state.path.origin {
+            ReadOrigin::Holders => {
+                (self.planned_bytes + byte_count) / state.path.bytes_per_s.max(1) as f64
+            }
+            _ => 0.0,
+        };
+        let time_s = forecast.predict_arrival_s(planned_bytes + byte_count);
+        Arrival { time_s: time_s.max(state.estimator.rtt_s + uplink_s), candidate_index }
+    }
+
+    /// Returns the earliest arrival of `unit` from an eligible candidate, if that is clearly before
+    /// `current`.
+    fn find_earlier_arrival(
+        &self,
+        unit: &Unit,
+        current: Option<Arrival>,
+        is_eligible: impl Fn(&Candidate) -> bool,
+    ) -> Option<Arrival> {
+        let config = self.input.config;
+        let mut found = None;
+        for (index, candidate) in self.candidates.iter().enumerate() {
+            if candidate.state.is_timed_out || !is_eligible(candidate) {
+                continue;
+            }
+            let Some(best) = found.or(current) else {
+                found = Some(self.predict_arrival(index, unit));
+                continue;
+            };
+            let is_costlier =
+                candidate.reserved_s > self.candidates[best.candidate_index].reserved_s;
+            if is_costlier && best.time_s <= candidate.reserved_s {
+                break;
+            }
+            if !self.may_take_over(candidate, unit, best) {
+                continue;
+            }
+            let min_gain_s = if found.is_none() || is_costlier {
+                config.tolerance.as_secs_f64().max(config.min_gain_ratio * best.time_s)
             } else {
                 0.0
             };
-            let choice = create_choice(index, candidate);
-            if choice.arrival_s + min_gain_s < current.arrival_s {
-                (best, is_committed) = (Some(choice), false);
+            let arrival = self.predict_arrival(index, unit);
+            if arrival.time_s + min_gain_s < best.time_s {
+                found = Some(arrival);
             }
         }
-        best
+        found
+    }
+
+    /// A server that is still busy with its own units is as likely to be late as the unit's owner. An
+    /// idle holder needs no fill, so unlike a cache it qualifies before its first delivery.
+    fn may_take_over(&self, candidate: &Candidate, unit: &Unit, current: Arrival) -> bool {
+        let state = candidate.state;
+        let Some(affinity) = state.path.affinity.as_ref().filter(|_| !candidate.is_owner(unit))
+        else {
+            return true;
+        };
+        let is_idle_holder = state.path.role != PathRole::Direct && state.queue.is_empty();
+        current.time_s > (affinity.exclusive_until - self.input.now).as_secs_f64()
+            && (state.delivered_bytes > 0 || (is_idle_holder && unit.request_count > 0))
+            && state.queue.len() <= self.input.config.min_queue_length
     }
 }

@@ -1,70 +1,105 @@
-//! Limits the bytes that a viewer's seeks have in flight on its downlink.
+//! Distinguishes a viewer's full downlink from slow sources.
 //!
-//! A dozen channels in slow start overflow a slow downlink's queue. Every channel that loses a
-//! packet then looks late and is duplicated, which fills the downlink further. A slow seek alone
-//! sets no limit, because with slow sources or packet loss it needs all of its channels. Only a
-//! measured queue or a probe does (journal/path-estimator.md).
+//! On a full downlink every path is late, and a duplicate request delays all other units. The window
+//! assumes that the downlink is only as fast as the highest rate that it has delivered. Bytes count
+//! as late, and are requested again, only after such a link would have delivered them
+//! (journal/slow-downlink.md). First requests are not limited, so a low estimate corrects itself.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
-use crate::access_link::CONGESTED_QUEUE_S;
+use blindcast_protocol::Timestamp;
 
-/// Seconds of queueing that are allowed at the downlink.
-const QUEUE_DURATION_S: f64 = 0.035;
+use super::estimator::CLOCK_RESOLUTION;
 
-/// Seconds of delay that jitter alone explains.
-const EMPTY_QUEUE_S: f64 = 0.005;
+/// Payload rate of the slowest downlink that plays a default upload. It is assumed until a higher
+/// one is measured.
+const MIN_BYTES_PER_S: f64 = 175_000.0;
 
-/// Factor by which a seek with a queue lowers the rate, and a sample without one raises it.
-const RATE_STEP_RATIO: f64 = 1.15;
+/// Transfer time after which a new maximum of the rate is started. The latest two count.
+const RATE_PERIOD: Duration = Duration::from_secs(2);
 
-/// The window lets a seek finish in this time, which is half of P4's. A lower rate is either wrong
-/// or barely plays the title.
-const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(1);
+/// Deliveries that one sample of the rate can cover.
+const MAX_DELIVERY_COUNT: usize = 64;
+
+/// The assumed link at one time.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Downlink {
+    pub(super) bytes_per_s: f64,
+    /// Seconds for which the outstanding bytes keep it busy.
+    pub(super) backlog_s: f64,
+}
+
+impl Downlink {
+    pub(super) const UNLIMITED: Self = Self { bytes_per_s: f64::INFINITY, backlog_s: 0.0 };
+}
 
 #[derive(Debug, Default)]
 pub(super) struct ReceiveWindow {
-    /// `None` until the downlink has been the bottleneck.
-    pub(super) bytes_per_s: Option<f64>,
-    /// The longest queue at the downlink since the previous seek ended.
-    max_queue_s: f64,
-    pub(super) flight_bytes: u64,
+    /// The request time and the length of the latest slices, the newest first.
+    deliveries: VecDeque<(Timestamp, u32)>,
+    delivered_at: Timestamp,
+    /// The highest bytes per second in the current period and in the previous one.
+    max_rates: [f64; 2],
+    period_duration: Duration,
+    /// Requested bytes that the assumed link had not delivered at `updated_at`.
+    backlog_bytes: f64,
+    updated_at: Timestamp,
+    outstanding_bytes: u64,
 }
 
 impl ReceiveWindow {
-    /// A window that leaves the queue empty is too small, so a wrong rate lasts only a few samples.
-    pub(super) fn record_queue(&mut self, queue_s: f64) {
-        self.max_queue_s = self.max_queue_s.max(queue_s);
-        if let Some(bytes_per_s) = self.bytes_per_s.as_mut().filter(|_| queue_s < EMPTY_QUEUE_S) {
-            *bytes_per_s = (*bytes_per_s * RATE_STEP_RATIO).min(u32::MAX.into());
+    fn get_bytes_per_s(&self) -> f64 {
+        self.max_rates.into_iter().fold(MIN_BYTES_PER_S, f64::max)
+    }
+
+    /// Replaces `counted_bytes`, which is one fetch's part of the outstanding bytes.
+    pub(super) fn replace_outstanding(
+        &mut self,
+        now: Timestamp,
+        counted_bytes: &mut u64,
+        byte_count: u64,
+    ) -> Downlink {
+        let previous_bytes = std::mem::replace(counted_bytes, byte_count);
+        self.outstanding_bytes = self.outstanding_bytes + byte_count - previous_bytes;
+        let bytes_per_s = self.get_bytes_per_s();
+        let drained_bytes = bytes_per_s * (now - self.updated_at).as_secs_f64();
+        let added_bytes = byte_count.saturating_sub(previous_bytes) as f64;
+        self.backlog_bytes = ((self.backlog_bytes - drained_bytes).max(0.0) + added_bytes)
+            .min(self.outstanding_bytes as f64);
+        self.updated_at = now;
+        Downlink { bytes_per_s, backlog_s: self.backlog_bytes / bytes_per_s }
+    }
+
+    pub(super) fn remove_outstanding(&mut self, counted_bytes: u64) {
+        self.outstanding_bytes -= counted_bytes;
+        self.backlog_bytes = self.backlog_bytes.min(self.outstanding_bytes as f64);
+    }
+
+    /// Records a slice that was requested at `sent_at`. No request is answered within `min_latency`.
+    ///
+    /// A sample counts only slices that were also requested since `sent_at`. Earlier ones complete in
+    /// bursts, after most of their bytes have arrived, and would overstate the rate.
+    pub(super) fn record_delivery(
+        &mut self,
+        now: Timestamp,
+        sent_at: Timestamp,
+        min_latency: Duration,
+        byte_count: u32,
+    ) {
+        self.period_duration += now - sent_at.max(self.delivered_at);
+        self.delivered_at = now;
+        if self.period_duration >= RATE_PERIOD {
+            (self.max_rates, self.period_duration) = ([0.0, self.max_rates[0]], Duration::ZERO);
         }
-    }
-
-    pub(super) fn record_seek(&mut self, bytes_per_s: f64) {
-        if std::mem::take(&mut self.max_queue_s) >= CONGESTED_QUEUE_S {
-            // Slow start makes the mean rate of a seek understate the link's by up to half.
-            let lowered = self.bytes_per_s.unwrap_or(0.0) / RATE_STEP_RATIO;
-            self.bytes_per_s = Some(lowered.clamp(bytes_per_s, 2.0 * bytes_per_s));
-        }
-    }
-
-    /// Returns the part of the window that a seek of `seek_bytes` has beside the other seeks.
-    pub(super) fn get_share(&self, seek_bytes: f64) -> Option<WindowShare> {
-        let bytes_per_s = self.bytes_per_s?.max(seek_bytes / MAX_TRANSFER_DURATION.as_secs_f64());
-        Some(WindowShare { bytes_per_s, used_bytes: self.flight_bytes as f64 })
-    }
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct WindowShare {
-    pub(super) bytes_per_s: f64,
-    used_bytes: f64,
-}
-
-impl WindowShare {
-    /// Returns the bytes that the seek may have in flight on paths of `rtt_s`.
-    pub(super) fn get_byte_count(&self, rtt_s: f64) -> f64 {
-        self.bytes_per_s * (rtt_s + QUEUE_DURATION_S) - self.used_bytes
+        self.deliveries.truncate(MAX_DELIVERY_COUNT - 1);
+        self.deliveries.push_front((sent_at, byte_count));
+        let sampled = self.deliveries.iter().filter(|delivery| delivery.0 >= sent_at);
+        let sampled_bytes: u32 = sampled.map(|delivery| delivery.1).sum();
+        let latency = now - sent_at;
+        // `min_latency` is an estimate, and a browser's clock is coarse.
+        let duration = latency.saturating_sub(min_latency).max(latency / 2) + CLOCK_RESOLUTION;
+        self.max_rates[0] =
+            self.max_rates[0].max(f64::from(sampled_bytes) / duration.as_secs_f64());
     }
 }
 
@@ -72,24 +107,47 @@ impl WindowShare {
 mod tests {
     use super::*;
 
-    fn get_limit(window: &ReceiveWindow, seek_bytes: f64) -> Option<f64> {
-        Some(window.get_share(seek_bytes)?.get_byte_count(0.065).round())
+    const UNIT_BYTES: u32 = 32_768;
+
+    fn get_time(ms: u64) -> Timestamp {
+        Timestamp(ms * 1000)
+    }
+
+    /// Delivers `unit_count` units together, `duration_ms` after their request at `start_ms`.
+    fn deliver_burst(window: &mut ReceiveWindow, start_ms: u64, duration_ms: u64, unit_count: u32) {
+        for _ in 0..unit_count {
+            let (sent_at, now) = (get_time(start_ms), get_time(start_ms + duration_ms));
+            window.record_delivery(now, sent_at, Duration::ZERO, UNIT_BYTES);
+        }
     }
 
     #[test]
-    fn only_a_queue_sets_a_limit_and_its_absence_raises_it() {
+    fn slices_that_complete_together_do_not_overstate_the_rate() {
         let mut window = ReceiveWindow::default();
-        let limits = [0.002, 0.05, 0.002].map(|queue_s| {
-            window.record_queue(queue_s);
-            window.record_seek(1e6);
-            get_limit(&window, 0.0)
-        });
-        assert_eq!(limits, [None, Some(100_000.0), Some(115_000.0)]);
+        deliver_burst(&mut window, 0, 1000, 15);
+        deliver_burst(&mut window, 900, 100, 1);
+        let ratio = window.get_bytes_per_s() / f64::from(16 * UNIT_BYTES);
+        assert!((0.9..=1.0).contains(&ratio), "{ratio}");
     }
 
     #[test]
-    fn window_grows_with_the_seek_and_is_shared() {
-        let window = ReceiveWindow { bytes_per_s: Some(1e5), max_queue_s: 0.0, flight_bytes: 5000 };
-        assert_eq!(get_limit(&window, 2e6), Some(195_000.0));
+    fn rate_survives_idleness_and_follows_a_slower_link() {
+        let mut window = ReceiveWindow::default();
+        deliver_burst(&mut window, 0, 100, 32);
+        deliver_burst(&mut window, 600_000, 1000, 8);
+        assert!(window.get_bytes_per_s() > 10e6);
+        (1..=4).for_each(|index| deliver_burst(&mut window, 600_000 + 1000 * index, 1000, 8));
+        assert!(window.get_bytes_per_s() < 0.3e6);
+    }
+
+    #[test]
+    fn bytes_of_a_silent_path_leave_the_backlog_at_the_measured_rate() {
+        let (mut window, mut counted_bytes) = (ReceiveWindow::default(), 0);
+        let backlogs_s = [0, 500, 2000].map(|ms| {
+            window
+                .replace_outstanding(get_time(ms), &mut counted_bytes, MIN_BYTES_PER_S as u64)
+                .backlog_s
+        });
+        assert_eq!(backlogs_s, [1.0, 0.5, 0.0]);
     }
 }

@@ -13,5 +13,6 @@ mod rebalancing;
 mod regions;
 mod relayed_start;
 mod scene_cache;
+mod slow_downlink;
 mod tampering;
 mod versions;
