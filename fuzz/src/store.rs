@@ -4,9 +4,9 @@ use std::{ops::Range, sync::LazyLock};
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange, ClusterId, PackRef, Slice, encode_pack};
 use blindcast_holder_core::store::{
-    RecordError, SlicePlan, create_record_prefix, decode_cluster, decode_identity, decode_manifest,
-    decode_usage, encode_cluster, encode_identity, encode_manifest, encode_usage,
-    format_record_name, get_record_length, parse_manifest_name, parse_record_name, verify_record,
+    RecordError, SlicePlan, create_record_prefix, decode_cluster, decode_identity, decode_usage,
+    encode_cluster, encode_identity, encode_usage, format_record_name, get_record_length,
+    parse_record_name, verify_record,
 };
 use bytes::Bytes;
 
@@ -22,13 +22,7 @@ pub(crate) const STORE_FILE: Target = Target {
     create_seeds: || {
         let name = format_record_name(&VALID_RECORD.pack).into();
         let cluster = encode_cluster(&ClusterId([2; 16]));
-        vec![
-            name,
-            encode_identity(&[1; 32]),
-            cluster,
-            encode_manifest(&[3]),
-            encode_usage(&Default::default()),
-        ]
+        vec![name, encode_identity(&[1; 32]), cluster, encode_usage(&Default::default())]
     },
 };
 
@@ -88,10 +82,8 @@ fn check_file(input: &[u8]) -> bool {
         assert_eq!(plan.get_payload_range().end, get_record_length(pack));
     });
     let cluster = decode_cluster(input).inspect(|id| assert_eq!(encode_cluster(id), input));
-    let manifest = decode_manifest(input).inspect(|body| assert_eq!(encode_manifest(body), input));
     let has_value = decode_identity(input).is_ok() || decode_usage(input).is_ok();
-    let is_manifest_name = parse_manifest_name(&name).is_some();
-    pack.is_some() || cluster.is_ok() || manifest.is_ok() || has_value || is_manifest_name
+    pack.is_some() || cluster.is_ok() || has_value
 }
 
 /// Damage is detected, and no read returns it.

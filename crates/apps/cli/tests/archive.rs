@@ -9,8 +9,7 @@ use std::{
 };
 
 use blindcast_catalog::CatalogTime;
-use blindcast_format::{MerkleRoot, Revision};
-use blindcast_holder_core::store::{decode_manifest, format_manifest_name, parse_record_name};
+use blindcast_holder_core::store::parse_record_name;
 use blindcast_router::OperatorClient;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -36,11 +35,7 @@ fn wait_for_tab_counts(cluster: &Cluster, field: &str, expected: u64) {
 
 /// Loses every tab with its store, reads from a restarted archive, repairs from it, and deletes
 /// the title.
-fn check_recovery(
-    location: &str,
-    environment: &[(&str, &str)],
-    inspect_store: impl Fn(MerkleRoot),
-) {
+fn check_recovery(location: &str, environment: &[(&str, &str)]) {
     let arguments = ["--routers=3", "--tabs=5", "--tab-quota-mib=64", "--archive", location];
     let cluster = Cluster::start_with(&arguments, environment);
     let mut content = vec![0; FILE_LENGTH];
@@ -89,7 +84,6 @@ fn check_recovery(
 
     let _archive_process = start_archive();
     wait_for_tab_counts(&cluster, "archived_pack_count", pack_count);
-    inspect_store(upload.merkle_root.parse().unwrap());
 
     cluster.run_command(&["delete", &upload.title_id]);
     let config = fs::read_to_string(cluster.get_path("cluster/operator.toml")).unwrap();
@@ -106,12 +100,7 @@ fn check_recovery(
 #[test]
 fn catalog_survives_on_directory() {
     let directory = tempfile::tempdir().unwrap();
-    check_recovery(directory.path().to_str().unwrap(), &[], |root| {
-        let manifest = fs::read(directory.path().join(format_manifest_name(&root))).unwrap();
-        let (_version, revision): (u8, Revision) =
-            postcard::from_bytes(decode_manifest(&manifest).unwrap()).unwrap();
-        assert_eq!(revision.get_header().get_root(), root);
-    });
+    check_recovery(directory.path().to_str().unwrap(), &[]);
 }
 
 #[test]
@@ -126,7 +115,7 @@ fn catalog_survives_in_s3_bucket() {
         ("AWS_SECRET_ACCESS_KEY", SECRET_KEY),
     ];
     std::thread::scope(|scope| {
-        scope.spawn(|| check_recovery("s3://films/archive", &environment, |_| ()));
+        scope.spawn(|| check_recovery("s3://films/archive", &environment));
         scope.spawn(|| check_night(&environment));
         check_temporary_not_found(&filer, &environment);
     });

@@ -136,9 +136,8 @@ async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
             None => Location::open_bucket(&arguments.store)?,
         };
         let objects = location.objects.clone();
-        let (store, mut inventory) =
+        let (store, inventory) =
             PackStore::open(location, InventoryCheck::Length, rand::random()).await?;
-        let manifests = std::mem::take(&mut inventory.manifests);
         let quota_bytes = u64::from(arguments.quota_gib.unwrap_or(u32::MAX)) << 30;
         let mut config = arguments.network.create_tab_config(inventory, quota_bytes);
         config.scrub_sample_interval = directory
@@ -146,7 +145,6 @@ async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
             .then(|| DAY * REQUEST_COUNT_PER_SAMPLE / arguments.scrub_requests_per_day);
         config.archive = Some(ArchiveConfig {
             token,
-            manifests,
             is_store_redundant: directory.is_none(),
             daily_refill_bytes: arguments.daily_refill_gb.map(|gb| (gb * 1e9) as u64),
         });

@@ -8,9 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use blindcast_holder_core::store::{
-    CLUSTER_NAME, IDENTITY_NAME, USAGE_NAME, parse_manifest_name, parse_record_name,
-};
+use blindcast_holder_core::store::{CLUSTER_NAME, IDENTITY_NAME, USAGE_NAME, parse_record_name};
 use object_store::{
     ObjectStore,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
@@ -89,7 +87,7 @@ fn is_staging_name(name: &str) -> bool {
     name.split_once('#').is_some_and(|(target, number)| {
         number.parse::<u32>().is_ok()
             && (parse_record_name(target).is_some()
-                || parse_manifest_name(target).is_some()
+                || target.ends_with(".manifest")
                 || target.starts_with(crate::catalog_files::CATALOG_FILE_PREFIX)
                 || [IDENTITY_NAME, CLUSTER_NAME, USAGE_NAME].contains(&target))
     })

@@ -5,12 +5,11 @@
 use std::{error::Error, fs, io, os::unix::fs::PermissionsExt, sync::Mutex};
 
 use anyhow::{Context, bail, ensure};
-use blindcast_format::{BlockRange, ClusterId, MerkleRoot, PackRef, SigningKey, Slice};
+use blindcast_format::{BlockRange, ClusterId, PackRef, SigningKey, Slice};
 use blindcast_holder_core::store::{
     CLUSTER_NAME, IDENTITY_NAME, SlicePlan, USAGE_NAME, create_record_prefix, decode_cluster,
-    decode_identity, decode_usage, encode_cluster, encode_identity, encode_manifest, encode_usage,
-    format_manifest_name, format_record_name, get_record_length, parse_manifest_name,
-    parse_record_name, verify_record,
+    decode_identity, decode_usage, encode_cluster, encode_identity, encode_usage,
+    format_record_name, get_record_length, parse_record_name, verify_record,
 };
 use blindcast_holder_core::{TabConfig, TabLimits, Usage};
 use bytes::Bytes;
@@ -48,7 +47,6 @@ pub struct Inventory {
     pub damaged_packs: Vec<PackRef>,
     /// Listed packs that could not be read.
     pub unavailable_packs: Vec<PackRef>,
-    pub manifests: Vec<MerkleRoot>,
 }
 
 impl Inventory {
@@ -115,13 +113,12 @@ impl PackStore {
         let cluster = self.read_file(CLUSTER_NAME).await?;
         let cluster =
             cluster.as_deref().map(decode_cluster).transpose().context("invalid cluster file")?;
-        let (mut records, mut manifests) = (Vec::new(), Vec::new());
+        let mut records = Vec::new();
         let mut files = self.location.objects.list(None);
         while let Some(file) = files.try_next().await? {
             let name = file.location.as_ref();
             ensure!(!is_new || name != IDENTITY_NAME, "its identity file is listed but not found");
             records.extend(parse_record_name(name).map(|pack| (pack, file.size)));
-            manifests.extend(parse_manifest_name(name));
         }
         records.sort_unstable();
         if cluster.is_none() && !records.is_empty() {
@@ -142,7 +139,7 @@ impl PackStore {
         if is_new {
             self.write_identity().await?;
         }
-        Ok(Inventory { identity, cluster, packs, damaged_packs, unavailable_packs, manifests })
+        Ok(Inventory { identity, cluster, packs, damaged_packs, unavailable_packs })
     }
 
     async fn write_identity(&self) -> Result<(), StoreError> {
@@ -287,9 +284,5 @@ impl Store for PackStore {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(error.into()),
         }
-    }
-
-    async fn write_manifest(&self, root: MerkleRoot, bytes: Bytes) -> Result<(), StoreError> {
-        self.write_file(&format_manifest_name(&root), encode_manifest(&bytes).into()).await
     }
 }

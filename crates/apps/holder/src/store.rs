@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindcast_format::{BlockRange, ClusterId, MerkleRoot, PackRef, Slice};
+use blindcast_format::{BlockRange, ClusterId, PackRef, Slice};
 use blindcast_holder_core::store::RecordError;
 use blindcast_holder_core::{ReadError, StoreToken, Tab, TabEvent, WriteError};
 use blindcast_native::Handle;
@@ -67,12 +67,6 @@ pub trait Store: Send + Sync + 'static {
 
     /// Succeeds if the pack is not stored.
     fn delete_pack(&self, pack: PackRef) -> impl Future<Output = Result<(), StoreError>> + Send;
-
-    fn write_manifest(
-        &self,
-        root: MerkleRoot,
-        bytes: Bytes,
-    ) -> impl Future<Output = Result<(), StoreError>> + Send;
 }
 
 /// A request that changes the store.
@@ -80,7 +74,6 @@ enum Mutation {
     BindCluster(ClusterId),
     WritePack(PackRef, Bytes),
     DeletePack(PackRef),
-    WriteManifest(MerkleRoot, Bytes),
 }
 
 /// Answers the tab's `events` from `store` until its driver stops. Reads never wait for writes.
@@ -109,7 +102,6 @@ pub async fn serve_store(
                     Mutation::WritePack(pack, payload.as_bytes().cloned().unwrap_or_default())
                 }
                 TabEvent::DeletePack { pack } => Mutation::DeletePack(pack),
-                TabEvent::WriteManifest { root, bytes } => Mutation::WriteManifest(root, bytes),
             };
             let _ = sender.send(mutation);
         }
@@ -178,14 +170,6 @@ async fn apply_mutations(
                 if let Err(error) = store.delete_pack(pack).await {
                     tracing::warn!(serial = pack.serial.0, %error, "cannot delete a pack");
                 }
-            }
-            Mutation::WriteManifest(root, bytes) => {
-                writes.spawn(async move {
-                    let result = store.write_manifest(root, bytes).await.inspect_err(|error| {
-                        tracing::warn!(%root, %error, "cannot store a manifest");
-                    });
-                    tab.call(|tab, now| tab.complete_manifest_write(now, root, result.is_ok()));
-                });
             }
         }
     }

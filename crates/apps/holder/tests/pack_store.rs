@@ -2,9 +2,7 @@
 
 use std::{fs, path::Path};
 
-use blindcast_format::{
-    BLOCK_LENGTH, BlockRange, ClusterId, MerkleRoot, PackRef, PackSerial, encode_pack,
-};
+use blindcast_format::{BLOCK_LENGTH, BlockRange, ClusterId, PackRef, PackSerial, encode_pack};
 use blindcast_holder::{Inventory, InventoryCheck, Location, PackStore, Store, StoreError};
 use blindcast_holder_core::store::{CLUSTER_NAME, IDENTITY_NAME, format_record_name};
 use bytes::Bytes;
@@ -51,13 +49,13 @@ fn damage_records(directory: &Path) {
 async fn keeps_identity_cluster_and_content_across_restart() {
     let (directory, store, first) = create_filled_store().await;
     store.delete_pack(create_pack(2).0).await.unwrap();
-    store.write_manifest(MerkleRoot([1; 32]), Bytes::from_static(b"revision")).await.unwrap();
+    // Archives of the first release also stored manifests.
+    fs::write(directory.path().join(format!("{}.manifest", "01".repeat(32))), "BCMANI").unwrap();
     drop(store);
     let (store, second) = open_store(directory.path()).await.unwrap();
     assert_eq!(second.identity.get_public_key(), first.identity.get_public_key());
     assert_eq!(second.cluster, Some(CLUSTER));
     assert_eq!(second.packs, [create_pack(1).0, create_pack(3).0]);
-    assert_eq!(second.manifests, [MerkleRoot([1; 32])]);
     let (pack, bytes) = create_pack(3);
     let slice = store.read_slice(pack, pack.get_all_blocks()).await.unwrap();
     assert_eq!(slice.payload.as_bytes(), Some(&bytes));

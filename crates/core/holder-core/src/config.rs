@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindcast_format::{ClusterId, MerkleRoot, PackRef, SigningKey};
+use blindcast_format::{ClusterId, PackRef, SigningKey};
 use serde::{Deserialize, Serialize};
 
 use crate::Usage;
@@ -75,8 +75,6 @@ pub struct TabLimits {
 pub struct ArchiveConfig {
     /// Derived from the cluster secret.
     pub token: [u8; 32],
-    /// Manifests in the store.
-    pub manifests: Vec<MerkleRoot>,
     /// The store keeps several copies itself, as a bucket does.
     pub is_store_redundant: bool,
     /// Bytes that repair may read in 24 hours. Reads by viewers are neither counted nor limited.

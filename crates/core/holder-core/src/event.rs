@@ -1,8 +1,7 @@
 //! Requests from a tab to its driver.
 
-use blindcast_format::{BlockRange, ClusterId, MerkleRoot, PackRef, PackSerial, Payload};
+use blindcast_format::{BlockRange, ClusterId, PackRef, PackSerial, Payload};
 use blindcast_transfer::ReadToken;
-use bytes::Bytes;
 
 /// Matches `Tab::complete_read` to a `TabEvent::ReadSlice`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,8 +32,6 @@ pub enum TabEvent {
     WritePack { pack: PackRef, payload: Payload, is_reconstructed: bool },
     /// Needs no answer. It takes effect before any later `WritePack`.
     DeletePack { pack: PackRef },
-    /// Archive nodes only. Write and flush `bytes`, then call `Tab::complete_manifest_write`.
-    WriteManifest { root: MerkleRoot, bytes: Bytes },
     /// A router refused the session, or belongs to another cluster. The tab keeps retrying.
     Refused { reason: String },
 }

@@ -3,15 +3,12 @@
 use std::time::Duration;
 
 use blindcast_protocol::{
-    Priority, RouterId, Timestamp,
+    RouterId, Timestamp,
     signal::BYTES_PER_KBIT,
     storage::{Capacity, Connectivity, MAX_INVENTORY_LENGTH, Registration, TabMessage, TabStatus},
 };
 
 use crate::{Tab, TabEvent};
-
-/// Manifest roots per inventory message.
-const MANIFESTS_PER_MESSAGE: usize = 8192;
 
 /// Minimum time between registrations that replace another process's, so that two processes with
 /// one identity alternate slowly.
@@ -53,7 +50,6 @@ impl Tab {
         }
         self.send_to_gateway(TabMessage::Unregister);
         self.gateway = None;
-        self.manifest_buffer.clear();
         self.cancel_decoding();
         let (Some(gateway), Some(actual)) = (gateway, self.endpoint.get_cluster_id()) else {
             return;
@@ -94,19 +90,11 @@ impl Tab {
         for (serial, error) in self.inventory.list_faults() {
             self.send_to_gateway(TabMessage::Unreadable { serial, error });
         }
-        let (Some(archive), Some(gateway)) = (&self.archive, self.gateway) else { return };
-        let packs = serials
-            .chunks(MAX_INVENTORY_LENGTH)
-            .map(|serials| (serials.to_vec(), Vec::new(), false));
-        let roots = archive
-            .manifests
-            .chunks(MANIFESTS_PER_MESSAGE)
-            .map(|roots| (Vec::new(), roots.to_vec(), false));
-        for (serials, manifests, is_last) in
-            packs.chain(roots).chain([(Vec::new(), Vec::new(), true)])
-        {
-            let message = TabMessage::ArchiveInventory { serials, manifests, is_last };
-            self.endpoint.send_to_router(gateway, Priority::Control, message);
+        if self.archive.is_some() {
+            for part in serials.chunks(MAX_INVENTORY_LENGTH).chain([&[][..]]) {
+                let (serials, is_last) = (part.to_vec(), part.is_empty());
+                self.send_to_gateway(TabMessage::ArchiveInventory { serials, is_last });
+            }
         }
     }
 

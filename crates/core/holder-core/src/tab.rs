@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use blindcast_format::{ClusterId, MerkleRoot, PackSerial, PeerId, SigningKey, Slice};
+use blindcast_format::{ClusterId, PackSerial, PeerId, SigningKey, Slice};
 use blindcast_protocol::{
     Input, Message, Node, Output, Priority, RouterId, Timestamp,
     session::Role,
@@ -10,7 +10,6 @@ use blindcast_protocol::{
     time::WallTime,
 };
 use blindcast_transfer::{Endpoint, EndpointConfig, EndpointEvent};
-use bytes::BytesMut;
 
 use crate::{
     ArchiveConfig, StoreToken, TabConfig, TabEvent, TabLimits, TabStatistics, WriteError,
@@ -27,9 +26,6 @@ use crate::{
     scrub::Scrub,
     store_health::StoreHealth,
 };
-
-/// Bytes. The manifest of a two-hour film has about half a megabyte.
-const MAX_MANIFEST_LENGTH: usize = 256 << 20;
 
 /// An archive serves every viewer whose pack is on no tab.
 const MAX_ARCHIVE_CHANNEL_COUNT: usize = 4096;
@@ -56,8 +52,6 @@ pub struct Tab {
     pub(crate) registration: RegistrationState,
     pub(crate) retries: Retries,
     pub(crate) deletion_nonces: DeletionNonces,
-    /// Parts of the manifest that the gateway is sending.
-    pub(crate) manifest_buffer: BytesMut,
     pub(crate) statistics: TabStatistics,
     pub(crate) events: VecDeque<TabEvent>,
 }
@@ -101,7 +95,6 @@ impl Tab {
             registration: RegistrationState::default(),
             retries: Retries::default(),
             deletion_nonces: DeletionNonces::new(config.seed),
-            manifest_buffer: BytesMut::new(),
             statistics: TabStatistics { uplink_kbit_s: config.uplink_kbit_s, ..Default::default() },
             events: VecDeque::new(),
         };
@@ -189,15 +182,6 @@ impl Tab {
         self.record_write_result(now, &result);
         self.finish_write(now, serial, result);
         self.check_volume(now);
-        self.process_events(now);
-    }
-
-    /// Answers [`TabEvent::WriteManifest`].
-    pub fn complete_manifest_write(&mut self, now: Timestamp, root: MerkleRoot, is_ok: bool) {
-        if let Some(archive) = self.archive.as_mut().filter(|_| is_ok) {
-            archive.manifests.push(root);
-        }
-        self.send_to_gateway(TabMessage::ManifestStored { root, is_ok });
         self.process_events(now);
     }
 
@@ -328,18 +312,6 @@ impl Tab {
                 }
             }
             GatewayMessage::Discard { serial } => self.delete_pack(serial),
-            GatewayMessage::ManifestPart { root, bytes, is_last } => {
-                if self.archive.is_none()
-                    || self.manifest_buffer.len() + bytes.len() > MAX_MANIFEST_LENGTH
-                {
-                    return;
-                }
-                self.manifest_buffer.extend_from_slice(&bytes);
-                if is_last {
-                    let bytes = std::mem::take(&mut self.manifest_buffer).freeze();
-                    self.events.push_back(TabEvent::WriteManifest { root, bytes });
-                }
-            }
         }
     }
 }

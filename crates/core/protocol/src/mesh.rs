@@ -182,52 +182,57 @@ pub enum RouterRequest {
         serial: PackSerial,
         offer: Offer,
     },
-    /// To a gateway: make one replica on one of its nodes.
-    Place(Placement, Destination),
-    /// Replaces the sources and urgency of a placement in progress.
-    UpdatePlacement(Placement),
-    CancelPlacement {
-        task: TaskId,
-        request: RequestId,
-    },
     /// To the coordinator: the result of `Place`.
     Placed {
         task: TaskId,
         request: RequestId,
         outcome: PlacementOutcome,
     },
-    /// To a gateway: decode the lost packs of this pack's stripe. Offers follow if it can.
+    /// Answers `GetEvidence`.
+    Evidence {
+        request: RequestId,
+        evidence: Evidence,
+    },
+    Gateway(GatewayRequest),
+}
+
+/// A request that concerns the receiver's own tabs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum GatewayRequest {
+    /// Makes one replica. Without a destination, only replaces the sources and urgency of the
+    /// placement in progress.
+    Place(Placement, Option<Destination>),
+    CancelPlacement {
+        task: TaskId,
+        request: RequestId,
+    },
+    /// Decodes the lost packs of this pack's stripe. Offers follow if the gateway can.
     Reconstruct {
         serial: PackSerial,
         /// False after failures, because a wrong part does not show which of several tabs made it.
         allows_sharing: bool,
     },
-    /// To the gateway that offered parts of the pack: they could not be assembled.
+    /// The parts that the gateway offered could not be assembled.
     DiscardParts {
         serial: PackSerial,
     },
-    /// To a gateway whose `Register` was ignored: the directory has one with this counter.
+    /// The gateway's `Register` was ignored: the directory has one with this counter.
     StaleRegistration {
         tab: PeerId,
         counter: u64,
     },
-    /// To a tab's gateway: a reader or another tab reported it.
+    /// A reader or another tab reported the tab.
     Audit {
         tab: PeerId,
         serial: PackSerial,
     },
-    /// To a tab's gateway, which replies with `Probed`.
-    Probe {
+    GetEvidence {
         request: RequestId,
         tab: PeerId,
         pack: PackRef,
-        kind: ProbeKind,
+        kind: EvidenceKind,
     },
-    Probed {
-        request: RequestId,
-        outcome: ProbeOutcome,
-    },
-    /// To a tab's gateway, which forwards it.
+    /// The gateway forwards it to the tab.
     Delete {
         tab: PeerId,
         serial: PackSerial,
@@ -235,6 +240,12 @@ pub enum RouterRequest {
         /// The freed space is kept for packs that no archive has.
         is_reserved: bool,
     },
+}
+
+impl From<GatewayRequest> for RouterRequest {
+    fn from(request: GatewayRequest) -> Self {
+        Self::Gateway(request)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -300,7 +311,7 @@ pub enum PlacementOutcome {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ProbeKind {
+pub enum EvidenceKind {
     /// Read and verify a random block.
     Challenge,
     /// A challenge, and then a signature.
@@ -311,7 +322,7 @@ pub enum ProbeKind {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ProbeOutcome {
+pub enum Evidence {
     Failed,
     Passed,
     Receipt(Box<Signed<Receipt>>),

@@ -6,7 +6,7 @@
 //! Challenges are not listed here: they are ordinary block reads.
 
 use blindcast_format::{
-    BlockRange, ClusterId, MerkleRoot, PackRef, PackSerial, PeerId, Signable, Signed, Stripe,
+    BlockRange, ClusterId, PackRef, PackSerial, PeerId, Signable, Signed, Stripe,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -45,7 +45,6 @@ pub enum TabMessage {
     /// Part of an archive node's inventory. These messages follow its registration.
     ArchiveInventory {
         serials: Vec<PackSerial>,
-        manifests: Vec<MerkleRoot>,
         is_last: bool,
     },
     Status(TabStatus),
@@ -82,10 +81,6 @@ pub enum TabMessage {
     DeletionNonce {
         request: RequestId,
         nonce: DeletionNonce,
-    },
-    ManifestStored {
-        root: MerkleRoot,
-        is_ok: bool,
     },
     /// A read of the pack failed. The tab keeps the record and serves what it can. These messages
     /// also follow a registration, whose inventory omits such packs.
@@ -146,12 +141,6 @@ pub enum GatewayMessage {
     /// Deletes a pack whose deletion the catalog has logged.
     Discard {
         serial: PackSerial,
-    },
-    /// Consecutive bytes of a revision's signed manifest, for an archive node.
-    ManifestPart {
-        root: MerkleRoot,
-        bytes: Bytes,
-        is_last: bool,
     },
 }
 

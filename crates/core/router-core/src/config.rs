@@ -5,6 +5,8 @@ use std::time::Duration;
 use blindcast_protocol::RouterId;
 use serde::{Deserialize, Serialize};
 
+use crate::storage_config::StorageConfig;
+
 /// Sizes the relay limits if no uplink is configured: 1 Gbit/s.
 const DEFAULT_UPLINK_BYTES_PER_S: u64 = 125_000_000;
 
@@ -41,6 +43,7 @@ pub struct RouterConfig {
     /// Whether the sessions of one client network also share rate limits.
     pub has_address_limits: bool,
     pub replication: ReplicationMode,
+    pub storage: StorageConfig,
 }
 
 impl RouterConfig {
@@ -56,6 +59,7 @@ impl RouterConfig {
             max_requests_per_s: 2000,
             has_address_limits: true,
             replication: ReplicationMode::Full,
+            storage: StorageConfig::default(),
         }
     }
 

@@ -20,6 +20,7 @@ mod rebalancing;
 mod router;
 mod statistics;
 mod storage;
+pub mod storage_config;
 mod title_health;
 
 pub use allowance::Allowance;

@@ -195,8 +195,10 @@ impl Router {
             (Message::Mesh(MeshMessage::Batch(batch)), Sender::Router(router)) => {
                 storage.handle_batch(environment, router, *batch);
             }
-            (Message::Transfer(reply), Sender::Peer(_)) if storage.is_challenge_reply(&reply) => {
-                storage.handle_challenge_reply(environment, connection, reply);
+            (Message::Transfer(reply), Sender::Peer(peer))
+                if storage.is_challenge_reply(connection, peer, &reply) =>
+            {
+                storage.handle_challenge_reply(environment, peer, reply);
             }
             (Message::Owner(message), Sender::Peer(_)) => {
                 let context = &mut self.shared.create_context(now, Component::Owner);

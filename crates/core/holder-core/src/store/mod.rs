@@ -1,16 +1,14 @@
 //! Formats and checks that the disk, browser and archive stores share.
 //!
 //! A store is a flat set of files: [`IDENTITY_NAME`], [`CLUSTER_NAME`] and one record per pack.
-//! An archive adds one manifest per revision, and a volunteer adds [`USAGE_NAME`].
+//! A volunteer adds [`USAGE_NAME`].
 //! Each file starts with its type and [`STORE_VERSION`], and is self-verifying, so
 //! an interrupted write is detected without a journal.
 
-mod manifest;
 mod metadata;
 mod preamble;
 mod record;
 
-pub use manifest::{decode_manifest, encode_manifest, format_manifest_name, parse_manifest_name};
 pub use metadata::{
     CLUSTER_NAME, IDENTITY_NAME, USAGE_NAME, decode_cluster, decode_identity, decode_usage,
     encode_cluster, encode_identity, encode_usage,

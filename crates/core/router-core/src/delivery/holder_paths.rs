@@ -71,7 +71,10 @@ pub(super) fn build_paths(
         return Vec::from_iter(create_shortest_path(&source));
     }
     let uplink_bytes_per_s = context.network.get_uplink_bytes_per_s();
-    let mut holders = context.network.add_distances(context.storage.get_sources(pack.serial));
+    let mut holders = context.network.add_distances(match origin {
+        ReadOrigin::Holders => context.storage.get_seek_sources(pack.serial),
+        _ => context.storage.get_sources(pack.serial),
+    });
     if !is_starved && holders.iter().any(|holder| !holder.is_fallback) {
         holders.retain(|holder| !holder.is_fallback);
     }

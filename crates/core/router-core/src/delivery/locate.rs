@@ -99,7 +99,10 @@ impl Delivery {
         let spans = list_spans(&chunks);
         let mut packs = Vec::new();
         for &(pack, blocks) in &spans {
-            let holders = context.network.add_distances(context.storage.get_sources(pack.serial));
+            let holders = context.network.add_distances(match locate.mode {
+                ReadMode::Seek => context.storage.get_seek_sources(pack.serial),
+                _ => context.storage.get_sources(pack.serial),
+            });
             if matches!(locate.mode, ReadMode::Seek | ReadMode::Playback) {
                 context
                     .storage

@@ -4,15 +4,8 @@ use std::{collections::VecDeque, time::Duration};
 
 use blindcast_protocol::{Timestamp, storage::REPLICA_COUNT};
 
-use super::{Scope, pack_table::PackState};
-use crate::CapacityStatistics;
-
-/// Share of the quotas that uploads leave free. New tabs take minutes to fill, so repair falls
-/// behind above about this utilization; see `docs/durability.md`.
-const REPAIR_RESERVE_PERCENT: u64 = 6;
-
-/// Share of free space below which surplus replicas are deleted.
-const LOW_SPACE_PERCENT: u64 = 15;
+use super::{pack_table::PackState, scope::Scope};
+use crate::statistics::CapacityStatistics;
 
 /// Bytes. Smaller packs are repaired sooner; see `journal/pack-length.md`.
 const MAX_RECOMMENDED_PACK_LENGTH: u64 = 16 << 20;
@@ -37,9 +30,7 @@ const MAX_SAMPLE_COUNT: usize = 90;
 pub(super) struct Capacity {
     pub(super) statistics: CapacityStatistics,
     pub(super) mean_pack_length: u32,
-    /// Replicas whose space the unarchived packs with one replica need.
-    pub(super) space_deficit: u64,
-    /// The free space is kept for those packs.
+    /// The free space is kept for the unarchived packs with one replica.
     pub(super) is_space_reserved: bool,
     /// Some missing replicas do not fit, or little space is left.
     pub(super) is_space_low: bool,
@@ -54,7 +45,6 @@ impl Default for Capacity {
         Self {
             statistics: CapacityStatistics { recommended_pack_length, ..Default::default() },
             mean_pack_length: recommended_pack_length,
-            space_deficit: 0,
             is_space_reserved: false,
             is_space_low: false,
             is_catalog_too_large: false,
@@ -70,7 +60,7 @@ impl Capacity {
         let free_bytes: u64 = spaces.map(|space| space.free_bytes).sum();
         let totals = scope.catalog.get_totals();
         let required_bytes = totals.pack_bytes * REPLICA_COUNT as u64;
-        let usable_bytes = quota_bytes / 100 * (100 - REPAIR_RESERVE_PERCENT);
+        let usable_bytes = quota_bytes / 100 * (100 - scope.config.space.repair_reserve_percent);
         let saved = scope.directory.get_packs().get_totals(PackState::Saved);
         // Archived packs make room for others. The directory has no lengths, so they count as average.
         let unarchived_count = totals.pack_count.saturating_sub(saved.archived_counts.iter().sum());
@@ -99,10 +89,9 @@ impl Capacity {
         let counts = saved.counts_by_replica_count;
         let endangered_count = counts[1] - saved.archived_counts[1];
         let free_pack_count: u64 = scope.list_loads().map(|load| load.direct.free_pack_count).sum();
-        // The factors allow for free space that is on a pack's own holder, or too short for it.
-        self.space_deficit = (2 * endangered_count).saturating_sub(free_pack_count);
+        // The factor allows for free space that is on a pack's own holder, or too short for it.
         self.is_space_reserved = free_pack_count < 4 * endangered_count;
-        self.is_space_low = free_bytes < quota_bytes / 100 * LOW_SPACE_PERCENT
+        self.is_space_low = free_bytes < quota_bytes / 100 * scope.config.space.low_space_percent
             || free_pack_count < 3 * counts[0] + 2 * counts[1] + counts[2];
     }
 

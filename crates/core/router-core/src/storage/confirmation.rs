@@ -9,24 +9,15 @@ use blindcast_catalog::PackStatus;
 use blindcast_format::{PackRef, PackSerial, PeerId, Signed};
 use blindcast_protocol::{
     PeerAddress, RequestId, Timestamp,
-    mesh::{Offer, ProbeKind, ProbeOutcome, RouterRequest},
+    mesh::{Evidence, EvidenceKind, Offer},
     owner::Holders,
     signal::Source,
     storage::{REPLICA_COUNT, Receipt},
 };
 use rustc_hash::FxHashMap;
 
-use super::{Scope, pack_table::PackState, partitions::Partitions};
+use super::{pack_table::PackState, scope::Scope};
 use crate::deadlines::DeadlineQueue;
-
-/// Period at which offers and failed probes are repeated.
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-
-/// Time from a probe's start after which it is repeated, even if it produced a receipt.
-const PROBE_LIFETIME: Duration = Duration::from_secs(3);
-
-/// Duration of a shortage of tabs or sources after which a confirmation fails.
-const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Exceeds the timeout of a first copy of a recommended pack from an uploader.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(900);
@@ -57,7 +48,7 @@ pub(crate) enum ConfirmationError {
     Timeout { replica_count: usize },
 }
 
-struct Probe {
+struct ReceiptRequest {
     request: RequestId,
     tab: PeerId,
     expiry: Timestamp,
@@ -69,7 +60,7 @@ struct Confirmation {
     uploader: Option<Source>,
     nonce: Option<[u8; 16]>,
     holders: Holders,
-    probes: Vec<Probe>,
+    requests: Vec<ReceiptRequest>,
     started: Timestamp,
     /// When there last were enough tabs and a source.
     last_feasible: Timestamp,
@@ -89,7 +80,6 @@ impl Confirmations {
     pub(super) fn start(
         &mut self,
         scope: &mut Scope,
-        partitions: &Partitions,
         pack: PackRef,
         uploader: Option<Source>,
         nonce: Option<[u8; 16]>,
@@ -102,22 +92,22 @@ impl Confirmations {
             uploader,
             nonce,
             holders,
-            probes: Vec::new(),
+            requests: Vec::new(),
             started: now,
             last_feasible: now,
         };
         self.pending.insert(id, confirmation);
         self.by_serial.insert((pack.serial, id));
-        self.retries.push(now + RETRY_INTERVAL, id);
-        self.advance_confirmation(scope, partitions, id);
+        self.retries.push(now + scope.config.queue.confirmation_interval, id);
+        self.advance_confirmation(scope, id);
         id
     }
 
     pub(super) fn cancel(&mut self, id: ConfirmationId) {
         if let Some(confirmation) = self.pending.remove(&id) {
             self.by_serial.remove(&(confirmation.pack.serial, id));
-            for probe in confirmation.probes {
-                self.by_request.remove(&probe.request);
+            for sent in confirmation.requests {
+                self.by_request.remove(&sent.request);
             }
         } else {
             self.results.retain(|(result_id, _)| *result_id != id);
@@ -128,77 +118,57 @@ impl Confirmations {
         self.results.pop_front()
     }
 
-    pub(super) fn handle_pack_changed(
-        &mut self,
-        scope: &mut Scope,
-        partitions: &Partitions,
-        serial: PackSerial,
-    ) {
+    pub(super) fn handle_pack_changed(&mut self, scope: &mut Scope, serial: PackSerial) {
         if self.by_serial.is_empty() {
             return;
         }
         let range = (serial, ConfirmationId(0))..=(serial, ConfirmationId(u64::MAX));
         let ids: Vec<_> = self.by_serial.range(range).map(|(_, id)| *id).collect();
-        ids.into_iter().for_each(|id| self.advance_confirmation(scope, partitions, id));
+        ids.into_iter().for_each(|id| self.advance_confirmation(scope, id));
     }
 
-    pub(super) fn handle_probe_outcome(
+    pub(super) fn handle_evidence(
         &mut self,
         scope: &mut Scope,
-        partitions: &Partitions,
         request: RequestId,
-        outcome: ProbeOutcome,
+        evidence: Evidence,
     ) {
         let Some(id) = self.by_request.remove(&request) else { return };
-        let mut probes =
-            self.pending.get_mut(&id).into_iter().flat_map(|pending| &mut pending.probes);
-        let Some(probe) = probes.find(|probe| probe.request == request) else { return };
-        if let ProbeOutcome::Receipt(receipt) = outcome {
-            probe.receipt = Some(*receipt);
-            self.advance_confirmation(scope, partitions, id);
+        let mut requests =
+            self.pending.get_mut(&id).into_iter().flat_map(|pending| &mut pending.requests);
+        let Some(sent) = requests.find(|sent| sent.request == request) else { return };
+        if let Evidence::Receipt(receipt) = evidence {
+            sent.receipt = Some(*receipt);
+            self.advance_confirmation(scope, id);
         } else {
-            probe.expiry = scope.now + RETRY_INTERVAL / 2;
+            sent.expiry = scope.now + scope.config.queue.confirmation_interval / 2;
         }
     }
 
-    pub(super) fn handle_tick(&mut self, scope: &mut Scope, partitions: &Partitions) {
+    pub(super) fn handle_tick(&mut self, scope: &mut Scope) {
         while let Some(id) = self.retries.pop_expired(scope.now) {
             let Some(confirmation) = self.pending.get_mut(&id) else { continue };
             if let Err(error) = confirmation.check_feasibility(scope) {
                 self.finish_confirmation(id, Err(error));
             } else {
-                self.retries.push(scope.now + RETRY_INTERVAL, id);
-                self.advance_confirmation(scope, partitions, id);
+                self.retries.push(scope.now + scope.config.queue.confirmation_interval, id);
+                self.advance_confirmation(scope, id);
             }
         }
     }
 
-    fn advance_confirmation(
-        &mut self,
-        scope: &mut Scope,
-        partitions: &Partitions,
-        id: ConfirmationId,
-    ) {
+    fn advance_confirmation(&mut self, scope: &mut Scope, id: ConfirmationId) {
         let Some(confirmation) = self.pending.get_mut(&id) else { return };
         let Confirmation { pack, uploader, nonce, .. } = *confirmation;
         let mut holders: Vec<_> =
             scope.directory.list_counted(pack.serial).map(|holder| holder.address).collect();
-        if let (Some(uploader), true) = (uploader, holders.is_empty())
-            && let Some(router) = partitions.get_coordinator(pack.serial)
-        {
-            scope.send_request(
-                router,
-                RouterRequest::Offer { serial: pack.serial, offer: Offer::Uploader(uploader) },
-            );
+        if let Some(uploader) = uploader.filter(|_| holders.is_empty()) {
+            scope.send_offer(pack.serial, Offer::Uploader(uploader));
         }
         if scope.directory.get_pack(pack.serial).state == PackState::Saved
             && confirmation.holders != Holders::TabsOrArchive
-            && let Some(router) = partitions.get_coordinator(pack.serial)
         {
-            scope.send_request(
-                router,
-                RouterRequest::Offer { serial: pack.serial, offer: Offer::Pin },
-            );
+            scope.send_offer(pack.serial, Offer::Pin);
         }
         let mut required_count = REPLICA_COUNT;
         if confirmation.holders == Holders::Archive || holders.len() < REPLICA_COUNT {
@@ -214,33 +184,25 @@ impl Confirmations {
             }
             return;
         };
-        let probes = &mut confirmation.probes;
-        let is_stale = |probe: &mut Probe| {
-            probe.expiry <= scope.now || holders.iter().all(|holder| holder.id != probe.tab)
+        let requests = &mut confirmation.requests;
+        let is_stale = |sent: &mut ReceiptRequest| {
+            sent.expiry <= scope.now || holders.iter().all(|holder| holder.id != sent.tab)
         };
-        for probe in probes.extract_if(.., is_stale) {
-            self.by_request.remove(&probe.request);
+        for sent in requests.extract_if(.., is_stale) {
+            self.by_request.remove(&sent.request);
         }
-        let receipts = probes.iter().filter_map(|probe| probe.receipt.as_ref());
+        let receipts = requests.iter().filter_map(|sent| sent.receipt.as_ref());
         if receipts.clone().count() >= required_count {
             let receipts = receipts.take(required_count).cloned().collect();
             return self.finish_confirmation(id, Ok(receipts));
         }
         for holder in holders.iter().filter(|_| holders.len() >= required_count) {
-            if probes.iter().all(|probe| probe.tab != holder.id) {
-                let (request, tab) = (scope.network.allocate_request(), holder.id);
-                probes.push(Probe {
-                    request,
-                    tab,
-                    expiry: scope.now + PROBE_LIFETIME,
-                    receipt: None,
-                });
+            if requests.iter().all(|sent| sent.tab != holder.id) {
+                let request =
+                    scope.request_evidence(*holder, pack, EvidenceKind::Receipt { nonce });
+                let expiry = scope.now + scope.config.queue.offer_lifetime;
+                requests.push(ReceiptRequest { request, tab: holder.id, expiry, receipt: None });
                 self.by_request.insert(request, id);
-                let kind = ProbeKind::Receipt { nonce };
-                scope.send_request(
-                    holder.gateway,
-                    RouterRequest::Probe { request, tab, pack, kind },
-                );
             }
         }
     }
@@ -254,14 +216,8 @@ impl Confirmations {
 impl Confirmation {
     /// Returns the online archives whose receipt would confirm the pack.
     fn list_archives(&self, scope: &Scope) -> Vec<PeerAddress> {
-        let enrolled = (self.holders != Holders::Tabs).then(|| scope.catalog.list_archives());
-        let keys = enrolled.into_iter().flatten().filter(|(_, archive)| !archive.is_retired);
-        let records =
-            keys.filter_map(|(key, _)| Some(scope.directory.get_tab(key.to_peer_id())?.record));
-        records
-            .filter(|record| record.is_archive && record.is_reliable())
-            .map(|record| record.address)
-            .collect()
+        let enrolled = (self.holders != Holders::Tabs).then(|| scope.list_enrolled_archives());
+        enrolled.into_iter().flatten().flatten().collect()
     }
 
     fn check_feasibility(&mut self, scope: &Scope) -> Result<(), ConfirmationError> {
@@ -292,19 +248,19 @@ impl Confirmation {
             ConfirmationError::NoReplica
         } else if replica_count < REPLICA_COUNT
             && count_open_tabs(scope, self.pack) <= replica_count
-            && !has_evictable_replica(scope)
+            && !scope.directory.has_archived_replica()
         {
             ConfirmationError::NoSpace
         } else {
             self.last_feasible = scope.now;
             return Ok(());
         };
-        if scope.now - self.last_feasible >= SHORTAGE_TIMEOUT { Err(shortage) } else { Ok(()) }
+        if scope.now - self.last_feasible >= scope.config.queue.shortage_timeout {
+            Err(shortage)
+        } else {
+            Ok(())
+        }
     }
-}
-
-fn has_evictable_replica(scope: &Scope) -> bool {
-    scope.directory.get_packs().get_totals(PackState::Saved).archived_counts[1..] != [0; 4]
 }
 
 /// Estimates the number of tabs that have space for `pack`, its holders included.

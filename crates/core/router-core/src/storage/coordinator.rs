@@ -7,7 +7,8 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -16,29 +17,23 @@ use blindcast_protocol::{
     RequestId, RouterId, Timestamp,
     capability::RENEWAL_INTERVAL,
     mesh::{
-        Destination, Exclusion, Offer, Placement, PlacementOutcome, RouterRequest, TabFilter,
+        Destination, Exclusion, GatewayRequest, Offer, Placement, PlacementOutcome, TabFilter,
         TaskId, TransferKey,
     },
     storage::{CopySources, REPLICA_COUNT},
 };
 
 use super::{
-    SCAN_INTERVAL, Scope,
+    capacity::Capacity,
     directory::Directory,
     pack_table::PackState,
-    partitions::Partitions,
-    queue::{Attempt, ESSENTIAL_VALUE, Rank, Task, TaskQueue, Wait},
-    risk::{Risk, assess_risk, compute_queue_advance},
+    queue::{Attempt, Rank, Task, TaskQueue, Wait},
+    risk::{ENDANGERED_VALUE, ESSENTIAL_VALUE, Risk, assess_risk, compute_exposure},
     scheduler::GatewayScheduler,
+    scope::{SCAN_INTERVAL, Scope},
     sources::{SourceChoice, Sources},
 };
-use crate::ReplicationMode;
-
-/// The delay of a task doubles from the first value: after failures up to the second, and after
-/// rejections, which transfer no byte, up to the third.
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
-const MAX_REJECTION_DELAY: Duration = Duration::from_millis(300);
+use crate::config::ReplicationMode;
 
 /// Tasks of one class that a tick may examine without starting a copy.
 const MAX_FAILED_START_COUNT: u32 = 512;
@@ -49,9 +44,6 @@ const MAX_STRIPE_LOOKUP_COUNT: u32 = 32;
 /// Packs of a scan per tick. With an empty directory every pack needs a task, and creating
 /// millions in one step outlasts the router timeout, which starts another scan on every router.
 const EVALUATIONS_PER_TICK: usize = 16_384;
-
-/// Failed attempts after which one tab decodes a stripe alone.
-const MAX_SHARED_FAILURE_COUNT: u8 = 2;
 
 /// Time after an eviction in which its space is not refilled with packs of about the same value.
 const EVICTION_MEMORY: Duration = Duration::from_secs(30);
@@ -70,7 +62,6 @@ enum Obstacle {
 #[derive(Default)]
 pub(super) struct Coordinator {
     mode: ReplicationMode,
-    partitions: Partitions,
     scheduler: GatewayScheduler,
     sources: Sources,
     queue: TaskQueue,
@@ -83,16 +74,14 @@ pub(super) struct Coordinator {
     /// Packs that the last scan found and that may have no task yet.
     unevaluated: VecDeque<PackSerial>,
     /// Packs that had a surplus or excluded replica when they last changed.
-    pub(super) surplus: BTreeSet<PackSerial>,
+    surplus: BTreeSet<PackSerial>,
     /// The values of the copies that have found no space since the last scan.
-    space_requests: Vec<i16>,
+    space_requests: BTreeMap<PackSerial, i16>,
     /// The time of the latest evictions of archived packs, and the highest value among them.
-    pub(super) last_eviction: Option<(Timestamp, i16)>,
-    /// When an unarchived pack with under two replicas last fitted on no tab.
-    pub(super) last_space_failure: Option<Timestamp>,
-    pub(super) mean_pack_length: u32,
+    last_eviction: Option<(Timestamp, i16)>,
+    mean_pack_length: u32,
     /// The free space is kept for packs with under two replicas.
-    pub(super) is_space_reserved: bool,
+    is_space_reserved: bool,
 }
 
 impl Coordinator {
@@ -104,27 +93,41 @@ impl Coordinator {
         self.sources.is_pinned(serial)
     }
 
-    /// Returns the values of the copies that found no space, and of `ready_count` that lack a slot.
-    pub(super) fn take_space_requests(&mut self, ready_count: usize) -> Vec<i16> {
-        [std::mem::take(&mut self.space_requests), self.queue.list_ready_values(ready_count)]
-            .concat()
+    pub(super) fn list_surplus(&mut self, directory: &Directory) -> &BTreeSet<PackSerial> {
+        self.surplus.retain(|serial| directory.has_extra_replica(*serial));
+        &self.surplus
+    }
+
+    /// Returns the highest values of the copies that need more space than `deletion_count` replicas free.
+    pub(super) fn take_space_requests(
+        &mut self,
+        scope: &Scope,
+        capacity: &Capacity,
+        deletion_count: usize,
+    ) -> Vec<i16> {
+        // A tab refills at most about one replica per scan.
+        let share = scope.directory.get_tab_count() / scope.partitions.get_router_count().max(1);
+        let config = &scope.config.space;
+        let max_count = share.max(config.max_last_eviction_count).min(config.max_deletion_count);
+        let mut values = Vec::from_iter(std::mem::take(&mut self.space_requests).into_values());
+        // While everything fits, a copy that waits for a slot gets one soon.
+        let ready =
+            self.queue.list_ready_values(max_count * usize::from(capacity.is_catalog_too_large));
+        let max_value = if capacity.is_space_low { ENDANGERED_VALUE } else { ESSENTIAL_VALUE };
+        values.iter_mut().for_each(|value| *value = max_value.min(*value));
+        values.extend(ready.into_iter().map(|value| value.min(ESSENTIAL_VALUE)));
+        values.sort_unstable_by_key(|value| Reverse(*value));
+        values.truncate(max_count.min(values.len()).saturating_sub(deletion_count));
+        values
+    }
+
+    /// Keeps copies of at most `value` from taking the space that an eviction frees.
+    pub(super) fn record_eviction(&mut self, now: Timestamp, value: i16) {
+        self.last_eviction = Some((now, value));
     }
 
     pub(super) fn get_task_count(&self) -> u64 {
         self.queue.list_tasks().len() as u64
-    }
-
-    pub(super) fn get_partitions(&self) -> &Partitions {
-        &self.partitions
-    }
-
-    pub(super) fn assign_partitions(&mut self, scope: &mut Scope) {
-        let (own_id, routers) =
-            (scope.network.get_router_id(), scope.network.list_active_routers());
-        self.needs_scan |= self.partitions.assign(own_id, routers);
-        self.surplus.retain(|serial| self.partitions.is_own(*serial));
-        let live_routers: Vec<_> = scope.network.list_live_routers().collect();
-        self.restart_tasks(scope, |gateway| !live_routers.contains(&gateway));
     }
 
     /// Has every pack of this coordinator evaluated again, once repair is allowed.
@@ -138,8 +141,9 @@ impl Coordinator {
         scope: &mut Scope,
         is_failed: impl Fn(RouterId) -> bool,
     ) {
+        self.surplus.retain(|serial| scope.partitions.is_own(*serial));
         let tasks = self.queue.list_tasks().filter(|(id, task)| {
-            !self.partitions.is_own(id.serial)
+            !scope.partitions.is_own(id.serial)
                 || task.attempt.as_ref().is_some_and(|attempt| is_failed(attempt.gateway))
         });
         for id in tasks.map(|(id, _)| id).collect::<Vec<_>>() {
@@ -157,14 +161,19 @@ impl Coordinator {
         serial: PackSerial,
         offer: Offer,
     ) {
-        if self.sources.add_offer(scope.now, from, serial, offer) {
+        if self.sources.add_offer(
+            scope.now + scope.config.queue.offer_lifetime,
+            from,
+            serial,
+            offer,
+        ) {
             self.evaluate_pack(scope, serial);
         }
     }
 
     /// Creates, reorders or ends the tasks of a pack whose holders or offers changed.
     pub(super) fn evaluate_pack(&mut self, scope: &mut Scope, serial: PackSerial) {
-        if !self.partitions.is_own(serial) {
+        if !scope.partitions.is_own(serial) {
             return;
         }
         if scope.directory.has_extra_replica(serial) {
@@ -192,25 +201,34 @@ impl Coordinator {
         };
         let transfers = task.attempt.take().map(|attempt| attempt.transfers).unwrap_or_default();
         self.sources.replace_transfers(scope, &transfers, &[]);
+        let config = &scope.config.queue;
         let delay = match outcome {
             PlacementOutcome::Stored => return self.evaluate_task(scope, id),
             PlacementOutcome::Failed => {
                 self.sources.discard_parts(scope, id.serial);
-                back_off(&mut task.failure_count, MAX_RETRY_DELAY)
+                back_off(&mut task.failure_count, config.min_retry_delay..config.max_retry_delay)
             }
-            PlacementOutcome::Busy | PlacementOutcome::NoSpace => {
-                back_off(&mut task.rejection_count, MAX_REJECTION_DELAY)
-            }
+            PlacementOutcome::Busy | PlacementOutcome::NoSpace => back_off(
+                &mut task.rejection_count,
+                config.min_retry_delay..config.max_rejection_delay,
+            ),
         };
         if outcome == PlacementOutcome::NoSpace {
-            self.request_space(scope.now, &task);
+            self.request_space(id.serial, &task);
         }
         self.queue.insert_task(id, Task { wait: Wait::Until(scope.now + delay), ..task });
     }
 
     /// While `allows_repair` is false, only uploads proceed.
-    pub(super) fn handle_tick(&mut self, scope: &mut Scope, allows_repair: bool) {
-        let coordinator_count = self.partitions.get_router_count();
+    pub(super) fn handle_tick(
+        &mut self,
+        scope: &mut Scope,
+        allows_repair: bool,
+        capacity: &Capacity,
+    ) {
+        self.mean_pack_length = capacity.mean_pack_length;
+        self.is_space_reserved = capacity.is_space_reserved;
+        let coordinator_count = scope.partitions.get_router_count();
         self.scheduler.refill_credits(scope, coordinator_count as u32);
         self.requested_stripes.clear();
         self.update_archives(scope);
@@ -236,7 +254,8 @@ impl Coordinator {
     fn update_popularity(&mut self, scope: &mut Scope) {
         let popularity = &mut scope.directory.popularity;
         let previous_cutoff = popularity.cutoff_level;
-        let updates = popularity.update_levels(scope.now, &mut self.unevaluated);
+        let updates =
+            popularity.update_levels(&scope.config.tier, scope.now, &mut self.unevaluated);
         self.needs_scan |=
             self.mode == ReplicationMode::Demand && popularity.cutoff_level != previous_cutoff;
         updates.into_iter().for_each(|update| scope.publish_update(update));
@@ -248,11 +267,12 @@ impl Coordinator {
         let risk = assess_risk(entry.state, entry.health, id.archive.is_some())?;
         let risk = if self.sources.is_pinned(id.serial) { risk.min(Risk::Unsaved) } else { risk };
         if risk != Risk::Archived || id.archive.is_some() {
-            return Some((risk, ESSENTIAL_VALUE));
+            let is_endangered = risk < Risk::Unsaved && entry.health.replica_count < 2;
+            return Some((risk, if is_endangered { ENDANGERED_VALUE } else { ESSENTIAL_VALUE }));
         }
         let value = directory.popularity.get_value(id.serial, entry.get_replica_count() + 1);
         let is_left_to_archives = self.mode == ReplicationMode::Demand
-            && value < directory.popularity.cutoff_level
+            && (value < directory.popularity.cutoff_level || entry.health.domain_count >= 2)
             && (entry.health.archive_count >= 2
                 || directory.list_holders(id.serial).any(|holder| {
                     holder.is_archive && holder.is_reliable() && holder.is_store_redundant
@@ -281,7 +301,7 @@ impl Coordinator {
         if self.needs_scan && scope.now - self.last_scan >= SCAN_INTERVAL {
             (self.needs_scan, self.last_scan) = (false, scope.now);
             let packs = scope.directory.get_packs().list_live().filter(|(serial, entry)| {
-                self.partitions.is_own(*serial)
+                scope.partitions.is_own(*serial)
                     && (usize::from(entry.health.domain_count) < REPLICA_COUNT
                         || self
                             .archives
@@ -310,7 +330,9 @@ impl Coordinator {
             None => {
                 entry.state == PackState::Saved
                     || self.sources.has_offer(serial)
-                    || !directory.get_sources(serial).is_empty()
+                    || directory.list_holders(serial).count()
+                        + directory.list_excluded(serial).count()
+                        > 0
             }
         };
         let Some((risk, value)) = self.assess_task(directory, id).filter(|_| is_possible) else {
@@ -327,7 +349,8 @@ impl Coordinator {
             previous => {
                 let min_uplink =
                     directory.list_counted(serial).map(|holder| holder.uplink_kbit_s).min();
-                let advance = compute_queue_advance(self.mean_pack_length, min_uplink.unwrap_or(0));
+                let advance = scope.config.queue.wait_per_exposure
+                    * compute_exposure(self.mean_pack_length, min_uplink.unwrap_or(0));
                 let start_us = scope.now.0 as i64 - advance.as_micros() as i64;
                 Task {
                     rank: Rank {
@@ -361,7 +384,7 @@ impl Coordinator {
                 Err(obstacle) => {
                     self.cancel_attempt(scope, id, &mut task);
                     budget = if matches!(obstacle, Obstacle::Saturated) { 0 } else { budget - 1 };
-                    postpone_task(scope.now, &mut task, obstacle)
+                    postpone_task(scope, &mut task, obstacle)
                 }
             };
             self.queue.insert_task(id, task);
@@ -383,7 +406,6 @@ impl Coordinator {
                 SourceChoice::Copy(sources) => sources,
                 SourceChoice::None => return Err(Obstacle::Infeasible),
                 SourceChoice::Parity(stripe) => {
-                    self.choose_destination(scope, id, pack, task)?;
                     return Err(self.request_decoding(scope, id.serial, stripe, task));
                 }
             };
@@ -421,11 +443,7 @@ impl Coordinator {
         task.attempt = Some(Attempt { gateway, request, transfers });
         let (is_urgent, failure_count) = (is_urgent(task), task.failure_count);
         let placement = Placement { task: id, request, pack, sources, is_urgent, failure_count };
-        let request = match destination {
-            Some(destination) => RouterRequest::Place(placement, destination),
-            None => RouterRequest::UpdatePlacement(placement),
-        };
-        scope.send_request(gateway, request);
+        scope.send_request(gateway, GatewayRequest::Place(placement, destination));
         Ok(())
     }
 
@@ -453,7 +471,7 @@ impl Coordinator {
             filter = None;
         }
         if filter.is_none() {
-            self.request_space(scope.now, task);
+            self.request_space(id.serial, task);
         }
         let mut excluded = scope.directory.list_excluded(pack.serial);
         if filter.is_none_or(|filter| filter.allows_shared_domain && task.failure_count == 0)
@@ -462,21 +480,19 @@ impl Coordinator {
         {
             return Ok(Destination::Node(holder.address.id));
         }
-        let filter = filter.filter(|_| may_evict(task) || !self.is_space_reserved);
+        let is_endangered = task.rank.value.0 == ENDANGERED_VALUE;
+        let filter = filter.filter(|_| is_endangered || !self.is_space_reserved);
         let allows_reserved_space =
-            may_evict(task) || (task.rank.risk != Risk::Archived && !self.archives.is_empty());
+            is_endangered || (task.rank.risk != Risk::Archived && !self.archives.is_empty());
         Ok(Destination::AnyTab(TabFilter {
             allows_reserved_space,
             ..filter.ok_or(Obstacle::Infeasible)?
         }))
     }
 
-    fn request_space(&mut self, now: Timestamp, task: &Task) {
+    fn request_space(&mut self, serial: PackSerial, task: &Task) {
         if task.rank.is_for_tab && usize::from(task.health.replica_count) < REPLICA_COUNT {
-            self.space_requests.push(task.rank.value.0);
-        }
-        if may_evict(task) {
-            self.last_space_failure = Some(now);
+            self.space_requests.insert(serial, task.rank.value.0);
         }
     }
 
@@ -526,8 +542,9 @@ impl Coordinator {
                 return Obstacle::Infeasible;
             };
             self.requested_stripes.push(stripe);
-            let allows_sharing = task.failure_count < MAX_SHARED_FAILURE_COUNT;
-            scope.send_request(gateway, RouterRequest::Reconstruct { serial, allows_sharing });
+            let allows_sharing =
+                task.failure_count < scope.config.reconstruction.max_shared_failure_count;
+            scope.send_request(gateway, GatewayRequest::Reconstruct { serial, allows_sharing });
         }
         Obstacle::DecodingRequested
     }
@@ -535,7 +552,7 @@ impl Coordinator {
     fn cancel_attempt(&mut self, scope: &mut Scope, id: TaskId, task: &mut Task) {
         if let Some(Attempt { gateway, request, transfers }) = task.attempt.take() {
             self.sources.replace_transfers(scope, &transfers, &[]);
-            scope.send_request(gateway, RouterRequest::CancelPlacement { task: id, request });
+            scope.send_request(gateway, GatewayRequest::CancelPlacement { task: id, request });
         }
     }
 }
@@ -546,18 +563,17 @@ fn is_urgent(task: &Task) -> bool {
         || (task.rank.risk != Risk::Unsaved && task.health.replica_count == 1)
 }
 
-/// Returns whether an unarchived pack's third replica gives way to the task.
-fn may_evict(task: &Task) -> bool {
-    task.rank.is_for_tab && task.rank.risk < Risk::Unsaved && task.health.replica_count < 2
-}
-
-fn postpone_task(now: Timestamp, task: &mut Task, obstacle: Obstacle) -> Wait {
+fn postpone_task(scope: &Scope, task: &mut Task, obstacle: Obstacle) -> Wait {
+    let (now, config) = (scope.now, &scope.config.queue);
     match obstacle {
         Obstacle::Saturated => Wait::Ready,
         Obstacle::Busy(keys) => Wait::Transfer(keys),
-        Obstacle::NoCredit => {
-            Wait::Until(now + back_off(&mut task.rejection_count, MAX_REJECTION_DELAY))
-        }
+        Obstacle::NoCredit => Wait::Until(
+            now + back_off(
+                &mut task.rejection_count,
+                config.min_retry_delay..config.max_rejection_delay,
+            ),
+        ),
         Obstacle::DecodingRequested => {
             // Unless an offer arrives, the next request goes to another gateway.
             task.rejection_count = task.rejection_count.wrapping_add(1);
@@ -571,8 +587,8 @@ fn postpone_task(now: Timestamp, task: &mut Task, obstacle: Obstacle) -> Wait {
 }
 
 /// Counts one more retry, and returns its delay.
-fn back_off(retry_count: &mut u8, max_delay: Duration) -> Duration {
-    let delay = MIN_RETRY_DELAY * (1 << (*retry_count).min(8));
+fn back_off(retry_count: &mut u8, delays: Range<Duration>) -> Duration {
+    let delay = delays.start * (1 << (*retry_count).min(8));
     *retry_count = retry_count.saturating_add(1);
-    delay.min(max_delay)
+    delay.min(delays.end)
 }

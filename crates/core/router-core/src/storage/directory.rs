@@ -3,27 +3,26 @@
 //! Only a tab's gateway changes its entry. A registration with a higher counter changes the
 //! gateway, so replicas converge in whatever order they receive different gateways' streams.
 
-use std::collections::{BTreeSet, hash_map::Entry};
+use std::{
+    collections::{BTreeSet, hash_map::Entry},
+    ops::RangeInclusive,
+};
 
 use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
     PeerAddress, RouterId, Timestamp,
     mesh::{DirectoryUpdate, Exclusion, TabRecord, TransferKey},
     signal::Source,
-    storage::REPLICA_COUNT,
+    storage::{MAX_INVENTORY_LENGTH, REPLICA_COUNT},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::pack_table::{Contribution, PackEntry, PackState, PackTable, TabIndex};
 use super::{popularity::Popularity, transfers::Transfers};
-use crate::TabCounts;
+use crate::statistics::TabCounts;
 
 /// Sources per pack that are given to readers and tabs.
 pub(super) const MAX_SOURCE_COUNT: usize = 8;
-
-/// Sum of the holders' uplinks below which viewers also read from archives. A segment of a megabyte
-/// takes a third of a second at this rate.
-const MIN_HOLDER_KBIT_S: u64 = 24_000;
 
 pub(super) struct TabEntry {
     pub(super) record: TabRecord,
@@ -135,7 +134,14 @@ impl Directory {
     }
 
     /// Returns the counted holders, fastest first, and then the other candidates.
-    pub(super) fn get_sources(&self, serial: PackSerial) -> Vec<Source> {
+    ///
+    /// An archive is no fallback if the holders' uplinks sum to less than its own, which is first
+    /// limited to `archive_kbit_s`.
+    pub(super) fn get_sources(
+        &self,
+        serial: PackSerial,
+        archive_kbit_s: RangeInclusive<u64>,
+    ) -> Vec<Source> {
         let mut holders: Vec<_> = self.list_holders(serial).collect();
         holders.sort_by_key(|record| {
             let rank = (record.is_counted(), record.is_responsive, record.is_trusted);
@@ -144,13 +150,41 @@ impl Directory {
         let excluded = (self.list_excluded(serial))
             .map(|(record, _)| Source { is_fallback: true, ..create_source(record) });
         let direct = holders.iter().filter(|record| record.is_counted() && record.is_direct);
-        let needs_archive =
-            direct.map(|record| u64::from(record.uplink_kbit_s)).sum::<u64>() < MIN_HOLDER_KBIT_S;
-        let describe_holder = |record: &TabRecord| Source {
-            is_fallback: !(record.is_counted() || (needs_archive && record.is_reliable())),
-            ..create_source(record)
+        let sum_kbit_s: u64 = direct.map(|record| u64::from(record.uplink_kbit_s)).sum();
+        let (min_kbit_s, max_kbit_s) = archive_kbit_s.into_inner();
+        let describe_holder = |record: &TabRecord| {
+            let is_faster =
+                sum_kbit_s < u64::from(record.uplink_kbit_s).min(max_kbit_s).max(min_kbit_s);
+            let is_fallback = !(record.is_counted() || (is_faster && record.is_reliable()));
+            Source { is_fallback, ..create_source(record) }
         };
         holders.into_iter().map(describe_holder).chain(excluded).take(MAX_SOURCE_COUNT).collect()
+    }
+
+    /// Returns whether a tab has a replica of any archived pack.
+    pub(super) fn has_archived_replica(&self) -> bool {
+        self.packs.get_totals(PackState::Saved).archived_counts[1..] != [0; 4]
+    }
+
+    /// Returns the updates that rebuild the part of `router`, whose tabs `is_local` accepts.
+    pub(super) fn create_snapshot(
+        &self,
+        router: RouterId,
+        is_local: impl Fn(PeerId) -> bool,
+    ) -> Vec<DirectoryUpdate> {
+        let mut updates = Vec::new();
+        for entry in self.list_tabs().filter(|entry| is_local(entry.record.address.id)) {
+            let (tab, mut packs) = (entry.record.address.id, entry.packs.iter().copied());
+            let serials = packs.by_ref().take(MAX_INVENTORY_LENGTH).collect();
+            updates.push(DirectoryUpdate::Register { record: Box::new(entry.record), serials });
+            updates.extend(packs.map(|serial| DirectoryUpdate::Add { tab, serial }));
+            let exclude = |(&serial, &reason)| DirectoryUpdate::Exclude { tab, serial, reason };
+            updates.extend(entry.excluded_packs.iter().map(exclude));
+        }
+        updates.extend(
+            self.transfers.create_snapshot(router).chain(self.popularity.create_snapshot()),
+        );
+        updates
     }
 
     pub(super) fn count_tabs(&self) -> TabCounts {

@@ -7,7 +7,9 @@
 mod capacity;
 mod confirmation;
 mod coordinator;
+mod deletion;
 mod directory;
+mod eviction;
 mod gateway;
 mod pack_table;
 mod partitions;
@@ -19,18 +21,16 @@ mod queue;
 mod replication;
 mod risk;
 mod scheduler;
+mod scope;
 mod sources;
 mod synchronization;
 mod transfers;
-mod trim;
 
-use std::time::Duration;
-
-use blindcast_catalog::{CatalogView, Change, PackStatus};
+use blindcast_catalog::{CatalogView, Change};
 use blindcast_format::{PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
     ConnectionId, PeerAddress, RouterId, Timestamp,
-    mesh::{Batch, DirectoryUpdate, GatewayLoad, RouterRequest},
+    mesh::{Batch, DirectoryUpdate, GatewayLoad, GatewayRequest, RouterRequest},
     owner::Holders,
     signal::Source,
     storage::TabMessage,
@@ -43,17 +43,25 @@ pub(crate) use self::confirmation::{ConfirmationError, ConfirmationId, Confirmat
 pub use self::pack_table::PackHealth;
 pub use self::preload::{PlannedTab, plan_placement};
 use self::{
-    capacity::Capacity, confirmation::Confirmations, coordinator::Coordinator,
-    directory::Directory, gateway::Gateway, pack_table::PackState, replication::Replication,
-    synchronization::Synchronization, trim::Trimmer,
+    capacity::Capacity,
+    confirmation::Confirmations,
+    coordinator::Coordinator,
+    deletion::Deletions,
+    directory::Directory,
+    eviction::Evictor,
+    gateway::Gateway,
+    pack_table::PackState,
+    partitions::Partitions,
+    replication::Replication,
+    scope::{SCAN_INTERVAL, Scope},
+    synchronization::Synchronization,
 };
 use crate::{
-    CapacityStatistics, HealthStatistics, RepairStatistics, RouterConfig, TabCounts,
+    config::RouterConfig,
     network::{Network, NetworkEvent, Sender},
+    statistics::{CapacityStatistics, HealthStatistics, RepairStatistics, TabCounts},
+    storage_config::StorageConfig,
 };
-
-/// Period of the work that visits every tab of this gateway.
-const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Environment<'a> {
     pub(crate) now: Timestamp,
@@ -63,64 +71,30 @@ pub(crate) struct Environment<'a> {
 
 /// State that all roles use.
 struct Shared {
+    config: StorageConfig,
     directory: Directory,
+    partitions: Partitions,
     replication: Replication,
     random: StdRng,
     statistics: RepairStatistics,
 }
 
-/// What a role can use while it handles an input.
-struct Scope<'a> {
-    now: Timestamp,
-    network: &'a mut Network,
-    catalog: &'a dyn CatalogView,
-    directory: &'a mut Directory,
-    replication: &'a mut Replication,
-    random: &'a mut StdRng,
-    statistics: &'a mut RepairStatistics,
-}
-
 impl Shared {
     fn create_scope<'a>(&'a mut self, environment: &'a mut Environment) -> Scope<'a> {
-        let Self { directory, replication, random, statistics } = self;
+        let Self { config, partitions, directory, replication, random, statistics } = self;
         let (now, network, catalog) =
             (environment.now, &mut *environment.network, environment.catalog);
-        Scope { now, network, catalog, directory, replication, random, statistics }
-    }
-}
-
-impl Scope<'_> {
-    /// Changes this router's part of the directory, here and on every other router.
-    fn publish_update(&mut self, update: DirectoryUpdate) {
-        self.directory.apply_update(self.now, self.network.get_router_id(), &update);
-        self.replication.push_update(update);
-    }
-
-    fn send_request(&mut self, router: RouterId, request: RouterRequest) {
-        self.replication.send_request(router, request);
-    }
-
-    /// Returns whether signaling to `address` has a route.
-    fn is_reachable(&self, address: PeerAddress) -> bool {
-        let mut routers = [Some(address.gateway), address.standby].into_iter().flatten();
-        routers.any(|router| self.network.is_router_live(router))
-    }
-
-    /// Returns whether the catalog has removed a pack, or has deleted its title and no archive awaits it.
-    fn permits_deletion(&self, serial: PackSerial, is_archive: bool) -> bool {
-        let entry = self.directory.get_pack(serial);
-        matches!(entry.state, PackState::Absent | PackState::Retained)
-            && match self.catalog.get_pack(serial) {
-                PackStatus::Removed => true,
-                PackStatus::Retained(_) => {
-                    !is_archive && (entry.health.archive_count > 0 || !self.catalog.has_archive())
-                }
-                PackStatus::Live(_) | PackStatus::Unknown => false,
-            }
-    }
-
-    fn list_loads(&self) -> impl Iterator<Item = &GatewayLoad> + Clone {
-        self.network.list_live_routers().filter_map(|router| self.replication.get_load(router))
+        Scope {
+            now,
+            config,
+            partitions,
+            network,
+            catalog,
+            directory,
+            replication,
+            random,
+            statistics,
+        }
     }
 }
 
@@ -130,7 +104,8 @@ pub(crate) struct Storage {
     coordinator: Coordinator,
     synchronization: Synchronization,
     confirmations: Confirmations,
-    trimmer: Trimmer,
+    deletions: Deletions,
+    evictor: Evictor,
     capacity: Capacity,
     next_scan: Timestamp,
 }
@@ -141,16 +116,19 @@ impl Storage {
         directory.load_pack_states(list_pack_states(catalog));
         Self {
             shared: Shared {
+                config: config.storage.clone(),
                 directory,
+                partitions: Partitions::default(),
                 replication: Replication::new(config.id),
                 random: StdRng::from_seed(config.derive_seed(&format!("storage {}", now.0))),
                 statistics: RepairStatistics::default(),
             },
             gateway: Gateway::new(config),
             coordinator: Coordinator::new(config.replication),
-            synchronization: Synchronization::new(now),
+            synchronization: Synchronization::new(&config.storage.failover, now),
             confirmations: Confirmations::default(),
-            trimmer: Trimmer::new(config),
+            deletions: Deletions::new(config),
+            evictor: Evictor::default(),
             capacity: Capacity::default(),
             next_scan: now,
         }
@@ -158,7 +136,14 @@ impl Storage {
 
     /// Returns the counted holders, fastest first, and then the fallback sources.
     pub(crate) fn get_sources(&self, serial: PackSerial) -> Vec<Source> {
-        self.shared.directory.get_sources(serial)
+        let min_kbit_s = self.shared.config.tier.min_playback_kbit_s;
+        self.shared.directory.get_sources(serial, min_kbit_s..=min_kbit_s)
+    }
+
+    /// Like [`Self::get_sources`], but an archive is no fallback if it would shorten a seek.
+    pub(crate) fn get_seek_sources(&self, serial: PackSerial) -> Vec<Source> {
+        let tier = &self.shared.config.tier;
+        self.shared.directory.get_sources(serial, tier.min_playback_kbit_s..=tier.min_seek_kbit_s)
     }
 
     /// Records that a viewer requested `byte_count` bytes of a pack.
@@ -177,12 +162,12 @@ impl Storage {
 
     /// Returns this gateway's tabs that may cache hot packs: counted, and known to be direct.
     pub(crate) fn list_cache_tabs(&self) -> impl Iterator<Item = Source> + '_ {
-        self.gateway.list_cache_tabs()
+        self.gateway.get_tabs().values().filter_map(|tab| tab.get_cache_source())
     }
 
     /// Returns `peer` if it is still one of [`Self::list_cache_tabs`].
     pub(crate) fn get_cache_tab(&self, peer: PeerId) -> Option<Source> {
-        self.gateway.get_cache_tab(peer)
+        self.gateway.get_tabs().get(&peer)?.get_cache_source()
     }
 
     /// Returns the address of every tab of the directory.
@@ -196,13 +181,14 @@ impl Storage {
     }
 
     pub(crate) fn prepare_move(&mut self, environment: &mut Environment, peer: PeerId) {
-        self.gateway.prepare_move(&mut self.shared.create_scope(environment), peer);
+        let scope = &mut self.shared.create_scope(environment);
+        self.gateway.update_tab(scope, peer, |tab, scope| tab.prepare_move(scope));
     }
 
     /// Visits every tab of the directory.
     pub(crate) fn get_tab_counts(&self) -> TabCounts {
         TabCounts {
-            local_count: self.gateway.get_tab_count(),
+            local_count: self.gateway.get_tabs().len() as u64,
             ..self.shared.directory.count_tabs()
         }
     }
@@ -249,8 +235,8 @@ impl Storage {
 
     pub(crate) fn report_source(&mut self, peer: PeerId, serial: PackSerial) {
         if let Some(tab) = self.shared.directory.get_tab(peer) {
-            let request = RouterRequest::Audit { tab: peer, serial };
-            self.shared.replication.send_request(tab.record.address.gateway, request);
+            let request = GatewayRequest::Audit { tab: peer, serial };
+            self.shared.replication.send_request(tab.record.address.gateway, request.into());
         }
     }
 
@@ -263,14 +249,7 @@ impl Storage {
         holders: Holders,
     ) -> ConfirmationId {
         let scope = &mut self.shared.create_scope(environment);
-        self.confirmations.start(
-            scope,
-            self.coordinator.get_partitions(),
-            pack,
-            uploader,
-            nonce,
-            holders,
-        )
+        self.confirmations.start(scope, pack, uploader, nonce, holders)
     }
 
     pub(crate) fn cancel_confirmation(&mut self, id: ConfirmationId) {
@@ -297,18 +276,27 @@ impl Storage {
         }
     }
 
-    pub(crate) fn is_challenge_reply(&self, message: &TransferMessage) -> bool {
-        self.gateway.is_challenge_reply(message)
+    pub(crate) fn is_challenge_reply(
+        &self,
+        connection: ConnectionId,
+        peer: PeerId,
+        message: &TransferMessage,
+    ) -> bool {
+        self.gateway
+            .get_tabs()
+            .get(&peer)
+            .is_some_and(|tab| tab.is_challenge_reply(connection, message))
     }
 
     pub(crate) fn handle_challenge_reply(
         &mut self,
         environment: &mut Environment,
-        connection: ConnectionId,
+        peer: PeerId,
         message: TransferMessage,
     ) {
         let scope = &mut self.shared.create_scope(environment);
-        self.gateway.handle_challenge_reply(scope, connection, message);
+        self.gateway
+            .update_tab(scope, peer, |tab, scope| tab.handle_challenge_reply(scope, message));
     }
 
     pub(crate) fn handle_batch(
@@ -331,7 +319,7 @@ impl Storage {
                 self.gateway.release_superseded_tab(scope, record);
                 if let Some(newer) = scope.directory.find_newer_record(record) {
                     let (tab, counter) = (record.address.id, newer.counter);
-                    scope.send_request(from, RouterRequest::StaleRegistration { tab, counter });
+                    scope.send_request(from, GatewayRequest::StaleRegistration { tab, counter });
                 }
             }
         }
@@ -358,11 +346,9 @@ impl Storage {
             NetworkEvent::MeshOpened { router } => {
                 // The router's snapshot attaches the tabs that it still has.
                 scope.directory.detach_gateway(scope.now, router);
-                let mut snapshot = self.gateway.create_snapshot(scope.directory);
-                snapshot.extend(
-                    scope.directory.transfers.create_snapshot(scope.network.get_router_id()),
-                );
-                snapshot.extend(scope.directory.popularity.create_snapshot());
+                let is_local = |peer| self.gateway.get_tabs().contains_key(&peer);
+                let snapshot =
+                    scope.directory.create_snapshot(scope.network.get_router_id(), is_local);
                 scope.replication.open_stream(scope.now, scope.network, router, snapshot);
             }
             NetworkEvent::ConnectionClosed { sender: Sender::Router(router), .. } => {
@@ -372,7 +358,14 @@ impl Storage {
             }
             NetworkEvent::RoutersChanged => {
                 self.synchronization.handle_routers_changed(scope);
-                self.coordinator.assign_partitions(scope);
+                let (own_id, routers) =
+                    (scope.network.get_router_id(), scope.network.list_active_routers());
+                if self.shared.partitions.assign(own_id, routers) {
+                    self.coordinator.request_scan();
+                }
+                let live_routers: Vec<_> = environment.network.list_live_routers().collect();
+                let scope = &mut self.shared.create_scope(environment);
+                self.coordinator.restart_tasks(scope, |gateway| !live_routers.contains(&gateway));
             }
         }
     }
@@ -403,7 +396,7 @@ impl Storage {
     pub(crate) fn handle_tick(&mut self, environment: &mut Environment) {
         let scope = &mut self.shared.create_scope(environment);
         self.synchronization.handle_tick(scope);
-        self.gateway.handle_tick(scope, self.coordinator.get_partitions());
+        self.gateway.handle_tick(scope);
         let is_scan_due = scope.now >= self.next_scan;
         if is_scan_due {
             self.next_scan = scope.now + SCAN_INTERVAL;
@@ -414,12 +407,14 @@ impl Storage {
         scope.replication.set_own_load(GatewayLoad { is_established, ..load });
         self.capacity.update(scope);
         let allows_repair = self.synchronization.allows_repair();
-        self.coordinator.mean_pack_length = self.capacity.mean_pack_length;
-        self.coordinator.is_space_reserved = self.capacity.is_space_reserved;
-        self.coordinator.handle_tick(scope, allows_repair);
-        self.confirmations.handle_tick(scope, self.coordinator.get_partitions());
+        self.coordinator.handle_tick(scope, allows_repair, &self.capacity);
+        self.confirmations.handle_tick(scope);
         if allows_repair && is_scan_due {
-            self.trimmer.start_deletions(scope, &mut self.coordinator, &self.capacity);
+            let surplus = self.coordinator.list_surplus(scope.directory);
+            let count = self.deletions.delete_surplus(scope, surplus, self.capacity.is_space_low);
+            let requests = self.coordinator.take_space_requests(scope, &self.capacity, count);
+            let evictions = self.evictor.plan_evictions(scope, &mut self.coordinator, requests);
+            self.deletions.evict_replicas(scope, evictions);
         }
     }
 
@@ -440,11 +435,7 @@ impl Storage {
                     self.gateway.collect_replicas(scope, serial);
                 }
                 self.coordinator.evaluate_pack(scope, serial);
-                self.confirmations.handle_pack_changed(
-                    scope,
-                    self.coordinator.get_partitions(),
-                    serial,
-                );
+                self.confirmations.handle_pack_changed(scope, serial);
             }
             if !scope.replication.has_local_request() {
                 if scope.replication.poll_timeout().is_some_and(|deadline| deadline <= scope.now) {
@@ -469,43 +460,11 @@ impl Storage {
             RouterRequest::Placed { task, request, outcome } => {
                 self.coordinator.handle_outcome(scope, task, request, outcome)
             }
-            RouterRequest::Probed { request, outcome } => {
-                if self.trimmer.has_probe(request) {
-                    self.trimmer.handle_probe_outcome(scope, request, outcome);
-                } else {
-                    self.confirmations.handle_probe_outcome(
-                        scope,
-                        self.coordinator.get_partitions(),
-                        request,
-                        outcome,
-                    );
-                }
+            RouterRequest::Evidence { request, evidence } => {
+                self.deletions.handle_evidence(scope, request, &evidence);
+                self.confirmations.handle_evidence(scope, request, evidence);
             }
-            RouterRequest::Place(placement, destination) => {
-                self.gateway.start_order(scope, from, placement, destination)
-            }
-            RouterRequest::UpdatePlacement(placement) => {
-                self.gateway.update_order(scope, from, placement)
-            }
-            RouterRequest::CancelPlacement { task, request } => {
-                self.gateway.cancel_order(scope, (from, request), task)
-            }
-            RouterRequest::Reconstruct { serial, allows_sharing } => {
-                self.gateway.start_reconstruction(scope, serial, allows_sharing)
-            }
-            RouterRequest::DiscardParts { serial } => {
-                self.gateway.reconstructions.discard_parts(scope, serial)
-            }
-            RouterRequest::StaleRegistration { tab, counter } => {
-                self.gateway.report_stale_registration(scope, tab, counter);
-            }
-            RouterRequest::Audit { tab, serial } => self.gateway.handle_report(scope, tab, serial),
-            RouterRequest::Probe { request, tab, pack, kind } => {
-                self.gateway.start_probe(scope, (from, request), tab, pack, kind);
-            }
-            RouterRequest::Delete { tab, serial, nonce, is_reserved } => {
-                self.gateway.forward_deletion(scope, tab, serial, nonce, is_reserved);
-            }
+            RouterRequest::Gateway(request) => self.gateway.handle_request(scope, from, request),
         }
     }
 }

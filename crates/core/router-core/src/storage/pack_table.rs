@@ -133,6 +133,22 @@ impl PackTable {
         entries.filter(|(_, entry)| entry.state != PackState::Absent)
     }
 
+    /// Returns the entries whose serials are `residue` modulo `modulus`, which divides `PAGE_LENGTH`.
+    pub(super) fn list_residue_class(
+        &self,
+        residue: u64,
+        modulus: u64,
+    ) -> impl Iterator<Item = (PackSerial, &PackEntry)> {
+        self.page_indices.iter().flat_map(move |(page, index)| {
+            (residue..PAGE_LENGTH as u64).step_by(modulus as usize).map(move |offset| {
+                (
+                    PackSerial(page * PAGE_LENGTH as u64 + offset),
+                    &self.pages[*index][offset as usize],
+                )
+            })
+        })
+    }
+
     pub(super) fn get_totals(&self, state: PackState) -> PackTotals {
         self.totals[state as usize]
     }

@@ -4,7 +4,7 @@ use blindcast_format::PackSerial;
 use blindcast_protocol::RouterId;
 
 /// Packs are assigned in this many groups, so that a lookup is one index operation.
-const PARTITION_COUNT: u64 = 1024;
+pub(super) const PARTITION_COUNT: u64 = 1024;
 
 #[derive(Default)]
 pub(super) struct Partitions {

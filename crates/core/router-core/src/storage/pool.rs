@@ -6,7 +6,9 @@ use blindcast_format::MAX_PACK_LENGTH;
 use rand::{RngExt, rngs::StdRng};
 use rustc_hash::FxHashMap;
 
-use super::placement::SAMPLE_COUNT;
+/// Candidates that are compared for one replica. It also bounds the share of placements that a
+/// tab can attract with a forged measurement.
+pub(super) const SAMPLE_COUNT: usize = 8;
 
 pub(super) struct Pool<K> {
     /// Members and their free bytes, in four size classes per power of two.
@@ -47,28 +49,19 @@ impl<K: Copy + Eq + Hash> Pool<K> {
         self.classes.iter().rev().flatten()
     }
 
-    /// Returns the number of members in the classes in which `length` bytes certainly fit.
-    fn count_fitting(&self, length: u32) -> usize {
-        self.classes[get_class(length.into()) + 1..].iter().map(Vec::len).sum()
-    }
-
-    /// Calls `visit` with a random sample of the members in which `length` bytes fit, or with all
-    /// of them if there are few.
-    pub(super) fn sample(&self, random: &mut StdRng, length: u32, mut visit: impl FnMut(K)) {
+    /// Returns a random sample of the members in which `length` bytes fit, or all if there are few.
+    pub(super) fn sample(&self, random: &mut StdRng, length: u32) -> Vec<K> {
         let (boundary, fitting) = self.classes[get_class(length.into())..].split_at(1);
-        let count = self.count_fitting(length);
+        let count: usize = fitting.iter().map(Vec::len).sum();
         if count > SAMPLE_COUNT {
-            for _ in 0..SAMPLE_COUNT {
-                let member = fitting.iter().flatten().nth(random.random_range(0..count));
-                member.into_iter().for_each(|(key, _)| visit(*key));
-            }
-            return;
+            let draw_member = |_| fitting.iter().flatten().nth(random.random_range(0..count));
+            return (0..SAMPLE_COUNT).filter_map(draw_member).map(|(key, _)| *key).collect();
         }
         let boundary = &boundary[0];
         let (head, tail) = boundary.split_at(random.random_range(0..=boundary.len()));
         let boundary = tail.iter().chain(head).take(2 * SAMPLE_COUNT);
         let members = fitting.iter().flatten().chain(boundary);
-        members.filter(|(_, free)| *free >= u64::from(length)).for_each(|(key, _)| visit(*key));
+        members.filter(|(_, free)| *free >= u64::from(length)).map(|(key, _)| *key).collect()
     }
 }
 
@@ -80,8 +73,6 @@ fn get_class(bytes: u64) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use rand::SeedableRng;
 
     use super::*;
@@ -95,8 +86,8 @@ mod tests {
             free_bytes[key] = random.random_range(0..1u64 << 28) >> random.random_range(0..30);
             pool.set(key, free_bytes[key]);
             let length = random.random_range(0..MAX_PACK_LENGTH) >> random.random_range(0..26) | 1;
-            let mut actual = BTreeSet::new();
-            pool.sample(&mut random, length, |key| assert!(actual.insert(key)));
+            let mut actual = pool.sample(&mut random, length);
+            actual.sort_unstable();
             let expected = (0..free_bytes.len()).filter(|key| free_bytes[*key] >= length.into());
             assert!(actual.into_iter().eq(expected));
         }

@@ -8,27 +8,19 @@ use std::{collections::BTreeMap, time::Duration};
 use blindcast_format::PackSerial;
 use blindcast_protocol::{Timestamp, mesh::DirectoryUpdate, storage::REPLICA_COUNT};
 
+use crate::storage_config::TierConfig;
+
 /// Serials per group: about half of a film.
 const GROUP_LENGTH: u64 = 128;
-
-/// Long enough to remember the evening through the night.
-const HALF_LIFE: Duration = Duration::from_secs(6 * 3600);
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A level is a logarithm of demand: this many levels double it.
-pub(super) const LEVELS_PER_DOUBLING: i16 = 2;
-
-/// Demand that every group is assumed to have, so that a few requests by chance evict nothing: about
-/// a minute of video.
-const PRIOR_DEMAND_BYTES: f64 = 30e6;
+pub(super) const LEVELS_PER_DOUBLING: i16 = 4;
 
 /// A third replica is worth an eighth of the first two. Those keep a pack on tabs through churn,
 /// whereas a single replica must soon be read from an archive again.
 const THIRD_REPLICA_DISCOUNT: i16 = 3 * LEVELS_PER_DOUBLING;
-
-/// Share of the demand that tabs serve with `ReplicationMode::Demand`.
-const TAB_DEMAND_SHARE: f64 = 0.8;
 
 #[derive(Clone, Copy, Default)]
 struct Group {
@@ -42,7 +34,7 @@ pub(super) struct Popularity {
     /// Bytes that viewers have requested from this router since the last update.
     unpublished_bytes: BTreeMap<u64, u64>,
     last_update: Timestamp,
-    /// The level of the least watched group among those that make up `TAB_DEMAND_SHARE`.
+    /// The level of the least watched group among those that make up `tab_demand_share`.
     pub(super) cutoff_level: i16,
 }
 
@@ -77,6 +69,7 @@ impl Popularity {
     /// Adds the packs whose values changed to `changed_packs`. Returns the updates to publish.
     pub(super) fn update_levels(
         &mut self,
+        config: &TierConfig,
         now: Timestamp,
         changed_packs: &mut impl Extend<PackSerial>,
     ) -> Vec<DirectoryUpdate> {
@@ -84,11 +77,12 @@ impl Popularity {
             return Vec::new();
         }
         let elapsed = now - std::mem::replace(&mut self.last_update, now);
-        let decay = (-elapsed.min(2 * UPDATE_INTERVAL).div_duration_f64(HALF_LIFE)).exp2();
+        let decay =
+            (-elapsed.min(2 * UPDATE_INTERVAL).div_duration_f64(config.demand_half_life)).exp2();
         self.groups.retain(|index, group| {
             group.byte_count *= decay;
             let level = f64::from(LEVELS_PER_DOUBLING)
-                * (1.0 + group.byte_count / PRIOR_DEMAND_BYTES).log2();
+                * (1.0 + group.byte_count / config.prior_demand_bytes).log2();
             // The margin keeps a steady demand from reordering its packs again and again.
             if (level - f64::from(group.level)).abs() > 0.75 {
                 group.level = level.round() as i16;
@@ -98,7 +92,8 @@ impl Popularity {
             }
             group.byte_count >= 1.0
         });
-        self.cutoff_level = find_cutoff_level(self.groups.values().copied().collect());
+        self.cutoff_level =
+            find_cutoff_level(self.groups.values().copied().collect(), config.tab_demand_share);
         let requests = std::mem::take(&mut self.unpublished_bytes).into_iter();
         requests
             .map(|(group, byte_count)| DirectoryUpdate::AddDemand {
@@ -111,83 +106,41 @@ impl Popularity {
 }
 
 /// Returns at least 1, so that packs without demand are below it.
-fn find_cutoff_level(mut groups: Vec<Group>) -> i16 {
+fn find_cutoff_level(mut groups: Vec<Group>, share: f64) -> i16 {
     groups.sort_by_key(|group| group.level);
     let mut remaining_bytes =
-        (1.0 - TAB_DEMAND_SHARE) * groups.iter().map(|group| group.byte_count).sum::<f64>();
-    let first_kept = groups.into_iter().find(|group| {
-        remaining_bytes -= group.byte_count;
-        remaining_bytes < 0.0
+        (1.0 - share) * groups.iter().map(|group| group.byte_count).sum::<f64>();
+    // A level is kept or dropped whole, whichever comes closer to `share`.
+    let first_kept = groups.chunk_by(|left, right| left.level == right.level).find(|level| {
+        let byte_count: f64 = level.iter().map(|group| group.byte_count).sum();
+        remaining_bytes -= byte_count;
+        remaining_bytes < -byte_count / 2.0
     });
-    first_kept.map_or(1, |group| group.level.max(1))
-}
-
-/// Returns the replicas that give way to the waiting copies of `waiting_values`: the least valuable
-/// `candidates`, each for a separate copy of at least twice its value, with that copy's value.
-pub(super) fn select_evictions<T>(
-    mut waiting_values: Vec<i16>,
-    mut candidates: Vec<(i16, T)>,
-) -> Vec<(i16, T)> {
-    waiting_values.sort_unstable_by_key(|value| std::cmp::Reverse(*value));
-    candidates.sort_by_key(|(value, _)| *value);
-    let pairs = waiting_values.into_iter().zip(candidates);
-    pairs
-        .take_while(|(waiting, (value, _))| *waiting >= value + LEVELS_PER_DOUBLING)
-        .map(|(waiting, (_, replica))| (waiting, replica))
-        .collect()
+    first_kept.map_or(1, |level| level[0].level.max(1))
 }
 
 #[cfg(test)]
 mod tests {
-    use rand::{RngExt, SeedableRng, rngs::StdRng};
-
     use super::*;
-
-    #[test]
-    fn evictions_gain_value_and_end_without_a_cycle() {
-        let mut random = StdRng::seed_from_u64(1);
-        for _ in 0..500 {
-            let [mut waiting, mut stored] = [(); 2].map(|()| {
-                Vec::from_iter(
-                    (0..random.random_range(0..20)).map(|_| random.random_range(-6..12i16)),
-                )
-            });
-            let select = |waiting: &[i16], stored: &[i16]| {
-                select_evictions(waiting.to_vec(), stored.iter().copied().zip(0usize..).collect())
-            };
-            let (evictions, mut lowest) = (select(&waiting, &stored), stored.clone());
-            lowest.sort_unstable();
-            assert!(
-                evictions
-                    .iter()
-                    .map(|(_, index)| stored[*index])
-                    .eq(lowest.into_iter().take(evictions.len()))
-            );
-            for (value, index) in evictions {
-                assert!(value > stored[index]);
-                let position = waiting.iter().position(|other| *other == value).unwrap();
-                std::mem::swap(&mut waiting[position], &mut stored[index]);
-            }
-            assert_eq!(select(&waiting, &stored), []);
-        }
-    }
+    use crate::storage_config::StorageConfig;
 
     #[test]
     fn cutoff_keeps_the_groups_with_most_of_the_demand_and_levels_decay() {
         let (mut popularity, mut changed) = (Popularity::default(), Vec::new());
+        let config = StorageConfig::default().tier;
         let get_bytes = |group: u64| 100_000_000_000 / (group + 1);
         (0..400).for_each(|group| popularity.add_demand(group, get_bytes(group), false));
-        popularity.update_levels(Timestamp::from_seconds(5), &mut changed);
+        popularity.update_levels(&config, Timestamp::from_seconds(5), &mut changed);
         let is_kept = |group: &u64| {
             popularity.get_value(PackSerial(group * GROUP_LENGTH), 2) >= popularity.cutoff_level
         };
         let share = (0..400).filter(is_kept).map(get_bytes).sum::<u64>() as f64
             / (0..400).map(get_bytes).sum::<u64>() as f64;
-        assert!((0.8..0.86).contains(&share), "{share}");
+        assert!((share - config.tab_demand_share).abs() < 0.015, "{share}");
         let level = popularity.get_value(PackSerial(0), 1);
-        for time_s in (10..HALF_LIFE.as_secs()).step_by(5) {
-            popularity.update_levels(Timestamp::from_seconds(time_s), &mut changed);
+        for time_s in (10..config.demand_half_life.as_secs()).step_by(5) {
+            popularity.update_levels(&config, Timestamp::from_seconds(time_s), &mut changed);
         }
-        assert!((1..=2).contains(&(level - popularity.get_value(PackSerial(0), 1))));
+        assert!((3..=4).contains(&(level - popularity.get_value(PackSerial(0), 1))));
     }
 }

@@ -7,6 +7,7 @@ use super::{
     placement::{Candidate, HolderSet, UplinkProfile},
     pool::Pool,
 };
+use crate::storage_config::StorageConfig;
 
 /// Stands for the preference of coordinators for a gateway in a new region.
 const SHARED_REGION_COST: f32 = 0.5;
@@ -29,6 +30,7 @@ pub fn plan_placement(tabs: &[PlannedTab], pack_lengths: &[u32], seed: u64) -> V
     let direct_tabs = tabs.iter().filter(|tab| tab.is_direct);
     let pack_bytes: u64 = pack_lengths.iter().copied().map(u64::from).sum();
     let profile = UplinkProfile::compute(
+        StorageConfig::default().placement,
         direct_tabs.map(|tab| (tab.uplink_kbit_s, tab.capacity_bytes)).collect(),
         pack_bytes * REPLICA_COUNT as u64,
     );
@@ -54,18 +56,12 @@ pub fn plan_placement(tabs: &[PlannedTab], pack_lengths: &[u32], seed: u64) -> V
                     + f32::from(regions.contains(&tabs[index].region)) * SHARED_REGION_COST
             };
             let choice = pools.iter().find_map(|pool| {
-                let mut best: Option<(f32, usize)> = None;
-                pool.sample(&mut random, length, |index: usize| {
-                    let cost = get_cost(index);
-                    if best.is_none_or(|(lowest, _)| cost < lowest)
-                        && inventories[index].last() != Some(&pack)
-                    {
-                        best = Some((cost, index));
-                    }
-                });
-                best
+                let sample = pool.sample(&mut random, length).into_iter();
+                let eligible =
+                    sample.filter(|index: &usize| inventories[*index].last() != Some(&pack));
+                eligible.min_by_key(|index| get_cost(*index).to_bits())
             });
-            let Some((_, index)) = choice else { break };
+            let Some(index) = choice else { break };
             free_bytes[index] -= u64::from(length);
             pools[usize::from(!tabs[index].is_direct)].set(index, free_bytes[index]);
             regions.push(tabs[index].region);

@@ -10,16 +10,13 @@ use rustc_hash::FxHashMap;
 
 use super::{pack_table::PackHealth, risk::Risk};
 
-/// Exceeds the value of every replica of an archived pack.
-pub(super) const ESSENTIAL_VALUE: i16 = i16::MAX;
-
 /// The position of a task in the queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
     /// With `is_for_tab`, the task's class. A class that cannot proceed does not hold up the next.
     pub(super) risk: Risk,
     pub(super) is_for_tab: bool,
-    /// What viewers gain from a copy of an archived pack; `ESSENTIAL_VALUE` for any other copy.
+    /// What viewers gain from a copy of an archived pack; at least `ESSENTIAL_VALUE` for any other.
     pub(super) value: Reverse<i16>,
     /// The task found no source or space. Such tasks take turns behind the others.
     pub(super) is_deferred: bool,

@@ -6,8 +6,11 @@ use blindcast_protocol::storage::REPLICA_COUNT;
 
 use super::pack_table::{PackHealth, PackState};
 
-/// Time in the queue that is worth one second less for copying a pack's last replica.
-const WAIT_PER_EXPOSURE: u32 = 8;
+/// The value of a replica of an unarchived pack. It exceeds that of any archived one.
+pub(super) const ESSENTIAL_VALUE: i16 = i16::MAX / 2;
+
+/// The value of the first two replicas of a saved, unarchived pack.
+pub(super) const ENDANGERED_VALUE: i16 = i16::MAX;
 
 /// What a copy protects against, the gravest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,11 +52,11 @@ pub(super) fn assess_risk(
     is_needed.then_some(risk)
 }
 
-/// Returns how far a task moves ahead of others of the same risk. A pack may be left with its
-/// slowest holder while it waits, and is then exposed for as long as that holder takes to send it.
-pub(super) fn compute_queue_advance(pack_length: u32, min_uplink_kbit_s: u32) -> Duration {
+/// A pack may be left with its slowest holder while it waits. Returns how long that holder would
+/// take to send it, which moves its task ahead of others of the same risk.
+pub(super) fn compute_exposure(pack_length: u32, min_uplink_kbit_s: u32) -> Duration {
     let exposure_ms = (u64::from(pack_length) * 8).checked_div(min_uplink_kbit_s.into());
-    WAIT_PER_EXPOSURE * Duration::from_millis(exposure_ms.unwrap_or(0))
+    Duration::from_millis(exposure_ms.unwrap_or(0))
 }
 
 /// Where a pack's bytes may be found, apart from its parity.

@@ -3,8 +3,6 @@
 //! Each gateway advertises how much it can start, and each coordinator spends its share once per
 //! tick. The backlog thus waits at the coordinators, where it is ordered by risk.
 
-use std::time::Duration;
-
 use blindcast_format::PackRef;
 use blindcast_protocol::{
     RouterId,
@@ -13,21 +11,7 @@ use blindcast_protocol::{
 };
 use rand::seq::IndexedMutRandom;
 
-use super::{Scope, queue::Task, risk::Risk};
-
-/// Factor by which a gateway is preferred if none of the pack's holders uses it, and again if none
-/// is in its region.
-const DISTINCT_GATEWAY_WEIGHT: u64 = 64;
-
-/// Two gateways whose round trips from here differ by this much are at least as far from each other.
-const MIN_REGION_DISTANCE: Duration = Duration::from_millis(30);
-
-/// Rejections after which a pack may be left with slow holders. Routers relay its copy only after
-/// several times as many, and much later if it is archived.
-const MAX_SELECTIVE_REJECTION_COUNT: u8 = 4;
-
-/// Failed copies after which a replica in a holder's failure domain is better than none.
-const MAX_SELECTIVE_FAILURE_COUNT: u8 = 3;
+use super::{partitions::mix_bits, queue::Task, risk::Risk, scope::Scope};
 
 #[derive(Default)]
 pub(super) struct GatewayScheduler {
@@ -62,12 +46,14 @@ impl GatewayScheduler {
         pack: PackRef,
         task: &Task,
     ) -> Option<TabFilter> {
+        let config = &scope.config.queue;
         let lacks_replica = usize::from(task.health.replica_count) < REPLICA_COUNT;
-        let is_selective = !lacks_replica || task.failure_count < MAX_SELECTIVE_FAILURE_COUNT;
+        let is_selective = !lacks_replica || task.failure_count < config.selective_failure_count;
         let is_archived = task.rank.risk == Risk::Archived;
-        let allows_slow_holders = task.rejection_count >= MAX_SELECTIVE_REJECTION_COUNT
+        let allows_slow_holders = task.rejection_count >= config.selective_rejection_count
             || (task.health.replica_count < 2 && !is_archived);
-        let max_rejection_count = MAX_SELECTIVE_REJECTION_COUNT * if is_archived { 16 } else { 2 };
+        let max_rejection_count =
+            config.selective_rejection_count * if is_archived { 16 } else { 2 };
         let filters = [(false, false), (false, true), (true, false), (true, true)].into_iter();
         filters
             .filter(
@@ -105,14 +91,15 @@ impl GatewayScheduler {
             .list_counted(pack.serial)
             .map(|holder| holder.address.gateway)
             .collect();
+        let config = &scope.config.placement;
         let get_weight = |(router, load): &&mut (RouterId, GatewayLoad)| {
             let get_rtt = |router| scope.network.get_router_rtt(router);
-            let is_new_region = holders
-                .iter()
-                .all(|holder| get_rtt(*holder).abs_diff(get_rtt(*router)) >= MIN_REGION_DISTANCE);
+            let is_new_region = holders.iter().all(|holder| {
+                get_rtt(*holder).abs_diff(get_rtt(*router)) >= config.min_region_distance
+            });
             let preference_count = u32::from(!holders.contains(router)) + u32::from(is_new_region);
             u64::from(load.credit)
-                * DISTINCT_GATEWAY_WEIGHT.pow(if is_retry { 0 } else { preference_count })
+                * config.distinct_gateway_factor.pow(if is_retry { 0 } else { preference_count })
         };
         let (router, load) = candidates.choose_weighted_mut(scope.random, get_weight).ok()?;
         load.credit -= 1;
@@ -123,9 +110,8 @@ impl GatewayScheduler {
     /// the same key, so that the gateway merges their requests.
     pub(super) fn choose_decoding_gateway(&mut self, key: u64) -> Option<RouterId> {
         let candidates = self.loads.iter_mut().filter(|(_, load)| load.decoder_count > 0);
-        let (router, load) = candidates.max_by_key(|(router, _)| {
-            super::partitions::mix_bits(key << 16 | u64::from(router.0))
-        })?;
+        let (router, load) =
+            candidates.max_by_key(|(router, _)| mix_bits(key << 16 | u64::from(router.0)))?;
         load.decoder_count -= 1;
         Some(*router)
     }

@@ -1,11 +1,9 @@
 //! A coordinator's choice of the sources of a copy, within each source's limit on transfers.
 
-use std::time::Duration;
-
 use blindcast_format::{PackSerial, Stripe};
 use blindcast_protocol::{
     RouterId, Timestamp,
-    mesh::{DirectoryUpdate, Exclusion, Offer, RouterRequest, TabRecord, TransferKey},
+    mesh::{DirectoryUpdate, Exclusion, GatewayRequest, Offer, TabRecord, TransferKey},
     signal::Source,
     storage::CopySources,
 };
@@ -13,14 +11,11 @@ use rand::RngExt;
 use rustc_hash::FxHashMap;
 
 use super::{
-    Scope,
     directory::{Directory, MAX_SOURCE_COUNT, create_source},
     pack_table::PackState,
     risk::{Method, Supply, choose_method},
+    scope::Scope,
 };
-
-/// Time for which an offer is valid unless it is repeated.
-const OFFER_LIFETIME: Duration = Duration::from_secs(3);
 
 pub(super) enum SourceChoice {
     Copy(CopySources),
@@ -43,7 +38,7 @@ impl Sources {
     /// Returns whether the offer is new.
     pub(super) fn add_offer(
         &mut self,
-        now: Timestamp,
+        expiry: Timestamp,
         from: RouterId,
         serial: PackSerial,
         offer: Offer,
@@ -58,7 +53,7 @@ impl Sources {
             (Offer::Uploader(_) | Offer::Pin, _) | (_, Offer::Uploader(_) | Offer::Pin) => true,
             _ => *sender != from,
         });
-        offers.insert(0, (from, offer, now + OFFER_LIFETIME));
+        offers.insert(0, (from, offer, expiry));
         offers.truncate(MAX_SOURCE_COUNT);
         is_new
     }
@@ -90,7 +85,7 @@ impl Sources {
         let Some(offers) = self.offers.get_mut(&serial) else { return };
         for (gateway, ..) in offers.extract_if(.., |(_, offer, _)| matches!(offer, Offer::Parts(_)))
         {
-            scope.send_request(gateway, RouterRequest::DiscardParts { serial });
+            scope.send_request(gateway, GatewayRequest::DiscardParts { serial });
         }
     }
 

@@ -1,33 +1,15 @@
 //! Decides whether this router's directory is complete enough to act on missing replicas.
 
-use std::time::Duration;
-
 use blindcast_protocol::{PeerAddress, Timestamp};
 
-use super::{Scope, pack_table::PackState};
-
-/// Time in which the tabs of a failed gateway register elsewhere before their packs are repaired.
-const GRACE_PERIOD: Duration = Duration::from_secs(5);
-
-/// The same for a tab whose standby failed too. It learns of that only from its own timeouts.
-/// Repair also waits at most this long on a router that is isolated or keeps stalling.
-const RECONNECTION_GRACE_PERIOD: Duration = Duration::from_secs(20);
-
-/// After a restart of all routers, repair waits until the counted replicas have grown by less than
-/// this share in this time. Ordinary churn adds as many as it removes, so it does not prolong the wait.
-const MIN_GROWTH_PERCENT: u64 = 1;
-const GROWTH_PERIOD: Duration = Duration::from_secs(4);
-
-/// Limit of that wait.
-const MAX_STARTUP_WAIT: Duration = Duration::from_secs(60);
-
-/// Time after a change of the cluster view in which a closed session is probably a failover.
-const FAILOVER_PERIOD: Duration = Duration::from_secs(2);
+use super::{pack_table::PackState, scope::Scope};
+use crate::storage_config::FailoverConfig;
 
 pub(super) struct Synchronization {
     started: Timestamp,
     last_view_change: Timestamp,
-    last_minority: Timestamp,
+    /// The end of the grace period that follows the latest lack of a majority.
+    minority_grace_end: Timestamp,
     /// When inventories may last have been on their way, and the counted replicas at that time.
     last_growth: (Timestamp, u64),
     last_tick: Timestamp,
@@ -38,11 +20,11 @@ pub(super) struct Synchronization {
 }
 
 impl Synchronization {
-    pub(super) fn new(now: Timestamp) -> Self {
+    pub(super) fn new(config: &FailoverConfig, now: Timestamp) -> Self {
         Self {
             started: now,
             last_view_change: now,
-            last_minority: now,
+            minority_grace_end: now + config.grace_period,
             last_growth: (now, 0),
             last_tick: now,
             impaired_since: None,
@@ -61,13 +43,13 @@ impl Synchronization {
 
     /// Returns false while tabs may be missing from the gateways' loads because routers failed.
     pub(super) fn is_view_complete(&self, now: Timestamp) -> bool {
-        self.allows_repair() && now - self.last_minority >= GRACE_PERIOD
+        self.allows_repair() && now >= self.minority_grace_end
     }
 
     pub(super) fn are_tabs_moving(&self, scope: &Scope) -> bool {
         scope.network.is_recovering(scope.now)
             || scope.network.is_draining()
-            || scope.now - self.last_view_change < FAILOVER_PERIOD
+            || scope.now - self.last_view_change < scope.config.failover.view_change_period
     }
 
     pub(super) fn handle_routers_changed(&mut self, scope: &mut Scope) {
@@ -79,19 +61,18 @@ impl Synchronization {
     /// is live for it or for another. Its connections open one at a time.
     pub(super) fn update_readiness(&mut self, scope: &mut Scope) {
         if !scope.network.has_majority() {
-            self.last_minority = scope.now;
+            self.minority_grace_end = scope.now + scope.config.failover.grace_period;
             scope.network.set_synchronized(scope.now, false);
         } else if scope.network.is_degraded()
             && has_all_snapshots(scope)
-            && (!scope.network.is_router_missing()
-                || scope.now - self.last_minority >= GRACE_PERIOD)
+            && (!scope.network.is_router_missing() || scope.now >= self.minority_grace_end)
         {
             scope.network.set_synchronized(scope.now, true);
         }
     }
 
     pub(super) fn handle_tick(&mut self, scope: &mut Scope) {
-        let now = scope.now;
+        let (now, config) = (scope.now, &scope.config.failover);
         self.update_readiness(scope);
         if !self.is_established {
             let counts =
@@ -99,21 +80,23 @@ impl Synchronization {
             let replica_count: u64 =
                 (0..).zip(counts).map(|(replicas, packs)| replicas * packs).sum();
             if may_miss_inventories(scope)
-                || 100 * replica_count > (100 + MIN_GROWTH_PERCENT) * self.last_growth.1
+                || 100 * replica_count > (100 + config.min_growth_percent) * self.last_growth.1
             {
                 self.last_growth = (now, replica_count);
             }
             self.is_established = scope.list_loads().any(|load| load.is_established)
-                || now - self.last_growth.0 >= GROWTH_PERIOD
-                || now - self.started >= MAX_STARTUP_WAIT;
+                || now - self.last_growth.0 >= config.growth_period
+                || now - self.started >= config.max_startup_wait;
         }
         // After a stall in which the tabs may have moved to other gateways, the wait starts again.
         let gap = now - std::mem::replace(&mut self.last_tick, now);
-        let since = self.impaired_since.filter(|_| gap < GRACE_PERIOD).unwrap_or(now);
+        let since = self.impaired_since.filter(|_| gap < config.grace_period).unwrap_or(now);
         self.impaired_since = is_impaired(scope).then_some(since);
         let allows_repair = self.is_established
             && has_all_snapshots(scope)
-            && self.impaired_since.is_none_or(|since| now - since >= RECONNECTION_GRACE_PERIOD);
+            && self
+                .impaired_since
+                .is_none_or(|since| now - since >= config.reconnection_grace_period);
         if std::mem::replace(&mut self.allows_repair, allows_repair) != allows_repair {
             tracing::debug!(
                 router = scope.network.get_router_id().0,
@@ -130,6 +113,7 @@ impl Synchronization {
 /// Removes the tabs that no gateway has claimed within their grace period.
 fn remove_departed_tabs(scope: &mut Scope) {
     let (now, network, replication) = (scope.now, &*scope.network, &*scope.replication);
+    let config = &scope.config.failover;
     scope.directory.remove_detached(|PeerAddress { gateway, standby, .. }, detached_at| {
         let mut routers = [Some(gateway), standby].into_iter().flatten();
         // That router replaces the tab if it departs, though it cannot tell this one.
@@ -140,7 +124,8 @@ fn remove_departed_tabs(scope: &mut Scope) {
         let is_snapshot_pending = network.get_mesh_connection(gateway).is_some()
             && replication.get_load(gateway).is_none();
         let has_live_router = routers.any(|router| network.is_router_live(router));
-        let grace_period = if has_live_router { GRACE_PERIOD } else { RECONNECTION_GRACE_PERIOD };
+        let grace_period =
+            if has_live_router { config.grace_period } else { config.reconnection_grace_period };
         !is_snapshot_pending && now - *detached_at >= grace_period
     });
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::anyhow;
-use blindcast_format::{BlockRange, ClusterId, MerkleRoot, PackRef, Payload, Slice};
+use blindcast_format::{BlockRange, ClusterId, PackRef, Payload, Slice};
 use blindcast_holder::{PackStore, Store, StoreError};
 use blindcast_testkit::{
     EventKind, history::count_chunks, misbehavior::apply_behavior, plan::Behavior,
@@ -109,9 +109,5 @@ impl Store for ObservedStore {
             }
         });
         self.store.delete_pack(pack).await
-    }
-
-    async fn write_manifest(&self, root: MerkleRoot, bytes: Bytes) -> Result<(), StoreError> {
-        self.store.write_manifest(root, bytes).await
     }
 }

@@ -7,8 +7,7 @@ use std::{
 };
 
 use blindcast_format::{
-    BlockRange, ClusterId, MerkleRoot, PackId, PackRef, PackSerial, PackTree, Payload, Slice,
-    verify_pack,
+    BlockRange, ClusterId, PackId, PackRef, PackSerial, PackTree, Payload, Slice, verify_pack,
 };
 use blindcast_holder_core::{
     ArchiveConfig, ReadError, Tab, TabConfig, TabEvent, TabStatistics, WriteError,
@@ -108,7 +107,6 @@ pub(crate) struct TabApplication {
     pool: Arc<ContentPool>,
     cluster: Option<ClusterId>,
     packs: FxHashMap<PackSerial, StoredPack>,
-    manifests: Vec<MerkleRoot>,
     /// Oldest first. A crash loses them.
     writes: VecDeque<Write>,
     last_sample: TabStatistics,
@@ -133,7 +131,6 @@ impl TabApplication {
             pool,
             cluster: None,
             packs: FxHashMap::default(),
-            manifests: Vec::new(),
             writes: VecDeque::new(),
             last_sample: TabStatistics::default(),
             are_reads_failing: false,
@@ -250,11 +247,7 @@ impl Application for TabApplication {
         self.writes.clear();
         self.last_sample = TabStatistics::default();
         self.last_egress_sample = (environment.context.now, 0);
-        let archive = ArchiveConfig {
-            token: self.archive_token,
-            manifests: self.manifests.clone(),
-            ..Default::default()
-        };
+        let archive = ArchiveConfig { token: self.archive_token, ..Default::default() };
         let seed = seed ^ environment.context.now.0;
         let config = TabConfig {
             cluster: self.cluster,
@@ -307,10 +300,6 @@ impl Application for TabApplication {
                 environment.context.schedule(flushed_at, Signal::ApplicationTimer);
             }
             TabEvent::DeletePack { pack } => self.delete_pack(environment, pack.serial),
-            TabEvent::WriteManifest { root, .. } => {
-                self.manifests.push(root);
-                tab.complete_manifest_write(now, root, true);
-            }
             TabEvent::Refused { .. } => {}
         }
     }
@@ -368,7 +357,7 @@ impl Application for TabApplication {
     }
 
     fn erase_disk(&mut self) {
-        (self.cluster, self.packs, self.manifests) = Default::default();
+        (self.cluster, self.packs) = Default::default();
     }
 
     fn set_reads_failing(&mut self, context: &mut Context<'_>, is_failing: bool) {

@@ -65,7 +65,6 @@ impl StoreJobs {
                 self.enqueue_job(Job::Write(pack, bytes.clone()));
             }
             TabEvent::DeletePack { pack } => self.enqueue_job(Job::Delete(pack)),
-            TabEvent::WriteManifest { .. } => unreachable!("a browser tab is not an archive"),
             TabEvent::Refused { reason } => *self.refusal.borrow_mut() = Some(reason),
         }
     }

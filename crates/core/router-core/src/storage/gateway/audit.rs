@@ -1,70 +1,45 @@
-//! Block challenges, and the reputation that follows from them.
+//! The block challenges of one tab, and the reputation that follows from them.
 //!
 //! Only a tab's own answers to its gateway affect its reputation. A report from another peer does
 //! no more than cause a challenge. Two failures put a tab on probation: its replicas do not count
 //! and it gets no orders, until it passes a series of challenges that doubles with each failure.
 
-use std::time::Duration;
-
-use blindcast_format::{BlockRange, PackRef, PackSerial, PeerId};
+use blindcast_format::{BlockRange, PackRef, PackSerial};
 use blindcast_protocol::{
-    ConnectionId, Priority, RequestId, Timestamp,
-    mesh::{Exclusion, PlacementOutcome},
+    Priority, RequestId, RouterId, Timestamp,
+    mesh::{EvidenceKind, Exclusion},
     transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
 };
-use rand::{RngExt, rngs::StdRng};
+use rand::RngExt;
 
-use super::{Gateway, probe::Requester};
-use crate::storage::Scope;
-
-/// One block at seek priority takes milliseconds; the rest allows for retransmissions.
-pub(super) const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Mean time between unprompted challenges of a tab.
-const AUDIT_INTERVAL: Duration = Duration::from_secs(60);
-
-/// Minimum time between challenges of one tab that reports cause.
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Consecutive passes after which a failure is forgotten and new replicas are only sampled.
-const CLEAN_PASS_COUNT: u32 = 8;
-
-/// One in this many new replicas of such a tab is challenged.
-const SAMPLING_PERIOD: u32 = 8;
-
-/// Passes that end the probation of a tab with no failure.
-const MIN_PROBATION_PASS_COUNT: u32 = 2;
-
-/// Failures beyond this number do not lengthen a probation.
-const MAX_FAILURE_EXPONENT: u32 = 8;
-
-/// Wait of a tab on probation that has no pack to be challenged for, per required pass.
-const EMPTY_PROBATION_DELAY: Duration = Duration::from_secs(10);
+use crate::storage::scope::{Scope, TabSession};
 
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
     Audit,
     NewReplica,
-    Probe { requester: Requester, nonce: Option<[u8; 16]> },
+    Evidence { requester: (RouterId, RequestId), kind: EvidenceKind },
 }
 
 pub(super) struct Challenge {
-    peer: PeerId,
-    connection: ConnectionId,
-    pack: PackRef,
+    pub(super) pack: PackRef,
+    pub(super) purpose: Purpose,
+    request: RequestId,
     blocks: BlockRange,
-    purpose: Purpose,
+    deadline: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Verdict {
+pub(super) enum Verdict {
     Passed,
     /// The tab's answer shows that its replica is unavailable or corrupt.
     Invalid(Exclusion),
     Unanswered,
 }
 
-pub(super) struct Reputation {
+pub(super) struct Auditor {
+    session: TabSession,
+    challenges: Vec<Challenge>,
     is_on_probation: bool,
     has_recent_failure: bool,
     failure_count: u32,
@@ -74,9 +49,11 @@ pub(super) struct Reputation {
     last_report: Timestamp,
 }
 
-impl Reputation {
-    pub(super) fn new(scope: &mut Scope, is_trusted: bool) -> Self {
+impl Auditor {
+    pub(super) fn new(scope: &mut Scope, session: TabSession, is_trusted: bool) -> Self {
         Self {
+            session,
+            challenges: Vec::new(),
             is_on_probation: !is_trusted,
             has_recent_failure: false,
             failure_count: 0,
@@ -96,108 +73,62 @@ impl Reputation {
     }
 
     pub(super) fn is_due(&self, now: Timestamp) -> bool {
-        self.next_audit <= now
+        self.next_audit <= now || self.challenges.iter().any(|pending| pending.deadline <= now)
     }
 
-    pub(super) fn requires_challenge(&self, random: &mut StdRng) -> bool {
-        self.consecutive_pass_count < CLEAN_PASS_COUNT || random.random_ratio(1, SAMPLING_PERIOD)
+    /// Returns whether the tab's next new replica is challenged before it counts.
+    pub(super) fn requires_challenge(&self, scope: &mut Scope) -> bool {
+        self.consecutive_pass_count < scope.config.audit.clean_pass_count
+            || scope.random.random_ratio(1, scope.config.audit.sampling_period)
     }
 
-    fn get_backoff_factor(&self) -> u32 {
-        1 << self.failure_count.saturating_sub(1).min(MAX_FAILURE_EXPONENT)
-    }
-
-    /// Returns whether another challenge should follow at once.
-    fn record_pass(&mut self) -> bool {
-        self.consecutive_pass_count = self.consecutive_pass_count.saturating_add(1);
-        let required_count = MIN_PROBATION_PASS_COUNT * self.get_backoff_factor();
-        self.is_on_probation &= self.consecutive_pass_count < required_count;
-        if !self.is_on_probation && self.consecutive_pass_count >= CLEAN_PASS_COUNT {
-            self.has_recent_failure = false;
-        }
-        self.is_on_probation || self.has_recent_failure
-    }
-
-    /// Returns whether another challenge should follow at once.
-    fn record_failure(&mut self, now: Timestamp) -> bool {
-        self.is_on_probation |= std::mem::replace(&mut self.has_recent_failure, true);
-        // Challenges that were in flight together fail together, which is one event.
-        self.failure_count +=
-            u32::from(self.failure_count == 0 || now - self.last_failure >= REPORT_INTERVAL);
-        (self.consecutive_pass_count, self.last_failure) = (0, now);
-        self.next_audit = now + REPORT_INTERVAL * self.get_backoff_factor();
-        !self.is_on_probation
-    }
-}
-
-impl Gateway {
-    pub(in crate::storage) fn handle_report(
-        &mut self,
-        scope: &mut Scope,
-        peer: PeerId,
-        serial: PackSerial,
-    ) {
-        let Some(tab) = self.tabs.get_mut(&peer).filter(|tab| tab.record.is_counted()) else {
-            return;
-        };
-        if scope.now - tab.reputation.last_report >= REPORT_INTERVAL {
-            tab.reputation.last_report = scope.now;
-            self.audit_tab(scope, peer, scope.directory.is_holder(peer, serial).then_some(serial));
+    pub(super) fn handle_report(&mut self, scope: &mut Scope, serial: PackSerial) {
+        if let Some(tab) = scope.directory.get_tab(self.session.peer)
+            && tab.record.is_counted()
+            && scope.now - self.last_report >= scope.config.audit.min_interval
+        {
+            self.last_report = scope.now;
+            self.start_audit(scope, tab.packs.get(&serial).copied());
         }
     }
 
-    pub(super) fn check_reputation(&mut self, scope: &mut Scope, peer: PeerId) {
-        if self.tabs.get(&peer).is_some_and(|tab| tab.reputation.is_due(scope.now)) {
-            self.audit_tab(scope, peer, None);
+    pub(super) fn start_due_audit(&mut self, scope: &mut Scope) {
+        if self.next_audit <= scope.now {
+            self.start_audit(scope, None);
         }
     }
 
     /// Challenges `serial`, or a random pack of the tab.
-    pub(super) fn audit_tab(
-        &mut self,
-        scope: &mut Scope,
-        peer: PeerId,
-        serial: Option<PackSerial>,
-    ) {
-        let Some(tab) = self.tabs.get_mut(&peer) else { return };
-        let reputation = &mut tab.reputation;
+    pub(super) fn start_audit(&mut self, scope: &mut Scope, serial: Option<PackSerial>) {
         // A tab on probation is due again soon, in case this call sends no challenge.
-        reputation.next_audit = if reputation.is_on_probation {
-            scope.now + CHALLENGE_TIMEOUT
-        } else {
-            draw_audit_time(scope)
+        self.next_audit = match self.is_on_probation {
+            true => scope.now + scope.config.audit.challenge_timeout,
+            false => draw_audit_time(scope),
         };
-        let Some(entry) = scope.directory.get_tab(peer).filter(|_| tab.record.is_responsive) else {
-            return;
-        };
+        let tab = scope.directory.get_tab(self.session.peer);
+        let Some(tab) = tab.filter(|tab| tab.record.is_responsive) else { return };
         let serial = serial.or_else(|| {
-            entry.packs.iter().nth(scope.random.random_range(0..entry.packs.len().max(1))).copied()
+            tab.packs.iter().nth(scope.random.random_range(0..tab.packs.len().max(1))).copied()
         });
         match serial.map(|serial| scope.catalog.get_pack(serial).to_pack_ref()) {
-            Some(Some(pack)) => self.send_challenge(scope, peer, pack, Purpose::Audit),
+            Some(Some(pack)) => self.send_challenge(scope, pack, Purpose::Audit),
             Some(None) => {}
             None => {
                 // Its next replicas are challenged before they count.
-                let delay = EMPTY_PROBATION_DELAY * reputation.get_backoff_factor();
-                reputation.is_on_probation &=
-                    reputation.failure_count > 0 && scope.now - reputation.last_failure < delay;
+                let delay =
+                    scope.config.audit.empty_probation_delay * self.get_backoff_factor(scope);
+                self.is_on_probation &=
+                    self.failure_count > 0 && scope.now - self.last_failure < delay;
             }
         }
     }
 
-    pub(super) fn send_challenge(
-        &mut self,
-        scope: &mut Scope,
-        peer: PeerId,
-        pack: PackRef,
-        purpose: Purpose,
-    ) {
-        let Some(connection) = self.tabs.get(&peer).map(|tab| tab.connection) else { return };
+    pub(super) fn send_challenge(&mut self, scope: &mut Scope, pack: PackRef, purpose: Purpose) {
         let start = scope.random.random_range(0..pack.get_all_blocks().end.max(1));
         let (request, blocks) =
             (scope.network.allocate_request(), BlockRange { start, end: start + 1 });
-        self.challenges.insert(request, Challenge { peer, connection, pack, blocks, purpose });
-        self.request_deadlines.push(scope.now + CHALLENGE_TIMEOUT, request);
+        let deadline = scope.now + scope.config.audit.challenge_timeout;
+        self.challenges.push(Challenge { pack, purpose, request, blocks, deadline });
         let read = Read {
             deadline: None,
             request,
@@ -207,115 +138,78 @@ impl Gateway {
             origin: ReadOrigin::Store,
             capability: None,
         };
-        scope.network.send_control(connection, TransferMessage::Read(Box::new(read)));
+        scope.send_to_tab(self.session, TransferMessage::Read(Box::new(read)));
     }
 
-    pub(in crate::storage) fn is_challenge_reply(&self, message: &TransferMessage) -> bool {
-        matches!(message, TransferMessage::Data { request, .. } | TransferMessage::Refuse { request, .. }
-            if self.challenges.contains_key(request))
+    /// Returns the index of the challenge that `reply` answers.
+    pub(super) fn find_challenge(&self, reply: &TransferMessage) -> Option<usize> {
+        self.challenges.iter().position(|pending| {
+            matches!(reply, TransferMessage::Data { request, .. } | TransferMessage::Refuse { request, .. }
+                if *request == pending.request)
+        })
     }
 
-    pub(in crate::storage) fn handle_challenge_reply(
-        &mut self,
-        scope: &mut Scope,
-        connection: ConnectionId,
-        message: TransferMessage,
-    ) {
-        let (TransferMessage::Data { request, .. } | TransferMessage::Refuse { request, .. }) =
-            message
-        else {
-            return;
-        };
-        let Some(challenge) =
-            self.challenges.get(&request).filter(|challenge| challenge.connection == connection)
-        else {
-            return;
-        };
-        let verdict = match message {
+    pub(super) fn judge_reply(&mut self, reply: TransferMessage) -> Option<(Challenge, Verdict)> {
+        let index = self.find_challenge(&reply)?;
+        let Challenge { pack, blocks, .. } = self.challenges[index];
+        let verdict = match reply {
             TransferMessage::Data { slice, .. } => {
-                let is_valid =
-                    slice.blocks == challenge.blocks && slice.verify(&challenge.pack).is_ok();
+                let is_valid = slice.blocks == blocks && slice.verify(&pack).is_ok();
                 if is_valid { Verdict::Passed } else { Verdict::Invalid(Exclusion::Corrupt) }
             }
             TransferMessage::Refuse { reason: RefusalReason::Missing, .. } => {
                 Verdict::Invalid(Exclusion::Unavailable)
             }
             // Any other refusal is judged at the timeout, like no answer.
-            _ => return,
+            _ => return None,
         };
-        self.conclude_challenge(scope, request, verdict);
+        Some((self.challenges.swap_remove(index), verdict))
     }
 
-    pub(super) fn expire_challenge(&mut self, scope: &mut Scope, request: RequestId) {
-        if !self.challenges.contains_key(&request) {
-            return;
-        }
-        if scope.network.is_recovering(scope.now) {
-            self.request_deadlines.push(scope.now + CHALLENGE_TIMEOUT, request);
-        } else {
-            self.conclude_challenge(scope, request, Verdict::Unanswered);
-        }
+    /// Returns no challenge while replies may be unread because this router is overloaded or stalled.
+    pub(super) fn take_expired(&mut self, scope: &Scope) -> Vec<Challenge> {
+        let is_expired = |pending: &mut Challenge| {
+            if pending.deadline <= scope.now && scope.network.is_recovering(scope.now) {
+                pending.deadline = scope.now + scope.config.audit.challenge_timeout;
+            }
+            pending.deadline <= scope.now && !scope.network.is_overloaded(scope.now)
+        };
+        self.challenges.extract_if(.., is_expired).collect()
     }
 
-    fn conclude_challenge(&mut self, scope: &mut Scope, request: RequestId, verdict: Verdict) {
-        let Some(Challenge { peer, connection, pack, purpose, .. }) =
-            self.challenges.remove(&request)
-        else {
-            return;
-        };
-        let serial = pack.serial;
-        let tab = self.tabs.get_mut(&peer).filter(|tab| tab.connection == connection);
-        let is_new_replica = matches!(purpose, Purpose::NewReplica);
-        let is_registered = tab.is_some();
-        // A paused or silent tab is already uncounted, and a pack may be deleted during a challenge.
-        // A tab that declares each challenged pack unavailable must not keep its other packs counted.
-        let is_claimed = is_new_replica
-            || scope.directory.is_holder(peer, serial)
-            || scope.directory.get_exclusion(peer, serial) == Some(Exclusion::Unavailable);
-        let tab = tab.filter(|tab| tab.record.is_responsive && is_claimed);
-        let is_judged = tab.is_some();
-        let mut needs_follow_up = false;
-        if let Some(tab) = tab {
-            if verdict == Verdict::Passed {
-                scope.statistics.passed_challenge_count += 1;
-                needs_follow_up = tab.reputation.record_pass();
-            } else {
-                tracing::debug!(?peer, serial = serial.0, ?verdict, "challenge failed");
-                scope.statistics.failed_challenge_count += 1;
-                needs_follow_up = tab.reputation.record_failure(scope.now);
-            }
-            if let Verdict::Invalid(reason) = verdict {
-                self.exclude_replica(scope, peer, serial, reason);
-            }
-            self.refresh_tab(scope, peer);
+    /// Returns whether another challenge should follow at once.
+    pub(super) fn record_verdict(
+        &mut self,
+        scope: &mut Scope,
+        serial: PackSerial,
+        verdict: Verdict,
+    ) -> bool {
+        let (now, config) = (scope.now, &scope.config.audit);
+        if verdict == Verdict::Passed {
+            scope.statistics.passed_challenge_count += 1;
+            self.consecutive_pass_count = self.consecutive_pass_count.saturating_add(1);
+            let required_count = config.min_probation_pass_count * self.get_backoff_factor(scope);
+            self.is_on_probation &= self.consecutive_pass_count < required_count;
+            self.has_recent_failure &=
+                self.is_on_probation || self.consecutive_pass_count < config.clean_pass_count;
+            return self.is_on_probation || self.has_recent_failure;
         }
-        match (purpose, verdict) {
-            (Purpose::Probe { requester, nonce }, _) => {
-                let is_passed = is_judged && verdict == Verdict::Passed;
-                self.continue_probe(scope, requester, is_passed.then_some((peer, pack)), nonce);
-            }
-            (Purpose::NewReplica, _) if !is_registered => {}
-            (Purpose::NewReplica, Verdict::Passed) => {
-                self.accept_replica(scope, peer, serial, PlacementOutcome::Stored)
-            }
-            (Purpose::NewReplica, Verdict::Invalid(_)) if is_judged => {
-                self.finish_order(scope, peer, serial, PlacementOutcome::Failed)
-            }
-            (Purpose::NewReplica, _) if needs_follow_up => {
-                return self.send_challenge(scope, peer, pack, purpose);
-            }
-            // The tab is uncounted now, so the replica is only a fallback source.
-            (Purpose::NewReplica, _) => {
-                self.accept_replica(scope, peer, serial, PlacementOutcome::Failed)
-            }
-            (Purpose::Audit, _) => {}
-        }
-        if needs_follow_up {
-            self.audit_tab(scope, peer, None);
-        }
+        tracing::debug!(peer = ?self.session.peer, serial = serial.0, ?verdict, "challenge failed");
+        scope.statistics.failed_challenge_count += 1;
+        self.is_on_probation |= std::mem::replace(&mut self.has_recent_failure, true);
+        // Challenges that were in flight together fail together, which is one event.
+        self.failure_count +=
+            u32::from(self.failure_count == 0 || now - self.last_failure >= config.min_interval);
+        (self.consecutive_pass_count, self.last_failure) = (0, now);
+        self.next_audit = now + config.min_interval * self.get_backoff_factor(scope);
+        !self.is_on_probation
+    }
+
+    fn get_backoff_factor(&self, scope: &Scope) -> u32 {
+        1 << self.failure_count.saturating_sub(1).min(scope.config.audit.max_backoff_exponent)
     }
 }
 
 fn draw_audit_time(scope: &mut Scope) -> Timestamp {
-    scope.now + AUDIT_INTERVAL.mul_f64(scope.random.random_range(0.5..1.5))
+    scope.now + scope.config.audit.mean_interval.mul_f64(scope.random.random_range(0.5..1.5))
 }

@@ -1,94 +1,167 @@
-//! A gateway's choice of the tab that stores a replica.
+//! A gateway's choice of the tab that stores a replica, and the free space that it advertises.
 
 use blindcast_format::PeerId;
-use blindcast_protocol::mesh::{Destination, Placement, PlacementOutcome, TabFilter};
+use blindcast_protocol::{
+    Timestamp,
+    mesh::{Destination, GatewayLoad, Placement, PlacementOutcome, TabFilter, TaskId},
+    storage::REPLICA_COUNT,
+};
+use rustc_hash::FxHashMap;
 
-use super::{Gateway, LocalTab};
+use super::tab::{LocalTab, Tabs};
 use crate::storage::{
-    Scope,
-    placement::{Candidate, HolderSet, SAMPLE_COUNT},
+    placement::{Candidate, HolderSet, UplinkProfile},
+    pool::{Pool, SAMPLE_COUNT},
+    scope::Scope,
 };
 
-/// Concurrent copies to relay-only tabs, whose bytes use this router's egress.
-const MAX_RELAY_ORDER_COUNT: usize = 2;
+#[derive(Default)]
+pub(super) struct Destinations {
+    /// Tabs with a free slot: the direct ones, then the relay-only ones.
+    pools: [Pool<PeerId>; 2],
+    /// The copies in progress to relay-only tabs.
+    relayed_tasks: Vec<TaskId>,
+    /// Until when the space that an eviction freed on a tab is kept for unarchived packs.
+    reservations: FxHashMap<PeerId, Timestamp>,
+    // Results of the latest scan.
+    profile: UplinkProfile,
+    load: GatewayLoad,
+    mean_pack_length: u32,
+}
 
-impl Gateway {
+impl Destinations {
+    pub(super) fn index_tab(&mut self, tab: &LocalTab) {
+        let is_open = tab.accepts_orders() && tab.count_free_slots() > 0;
+        let free_bytes = if is_open { tab.get_free_bytes() } else { 0 };
+        self.pools[usize::from(!tab.record.is_direct)].set(tab.session.peer, free_bytes);
+        self.pools[usize::from(tab.record.is_direct)].set(tab.session.peer, 0);
+    }
+
+    pub(super) fn remove_tab(&mut self, peer: PeerId) {
+        self.pools.iter_mut().for_each(|pool| pool.set(peer, 0));
+    }
+
+    pub(super) fn finish_task(&mut self, task: TaskId) {
+        self.relayed_tasks.retain(|relayed| *relayed != task);
+    }
+
+    pub(super) fn reserve_space(&mut self, scope: &Scope, peer: PeerId) {
+        self.reservations.insert(peer, scope.now + scope.config.space.reservation_duration);
+    }
+
+    pub(super) fn get_load(&self, tabs: &Tabs) -> GatewayLoad {
+        GatewayLoad { tab_count: tabs.len() as u32, ..self.load }
+    }
+
+    /// Returns how many further copies can start now.
+    pub(super) fn compute_credit(&self, scope: &Scope, tabs: &Tabs) -> u32 {
+        let count_placements = |(peer, free_bytes): &(PeerId, u64)| {
+            let pack_count = free_bytes / u64::from(self.mean_pack_length.max(1));
+            pack_count.min(tabs[peer].count_free_slots() as u64) as u32
+        };
+        let open_tabs = self.pools[0].list_members().take(scope.config.copy.advertised_tab_count);
+        // The further credit serves short packs and relay-only tabs.
+        open_tabs.map(count_placements).sum::<u32>() + 1
+    }
+
+    pub(super) fn scan_tabs(&mut self, scope: &Scope, tabs: &Tabs, mean_pack_length: u32) {
+        let (mut load, mut quotas, mut uplinks) = (GatewayLoad::default(), Vec::new(), Vec::new());
+        for tab in tabs.values().filter(|tab| tab.record.is_counted()) {
+            let space = if tab.record.is_direct { &mut load.direct } else { &mut load.relay_only };
+            let (quota_bytes, free_bytes) = (tab.get_quota_bytes(), tab.get_free_bytes());
+            space.quota_bytes += quota_bytes;
+            space.free_bytes += free_bytes;
+            record_free_space(&mut space.emptiest_tabs, tab.record.domain, free_bytes);
+            space.open_tab_count += u32::from(free_bytes >= mean_pack_length.into());
+            space.free_pack_count += free_bytes / u64::from(mean_pack_length);
+            quotas.push(quota_bytes);
+            if tab.record.is_direct && tab.record.uplink_kbit_s > 0 {
+                uplinks.push((tab.record.uplink_kbit_s, quota_bytes));
+            }
+        }
+        quotas.sort_unstable();
+        load.median_quota_bytes = quotas.get(quotas.len() / 2).copied().unwrap_or(0);
+        let used_bytes = load.direct.quota_bytes.saturating_sub(load.direct.free_bytes);
+        self.profile = UplinkProfile::compute(scope.config.placement, uplinks, used_bytes);
+        (self.load, self.mean_pack_length) = (load, mean_pack_length);
+        self.reservations.retain(|_, end| *end > scope.now);
+    }
+
+    /// After a success, the caller starts the copy and later calls `finish_task`.
     pub(super) fn choose_destination(
-        &self,
+        &mut self,
         scope: &mut Scope,
+        tabs: &Tabs,
         placement: &Placement,
         destination: Destination,
     ) -> Result<PeerId, PlacementOutcome> {
         let pack = placement.pack;
         let peer = match destination {
-            Destination::AnyTab(filter) => return self.choose_tab(scope, placement, filter),
-            Destination::Node(peer) => peer,
+            Destination::AnyTab(filter) => self.choose_tab(scope, tabs, placement, filter)?,
+            Destination::Node(peer) => {
+                let is_open = |node: &&LocalTab| {
+                    node.record.is_reliable()
+                        && !node.orders.is_suspended()
+                        && node.orders.find_pack(pack.serial).is_none()
+                };
+                let node = tabs.get(&peer).filter(is_open).ok_or(PlacementOutcome::Busy)?;
+                let has_space = node.get_free_bytes() >= pack.length.into()
+                    || scope.directory.get_exclusion(peer, pack.serial).is_some();
+                has_space.then_some(peer).ok_or(PlacementOutcome::NoSpace)?
+            }
         };
-        let is_open = |node: &&LocalTab| {
-            node.record.is_reliable()
-                && node.cooldown_end.is_none()
-                && node.find_order(pack.serial).is_none()
-        };
-        let node = self.tabs.get(&peer).filter(is_open).ok_or(PlacementOutcome::Busy)?;
-        let has_space = node.get_free_bytes() >= pack.length.into()
-            || scope.directory.get_exclusion(peer, pack.serial).is_some();
-        has_space.then_some(peer).ok_or(PlacementOutcome::NoSpace)
+        self.relayed_tasks.extend((!tabs[&peer].record.is_direct).then_some(placement.task));
+        Ok(peer)
     }
 
     /// Returns the best of a sample of the tabs with space and a free slot.
     fn choose_tab(
         &self,
         scope: &mut Scope,
+        tabs: &Tabs,
         placement: &Placement,
         filter: TabFilter,
     ) -> Result<PeerId, PlacementOutcome> {
-        let pack = placement.pack;
-        let (now, directory, serial) = (scope.now, &*scope.directory, pack.serial);
+        let (pack, serial, directory) = (placement.pack, placement.pack.serial, &*scope.directory);
         let mut holders = HolderSet::default();
-        directory
-            .list_counted(serial)
-            .for_each(|holder| holders.add(holder.uplink_kbit_s, holder.nat));
-        let is_eligible = |tab: &LocalTab| {
+        for holder in directory.list_counted(serial) {
+            holders.add(holder.uplink_kbit_s, holder.nat);
+        }
+        let is_eligible = |tab: &&LocalTab| {
             tab.get_free_bytes() >= pack.length.into()
-                && (filter.allows_reserved_space || tab.reservation_end <= now)
+                && (filter.allows_reserved_space
+                    || !self.reservations.contains_key(&tab.session.peer))
                 && (filter.allows_shared_domain
                     || !directory.has_replica_in(serial, tab.record.domain))
-                && !directory.is_holder(tab.record.address.id, serial)
-                && tab.find_order(serial).is_none()
+                && !directory.is_holder(tab.session.peer, serial)
+                && tab.orders.find_pack(serial).is_none()
         };
-        let mut best = None;
-        let is_open = !filter.is_relay_only || self.relay_order_count < MAX_RELAY_ORDER_COUNT;
+        let compute_cost = |tab: &LocalTab| {
+            // A copy cannot use the intact blocks of its own tab's damaged replica.
+            let is_excluded = directory.get_exclusion(tab.session.peer, serial).is_some();
+            let cost = self.profile.compute_cost(&holders, &create_candidate(tab));
+            // Floats that are not negative have the order of their bits.
+            (is_excluded, cost.to_bits())
+        };
+        let is_open =
+            !filter.is_relay_only || self.relayed_tasks.len() < scope.config.copy.max_relayed_count;
         // Most of a sample is ineligible only where one household has most of the tabs.
         for _ in (0..SAMPLE_COUNT).filter(|_| is_open) {
-            self.pools[usize::from(filter.is_relay_only)].sample(
-                scope.random,
-                pack.length,
-                |peer| {
-                    let tab = &self.tabs[&peer];
-                    if is_eligible(tab)
-                        && (filter.allows_unconnectable
-                            || placement.sources.can_connect(tab.record.nat))
-                    {
-                        // A copy cannot use the intact blocks of its own tab's damaged replica.
-                        let is_excluded = directory.get_exclusion(peer, serial).is_some();
-                        let cost = (
-                            is_excluded,
-                            self.profile.compute_cost(&holders, &create_candidate(tab)),
-                        );
-                        best =
-                            best.filter(|(lowest, _)| *lowest <= cost).or(Some((cost, tab.record)));
-                    }
-                },
-            );
-            if let Some((_, record)) = best {
+            let sample =
+                self.pools[usize::from(filter.is_relay_only)].sample(scope.random, pack.length);
+            let best = (sample.iter().map(|peer| &tabs[peer]).filter(is_eligible))
+                .filter(|tab| {
+                    filter.allows_unconnectable || placement.sources.can_connect(tab.record.nat)
+                })
+                .min_by_key(|tab| compute_cost(tab));
+            if let Some(tab) = best {
                 let is_accepted = filter.allows_slow_holders
-                    || !self.profile.is_too_slow(&holders, record.uplink_kbit_s);
-                return is_accepted.then_some(record.address.id).ok_or(PlacementOutcome::Busy);
+                    || !self.profile.is_too_slow(&holders, tab.record.uplink_kbit_s);
+                return is_accepted.then_some(tab.session.peer).ok_or(PlacementOutcome::Busy);
             }
         }
-        let mut tabs =
-            self.tabs.values().filter(|tab| tab.record.is_direct != filter.is_relay_only);
-        let has_space = tabs.any(|tab| tab.record.is_counted() && is_eligible(tab));
+        let mut tabs = tabs.values().filter(|tab| tab.record.is_direct != filter.is_relay_only);
+        let has_space = tabs.any(|tab| tab.record.is_counted() && is_eligible(&tab));
         Err(if has_space { PlacementOutcome::Busy } else { PlacementOutcome::NoSpace })
     }
 }
@@ -99,6 +172,16 @@ fn create_candidate(tab: &LocalTab) -> Candidate {
         uplink_kbit_s: tab.record.uplink_kbit_s,
         nat: tab.record.nat,
         fill_ratio: 1.0 - free_ratio.min(1.0),
-        load_ratio: tab.orders.len() as f32 / tab.get_slot_count() as f32,
+        load_ratio: tab.orders.get_count() as f32 / tab.get_slot_count() as f32,
+    }
+}
+
+/// Keeps `emptiest` the tabs with the most free bytes in distinct domains, in descending order.
+fn record_free_space(emptiest: &mut [(u32, u64); REPLICA_COUNT], domain: u32, free_bytes: u64) {
+    let index =
+        emptiest.iter().position(|(other, _)| *other == domain).unwrap_or(REPLICA_COUNT - 1);
+    if free_bytes > emptiest[index].1 {
+        emptiest[index] = (domain, free_bytes);
+        emptiest.sort_by_key(|(_, free_bytes)| std::cmp::Reverse(*free_bytes));
     }
 }

@@ -4,12 +4,10 @@ use std::time::Duration;
 
 use blindcast_protocol::{Timestamp, capability::RENEWAL_INTERVAL};
 
-/// Time in which an order must advance by one step. Viewers may take all of an uplink for a while.
-const STEP_TIMEOUT: Duration = Duration::from_secs(60);
-
 pub(super) struct Lease {
     next_renewal: Timestamp,
     expiry: Timestamp,
+    step_timeout: Duration,
     total_bytes: u64,
     step_bytes: u64,
     /// The report that last extended the lease.
@@ -18,10 +16,16 @@ pub(super) struct Lease {
 
 impl Lease {
     /// `step_count` bounds how long a tab can hold the order with false reports.
-    pub(super) fn new(now: Timestamp, total_bytes: u64, step_count: u64) -> Self {
+    pub(super) fn new(
+        now: Timestamp,
+        step_timeout: Duration,
+        total_bytes: u64,
+        step_count: u64,
+    ) -> Self {
         Self {
             next_renewal: now + RENEWAL_INTERVAL,
-            expiry: now + STEP_TIMEOUT,
+            expiry: now + step_timeout,
+            step_timeout,
             total_bytes,
             step_bytes: total_bytes.div_ceil(step_count).max(1),
             reported_bytes: 0,
@@ -31,13 +35,13 @@ impl Lease {
     pub(super) fn record_progress(&mut self, now: Timestamp, byte_count: u64) {
         let byte_count = byte_count.min(self.total_bytes);
         if byte_count >= self.reported_bytes + self.step_bytes {
-            (self.reported_bytes, self.expiry) = (byte_count, now + STEP_TIMEOUT);
+            (self.reported_bytes, self.expiry) = (byte_count, now + self.step_timeout);
         }
     }
 
     /// Restarts the current step, because its sources were reserved for other copies.
     pub(super) fn extend_step(&mut self, now: Timestamp) {
-        self.expiry = now + STEP_TIMEOUT;
+        self.expiry = now + self.step_timeout;
     }
 
     pub(super) fn is_due(&self, now: Timestamp) -> bool {
@@ -56,7 +60,7 @@ mod tests {
     use super::*;
 
     fn measure_lifetime_s(bytes_per_s: u64) -> u64 {
-        let mut lease = Lease::new(Timestamp(0), 8000, 8);
+        let mut lease = Lease::new(Timestamp(0), Duration::from_secs(60), 8000, 8);
         let is_expired = |time_s: &u64| {
             lease.record_progress(Timestamp::from_seconds(*time_s), time_s * bytes_per_s);
             !lease.try_renew(Timestamp::from_seconds(*time_s))

@@ -1,129 +1,51 @@
 //! A router's authority over the tabs that registered with it.
+//!
+//! Each [`LocalTab`] is a state machine of its own. This module holds what spans several tabs.
 
-mod archive;
 mod audit;
 mod destination;
+mod evidence;
+mod inventory;
 mod lease;
 mod measurement;
-mod moves;
 mod orders;
-mod probe;
 mod reconstruction;
-mod registration;
-mod scan;
-
-use std::collections::VecDeque;
+mod tab;
 
 use blindcast_catalog::Change;
 use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
-    ConnectionId, RequestId, Timestamp,
-    mesh::{DirectoryUpdate, Exclusion, GatewayLoad, TabRecord, TaskId},
-    signal::Source,
-    storage::{Connectivity, GatewayMessage, MAX_SLOT_COUNT, ReadError, TabMessage, TabStatus},
+    ConnectionId, PeerAddress, RouterId,
+    mesh::{
+        Destination, DirectoryUpdate, Evidence, GatewayLoad, GatewayRequest, Placement,
+        PlacementOutcome, TabRecord, TaskId,
+    },
+    session::Role,
+    storage::{GatewayMessage, MAX_INVENTORY_LENGTH, Registration, TabMessage},
 };
 use rustc_hash::FxHashMap;
 
 use self::{
-    archive::Archive,
-    audit::{Challenge, Reputation},
-    measurement::Measurement,
-    orders::Order,
-    probe::ForwardedProbe,
+    destination::Destinations,
+    evidence::send_evidence,
+    orders::send_outcome,
     reconstruction::Reconstructions,
+    tab::{LocalTab, Tabs},
 };
-use super::{
-    Scope, directory::create_source, partitions::Partitions, placement::UplinkProfile, pool::Pool,
-};
-use crate::{RouterConfig, deadlines::DeadlineQueue, derive_archive_token};
-
-/// Quota up to which a tab's claim is believed, so that one tab cannot fake the cluster's capacity.
-const MAX_QUOTA_BYTES: u64 = 1 << 40;
-
-type Tabs = FxHashMap<PeerId, LocalTab>;
-
-struct LocalTab {
-    connection: ConnectionId,
-    /// As last published.
-    record: TabRecord,
-    registered_at: Timestamp,
-    status: TabStatus,
-    is_silent: bool,
-    /// The previous scan found the tab above its quota.
-    has_moving_replicas: bool,
-    orders: Vec<Order>,
-    /// No order is given before this time, after the tab failed one.
-    cooldown_end: Option<Timestamp>,
-    failed_order_count: u8,
-    /// Until this time only urgent placements may use the space that an eviction has freed.
-    reservation_end: Timestamp,
-    /// Until this time the end of the session is the result of a redirect, not a departure.
-    move_deadline: Timestamp,
-    measurement: Measurement,
-    reputation: Reputation,
-    /// Stored packs that this router's catalog does not know yet.
-    unknown_serials: Vec<PackSerial>,
-}
-
-impl LocalTab {
-    fn accepts_orders(&self) -> bool {
-        self.record.is_counted()
-            && self.cooldown_end.is_none()
-            && self.measurement.is_complete(self.status.connectivity)
-    }
-
-    /// Returns the free space less the copies in progress.
-    fn get_free_bytes(&self) -> u64 {
-        let copies = self.orders.iter().filter(|order| !order.is_written);
-        let reserved_bytes: u64 = copies.map(|order| u64::from(order.pack.length)).sum();
-        self.status.capacity.free_bytes.min(MAX_QUOTA_BYTES).saturating_sub(reserved_bytes)
-    }
-
-    fn get_quota_bytes(&self) -> u64 {
-        self.status.quota_bytes.min(MAX_QUOTA_BYTES)
-    }
-
-    fn get_slot_count(&self) -> usize {
-        self.status.capacity.slot_count.clamp(1, MAX_SLOT_COUNT).into()
-    }
-
-    fn count_free_slots(&self) -> usize {
-        self.get_slot_count()
-            .saturating_sub(self.orders.iter().filter(|order| !order.is_written).count())
-    }
-
-    fn find_order(&self, serial: PackSerial) -> Option<&Order> {
-        self.orders.iter().find(|order| order.pack.serial == serial)
-    }
-
-    fn get_cache_source(&self) -> Option<Source> {
-        let is_direct = self.status.connectivity == Connectivity::Direct;
-        (is_direct && self.record.is_counted() && self.reputation.is_clean())
-            .then(|| create_source(&self.record))
-    }
-}
+use super::scope::Scope;
+use crate::config::{RouterConfig, derive_archive_token};
 
 pub(super) struct Gateway {
     archive_token: blake3::Hash,
     /// False if unrelated tabs share addresses, as behind a proxy.
     has_client_addresses: bool,
     tabs: Tabs,
-    /// Tabs with a free slot: the direct ones, then the relay-only ones.
-    pools: [Pool<PeerId>; 2],
-    profile: UplinkProfile,
-    /// Result of the latest scan.
-    load: GatewayLoad,
-    mean_pack_length: u32,
+    destinations: Destinations,
+    reconstructions: Reconstructions,
     /// The tab that carries out each placement.
     placements: FxHashMap<TaskId, PeerId>,
-    relay_order_count: usize,
-    pub(super) reconstructions: Reconstructions,
-    challenges: FxHashMap<RequestId, Challenge>,
-    forwarded_probes: FxHashMap<RequestId, ForwardedProbe>,
-    request_deadlines: DeadlineQueue<RequestId>,
-    measurement_queue: VecDeque<PeerId>,
-    measured_tabs: Vec<PeerId>,
-    archives: FxHashMap<PeerId, Archive>,
+    /// Tabs whose uplink is unknown, in order of registration.
+    unmeasured_tabs: Vec<PeerId>,
 }
 
 impl Gateway {
@@ -131,37 +53,56 @@ impl Gateway {
         Self {
             archive_token: derive_archive_token(&config.cluster_secret).into(),
             has_client_addresses: config.has_address_limits,
-            tabs: FxHashMap::default(),
-            pools: Default::default(),
-            profile: UplinkProfile::default(),
-            load: GatewayLoad::default(),
-            mean_pack_length: 0,
-            placements: FxHashMap::default(),
-            relay_order_count: 0,
+            tabs: Tabs::default(),
+            destinations: Destinations::default(),
             reconstructions: Reconstructions::default(),
-            challenges: FxHashMap::default(),
-            forwarded_probes: FxHashMap::default(),
-            request_deadlines: DeadlineQueue::default(),
-            measurement_queue: VecDeque::new(),
-            measured_tabs: Vec::new(),
-            archives: FxHashMap::default(),
+            placements: FxHashMap::default(),
+            unmeasured_tabs: Vec::new(),
         }
     }
 
-    pub(super) fn get_tab_count(&self) -> u64 {
-        self.tabs.len() as u64
+    pub(super) fn get_tabs(&self) -> &Tabs {
+        &self.tabs
     }
 
     pub(super) fn get_order_count(&self) -> u64 {
         self.placements.len() as u64
     }
 
-    pub(super) fn list_cache_tabs(&self) -> impl Iterator<Item = Source> + '_ {
-        self.tabs.values().filter_map(LocalTab::get_cache_source)
+    /// Returns the tabs that can move to their standby without interrupting any work.
+    pub(super) fn list_idle_tabs(&self) -> impl Iterator<Item = (ConnectionId, PeerAddress)> {
+        let tabs = self.tabs.values();
+        tabs.filter(|tab| tab.is_movable() && !self.reconstructions.is_helper(tab.session.peer))
+            .map(|tab| (tab.session.connection, tab.record.address))
     }
 
-    pub(super) fn get_cache_tab(&self, peer: PeerId) -> Option<Source> {
-        self.tabs.get(&peer)?.get_cache_source()
+    pub(super) fn compute_load(&self, scope: &Scope) -> GatewayLoad {
+        let load = self.destinations.get_load(&self.tabs);
+        if scope.network.is_draining() || scope.network.is_overloaded(scope.now) {
+            return load;
+        }
+        GatewayLoad {
+            credit: self.destinations.compute_credit(scope, &self.tabs),
+            decoder_count: self.reconstructions.count_free_helpers(scope, self.tabs.len()) as u32,
+            ..load
+        }
+    }
+
+    /// Applies `change` to the tab `peer`, if it is registered, and updates its record and the indexes.
+    pub(super) fn update_tab(
+        &mut self,
+        scope: &mut Scope,
+        peer: PeerId,
+        change: impl FnOnce(&mut LocalTab, &mut Scope),
+    ) {
+        let Some(tab) = self.tabs.get_mut(&peer) else { return };
+        change(tab, scope);
+        tab.publish_record(scope);
+        self.destinations.index_tab(tab);
+        for task in tab.orders.take_finished_tasks() {
+            self.placements.remove(&task);
+            self.destinations.finish_task(task);
+        }
     }
 
     pub(super) fn handle_message(
@@ -171,142 +112,241 @@ impl Gateway {
         peer: PeerId,
         message: TabMessage,
     ) {
-        if let TabMessage::Register(registration) = message {
-            return self.register_tab(scope, connection, peer, *registration);
-        }
-        let Some(tab) = self.tabs.get_mut(&peer).filter(|tab| tab.connection == connection) else {
-            return;
-        };
         match message {
+            TabMessage::Register(registration) => {
+                self.register_tab(scope, connection, peer, *registration);
+            }
+            _ if !self.is_registered(connection, peer) => {}
             TabMessage::Unregister => self.remove_tab(scope, connection, peer, true),
-            TabMessage::ArchiveInventory { serials, manifests, is_last } => {
-                self.add_archive_inventory(scope, peer, serials, manifests, is_last);
-            }
-            TabMessage::Status(status) => tab.status = status,
-            TabMessage::Stored { serial, capacity } => {
-                tab.status.capacity = capacity;
-                self.handle_stored(scope, peer, serial);
-            }
-            TabMessage::CopyFailed { serial, reason, capacity } => {
-                tab.status.capacity = capacity;
-                self.handle_copy_failure(scope, peer, serial, reason);
-            }
-            TabMessage::Dropped { serial, capacity } => {
-                tab.status.capacity = capacity;
-                self.withdraw_new_replica(peer, serial);
-                self.remove_holding(scope, peer, serial);
-            }
-            TabMessage::CopyProgress { serial, byte_count } => {
-                self.record_progress(scope, peer, serial, byte_count);
-            }
             TabMessage::Decoding { request, status } => {
-                self.reconstructions.record_status(scope.now, peer, request, status)
+                self.reconstructions.record_status(scope.now, peer, request, status);
             }
-            TabMessage::Unreadable { serial, error } => {
-                let reason = match error {
-                    ReadError::Unavailable => Exclusion::Unavailable,
-                    ReadError::Corrupt => Exclusion::Corrupt,
-                };
-                self.exclude_replica(scope, peer, serial, reason);
-            }
-            TabMessage::Available { serial } => self.restore_replica(scope, peer, serial),
-            TabMessage::UplinkEstimated { kbit_s } => self.set_uplink(scope, peer, kbit_s),
-            TabMessage::Padding(bytes) => self.handle_padding(scope, peer, bytes.len()),
-            TabMessage::Receipt { request, receipt } => {
-                self.handle_receipt(scope, peer, request, receipt)
-            }
-            TabMessage::DeletionNonce { request, nonce } => {
-                self.handle_deletion_nonce(scope, peer, request, nonce)
-            }
-            TabMessage::ManifestStored { root, is_ok } => {
-                self.handle_manifest_stored(peer, root, is_ok)
-            }
-            TabMessage::Register(_) | TabMessage::Report { .. } => {}
+            _ => self.update_tab(scope, peer, |tab, scope| tab.handle_message(scope, message)),
         }
-        self.refresh_tab(scope, peer);
+    }
+
+    pub(super) fn handle_request(
+        &mut self,
+        scope: &mut Scope,
+        from: RouterId,
+        request: GatewayRequest,
+    ) {
+        match request {
+            GatewayRequest::Place(placement, destination) => {
+                self.place_replica(scope, from, placement, destination);
+            }
+            GatewayRequest::CancelPlacement { task, request } => {
+                let Some(&peer) = self.placements.get(&task) else { return };
+                self.update_tab(scope, peer, |tab, scope| {
+                    tab.orders.cancel_order(scope, task.serial, (from, request));
+                });
+            }
+            GatewayRequest::Reconstruct { serial, allows_sharing } => {
+                self.reconstructions.start_stripe(scope, &self.tabs, serial, allows_sharing);
+            }
+            GatewayRequest::DiscardParts { serial } => {
+                self.reconstructions.discard_parts(scope, serial)
+            }
+            GatewayRequest::StaleRegistration { tab, counter } => {
+                let Some(tab) = self.tabs.get(&tab) else { return };
+                scope.send_to_tab(tab.session, GatewayMessage::StaleRegistration { counter });
+            }
+            GatewayRequest::Audit { tab, serial } => {
+                self.update_tab(scope, tab, |tab, scope| tab.auditor.handle_report(scope, serial));
+            }
+            GatewayRequest::GetEvidence { request, tab, pack, kind } => {
+                match self.tabs.get_mut(&tab) {
+                    Some(tab) => tab.request_evidence(scope, (from, request), pack, kind),
+                    None => send_evidence(scope, (from, request), Evidence::Failed),
+                }
+            }
+            GatewayRequest::Delete { tab, serial, nonce, is_reserved } => {
+                let Some(tab) = self.tabs.get(&tab) else { return };
+                scope.send_to_tab(tab.session, GatewayMessage::Delete { serial, nonce });
+                if is_reserved {
+                    self.destinations.reserve_space(scope, tab.session.peer);
+                }
+            }
+        }
     }
 
     pub(super) fn handle_catalog_change(&mut self, scope: &mut Scope, change: &Change) {
         match *change {
             Change::PackRemoved(serial) => self.collect_replicas(scope, serial),
-            Change::Reset | Change::ArchivesChanged => self.recheck_inventories(scope),
+            Change::Reset | Change::ArchivesChanged => {
+                for tab in self.tabs.values() {
+                    tab.inventory.collect_all_replicas(scope);
+                    if tab.record.is_archive {
+                        refuse_retired_archive(scope, tab.session.connection, tab.session.peer);
+                    }
+                }
+            }
             _ => {}
         }
-        self.update_archives(scope, change);
     }
 
     /// Discards this gateway's replicas of a removed or retained pack, where that is permitted.
-    pub(super) fn collect_replicas(&mut self, scope: &mut Scope, serial: PackSerial) {
+    pub(super) fn collect_replicas(&self, scope: &mut Scope, serial: PackSerial) {
         let excluded = scope.directory.list_excluded(serial).map(|(holder, _)| holder);
-        let holders = scope.directory.list_holders(serial).chain(excluded).filter(|holder| {
-            self.tabs.contains_key(&holder.address.id)
-                && scope.permits_deletion(serial, holder.is_archive)
-        });
-        for peer in holders.map(|holder| holder.address.id).collect::<Vec<_>>() {
-            scope.statistics.collected_replica_count += 1;
-            self.discard_replica(scope, peer, serial);
+        let holders = scope.directory.list_holders(serial).chain(excluded);
+        for tab in Vec::from_iter(holders.filter_map(|holder| self.tabs.get(&holder.address.id))) {
+            tab.inventory.collect_replica(scope, serial);
         }
     }
 
-    pub(super) fn start_reconstruction(
+    pub(super) fn handle_tick(&mut self, scope: &mut Scope) {
+        self.reconstructions.handle_tick(scope, &self.tabs);
+        let (config, mut active_count, mut total_kbit_s) = (&scope.config.measurement, 0, 0);
+        self.unmeasured_tabs.retain(|peer| {
+            let Some(tab) = self.tabs.get_mut(peer) else { return false };
+            let allows_start = tab.record.is_responsive
+                && active_count < config.max_concurrent_count
+                && total_kbit_s < config.max_total_kbit_s;
+            if let Some(kbit_s) = tab.measurement.supervise_burst(scope, allows_start, &tab.status)
+            {
+                (active_count, total_kbit_s) = (active_count + 1, total_kbit_s + kbit_s);
+            }
+            tab.measurement.get_uplink_kbit_s().is_none()
+        });
+    }
+
+    pub(super) fn scan_tabs(&mut self, scope: &mut Scope, mean_pack_length: u32) {
+        self.destinations.scan_tabs(scope, &self.tabs, mean_pack_length);
+        let due_tabs = self.tabs.values().filter(|tab| tab.is_due(scope.now));
+        for peer in Vec::from_iter(due_tabs.map(|tab| tab.session.peer)) {
+            self.update_tab(scope, peer, LocalTab::handle_timeouts);
+        }
+    }
+
+    pub(super) fn set_silent(
         &mut self,
         scope: &mut Scope,
-        serial: PackSerial,
-        allows_sharing: bool,
+        connection: ConnectionId,
+        is_silent: bool,
     ) {
-        self.reconstructions.start_stripe(scope, &self.tabs, serial, allows_sharing);
-    }
-
-    pub(super) fn handle_tick(&mut self, scope: &mut Scope, partitions: &Partitions) {
-        while !scope.network.is_overloaded(scope.now)
-            && let Some(request) = self.request_deadlines.pop_expired(scope.now)
-        {
-            self.expire_challenge(scope, request);
-            self.forwarded_probes.remove(&request);
+        let peer = scope.network.get_session(connection).map(|session| session.peer);
+        if let Some(peer) = peer.filter(|peer| self.is_registered(connection, *peer)) {
+            self.update_tab(scope, peer, |tab, scope| tab.set_silent(scope, is_silent));
         }
-        self.reconstructions.handle_tick(scope, &self.tabs, partitions);
-        self.start_measurements(scope);
-        self.send_manifests(scope);
     }
 
-    /// Publishes the tab's record if it changed, and updates its entry in the pools.
-    fn refresh_tab(&mut self, scope: &mut Scope, peer: PeerId) {
-        let Some(tab) = self.tabs.get_mut(&peer) else { return };
-        let archive = self.archives.get(&peer);
-        let record =
-            tab.derive_record(archive.is_some_and(|archive| archive.is_inventory_complete));
-        let record = TabRecord { nat: scope.network.get_nat(tab.connection), ..record };
-        if record != tab.record {
-            if record.is_direct != tab.record.is_direct {
-                self.pools[usize::from(!tab.record.is_direct)].set(peer, 0);
+    /// Handles the end of a tab's registration on `connection`.
+    pub(super) fn remove_tab(
+        &mut self,
+        scope: &mut Scope,
+        connection: ConnectionId,
+        peer: PeerId,
+        is_moving: bool,
+    ) {
+        if !self.is_registered(connection, peer) {
+            return;
+        }
+        let is_moving = is_moving || self.tabs[&peer].is_moving(scope.now);
+        self.release_tab(scope, peer);
+        scope.statistics.departure_count += u64::from(!is_moving);
+        scope.publish_update(match is_moving {
+            true => DirectoryUpdate::Detach { tab: peer },
+            false => DirectoryUpdate::Depart { tab: peer },
+        });
+    }
+
+    /// Forgets a tab that registered with another gateway after it did with this one.
+    pub(super) fn release_superseded_tab(&mut self, scope: &mut Scope, record: &TabRecord) {
+        if let Some(tab) = self.tabs.get(&record.address.id)
+            && tab.record.get_version() < record.get_version()
+        {
+            // The other registration may be that of a process on a copy of the store.
+            let (session, counter) = (tab.session, record.counter);
+            scope.send_to_tab(session, GatewayMessage::StaleRegistration { counter });
+            // A router that lacks the other gateway's stream must not count the tab forever.
+            self.remove_tab(scope, session.connection, session.peer, true);
+        }
+    }
+
+    fn is_registered(&self, connection: ConnectionId, peer: PeerId) -> bool {
+        self.tabs.get(&peer).is_some_and(|tab| tab.session.connection == connection)
+    }
+
+    fn register_tab(
+        &mut self,
+        scope: &mut Scope,
+        connection: ConnectionId,
+        peer: PeerId,
+        registration: Registration,
+    ) {
+        let Some(session) = scope.network.get_session(connection) else { return };
+        let address = Some(session.remote_ip).filter(|_| self.has_client_addresses);
+        if session.role != Role::Tab || registration.inventory.len() > MAX_INVENTORY_LENGTH {
+            let reason = format!(
+                "a registration needs a tab session and at most {MAX_INVENTORY_LENGTH} packs"
+            );
+            return scope.network.refuse_connection(connection, &reason);
+        }
+        if registration.archive_token.is_some_and(|token| self.archive_token != token) {
+            let reason = "the archive token does not belong to this cluster";
+            return scope.network.refuse_connection(connection, reason);
+        }
+        if registration.archive_token.is_some() && refuse_retired_archive(scope, connection, peer) {
+            return;
+        }
+        let counter = scope.directory.get_tab(peer).map(|tab| tab.record.counter);
+        if let Some(counter) = counter.filter(|counter| *counter >= registration.counter) {
+            let reply = GatewayMessage::StaleRegistration { counter };
+            return scope.network.send_control(connection, reply);
+        }
+        self.release_tab(scope, peer);
+        if registration.uplink_kbit_s.is_none() && !self.unmeasured_tabs.contains(&peer) {
+            self.unmeasured_tabs.push(peer);
+        }
+        let tab = LocalTab::register(scope, connection, peer, address, registration);
+        self.destinations.index_tab(&tab);
+        self.tabs.insert(peer, tab);
+        scope.network.set_monitored(scope.now, connection, true);
+    }
+
+    fn release_tab(&mut self, scope: &mut Scope, peer: PeerId) {
+        let Some(mut tab) = self.tabs.remove(&peer) else { return };
+        tab.orders.release_orders(scope);
+        for task in tab.orders.take_finished_tasks() {
+            self.placements.remove(&task);
+            self.destinations.finish_task(task);
+        }
+        self.destinations.remove_tab(peer);
+        scope.network.set_monitored(scope.now, tab.session.connection, false);
+    }
+
+    fn place_replica(
+        &mut self,
+        scope: &mut Scope,
+        coordinator: RouterId,
+        placement: Placement,
+        destination: Option<Destination>,
+    ) {
+        let choice = match (self.placements.get(&placement.task), destination) {
+            (Some(peer), _) => Ok(*peer),
+            (None, Some(destination)) => {
+                self.destinations.choose_destination(scope, &self.tabs, &placement, destination)
             }
-            tab.record = record;
-            scope.publish_update(DirectoryUpdate::SetRecord(Box::new(record)));
-        }
-        let is_open = tab.accepts_orders() && tab.count_free_slots() > 0;
-        self.pools[usize::from(!record.is_direct)]
-            .set(peer, if is_open { tab.get_free_bytes() } else { 0 });
-    }
-
-    fn send_to_tab(&self, scope: &mut Scope, peer: PeerId, message: GatewayMessage) {
-        if let Some(tab) = self.tabs.get(&peer) {
-            scope.network.send_control(tab.connection, message);
-        }
-    }
-
-    /// Has a tab of this gateway delete a pack whose deletion the catalog has logged.
-    fn discard_replica(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
-        self.send_to_tab(scope, peer, GatewayMessage::Discard { serial });
-        self.remove_holding(scope, peer, serial);
-    }
-
-    fn remove_holding(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
-        let directory = &scope.directory;
-        if self.tabs.contains_key(&peer)
-            && (directory.is_holder(peer, serial)
-                || directory.get_exclusion(peer, serial).is_some())
-        {
-            scope.publish_update(DirectoryUpdate::Remove { tab: peer, serial });
+            (None, None) => Err(PlacementOutcome::Busy),
+        };
+        match choice {
+            Ok(peer) => {
+                self.placements.insert(placement.task, peer);
+                self.update_tab(scope, peer, |tab, scope| {
+                    tab.orders.set_order(scope, coordinator, placement);
+                });
+            }
+            Err(outcome) => send_outcome(scope, coordinator, &placement, outcome),
         }
     }
+}
+
+/// Ends the session on `connection`, and returns true, if the operator has retired the archive `peer`.
+fn refuse_retired_archive(scope: &mut Scope, connection: ConnectionId, peer: PeerId) -> bool {
+    let mut archives = scope.catalog.list_archives().into_iter();
+    let is_retired = archives.any(|(key, archive)| archive.is_retired && key.to_peer_id() == peer);
+    if is_retired {
+        scope.network.refuse_connection(connection, "the operator has retired this archive");
+    }
+    is_retired
 }

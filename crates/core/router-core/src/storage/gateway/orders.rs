@@ -1,322 +1,280 @@
-//! Copy orders, from their start to the new replica's entry in the directory.
+//! The copy orders of one tab, from their start to the outcome that their coordinators receive.
 
-use std::time::Duration;
-
-use blindcast_format::{PackRef, PackSerial, PeerId};
+use blindcast_format::{PackRef, PackSerial};
 use blindcast_protocol::{
-    ConnectionId, Priority, RequestId, RouterId, Timestamp,
+    Priority, RequestId, RouterId, Timestamp,
     capability::RENEWAL_INTERVAL,
-    mesh::{Destination, DirectoryUpdate, Placement, PlacementOutcome, RouterRequest, TaskId},
-    storage::{CopyFailure, CopyOrder, CopySources, GatewayMessage},
+    mesh::{Placement, PlacementOutcome, RouterRequest, TaskId},
+    signal::Source,
+    storage::{CopyFailure, CopyOrder, CopySources, GatewayMessage, MAX_SLOT_COUNT},
 };
 
-use super::{Gateway, audit::Purpose, lease::Lease};
-use crate::storage::{Scope, pack_table::PackState};
+use super::lease::Lease;
+use crate::storage::{
+    pack_table::PackState,
+    scope::{Scope, TabSession},
+};
 
-/// Steps of the lease of a first attempt.
-const LEASE_STEP_COUNT: u64 = 8;
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Copying,
+    /// The tab has reported the pack as stored, and a challenge is pending.
+    Written,
+    /// The tab has since reported the new replica as unreadable or dropped.
+    Withdrawn,
+}
 
-/// Time for which a tab gets no order after it fails one.
-const MIN_COOLDOWN: Duration = Duration::from_millis(500);
-
-/// Consecutive failures that each double a tab's cooldown, or the steps of a pack's lease.
-const MAX_BACKOFF_EXPONENT: u8 = 6;
-
-/// Consecutive failures of a tab's sources after which the tab is the likelier cause.
-const MAX_SOURCE_FAILURE_COUNT: u8 = 3;
-
-pub(super) struct Order {
-    pub(super) pack: PackRef,
+struct Order {
+    pack: PackRef,
     /// With its coordinator. `None` for a copy that another gateway ordered.
     placement: Option<(RouterId, Placement)>,
     started: Timestamp,
-    pub(super) lease: Lease,
-    is_relayed: bool,
-    /// The tab has reported the pack as stored, and a challenge is pending.
-    pub(super) is_written: bool,
-    /// The tab has since reported the new replica as unreadable or dropped.
-    is_withdrawn: bool,
+    lease: Lease,
+    stage: Stage,
 }
 
 impl Order {
-    fn new(now: Timestamp, pack: PackRef, failure_count: u8) -> Self {
-        let lease = Lease::new(
-            now,
-            pack.length.into(),
-            LEASE_STEP_COUNT << failure_count.min(MAX_BACKOFF_EXPONENT),
-        );
-        Self {
-            pack,
-            placement: None,
-            started: now,
-            lease,
-            is_relayed: false,
-            is_written: false,
-            is_withdrawn: false,
-        }
+    fn new(scope: &Scope, pack: PackRef, placement: Option<(RouterId, Placement)>) -> Self {
+        let config = &scope.config.copy;
+        let failure_count = placement.as_ref().map_or(0, |(_, placement)| placement.failure_count);
+        let step_count = config.lease_step_count << failure_count.min(config.max_backoff_exponent);
+        let lease =
+            Lease::new(scope.now, config.lease_step_timeout, pack.length.into(), step_count);
+        Self { pack, placement, started: scope.now, lease, stage: Stage::Copying }
+    }
+
+    /// Returns the placement if all of its sources are holders that `is_selected` accepts.
+    fn match_holders(&self, is_selected: impl Fn(&Source) -> bool) -> Option<&Placement> {
+        let (_, placement) = self.placement.as_ref()?;
+        matches!(&placement.sources, CopySources::Holders(holders) if holders.iter().all(is_selected))
+            .then_some(placement)
     }
 
     /// Returns whether every source is sending copies that may take all of its uplink. An upload is
     /// itself expedited, so it would excuse its own delay.
     fn is_preempted(&self, scope: &Scope) -> bool {
-        let Some((_, Placement { sources: CopySources::Holders(holders), is_urgent: false, .. })) =
-            &self.placement
-        else {
-            return false;
-        };
+        let is_busy =
+            |holder: &Source| scope.directory.transfers.is_sending_expedited(holder.get_id());
         scope.directory.get_pack(self.pack.serial).state == PackState::Saved
-            && holders
-                .iter()
-                .all(|holder| scope.directory.transfers.is_sending_expedited(holder.get_id()))
+            && self.match_holders(is_busy).is_some_and(|placement| !placement.is_urgent)
     }
 
-    fn send_to_tab(&self, scope: &mut Scope, connection: ConnectionId, peer: PeerId) {
-        let Some((_, placement)) = self.placement.as_ref().filter(|_| !self.is_written) else {
-            return;
-        };
+    fn send_to_tab(&self, scope: &mut Scope, session: TabSession) {
+        let (Some((_, placement)), Stage::Copying) = (&self.placement, self.stage) else { return };
         let priority = if placement.is_urgent { Priority::UrgentRepair } else { Priority::Bulk };
+        let (pack, sources) = (self.pack, placement.sources.clone());
         let capability =
-            scope.network.issue_copy_capability(scope.now, peer, priority, [self.pack.serial]);
-        let order =
-            CopyOrder { pack: self.pack, sources: placement.sources.clone(), priority, capability };
-        scope.network.send_control(connection, GatewayMessage::Copy(Box::new(order)));
+            scope.network.issue_copy_capability(scope.now, session.peer, priority, [pack.serial]);
+        let order = CopyOrder { pack, sources, priority, capability };
+        scope.send_to_tab(session, GatewayMessage::Copy(Box::new(order)));
     }
 }
 
-fn send_outcome(
-    scope: &mut Scope,
-    coordinator: RouterId,
-    placement: &Placement,
-    outcome: PlacementOutcome,
-) {
-    let Placement { task, request, .. } = *placement;
-    scope.send_request(coordinator, RouterRequest::Placed { task, request, outcome });
+pub(super) struct Orders {
+    session: TabSession,
+    orders: Vec<Order>,
+    /// The tasks of the orders that ended since `take_finished_tasks`.
+    finished_tasks: Vec<TaskId>,
+    /// The tab gets no order before this time.
+    suspension_end: Option<Timestamp>,
+    consecutive_failure_count: u8,
 }
 
-impl Gateway {
-    pub(in crate::storage) fn start_order(
+impl Orders {
+    pub(super) fn new(session: TabSession) -> Self {
+        let (orders, finished_tasks) = Default::default();
+        Self { session, orders, finished_tasks, suspension_end: None, consecutive_failure_count: 0 }
+    }
+
+    pub(super) fn get_count(&self) -> usize {
+        self.orders.len()
+    }
+
+    pub(super) fn find_pack(&self, serial: PackSerial) -> Option<PackRef> {
+        Some(self.orders[self.find_index(serial)?].pack)
+    }
+
+    pub(super) fn list_unwritten(&self) -> impl Iterator<Item = PackRef> {
+        self.orders.iter().filter(|order| order.stage == Stage::Copying).map(|order| order.pack)
+    }
+
+    pub(super) fn is_withdrawn(&self, serial: PackSerial) -> bool {
+        self.find_index(serial).is_some_and(|index| self.orders[index].stage == Stage::Withdrawn)
+    }
+
+    pub(super) fn is_suspended(&self) -> bool {
+        self.suspension_end.is_some()
+    }
+
+    pub(super) fn is_due(&self, now: Timestamp) -> bool {
+        self.is_suspended() || self.orders.iter().any(|order| order.lease.is_due(now))
+    }
+
+    pub(super) fn suspend_until(&mut self, time: Timestamp) {
+        self.suspension_end = Some(time);
+    }
+
+    pub(super) fn take_finished_tasks(&mut self) -> Vec<TaskId> {
+        std::mem::take(&mut self.finished_tasks)
+    }
+
+    /// Starts the order of `placement`, or replaces the sources and urgency of the one in progress.
+    pub(super) fn set_order(
         &mut self,
         scope: &mut Scope,
         coordinator: RouterId,
         placement: Placement,
-        destination: Destination,
     ) {
-        if self.placements.contains_key(&placement.task) {
-            return self.update_order(scope, coordinator, placement);
-        }
-        let peer = match self.choose_destination(scope, &placement, destination) {
-            Ok(peer) => peer,
-            Err(outcome) => return send_outcome(scope, coordinator, &placement, outcome),
+        let Some(index) = self.find_index(placement.pack.serial) else {
+            let order = Order::new(scope, placement.pack, Some((coordinator, placement)));
+            order.send_to_tab(scope, self.session);
+            return self.orders.push(order);
         };
-        let Some(tab) = self.tabs.get_mut(&peer) else { return };
-        self.placements.insert(placement.task, peer);
-        self.relay_order_count += usize::from(!tab.record.is_direct);
-        let order = Order::new(scope.now, placement.pack, placement.failure_count);
-        let order = Order {
-            placement: Some((coordinator, placement)),
-            is_relayed: !tab.record.is_direct,
-            ..order
-        };
-        order.send_to_tab(scope, tab.connection, peer);
-        tab.orders.push(order);
-        self.refresh_tab(scope, peer);
-    }
-
-    pub(in crate::storage) fn update_order(
-        &mut self,
-        scope: &mut Scope,
-        coordinator: RouterId,
-        placement: Placement,
-    ) {
-        let tab = self.placements.get(&placement.task).and_then(|peer| self.tabs.get_mut(peer));
-        let Some(tab) = tab else {
-            return send_outcome(scope, coordinator, &placement, PlacementOutcome::Busy);
-        };
-        let Some(order) = tab.orders.iter_mut().find(|order| order.pack == placement.pack) else {
-            return;
-        };
-        let Some((previous_coordinator, previous)) =
-            order.placement.replace((coordinator, placement.clone()))
-        else {
-            return;
-        };
+        let order = &mut self.orders[index];
+        let replaced = order.placement.replace((coordinator, placement.clone()));
+        let Some((previous_coordinator, previous)) = replaced else { return };
         // Two routers may coordinate a pack while their views differ. Each needs an outcome.
         if (previous_coordinator, previous.request) != (coordinator, placement.request) {
             send_outcome(scope, previous_coordinator, &previous, PlacementOutcome::Busy);
         }
         if (previous.sources, previous.is_urgent) != (placement.sources, placement.is_urgent) {
-            order.send_to_tab(scope, tab.connection, tab.record.address.id);
+            order.send_to_tab(scope, self.session);
         }
     }
 
-    pub(in crate::storage) fn cancel_order(
+    /// Ends the order for `serial` if it still belongs to `attempt`: a coordinator and its request.
+    pub(super) fn cancel_order(
         &mut self,
         scope: &mut Scope,
+        serial: PackSerial,
         attempt: (RouterId, RequestId),
-        task: TaskId,
     ) {
-        if let Some(&peer) = self.placements.get(&task)
-            && let Some(Order {
-                placement: Some((coordinator, placement)), is_written: false, ..
-            }) = self.find_order(peer, task.serial)
+        if let Some(order) = self.find_index(serial).map(|index| &self.orders[index])
+            && let (Some((coordinator, placement)), Stage::Copying) =
+                (&order.placement, order.stage)
             && (*coordinator, placement.request) == attempt
         {
             scope.statistics.canceled_copy_count += 1;
-            self.abort_order(scope, peer, task.serial);
+            self.abort_order(scope, serial);
         }
     }
 
-    pub(super) fn abort_orders(&mut self, scope: &mut Scope, peer: PeerId) {
-        for serial in self.list_orders(peer, |order| !order.is_written) {
-            self.abort_order(scope, peer, serial);
+    pub(super) fn abort_orders(&mut self, scope: &mut Scope) {
+        for pack in Vec::from_iter(self.list_unwritten()) {
+            self.abort_order(scope, pack.serial);
+        }
+    }
+
+    /// Ends all orders without telling the tab, which may finish them for its next gateway.
+    pub(super) fn release_orders(&mut self, scope: &mut Scope) {
+        while let Some(order) = self.orders.first() {
+            self.finish_order(scope, order.pack.serial, PlacementOutcome::Busy);
         }
     }
 
     pub(super) fn record_progress(
         &mut self,
         scope: &mut Scope,
-        peer: PeerId,
         serial: PackSerial,
         byte_count: u64,
     ) {
-        let mut orders = self.tabs.get_mut(&peer).into_iter().flat_map(|tab| &mut tab.orders);
-        let Some(order) = orders.find(|order| order.pack.serial == serial) else { return };
+        let Some(order) = self.find_index(serial).map(|index| &mut self.orders[index]) else {
+            return;
+        };
         order.lease.record_progress(scope.now, byte_count);
         // Holders that do not count may never answer, and parity waits for the first attempt to fail.
-        if let Some((_, Placement { sources: CopySources::Holders(holders), failure_count: 0, .. })) =
-            &order.placement
-            && holders.iter().all(|holder| holder.is_fallback)
+        let placement = order.match_holders(|holder| holder.is_fallback);
+        if placement.is_some_and(|placement| placement.failure_count == 0)
             && byte_count == 0
             && scope.now - order.started >= RENEWAL_INTERVAL
         {
-            self.send_to_tab(scope, peer, GatewayMessage::CancelCopy { serial });
-            self.handle_copy_failure(scope, peer, serial, CopyFailure::Sources);
+            self.expire_order(scope, serial);
         }
     }
 
     /// Repeats the orders that are due, or ends them if they have not advanced.
-    pub(super) fn renew_orders(&mut self, scope: &mut Scope, peer: PeerId) {
-        let Some(tab) = self.tabs.get_mut(&peer) else { return };
+    pub(super) fn renew_orders(&mut self, scope: &mut Scope) {
         let (now, mut expired) = (scope.now, Vec::new());
-        for order in tab.orders.iter_mut().filter(|order| order.lease.is_due(now)) {
+        self.suspension_end.take_if(|end| *end <= now);
+        for order in self.orders.iter_mut().filter(|order| order.lease.is_due(now)) {
             if order.is_preempted(scope) {
                 order.lease.extend_step(now);
             }
             if order.lease.try_renew(now) {
-                order.send_to_tab(scope, tab.connection, peer);
+                order.send_to_tab(scope, self.session);
             } else {
                 expired.push(order.pack.serial);
             }
         }
-        for serial in expired {
-            self.send_to_tab(scope, peer, GatewayMessage::CancelCopy { serial });
-            self.handle_copy_failure(scope, peer, serial, CopyFailure::Sources);
-        }
+        expired.into_iter().for_each(|serial| self.expire_order(scope, serial));
     }
 
-    pub(super) fn handle_stored(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
-        let is_ordered = self.find_order(peer, serial).is_some();
-        if scope.directory.get_pack(serial).state == PackState::Absent || !is_ordered {
-            let Some(pack) = scope.catalog.get_pack(serial).to_pack_ref() else {
-                self.finish_order(scope, peer, serial, PlacementOutcome::Failed);
-                return self.add_claims(scope, peer, vec![serial]);
-            };
-            if let Some(tab) = self.tabs.get_mut(&peer).filter(|_| !is_ordered) {
-                // A tab finishes its copies after a failover or a late cancellation.
-                if tab.orders.len() > 2 * usize::from(super::MAX_SLOT_COUNT) {
-                    return scope
-                        .network
-                        .refuse_connection(tab.connection, "too many packs that were not ordered");
-                }
-                tab.orders.push(Order::new(scope.now, pack, 0));
+    /// Records that the tab stored `pack`. Returns false if the report is to be ignored.
+    pub(super) fn record_write(&mut self, scope: &mut Scope, pack: PackRef) -> bool {
+        let index = self.find_index(pack.serial).unwrap_or(self.orders.len());
+        // A tab finishes its copies after a failover or a late cancellation.
+        if index == self.orders.len() {
+            if index > 2 * usize::from(MAX_SLOT_COUNT) {
+                let reason = "too many packs that were not ordered";
+                scope.network.refuse_connection(self.session.connection, reason);
+                return false;
             }
+            self.orders.push(Order::new(scope, pack, None));
         }
-        let Some(tab) = self.tabs.get_mut(&peer) else { return };
-        let Some(order) =
-            tab.orders.iter_mut().find(|order| order.pack.serial == serial && !order.is_written)
-        else {
-            return;
-        };
-        (order.is_written, order.lease) = (true, Lease::new(scope.now, 0, 1));
-        tab.failed_order_count = 0;
-        if !is_ordered || tab.reputation.requires_challenge(scope.random) {
-            let pack = order.pack;
-            self.send_challenge(scope, peer, pack, Purpose::NewReplica);
-        } else {
-            self.accept_replica(scope, peer, serial, PlacementOutcome::Stored);
+        let order = &mut self.orders[index];
+        let is_new = order.stage == Stage::Copying;
+        if is_new {
+            (order.stage, self.consecutive_failure_count) = (Stage::Written, 0);
+            order.lease = Lease::new(scope.now, scope.config.copy.lease_step_timeout, 0, 1);
         }
+        is_new
     }
 
     /// Keeps a replica out of the directory even if its pending challenge passes.
-    pub(super) fn withdraw_new_replica(&mut self, peer: PeerId, serial: PackSerial) {
-        let orders = self.tabs.get_mut(&peer).into_iter().flat_map(|tab| &mut tab.orders);
-        for order in orders.filter(|order| order.pack.serial == serial) {
-            order.is_withdrawn = order.is_written;
+    pub(super) fn withdraw_replica(&mut self, serial: PackSerial) {
+        if let Some(index) = self.find_index(serial)
+            && self.orders[index].stage == Stage::Written
+        {
+            self.orders[index].stage = Stage::Withdrawn;
         }
     }
 
-    /// Enters a new replica into the directory, unless it was withdrawn or its pack was removed.
-    pub(super) fn accept_replica(
+    pub(super) fn fail_order(
         &mut self,
         scope: &mut Scope,
-        peer: PeerId,
-        serial: PackSerial,
-        outcome: PlacementOutcome,
-    ) {
-        if self.find_order(peer, serial).is_some_and(|order| order.is_withdrawn) {
-            return self.finish_order(scope, peer, serial, PlacementOutcome::Failed);
-        }
-        if scope.permits_deletion(serial, self.archives.contains_key(&peer)) {
-            self.discard_replica(scope, peer, serial);
-        } else {
-            scope.publish_update(DirectoryUpdate::Add { tab: peer, serial });
-        }
-        self.finish_order(scope, peer, serial, outcome);
-    }
-
-    pub(super) fn handle_copy_failure(
-        &mut self,
-        scope: &mut Scope,
-        peer: PeerId,
         serial: PackSerial,
         reason: CopyFailure,
     ) {
-        let Some(tab) = self.tabs.get_mut(&peer).filter(|tab| tab.find_order(serial).is_some())
-        else {
+        if self.find_index(serial).is_none() {
             return;
-        };
-        tracing::debug!(?peer, serial = serial.0, ?reason, "copy failed");
-        scope.statistics.failed_copy_count += 1;
-        tab.failed_order_count = tab.failed_order_count.saturating_add(1);
-        let tolerated_count =
-            if reason == CopyFailure::Store { 0 } else { MAX_SOURCE_FAILURE_COUNT };
-        if let Some(excess) = tab.failed_order_count.checked_sub(tolerated_count + 1) {
-            tab.cooldown_end =
-                Some(scope.now + MIN_COOLDOWN * (1 << excess.min(MAX_BACKOFF_EXPONENT)));
         }
-        let outcome = if reason == CopyFailure::Refused {
-            PlacementOutcome::Busy
-        } else {
-            PlacementOutcome::Failed
+        tracing::debug!(peer = ?self.session.peer, serial = serial.0, ?reason, "copy failed");
+        scope.statistics.failed_copy_count += 1;
+        self.consecutive_failure_count = self.consecutive_failure_count.saturating_add(1);
+        let config = &scope.config.copy;
+        let tolerated_count =
+            config.max_source_failure_count * u8::from(reason != CopyFailure::Store);
+        if let Some(excess) = self.consecutive_failure_count.checked_sub(tolerated_count + 1) {
+            let factor = 1 << excess.min(config.max_backoff_exponent);
+            self.suspend_until(scope.now + config.min_suspension * factor);
+        }
+        let outcome = match reason {
+            CopyFailure::Refused => PlacementOutcome::Busy,
+            _ => PlacementOutcome::Failed,
         };
-        self.finish_order(scope, peer, serial, outcome);
+        self.finish_order(scope, serial, outcome);
     }
 
     pub(super) fn finish_order(
         &mut self,
         scope: &mut Scope,
-        peer: PeerId,
         serial: PackSerial,
         outcome: PlacementOutcome,
     ) {
-        let Some(tab) = self.tabs.get_mut(&peer) else { return };
-        let Some(index) = tab.orders.iter().position(|order| order.pack.serial == serial) else {
-            return;
-        };
-        let order = tab.orders.swap_remove(index);
-        self.relay_order_count -= usize::from(order.is_relayed);
+        let Some(index) = self.find_index(serial) else { return };
+        let order = self.orders.swap_remove(index);
         if let Some((coordinator, placement)) = &order.placement {
-            self.placements.remove(&placement.task);
+            self.finished_tasks.push(placement.task);
             send_outcome(scope, *coordinator, placement, outcome);
         }
         match order.placement {
@@ -329,24 +287,29 @@ impl Gateway {
                 scope.statistics.copied_bytes += u64::from(order.pack.length);
             }
         }
-        self.refresh_tab(scope, peer);
     }
 
-    fn abort_order(&mut self, scope: &mut Scope, peer: PeerId, serial: PackSerial) {
-        self.send_to_tab(scope, peer, GatewayMessage::CancelCopy { serial });
-        self.finish_order(scope, peer, serial, PlacementOutcome::Busy);
+    fn expire_order(&mut self, scope: &mut Scope, serial: PackSerial) {
+        scope.send_to_tab(self.session, GatewayMessage::CancelCopy { serial });
+        self.fail_order(scope, serial, CopyFailure::Sources);
     }
 
-    fn find_order(&self, peer: PeerId, serial: PackSerial) -> Option<&Order> {
-        self.tabs.get(&peer)?.find_order(serial)
+    fn abort_order(&mut self, scope: &mut Scope, serial: PackSerial) {
+        scope.send_to_tab(self.session, GatewayMessage::CancelCopy { serial });
+        self.finish_order(scope, serial, PlacementOutcome::Busy);
     }
 
-    pub(super) fn list_orders(
-        &self,
-        peer: PeerId,
-        is_selected: impl Fn(&Order) -> bool,
-    ) -> Vec<PackSerial> {
-        let orders = self.tabs.get(&peer).into_iter().flat_map(|tab| &tab.orders);
-        orders.filter(|order| is_selected(order)).map(|order| order.pack.serial).collect()
+    fn find_index(&self, serial: PackSerial) -> Option<usize> {
+        self.orders.iter().position(|order| order.pack.serial == serial)
     }
+}
+
+pub(super) fn send_outcome(
+    scope: &mut Scope,
+    coordinator: RouterId,
+    placement: &Placement,
+    outcome: PlacementOutcome,
+) {
+    let Placement { task, request, .. } = *placement;
+    scope.send_request(coordinator, RouterRequest::Placed { task, request, outcome });
 }

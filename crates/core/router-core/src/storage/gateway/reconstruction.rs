@@ -4,44 +4,28 @@
 //! is read once and a helper needs no space. Ordinary copies then assemble the packs. See
 //! `journal/repair-queue.md`.
 
-use std::time::Duration;
-
 use blindcast_format::{BlockRange, PackRef, PackSerial, PeerId, Stripe};
 use blindcast_protocol::{
-    ConnectionId, Priority, RequestId, Timestamp,
+    Priority, RequestId, Timestamp,
     capability::RENEWAL_INTERVAL,
-    mesh::{Offer, RouterRequest, TabRecord},
+    mesh::{Offer, TabRecord},
     nat::NatBehavior,
     storage::{DecodingOrder, DecodingStatus, GatewayMessage, REPLICA_COUNT},
 };
 use rand::RngExt;
 use rustc_hash::FxHashSet;
 
-use super::{Tabs, lease::Lease};
+use super::{lease::Lease, tab::Tabs};
 use crate::storage::{
-    SCAN_INTERVAL, Scope,
     directory::create_source,
     pack_table::PackState,
-    partitions::Partitions,
+    scope::{SCAN_INTERVAL, Scope, TabSession},
     sources::{is_lost, list_recoverable},
 };
 
-/// Tabs per helper. After a mass closure, more helpers would only starve ordinary repair.
-const TABS_PER_HELPER: usize = 12;
-
-/// Rows of a stripe that justify a further helper, which opens a channel for every row.
-const ROWS_PER_HELPER: usize = 12;
-
-/// Helpers of one stripe. A gateway with few tabs may also have this many.
-const MAX_HELPER_COUNT: usize = 8;
-
-/// Time for which decoded parts wait for a tab with space.
-const PART_LIFETIME: Duration = Duration::from_secs(600);
-
 struct Share {
     blocks: BlockRange,
-    helper: PeerId,
-    connection: ConnectionId,
+    helper: TabSession,
     request: RequestId,
     lease: Lease,
     status: DecodingStatus,
@@ -62,7 +46,7 @@ struct Reconstruction {
 }
 
 #[derive(Default)]
-pub(in crate::storage) struct Reconstructions(Vec<Reconstruction>);
+pub(super) struct Reconstructions(Vec<Reconstruction>);
 
 impl Reconstructions {
     pub(super) fn is_helper(&self, peer: PeerId) -> bool {
@@ -70,8 +54,10 @@ impl Reconstructions {
     }
 
     /// Returns how many further helpers a gateway with `tab_count` tabs may have.
-    pub(super) fn count_free_helpers(&self, tab_count: usize) -> usize {
-        let limit = (tab_count / TABS_PER_HELPER).max(MAX_HELPER_COUNT).min(tab_count);
+    pub(super) fn count_free_helpers(&self, scope: &Scope, tab_count: usize) -> usize {
+        let config = &scope.config.reconstruction;
+        let limit =
+            (tab_count / config.tabs_per_helper).max(config.max_helper_count).min(tab_count);
         limit.saturating_sub(self.list_helpers().count())
     }
 
@@ -82,7 +68,8 @@ impl Reconstructions {
         serial: PackSerial,
         allows_sharing: bool,
     ) {
-        let free_count = self.count_free_helpers(tabs.len());
+        let (config, free_count) =
+            (&scope.config.reconstruction, self.count_free_helpers(scope, tabs.len()));
         if free_count == 0 || self.0.iter().any(|active| active.targets.contains(&serial)) {
             return;
         }
@@ -97,16 +84,20 @@ impl Reconstructions {
         // Holders on probation may never answer, so their rows are read only if the others do not suffice.
         let needs_untrusted_rows = !targets.contains(&serial);
         if needs_untrusted_rows {
+            // Such a decoding may hold its helpers until its lease ends, so it leaves most to others.
+            if self.0.iter().any(|active| active.needs_untrusted_rows) {
+                return;
+            }
             targets =
                 list_recoverable(directory, &stripe, |row| row == serial || is_unreadable(row));
         }
         // While many packs are lost, the helpers are better spent on separate stripes.
-        let lost_count =
-            directory.get_packs().get_totals(PackState::Saved).counts_by_replica_count[0] as usize;
+        let totals = directory.get_packs().get_totals(PackState::Saved);
+        let lost_count = (totals.counts_by_replica_count[0] - totals.archived_counts[0]) as usize;
         let stripe_count =
             lost_count.div_ceil(targets.len().max(1) * scope.list_loads().count().max(1));
-        let max_count = if allows_sharing {
-            stripe.data.len().div_ceil(ROWS_PER_HELPER).clamp(1, MAX_HELPER_COUNT)
+        let max_count = if allows_sharing && !needs_untrusted_rows {
+            stripe.data.len().div_ceil(config.rows_per_helper).clamp(1, config.max_helper_count)
         } else {
             1
         };
@@ -145,7 +136,7 @@ impl Reconstructions {
     ) {
         for Reconstruction { stripe, targets, shares, .. } in &mut self.0 {
             let is_pending = |share: &&mut Share| {
-                (share.helper, share.request) == (peer, request)
+                (share.helper.peer, share.request) == (peer, request)
                     && matches!(share.status, DecodingStatus::Reading { .. })
             };
             let Some(share) = shares.iter_mut().find(is_pending) else { continue };
@@ -166,7 +157,7 @@ impl Reconstructions {
         }
     }
 
-    pub(in crate::storage) fn discard_parts(&mut self, scope: &mut Scope, serial: PackSerial) {
+    pub(super) fn discard_parts(&mut self, scope: &mut Scope, serial: PackSerial) {
         for active in self.0.extract_if(.., |active| {
             active.finished_at.is_some() && active.targets.contains(&serial)
         }) {
@@ -175,13 +166,13 @@ impl Reconstructions {
         }
     }
 
-    pub(super) fn handle_tick(&mut self, scope: &mut Scope, tabs: &Tabs, partitions: &Partitions) {
+    pub(super) fn handle_tick(&mut self, scope: &mut Scope, tabs: &Tabs) {
         for index in (0..self.0.len()).rev() {
             let mut active = self.0.swap_remove(index);
             if active.list_lost_targets(scope).is_empty() {
                 tracing::debug!(targets = ?active.targets, helper_count = active.shares.len(), "reconstruction ended");
             } else if active.supervise_helpers(scope, tabs, self) {
-                active.send_offers(scope, tabs, partitions);
+                active.send_offers(scope, tabs);
                 self.0.push(active);
                 continue;
             } else {
@@ -192,7 +183,7 @@ impl Reconstructions {
     }
 
     fn list_helpers(&self) -> impl Iterator<Item = PeerId> {
-        self.0.iter().flat_map(|active| &active.shares).map(|share| share.helper)
+        self.0.iter().flat_map(|active| &active.shares).map(|share| share.helper.peer)
     }
 }
 
@@ -206,18 +197,18 @@ impl Reconstruction {
         (0..self.targets.len()).filter(|index| is_needed(self.targets[*index])).collect()
     }
 
-    fn start_share(
-        &self,
-        scope: &mut Scope,
-        blocks: BlockRange,
-        (helper, connection): (PeerId, ConnectionId),
-    ) -> Share {
+    fn start_share(&self, scope: &mut Scope, blocks: BlockRange, helper: TabSession) -> Share {
         let row_count = self.stripe.list_packs().count() as u64;
         let row_bytes = blocks.to_byte_range(self.stripe.get_shard_length()).len() as u64;
-        let lease = Lease::new(scope.now, row_count * row_bytes, row_count);
+        let lease = Lease::new(
+            scope.now,
+            scope.config.copy.lease_step_timeout,
+            row_count * row_bytes,
+            row_count,
+        );
         let (request, status) =
             (scope.network.allocate_request(), DecodingStatus::Reading { byte_count: 0 });
-        let share = Share { blocks, helper, connection, request, lease, status };
+        let share = Share { blocks, helper, request, lease, status };
         self.send_order(scope, &share);
         share
     }
@@ -249,12 +240,12 @@ impl Reconstruction {
             priority,
             capability: scope.network.issue_copy_capability(
                 scope.now,
-                share.helper,
+                share.helper.peer,
                 priority,
                 rows,
             ),
         };
-        scope.network.send_control(share.connection, GatewayMessage::Decode(Box::new(order)));
+        scope.send_to_tab(share.helper, GatewayMessage::Decode(Box::new(order)));
     }
 
     /// Repeats the orders that are due or name a departed source, and replaces failed helpers. Returns false if it cannot.
@@ -274,17 +265,17 @@ impl Reconstruction {
             let (is_due, blocks) = (share.lease.is_due(scope.now), share.blocks);
             let is_expired = is_due && !share.lease.try_renew(scope.now);
             let is_present = tabs
-                .get(&share.helper)
-                .is_some_and(|tab| tab.connection == share.connection && tab.record.is_counted());
+                .get(&share.helper.peer)
+                .is_some_and(|tab| tab.session == share.helper && tab.record.is_counted());
             let is_failed = match share.status {
                 DecodingStatus::Reading { .. } => is_expired,
                 DecodingStatus::Finished(_) => false,
                 DecodingStatus::Failed => true,
             };
             if is_failed || !is_present {
-                scope.network.send_control(share.connection, GatewayMessage::CancelDecoding);
+                scope.send_to_tab(share.helper, GatewayMessage::CancelDecoding);
                 let busy =
-                    others.list_helpers().chain(self.shares.iter().map(|share| share.helper));
+                    others.list_helpers().chain(self.shares.iter().map(|share| share.helper.peer));
                 let successor = rank_helpers(scope, tabs, busy.collect()).first().copied();
                 let Some(helper) = successor.filter(|_| self.replacement_count > 0) else {
                     return false;
@@ -295,10 +286,11 @@ impl Reconstruction {
                 self.send_order(scope, &self.shares[index]);
             }
         }
-        self.finished_at.is_none_or(|time| scope.now - time < PART_LIFETIME)
+        self.finished_at
+            .is_none_or(|time| scope.now - time < scope.config.reconstruction.part_lifetime)
     }
 
-    fn send_offers(&mut self, scope: &mut Scope, tabs: &Tabs, partitions: &Partitions) {
+    fn send_offers(&mut self, scope: &mut Scope, tabs: &Tabs) {
         let is_finished =
             self.shares.iter().all(|share| matches!(share.status, DecodingStatus::Finished(_)));
         if is_finished && self.finished_at.is_none() {
@@ -310,32 +302,24 @@ impl Reconstruction {
         for index in self.list_lost_targets(scope) {
             let get_part = |share: &Share| match &share.status {
                 DecodingStatus::Finished(parts) => {
-                    Some((parts[index], create_source(&tabs.get(&share.helper)?.record)))
+                    Some((parts[index], create_source(&tabs.get(&share.helper.peer)?.record)))
                 }
                 _ => None,
             };
             let parts: Option<Vec<(PackRef, _)>> = self.shares.iter().map(get_part).collect();
-            let (serial, offer) =
-                (self.targets[index], parts.map_or(Offer::Decoding, Offer::Parts));
-            if let Some(coordinator) = partitions.get_coordinator(serial) {
-                scope.send_request(coordinator, RouterRequest::Offer { serial, offer });
-            }
+            scope.send_offer(self.targets[index], parts.map_or(Offer::Decoding, Offer::Parts));
         }
     }
 
     fn release_helpers(&self, scope: &mut Scope) {
-        self.shares.iter().for_each(|share| {
-            scope.network.send_control(share.connection, GatewayMessage::CancelDecoding)
-        });
+        self.shares
+            .iter()
+            .for_each(|share| scope.send_to_tab(share.helper, GatewayMessage::CancelDecoding));
     }
 }
 
 /// Returns the tabs other than `busy` that could decode, those with the most idle downlink first.
-fn rank_helpers(
-    scope: &mut Scope,
-    tabs: &Tabs,
-    busy: FxHashSet<PeerId>,
-) -> Vec<(PeerId, ConnectionId)> {
+fn rank_helpers(scope: &mut Scope, tabs: &Tabs, busy: FxHashSet<PeerId>) -> Vec<TabSession> {
     let has_direct_tab = scope.list_loads().any(|load| load.direct.quota_bytes > 0);
     let mut candidates: Vec<_> = (tabs.iter())
         .filter(|(peer, tab)| {
@@ -346,12 +330,12 @@ fn rank_helpers(
         .collect();
     // The uplink stands for the downlink. The random factor spreads the work over similar tabs.
     candidates.sort_by_cached_key(|(_, tab)| {
-        let rate = u64::from(tab.record.uplink_kbit_s) / (4 + tab.orders.len() as u64);
+        let rate = u64::from(tab.record.uplink_kbit_s) / (4 + tab.orders.get_count() as u64);
         std::cmp::Reverse((
-            tab.reputation.is_clean(),
+            tab.auditor.is_clean(),
             tab.record.nat.ipv4 != NatBehavior::Symmetric,
             rate * scope.random.random_range(64..128),
         ))
     });
-    candidates.into_iter().map(|(peer, tab)| (*peer, tab.connection)).collect()
+    candidates.into_iter().map(|(_, tab)| tab.session).collect()
 }

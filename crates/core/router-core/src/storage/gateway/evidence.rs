@@ -1,0 +1,93 @@
+//! Requests for a receipt or a deletion nonce that wait for one tab's answer.
+
+use blindcast_format::{PackRef, Signed};
+use blindcast_protocol::{
+    RequestId, RouterId, Timestamp,
+    mesh::{Evidence, EvidenceKind, RouterRequest},
+    storage::{DeletionNonce, GatewayMessage, Receipt},
+};
+
+use crate::storage::scope::{Scope, TabSession};
+
+/// The router that requested evidence, and its ID for the request.
+pub(super) type Requester = (RouterId, RequestId);
+
+struct PendingRequest {
+    request: RequestId,
+    requester: Requester,
+    expected_receipt: Option<Receipt>,
+    deadline: Timestamp,
+}
+
+pub(super) struct EvidenceRequests {
+    session: TabSession,
+    pending: Vec<PendingRequest>,
+}
+
+impl EvidenceRequests {
+    pub(super) fn new(session: TabSession) -> Self {
+        Self { session, pending: Vec::new() }
+    }
+
+    /// Unless `kind` is a deletion nonce, the tab must have just passed a challenge of `pack`.
+    pub(super) fn request_evidence(
+        &mut self,
+        scope: &mut Scope,
+        requester: Requester,
+        pack: PackRef,
+        kind: EvidenceKind,
+    ) {
+        let request = scope.network.allocate_request();
+        let (message, expected_receipt) = match (kind, scope.network.get_cluster_id()) {
+            (EvidenceKind::DeletionNonce, _) => {
+                (GatewayMessage::IssueDeletionNonce { request }, None)
+            }
+            (EvidenceKind::Receipt { nonce }, Some(cluster)) => (
+                GatewayMessage::SignReceipt { request, pack, nonce },
+                Some(Receipt { cluster, pack, nonce }),
+            ),
+            _ => return send_evidence(scope, requester, Evidence::Passed),
+        };
+        let deadline = scope.now + scope.config.audit.challenge_timeout;
+        self.pending.retain(|pending| pending.deadline > scope.now);
+        self.pending.push(PendingRequest { request, requester, expected_receipt, deadline });
+        scope.send_to_tab(self.session, message);
+    }
+
+    pub(super) fn handle_receipt(
+        &mut self,
+        scope: &mut Scope,
+        request: RequestId,
+        receipt: Option<Box<Signed<Receipt>>>,
+    ) {
+        let Some(pending) = self.take_request(request) else { return };
+        let receipt = receipt.filter(|receipt| {
+            receipt.get_signer().to_peer_id() == self.session.peer
+                && receipt.verify().is_ok_and(|value| Some(*value) == pending.expected_receipt)
+        });
+        send_evidence(
+            scope,
+            pending.requester,
+            receipt.map_or(Evidence::Failed, Evidence::Receipt),
+        );
+    }
+
+    pub(super) fn handle_deletion_nonce(
+        &mut self,
+        scope: &mut Scope,
+        request: RequestId,
+        nonce: DeletionNonce,
+    ) {
+        if let Some(pending) = self.take_request(request) {
+            send_evidence(scope, pending.requester, Evidence::DeletionNonce(nonce));
+        }
+    }
+
+    fn take_request(&mut self, request: RequestId) -> Option<PendingRequest> {
+        self.pending.extract_if(.., |pending| pending.request == request).next()
+    }
+}
+
+pub(super) fn send_evidence(scope: &mut Scope, (router, request): Requester, evidence: Evidence) {
+    scope.send_request(router, RouterRequest::Evidence { request, evidence });
+}

@@ -1,0 +1,141 @@
+//! Compares one tab's packs with the catalog and with its quota, and publishes the consequences.
+
+use blindcast_catalog::PackStatus;
+use blindcast_format::PackSerial;
+use blindcast_protocol::{
+    mesh::{DirectoryUpdate, Exclusion},
+    storage::{GatewayMessage, MAX_INVENTORY_LENGTH, REPLICA_COUNT},
+};
+
+use crate::storage::{
+    pack_table::PackState,
+    scope::{Scope, TabSession},
+};
+
+/// Unknown serials that one scan looks up in the catalog.
+const UNKNOWN_SERIALS_PER_SCAN: usize = 256;
+
+pub(super) struct Inventory {
+    session: TabSession,
+    is_archive: bool,
+    /// Stored packs that this router's catalog does not know yet.
+    unknown_serials: Vec<PackSerial>,
+    /// The previous scan found the tab above its quota.
+    has_moving_replicas: bool,
+}
+
+impl Inventory {
+    pub(super) fn new(session: TabSession, is_archive: bool) -> Self {
+        Self { session, is_archive, unknown_serials: Vec::new(), has_moving_replicas: false }
+    }
+
+    pub(super) fn is_due(&self) -> bool {
+        self.has_moving_replicas || !self.unknown_serials.is_empty()
+    }
+
+    pub(super) fn is_unavailable(&self, scope: &Scope, serial: PackSerial) -> bool {
+        scope.directory.get_exclusion(self.session.peer, serial) == Some(Exclusion::Unavailable)
+    }
+
+    pub(super) fn take_unknown_serials(&mut self) -> Vec<PackSerial> {
+        let count = self.unknown_serials.len().min(UNKNOWN_SERIALS_PER_SCAN);
+        self.unknown_serials.drain(..count).collect()
+    }
+
+    /// Returns the live or retained packs of `serials`. Keeps the unknown ones for a later scan, and
+    /// has the tab delete the removed ones.
+    pub(super) fn select_known(
+        &mut self,
+        scope: &mut Scope,
+        mut serials: Vec<PackSerial>,
+    ) -> Vec<PackSerial> {
+        serials.retain(|&serial| {
+            if scope.directory.get_pack(serial).state != PackState::Absent {
+                return true;
+            }
+            match scope.catalog.get_pack(serial) {
+                PackStatus::Live(_) | PackStatus::Retained(_) => return true,
+                PackStatus::Unknown => self.unknown_serials.push(serial),
+                PackStatus::Removed => _ = self.collect_replica(scope, serial),
+            }
+            false
+        });
+        self.unknown_serials.truncate(MAX_INVENTORY_LENGTH);
+        serials
+    }
+
+    /// Stops counting a replica. Its pack's coordinator decides whether it is deleted.
+    pub(super) fn exclude_replica(&self, scope: &mut Scope, serial: PackSerial, reason: Exclusion) {
+        let tab = self.session.peer;
+        let is_within_limit = scope.directory.get_tab(tab).is_some_and(|entry| {
+            entry.packs.contains(&serial) || entry.excluded_packs.len() < MAX_INVENTORY_LENGTH
+        });
+        if !self.collect_replica(scope, serial) && is_within_limit {
+            scope.publish_update(DirectoryUpdate::Exclude { tab, serial, reason });
+        }
+    }
+
+    pub(super) fn remove_replica(&self, scope: &mut Scope, serial: PackSerial) {
+        let (tab, directory) = (self.session.peer, &scope.directory);
+        if directory.is_holder(tab, serial) || directory.get_exclusion(tab, serial).is_some() {
+            scope.publish_update(DirectoryUpdate::Remove { tab, serial });
+        }
+    }
+
+    /// Has the tab delete a pack, and returns true, if the catalog has removed the pack, or has
+    /// deleted its title and no archive awaits it.
+    pub(super) fn collect_replica(&self, scope: &mut Scope, serial: PackSerial) -> bool {
+        let entry = scope.directory.get_pack(serial);
+        let is_permitted = matches!(entry.state, PackState::Absent | PackState::Retained)
+            && match scope.catalog.get_pack(serial) {
+                PackStatus::Removed => true,
+                PackStatus::Retained(_) if !self.is_archive => {
+                    entry.health.archive_count > 0 || !scope.catalog.has_archive()
+                }
+                _ => false,
+            };
+        if is_permitted {
+            scope.statistics.collected_replica_count += 1;
+            scope.send_to_tab(self.session, GatewayMessage::Discard { serial });
+            self.remove_replica(scope, serial);
+        }
+        is_permitted
+    }
+
+    /// Compares every pack with the catalog, after changes of it went unreported.
+    pub(super) fn collect_all_replicas(&self, scope: &mut Scope) {
+        let Some(entry) = scope.directory.get_tab(self.session.peer) else { return };
+        for serial in Vec::from_iter(entry.packs.iter().chain(entry.excluded_packs.keys()).copied())
+        {
+            self.collect_replica(scope, serial);
+        }
+    }
+
+    /// Stops counting some replicas of a tab above its quota, so that repair replaces and then deletes
+    /// them. Such a replica counts again if its pack needs it, or if the quota suffices again.
+    pub(super) fn move_excess_replicas(&mut self, scope: &mut Scope, mut excess_bytes: u64) {
+        let (tab, reason) = (self.session.peer, Exclusion::OverQuota);
+        let was_above_quota = std::mem::replace(&mut self.has_moving_replicas, excess_bytes > 0);
+        let Some(entry) = scope.directory.get_tab(tab).filter(|_| was_above_quota) else { return };
+        let get_count = |serial| scope.directory.get_pack(serial).get_replica_count();
+        let moving = entry.excluded_packs.iter().filter(|(_, exclusion)| **exclusion == reason);
+        let movable = entry.packs.iter().filter(|serial| get_count(**serial) >= REPLICA_COUNT);
+        let candidates =
+            moving.map(|(serial, _)| (*serial, true)).chain(movable.map(|serial| (*serial, false)));
+        let mut updates = Vec::new();
+        for (serial, is_moving) in candidates.take(scope.config.space.max_move_count) {
+            let PackStatus::Live(live) = scope.catalog.get_pack(serial) else { continue };
+            if excess_bytes > 0 && get_count(serial) >= REPLICA_COUNT - 1 {
+                excess_bytes = excess_bytes.saturating_sub(live.pack.length.into());
+                updates.extend((!is_moving).then_some(DirectoryUpdate::Exclude {
+                    tab,
+                    serial,
+                    reason,
+                }));
+            } else if is_moving {
+                updates.push(DirectoryUpdate::Add { tab, serial });
+            }
+        }
+        updates.into_iter().for_each(|update| scope.publish_update(update));
+    }
+}

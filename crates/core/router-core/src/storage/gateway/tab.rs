@@ -1,0 +1,412 @@
+//! One registered tab or archive node. It connects its components, which do not know each other.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use blindcast_format::{PackRef, PackSerial, PeerId};
+use blindcast_protocol::{
+    ConnectionId, PeerAddress, Timestamp,
+    mesh::{DirectoryUpdate, Evidence, EvidenceKind, Exclusion, PlacementOutcome, TabRecord},
+    signal::Source,
+    storage::{Connectivity, MAX_SLOT_COUNT, ReadError, Registration, TabMessage, TabStatus},
+    transfer::TransferMessage,
+};
+use rustc_hash::FxHashMap;
+
+use super::{
+    audit::{Auditor, Challenge, Purpose, Verdict},
+    evidence::{EvidenceRequests, Requester, send_evidence},
+    inventory::Inventory,
+    measurement::Measurement,
+    orders::Orders,
+};
+use crate::storage::{
+    directory::create_source,
+    pack_table::PackState,
+    scope::{Scope, TabSession},
+};
+
+/// Quota up to which a tab's claim is believed, so that one tab cannot fake the cluster's capacity.
+const MAX_QUOTA_BYTES: u64 = 1 << 40;
+
+pub(in crate::storage) type Tabs = FxHashMap<PeerId, LocalTab>;
+
+pub(in crate::storage) struct LocalTab {
+    pub(super) session: TabSession,
+    /// As last published.
+    pub(super) record: TabRecord,
+    pub(super) status: TabStatus,
+    pub(super) orders: Orders,
+    pub(super) auditor: Auditor,
+    pub(super) inventory: Inventory,
+    pub(super) measurement: Measurement,
+    evidence: EvidenceRequests,
+    is_silent: bool,
+    /// An archive node takes no copy until it has listed its packs.
+    is_inventory_complete: bool,
+    /// Until this time the end of the session is the result of a redirect, not a departure.
+    move_deadline: Timestamp,
+}
+
+impl LocalTab {
+    /// Enters the tab into the directory. `address` decides its failure domain.
+    pub(super) fn register(
+        scope: &mut Scope,
+        connection: ConnectionId,
+        peer: PeerId,
+        address: Option<IpAddr>,
+        registration: Registration,
+    ) -> Self {
+        let session = TabSession { peer, connection };
+        let is_archive = registration.archive_token.is_some();
+        let mut inventory = Inventory::new(session, is_archive);
+        let serials = inventory.select_known(scope, registration.inventory);
+        let is_new_claim = |serial: &&PackSerial| !scope.directory.is_holder(peer, **serial);
+        let new_claims: Vec<_> = serials.iter().filter(is_new_claim).copied().collect();
+        let previous = scope.directory.get_tab(peer).map(|tab| tab.record);
+        // A trusted tab may bring the copies that it finished during a failover.
+        let is_trusted = is_archive
+            || previous.map_or(serials.is_empty(), |previous| {
+                previous.is_trusted && new_claims.len() <= MAX_SLOT_COUNT.into()
+            });
+        let record = TabRecord {
+            address: PeerAddress {
+                id: peer,
+                gateway: scope.network.get_router_id(),
+                standby: None,
+            },
+            counter: registration.counter,
+            domain: derive_domain(address, peer),
+            uplink_kbit_s: 0,
+            rtt_ms: previous.map_or(0, |previous| previous.rtt_ms),
+            send_limit: 0,
+            receive_limit: 0,
+            is_direct: true,
+            nat: Default::default(),
+            is_archive,
+            is_store_redundant: registration.is_store_redundant,
+            is_responsive: true,
+            is_trusted,
+        };
+        let mut tab = Self {
+            session,
+            record,
+            status: registration.status,
+            orders: Orders::new(session),
+            auditor: Auditor::new(scope, session, is_trusted),
+            inventory,
+            measurement: Measurement::new(
+                scope,
+                session,
+                registration.uplink_kbit_s,
+                record.rtt_ms,
+            ),
+            evidence: EvidenceRequests::new(session),
+            is_silent: false,
+            is_inventory_complete: false,
+            move_deadline: scope.now,
+        };
+        tab.measurement.handle_timeouts(scope);
+        tab.record = tab.derive_record(scope);
+        // The previous gateway may have missed their deletion, although no holder changes.
+        let is_retained =
+            |serial: &&PackSerial| scope.directory.get_pack(**serial).state == PackState::Retained;
+        let retained_serials: Vec<_> = serials.iter().filter(is_retained).copied().collect();
+        scope.directory.changed_packs.extend(retained_serials);
+        scope.publish_update(DirectoryUpdate::Register { record: Box::new(tab.record), serials });
+        if !is_trusted || !new_claims.is_empty() {
+            tab.auditor.start_audit(scope, new_claims.first().copied().filter(|_| is_trusted));
+        }
+        tab
+    }
+
+    pub(super) fn accepts_orders(&self) -> bool {
+        self.record.is_counted()
+            && !self.orders.is_suspended()
+            && self.measurement.is_complete(self.status.connectivity)
+    }
+
+    /// Returns the free space less the copies in progress.
+    pub(super) fn get_free_bytes(&self) -> u64 {
+        let reserved_bytes = self.orders.list_unwritten().map(|pack| u64::from(pack.length)).sum();
+        self.status.capacity.free_bytes.min(MAX_QUOTA_BYTES).saturating_sub(reserved_bytes)
+    }
+
+    pub(super) fn get_quota_bytes(&self) -> u64 {
+        self.status.quota_bytes.min(MAX_QUOTA_BYTES)
+    }
+
+    pub(super) fn get_slot_count(&self) -> usize {
+        self.status.capacity.slot_count.clamp(1, MAX_SLOT_COUNT).into()
+    }
+
+    pub(super) fn count_free_slots(&self) -> usize {
+        self.get_slot_count().saturating_sub(self.orders.list_unwritten().count())
+    }
+
+    /// Returns the tab if it may cache hot packs: counted, and known to be direct.
+    pub(in crate::storage) fn get_cache_source(&self) -> Option<Source> {
+        let is_direct = self.status.connectivity == Connectivity::Direct;
+        (is_direct && self.record.is_counted() && self.auditor.is_clean())
+            .then(|| create_source(&self.record))
+    }
+
+    /// Returns whether the tab has a standby, and no state that another gateway would lack.
+    pub(super) fn is_movable(&self) -> bool {
+        self.accepts_orders()
+            && self.status.standby.is_some()
+            && self.auditor.is_clean()
+            && self.orders.get_count() == 0
+    }
+
+    pub(super) fn is_moving(&self, now: Timestamp) -> bool {
+        now < self.move_deadline
+    }
+
+    /// Gives the tab no order, and takes the end of its session for a move, until the move times out.
+    pub(in crate::storage) fn prepare_move(&mut self, scope: &mut Scope) {
+        self.move_deadline = scope.now + scope.config.failover.move_timeout;
+        self.orders.suspend_until(self.move_deadline);
+    }
+
+    pub(super) fn set_silent(&mut self, scope: &mut Scope, is_silent: bool) {
+        self.is_silent = is_silent;
+        scope.statistics.silent_count += u64::from(is_silent);
+        scope.statistics.false_silent_count += u64::from(!is_silent);
+        if is_silent {
+            self.orders.abort_orders(scope);
+        }
+    }
+
+    /// Publishes the tab's record if it changed.
+    pub(super) fn publish_record(&mut self, scope: &mut Scope) {
+        let record = self.derive_record(scope);
+        if std::mem::replace(&mut self.record, record) != record {
+            scope.publish_update(DirectoryUpdate::SetRecord(Box::new(record)));
+        }
+    }
+
+    pub(super) fn is_due(&self, now: Timestamp) -> bool {
+        self.status.capacity.excess_bytes > 0
+            || self.inventory.is_due()
+            || self.orders.is_due(now)
+            || self.auditor.is_due(now)
+            || self.measurement.is_due(now)
+    }
+
+    pub(super) fn handle_timeouts(&mut self, scope: &mut Scope) {
+        let excess_bytes = self.status.capacity.excess_bytes * u64::from(self.record.is_counted());
+        let serials = self.inventory.take_unknown_serials();
+        self.claim_replicas(scope, serials);
+        self.inventory.move_excess_replicas(scope, excess_bytes);
+        self.orders.renew_orders(scope);
+        for challenge in self.auditor.take_expired(scope) {
+            self.conclude_challenge(scope, challenge, Verdict::Unanswered);
+        }
+        self.auditor.start_due_audit(scope);
+        self.measurement.handle_timeouts(scope);
+    }
+
+    pub(super) fn handle_message(&mut self, scope: &mut Scope, message: TabMessage) {
+        match message {
+            TabMessage::ArchiveInventory { serials, is_last } if self.record.is_archive => {
+                self.claim_replicas(scope, serials);
+                self.is_inventory_complete = is_last;
+            }
+            TabMessage::Status(status) => self.status = status,
+            TabMessage::Stored { serial, capacity } => {
+                self.status.capacity = capacity;
+                self.handle_stored(scope, serial);
+            }
+            TabMessage::CopyFailed { serial, reason, capacity } => {
+                self.status.capacity = capacity;
+                self.orders.fail_order(scope, serial, reason);
+            }
+            TabMessage::Dropped { serial, capacity } => {
+                self.status.capacity = capacity;
+                self.orders.withdraw_replica(serial);
+                self.inventory.remove_replica(scope, serial);
+            }
+            TabMessage::CopyProgress { serial, byte_count } => {
+                self.orders.record_progress(scope, serial, byte_count);
+            }
+            TabMessage::Unreadable { serial, error: ReadError::Unavailable } => {
+                self.exclude_replica(scope, serial, Exclusion::Unavailable);
+            }
+            TabMessage::Unreadable { serial, error: ReadError::Corrupt } => {
+                self.exclude_replica(scope, serial, Exclusion::Corrupt);
+            }
+            TabMessage::Available { serial } => {
+                if self.inventory.is_unavailable(scope, serial) {
+                    self.claim_replicas(scope, vec![serial]);
+                }
+            }
+            TabMessage::UplinkEstimated { kbit_s } => self.measurement.set_uplink(kbit_s),
+            TabMessage::Padding(bytes) => self.measurement.handle_padding(scope, bytes.len()),
+            TabMessage::Receipt { request, receipt } => {
+                self.evidence.handle_receipt(scope, request, receipt);
+            }
+            TabMessage::DeletionNonce { request, nonce } => {
+                self.evidence.handle_deletion_nonce(scope, request, nonce);
+            }
+            TabMessage::ArchiveInventory { .. }
+            | TabMessage::Register(_)
+            | TabMessage::Unregister
+            | TabMessage::Decoding { .. }
+            | TabMessage::Report { .. } => {}
+        }
+    }
+
+    pub(super) fn request_evidence(
+        &mut self,
+        scope: &mut Scope,
+        requester: Requester,
+        pack: PackRef,
+        kind: EvidenceKind,
+    ) {
+        if kind == EvidenceKind::DeletionNonce {
+            self.evidence.request_evidence(scope, requester, pack, kind);
+        } else if self.record.is_reliable()
+            && scope.directory.is_holder(self.session.peer, pack.serial)
+        {
+            self.auditor.send_challenge(scope, pack, Purpose::Evidence { requester, kind });
+        } else {
+            send_evidence(scope, requester, Evidence::Failed);
+        }
+    }
+
+    pub(in crate::storage) fn is_challenge_reply(
+        &self,
+        connection: ConnectionId,
+        message: &TransferMessage,
+    ) -> bool {
+        self.session.connection == connection && self.auditor.find_challenge(message).is_some()
+    }
+
+    pub(in crate::storage) fn handle_challenge_reply(
+        &mut self,
+        scope: &mut Scope,
+        message: TransferMessage,
+    ) {
+        if let Some((challenge, verdict)) = self.auditor.judge_reply(message) {
+            self.conclude_challenge(scope, challenge, verdict);
+        }
+    }
+
+    fn derive_record(&self, scope: &Scope) -> TabRecord {
+        let limit = self.status.max_uplink_kbit_s.unwrap_or(u32::MAX);
+        TabRecord {
+            address: PeerAddress { standby: self.status.standby, ..self.record.address },
+            uplink_kbit_s: self.measurement.get_uplink_kbit_s().unwrap_or(0).min(limit),
+            rtt_ms: self.measurement.get_rtt_ms(),
+            send_limit: self.status.capacity.send_limit.max(u8::from(!self.record.is_archive)),
+            receive_limit: match self.record.is_archive {
+                true => u8::from(self.is_inventory_complete) * self.get_slot_count() as u8,
+                false => 1,
+            },
+            is_direct: self.status.connectivity != Connectivity::RelayOnly,
+            nat: scope.network.get_nat(self.session.connection),
+            is_responsive: !self.is_silent && self.status.is_serving,
+            is_trusted: self.auditor.is_trusted(),
+            ..self.record
+        }
+    }
+
+    /// Counts replicas that no order produced, and audits one of them.
+    fn claim_replicas(&mut self, scope: &mut Scope, serials: Vec<PackSerial>) {
+        let serials = self.inventory.select_known(scope, serials);
+        for &serial in &serials {
+            scope.publish_update(DirectoryUpdate::Add { tab: self.session.peer, serial });
+        }
+        if let Some(&serial) = serials.first() {
+            self.auditor.start_audit(scope, Some(serial));
+        }
+    }
+
+    fn exclude_replica(&mut self, scope: &mut Scope, serial: PackSerial, reason: Exclusion) {
+        self.orders.withdraw_replica(serial);
+        self.inventory.exclude_replica(scope, serial, reason);
+    }
+
+    fn handle_stored(&mut self, scope: &mut Scope, serial: PackSerial) {
+        let ordered = self.orders.find_pack(serial);
+        let is_known = scope.directory.get_pack(serial).state != PackState::Absent;
+        let pack =
+            ordered.filter(|_| is_known).or_else(|| scope.catalog.get_pack(serial).to_pack_ref());
+        let Some(pack) = pack else {
+            self.orders.finish_order(scope, serial, PlacementOutcome::Failed);
+            return self.claim_replicas(scope, vec![serial]);
+        };
+        if !self.orders.record_write(scope, pack) {
+            return;
+        }
+        if ordered.is_none() || self.auditor.requires_challenge(scope) {
+            self.auditor.send_challenge(scope, pack, Purpose::NewReplica);
+        } else {
+            self.accept_replica(scope, serial, PlacementOutcome::Stored);
+        }
+    }
+
+    /// Enters a new replica into the directory, unless it was withdrawn or its pack was removed.
+    fn accept_replica(&mut self, scope: &mut Scope, serial: PackSerial, outcome: PlacementOutcome) {
+        if self.orders.is_withdrawn(serial) {
+            return self.orders.finish_order(scope, serial, PlacementOutcome::Failed);
+        }
+        if !self.inventory.collect_replica(scope, serial) {
+            scope.publish_update(DirectoryUpdate::Add { tab: self.session.peer, serial });
+        }
+        self.orders.finish_order(scope, serial, outcome);
+    }
+
+    fn conclude_challenge(&mut self, scope: &mut Scope, challenge: Challenge, verdict: Verdict) {
+        let Challenge { pack: pack @ PackRef { serial, .. }, purpose, .. } = challenge;
+        // A paused or silent tab is already uncounted, and a pack may be deleted during a challenge.
+        // A tab that declares each challenged pack unavailable must not keep its other packs counted.
+        let is_judged = self.record.is_responsive
+            && (matches!(purpose, Purpose::NewReplica)
+                || scope.directory.is_holder(self.session.peer, serial)
+                || self.inventory.is_unavailable(scope, serial));
+        let needs_follow_up = is_judged && self.auditor.record_verdict(scope, serial, verdict);
+        if is_judged && let Verdict::Invalid(reason) = verdict {
+            self.exclude_replica(scope, serial, reason);
+        }
+        self.publish_record(scope);
+        match (purpose, verdict) {
+            (Purpose::Evidence { requester, kind }, Verdict::Passed) if is_judged => {
+                self.evidence.request_evidence(scope, requester, pack, kind);
+            }
+            (Purpose::Evidence { requester, .. }, _) => {
+                send_evidence(scope, requester, Evidence::Failed)
+            }
+            (Purpose::NewReplica, Verdict::Passed) => {
+                self.accept_replica(scope, serial, PlacementOutcome::Stored);
+            }
+            (Purpose::NewReplica, Verdict::Invalid(_)) if is_judged => {
+                self.orders.finish_order(scope, serial, PlacementOutcome::Failed);
+            }
+            (Purpose::NewReplica, _) if needs_follow_up => {
+                return self.auditor.send_challenge(scope, pack, purpose);
+            }
+            // The tab is uncounted now, so the replica is only a fallback source.
+            (Purpose::NewReplica, _) => {
+                self.accept_replica(scope, serial, PlacementOutcome::Failed)
+            }
+            (Purpose::Audit, _) => {}
+        }
+        if needs_follow_up {
+            self.auditor.start_audit(scope, None);
+        }
+    }
+}
+
+/// Returns the failure domain of a tab: its /24 or /48 network. A tab on the router's own machine,
+/// or with an unknown `address`, is a domain of its own.
+fn derive_domain(address: Option<IpAddr>, peer: PeerId) -> u32 {
+    let hash = match address.map(|address| address.to_canonical()) {
+        None | Some(IpAddr::V4(Ipv4Addr::LOCALHOST) | IpAddr::V6(Ipv6Addr::LOCALHOST)) => {
+            blake3::hash(&peer.0)
+        }
+        Some(IpAddr::V4(address)) => blake3::hash(&address.octets()[..3]),
+        Some(IpAddr::V6(address)) => blake3::hash(&address.octets()[..6]),
+    };
+    u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer than 4 bytes"))
+}

@@ -1,0 +1,94 @@
+//! The services that a component of `storage` can use while it handles an input.
+
+use std::time::Duration;
+
+use blindcast_catalog::CatalogView;
+use blindcast_format::{PackRef, PackSerial, PeerId};
+use blindcast_protocol::{
+    ConnectionId, Message, PeerAddress, RequestId, RouterId, Timestamp,
+    mesh::{DirectoryUpdate, EvidenceKind, GatewayLoad, GatewayRequest, Offer, RouterRequest},
+};
+use rand::rngs::StdRng;
+
+use super::{directory::Directory, partitions::Partitions, replication::Replication};
+use crate::{network::Network, statistics::RepairStatistics, storage_config::StorageConfig};
+
+/// Period of the work that visits every tab of a gateway, and of deletions.
+pub(super) const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The session on which a tab registered with this router.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct TabSession {
+    pub(super) peer: PeerId,
+    pub(super) connection: ConnectionId,
+}
+
+pub(super) struct Scope<'a> {
+    pub(super) now: Timestamp,
+    pub(super) config: &'a StorageConfig,
+    pub(super) catalog: &'a dyn CatalogView,
+    pub(super) partitions: &'a Partitions,
+    pub(super) network: &'a mut Network,
+    pub(super) directory: &'a mut Directory,
+    pub(super) replication: &'a mut Replication,
+    pub(super) random: &'a mut StdRng,
+    pub(super) statistics: &'a mut RepairStatistics,
+}
+
+impl Scope<'_> {
+    /// Changes this router's part of the directory, here and on every other router.
+    pub(super) fn publish_update(&mut self, update: DirectoryUpdate) {
+        self.directory.apply_update(self.now, self.network.get_router_id(), &update);
+        self.replication.push_update(update);
+    }
+
+    pub(super) fn send_request(&mut self, router: RouterId, request: impl Into<RouterRequest>) {
+        self.replication.send_request(router, request.into());
+    }
+
+    pub(super) fn send_offer(&mut self, serial: PackSerial, offer: Offer) {
+        if let Some(coordinator) = self.partitions.get_coordinator(serial) {
+            self.send_request(coordinator, RouterRequest::Offer { serial, offer });
+        }
+    }
+
+    pub(super) fn send_to_tab(&mut self, session: TabSession, message: impl Into<Message>) {
+        self.network.send_control(session.connection, message);
+    }
+
+    /// Returns the ID that the answer will carry.
+    pub(super) fn request_evidence(
+        &mut self,
+        tab: PeerAddress,
+        pack: PackRef,
+        kind: EvidenceKind,
+    ) -> RequestId {
+        let request = self.network.allocate_request();
+        self.send_request(
+            tab.gateway,
+            GatewayRequest::GetEvidence { request, tab: tab.id, pack, kind },
+        );
+        request
+    }
+
+    /// Returns whether signaling to `address` has a route.
+    pub(super) fn is_reachable(&self, address: PeerAddress) -> bool {
+        let mut routers = [Some(address.gateway), address.standby].into_iter().flatten();
+        routers.any(|router| self.network.is_router_live(router))
+    }
+
+    pub(super) fn list_loads(&self) -> impl Iterator<Item = &GatewayLoad> + Clone {
+        self.network.list_live_routers().filter_map(|router| self.replication.get_load(router))
+    }
+
+    /// Returns the address of each enrolled archive, or `None` for one whose copies do not count.
+    pub(super) fn list_enrolled_archives(&self) -> Vec<Option<PeerAddress>> {
+        let archives = self.catalog.list_archives().into_iter();
+        let keys = archives.filter(|(_, archive)| !archive.is_retired);
+        keys.map(|(key, _)| {
+            let record = self.directory.get_tab(key.to_peer_id())?.record;
+            (record.is_archive && record.is_reliable()).then_some(record.address)
+        })
+        .collect()
+    }
+}
