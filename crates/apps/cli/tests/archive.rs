@@ -4,8 +4,11 @@ mod support;
 
 use std::{
     fs,
+    io::{Read, Write},
+    net::{TcpListener, TcpStream},
     path::{Path, PathBuf},
     process::{Command, Stdio},
+    sync::mpsc,
 };
 
 use blindcast_catalog::CatalogTime;
@@ -13,7 +16,7 @@ use blindcast_holder_core::store::parse_record_name;
 use blindcast_router::OperatorClient;
 use rustix::process::Signal;
 use serde_json::Value;
-use support::{ChildGuard, Cluster, Node, create_command, wait_until};
+use support::{ChildGuard, Cluster, Node, create_command, run_program, wait_until};
 
 const FILE_LENGTH: usize = 24 << 20;
 const ACCESS_KEY: &str = "test-access-key";
@@ -117,6 +120,7 @@ fn catalog_survives_in_s3_bucket() {
     std::thread::scope(|scope| {
         scope.spawn(|| check_recovery("s3://films/archive", &environment));
         scope.spawn(|| check_night(&environment));
+        scope.spawn(|| check_seek_cost(&endpoint, &environment));
         check_temporary_not_found(&filer, &environment);
     });
 
@@ -158,6 +162,65 @@ fn check_night(environment: &[(&str, &str)]) {
         let actual = fs::read(cluster.download_link(link, &format!("{index}.bin"))).unwrap();
         assert!(actual == *expected, "title {index} differs");
     }
+}
+
+/// A seek that only the bucket can serve takes at most 3 requests and 1.2 times its bytes.
+fn check_seek_cost(endpoint: &str, environment: &[(&str, &str)]) {
+    let (proxy, ranges) = start_counting_proxy(endpoint);
+    let environment = [environment, &[("AWS_ENDPOINT", &proxy)]].concat();
+    let arguments = ["--routers=3", "--tabs=3", "--archive=s3://films/seek"];
+    let cluster = Cluster::start_with(&arguments, &environment);
+    let path = cluster.get_path("film.mp4");
+    let options = "-f lavfi -i testsrc2=s=320x180:r=25,noise=alls=60:allf=t -f lavfi -i sine -t 24 \
+        -c:v libx264 -preset superfast -b:v 4600k -g 50 -sc_threshold 0 -c:a aac {}";
+    run_program("ffmpeg", options, &[&path]);
+    let link = cluster.upload_file(&path, &[]).link;
+    cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::KILL));
+    wait_for_tab_counts(&cluster, "counted_count", 0);
+    let measure_seek = |time: &str| {
+        ranges.try_iter().for_each(drop);
+        cluster.run_command(&["seek", &link, "--time", time, "--output", "clip.mp4"]);
+        let lengths: Vec<u64> = ranges.try_iter().collect();
+        let clip_length = fs::metadata(cluster.get_path("clip.mp4")).unwrap().len();
+        println!("a seek of {clip_length} bytes read {lengths:?}");
+        (lengths.len(), lengths.iter().sum::<u64>() as f64 / clip_length as f64)
+    };
+    // The scrub and audits read single blocks at times of their own, which adds to some seeks.
+    let costs = ["21", "17", "13", "9", "5", "1"].map(measure_seek);
+    let cheap_costs =
+        costs.iter().filter(|(count, ratio)| *count <= 3 && (0.9..=1.2).contains(ratio));
+    assert!(cheap_costs.count() >= costs.len() / 2, "requests and byte ratios: {costs:?}");
+}
+
+/// Forwards to `endpoint`. Returns its own URL, and the length of each range that is requested.
+fn start_counting_proxy(endpoint: &str) -> (String, mpsc::Receiver<u64>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (address, (sender, ranges)) = (endpoint.replace("http://", ""), mpsc::channel());
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let (mut server, sender) = (TcpStream::connect(&address).unwrap(), sender.clone());
+            let [mut reader, mut writer] =
+                [&server, &client].map(|stream| stream.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut reader, &mut writer));
+            std::thread::spawn(move || {
+                let mut buffer = vec![0; 1 << 16];
+                while let length @ 1.. = client.read(&mut buffer).ok()? {
+                    let text = String::from_utf8_lossy(&buffer[..length]);
+                    for range in text.lines().filter_map(|line| line.strip_prefix("range: bytes="))
+                    {
+                        let (first, last) = range.split_once('-').unwrap();
+                        let [first, last] =
+                            [first, last].map(|offset| offset.parse::<u64>().unwrap());
+                        sender.send(last + 1 - first).ok()?;
+                    }
+                    server.write_all(&buffer[..length]).ok()?;
+                }
+                Some(())
+            });
+        }
+    });
+    (url, ranges)
 }
 
 /// Without any viewer, the archive notices that its objects answer 404, and later that they are back.
@@ -222,7 +285,7 @@ fn start_seaweedfs(executable: &Path, directory: &Path) -> (ChildGuard, String, 
     let client = reqwest::blocking::Client::new();
     wait_until("SeaweedFS stores a file in the bucket and serves S3", || {
         let upload =
-            client.put(format!("{filer}/buckets/films/probe")).body(vec![0; 1 << 16]).send();
+            client.put(format!("{filer}/buckets/films/ready")).body(vec![0; 1 << 16]).send();
         upload.is_ok_and(|response| response.status().is_success())
             && client.get(&endpoint).send().is_ok()
     });

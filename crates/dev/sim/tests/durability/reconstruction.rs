@@ -11,8 +11,9 @@ use blindcast_protocol::{
     storage::{DecodingOrder, GatewayMessage, StorageMessage},
 };
 use blindcast_sim::{ActorId, Control};
+use blindcast_testkit::plan::Behavior;
 
-use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, seconds};
+use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, get_link, seconds};
 
 /// The helpers in the order of their orders, each with its number of blocks.
 type Shares = Arc<Mutex<Vec<(ActorId, u32)>>>;
@@ -139,10 +140,36 @@ fn reconstructs_two_packs_whose_only_holders_stall() {
     let mut cluster = Cluster::start(3, 80, LARGE_QUOTA_BYTES);
     let (revision, holders) = (cluster.save_title(1, 20), cluster.list_holders());
     for tab in [3, 4].into_iter().flat_map(|row| &holders[&revision.packs[row].serial]) {
-        cluster.world.set_behavior(*tab, blindcast_testkit::plan::Behavior::Stall);
+        cluster.world.set_behavior(*tab, Behavior::Stall);
         cluster.tabs.retain(|other| other != tab);
     }
     // An unprompted audit takes up to 90 s.
     cluster.wait_for_three_replicas(seconds(125));
     assert_eq!(cluster.sum_statistic(|repair| repair.failed_reconstruction_count), 0);
+}
+
+#[test]
+fn stripes_beyond_parity_do_not_take_the_helpers_of_a_recoverable_one() {
+    for router_count in [1, 3] {
+        let mut cluster = Cluster::preload(router_count, 4, 16, 4 << 20);
+        let pack_count = cluster.preloaded_packs.len();
+        // Only dishonest tabs hold half of the first three titles, and two packs of the last.
+        let recoverable = [pack_count - 4, pack_count - 5];
+        let is_beyond_parity = |pack: usize| pack < pack_count * 3 / 4 && pack.is_multiple_of(2);
+        let is_lost = |pack| is_beyond_parity(pack) || recoverable.contains(&pack);
+        for tab in 0..22 {
+            cluster.start_holder(get_link(), LARGE_QUOTA_BYTES, |pack| match is_lost(pack) {
+                true => tab < 10 && (tab + pack) % 10 < 3,
+                false => tab >= 10 && (tab + pack) % 12 < 3,
+            });
+        }
+        cluster.world.run_for(seconds(20));
+        let behaviors = [Behavior::Stall, Behavior::Corrupt, Behavior::Discard].into_iter().cycle();
+        for (tab, behavior) in cluster.tabs.drain(..10).zip(behaviors) {
+            cluster.world.set_behavior(tab, behavior);
+        }
+        // An unprompted audit takes up to 90 s.
+        cluster
+            .wait_until(seconds(125), |counts| recoverable.iter().all(|pack| counts[*pack] == 3));
+    }
 }

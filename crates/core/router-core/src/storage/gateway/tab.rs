@@ -293,12 +293,15 @@ impl LocalTab {
     }
 
     fn derive_record(&self, scope: &Scope) -> TabRecord {
+        // A node paces its copies only once it knows its uplink.
+        let max_send_limit = self.measurement.get_uplink_kbit_s().map_or(1, |_| u8::MAX);
         let limit = self.status.max_uplink_kbit_s.unwrap_or(u32::MAX);
         TabRecord {
             address: PeerAddress { standby: self.status.standby, ..self.record.address },
             uplink_kbit_s: self.measurement.get_uplink_kbit_s().unwrap_or(0).min(limit),
             rtt_ms: self.measurement.get_rtt_ms(),
-            send_limit: self.status.capacity.send_limit.max(u8::from(!self.record.is_archive)),
+            send_limit: (self.status.capacity.send_limit)
+                .clamp(u8::from(!self.record.is_archive), max_send_limit),
             receive_limit: match self.record.is_archive {
                 true => u8::from(self.is_inventory_complete) * self.get_slot_count() as u8,
                 false => 1,
