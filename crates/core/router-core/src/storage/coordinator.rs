@@ -520,9 +520,10 @@ impl Coordinator {
                 let is_selected = current.clone().any(|used| used.node == key.node)
                     || self.sources.is_transfer_free(scope, key);
                 if is_selected { &mut transfers } else { &mut busy }.push(key);
-                is_selected
+                // Replicas that do not count may each lack other blocks, so a copy needs all of them.
+                is_selected || holder.is_fallback
             });
-            if holders.is_empty() {
+            if transfers.iter().all(|key| key.is_inbound) {
                 return Err(Obstacle::Busy(busy));
             }
         }
