@@ -24,7 +24,10 @@ impl Tab {
         let CopyOrder { pack, mut sources, priority, capability } = order;
         let (serial, new_expiry) = (pack.serial, now + capability::LIFETIME);
         self.endpoint.add_capability(now, capability);
-        if let CopySources::Holders(holders) = &mut sources {
+        // Among damaged replicas, this tab's own may have the only copy of a block.
+        if let CopySources::Holders(holders) = &mut sources
+            && holders.iter().any(|holder| !holder.is_fallback)
+        {
             holders.retain(|holder| holder.get_id() != self.get_peer_id());
         }
         if let Some(PendingCopy { stage: Stage::Fetching { download, expiry }, .. }) =

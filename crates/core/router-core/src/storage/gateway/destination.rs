@@ -137,11 +137,9 @@ impl Destinations {
                 && tab.orders.find_pack(serial).is_none()
         };
         let compute_cost = |tab: &LocalTab| {
-            // A copy cannot use the intact blocks of its own tab's damaged replica.
-            let is_excluded = directory.get_exclusion(tab.session.peer, serial).is_some();
             let cost = self.profile.compute_cost(&holders, &create_candidate(tab));
             // Floats that are not negative have the order of their bits.
-            (is_excluded, cost.to_bits())
+            cost.to_bits()
         };
         let is_open =
             !filter.is_relay_only || self.relayed_tasks.len() < scope.config.copy.max_relayed_count;
