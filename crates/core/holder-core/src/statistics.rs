@@ -25,6 +25,8 @@ pub struct TabStatistics {
     pub nat: NatProfile,
     pub uplink_kbit_s: Option<u32>,
     pub pack_count: u64,
+    /// The answer to `Tab::request_last_replica_count`.
+    pub last_replica_count: u32,
     pub stored_bytes: u64,
     /// The configured quota, or less if the store has no room for it.
     pub quota_bytes: u64,

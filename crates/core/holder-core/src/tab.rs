@@ -185,6 +185,11 @@ impl Tab {
         self.process_events(now);
     }
 
+    /// Updates `TabStatistics::last_replica_count` within about a second.
+    pub fn request_last_replica_count(&mut self) {
+        self.send_to_gateway(TabMessage::CountLastReplicas);
+    }
+
     pub fn set_limits(&mut self, now: Timestamp, limits: TabLimits) {
         self.limits = limits;
         self.apply_rates();
@@ -310,6 +315,9 @@ impl Tab {
                 if self.deletion_nonces.is_valid(now, serial, nonce) {
                     self.delete_pack(serial);
                 }
+            }
+            GatewayMessage::LastReplicaCount { count } => {
+                self.statistics.last_replica_count = count
             }
             GatewayMessage::Discard { serial } => self.delete_pack(serial),
         }

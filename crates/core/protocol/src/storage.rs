@@ -102,6 +102,8 @@ pub enum TabMessage {
         request: RequestId,
         status: DecodingStatus,
     },
+    /// The gateway answers with `LastReplicaCount`, at most once per second.
+    CountLastReplicas,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,6 +143,10 @@ pub enum GatewayMessage {
     /// Deletes a pack whose deletion the catalog has logged.
     Discard {
         serial: PackSerial,
+    },
+    /// The number of saved packs of which no other tab or archive has a copy that counts.
+    LastReplicaCount {
+        count: u32,
     },
 }
 

@@ -128,3 +128,20 @@ fn usage_counts_sent_bytes_and_not_those_queued_behind_the_upload_limit() {
         "sent {max_bytes} bytes"
     );
 }
+
+#[test]
+fn tab_learns_how_many_last_replicas_it_holds_even_while_paused() {
+    let mut cluster = Cluster::start_with_title(3, 3);
+    let tab = cluster.tabs[0];
+    for (closed_count, is_paused, expected) in
+        [(1, false, 0), (0, true, 0), (1, true, 22), (0, false, 22)]
+    {
+        cluster.close_tabs(&cluster.tabs.clone()[1..][..closed_count]);
+        cluster.world.call_tab(tab, |tab, now| tab.set_paused(now, is_paused));
+        cluster.world.run_for(seconds(1));
+        cluster.world.call_tab(tab, |tab, _| tab.request_last_replica_count());
+        cluster.world.run_for(seconds(2));
+        let actual = cluster.world.call_tab(tab, |tab, _| tab.get_statistics().last_replica_count);
+        assert_eq!(actual, Some(expected));
+    }
+}

@@ -22,19 +22,46 @@ pub(super) struct Inventory {
     unknown_serials: Vec<PackSerial>,
     /// The previous scan found the tab above its quota.
     has_moving_replicas: bool,
+    /// The tab has asked for the number of its last replicas.
+    is_count_requested: bool,
 }
 
 impl Inventory {
     pub(super) fn new(session: TabSession, is_archive: bool) -> Self {
-        Self { session, is_archive, unknown_serials: Vec::new(), has_moving_replicas: false }
+        Self {
+            session,
+            is_archive,
+            unknown_serials: Vec::new(),
+            has_moving_replicas: false,
+            is_count_requested: false,
+        }
     }
 
     pub(super) fn is_due(&self) -> bool {
-        self.has_moving_replicas || !self.unknown_serials.is_empty()
+        self.has_moving_replicas || self.is_count_requested || !self.unknown_serials.is_empty()
     }
 
     pub(super) fn is_unavailable(&self, scope: &Scope, serial: PackSerial) -> bool {
         scope.directory.get_exclusion(self.session.peer, serial) == Some(Exclusion::Unavailable)
+    }
+
+    pub(super) fn request_count(&mut self) {
+        self.is_count_requested = true;
+    }
+
+    pub(super) fn answer_count_request(&mut self, scope: &mut Scope) {
+        let is_requested = std::mem::take(&mut self.is_count_requested);
+        let Some(tab) = scope.directory.get_tab(self.session.peer).filter(|_| is_requested) else {
+            return;
+        };
+        let last_replicas =
+            tab.packs.iter().map(|serial| scope.directory.get_pack(*serial)).filter(|entry| {
+                entry.state == PackState::Saved
+                    && entry.health.archive_count == 0
+                    && entry.health.replica_count == u8::from(tab.record.is_counted())
+            });
+        let count = last_replicas.count() as u32;
+        scope.send_to_tab(self.session, GatewayMessage::LastReplicaCount { count });
     }
 
     pub(super) fn take_unknown_serials(&mut self) -> Vec<PackSerial> {

@@ -198,6 +198,7 @@ impl LocalTab {
         let serials = self.inventory.take_unknown_serials();
         self.claim_replicas(scope, serials);
         self.inventory.move_excess_replicas(scope, excess_bytes);
+        self.inventory.answer_count_request(scope);
         self.orders.renew_orders(scope);
         for challenge in self.auditor.take_expired(scope) {
             self.conclude_challenge(scope, challenge, Verdict::Unanswered);
@@ -212,6 +213,7 @@ impl LocalTab {
                 self.claim_replicas(scope, serials);
                 self.is_inventory_complete = is_last;
             }
+            TabMessage::CountLastReplicas => self.inventory.request_count(),
             TabMessage::Status(status) => self.status = status,
             TabMessage::Stored { serial, capacity } => {
                 self.status.capacity = capacity;
