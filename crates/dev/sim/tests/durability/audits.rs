@@ -82,12 +82,17 @@ fn ignores_false_reports_about_an_honest_tab() {
     let reporter = cluster.add_tabs(1, 0)[0];
     cluster.world.run_for(seconds(5));
     cluster.world.intercept_sent(reporter, move |_, message| {
-        *message = TabMessage::Report { peer, serial }.into();
+        if let Message::Storage(StorageMessage::FromTab(TabMessage::CountLastReplicas)) = message {
+            *message = TabMessage::Report { peer, serial }.into();
+        }
         true
     });
     let (copy_count, passed_count) =
         (cluster.count_copies(), cluster.sum_statistic(|repair| repair.passed_challenge_count));
-    cluster.world.run_for(seconds(60));
+    for _ in 0..60 {
+        cluster.world.call_tab(reporter, |tab, _| tab.request_last_replica_count());
+        cluster.world.run_for(seconds(1));
+    }
     assert!(cluster.sum_statistic(|repair| repair.passed_challenge_count) >= passed_count + 25);
     assert_eq!(cluster.sum_statistic(|repair| repair.failed_challenge_count), 0);
     assert_eq!(cluster.count_copies(), copy_count);
