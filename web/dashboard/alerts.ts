@@ -40,6 +40,11 @@ export function listAlerts({ routers, gauges, archives, title_counts: titles }: 
       `Titles that are lost unless offline nodes return: ${formatCount(titles.lost_count)}.`,
     );
     addAlert(
+      titles.archive_offline_count > 0,
+      "danger",
+      `Titles that cannot play while an archive node is offline: ${formatCount(titles.archive_offline_count)}.`,
+    );
+    addAlert(
       titles.archive_only_count > 0,
       "warning",
       `Titles that need an archive node: ${formatCount(titles.archive_only_count)}.`,

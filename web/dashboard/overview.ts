@@ -56,7 +56,7 @@ export interface HotTitle {
   cache_count: number;
 }
 
-export type TitleState = "safe" | "degraded" | "archive_only" | "lost";
+export type TitleState = "safe" | "degraded" | "archive_only" | "archive_offline" | "lost";
 
 export interface TitleHealth {
   title_id: string;

@@ -230,3 +230,19 @@ fn router_honors_links_again_once_its_clock_is_corrected() {
     set_clock_offset("+0d");
     cluster.download_link(&link, "output.bin");
 }
+
+#[test]
+fn archive_is_unhealthy_while_it_cannot_copy_the_catalog() {
+    let mut machine = Machine::create();
+    machine.start_archive();
+    let mut key = None;
+    wait_until("the archive is enrolled", || {
+        let archives = machine.cluster.run_command(&["archives", "list"]);
+        key = archives["archives"][0]["key"].as_str().map(str::to_owned);
+        key.is_some()
+    });
+    for (command, expected) in [("retire", "cannot copy the catalog"), ("add", "ok")] {
+        machine.cluster.run_command(&["archives", command, key.as_ref().unwrap()]);
+        machine.wait_for_health(expected);
+    }
+}

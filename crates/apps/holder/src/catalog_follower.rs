@@ -12,7 +12,7 @@ use blindcast_protocol::archive::{
 };
 use object_store::ObjectStore;
 use reqwest::{Body, Client, Response, StatusCode};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{sync::watch, time::{Instant, sleep, timeout}};
 
 use crate::catalog_files::CatalogFiles;
 
@@ -31,6 +31,30 @@ const VERIFICATION_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// Least interval between warnings while errors continue.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
+/// Duration of errors from which the health check reports them. It covers a leader election.
+const FAULT_DELAY: Duration = Duration::from_secs(5);
+
+/// Since when a follower has failed, and its latest error.
+#[derive(Clone, Default)]
+pub(crate) struct FollowerFault(watch::Sender<Option<(Instant, String)>>);
+
+impl FollowerFault {
+    fn record_error(&self, cause: String) {
+        self.0.send_modify(|fault| {
+            *fault = Some((fault.take().map_or_else(Instant::now, |(start, _)| start), cause));
+        });
+    }
+
+    fn clear(&self) {
+        self.0.send_replace(None);
+    }
+
+    pub(crate) fn describe(&self) -> Option<String> {
+        let (start, cause) = self.0.borrow().clone()?;
+        (start.elapsed() >= FAULT_DELAY).then_some(cause)
+    }
+}
+
 pub struct CatalogFollower {
     objects: Arc<dyn ObjectStore>,
     name: String,
@@ -44,6 +68,7 @@ pub struct CatalogFollower {
     replay_client: Client,
     next_verification: Instant,
     is_damaged: bool,
+    pub(crate) fault: FollowerFault,
 }
 
 impl CatalogFollower {
@@ -66,6 +91,7 @@ impl CatalogFollower {
             replay_client: configure_client(certificates)?.build()?,
             next_verification: Instant::now(),
             is_damaged: false,
+fault: FollowerFault::default(),
         })
     }
 
@@ -74,10 +100,12 @@ impl CatalogFollower {
         let (mut files, mut next_warning) = (None, Instant::now());
         loop {
             let Err(error) = self.follow_router(&mut files).await;
+let cause = format!("cannot copy the catalog: {error:#}");
             if Instant::now() >= next_warning {
                 next_warning = Instant::now() + WARNING_INTERVAL;
-                tracing::warn!(url = self.router_urls[0], "cannot copy the catalog: {error:#}");
-            }
+                tracing::warn!(url = self.router_urls[0], "{cause}");
+}
+self.fault.record_error(cause);
             self.router_urls.rotate_left(1);
             sleep(RETRY_CYCLE_DURATION / self.router_urls.len() as u32).await;
         }
@@ -96,12 +124,13 @@ impl CatalogFollower {
                 None => slot.insert(CatalogFiles::open(self.objects.clone()).await?),
             };
             self.verify_when_due(files).await;
-            let Some(response) = self.poll_router(files).await? else { continue };
+            let Some(response) = self.poll_router(files).await? else { self.fault.clear(); continue; };
             let label = response.headers().get(LABEL_HEADER).context("the file has no label")?;
             let label: FileLabel = label.to_str()?.parse()?;
             let result = files.append_file(label, response.bytes_stream()).await;
             result.inspect_err(|_| *slot = None)?;
             self.is_damaged &= !label.is_snapshot;
+self.fault.clear();
         }
     }
 

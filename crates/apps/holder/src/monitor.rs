@@ -8,6 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     PackStore, StoreError,
+catalog_follower::FollowerFault,
     health::{Health, describe_fault},
     store::STORE_TIMEOUT,
 };
@@ -16,7 +17,7 @@ use crate::{
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns once the store's directory has been unmounted, erased or replaced.
-pub(crate) async fn monitor_store(tab: &Handle<Tab>, store: &PackStore, health: &Health) {
+pub(crate) async fn monitor_store(tab: &Handle<Tab>, store: &PackStore, follower_fault: &FollowerFault, health: &Health) {
     let mut has_fault = false;
     loop {
         // A bucket charges for requests, so it is checked only after another request has failed.
@@ -32,7 +33,7 @@ pub(crate) async fn monitor_store(tab: &Handle<Tab>, store: &PackStore, health: 
         }
         let fault = tab.call(|tab, _| {
             has_fault = tab.describe_store_fault().is_some() || store.take_read_failure();
-            describe_fault(tab, store.get_read_error())
+            describe_fault(tab, store.get_read_error(), follower_fault.describe())
         });
         health.set_fault(fault);
         sleep(CHECK_INTERVAL).await;

@@ -14,6 +14,7 @@ use tokio::{
 
 use crate::{
     PackStore,
+catalog_follower::FollowerFault,
     health::Health,
     monitor::{monitor_store, save_usage_periodically},
     serve_store,
@@ -53,6 +54,7 @@ pub(crate) struct OpenNode {
     pub(crate) store: PackStore,
     /// Other users of the store, which end with the node.
     pub(crate) tasks: JoinSet<Infallible>,
+pub(crate) follower_fault: FollowerFault,
 }
 
 /// Serves the store that `open_node` opens until SIGTERM or SIGINT. If `directory` is unmounted,
@@ -80,7 +82,7 @@ pub(crate) async fn run_node(
                 sleep(OPEN_RETRY_INTERVAL).await;
             }
         };
-        let OpenNode { config, store, tasks: _tasks } = tokio::select! {
+        let OpenNode { config, store, tasks: _tasks, follower_fault } = tokio::select! {
             node = wait_for_store => node?,
             () = &mut termination => return Ok(()),
         };
@@ -96,7 +98,7 @@ pub(crate) async fn run_node(
         let tab = Tab::new(config, blindcast_native::get_time());
         let (tab, events) = blindcast_native::spawn(tab, driver_config.clone())?;
         let is_detached = tokio::select! {
-            () = monitor_store(&tab, &store, &health) => true,
+            () = monitor_store(&tab, &store, &follower_fault, &health) => true,
             () = save_usage_periodically(&tab, &store), if is_volunteer => false,
             result = serve_store(tab.clone(), events, store.clone()) => result.map(|()| false)?,
             () = &mut termination => false,

@@ -1,7 +1,7 @@
 //! The life cycle of a router: recovery, joining, serving and draining.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicU64},
     time::Duration,
 };
 
@@ -48,6 +48,8 @@ pub(crate) struct Server {
     pub(crate) connections: Arc<ConnectionLimiter>,
     pub(crate) monitor: Monitor,
     pub(crate) started: Instant,
+    /// `None` without TLS.
+pub(crate) certificate_expiry_s: Option<Arc<AtomicU64>>,
 }
 
 /// A running router. Dropping it stops its tasks without a drain.
@@ -100,7 +102,8 @@ pub(crate) async fn start_router_in_mode(
         replica.rpc.shaper.get_or_init(|| shaper.clone());
     }
     let (core, monitor) = (OnceLock::new(), Monitor::default());
-    let server = Arc::new(Server { replica, core, connections, monitor, started });
+    let certificate_expiry_s = listener.get_certificate_expiry_s();
+let server = Arc::new(Server { replica, core, connections, monitor, started, certificate_expiry_s });
     let mut tasks = JoinSet::new();
     let routes = create_routes(server.clone());
     tasks.spawn(async move { listener.serve_until(routes, std::future::pending()).await });

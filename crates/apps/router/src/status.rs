@@ -1,9 +1,10 @@
 //! One router's state, as the operator's commands, the dashboard and the metrics report it.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use blindcast_catalog::{CatalogView, Totals};
 use blindcast_native::{Traffic, get_wall_time};
+use blindcast_process::files::read_backup_time_s;
 use blindcast_protocol::RouterId;
 use blindcast_router_core::RouterStatistics;
 use serde::{Deserialize, Serialize};
@@ -43,12 +44,19 @@ pub struct RouterStatus {
     pub titles: Option<TitleCounts>,
     /// Enrolled archive nodes that are offline or refuse to follow the log.
     pub failed_archive_count: usize,
+    /// Unix time at which the TLS certificate in use expires.
+    pub certificate_expiry_s: Option<u64>,
+    /// Unix time of the latest complete backup from this router, or 0.
+    #[serde(default)]
+    pub backup_time_s: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CatalogStatistics {
     pub term: u64,
     pub applied_index: Option<u64>,
+    /// The last log entry that the slowest online archive node has stored.
+    pub archived_index: Option<u64>,
     /// Hash of all rows at `applied_index`, which is equal on all routers.
     pub digest: Option<String>,
     pub totals: Totals,
@@ -90,6 +98,9 @@ impl Server {
         let version = replica.store.catalog.get_version();
         let last_applied = version.read_meta().ok().and_then(|meta| meta.last_applied);
         let digest = version.tables.read_digest().ok().flatten();
+let mut archives = replica.archives.list_statuses(&*replica.store.catalog);
+archives.retain(|archive| !archive.is_retired);
+let following = archives.iter().filter(|archive| archive.is_online && !archive.is_conflicting);
         RouterStatus {
             id: replica.config.id,
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -109,17 +120,16 @@ impl Server {
             catalog: CatalogStatistics {
                 term: metrics.current_term,
                 applied_index: last_applied.map(|log_id| log_id.index),
+archived_index: following.clone().map(|archive| archive.stored_index.unwrap_or(0)).min(),
                 digest: digest.map(|digest| format!("{digest:032x}")),
                 totals: replica.store.catalog.get_totals(),
                 revision_cache_hit_count: hit_count,
                 revision_cache_miss_count: miss_count,
             },
             titles: self.monitor.get_titles().as_deref().map(count_titles),
-            failed_archive_count: (replica.archives.list_statuses(&*replica.store.catalog).iter())
-                .filter(|archive| {
-                    !archive.is_retired && (archive.is_conflicting || !archive.is_online)
-                })
-                .count(),
+            failed_archive_count: archives.len() - following.count(),
+certificate_expiry_s: self.certificate_expiry_s.as_ref().map(|time| time.load(Ordering::Relaxed)),
+backup_time_s: read_backup_time_s(&replica.config.data_directory),
             statistics: core.map(|core| core.call(|router, _| router.get_statistics())),
             traffic: core.map(|core| core.get_traffic()),
         }

@@ -13,8 +13,17 @@ pub enum TitleState {
     Degraded,
     /// Reading it needs an archive node.
     ArchiveOnly,
-    /// The nodes that are online can neither serve nor reconstruct it.
+    /// The nodes that are online can neither serve nor reconstruct it, but an archive node is offline.
+    ArchiveOffline,
+    /// The same, with every enrolled archive node online.
     Lost,
+}
+
+impl TitleState {
+    /// Corrects a state that was derived from the online nodes alone.
+    pub fn account_for_archives(self, is_archive_offline: bool) -> Self {
+        if is_archive_offline { self.min(Self::ArchiveOffline) } else { self }
+    }
 }
 
 impl std::fmt::Display for TitleState {
@@ -23,6 +32,7 @@ impl std::fmt::Display for TitleState {
             Self::Safe => "safe",
             Self::Degraded => "degraded",
             Self::ArchiveOnly => "archive-only",
+Self::ArchiveOffline => "archive-offline",
             Self::Lost => "lost",
         })
     }

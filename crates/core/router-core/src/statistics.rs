@@ -1,5 +1,6 @@
 //! Figures for the dashboard, metrics and reports. Counters start at 0 with the router.
 
+use blindcast_catalog::CatalogView;
 use serde::{Deserialize, Serialize};
 
 use crate::delivery::DeliveryStatistics;
@@ -52,6 +53,14 @@ pub struct TabCounts {
     pub archived_pack_count: u64,
     /// Tabs whose gateway is this router.
     pub local_count: u64,
+}
+
+impl TabCounts {
+    /// Returns whether fewer archive nodes are online than `catalog` has enrolled.
+    pub fn is_archive_offline(&self, catalog: &dyn CatalogView) -> bool {
+        let enrolled = catalog.list_archives().into_iter().filter(|(_, archive)| !archive.is_retired);
+        self.archive_count < enrolled.count() as u64
+    }
 }
 
 /// Figures of the whole cluster.

@@ -3,8 +3,11 @@
 use std::{fs, io::Write, path::Path};
 
 use anyhow::Context;
+use blindcast_native::get_wall_time;
 use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
+
+const BACKUP_TIME_FILE_NAME: &str = "backup-time-v1.json";
 
 /// Replaces `path` atomically and durably with a file that only its owner can read.
 pub fn write_file(path: &Path, content: &[u8]) -> anyhow::Result<()> {
@@ -30,4 +33,14 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
     read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Records in `data_directory` that a backup of it has just been completed.
+pub fn record_backup_time(data_directory: &Path) -> anyhow::Result<()> {
+    write_json(&data_directory.join(BACKUP_TIME_FILE_NAME), &get_wall_time().to_unix_seconds())
+}
+
+/// Returns the Unix time of the latest [`record_backup_time`], or 0.
+pub fn read_backup_time_s(data_directory: &Path) -> u64 {
+    read_json(&data_directory.join(BACKUP_TIME_FILE_NAME)).unwrap_or(0)
 }

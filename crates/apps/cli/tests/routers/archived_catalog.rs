@@ -169,6 +169,17 @@ fn takedown_applies_while_the_archive_is_down_and_retirement_ends_the_wait() {
 }
 
 #[test]
+fn title_is_not_lost_while_its_archive_is_offline() {
+    let (fixture, archive) = start_with_archive(1);
+    fixture.cluster.tabs.iter().chain([&archive]).for_each(|node| node.send_signal(Signal::KILL));
+    wait_for_title_state(&fixture, "archive_offline");
+    let status = fixture.cluster.run_command(&["status", &fixture.files[0].0.title_id]);
+    assert_eq!(status["state"], "archive_offline");
+    let _archive = restart_node(&fixture, &archive);
+    wait_for_title_state(&fixture, "archive_only");
+}
+
+#[test]
 fn archive_does_not_follow_a_cluster_that_was_rolled_back() {
     let (mut fixture, _archive) = start_with_archive(1);
     let argument = fixture.get_config_argument(0);

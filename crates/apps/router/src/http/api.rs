@@ -6,25 +6,26 @@ use axum::{
     Json, Router,
     body::Body,
     extract::{FromRequestParts, Path, Query},
-    http::{StatusCode, request::Parts},
+    http::{StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
     routing::{get, post},
 };
 use blindcast_catalog::{CatalogView, Command, Rejection, RouterRecord};
 use blindcast_format::TitleId;
 use blindcast_native::get_wall_time;
+use blindcast_process::files::record_backup_time;
 use blindcast_protocol::WallTime;
 
 use super::{
     message::{get_bearer_token, stream_body},
-    metrics::format_metrics,
+    metrics::encode_metrics,
 };
 use crate::{
     ArchiveStatus, RouterStatus, TitleHealth,
     monitor::{Overview, Span},
     operator::{CommandReceipt, MemberEntry, Scope, verify_token},
     process::Server,
-    store::backup::write_backup,
+    store::{backup::write_backup, run_blocking},
 };
 
 type ApiResult<T> = Result<T, ApiError>;
@@ -50,6 +51,7 @@ pub(super) fn create_routes() -> Router<Arc<Server>> {
         .route("/api/v1/commands", post(execute_command))
         .route("/api/v1/confirmation", post(confirm_log))
         .route("/api/v1/backup", get(get_backup))
+.route("/api/v1/backup/completion", post(record_backup))
 }
 
 /// Proof that a request has a token of any scope.
@@ -96,8 +98,13 @@ fn to_api_error(rejection: Rejection) -> ApiError {
     ApiError(status, rejection.to_string())
 }
 
-async fn get_metrics(Observer(server, _): Observer) -> String {
-    format_metrics(&server.run_query(Server::get_status).await)
+fn to_internal_error(error: impl std::fmt::Display) -> ApiError {
+    ApiError(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}"))
+}
+
+async fn get_metrics(Observer(server, _): Observer) -> ApiResult<impl IntoResponse> {
+    let text = encode_metrics(&server.run_query(Server::get_status).await);
+    Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text.map_err(to_internal_error)?))
 }
 
 async fn get_status(Observer(server, _): Observer) -> Json<RouterStatus> {
@@ -188,4 +195,13 @@ async fn get_backup(Administrator(server): Administrator) -> ApiResult<Body> {
     server.replica.wait_for_barrier().await.map_err(to_api_error)?;
     let version = server.replica.store.catalog.get_version();
     Ok(stream_body(move |output| write_backup(&version, output)))
+}
+
+/// Records that the operator has verified and stored a backup.
+async fn record_backup(Administrator(server): Administrator) -> ApiResult<()> {
+    let write_time = move || {
+        server.replica.store.check_directory()?;
+        record_backup_time(&server.replica.config.data_directory)
+    };
+    run_blocking(write_time).await.map_err(to_internal_error)
 }

@@ -6,7 +6,7 @@ use std::{
     net::IpAddr,
     os::fd::{AsFd, OwnedFd},
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
     task::{Context, Poll},
     time::{Duration, Instant},
 };
@@ -76,6 +76,11 @@ impl Listener {
         }
         let tls = config.tls.clone().map(ReloadingAcceptor::new).transpose()?;
         Ok(Self { listener, tls, limiter, faults, spare_descriptor: None })
+    }
+
+    /// Returns the Unix time of the certificate's expiry, which each renewal updates.
+    pub(crate) fn get_certificate_expiry_s(&self) -> Option<Arc<AtomicU64>> {
+        self.tls.as_ref().map(|tls| tls.expiry_s.clone())
     }
 
     /// Serves `routes` until `task` ends, and then closes their connections.

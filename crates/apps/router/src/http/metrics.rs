@@ -1,10 +1,12 @@
-//! A router's status in the Prometheus text format.
+//! A router's status as Prometheus metrics.
 //!
-//! Every number and flag of the status is a metric, named after its path, so a new statistic needs
-//! no code here.
+//! Every number and flag of the status is a metric, named after its path.
 
-use std::fmt::{Display, Write};
-
+use blindcast_router_core::{DeliveryStatistics, SEEK_LATENCY_BOUNDS_MS};
+use prometheus::{
+    CounterVec, GaugeVec, Opts, Registry, TextEncoder,
+    proto::{Bucket, Histogram, Metric, MetricFamily, MetricType},
+};
 use serde_json::Value;
 
 use crate::RouterStatus;
@@ -12,38 +14,119 @@ use crate::RouterStatus;
 /// Fields that hold IDs, not quantities. A list of IDs is exported as its length.
 const ID_FIELDS: [&str; 6] = ["id", "router", "leader", "voters", "learners", "live_routers"];
 
-pub(super) fn format_metrics(status: &RouterStatus) -> String {
-    let mut output = String::new();
-    let status = serde_json::to_value(status).expect("a status has a JSON encoding");
-    append_metrics(&mut output, "blindcast", &status);
-    output
+/// Fields whose numbers only grow from the router's start. All others are gauges.
+const COUNTER_FIELDS: &[&str] = &[
+    "canceled_copy_count",
+    "collected_replica_count",
+    "copied_bytes",
+    "copied_pack_count",
+    "deleted_replica_count",
+    "denied_count",
+    "departure_count",
+    "failed_challenge_count",
+    "failed_copy_count",
+    "failed_reconstruction_count",
+    "false_silent_count",
+    "hot_seek_count",
+    "locate_count",
+    "overload_count",
+    "passed_challenge_count",
+    "received_control_message_count",
+    "reconstructed_pack_count",
+    "redirect_count",
+    "refused_connection_count",
+    "repair_bytes",
+    "revision_cache_hit_count",
+    "revision_cache_miss_count",
+    "seek_count",
+    "seek_latency_counts",
+    "seek_latency_sum_ms",
+    "sent_control_message_count",
+    "signal_count",
+    "silent_count",
+    "traffic",
+    "view_change_count",
+    "viewer_bytes",
+];
+
+pub(super) fn encode_metrics(status: &RouterStatus) -> anyhow::Result<String> {
+    let registry = Registry::new();
+    register_metrics(&registry, &[], &serde_json::to_value(status)?)?;
+    let mut families = registry.gather();
+    families.extend(status.statistics.as_ref().map(|router| create_seek_histogram(&router.delivery)));
+    Ok(TextEncoder::new().encode_to_string(&families)?)
 }
 
-fn append_metrics(output: &mut String, name: &str, value: &Value) {
-    let mut append = |suffix: &str, number: &dyn Display| {
-        writeln!(output, "{name}{suffix} {number}").expect("writing to a string succeeds");
-    };
-    match value {
-        Value::Bool(flag) => append("", &u8::from(*flag)),
-        Value::Number(number) => append("", number),
-        Value::Array(values) => {
-            for (index, number) in values.iter().enumerate().filter(|(_, value)| value.is_number())
-            {
-                append(&format!("{{index=\"{index}\"}}"), number);
-            }
-        }
+fn register_metrics(registry: &Registry, path: &[&str], value: &Value) -> prometheus::Result<()> {
+    let (label_names, numbers): (&[&str], Vec<f64>) = match value {
+        Value::Bool(flag) => (&[], vec![f64::from(*flag)]),
+        Value::Number(number) => (&[], Vec::from_iter(number.as_f64())),
+        Value::Array(values) => (&["index"], values.iter().map_while(Value::as_f64).collect()),
         Value::Object(fields) => {
             for (field, value) in fields {
-                if field == "statistics" {
-                    append_metrics(output, name, value);
-                } else if !ID_FIELDS.contains(&field.as_str()) {
-                    append_metrics(output, &format!("{name}_{field}"), value);
+                if !ID_FIELDS.contains(&field.as_str()) {
+                    register_metrics(registry, &[path, &[field]].concat(), value)?;
                 } else if let Some(ids) = value.as_array() {
-                    let name = format!("{name}_{}_count", field.trim_end_matches('s'));
-                    append_metrics(output, &name, &ids.len().into());
+                    let field = format!("{}_count", field.trim_end_matches('s'));
+                    register_metrics(registry, &[path, &[&field]].concat(), &ids.len().into())?;
                 }
             }
+            return Ok(());
         }
-        Value::Null | Value::String(_) => {}
+        Value::Null | Value::String(_) => return Ok(()),
+    };
+    let name_parts: Vec<_> = path.iter().copied().filter(|field| *field != "statistics").collect();
+    let help = format!("{} of /api/v1/status.", path.join("."));
+    let options = Opts::new(name_parts.join("_"), help).namespace("blindcast");
+    let samples = (numbers.into_iter().enumerate())
+        .map(|(index, number)| (vec![index.to_string(); label_names.len()], number));
+    if path.iter().any(|field| COUNTER_FIELDS.contains(field)) {
+        let counters = CounterVec::new(options, label_names)?;
+        samples.for_each(|(labels, number)| counters.with_label_values(&labels).inc_by(number));
+        registry.register(Box::new(counters))
+    } else {
+        let gauges = GaugeVec::new(options, label_names)?;
+        samples.for_each(|(labels, number)| gauges.with_label_values(&labels).set(number));
+        registry.register(Box::new(gauges))
+    }
+}
+
+/// The core counts seeks in buckets of its own, which the dashboard and the simulator read too.
+fn create_seek_histogram(delivery: &DeliveryStatistics) -> MetricFamily {
+    let counts = delivery.seek_latency_counts;
+    let buckets = SEEK_LATENCY_BOUNDS_MS.into_iter().enumerate().map(|(index, bound_ms)| {
+        let mut bucket = Bucket::default();
+        bucket.set_upper_bound(f64::from(bound_ms) / 1000.0);
+        bucket.set_cumulative_count(counts[..=index].iter().sum());
+        bucket
+    });
+    let mut histogram = Histogram::default();
+    histogram.set_bucket(buckets.collect());
+    histogram.set_sample_count(counts.iter().sum());
+    histogram.set_sample_sum(delivery.seek_latency_sum_ms as f64 / 1000.0);
+    let mut metric = Metric::default();
+    metric.set_histogram(histogram);
+    let mut family = MetricFamily::default();
+    family.set_name("blindcast_seek_duration_seconds".to_owned());
+    family.set_help("Seek latency, as viewers report it to this router.".to_owned());
+    family.set_field_type(MetricType::HISTOGRAM);
+    family.set_metric(vec![metric]);
+    family
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn histogram_buckets_are_cumulative_and_in_seconds() {
+        let mut delivery = DeliveryStatistics { seek_latency_sum_ms: 3250, ..Default::default() };
+        for index in [0, 1, SEEK_LATENCY_BOUNDS_MS.len()] {
+            delivery.seek_latency_counts[index] = 1;
+        }
+        let text = TextEncoder::new().encode_to_string(&[create_seek_histogram(&delivery)]).unwrap();
+        for suffix in [r#""0.1"} 1"#, r#""2"} 2"#, r#""+Inf"} 3"#, "_sum 3.25", "_count 3"] {
+            assert!(text.lines().any(|line| line.ends_with(suffix)), "{suffix} in {text}");
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{
     path::Path,
-    sync::Arc,
+    sync::{Arc, atomic::{AtomicU64, Ordering}},
     time::{Duration, Instant},
 };
 
@@ -16,6 +16,7 @@ use tokio_rustls::{
         pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     },
 };
+use x509_cert::{Certificate, der::Decode};
 
 use crate::{TlsConfig, config::read_file};
 
@@ -26,18 +27,21 @@ pub(super) struct ReloadingAcceptor {
     config: TlsConfig,
     acceptor: TlsAcceptor,
     loaded: Instant,
+    /// Unix time at which the certificate in use expires.
+    pub(super) expiry_s: Arc<AtomicU64>,
 }
 
 impl ReloadingAcceptor {
     pub(super) fn new(config: TlsConfig) -> anyhow::Result<Self> {
-        Ok(Self { acceptor: load_acceptor(&config)?, config, loaded: Instant::now() })
+        let (acceptor, expiry_s) = load_acceptor(&config)?;
+Ok(Self { acceptor, config, loaded: Instant::now(), expiry_s: Arc::new(expiry_s.into()) })
     }
 
     pub(super) fn get_acceptor(&mut self, now: Instant) -> TlsAcceptor {
         if now - self.loaded >= RELOAD_INTERVAL {
             self.loaded = now;
             match load_acceptor(&self.config) {
-                Ok(acceptor) => self.acceptor = acceptor,
+                Ok((acceptor, expiry_s)) => { self.acceptor = acceptor; self.expiry_s.store(expiry_s, Ordering::Relaxed); }
                 Err(error) => tracing::error!("keeping the previous certificate: {error:#}"),
             }
         }
@@ -45,11 +49,15 @@ impl ReloadingAcceptor {
     }
 }
 
-fn load_acceptor(config: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
+/// Also returns the Unix time of the certificate's expiry.
+fn load_acceptor(config: &TlsConfig) -> anyhow::Result<(TlsAcceptor, u64)> {
     let (chain_path, key_path) = (&config.certificate_file, &config.private_key_file);
-    let chain = CertificateDer::pem_slice_iter(&read_file(chain_path)?)
+    let describe_error = || format!("invalid certificate file {}", chain_path.display());
+let chain: Vec<_> = CertificateDer::pem_slice_iter(&read_file(chain_path)?)
         .collect::<Result<_, _>>()
-        .with_context(|| format!("invalid certificate file {}", chain_path.display()))?;
+        .with_context(describe_error)?;
+    let leaf = chain.first().and_then(|der| Certificate::from_der(der).ok());
+    let expiry = leaf.with_context(describe_error)?.tbs_certificate().validity().not_after;
     let key = PrivateKeyDer::from_pem_slice(&read_file(key_path)?)
         .with_context(|| format!("invalid private key file {}", key_path.display()))?;
     let server_config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
@@ -59,7 +67,7 @@ fn load_acceptor(config: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
         .with_context(|| {
             format!("cannot use {} with {}", chain_path.display(), key_path.display())
         })?;
-    Ok(Arc::new(server_config).into())
+    Ok((Arc::new(server_config).into(), expiry.to_unix_duration().as_secs()))
 }
 
 /// Returns a client that trusts the system's certificate authorities and those in the given file.
@@ -79,12 +87,15 @@ mod tests {
     use super::*;
 
     /// Writes a new certificate, and returns a client that trusts no other.
-    fn renew_certificate(config: &TlsConfig) -> TlsConnector {
-        let certified = rcgen::generate_simple_self_signed(["router".to_owned()]).unwrap();
-        std::fs::write(&config.certificate_file, certified.cert.pem()).unwrap();
-        std::fs::write(&config.private_key_file, certified.signing_key.serialize_pem()).unwrap();
+    fn renew_certificate(config: &TlsConfig, expiry_year: i32) -> TlsConnector {
+        let mut parameters = rcgen::CertificateParams::new(["router".to_owned()]).unwrap();
+        parameters.not_after = rcgen::date_time_ymd(expiry_year, 1, 1);
+        let key = rcgen::KeyPair::generate().unwrap();
+        let certificate = parameters.self_signed(&key).unwrap();
+        std::fs::write(&config.certificate_file, certificate.pem()).unwrap();
+        std::fs::write(&config.private_key_file, key.serialize_pem()).unwrap();
         let mut roots = RootCertStore::empty();
-        roots.add(certified.cert.der().clone()).unwrap();
+        roots.add(certificate.der().clone()).unwrap();
         let builder = ClientConfig::builder_with_provider(Arc::new(default_provider()));
         let builder = builder.with_safe_default_protocol_versions().unwrap();
         Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into()
@@ -103,17 +114,19 @@ mod tests {
             certificate_file: directory.path().join("certificate.pem"),
             private_key_file: directory.path().join("key.pem"),
         };
-        let old_client = renew_certificate(&config);
+        let old_client = renew_certificate(&config, 2100);
         let old_key = std::fs::read(&config.private_key_file).unwrap();
         let mut tls = ReloadingAcceptor::new(config.clone()).unwrap();
         let start = Instant::now();
 
-        renew_certificate(&config);
+        renew_certificate(&config, 2101);
         std::fs::write(&config.private_key_file, old_key).unwrap();
         assert!(can_connect(&old_client, tls.get_acceptor(start + RELOAD_INTERVAL)).await);
+assert_eq!(tls.expiry_s.load(Ordering::Relaxed), 4_102_444_800);
 
-        let new_client = renew_certificate(&config);
+let new_client = renew_certificate(&config, 2101);
         assert!(can_connect(&new_client, tls.get_acceptor(start + 2 * RELOAD_INTERVAL)).await);
-        assert!(!can_connect(&old_client, tls.get_acceptor(start + 2 * RELOAD_INTERVAL)).await);
+        assert_eq!(tls.expiry_s.load(Ordering::Relaxed), 4_133_980_800);
+assert!(!can_connect(&old_client, tls.get_acceptor(start + 2 * RELOAD_INTERVAL)).await);
     }
 }

@@ -251,7 +251,7 @@ impl OperatorClient {
         let url = self.find_router().await?;
         let mut response =
             send_request(self.create_request(Method::GET, url, "/api/v1/backup")?).await?;
-        write_atomically(path, async |file| {
+        let length = write_atomically(path, async |file| {
             while let Some(bytes) =
                 timeout(RESPONSE_TIMEOUT, response.chunk()).await?.context(INTERRUPTION_MESSAGE)?
             {
@@ -259,7 +259,12 @@ impl OperatorClient {
             }
             read_backup(BufReader::new(file.reopen()?), |_| Ok(()))
         })
-        .await
+        .await?;
+        let completion = self.create_request(Method::POST, url, "/api/v1/backup/completion")?;
+        if let Err(error) = send_request(completion).await {
+            tracing::warn!("the backup is complete, but the metrics will not show it: {error:#}");
+        }
+        Ok(length)
     }
 
     /// Returns the first router's dashboard URL. Its fragment is a token that permits only the
