@@ -12,7 +12,10 @@ use blindcast_protocol::archive::{
 };
 use object_store::ObjectStore;
 use reqwest::{Body, Client, Response, StatusCode};
-use tokio::{sync::watch, time::{Instant, sleep, timeout}};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::catalog_files::CatalogFiles;
 
@@ -91,7 +94,7 @@ impl CatalogFollower {
             replay_client: configure_client(certificates)?.build()?,
             next_verification: Instant::now(),
             is_damaged: false,
-fault: FollowerFault::default(),
+            fault: FollowerFault::default(),
         })
     }
 
@@ -100,12 +103,12 @@ fault: FollowerFault::default(),
         let (mut files, mut next_warning) = (None, Instant::now());
         loop {
             let Err(error) = self.follow_router(&mut files).await;
-let cause = format!("cannot copy the catalog: {error:#}");
+            let cause = format!("cannot copy the catalog: {error:#}");
             if Instant::now() >= next_warning {
                 next_warning = Instant::now() + WARNING_INTERVAL;
                 tracing::warn!(url = self.router_urls[0], "{cause}");
-}
-self.fault.record_error(cause);
+            }
+            self.fault.record_error(cause);
             self.router_urls.rotate_left(1);
             sleep(RETRY_CYCLE_DURATION / self.router_urls.len() as u32).await;
         }
@@ -124,13 +127,16 @@ self.fault.record_error(cause);
                 None => slot.insert(CatalogFiles::open(self.objects.clone()).await?),
             };
             self.verify_when_due(files).await;
-            let Some(response) = self.poll_router(files).await? else { self.fault.clear(); continue; };
+            let Some(response) = self.poll_router(files).await? else {
+                self.fault.clear();
+                continue;
+            };
             let label = response.headers().get(LABEL_HEADER).context("the file has no label")?;
             let label: FileLabel = label.to_str()?.parse()?;
             let result = files.append_file(label, response.bytes_stream()).await;
             result.inspect_err(|_| *slot = None)?;
             self.is_damaged &= !label.is_snapshot;
-self.fault.clear();
+            self.fault.clear();
         }
     }
 

@@ -118,7 +118,7 @@ async fn serve_tab(arguments: TabArguments) -> anyhow::Result<()> {
         config.limits.daily_volume_bytes = arguments.daily_volume_gb.map(|gb| (gb * 1e9) as u64);
         config.is_relay_only = arguments.relay_only;
         config.usage = store.read_usage().await.context("cannot read the store's usage file")?;
-        Ok(OpenNode { config, store, tasks: JoinSet::new() })
+        Ok(OpenNode { config, store, tasks: JoinSet::new(), follower_fault: Default::default() })
     };
     let health_address = arguments.network.health_address;
     run_node(Some(&arguments.data_dir), health_address, &driver_config, open_node).await
@@ -150,7 +150,9 @@ async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
         });
         let follower =
             CatalogFollower::new(objects, arguments.store.clone(), &config, &driver_config)?;
-        Ok(OpenNode { config, store, tasks: JoinSet::from_iter([follower.follow_catalog()]) })
+        let follower_fault = follower.fault.clone();
+        let tasks = JoinSet::from_iter([follower.follow_catalog()]);
+        Ok(OpenNode { config, store, tasks, follower_fault })
     };
     run_node(directory, arguments.network.health_address, &driver_config, open_node).await
 }

@@ -38,7 +38,11 @@ impl Health {
 }
 
 /// `read_error` is the store's latest one.
-pub(crate) fn describe_fault(tab: &Tab, read_error: Option<String>, follower_error: Option<String>) -> Option<String> {
+pub(crate) fn describe_fault(
+    tab: &Tab,
+    read_error: Option<String>,
+    follower_error: Option<String>,
+) -> Option<String> {
     let unreadable_count = tab.get_unreadable_pack_count();
     let read_error = read_error.unwrap_or_else(|| "found when the store was opened".to_owned());
     let causes = [
@@ -53,8 +57,8 @@ pub(crate) fn describe_fault(tab: &Tab, read_error: Option<String>, follower_err
                     .to_owned(),
             ),
             _ => None,
-},
-follower_error,
-];
+        },
+        follower_error,
+    ];
     causes.into_iter().flatten().reduce(|left, right| format!("{left}; {right}"))
 }

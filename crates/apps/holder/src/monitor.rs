@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     PackStore, StoreError,
-catalog_follower::FollowerFault,
+    catalog_follower::FollowerFault,
     health::{Health, describe_fault},
     store::STORE_TIMEOUT,
 };
@@ -17,7 +17,12 @@ catalog_follower::FollowerFault,
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns once the store's directory has been unmounted, erased or replaced.
-pub(crate) async fn monitor_store(tab: &Handle<Tab>, store: &PackStore, follower_fault: &FollowerFault, health: &Health) {
+pub(crate) async fn monitor_store(
+    tab: &Handle<Tab>,
+    store: &PackStore,
+    follower_fault: &FollowerFault,
+    health: &Health,
+) {
     let mut has_fault = false;
     loop {
         // A bucket charges for requests, so it is checked only after another request has failed.

@@ -14,7 +14,7 @@ use tokio::{
 
 use crate::{
     PackStore,
-catalog_follower::FollowerFault,
+    catalog_follower::FollowerFault,
     health::Health,
     monitor::{monitor_store, save_usage_periodically},
     serve_store,
@@ -54,7 +54,7 @@ pub(crate) struct OpenNode {
     pub(crate) store: PackStore,
     /// Other users of the store, which end with the node.
     pub(crate) tasks: JoinSet<Infallible>,
-pub(crate) follower_fault: FollowerFault,
+    pub(crate) follower_fault: FollowerFault,
 }
 
 /// Serves the store that `open_node` opens until SIGTERM or SIGINT. If `directory` is unmounted,

@@ -13,7 +13,7 @@ use openraft::Membership;
 
 use crate::{
     RouterConfig,
-    raft::{LogId, StoredMembership, Vote},
+    raft_types::{LogId, StoredMembership, Vote},
     store::{
         Store,
         snapshot::SnapshotFile,

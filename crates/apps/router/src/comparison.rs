@@ -2,7 +2,7 @@
 
 use anyhow::anyhow;
 
-use crate::{RouterStatus, faults::FaultKind, process::Server, store::StoreFailure};
+use crate::{RouterStatus, faults::FaultKind, server::Server, store::StoreFailure};
 
 /// A router whose wall clock is further off accepts expired links, or refuses valid ones.
 const MAX_CLOCK_OFFSET_S: u64 = 60;

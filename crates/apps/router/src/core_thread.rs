@@ -13,7 +13,7 @@ use tokio::{
     task::{JoinSet, spawn_blocking},
 };
 
-use crate::{raft::Replica, store::run_blocking};
+use crate::{raft::Replica, store::files::run_blocking};
 
 /// Concurrent jobs of the core. One may decode a million-leaf manifest for a third of a second.
 const MAX_JOB_COUNT: usize = 4;

@@ -1,6 +1,6 @@
 //! Fits a router's connections into its limit of open files.
 
-use crate::{Limits, http::ROUTER_RESERVE_COUNT};
+use crate::{Limits, connection_limiter::ROUTER_RESERVE_COUNT};
 
 /// File descriptors for connections from other routers, and for files and outgoing connections.
 const RESERVED_FILE_COUNT: usize = ROUTER_RESERVE_COUNT + 256;

@@ -4,20 +4,26 @@
 //! driver, over a catalog that `raft` replicates and `store` keeps on disk.
 
 mod archive;
+mod archive_progress;
 mod bootstrap;
 mod commands;
 mod comparison;
 mod config;
+mod connection_limiter;
 mod core_thread;
 mod faults;
 mod file_limit;
 mod http;
+mod http_client;
 mod monitor;
 mod operator;
+mod polling;
 mod process;
 mod raft;
+mod raft_types;
 mod restore;
 mod secret;
+mod server;
 mod startup;
 mod status;
 mod store;
@@ -26,7 +32,7 @@ mod test_cluster;
 mod title_scan;
 mod watchdog;
 
-pub use archive::progress::ArchiveStatus;
+pub use archive_progress::ArchiveStatus;
 pub use bootstrap::{bootstrap, bootstrap_with_revisions, open_catalog};
 pub use commands::{Command, run};
 pub use config::{Limits, RouterConfig, TlsConfig};

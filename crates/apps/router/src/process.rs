@@ -1,7 +1,7 @@
 //! The life cycle of a router: recovery, joining, serving and draining.
 
 use std::{
-    sync::{Arc, OnceLock, atomic::AtomicU64},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -19,12 +19,14 @@ use tokio::{
 use crate::{
     RouterConfig, RouterStatus,
     config::read_file,
+    connection_limiter::ConnectionLimiter,
     core_thread::CoreThread,
     faults::Faults,
     file_limit::apply_file_limit,
-    http::{ConnectionLimiter, Listener, create_routes},
+    http::{Listener, create_routes},
     monitor::Monitor,
     raft::{Replica, recovery::PHASE_TIMEOUT},
+    server::Server,
     startup::{StartMode, prepare_store},
     store::DiskState,
 };
@@ -39,18 +41,6 @@ const REMOVAL_DELAY: Duration = Duration::from_secs(5);
 /// Time for peers to move to other routers.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// The state that a router's tasks and HTTP handlers share.
-pub(crate) struct Server {
-    pub(crate) replica: Arc<Replica>,
-    /// Set once the catalog can be served.
-    pub(crate) core: OnceLock<Handle<Router>>,
-    pub(crate) connections: Arc<ConnectionLimiter>,
-    pub(crate) monitor: Monitor,
-    pub(crate) started: Instant,
-    /// `None` without TLS.
-pub(crate) certificate_expiry_s: Option<Arc<AtomicU64>>,
-}
 
 /// A running router. Dropping it stops its tasks without a drain.
 pub struct RouterHandle {
@@ -103,7 +93,8 @@ pub(crate) async fn start_router_in_mode(
     }
     let (core, monitor) = (OnceLock::new(), Monitor::default());
     let certificate_expiry_s = listener.get_certificate_expiry_s();
-let server = Arc::new(Server { replica, core, connections, monitor, started, certificate_expiry_s });
+    let server =
+        Arc::new(Server { replica, core, connections, monitor, started, certificate_expiry_s });
     let mut tasks = JoinSet::new();
     let routes = create_routes(server.clone());
     tasks.spawn(async move { listener.serve_until(routes, std::future::pending()).await });

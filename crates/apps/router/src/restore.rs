@@ -21,8 +21,8 @@ use crate::{
     store::{
         Store,
         backup::read_backup,
+        files::sync_directory,
         snapshot::SnapshotFile,
-        sync_directory,
         tables::{PROPOSAL_TABLE, WritableTables},
     },
 };

@@ -11,7 +11,7 @@ use crate::{
     faults::{FaultKind, Faults},
     http::{Listener, create_fault_routes, create_replay_routes},
     restore::PendingRestore,
-    store::{Store, run_blocking},
+    store::{Store, files::run_blocking},
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);

@@ -27,10 +27,10 @@ pub struct TitleCounts {
     pub safe_count: u64,
     pub degraded_count: u64,
     pub archive_only_count: u64,
-pub archive_offline_count: u64,
+    pub archive_offline_count: u64,
     pub lost_count: u64,
     pub degraded_pack_count: u64,
-pub unprotected_pack_count: u64,
+    pub unprotected_pack_count: u64,
 }
 
 pub(crate) fn count_titles(titles: &[TitleHealth]) -> TitleCounts {
@@ -39,10 +39,10 @@ pub(crate) fn count_titles(titles: &[TitleHealth]) -> TitleCounts {
         safe_count: count_state(TitleState::Safe),
         degraded_count: count_state(TitleState::Degraded),
         archive_only_count: count_state(TitleState::ArchiveOnly),
-archive_offline_count: count_state(TitleState::ArchiveOffline),
+        archive_offline_count: count_state(TitleState::ArchiveOffline),
         lost_count: count_state(TitleState::Lost),
         degraded_pack_count: titles.iter().map(|title| title.degraded_pack_count).sum(),
-unprotected_pack_count: titles.iter().map(|title| title.unprotected_pack_count).sum(),
+        unprotected_pack_count: titles.iter().map(|title| title.unprotected_pack_count).sum(),
     }
 }
 
@@ -62,7 +62,7 @@ pub(crate) fn scan_titles(catalog: &dyn CatalogView, core: &Handle<Router>) -> V
                 state: TitleState::Safe,
                 pack_count: 0,
                 degraded_pack_count: 0,
-unprotected_pack_count: 0,
+                unprotected_pack_count: 0,
             });
             let mut state = classify_pack(health, live.is_parity);
             if state == TitleState::Lost
@@ -76,13 +76,16 @@ unprotected_pack_count: 0,
             title.state = title.state.max(state);
             title.pack_count += 1;
             title.degraded_pack_count += u64::from(state != TitleState::Safe);
-title.unprotected_pack_count += u64::from(state != TitleState::Safe && health.archive_count == 0);
+            title.unprotected_pack_count +=
+                u64::from(state != TitleState::Safe && health.archive_count == 0);
         }
     }
     let mut titles: Vec<_> = titles.into_values().collect();
-let tabs = core.call(|router, _| router.get_statistics().tabs);
-let is_archive_offline = tabs.is_archive_offline(catalog);
-titles.iter_mut().for_each(|title| title.state = title.state.account_for_archives(is_archive_offline));
+    let tabs = core.call(|router, _| router.get_statistics().tabs);
+    let is_archive_offline = tabs.is_archive_offline(catalog);
+    titles
+        .iter_mut()
+        .for_each(|title| title.state = title.state.account_for_archives(is_archive_offline));
     titles.sort_by_key(|title| std::cmp::Reverse((title.state, title.degraded_pack_count)));
     titles
 }

@@ -10,8 +10,8 @@ use tokio::{
 
 use crate::{
     faults::FaultKind,
-    process::Server,
-    store::{StoreFailure, run_blocking},
+    server::Server,
+    store::{StoreFailure, files::run_blocking},
 };
 
 const FAULT_CHECK_INTERVAL: Duration = Duration::from_millis(250);

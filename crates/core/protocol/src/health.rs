@@ -32,7 +32,7 @@ impl std::fmt::Display for TitleState {
             Self::Safe => "safe",
             Self::Degraded => "degraded",
             Self::ArchiveOnly => "archive-only",
-Self::ArchiveOffline => "archive-offline",
+            Self::ArchiveOffline => "archive-offline",
             Self::Lost => "lost",
         })
     }

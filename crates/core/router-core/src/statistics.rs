@@ -58,7 +58,8 @@ pub struct TabCounts {
 impl TabCounts {
     /// Returns whether fewer archive nodes are online than `catalog` has enrolled.
     pub fn is_archive_offline(&self, catalog: &dyn CatalogView) -> bool {
-        let enrolled = catalog.list_archives().into_iter().filter(|(_, archive)| !archive.is_retired);
+        let enrolled =
+            catalog.list_archives().into_iter().filter(|(_, archive)| !archive.is_retired);
         self.archive_count < enrolled.count() as u64
     }
 }

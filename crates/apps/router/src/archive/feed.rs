@@ -10,8 +10,12 @@ use openraft::EntryPayload;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{files::FileContent, progress::ProgressReport};
-use crate::raft::{Entry, Replica, rpc::Request, state_machine::Proposal};
+use super::files::FileContent;
+use crate::{
+    archive_progress::ProgressReport,
+    raft::{Replica, messages::Request},
+    raft_types::{Entry, Proposal},
+};
 
 /// Time for which a poll waits for a new entry.
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);

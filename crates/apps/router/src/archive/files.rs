@@ -9,7 +9,8 @@ use anyhow::{Context, ensure};
 use blindcast_protocol::archive::CHECKSUM_LENGTH;
 
 use crate::{
-    raft::{Entry, state_machine::apply_entries},
+    raft::state_machine::apply_entries,
+    raft_types::Entry,
     store::{
         backup::{read_backup, read_frames, write_backup, write_frames},
         snapshot::SnapshotFile,

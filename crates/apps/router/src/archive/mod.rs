@@ -2,5 +2,4 @@
 
 pub(crate) mod feed;
 pub(crate) mod files;
-pub(crate) mod progress;
 pub(crate) mod replay;

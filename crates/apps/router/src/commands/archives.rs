@@ -4,7 +4,7 @@ use blindcast_catalog::Command;
 use blindcast_format::PublicKey;
 use serde_json::json;
 
-use super::{Report, join_lines};
+use super::report::{Report, join_lines};
 use crate::{ArchiveStatus, OperatorClient};
 
 #[derive(clap::Subcommand)]

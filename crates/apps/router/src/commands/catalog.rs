@@ -11,12 +11,13 @@ use bytesize::ByteSize;
 use serde_json::json;
 
 use super::{
-    Report, RouterOptions, join_lines, load_client,
+    options::{RouterOptions, load_client},
     pack_verification::{VerificationArguments, verify_packs},
+    report::{Report, join_lines},
 };
 use crate::{
-    OperatorConfig, RouterConfig, Secret, TitleHealth, bootstrap,
-    bootstrap::{confirm_directory, open_existing_store},
+    OperatorConfig, RouterConfig, Secret, TitleHealth,
+    bootstrap::{bootstrap, confirm_directory, open_existing_store},
     restore::{PendingRestore, restore},
     store::backup::{write_atomically, write_backup},
 };
@@ -100,7 +101,7 @@ fn report_cluster(action: &str, cluster: ClusterId) -> Report {
 }
 
 fn format_title(title: &TitleHealth) -> String {
-    let TitleHealth { title_id, state, pack_count, degraded_pack_count } = title;
+    let TitleHealth { title_id, state, pack_count, degraded_pack_count, .. } = title;
     format!("{title_id}  {state:12}  {degraded_pack_count} of {pack_count} packs degraded")
 }
 

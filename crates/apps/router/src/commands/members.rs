@@ -8,7 +8,7 @@ use blindcast_format::PublicKey;
 use bytesize::ByteSize;
 use serde_json::json;
 
-use super::{Report, join_lines};
+use super::report::{Report, join_lines};
 use crate::{OperatorClient, operator::MemberEntry};
 
 /// About 100 feature films.

@@ -3,31 +3,29 @@
 mod archives;
 mod catalog;
 mod members;
+mod options;
 mod pack_verification;
+mod report;
 mod routers;
 
-use std::{
-    env,
-    os::unix::process::CommandExt,
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{env, os::unix::process::CommandExt, path::Path, time::Duration};
 
 use anyhow::Context;
 use blindcast_native::{DriverConfig, listen_for_termination};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use self::{
-    archives::ArchivesCommand, catalog::CatalogCommand, members::MemberCommand,
+    archives::ArchivesCommand,
+    catalog::CatalogCommand,
+    members::MemberCommand,
+    options::{OperatorOptions, RouterOptions, load_client},
+    report::Report,
     routers::RoutersCommand,
 };
 use crate::{
-    CommandReceipt, OperatorClient, OperatorConfig, RouterConfig, config::load_toml,
-    create_runtime, process::start_router_in_mode, startup::StartMode, store::StoreFailure,
+    RouterConfig, create_runtime, process::start_router_in_mode, startup::StartMode,
+    store::StoreFailure,
 };
-
-const OPERATOR_FILE_NAME: &str = "operator.toml";
-const SYSTEM_OPERATOR_FILE: &str = "/etc/blindcast/operator.toml";
 
 /// Set in the environment of a router that has replaced its process after a storage failure.
 const REOPENING_VARIABLE: &str = "BLINDCAST_ROUTER_IS_REOPENING";
@@ -74,58 +72,6 @@ pub enum Command {
         #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = humantime::parse_duration)]
         expires: Duration,
     },
-}
-
-#[derive(clap::Args)]
-pub struct RouterOptions {
-    /// The router's configuration file
-    #[arg(long, value_name = "FILE", default_value = "/etc/blindcast/router.toml")]
-    config_file: PathBuf,
-}
-
-#[derive(clap::Args)]
-pub struct OperatorOptions {
-    /// The operator's credentials [default: operator.toml beside the client configuration, or in
-    /// /etc/blindcast]
-    #[arg(long, global = true, env = "BLINDCAST_OPERATOR_FILE", value_name = "FILE")]
-    operator_file: Option<PathBuf>,
-}
-
-impl OperatorOptions {
-    fn resolve_path(self, client_config_path: Option<&Path>) -> PathBuf {
-        self.operator_file
-            .or(client_config_path.map(|path| path.with_file_name(OPERATOR_FILE_NAME)))
-            .unwrap_or_else(|| SYSTEM_OPERATOR_FILE.into())
-    }
-}
-
-fn load_client(path: &Path) -> anyhow::Result<OperatorClient> {
-    let mut config: OperatorConfig = load_toml(path)
-        .context("this command needs the operator's credentials (--operator-file)")?;
-    let directory = path.parent().unwrap_or(Path::new(""));
-    config.trusted_certificates_file.iter_mut().for_each(|file| *file = directory.join(&file));
-    OperatorClient::from_config(&config)
-}
-
-/// A command's result in both output formats.
-struct Report {
-    text: String,
-    json: Value,
-}
-
-impl Report {
-    fn add_receipt(mut self, receipt: CommandReceipt) -> Self {
-        if receipt.is_archive_pending {
-            self.text +=
-                "\nThe change is in effect but not archived yet: no archive node has stored it.";
-        }
-        self.json["is_archive_pending"] = receipt.is_archive_pending.into();
-        self
-    }
-}
-
-fn join_lines(lines: impl Iterator<Item = String>, empty_text: &str) -> String {
-    lines.reduce(|text, line| text + "\n" + &line).unwrap_or(empty_text.to_owned())
 }
 
 /// Runs `command`. `client_config_path` only locates the operator's credentials.

@@ -16,7 +16,7 @@ use blindcast_format::{PackRef, PackSerial, TitleId};
 use rustc_hash::FxHashSet;
 use serde_json::json;
 
-use super::Report;
+use super::report::Report;
 use crate::{config::read_file, store::backup::read_backup};
 
 #[derive(clap::Args)]

@@ -8,7 +8,7 @@ use blindcast_protocol::RouterId;
 use futures_util::future::join_all;
 use serde_json::json;
 
-use super::Report;
+use super::report::Report;
 use crate::{OperatorClient, RouterStatus};
 
 #[derive(clap::Subcommand)]

@@ -24,8 +24,8 @@ use crate::{
     ArchiveStatus, RouterStatus, TitleHealth,
     monitor::{Overview, Span},
     operator::{CommandReceipt, MemberEntry, Scope, verify_token},
-    process::Server,
-    store::{backup::write_backup, run_blocking},
+    server::Server,
+    store::{backup::write_backup, files::run_blocking},
 };
 
 type ApiResult<T> = Result<T, ApiError>;
@@ -51,7 +51,7 @@ pub(super) fn create_routes() -> Router<Arc<Server>> {
         .route("/api/v1/commands", post(execute_command))
         .route("/api/v1/confirmation", post(confirm_log))
         .route("/api/v1/backup", get(get_backup))
-.route("/api/v1/backup/completion", post(record_backup))
+        .route("/api/v1/backup/completion", post(record_backup))
 }
 
 /// Proof that a request has a token of any scope.
@@ -121,7 +121,8 @@ async fn get_overview(
     Observer(server, _): Observer,
     Query(query): Query<OverviewQuery>,
 ) -> Json<Overview> {
-    Json(server.get_overview(query.span))
+    let archives = server.replica.archives.list_statuses(&*server.replica.store.catalog);
+    Json(server.monitor.get_overview(query.span, server.started.elapsed(), archives))
 }
 
 #[derive(serde::Deserialize)]

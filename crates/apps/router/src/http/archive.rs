@@ -31,7 +31,7 @@ use crate::{
         replay::Replay,
     },
     raft::Replica,
-    store::run_blocking,
+    store::files::run_blocking,
 };
 
 const CONFLICT_MESSAGE: &str = "this archive has confirmed commands that the cluster lacks; \

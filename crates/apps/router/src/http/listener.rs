@@ -30,12 +30,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{
-    ConnectionLimiter, health::create_fault_routes, limiter::ConnectionPermit,
-    tls::ReloadingAcceptor,
-};
+use super::{health::create_fault_routes, tls::ReloadingAcceptor};
 use crate::{
     RouterConfig,
+    connection_limiter::{ConnectionLimiter, ConnectionPermit},
     faults::{FaultKind, Faults},
 };
 

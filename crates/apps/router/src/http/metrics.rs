@@ -53,7 +53,8 @@ pub(super) fn encode_metrics(status: &RouterStatus) -> anyhow::Result<String> {
     let registry = Registry::new();
     register_metrics(&registry, &[], &serde_json::to_value(status)?)?;
     let mut families = registry.gather();
-    families.extend(status.statistics.as_ref().map(|router| create_seek_histogram(&router.delivery)));
+    families
+        .extend(status.statistics.as_ref().map(|router| create_seek_histogram(&router.delivery)));
     Ok(TextEncoder::new().encode_to_string(&families)?)
 }
 
@@ -124,7 +125,8 @@ mod tests {
         for index in [0, 1, SEEK_LATENCY_BOUNDS_MS.len()] {
             delivery.seek_latency_counts[index] = 1;
         }
-        let text = TextEncoder::new().encode_to_string(&[create_seek_histogram(&delivery)]).unwrap();
+        let text =
+            TextEncoder::new().encode_to_string(&[create_seek_histogram(&delivery)]).unwrap();
         for suffix in [r#""0.1"} 1"#, r#""2"} 2"#, r#""+Inf"} 3"#, "_sum 3.25", "_count 3"] {
             assert!(text.lines().any(|line| line.ends_with(suffix)), "{suffix} in {text}");
         }

@@ -1,9 +1,8 @@
-//! The router's TCP port: WebSockets, replication, probes, pages and the operator's API.
+//! The router's TCP port: WebSockets, replication, health checks, pages and the operator's API.
 
 mod api;
 mod archive;
 mod health;
-mod limiter;
 mod listener;
 mod message;
 mod metrics;
@@ -11,10 +10,6 @@ mod routes;
 mod tls;
 
 pub(crate) use self::{
-    archive::create_replay_routes,
-    health::create_fault_routes,
-    limiter::{ConnectionLimiter, ROUTER_RESERVE_COUNT},
-    listener::Listener,
+    archive::create_replay_routes, health::create_fault_routes, listener::Listener,
     routes::create_routes,
-    tls::create_client,
 };

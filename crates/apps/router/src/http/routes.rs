@@ -23,8 +23,11 @@ use super::{
     message::get_bearer_token,
 };
 use crate::{
-    process::Server,
-    raft::rpc::{self, MAX_REQUEST_LENGTH, RPC_PATH},
+    raft::{
+        messages,
+        rpc::{MAX_REQUEST_LENGTH, RPC_PATH},
+    },
+    server::Server,
 };
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; \
@@ -131,7 +134,7 @@ async fn handle_replication(
         let body = to_bytes(body, MAX_REQUEST_LENGTH).await?;
         rpc.wait_for_inbound().await;
         match envelope.decode_request(&body)? {
-            rpc::Request::Status => Ok(rpc::Response::Status(serde_json::to_string(
+            messages::Request::Status => Ok(messages::Response::Status(serde_json::to_string(
                 &server.run_query(Server::get_status).await,
             )?)),
             request => server.replica.handle_request(&envelope, request).await,

@@ -1,13 +1,14 @@
-//! TLS for the listener, and the HTTP client of routers and of the operator.
+//! TLS for the listener.
 
 use std::{
-    path::Path,
-    sync::{Arc, atomic::{AtomicU64, Ordering}},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, Instant},
 };
 
 use anyhow::Context;
-use blindcast_process::http::configure_client;
 use tokio_rustls::{
     TlsAcceptor,
     rustls::{
@@ -34,14 +35,17 @@ pub(super) struct ReloadingAcceptor {
 impl ReloadingAcceptor {
     pub(super) fn new(config: TlsConfig) -> anyhow::Result<Self> {
         let (acceptor, expiry_s) = load_acceptor(&config)?;
-Ok(Self { acceptor, config, loaded: Instant::now(), expiry_s: Arc::new(expiry_s.into()) })
+        Ok(Self { acceptor, config, loaded: Instant::now(), expiry_s: Arc::new(expiry_s.into()) })
     }
 
     pub(super) fn get_acceptor(&mut self, now: Instant) -> TlsAcceptor {
         if now - self.loaded >= RELOAD_INTERVAL {
             self.loaded = now;
             match load_acceptor(&self.config) {
-                Ok((acceptor, expiry_s)) => { self.acceptor = acceptor; self.expiry_s.store(expiry_s, Ordering::Relaxed); }
+                Ok((acceptor, expiry_s)) => {
+                    self.acceptor = acceptor;
+                    self.expiry_s.store(expiry_s, Ordering::Relaxed);
+                }
                 Err(error) => tracing::error!("keeping the previous certificate: {error:#}"),
             }
         }
@@ -53,7 +57,7 @@ Ok(Self { acceptor, config, loaded: Instant::now(), expiry_s: Arc::new(expiry_s.
 fn load_acceptor(config: &TlsConfig) -> anyhow::Result<(TlsAcceptor, u64)> {
     let (chain_path, key_path) = (&config.certificate_file, &config.private_key_file);
     let describe_error = || format!("invalid certificate file {}", chain_path.display());
-let chain: Vec<_> = CertificateDer::pem_slice_iter(&read_file(chain_path)?)
+    let chain: Vec<_> = CertificateDer::pem_slice_iter(&read_file(chain_path)?)
         .collect::<Result<_, _>>()
         .with_context(describe_error)?;
     let leaf = chain.first().and_then(|der| Certificate::from_der(der).ok());
@@ -68,13 +72,6 @@ let chain: Vec<_> = CertificateDer::pem_slice_iter(&read_file(chain_path)?)
             format!("cannot use {} with {}", chain_path.display(), key_path.display())
         })?;
     Ok((Arc::new(server_config).into(), expiry.to_unix_duration().as_secs()))
-}
-
-/// Returns a client that trusts the system's certificate authorities and those in the given file.
-pub(crate) fn create_client(certificates_file: Option<&Path>) -> anyhow::Result<reqwest::Client> {
-    let certificates = certificates_file.map(read_file).transpose()?;
-    let builder = configure_client(certificates.as_deref());
-    Ok(builder.context("invalid trusted_certificates_file")?.build()?)
 }
 
 #[cfg(test)]
@@ -122,11 +119,11 @@ mod tests {
         renew_certificate(&config, 2101);
         std::fs::write(&config.private_key_file, old_key).unwrap();
         assert!(can_connect(&old_client, tls.get_acceptor(start + RELOAD_INTERVAL)).await);
-assert_eq!(tls.expiry_s.load(Ordering::Relaxed), 4_102_444_800);
+        assert_eq!(tls.expiry_s.load(Ordering::Relaxed), 4_102_444_800);
 
-let new_client = renew_certificate(&config, 2101);
+        let new_client = renew_certificate(&config, 2101);
         assert!(can_connect(&new_client, tls.get_acceptor(start + 2 * RELOAD_INTERVAL)).await);
         assert_eq!(tls.expiry_s.load(Ordering::Relaxed), 4_133_980_800);
-assert!(!can_connect(&old_client, tls.get_acceptor(start + 2 * RELOAD_INTERVAL)).await);
+        assert!(!can_connect(&old_client, tls.get_acceptor(start + 2 * RELOAD_INTERVAL)).await);
     }
 }

@@ -6,38 +6,25 @@ mod series;
 
 use std::{
     collections::BTreeMap,
-    convert::Infallible,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
-use blindcast_catalog::{CatalogView, RouterRecord};
+use blindcast_catalog::RouterRecord;
 use blindcast_format::TitleId;
 use blindcast_native::get_wall_time;
 use blindcast_protocol::RouterId;
 use blindcast_router_core::{HotTitle, RouterStatistics};
-use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, MissedTickBehavior, sleep};
 
 use self::series::{Counters, Gauges, Point, Series};
 use crate::{
     ArchiveStatus, RouterStatus,
-    process::Server,
-    raft::rpc::{Request, Response},
-    title_scan::{TitleCounts, TitleHealth, count_titles, scan_titles},
+    title_scan::{TitleCounts, TitleHealth, count_titles},
 };
 
-/// The resolution of the shortest series.
-const POLL_INTERVAL: Duration = Duration::from_secs(5);
-const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 const HOT_TITLE_COUNT: usize = 10;
 const LISTED_TITLE_COUNT: usize = 100;
-
-const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(60);
-/// Idle time per unit of time that a scan of the titles takes, within those limits.
-const SCAN_IDLE_FACTOR: u32 = 30;
 
 /// The time that a series spans.
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -57,9 +44,9 @@ const POLLS_PER_POINT: [u64; 3] = [1, 12, 336];
 #[derive(Clone, Serialize)]
 pub(crate) struct RouterEntry {
     #[serde(flatten)]
-    router: RouterRecord,
+    pub(crate) router: RouterRecord,
     /// `None` if the router did not answer.
-    status: Option<RouterStatus>,
+    pub(crate) status: Option<RouterStatus>,
 }
 
 #[derive(Serialize)]
@@ -118,7 +105,33 @@ impl Monitor {
         self.lock().titles.clone()
     }
 
-    fn record_poll(&self, uptime_s: u64, routers: Vec<RouterEntry>) {
+    pub(crate) fn set_titles(&self, titles: Option<Arc<[TitleHealth]>>) {
+        self.lock().titles = titles;
+    }
+
+    pub(crate) fn get_overview(
+        &self,
+        span: Span,
+        uptime: Duration,
+        archives: Vec<ArchiveStatus>,
+    ) -> Overview {
+        let state = self.lock();
+        let start_s = get_wall_time().to_unix_seconds().saturating_sub(uptime.as_secs());
+        let mut points = Vec::from(state.series[span as usize].points.clone());
+        points.iter_mut().for_each(|point| point.time_s += start_s);
+        let titles = state.titles.as_deref();
+        Overview {
+            routers: state.routers.clone(),
+            gauges: state.gauges,
+            title_counts: titles.map(count_titles),
+            titles: titles.into_iter().flatten().take(LISTED_TITLE_COUNT).copied().collect(),
+            archives,
+            hot_titles: list_hot_titles(&state.routers),
+            points,
+        }
+    }
+
+    pub(crate) fn record_poll(&self, uptime_s: u64, routers: Vec<RouterEntry>) {
         let mut state = self.lock();
         let mut total_increase = Counters::default();
         for (id, statistics) in list_statistics(&routers) {
@@ -140,67 +153,5 @@ impl Monitor {
             series.record_poll(point, polls_per_point);
         }
         state.routers = routers;
-    }
-}
-
-impl Server {
-    pub(crate) fn get_overview(&self, span: Span) -> Overview {
-        let state = self.monitor.lock();
-        let start_s =
-            get_wall_time().to_unix_seconds().saturating_sub(self.started.elapsed().as_secs());
-        let mut points = Vec::from(state.series[span as usize].points.clone());
-        points.iter_mut().for_each(|point| point.time_s += start_s);
-        let titles = state.titles.as_deref();
-        Overview {
-            routers: state.routers.clone(),
-            gauges: state.gauges,
-            title_counts: titles.map(count_titles),
-            titles: titles.into_iter().flatten().take(LISTED_TITLE_COUNT).copied().collect(),
-            archives: self.replica.archives.list_statuses(&*self.replica.store.catalog),
-            hot_titles: list_hot_titles(&state.routers),
-            points,
-        }
-    }
-
-    /// Keeps the titles' states current. Never returns.
-    pub(crate) async fn run_title_scans(self: &Arc<Self>) -> Infallible {
-        loop {
-            let started = Instant::now();
-            let scan = |server: &Self| {
-                Some(scan_titles(&*server.replica.store.catalog, server.core.get()?).into())
-            };
-            let titles = self.run_query(scan).await;
-            self.monitor.lock().titles = titles;
-            sleep(
-                MIN_SCAN_INTERVAL.max(started.elapsed() * SCAN_IDLE_FACTOR).min(MAX_SCAN_INTERVAL),
-            )
-            .await;
-        }
-    }
-
-    /// Polls all routers. Returns only if the local catalog differs from theirs.
-    pub(crate) async fn run_monitor(self: &Arc<Self>) -> anyhow::Result<Infallible> {
-        let mut interval = tokio::time::interval(POLL_INTERVAL);
-        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
-            interval.tick().await;
-            let routers = self.replica.store.catalog.list_routers().into_iter();
-            let entries = routers.map(|router| async move {
-                RouterEntry { status: self.poll_router(router.id).await, router }
-            });
-            let entries = join_all(entries).await;
-            self.compare_statuses(&Vec::from_iter(entries.iter().flat_map(|entry| &entry.status)))?;
-            self.monitor.record_poll(self.started.elapsed().as_secs(), entries);
-        }
-    }
-
-    async fn poll_router(self: &Arc<Self>, id: RouterId) -> Option<RouterStatus> {
-        if id == self.replica.config.id {
-            return Some(self.run_query(Self::get_status).await);
-        }
-        match self.replica.rpc.call(id.0, &Request::Status, POLL_TIMEOUT).await {
-            Ok(Response::Status(json)) => serde_json::from_str(&json).ok(),
-            _ => None,
-        }
     }
 }

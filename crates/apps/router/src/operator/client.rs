@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{CommandReceipt, MemberEntry, OperatorConfig, Scope, token::create_token};
 use crate::{
     ArchiveStatus, MAX_VOTER_COUNT, RouterStatus, TitleHealth,
-    http::create_client,
+    http_client::create_client,
     store::backup::{read_backup, write_atomically},
 };
 

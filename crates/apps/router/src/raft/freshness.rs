@@ -9,31 +9,19 @@ use std::{
     time::Duration,
 };
 
-use blindcast_catalog::{
-    schema::{Counters, RevisionNumber},
-    table::ReadTables,
-};
+use blindcast_catalog::{schema::Counters, table::ReadTables};
 use blindcast_router_core::CatalogFreshness;
 use futures_util::future::join_all;
-use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::{
-    NodeId, Replica,
-    rpc::{Request, Response},
+    Replica,
+    messages::{Position, Request, Response},
 };
+use crate::raft_types::NodeId;
 
 /// Time for a barrier, or for the other routers' positions. The caller then assesses again.
 const ASSESSMENT_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// How far one router has progressed.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Position {
-    /// The router is admitted, so its log has every committed entry that it ever acknowledged.
-    is_log_complete: bool,
-    last_log_index: Option<u64>,
-    next_revision_number: RevisionNumber,
-}
 
 /// `voter_sets` is the membership at `applied_index`, and `positions` includes `own`.
 fn compute_freshness(

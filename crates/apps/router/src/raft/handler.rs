@@ -3,19 +3,19 @@
 use anyhow::{Context, bail, ensure};
 
 use super::{
-    Replica, Vote,
-    rpc::{Envelope, Request, Response},
+    Replica,
+    messages::{Request, Response},
+    replica::SnapshotTransfer,
+    rpc::Envelope,
     state_machine::{SnapshotData, to_snapshot},
 };
-use crate::store::{
-    run_blocking,
-    snapshot::{RowBatch, SnapshotFile},
+use crate::{
+    raft_types::Vote,
+    store::{
+        files::run_blocking,
+        snapshot::{RowBatch, SnapshotFile},
+    },
 };
-
-pub(super) struct SnapshotTransfer {
-    id: u64,
-    file: SnapshotFile,
-}
 
 impl Replica {
     pub(crate) async fn handle_request(

@@ -11,7 +11,8 @@ use blindcast_native::get_time;
 use openraft::{ChangeMembers, EmptyNode, Instant as _};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Metrics, NodeId, Replica, replica::POLL_INTERVAL};
+use super::{Replica, replica::POLL_INTERVAL};
+use crate::raft_types::{Metrics, NodeId};
 
 /// Five voters survive two failures; more would only add to each commit's cost.
 pub const MAX_VOTER_COUNT: usize = 5;

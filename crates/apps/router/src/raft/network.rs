@@ -15,11 +15,14 @@ use openraft::{
 };
 
 use super::{
-    NodeId, TypeConfig, Vote,
-    rpc::{Request, Response, Rpc},
+    messages::{Request, Response},
+    rpc::Rpc,
     state_machine::SnapshotData,
 };
-use crate::store::snapshot::stream_batches;
+use crate::{
+    raft_types::{NodeId, TypeConfig, Vote},
+    store::snapshot::stream_batches,
+};
 
 /// Covers a TLS handshake and a flush. openraft's own deadline is one heartbeat interval.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(3);

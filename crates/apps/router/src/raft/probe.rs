@@ -9,32 +9,18 @@ use anyhow::ensure;
 use blindcast_catalog::{CatalogView, RouterRecord};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
-use serde::{Deserialize, Serialize};
 
 use super::{
-    LogId, NodeId, Replica, StoredMembership, Vote,
-    rpc::{Request, Response},
+    Replica,
+    messages::{Probe, Request, Response},
 };
-use crate::store::{DiskState, tables::History};
+use crate::{
+    raft_types::{LogId, NodeId},
+    store::DiskState,
+};
 
 /// Exceeds the time for which a leader without a quorum tries to confirm its leadership.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
-
-/// A router's Raft state, as it reports it to another.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Probe {
-    pub(super) id: NodeId,
-    url: String,
-    /// The routers in its catalog.
-    routers: Vec<RouterRecord>,
-    pub(super) history: Option<History>,
-    pub(super) disk: DiskState,
-    pub(super) vote: Vote,
-    pub(super) last_log_id: Option<LogId>,
-    pub(super) membership: StoredMembership,
-    /// A quorum acknowledged the router as leader after the probe arrived.
-    pub(super) is_confirmed_leader: bool,
-}
 
 impl Replica {
     pub(super) fn get_last_log_id(&self) -> Option<LogId> {

@@ -12,11 +12,12 @@ use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
 use super::{
-    NodeId, Replica,
+    Replica,
     leader::RESPONSE_TIMEOUT,
+    messages::{Request, Response},
     replica::POLL_INTERVAL,
-    rpc::{Request, Response},
 };
+use crate::raft_types::NodeId;
 
 /// Time for a connected router to apply an entry. The proposer waits longer.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);

@@ -9,21 +9,16 @@ use openraft::{ReadPolicy, async_runtime::WatchReceiver};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
-    CatalogResult, NodeId, Replica,
-    replica::POLL_INTERVAL,
-    rpc::{Request, Response},
-    state_machine::{Proposal, ProposalId},
+    Replica,
+    messages::{Request, Response},
+    replica::{Barrier, POLL_INTERVAL},
 };
+use crate::raft_types::{CatalogResult, NodeId, Proposal, ProposalId};
 
 /// Long enough for several elections.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Long enough for one election.
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(4);
-
-pub(super) struct Barrier {
-    started: Instant,
-    result: CatalogResult,
-}
 
 impl Replica {
     fn create_proposal_id(&self) -> ProposalId {

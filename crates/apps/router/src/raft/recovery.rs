@@ -25,10 +25,15 @@ use anyhow::{bail, ensure};
 use openraft::{raft::VoteRequest, storage::RaftLogStorage};
 use tokio::time::{Instant, sleep};
 
-use super::{LogId, NodeId, Replica, TypeConfig, Vote, probe::Probe, replica::POLL_INTERVAL};
+use super::{
+    Replica,
+    messages::Probe,
+    replica::{Admission, Bound, POLL_INTERVAL},
+};
 use crate::{
     faults::FaultKind,
-    store::{DiskState, Store, run_blocking},
+    raft_types::{LogId, NodeId, TypeConfig, Vote},
+    store::{DiskState, Store, files::run_blocking},
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -40,22 +45,6 @@ pub(crate) const PHASE_TIMEOUT: Duration = Duration::from_secs(3);
 const MARKER_INTERVAL: Duration = Duration::from_secs(2);
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Bound {
-    vote: Vote,
-    last_log_id: Option<LogId>,
-    /// Whether candidates whose log reaches the bound get this router's vote. False for an
-    /// unverified disk, unless the other voters cannot form a quorum at all.
-    is_vote_required: bool,
-}
-
-#[derive(Clone, Debug)]
-pub(super) enum Admission {
-    Closed { reason: String },
-    CatchingUp(Bound),
-    Open,
-}
 
 /// Returns the bound that the answers of `others` establish, or the reason why there is none.
 fn compute_bound(own: &Probe, others: &BTreeMap<NodeId, Probe>) -> Result<Bound, String> {

@@ -5,23 +5,20 @@ use std::{
     time::Duration,
 };
 
-use openraft::{Instant, SnapshotPolicy, async_runtime::WatchReceiver};
+use openraft::{Instant, Raft, SnapshotPolicy, async_runtime::WatchReceiver};
 use tokio::sync::watch;
 
 use super::{
-    Metrics, NodeId, Raft,
-    handler::SnapshotTransfer,
     network::NetworkFactory,
-    proposals::Barrier,
-    recovery::Admission,
     rpc::Rpc,
     state_machine::{ChangeListener, StateMachine},
 };
 use crate::{
     RouterConfig,
-    archive::progress::ArchiveProgress,
+    archive_progress::ArchiveProgress,
     faults::Faults,
-    store::{Store, StoreFailure},
+    raft_types::{CatalogResult, LogId, Metrics, NodeId, TypeConfig, Vote},
+    store::{Store, StoreFailure, snapshot::SnapshotFile},
 };
 
 /// A follower campaigns after the maximum (the leader's lease) plus a random time in the range.
@@ -34,6 +31,32 @@ const RETAINED_ENTRY_COUNT: u64 = 10_000;
 /// How often conditions on the Raft state are evaluated while something waits for them.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+pub(super) struct SnapshotTransfer {
+    pub(super) id: u64,
+    pub(super) file: SnapshotFile,
+}
+
+pub(super) struct Barrier {
+    pub(super) started: tokio::time::Instant,
+    pub(super) result: CatalogResult,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Bound {
+    pub(super) vote: Vote,
+    pub(super) last_log_id: Option<LogId>,
+    /// Whether candidates whose log reaches the bound get this router's vote. False for an
+    /// unverified disk, unless the other voters cannot form a quorum at all.
+    pub(super) is_vote_required: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Admission {
+    Closed { reason: String },
+    CatchingUp(Bound),
+    Open,
+}
+
 pub(crate) struct Replica {
     pub(crate) config: RouterConfig,
     pub(crate) store: Store,
@@ -41,7 +64,7 @@ pub(crate) struct Replica {
     pub(crate) archives: ArchiveProgress,
     pub(crate) rpc: Arc<Rpc>,
     pub(crate) listener: Arc<ChangeListener>,
-    pub(super) raft: Raft,
+    pub(super) raft: Raft<TypeConfig, StateMachine>,
     pub(super) admission: watch::Sender<Admission>,
     /// A stamp file or the operator has established that the log was not rolled back.
     pub(super) is_log_current: AtomicBool,

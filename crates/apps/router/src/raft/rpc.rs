@@ -11,29 +11,22 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, ensure};
-use blindcast_catalog::{CatalogView, Command, RouterRecord};
+use blindcast_catalog::CatalogView;
 use blindcast_native::{LinkShaper, wait_for_shaped_path};
 use blindcast_process::http::to_http_url;
 use bytes::Bytes;
-use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
-    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
-};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::{
-    CatalogResult, LogId, NodeId, TypeConfig, Vote, freshness::Position, probe::Probe,
-    state_machine::ProposalId,
-};
+use super::messages::{Request, Response};
 use crate::{
     RouterConfig,
-    archive::progress::ProgressReport,
-    http::create_client,
-    store::{catalog::DiskCatalog, snapshot::RowBatch, tables::History},
+    http_client::create_client,
+    raft_types::NodeId,
+    store::{catalog::DiskCatalog, tables::History},
 };
 
-/// The number is the version of the messages below.
+/// The number is the version of `messages`.
 pub(crate) const RPC_PATH: &str = "/replication/v2";
 
 /// Bytes of a request: a batch limit plus the largest revision.
@@ -41,99 +34,6 @@ pub(crate) const MAX_REQUEST_LENGTH: usize = 128 << 20;
 
 /// A request's timeout is extended by its length at this rate.
 const MIN_BYTES_PER_S: f64 = 1e6;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Request {
-    Append(AppendEntriesRequest<TypeConfig>),
-    Vote(VoteRequest<TypeConfig>),
-    PreVote(VoteRequest<TypeConfig>),
-    TransferLeader(TransferLeaderRequest<TypeConfig>),
-    /// Batch `index` of a snapshot. Index 0 abandons any other transfer.
-    SnapshotBatch {
-        vote: Vote,
-        transfer: u64,
-        index: u64,
-        batch: RowBatch,
-    },
-    SnapshotEnd {
-        vote: Vote,
-        transfer: u64,
-        batch_count: u64,
-    },
-    Probe,
-    /// To the leader, as are the next two.
-    Propose {
-        id: ProposalId,
-        command: Command,
-    },
-    /// Proposes `Command::SetRouter` for a router that may have no log yet.
-    Register(RouterRecord),
-    ReadIndex,
-    /// For the dashboard.
-    Status,
-    Position,
-    /// From the leader, once entry `index` is committed.
-    WaitForEntry {
-        index: u64,
-    },
-    /// From the router that an archive node has polled.
-    ArchiveProgress(ProgressReport),
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Response {
-    Append(AppendResponse),
-    Vote(VoteResponse<TypeConfig>),
-    TransferLeader(TransferLeaderResponse<TypeConfig>),
-    SnapshotBatch,
-    SnapshotEnd(SnapshotResponse<TypeConfig>),
-    Probe(Box<Probe>),
-    /// The requester observes `result` once it has applied the entry at `index`.
-    Committed {
-        index: u64,
-        result: CatalogResult,
-    },
-    /// A `RouterStatus` in JSON, which tolerates fields of a later version.
-    Status(String),
-    Position(Position),
-    /// If `is_effective`, the router has applied the entry, or will before it serves.
-    WaitForEntry {
-        is_effective: bool,
-    },
-    ArchiveProgress,
-}
-
-/// openraft's `AppendResult`, which has no encoding of its own.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum AppendResponse {
-    Matched(Option<LogId>),
-    Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
-    HigherVote(Vote),
-}
-
-impl From<AppendResult<TypeConfig>> for AppendResponse {
-    fn from(result: AppendResult<TypeConfig>) -> Self {
-        match result {
-            Ok(log_id) => Self::Matched(log_id),
-            Err(AppendError::Conflict { log_id, hint }) => {
-                Self::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
-            }
-            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
-        }
-    }
-}
-
-impl From<AppendResponse> for AppendResult<TypeConfig> {
-    fn from(response: AppendResponse) -> Self {
-        match response {
-            AppendResponse::Matched(log_id) => Ok(log_id),
-            AppendResponse::Conflict { log_id, hint } => {
-                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
-            }
-            AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
-        }
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope {

@@ -1,26 +1,26 @@
 //! Applies committed entries to the catalog on disk, each proposal at most once.
 
 use std::{
-    fmt, io,
+    io,
     sync::{Arc, Mutex},
 };
 
-use blindcast_catalog::{CatalogView, Change, Command, Outcome, Rejection, apply};
-use blindcast_protocol::WallTime;
+use blindcast_catalog::{CatalogView, Change, Outcome, Rejection, apply};
 use futures_util::{Stream, StreamExt};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder,
     alias::{SnapshotMetaOf, SnapshotOf},
     storage::{EntryResponder, RaftStateMachine},
 };
-use serde::{Deserialize, Serialize};
 
-use super::{CatalogResult, Entry, LogId, StoredMembership, TypeConfig};
-use crate::store::{
-    catalog::DiskCatalog,
-    run_blocking,
-    snapshot::SnapshotFile,
-    tables::{CatalogMeta, CatalogVersion, PROPOSAL_TABLE, WritableTables, encode_key},
+use crate::{
+    raft_types::{CatalogResult, Entry, LogId, Proposal, ProposalId, StoredMembership, TypeConfig},
+    store::{
+        catalog::DiskCatalog,
+        files::run_blocking,
+        snapshot::SnapshotFile,
+        tables::{CatalogMeta, CatalogVersion, PROPOSAL_TABLE, WritableTables, encode_key},
+    },
 };
 
 /// Log entries for which a proposal's result is kept, and after which the proposal is refused.
@@ -28,35 +28,6 @@ const DEDUPLICATION_WINDOW: u64 = 10_000;
 
 /// Entries per transaction.
 const MAX_APPLY_COUNT: usize = 64;
-
-/// The same in every attempt to commit one command.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct ProposalId {
-    /// The proposer's last applied index at its first attempt.
-    pub(crate) base_index: u64,
-    pub(crate) nonce: u128,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Proposal {
-    pub(crate) id: ProposalId,
-    /// The leader's clock.
-    pub(crate) time: WallTime,
-    pub(crate) command: Command,
-}
-
-impl fmt::Display for Proposal {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "proposal {:x}", self.id.nonce)
-    }
-}
-
-/// Omits the command, which may hold megabytes.
-impl fmt::Debug for Proposal {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
-    }
-}
 
 pub(crate) enum SnapshotData {
     /// A snapshot to send is a read transaction, so taking one writes nothing.

@@ -13,8 +13,8 @@ use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
 use super::{
+    files::sync_directory,
     snapshot::{RowBatch, read_batches},
-    sync_directory,
     tables::{CatalogVersion, RowDigest},
 };
 

@@ -14,15 +14,11 @@ use blindcast_format::Revision;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::Cache};
 
 use super::{
-    CATALOG_FILE_NAME,
-    database::Database,
+    database::{Database, open_catalog_database},
+    files::{CATALOG_FILE_NAME, sync_directory},
     snapshot::SnapshotFile,
-    sync_directory,
     tables::{CatalogVersion, ReadOnlyTables, WritableTables, write_durably},
 };
-
-/// Bytes of redb's page cache. It needs to hold only branch pages: the kernel caches the rest.
-const PAGE_CACHE_LENGTH: usize = 64 << 20;
 
 #[derive(Clone)]
 struct RevisionWeighter;
@@ -40,13 +36,9 @@ pub(crate) struct DiskCatalog {
     revisions: Cache<RevisionNumber, Arc<Revision>, RevisionWeighter>,
 }
 
-pub(crate) fn open_database(path: &Path) -> anyhow::Result<Database> {
-    Database::open(path, PAGE_CACHE_LENGTH)
-}
-
 impl DiskCatalog {
     pub(crate) fn open(directory: &Path, cache_length: u64) -> anyhow::Result<Self> {
-        let database = Arc::new(open_database(&directory.join(CATALOG_FILE_NAME))?);
+        let database = Arc::new(open_catalog_database(&directory.join(CATALOG_FILE_NAME))?);
         let version = CatalogVersion::open(database.clone()).or_else(|_| {
             // A write transaction creates the tables of a new file.
             write_durably(&database, |_| Ok(()))?;

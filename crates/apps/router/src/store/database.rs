@@ -19,6 +19,13 @@ use crate::faults::{FaultKind, Faults};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Bytes of redb's page cache. It needs to hold only branch pages: the kernel caches the rest.
+const CATALOG_PAGE_CACHE_LENGTH: usize = 64 << 20;
+
+pub(crate) fn open_catalog_database(path: &Path) -> anyhow::Result<Database> {
+    Database::open(path, CATALOG_PAGE_CACHE_LENGTH)
+}
+
 /// Stored bytes differ from those that were written.
 #[derive(Debug, thiserror::Error)]
 #[error("the catalog is damaged: {0}")]

@@ -24,11 +24,11 @@ use tokio::sync::oneshot;
 
 use super::{
     database::Database,
+    files::run_blocking,
     marker::Marker,
     rollback_stamp::{StampFile, Stamps},
-    run_blocking,
 };
-use crate::raft::{Entry, LogId, TypeConfig, Vote};
+use crate::raft_types::{Entry, LogId, TypeConfig, Vote};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const STATE: TableDefinition<&str, &[u8]> = TableDefinition::new("state");

@@ -9,7 +9,7 @@ use std::{fs, io, os::unix::fs::MetadataExt, path::Path, time::SystemTime};
 use blindcast_protocol::RouterId;
 use serde::{Deserialize, Serialize};
 
-use super::sync_directory;
+use super::files::sync_directory;
 
 pub(super) const MARKER_PREFIX: &str = "marker-";
 

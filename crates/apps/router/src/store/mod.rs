@@ -3,6 +3,7 @@
 pub(crate) mod backup;
 pub(crate) mod catalog;
 mod database;
+pub(crate) mod files;
 mod lineage;
 mod live_serials;
 pub(crate) mod log;
@@ -26,13 +27,13 @@ use serde::{Deserialize, Serialize};
 use self::{
     catalog::DiskCatalog,
     database::CorruptionError,
+    files::{CATALOG_FILE_NAME, sync_directory},
     log::LogStore,
     marker::{MARKER_PREFIX, Marker},
     rollback_stamp::{Evidence, StampFile},
 };
 use crate::{RouterConfig, faults::Faults};
 
-pub(crate) const CATALOG_FILE_NAME: &str = "catalog.redb";
 const LOG_FILE_NAME: &str = "raft.redb";
 const QUARANTINE_PREFIX: &str = "damaged-";
 
@@ -203,15 +204,4 @@ fn remove_files(directory: &Path, is_obsolete: impl Fn(&str) -> bool) -> io::Res
         }
     }
     Ok(())
-}
-
-pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
-    fs::File::open(directory)?.sync_all()
-}
-
-/// Runs blocking disk work off the async threads.
-pub(crate) async fn run_blocking<T: Send + 'static>(
-    work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    tokio::task::spawn_blocking(work).await?.map_err(|error| io::Error::other(format!("{error:#}")))
 }

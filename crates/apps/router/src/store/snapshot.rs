@@ -11,8 +11,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::TempPath;
 
 use super::{
-    catalog::open_database,
-    database::Database,
+    database::{Database, open_catalog_database},
     tables::{
         CatalogMeta, CatalogVersion, RowDigest, WritableTables, decode_key, hash_row,
         list_table_names, write_durably,
@@ -94,7 +93,7 @@ impl SnapshotFile {
     pub(crate) fn create(directory: &Path) -> anyhow::Result<Self> {
         let file = tempfile::Builder::new().prefix(PARTIAL_FILE_PREFIX).tempfile_in(directory)?;
         let path = file.into_temp_path();
-        Ok(Self { database: open_database(&path)?, path, batch_count: 0 })
+        Ok(Self { database: open_catalog_database(&path)?, path, batch_count: 0 })
     }
 
     pub(crate) fn get_batch_count(&self) -> u64 {

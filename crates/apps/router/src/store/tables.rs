@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::database::Database;
-use crate::raft::{LogId, StoredMembership};
+use crate::raft_types::{LogId, StoredMembership};
 
 /// Holds `SCHEMA_VERSION`, [`CatalogMeta`], the row digest and the summary of `live_serials`.
 pub(super) const META_TABLE: &str = "meta";

@@ -46,7 +46,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) const ROUTER_RESERVE_COUNT: usize = 1024;
 
 /// Counts one connection until it is dropped.
-pub(super) struct ConnectionPermit {
+pub(crate) struct ConnectionPermit {
     limiter: Arc<ConnectionLimiter>,
     network: IpAddr,
 }
@@ -66,7 +66,7 @@ impl ConnectionLimiter {
         (state.open_count, state.refused_count)
     }
 
-    pub(super) fn add_router_address(&self, address: IpAddr) {
+    pub(crate) fn add_router_address(&self, address: IpAddr) {
         self.lock().router_addresses.insert(address);
     }
 
@@ -76,7 +76,7 @@ impl ConnectionLimiter {
             || state.router_addresses.contains(&address)
     }
 
-    pub(super) fn admit_request(&self, now: Timestamp, address: IpAddr) -> bool {
+    pub(crate) fn admit_request(&self, now: Timestamp, address: IpAddr) -> bool {
         let mut state = self.lock();
         if now >= state.sweep_at {
             state.sweep_at = now + SWEEP_INTERVAL;
@@ -88,7 +88,7 @@ impl ConnectionLimiter {
         }
     }
 
-    pub(super) fn acquire_permit(
+    pub(crate) fn acquire_permit(
         self: &Arc<Self>,
         now: Timestamp,
         address: IpAddr,

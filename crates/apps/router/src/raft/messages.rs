@@ -1,0 +1,132 @@
+//! The requests between routers, and their responses.
+
+use blindcast_catalog::{Command, RouterRecord, schema::RevisionNumber};
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    archive_progress::ProgressReport,
+    raft_types::{CatalogResult, LogId, NodeId, ProposalId, StoredMembership, TypeConfig, Vote},
+    store::{DiskState, snapshot::RowBatch, tables::History},
+};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    Append(AppendEntriesRequest<TypeConfig>),
+    Vote(VoteRequest<TypeConfig>),
+    PreVote(VoteRequest<TypeConfig>),
+    TransferLeader(TransferLeaderRequest<TypeConfig>),
+    /// Batch `index` of a snapshot. Index 0 abandons any other transfer.
+    SnapshotBatch {
+        vote: Vote,
+        transfer: u64,
+        index: u64,
+        batch: RowBatch,
+    },
+    SnapshotEnd {
+        vote: Vote,
+        transfer: u64,
+        batch_count: u64,
+    },
+    Probe,
+    /// To the leader, as are the next two.
+    Propose {
+        id: ProposalId,
+        command: Command,
+    },
+    /// Proposes `Command::SetRouter` for a router that may have no log yet.
+    Register(RouterRecord),
+    ReadIndex,
+    /// For the dashboard.
+    Status,
+    Position,
+    /// From the leader, once entry `index` is committed.
+    WaitForEntry {
+        index: u64,
+    },
+    /// From the router that an archive node has polled.
+    ArchiveProgress(ProgressReport),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Response {
+    Append(AppendResponse),
+    Vote(VoteResponse<TypeConfig>),
+    TransferLeader(TransferLeaderResponse<TypeConfig>),
+    SnapshotBatch,
+    SnapshotEnd(SnapshotResponse<TypeConfig>),
+    Probe(Box<Probe>),
+    /// The requester observes `result` once it has applied the entry at `index`.
+    Committed {
+        index: u64,
+        result: CatalogResult,
+    },
+    /// A `RouterStatus` in JSON, which tolerates fields of a later version.
+    Status(String),
+    Position(Position),
+    /// If `is_effective`, the router has applied the entry, or will before it serves.
+    WaitForEntry {
+        is_effective: bool,
+    },
+    ArchiveProgress,
+}
+
+/// openraft's `AppendResult`, which has no encoding of its own.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum AppendResponse {
+    Matched(Option<LogId>),
+    Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<TypeConfig>> for AppendResponse {
+    fn from(result: AppendResult<TypeConfig>) -> Self {
+        match result {
+            Ok(log_id) => Self::Matched(log_id),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<AppendResponse> for AppendResult<TypeConfig> {
+    fn from(response: AppendResponse) -> Self {
+        match response {
+            AppendResponse::Matched(log_id) => Ok(log_id),
+            AppendResponse::Conflict { log_id, hint } => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+/// A router's Raft state, as it reports it to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    pub(super) id: NodeId,
+    pub(super) url: String,
+    /// The routers in its catalog.
+    pub(super) routers: Vec<RouterRecord>,
+    pub(super) history: Option<History>,
+    pub(super) disk: DiskState,
+    pub(super) vote: Vote,
+    pub(super) last_log_id: Option<LogId>,
+    pub(super) membership: StoredMembership,
+    /// A quorum acknowledged the router as leader after the probe arrived.
+    pub(super) is_confirmed_leader: bool,
+}
+
+/// How far one router has progressed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Position {
+    /// The router is admitted, so its log has every committed entry that it ever acknowledged.
+    pub(super) is_log_complete: bool,
+    pub(super) last_log_index: Option<u64>,
+    pub(super) next_revision_number: RevisionNumber,
+}

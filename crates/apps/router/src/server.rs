@@ -1,0 +1,110 @@
+//! The state of a running router, and its status.
+
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicU64, Ordering},
+};
+
+use blindcast_catalog::CatalogView;
+use blindcast_native::{Handle, get_wall_time};
+use blindcast_process::files::read_backup_time_s;
+use blindcast_protocol::RouterId;
+use blindcast_router_core::{ReplicationMode, Router};
+use tokio::time::Instant;
+
+use crate::{
+    CatalogStatistics, RouterStatus, connection_limiter::ConnectionLimiter, monitor::Monitor,
+    raft::Replica, title_scan::count_titles,
+};
+
+/// The state that a router's tasks and HTTP handlers share.
+pub(crate) struct Server {
+    pub(crate) replica: Arc<Replica>,
+    /// Set once the catalog can be served.
+    pub(crate) core: OnceLock<Handle<Router>>,
+    pub(crate) connections: Arc<ConnectionLimiter>,
+    pub(crate) monitor: Monitor,
+    pub(crate) started: Instant,
+    /// `None` without TLS.
+    pub(crate) certificate_expiry_s: Option<Arc<AtomicU64>>,
+}
+
+impl Server {
+    /// Runs `query`, which may wait for the router core, without occupying an async worker.
+    pub(crate) async fn run_query<T: Send + 'static>(self: &Arc<Self>, query: fn(&Self) -> T) -> T {
+        let server = self.clone();
+        match tokio::task::spawn_blocking(move || query(&server)).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and is about to drop this task.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Returns why the router is not ready, if it is not.
+    pub(crate) fn describe_unreadiness(&self) -> Option<String> {
+        if let Some(causes) = self.replica.faults.describe() {
+            return Some(causes);
+        }
+        let Some(core) = self.core.get() else {
+            return self.replica.describe_recovery().or(Some("joining the cluster".to_owned()));
+        };
+        core.call(|router, _| router.describe_unreadiness()).map(str::to_owned)
+    }
+
+    pub(crate) fn get_status(&self) -> RouterStatus {
+        let (replica, core) = (&self.replica, self.core.get());
+        let metrics = replica.get_metrics();
+        let membership = metrics.committed_membership_config.membership();
+        let leader = replica.get_live_leader().map(RouterId);
+        let reason = self.describe_unreadiness();
+        let (hit_count, miss_count) = replica.store.catalog.get_cache_counts();
+        let (connection_count, refused_connection_count) = self.connections.get_counts();
+        let version = replica.store.catalog.get_version();
+        let last_applied = version.read_meta().ok().and_then(|meta| meta.last_applied);
+        let digest = version.tables.read_digest().ok().flatten();
+        let mut archives = replica.archives.list_statuses(&*replica.store.catalog);
+        archives.retain(|archive| !archive.is_retired);
+        let following =
+            archives.iter().filter(|archive| archive.is_online && !archive.is_conflicting);
+        RouterStatus {
+            id: replica.config.id,
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            uptime_s: self.started.elapsed().as_secs(),
+            wall_time_s: get_wall_time().to_unix_seconds(),
+            is_ready: reason.is_none(),
+            reason,
+            recovery: replica.describe_recovery(),
+            is_leader: leader == Some(replica.config.id),
+            has_leader: leader.is_some(),
+            leader,
+            voters: membership.voter_ids().map(RouterId).collect(),
+            is_changing_voters: membership.get_joint_config().len() > 1,
+            learners: membership.non_write_voter_ids().map(RouterId).collect(),
+            connection_count,
+            refused_connection_count,
+            catalog: CatalogStatistics {
+                term: metrics.current_term,
+                applied_index: last_applied.map(|log_id| log_id.index),
+                archived_index: following
+                    .clone()
+                    .map(|archive| archive.stored_index.unwrap_or(0))
+                    .min(),
+                digest: digest.map(|digest| format!("{digest:032x}")),
+                totals: replica.store.catalog.get_totals(),
+                revision_cache_hit_count: hit_count,
+                revision_cache_miss_count: miss_count,
+            },
+            titles: self.monitor.get_titles().as_deref().map(count_titles),
+            failed_archive_count: archives.len() - following.count(),
+            certificate_expiry_s: self
+                .certificate_expiry_s
+                .as_ref()
+                .map(|time| time.load(Ordering::Relaxed)),
+            is_replication_full: replica.config.replication == ReplicationMode::Full,
+            backup_time_s: read_backup_time_s(&replica.config.data_directory),
+            statistics: core.map(|core| core.call(|router, _| router.get_statistics())),
+            traffic: core.map(|core| core.get_traffic()),
+        }
+    }
+}
