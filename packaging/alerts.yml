@@ -1,4 +1,5 @@
-# Prometheus alert rules for a scrape job named "blindcast" that has every router as a target.
+# Prometheus alert rules for a scrape job named "blindcast" that has every router as a target,
+# and one named "blindcast-storefront".
 # Each router that is not degraded reports the tab, health and capacity figures of the whole cluster.
 groups:
   - name: blindcast
@@ -24,22 +25,43 @@ groups:
         annotations:
           summary: "{{ $value }} titles are lost unless offline nodes return. See `blindcast catalog titles`."
 
-      - alert: BlindcastPacksUnavailable
-        expr: min(blindcast_health_unavailable_pack_count and blindcast_network_is_degraded == 0) > 0
+      - alert: BlindcastTitlesNeedOfflineArchive
+        expr: min(blindcast_titles_archive_offline_count and blindcast_network_is_degraded == 0) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} titles cannot play while an archive node is offline. See `blindcast archives list`."
+
+      # Archived packs may have fewer replicas, as they do every night.
+      - alert: BlindcastReplicasMissing
+        expr: min(blindcast_titles_unprotected_pack_count and blindcast_network_is_degraded == 0) > 0
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $value }} packs are on no tab."
+          summary: "{{ $value }} packs are in fewer than three households and on no online archive node."
 
-      # Steady churn keeps 1 to 2% of all packs under repair.
+      # Steady churn keeps 1 to 2% of all packs under repair. The refill after a night takes hours.
       - alert: BlindcastRepairBacklog
         expr: >
           max(blindcast_health_backlog_replica_count / blindcast_health_pack_count
+            and blindcast_health_backlog_replica_count >= blindcast_health_backlog_replica_count offset 10m
+            and blindcast_capacity_required_bytes < blindcast_capacity_quota_bytes
+            and blindcast_is_replication_full == 1
             and blindcast_network_is_degraded == 0) > 0.1
         for: 10m
         labels: { severity: critical }
         annotations:
-          summary: Repair is behind by {{ $value | humanizePercentage }} of the pack count.
+          summary: Repair is behind by {{ $value | humanizePercentage }} of the pack count, and is not catching up.
+
+      - alert: BlindcastSeeksSlow
+        expr: >
+          1 - sum(rate(blindcast_seek_duration_seconds_bucket{le=~"2(.0)?"}[10m]))
+            / sum(rate(blindcast_seek_duration_seconds_count[10m])) > 0.01
+          and sum(increase(blindcast_seek_duration_seconds_count[10m])) >= 100
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the seeks take over 2 s."
 
       - alert: BlindcastCapacityLow
         expr: >
@@ -77,3 +99,49 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: An enrolled archive node does not follow the catalog. See `blindcast archives list`.
+
+      - alert: BlindcastArchivedCatalogBehind
+        expr: min(blindcast_catalog_archived_index) < min(blindcast_catalog_applied_index offset 5m)
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: An archive node is online but over 5 minutes behind the catalog. See its health check.
+
+      - alert: BlindcastCertificateExpiring
+        expr: blindcast_certificate_expiry_s - time() < 14 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.
+
+      - alert: BlindcastCatalogBackupOld
+        expr: time() - max(blindcast_backup_time_s) > 25 * 3600
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: The catalog has no backup from the last day. See `journalctl -u blindcast-backup`.
+
+  - name: blindcast-storefront
+    rules:
+      - alert: BlindcastStorefrontUnhealthy
+        expr: up{job="blindcast-storefront"} == 0 or blindcast_storefront_fault == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The storefront is down or has a fault. See its /healthz endpoint.
+
+      - alert: BlindcastStorefrontErrors
+        expr: >
+          sum(rate(blindcast_storefront_request_duration_seconds_count{status=~"5.."}[10m]))
+            / sum(rate(blindcast_storefront_request_duration_seconds_count[10m])) > 0.01
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the storefront's requests fail."
+
+      - alert: BlindcastStorefrontBackupOld
+        expr: time() - blindcast_storefront_backup_timestamp_seconds > 2 * 3600
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: The storefront has no recent backup. See `journalctl -u blindcast-storefront-backup`.

@@ -1,0 +1,90 @@
+# Run with `promtool test rules packaging/alerts.test.yml`.
+rule_files: [alerts.yml]
+evaluation_interval: 5m
+tests:
+  - name: a night with a third of the tabs raises no alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="blindcast"}', values: 1+0x1620 }
+      - { series: 'up{job="blindcast-storefront"}', values: 1+0x1620 }
+      - { series: 'blindcast_is_leader', values: 1+0x1620 }
+      - { series: 'blindcast_network_is_degraded', values: 0+0x1620 }
+      - { series: 'blindcast_is_replication_full', values: 1+0x1620 }
+      - { series: 'blindcast_titles_lost_count', values: 0+0x1620 }
+      - { series: 'blindcast_titles_archive_offline_count', values: 0+0x1620 }
+      - { series: 'blindcast_titles_unprotected_pack_count', values: 0+0x1620 }
+      - { series: 'blindcast_health_pack_count', values: 1000+0x1620 }
+      - { series: 'blindcast_health_backlog_replica_count', values: 2000+0x1620 }
+      - { series: 'blindcast_capacity_required_bytes', values: 3000+0x1620 }
+      - { series: 'blindcast_capacity_quota_bytes', values: 1100+0x1620 }
+      - { series: 'blindcast_capacity_headroom_bytes', values: 1000+0x1620 }
+      - { series: 'blindcast_capacity_exhaustion_s', values: 90000+0x1620 }
+      - { series: 'blindcast_tabs_archive_count', values: 2+0x1620 }
+      - { series: 'blindcast_tabs_archived_pack_count', values: 1000+0x1620 }
+      - { series: 'blindcast_failed_archive_count', values: 0+0x1620 }
+      - { series: 'blindcast_catalog_applied_index', values: 5+10x1620 }
+      - { series: 'blindcast_catalog_archived_index', values: 0+10x1620 }
+      - { series: 'blindcast_seek_duration_seconds_count', values: 0+1000x1620 }
+      - { series: 'blindcast_seek_duration_seconds_bucket{le="2"}', values: 0+995x1620 }
+      - { series: 'blindcast_certificate_expiry_s', values: 3000000+0x1620 }
+      - { series: 'blindcast_backup_time_s', values: 20000+0x1620 }
+      - { series: 'blindcast_storefront_fault{kind="storage"}', values: 0+0x1620 }
+      - { series: 'blindcast_storefront_request_duration_seconds_count{status="200"}', values: 0+1000x1620 }
+      - { series: 'blindcast_storefront_request_duration_seconds_count{status="503"}', values: 0+1x1620 }
+      - { series: 'blindcast_storefront_backup_timestamp_seconds', values: 94000+0x1620 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 27h
+        exp_samples: []
+  - name: each fault raises its alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="blindcast"}', values: 0+0x1620 }
+      - { series: 'up{job="blindcast-storefront"}', values: 1+0x1620 }
+      - { series: 'blindcast_is_leader', values: 0+0x1620 }
+      - { series: 'blindcast_network_is_degraded', values: 0+0x1620 }
+      - { series: 'blindcast_is_replication_full', values: 1+0x1620 }
+      - { series: 'blindcast_titles_lost_count', values: 1+0x1620 }
+      - { series: 'blindcast_titles_archive_offline_count', values: 1+0x1620 }
+      - { series: 'blindcast_titles_unprotected_pack_count', values: 1+0x1620 }
+      - { series: 'blindcast_health_pack_count', values: 1000+0x1620 }
+      - { series: 'blindcast_health_backlog_replica_count', values: 200+0x1620 }
+      - { series: 'blindcast_capacity_required_bytes', values: 3000+0x1620 }
+      - { series: 'blindcast_capacity_quota_bytes', values: 3300+0x1620 }
+      - { series: 'blindcast_capacity_headroom_bytes', values: 10+0x1620 }
+      - { series: 'blindcast_capacity_exhaustion_s', values: 3600+0x1620 }
+      - { series: 'blindcast_tabs_archive_count', values: 0+0x1620 }
+      - { series: 'blindcast_tabs_archived_pack_count', values: 900+0x1620 }
+      - { series: 'blindcast_failed_archive_count', values: 1+0x1620 }
+      - { series: 'blindcast_catalog_applied_index', values: 5+10x1620 }
+      - { series: 'blindcast_catalog_archived_index', values: 5+0x1620 }
+      - { series: 'blindcast_seek_duration_seconds_count', values: 0+1000x1620 }
+      - { series: 'blindcast_seek_duration_seconds_bucket{le="2"}', values: 0+980x1620 }
+      - { series: 'blindcast_certificate_expiry_s', values: 1000000+0x1620 }
+      - { series: 'blindcast_backup_time_s', values: 0+0x1620 }
+      - { series: 'blindcast_storefront_fault{kind="storage"}', values: 1+0x1620 }
+      - { series: 'blindcast_storefront_request_duration_seconds_count{status="200"}', values: 0+1000x1620 }
+      - { series: 'blindcast_storefront_request_duration_seconds_count{status="503"}', values: 0+50x1620 }
+      - { series: 'blindcast_storefront_backup_timestamp_seconds', values: 80000+0x1620 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 27h
+        exp_samples:
+          - { labels: '{alertname="BlindcastRouterNotReady"}', value: 1 }
+          - { labels: '{alertname="BlindcastNoLeader"}', value: 1 }
+          - { labels: '{alertname="BlindcastTitlesLost"}', value: 1 }
+          - { labels: '{alertname="BlindcastTitlesNeedOfflineArchive"}', value: 1 }
+          - { labels: '{alertname="BlindcastReplicasMissing"}', value: 1 }
+          - { labels: '{alertname="BlindcastRepairBacklog"}', value: 1 }
+          - { labels: '{alertname="BlindcastSeeksSlow"}', value: 1 }
+          - { labels: '{alertname="BlindcastCapacityLow"}', value: 1 }
+          - { labels: '{alertname="BlindcastCapacityDeclining"}', value: 1 }
+          - { labels: '{alertname="BlindcastNoArchive"}', value: 1 }
+          - { labels: '{alertname="BlindcastArchiveBehind"}', value: 1 }
+          - { labels: '{alertname="BlindcastCatalogNotArchived"}', value: 1 }
+          - { labels: '{alertname="BlindcastArchivedCatalogBehind"}', value: 1 }
+          - { labels: '{alertname="BlindcastCertificateExpiring"}', value: 1 }
+          - { labels: '{alertname="BlindcastCatalogBackupOld"}', value: 1 }
+          - { labels: '{alertname="BlindcastStorefrontUnhealthy"}', value: 1 }
+          - { labels: '{alertname="BlindcastStorefrontErrors"}', value: 1 }
+          - { labels: '{alertname="BlindcastStorefrontBackupOld"}', value: 1 }
