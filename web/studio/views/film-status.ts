@@ -23,6 +23,11 @@ const HEALTH_TEXTS = {
     "warning",
     "Some parts are only in the cooperative's archive, from which volunteers will copy them.",
   ],
+  "archive-offline": [
+    "Archive offline",
+    "danger",
+    "Some parts cannot play until the cooperative's archive is online again.",
+  ],
   lost: [
     "Unavailable",
     "danger",

@@ -6,6 +6,7 @@ mod damaged_disks;
 mod failover;
 mod fixture;
 mod machine_faults;
+mod monitoring;
 mod restore;
 mod router;
 mod stale_catalog;

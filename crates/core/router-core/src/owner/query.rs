@@ -231,7 +231,8 @@ fn classify_title(context: &Context, title: &TitlePacks) -> Option<TitleState> {
             }
         }
     }
-    states.into_values().max()
+    let is_archive_offline = context.storage.get_tab_counts().is_archive_offline(context.catalog);
+    Some(states.into_values().max()?.account_for_archives(is_archive_offline))
 }
 
 fn summarize_title(

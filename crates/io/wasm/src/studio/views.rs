@@ -78,7 +78,9 @@ impl OwnedTitle {
 
 #[derive(Serialize, Tsify)]
 pub struct HealthView {
-    #[tsify(type = r#""safe" | "degraded" | "archive-only" | "lost" | undefined"#)]
+    #[tsify(
+        type = r#""safe" | "degraded" | "archive-only" | "archive-offline" | "lost" | undefined"#
+    )]
     state: Option<String>,
     /// Of the data pack that has the fewest.
     replica_count: usize,
