@@ -105,7 +105,7 @@ impl Router {
 
     /// Restores the files with their inodes and creation times, as a volume snapshot does.
     pub(crate) fn roll_back_volume(&self, disk: &Disk) {
-        // The directory stays, or a router of another test could remove its witness as an orphan.
+        // The directory stays, or a router of another test could remove its rollback stamp as an orphan.
         for entry in fs::read_dir(&self.config.data_directory).unwrap() {
             fs::remove_file(entry.unwrap().path()).unwrap();
         }
@@ -122,7 +122,7 @@ impl Router {
                 fs::read(path).is_ok_and(|bytes| bytes.ends_with(directory.as_os_str().as_bytes()))
             },
         );
-        fs::remove_file(path.expect("the router has a witness")).unwrap();
+        fs::remove_file(path.expect("the router has a rollback stamp")).unwrap();
     }
 
     /// Writes the files back, over those that exist.

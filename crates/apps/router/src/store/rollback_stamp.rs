@@ -15,6 +15,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 const STAMP_FILE_DIRECTORY: &str = "/dev/shm";
+/// Every release uses this name, so that an upgrade does not count as a reboot.
 const STAMP_FILE_PREFIX: &str = "blindcast-witness-";
 
 type Stamp = [u8; 16];
