@@ -86,16 +86,23 @@ export function openWebSocket(url: string, listener: SocketListener): Socket {
 
 export function wrapChannel(channel: RTCDataChannel, listener: SocketListener): Socket {
   let isOpened = false;
+  const earlyMessages: MessageEvent[] = [];
   const reportOpened = () => {
     if (!isOpened) {
       isOpened = true;
       listener.handleOpened();
+      earlyMessages.splice(0).forEach((event) => deliverMessage(listener, event));
     }
   };
   channel.binaryType = "arraybuffer";
   channel.bufferedAmountLowThreshold = MAX_BUFFERED_LENGTH - 1;
   channel.onopen = reportOpened;
   channel.onmessage = (event) => {
+    // In a worker, Chromium can deliver a message before the `open` event, when no reply can be sent.
+    if (channel.readyState === "connecting") {
+      earlyMessages.push(event);
+      return;
+    }
     reportOpened();
     deliverMessage(listener, event);
   };

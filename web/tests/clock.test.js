@@ -1,15 +1,12 @@
 // The worker's monotonic clock, on a fake `performance`.
 
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 
-import { transform } from "esbuild";
+import { importTypeScript } from "./support/modules.js";
 
 test("the clock counts ordinary intervals fully, and a suspension as 5 s", async (t) => {
-  const source = await readFile(new URL("../driver/clock.ts", import.meta.url));
-  const { code } = await transform(source, { loader: "ts" });
-  const { MonotonicClock } = await import(`data:text/javascript,${encodeURIComponent(code)}`);
+  const { MonotonicClock } = await importTypeScript("driver/clock.ts");
   let elapsedMs = 0;
   t.mock.method(performance, "now", () => elapsedMs);
   t.mock.timers.enable({ apis: ["setInterval", "Date"] });
