@@ -76,7 +76,7 @@ function createCard(title: TitleSummary, ...captions: string[]): HTMLElement {
   const link = createElement(
     "a",
     { href: `?title=${title.id}` },
-    createPoster(title),
+    createPoster(title, "card"),
     createElement("h3", { dir: "auto" }, title.name),
     ...captions.map((caption) =>
       createElement("p", { className: "muted small", dir: "auto" }, caption),

@@ -16,11 +16,11 @@ export function showError(error: unknown): void {
 }
 
 /** Returns the poster, or the title's initial if it has none. Both are decorative. */
-export function createPoster(title: TitleHeading): HTMLElement {
+export function createPoster(title: TitleHeading, size: "card" | "page"): HTMLElement {
   if (title.poster_url !== null) {
     return createElement("img", {
       className: "poster",
-      src: title.poster_url,
+      src: `${title.poster_url}&size=${size}`,
       alt: "",
       loading: "lazy",
     });

@@ -141,7 +141,7 @@ function renderSummary(listing: Listing): void {
   const listLabels = (heading: string, labels: string[]) =>
     labels.length > 0 ? [`${heading}: ${labels.join(", ")}`] : [];
   setPageName(listing.name);
-  getElement("title-poster", HTMLElement).replaceChildren(createPoster(listing));
+  getElement("title-poster", HTMLElement).replaceChildren(createPoster(listing, "page"));
   setText("title-name", listing.name);
   setText("title-filmmaker", listing.filmmaker);
   setText("title-description", listing.description);

@@ -8,6 +8,7 @@ import { after, afterEach, before, test } from "node:test";
 import { launchProfile, openPage } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
 import { generateFilm } from "./support/film.js";
+import { runProgram } from "./support/fixture.js";
 import { restartStorefront } from "./support/storefront.js";
 
 const NAME = 'Harbour <img src=x onerror="document.body.remove()">';
@@ -122,6 +123,28 @@ test("among many offers on a phone, a voucher's error appears beside its field",
   await page.getByRole("button", { name: "Unlock" }).click();
   await page.getByRole("button", { name: "Scene 15" }).click();
   await assertOnScreen(page.getByRole("button", { name: "See offers" }));
+});
+
+test("a large poster is scaled for each page, and a damaged one is refused", async () => {
+  const path = join(cluster.directory, "poster.jpg");
+  const source = "testsrc2=s=2000x3000,noise=alls=20";
+  await runProgram("ffmpeg", ["-f", "lavfi", "-i", source, "-frames", "1", "-q", "3", path]);
+  await cluster.runCommand("publish", titleId, "--poster", path);
+  for (const [query, maxLength] of [
+    ["", 18_000],
+    [`?title=${titleId}`, 150_000],
+  ]) {
+    const loading = page.waitForResponse(/\/poster/);
+    await page.goto(new URL(query, cluster.urls.storefront).href);
+    assert.ok((await (await loading).body()).length <= maxLength);
+    const decodeWidth = async (image) => image.decode().then(() => image.naturalWidth);
+    assert.ok((await page.locator("img.poster").first().evaluate(decodeWidth)) >= 250);
+  }
+  await writeFile(path, Buffer.from("ffd8ffe000104a464946", "hex"));
+  await assert.rejects(
+    cluster.runCommand("publish", titleId, "--poster", path),
+    /cannot be decoded/,
+  );
 });
 
 test("says that a title is unknown", async () => {

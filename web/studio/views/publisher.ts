@@ -108,7 +108,7 @@ export async function createPublisher(context: ViewContext, film: OwnedTitle): P
   }
   const poster =
     draft.poster ??
-    (listing?.poster_url && new URL(listing.poster_url, session.storefrontUrl).href);
+    (listing?.poster_url && new URL(`${listing.poster_url}&size=page`, session.storefrontUrl).href);
   const preview = createBlock("poster", poster ? createImage(poster) : "");
   const choosePoster = async (file: File) => {
     draft.poster = new Blob([await file.arrayBuffer()], { type: file.type });

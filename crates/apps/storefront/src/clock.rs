@@ -64,6 +64,10 @@ impl ClockMonitor {
     }
 }
 
+pub(crate) fn get_unix_seconds() -> u64 {
+    blindcast_native::get_wall_time().to_unix_seconds()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -11,6 +11,7 @@ mod http;
 mod maintenance;
 mod owner;
 mod payments;
+mod poster;
 mod revision;
 mod server;
 mod state;
@@ -51,8 +52,4 @@ pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyho
     };
     let text = if is_json { report.json.to_string() } else { report.text };
     Ok(writeln!(std::io::stdout(), "{text}")?)
-}
-
-fn get_unix_seconds() -> u64 {
-    blindcast_native::get_wall_time().to_unix_seconds()
 }

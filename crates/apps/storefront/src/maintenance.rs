@@ -38,7 +38,7 @@ async fn repeat_job(
 
 async fn monitor_clock(storefront: &Storefront, start: Instant) -> ApiResult<()> {
     let read_sample = storefront.database.transact(move |store| {
-        let (wall_s, monotonic_s) = (crate::get_unix_seconds(), start.elapsed().as_secs());
+        let (wall_s, monotonic_s) = (crate::clock::get_unix_seconds(), start.elapsed().as_secs());
         Ok(ClockSample { wall_s, monotonic_s, latest_rental_id: store.get_latest_rental_id()? })
     });
     let sample = read_sample.await?;

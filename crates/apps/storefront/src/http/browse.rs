@@ -12,12 +12,13 @@ use blindcast_title::{Metadata, Track};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{SharedState, parse_id};
+use super::extract::{SharedState, parse_id};
 use crate::{
     cluster::CHECK_VALIDITY,
     error::{ApiError, ApiResult},
+    poster::{PosterSize, acquire_scaler},
     state::Storefront,
-    store::{Store, StoredTitle},
+    store::{Database, Store, StoredTitle},
 };
 
 /// Fills the last row of a grid of 2, 3, 4 or 6 columns.
@@ -140,12 +141,48 @@ fn describe_offer(
     })
 }
 
+#[derive(Deserialize)]
+pub(super) struct PosterQuery {
+    size: Option<PosterSize>,
+}
+
+/// Scales a poster from before schema version 3 when it is first requested. Returns `None` if it
+/// cannot be decoded.
+async fn find_scaled_poster(
+    database: &Database,
+    title_id: TitleId,
+    size: PosterSize,
+) -> ApiResult<Option<Vec<u8>>> {
+    let find_stored = move |store: &Store| store.find_scaled_poster(title_id, size);
+    if let stored @ Some(_) = database.transact(find_stored).await? {
+        return Ok(stored);
+    }
+    let scaler = acquire_scaler().await;
+    if let stored @ Some(_) = database.transact(find_stored).await? {
+        return Ok(stored);
+    }
+    let original = database.transact(move |store| store.get_poster(title_id)).await?;
+    let posters = scaler.scale_poster(original).await.unwrap_or_default();
+    database
+        .transact(move |store| {
+            store.add_scaled_posters(title_id, &posters).and_then(|()| find_stored(store))
+        })
+        .await
+}
+
 pub(super) async fn get_poster(
     State(storefront): SharedState,
     Path(title_id): Path<String>,
+    Query(PosterQuery { size }): Query<PosterQuery>,
 ) -> ApiResult<impl IntoResponse> {
     let title_id = parse_id(&title_id, "title")?;
-    let image = storefront.database.transact(move |store| store.get_poster(title_id)).await?;
+    let image = if let Some(size) = size
+        && let Some(image) = find_scaled_poster(&storefront.database, title_id, size).await?
+    {
+        image
+    } else {
+        storefront.database.transact(move |store| store.get_poster(title_id)).await?
+    };
     let content_type = detect_poster_type(&image).map_err(ApiError::Internal)?;
     Ok(([(header::CONTENT_TYPE, content_type), (header::CACHE_CONTROL, "max-age=3600")], image))
 }

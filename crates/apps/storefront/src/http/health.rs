@@ -2,7 +2,7 @@
 
 use axum::{extract::State, http::StatusCode};
 
-use super::SharedState;
+use super::extract::SharedState;
 
 /// Answers `ok`, or one line for each fault. Only a fault of the database gives status 503, because
 /// the storefront still serves viewers during the others.

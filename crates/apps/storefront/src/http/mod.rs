@@ -1,6 +1,7 @@
 //! Routes and the headers of every response.
 
 mod browse;
+mod extract;
 mod health;
 mod listener;
 mod owner;
@@ -8,7 +9,7 @@ mod payment;
 mod rent;
 mod session;
 
-use std::{path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
@@ -19,14 +20,12 @@ use axum::{
     routing::{get, post},
 };
 use blindcast_listing::MAX_POSTER_LENGTH;
+use extract::SharedState;
 pub(crate) use listener::serve_connections;
 use serde_json::{Value, json};
 use tower_http::{services::ServeDir, timeout::TimeoutLayer};
 
-use crate::{
-    error::{ApiError, ApiResult},
-    state::Storefront,
-};
+use crate::state::Storefront;
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; \
     style-src 'self'; font-src 'self'; img-src 'self' data:; media-src blob:; worker-src 'self' blob:; \
@@ -40,8 +39,6 @@ const MAX_OWNER_BODY_LENGTH: usize = MAX_POSTER_LENGTH + (2 << 20);
 
 /// Covers an owner's upload of a poster and a request to the routers.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
-
-type SharedState = State<Arc<Storefront>>;
 
 pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<PathBuf>) -> Router {
     let owner_route =
@@ -118,9 +115,4 @@ async fn get_branding(State(storefront): SharedState) -> Json<Value> {
         "site_name": storefront.site_name,
         "stylesheet_url": storefront.branding_directory.as_ref().map(|_| "/branding/style.css"),
     }))
-}
-
-/// Parses the ID of a `kind` of resource in a URL path.
-fn parse_id<T: FromStr>(text: &str, kind: &'static str) -> ApiResult<T> {
-    text.parse().map_err(|_| ApiError::NotFound(kind))
 }

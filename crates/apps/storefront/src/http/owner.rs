@@ -9,12 +9,13 @@ use blindcast_listing::{
 use serde_json::{Value, json};
 
 use super::{
-    SharedState,
     browse::{TitleSummary, describe_title},
+    extract::SharedState,
 };
 use crate::{
+    clock::get_unix_seconds,
     error::{ApiError, ApiResult},
-    get_unix_seconds,
+    poster::acquire_scaler,
     revision::Revision,
     state::Storefront,
     store::{Earnings, Payment, Store, StoredTitle},
@@ -45,12 +46,15 @@ pub(super) async fn handle_request(
         Ok(current)
     };
     let current = storefront.database.transact(authorize_request).await?;
-    let mut is_restoration = false;
+    let (mut is_restoration, mut scaled_posters) = (false, Vec::new());
     match (&action, &current) {
         (Action::Publish(publication), _) => {
             is_restoration =
                 check_publication(&storefront, signer, title_id, publication, current.as_deref())
                     .await?;
+            if let Some(image) = &publication.poster {
+                scaled_posters = acquire_scaler().await.scale_poster(image.clone()).await?;
+            }
         }
         (Action::GetSummary, _) => {}
         (_, None) => return Err(ApiError::NotFound("title")),
@@ -64,7 +68,8 @@ pub(super) async fn handle_request(
         if !action.is_read_only() {
             store.record_nonce(nonce)?;
         }
-        apply_action(&state, store, title_id, action, is_restoration)
+        let reply = apply_action(&state, store, title_id, action, is_restoration)?;
+        store.add_scaled_posters(title_id, &scaled_posters).map(|()| reply)
     });
     let reply = apply_request.await?;
     if is_revocation {
@@ -149,12 +154,14 @@ fn apply_action(
         Action::ListRentals => {
             let refunds = store.list_due_refunds(Some(title_id))?.into_iter().map(|order| {
                 let Payment { order_id, amount, currency } = order.payment;
+                let order_id = order.intended_order_id.unwrap_or(order_id);
                 json!({ "order": order_id, "price": amount.format_price(&currency), "reason": order.refund_reason })
             });
             let earnings = store.list_earnings(Some(title_id))?.into_iter().map(describe_earnings);
             json!({
                 "rentals": store.list_title_rentals(title_id)?,
                 "due_refunds": refunds.collect::<Vec<_>>(),
+                "returned_voucher_count": store.count_returned_vouchers(title_id)?,
                 "earnings": earnings.collect::<Vec<_>>(),
             })
         }

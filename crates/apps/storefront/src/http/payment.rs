@@ -15,12 +15,12 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{
-    SharedState, parse_id,
+    extract::{SharedState, parse_id},
     session::{identify_buyer, identify_viewer, is_from_browser},
 };
 use crate::{
+    clock::get_unix_seconds,
     error::{ApiError, ApiResult, Conflict},
-    get_unix_seconds,
     state::Storefront,
     store::Payment,
     stripe::{OrderEvent, parse_event},
@@ -32,7 +32,13 @@ enum Event {
     #[serde(rename = "payment.succeeded")]
     Succeeded { order: String, amount: String, currency: String },
     #[serde(rename = "payment.refunded")]
-    Refunded { order: String },
+    Refunded {
+        order: String,
+        #[serde(default)]
+        amount: Value,
+        #[serde(default)]
+        currency: Value,
+    },
     /// Acknowledged, so that the provider does not repeat it.
     #[serde(other)]
     Other,
@@ -121,8 +127,12 @@ pub(super) async fn handle_event(
             let amount = amount.parse().map_err(ApiError::Invalid)?;
             storefront.settle_payment(Payment { order_id: order, amount, currency }, None).await?;
         }
-        Event::Refunded { order } => {
-            storefront.database.transact(move |store| store.refund_order(&order)).await?
+        Event::Refunded { order, amount, currency } => {
+            let amount = amount.as_str().and_then(|amount| amount.parse().ok());
+            storefront
+                .database
+                .transact(move |store| store.refund_payment(&order, amount, currency.as_str()))
+                .await?
         }
         Event::Other => {}
     }

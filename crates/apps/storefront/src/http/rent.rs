@@ -14,9 +14,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{
-    SharedState,
     browse::TitleSummary,
-    parse_id,
+    extract::{SharedState, parse_id},
     session::{identify_buyer, identify_viewer},
 };
 use crate::{

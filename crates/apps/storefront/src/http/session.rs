@@ -9,7 +9,7 @@ use axum_extra::extract::cookie::{Cookie, CookieJar, SameSite};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::SharedState;
+use super::extract::SharedState;
 use crate::{
     error::{ApiError, ApiResult, Conflict},
     state::Storefront,

@@ -63,7 +63,7 @@ impl StorefrontClient {
     pub(super) fn send_action(&self, title_id: TitleId, action: Action) -> anyhow::Result<Value> {
         let request = self.signing_key.sign(OwnerRequest {
             storefront: self.public_key,
-            created_at: crate::get_unix_seconds(),
+            created_at: crate::clock::get_unix_seconds(),
             nonce: rand::random(),
             title_id,
             action,

@@ -169,6 +169,9 @@ pub(crate) fn manage_rentals(
             ["order", "price", "reason"].map(|key| refund[key].as_str().unwrap_or_default());
         rows.push(format!("Refund due ({reason}): {price} for order {order}"));
     }
+    if let Some(count @ 1..) = json["returned_voucher_count"].as_u64() {
+        rows.push(format!("Vouchers that work again once the title is available: {count}"));
+    }
     Ok(Report { text: rows.join("\n"), json })
 }
 

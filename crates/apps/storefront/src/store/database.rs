@@ -12,13 +12,17 @@ use blindcast_format::SigningKey;
 use rusqlite::{Connection, OpenFlags, TransactionBehavior, config::DbConfig};
 use tokio::sync::Semaphore;
 
-use super::{Store, parse_column};
+use super::transaction::{Store, parse_column};
 use crate::error::{ApiError, ApiResult};
 
 const FILE_NAME: &str = "storefront.sqlite";
 
 /// Element `n` converts schema version `n` to `n + 1`.
-const MIGRATIONS: [&str; 2] = [include_str!("migrations/1.sql"), include_str!("migrations/2.sql")];
+const MIGRATIONS: [&str; 3] = [
+    include_str!("migrations/1.sql"),
+    include_str!("migrations/2.sql"),
+    include_str!("migrations/3.sql"),
+];
 
 /// A few seconds of work. Further requests are refused at once instead of timing out.
 const MAX_QUEUED_TRANSACTION_COUNT: usize = 4096;
@@ -114,7 +118,7 @@ impl Database {
         let database = self.clone();
         let run_transaction = move || {
             let _slot = slot;
-            database.transact_at(crate::get_unix_seconds(), operation)
+            database.transact_at(crate::clock::get_unix_seconds(), operation)
         };
         tokio::task::spawn_blocking(run_transaction).await.map_err(ApiError::internal)?
     }

@@ -3,7 +3,7 @@
 use blindcast_format::TitleId;
 use blindcast_listing::Amount;
 
-use super::{Store, parse_column};
+use super::transaction::{Store, parse_column};
 use crate::error::ApiResult;
 
 /// A refund counts in the month in which it was made, so a past month never changes.

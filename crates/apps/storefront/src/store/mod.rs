@@ -3,105 +3,22 @@
 mod database;
 mod earnings;
 mod orders;
+mod posters;
 mod rentals;
 mod search;
 #[cfg(test)]
 mod tests;
 mod titles;
+mod transaction;
 mod versions;
 mod viewers;
 mod vouchers;
 
-use std::{cell::RefCell, collections::BTreeMap, str::FromStr, sync::Arc};
-
-use blindcast_format::SigningKey;
 pub(crate) use database::Database;
 pub(crate) use earnings::{Earnings, Totals};
 pub(crate) use orders::{Order, Payment};
-pub(crate) use rentals::{Rental, ViewerId};
-use rusqlite::{Row, Transaction};
+pub(crate) use rentals::Rental;
 pub(crate) use titles::StoredTitle;
+pub(crate) use transaction::Store;
 pub(crate) use versions::Version;
-
-use crate::{
-    error::{ApiError, ApiResult},
-    revision::{Revision, RevisionId},
-};
-
-/// Seconds of uptime for which unpaid orders, expired free rentals and request nonces are kept.
-const RETENTION_S: u64 = 90 * 24 * 3600;
-
-/// The database during one transaction.
-pub(crate) struct Store<'a> {
-    transaction: Transaction<'a>,
-    /// The key to which owners delegate.
-    pub(crate) signing_key: &'a SigningKey,
-    pub(crate) now_s: u64,
-    /// Whether an earlier transaction has had a storage error since the last successful write.
-    has_failed: bool,
-    /// The revisions that this transaction has verified and decrypted.
-    revision_cache: RefCell<BTreeMap<RevisionId, Arc<Revision>>>,
-}
-
-impl<'a> Store<'a> {
-    fn new(transaction: Transaction<'a>, signing_key: &'a SigningKey, now_s: u64) -> Self {
-        Self {
-            transaction,
-            signing_key,
-            now_s,
-            has_failed: false,
-            revision_cache: RefCell::default(),
-        }
-    }
-
-    /// Commits if `operation` succeeds.
-    fn run_operation<T>(self, operation: impl FnOnce(&Store) -> ApiResult<T>) -> ApiResult<T> {
-        let value = operation(&self)?;
-        self.transaction.commit()?;
-        Ok(value)
-    }
-
-    fn execute(&self, sql: &str, parameters: impl rusqlite::Params) -> ApiResult<usize> {
-        Ok(self.transaction.prepare_cached(sql)?.execute(parameters)?)
-    }
-
-    fn query_rows<T>(
-        &self,
-        sql: &str,
-        parameters: impl rusqlite::Params,
-        convert_row: impl FnMut(&Row) -> ApiResult<T>,
-    ) -> ApiResult<Vec<T>> {
-        self.transaction.prepare_cached(sql)?.query_and_then(parameters, convert_row)?.collect()
-    }
-
-    pub(crate) fn record_nonce(&self, nonce: [u8; 16]) -> ApiResult<()> {
-        match self
-            .execute("INSERT OR IGNORE INTO nonces VALUES (?, ?, NULL)", (nonce, self.now_s))?
-        {
-            0 => Err(ApiError::Forbidden("the request has been sent before".into())),
-            _ => Ok(()),
-        }
-    }
-
-    /// Adds `elapsed_s` to the uptime, and deletes old rows of the kinds that cost nothing to create.
-    pub(crate) fn prune_rows(&self, elapsed_s: u64) -> ApiResult<()> {
-        self.execute("UPDATE clock SET uptime_s = uptime_s + ?", [elapsed_s])?;
-        let is_expired = format!("source = 'free' AND expires_at < {}", self.now_s);
-        for (table, is_obsolete) in [
-            ("nonces", "TRUE"),
-            ("orders", "paid_at IS NULL AND refunded_at IS NULL"),
-            ("rentals", &is_expired),
-        ] {
-            self.transaction.execute_batch(&format!(
-                "UPDATE {table} SET obsolete_since = iif({is_obsolete}, uptime_s, NULL) FROM clock
-                    WHERE ({is_obsolete}) = (obsolete_since IS NULL);
-                DELETE FROM {table} WHERE obsolete_since <= (SELECT uptime_s FROM clock) - {RETENTION_S}"
-            ))?;
-        }
-        Ok(())
-    }
-}
-
-fn parse_column<T: FromStr<Err: ToString>>(row: &Row, name: &str) -> ApiResult<T> {
-    row.get::<_, String>(name)?.parse().map_err(ApiError::internal)
-}
+pub(crate) use viewers::ViewerId;

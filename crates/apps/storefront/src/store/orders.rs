@@ -6,7 +6,10 @@ use blindcast_format::TitleId;
 use blindcast_listing::{Amount, OfferId};
 use rusqlite::Row;
 
-use super::{Store, ViewerId, parse_column};
+use super::{
+    transaction::{Store, parse_column},
+    viewers::ViewerId,
+};
 use crate::{
     error::{ApiError, ApiResult, Conflict},
     revision::RevisionId,
@@ -26,8 +29,10 @@ pub(crate) struct Payment {
 pub(crate) struct Order {
     pub(crate) payment: Payment,
     pub(crate) offer: OfferId,
-    /// `duplicate` or `unavailable` if the payment must be returned.
+    /// `duplicate`, `unavailable` or `wrong amount` if the payment must be returned.
     pub(crate) refund_reason: Option<String>,
+    /// The ID by which the provider knows a payment of the wrong amount.
+    pub(crate) intended_order_id: Option<String>,
     pub(crate) viewer: ViewerId,
     pub(crate) session_id: Option<String>,
     revision_id: RevisionId,
@@ -50,6 +55,7 @@ impl Order {
                 scope: parse_column(row, "scope")?,
             },
             refund_reason: row.get("refund_reason")?,
+            intended_order_id: row.get("intended_order_id")?,
             viewer: ViewerId(row.get("viewer")?),
             session_id: row.get("session_id")?,
             revision_id: row.get("revision_id")?,
@@ -59,6 +65,10 @@ impl Order {
             refunded_at: row.get("refunded_at")?,
         })
     }
+}
+
+fn generate_order_id() -> String {
+    hex::encode(rand::random::<[u8; 16]>())
 }
 
 impl Store<'_> {
@@ -71,7 +81,7 @@ impl Store<'_> {
             return Err(Conflict::AlreadyRented.into());
         }
         self.check_purchase(viewer, offer, title.revision_id)?;
-        let (order_id, listing) = (hex::encode(rand::random::<[u8; 16]>()), title.listing);
+        let (order_id, listing) = (generate_order_id(), title.listing);
         self.execute(
             "INSERT INTO orders
                 (id, viewer, title_id, scope, revision_id, amount, currency, rental_period_s, created_at)
@@ -151,11 +161,7 @@ impl Store<'_> {
         if payment.amount != expected.amount
             || !payment.currency.eq_ignore_ascii_case(&expected.currency)
         {
-            let [expected, actual] =
-                [expected, payment].map(|payment| payment.amount.format_price(&payment.currency));
-            return Err(ApiError::Invalid(format!(
-                "payment mismatch: expected {expected}, actual {actual}"
-            )));
+            return self.record_wrong_payment(payment);
         }
         if order.paid_at.is_some() {
             return Ok(());
@@ -183,13 +189,64 @@ impl Store<'_> {
         self.execute(sql, (self.now_s, rental_id, refund_reason, &payment.order_id)).map(drop)
     }
 
+    /// Makes the payment due for a refund, and lets the viewer pay again.
+    fn record_wrong_payment(
+        &self,
+        Payment { order_id, amount, currency }: &Payment,
+    ) -> ApiResult<()> {
+        let (order, id) = (self.get_order(order_id)?, generate_order_id());
+        let sql = "INSERT INTO orders (id, viewer, title_id, scope, revision_id, amount, currency,
+                rental_period_s, created_at, paid_at, payment_intent, refund_reason, intended_order_id)
+            SELECT ?1, viewer, title_id, scope, revision_id, ?2, upper(?3),
+                0, ?4, ?4, payment_intent, 'wrong amount', id
+            FROM orders WHERE id = ?5 AND ?2 > 0 ON CONFLICT DO NOTHING";
+        let is_new = self.execute(sql, (&id, amount.0, currency, self.now_s, order_id))? > 0;
+        if is_new && order.paid_at.is_none() && order.refunded_at.is_some() {
+            // The refund's event arrived first.
+            self.refund_order(&id)?;
+        }
+        self.cancel_order(order_id)
+    }
+
+    /// Returns the payments to which a provider's refund for `order_id` applies: those of a wrong
+    /// amount that `is_selected` accepts, or else the order's own.
+    fn list_refunded_orders(
+        &self,
+        order_id: &str,
+        is_selected: impl Fn(&Payment) -> bool,
+    ) -> ApiResult<Vec<Order>> {
+        let sql = "SELECT * FROM orders WHERE intended_order_id = ?";
+        let mut orders = self.query_rows(sql, [order_id], Order::from_row)?;
+        orders.retain(|order| is_selected(&order.payment));
+        Ok(if orders.is_empty() { vec![self.get_order(order_id)?] } else { orders })
+    }
+
     pub(crate) fn refund_order(&self, order_id: &str) -> ApiResult<()> {
-        self.record_refunds(order_id, self.get_order(order_id)?.payment.amount)
+        self.refund_payment(order_id, None, None)
+    }
+
+    /// Records the refund of a whole payment. `amount` and `currency` select one of several.
+    pub(crate) fn refund_payment(
+        &self,
+        order_id: &str,
+        amount: Option<Amount>,
+        currency: Option<&str>,
+    ) -> ApiResult<()> {
+        let orders = self.list_refunded_orders(order_id, |payment| {
+            amount.is_none_or(|amount| amount == payment.amount)
+                && currency.is_none_or(|currency| currency.eq_ignore_ascii_case(&payment.currency))
+        })?;
+        orders.iter().try_for_each(|order| self.book_refund(order, order.payment.amount))
     }
 
     /// Records that at least `total` has been returned. A refund of the whole amount ends the rental.
     pub(crate) fn record_refunds(&self, order_id: &str, total: Amount) -> ApiResult<()> {
-        let order = self.get_order(order_id)?;
+        let orders = self.list_refunded_orders(order_id, |_| true)?;
+        orders.iter().try_for_each(|order| self.book_refund(order, total))
+    }
+
+    fn book_refund(&self, order: &Order, total: Amount) -> ApiResult<()> {
+        let order_id = &order.payment.order_id;
         let sql = "INSERT INTO refunds SELECT ?1, ?2 - coalesce(sum(amount), 0) AS addition, ?3
             FROM refunds WHERE order_id = ?1 HAVING addition > 0";
         self.execute(sql, (order_id, total.min(order.payment.amount).0, self.now_s))?;
@@ -203,15 +260,24 @@ impl Store<'_> {
             .map_or(Ok(()), |rental_id| self.revoke_rental(order.offer.title_id, rental_id))
     }
 
-    /// Marks the payments of a title's active rentals as due for a refund, or unmarks them.
+    /// Marks the payments of a title's active rentals as due for a refund, and their vouchers as
+    /// returned, or unmarks them.
     pub(super) fn set_unavailability_refunds(
         &self,
         title_id: TitleId,
         is_due: bool,
     ) -> ApiResult<()> {
-        let sql = "UPDATE orders SET refund_reason = iif(?, 'unavailable', NULL) WHERE rental_id IN
-            (SELECT id FROM rentals WHERE title_id = ? AND NOT is_revoked AND expires_at > ?)";
-        self.execute(sql, (is_due, title_id.to_string(), self.now_s)).map(drop)
+        for update in [
+            "orders SET refund_reason = iif(?, 'unavailable', NULL)",
+            "vouchers SET is_returned = ?",
+        ] {
+            let sql = format!(
+                "UPDATE {update} WHERE rental_id IN
+                (SELECT id FROM rentals WHERE title_id = ? AND NOT is_revoked AND expires_at > ?)"
+            );
+            self.execute(&sql, (is_due, title_id.to_string(), self.now_s))?;
+        }
+        Ok(())
     }
 
     /// Returns the order ID and payment intent of each due Stripe payment without a running rental.

@@ -5,7 +5,10 @@ use blindcast_listing::{OfferId, Scope};
 use rusqlite::Row;
 use serde::Serialize;
 
-use super::{Store, parse_column};
+use super::{
+    transaction::{Store, parse_column},
+    viewers::ViewerId,
+};
 use crate::{
     error::{ApiError, ApiResult},
     revision::RevisionId,
@@ -13,10 +16,6 @@ use crate::{
 
 /// Rentals in one listing for an owner or a viewer.
 const MAX_LISTED_RENTAL_COUNT: u32 = 10_000;
-
-/// Hash of a viewer's session token.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct ViewerId(pub(crate) [u8; 32]);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub(crate) struct Rental {

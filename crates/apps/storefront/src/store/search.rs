@@ -2,7 +2,10 @@
 
 use deunicode::deunicode;
 
-use super::{Store, StoredTitle, parse_column};
+use super::{
+    titles::StoredTitle,
+    transaction::{Store, parse_column},
+};
 use crate::error::ApiResult;
 
 /// Words of a query that are looked up.
@@ -46,6 +49,12 @@ impl Store<'_> {
         offset: u32,
         limit: usize,
     ) -> ApiResult<Vec<StoredTitle>> {
+        if query.trim().is_empty() {
+            let sql = "SELECT id FROM titles WHERE is_listed AND denial IS NULL
+                ORDER BY published_at DESC, id LIMIT ? OFFSET ?";
+            return self
+                .query_rows(sql, (limit, offset), |row| self.get_title(parse_column(row, "id")?));
+        }
         let text = normalize_text(query, "");
         let [words, prefixes] = ["", "*"].map(|suffix| -> String {
             text.split(' ')

@@ -1,4 +1,4 @@
-//! Published titles, their revisions and their posters.
+//! Published titles and their revisions.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use blindcast_keys::DelegatedTitle;
 use blindcast_listing::{Listing, ListingChanges, Offer, Scope};
 use rusqlite::Row;
 
-use super::{Store, parse_column};
+use super::transaction::{Store, parse_column};
 use crate::{
     error::{ApiError, ApiResult, Conflict},
     revision::{Revision, RevisionId},
@@ -195,16 +195,6 @@ impl Store<'_> {
 
     pub(crate) fn find_current_revision(&self, id: TitleId) -> ApiResult<Option<Arc<Revision>>> {
         self.find_title(id)?.map(|title| self.get_revision(title.revision_id)).transpose()
-    }
-
-    pub(crate) fn set_poster(&self, id: TitleId, image: &[u8]) -> ApiResult<()> {
-        self.execute("REPLACE INTO posters VALUES (?, ?)", (id.to_string(), image)).map(drop)
-    }
-
-    pub(crate) fn get_poster(&self, id: TitleId) -> ApiResult<Vec<u8>> {
-        let sql = "SELECT image FROM posters JOIN titles ON id = title_id WHERE id = ? AND denial IS NULL";
-        let mut images = self.query_rows(sql, [id.to_string()], |row| Ok(row.get(0)?))?;
-        images.pop().ok_or(ApiError::NotFound("poster"))
     }
 
     /// Returns the title whose ID follows `previous`, or the first one for `None`.

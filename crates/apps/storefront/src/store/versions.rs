@@ -7,7 +7,7 @@ use blindcast_format::{MAX_TICKET_RANGE_COUNT, TicketId};
 use blindcast_keys::{Grant, Link, LinkIssuer, TrackSelection};
 use blindcast_listing::OfferId;
 
-use super::{Rental, Store, ViewerId};
+use super::{rentals::Rental, transaction::Store, viewers::ViewerId};
 use crate::{
     error::{ApiError, ApiResult, Conflict},
     revision::{Revision, RevisionId},

@@ -1,7 +1,11 @@
 //! Joining the rentals of two browsers.
 
-use super::{Store, ViewerId};
+use super::transaction::Store;
 use crate::error::{ApiError, ApiResult};
+
+/// Hash of a viewer's session token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ViewerId(pub(crate) [u8; 32]);
 
 impl Store<'_> {
     /// Returns the viewer that `viewer` has joined, or else `viewer`.

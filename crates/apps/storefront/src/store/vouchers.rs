@@ -1,9 +1,14 @@
 //! Rentals that start without a payment: free offers and vouchers.
 
+use blindcast_format::TitleId;
 use blindcast_listing::{OfferId, Scope};
 use data_encoding::BASE32_NOPAD;
 
-use super::{Store, StoredTitle, ViewerId, parse_column};
+use super::{
+    titles::StoredTitle,
+    transaction::{Store, parse_column},
+    viewers::ViewerId,
+};
 use crate::error::{ApiError, ApiResult, Conflict};
 
 /// Ignores case and separators, and reads digits that base 32 lacks as the letters they resemble.
@@ -42,7 +47,8 @@ impl Store<'_> {
         title: &StoredTitle,
     ) -> ApiResult<()> {
         let code_hash = hash_voucher_code(code);
-        let sql = "SELECT vouchers.title_id, vouchers.scope, rental_id IS NOT NULL AS is_used,
+        let sql = "SELECT vouchers.title_id, vouchers.scope,
+                rental_id IS NOT NULL AND NOT (is_returned AND (is_revoked OR expires_at <= ?3)) AS is_used,
                 coalesce(viewer = ?2 AND expires_at > ?3 AND NOT is_revoked, 0) AS is_repeated
             FROM vouchers LEFT JOIN rentals ON id = rental_id WHERE code_hash = ?1";
         let mut vouchers = self.query_rows(sql, (code_hash, viewer.0, self.now_s), |row| {
@@ -71,10 +77,17 @@ impl Store<'_> {
                 }
                 self.check_purchase(viewer, offer, revision_id)?;
                 let rental_id = self.add_rental(viewer, offer, revision_id, "voucher", period_s)?;
-                let sql = "UPDATE vouchers SET rental_id = ? WHERE code_hash = ?";
+                let sql = "UPDATE vouchers SET rental_id = ?, is_returned = 0 WHERE code_hash = ?";
                 self.execute(sql, (rental_id, code_hash)).map(drop)
             }
         }
+    }
+
+    /// Counts the vouchers whose rentals were cut short by the title's unavailability.
+    pub(crate) fn count_returned_vouchers(&self, title_id: TitleId) -> ApiResult<u64> {
+        let sql = "SELECT count(*) FROM rentals JOIN vouchers ON id = rental_id
+            WHERE rentals.title_id = ? AND is_returned";
+        Ok(self.transaction.query_row(sql, [title_id.to_string()], |row| row.get(0))?)
     }
 
     /// Returns a new code of 80 random bits, such as `K7QD-M2XA-PLR4-WZ6T`.
@@ -82,7 +95,7 @@ impl Store<'_> {
         let text = BASE32_NOPAD.encode(&rand::random::<[u8; 10]>());
         let code = [&text[..4], &text[4..8], &text[8..12], &text[12..]].join("-");
         self.execute(
-            "INSERT INTO vouchers VALUES (?, ?, ?, NULL)",
+            "INSERT INTO vouchers (code_hash, title_id, scope) VALUES (?, ?, ?)",
             (hash_voucher_code(&code), offer.title_id.to_string(), offer.scope.to_string()),
         )?;
         Ok(code)

@@ -8,17 +8,17 @@ mod rentals;
 use std::time::Duration;
 
 use blindcast_format::{
-    ChunkId, Epoch, Fingerprint, Manifest, RevisionDescription, Segment, SegmentIndex, TitleId,
-    TrackHeader, TrackIndex,
+    ChunkId, Epoch, Fingerprint, Manifest, RevisionDescription, Segment, SegmentIndex, SigningKey,
+    TitleId, TrackHeader, TrackIndex,
 };
 use blindcast_keys::{DelegatedTitle, RootSecret};
 use blindcast_listing::{Amount, ListingChanges, OfferId};
 use blindcast_title::{Chapter, Metadata, Track, TrackKind};
 
-use super::*;
+use super::{transaction::RETENTION_S, *};
 use crate::{
     access::{Access, AccessOptions, issue_access},
-    error::Conflict,
+    error::{ApiError, ApiResult, Conflict},
 };
 
 const TITLE_ID: TitleId = TitleId([1; 16]);

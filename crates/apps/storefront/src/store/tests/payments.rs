@@ -10,7 +10,7 @@ fn settles_an_order_once_whatever_the_order_of_events() {
     fixture.transact(|store| store.settle_order(&refunded));
     let paid = create_order();
     let underpaid = Payment { amount: Amount(1), ..paid.clone() };
-    assert!(fixture.database.transact_at(0, |store| store.settle_order(&underpaid)).is_err());
+    fixture.transact(|store| store.settle_order(&underpaid));
     assert_eq!(fixture.list_unlocked(0), [false; 3]);
 
     (0..3).for_each(|_| fixture.transact(|store| store.settle_order(&paid)));
@@ -117,5 +117,53 @@ fn statement_books_each_refund_once_in_its_own_month_and_keeps_names_as_text() {
     let other_member = Some(SigningKey::from_seed(&[0; 32]).get_public_key());
     for text in [format_statement("1970-03", None), format_statement("1970-01", other_member)] {
         assert_eq!(text.lines().count(), 1);
+    }
+}
+
+#[test]
+fn payment_of_the_wrong_amount_is_due_for_a_refund_that_ends_no_rental() {
+    for (amount, currency) in [(1000, "EUR"), (9000, "EUR"), (3500, "USD")] {
+        let fixture = Fixture::new();
+        let expected = fixture.create_order("film").unwrap();
+        let wrong =
+            Payment { amount: Amount(amount), currency: currency.into(), ..expected.clone() };
+        (0..2).for_each(|_| fixture.transact(|store| store.settle_order(&wrong)));
+        assert_eq!(fixture.list_refund_reasons(), ["wrong amount"]);
+        let due = fixture.transact(|store| store.list_due_refunds(None)).remove(0);
+        assert_eq!(Payment { order_id: due.intended_order_id.unwrap(), ..due.payment }, wrong);
+        assert!(fixture.create_order("film").is_ok(), "the viewer cannot pay again");
+
+        fixture.transact(|store| store.settle_order(&expected));
+        (0..2).for_each(|_| fixture.transact(|store| store.refund_order(&wrong.order_id)));
+        fixture.transact(|store| store.settle_order(&wrong));
+        assert!(fixture.list_refund_reasons().is_empty());
+        assert_eq!(fixture.list_unlocked(0), [true, true, false]);
+        fixture.transact(|store| {
+            store.refund_payment(&expected.order_id, Some(expected.amount), Some("eur"))
+        });
+        assert_eq!(fixture.list_unlocked(0), [false; 3]);
+    }
+}
+
+#[test]
+fn payment_of_the_wrong_amount_is_not_due_if_its_refund_arrived_first() {
+    let fixture = Fixture::new();
+    let wrong = Payment { amount: Amount(1000), ..fixture.create_order("film").unwrap() };
+    fixture.transact(|store| store.refund_order(&wrong.order_id));
+    fixture.transact(|store| store.settle_order(&wrong));
+    assert!(fixture.list_refund_reasons().is_empty());
+}
+
+#[test]
+fn voucher_works_once_more_if_its_rental_expired_during_a_denial() {
+    for (end_s, is_returned) in [(PERIOD_S, false), (PERIOD_S + 1, true)] {
+        let fixture = Fixture::new();
+        let code = fixture.transact(|store| store.create_voucher(&parse_offer("film")));
+        fixture.claim_offer(0, VIEWER, "film", Some(&code)).unwrap();
+        fixture.set_denial(Some("taken down"));
+        assert_eq!(fixture.transact(|store| store.count_returned_vouchers(TITLE_ID)), 1);
+        fixture.database.transact_at(end_s, |store| store.set_denial(TITLE_ID, 1, None)).unwrap();
+        let redeem_at = |now_s| fixture.claim_offer(now_s, VIEWER, "film", Some(&code)).is_ok();
+        assert_eq!([10 * PERIOD_S, 20 * PERIOD_S].map(redeem_at), [is_returned, false]);
     }
 }

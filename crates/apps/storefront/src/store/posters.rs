@@ -1,0 +1,44 @@
+//! Posters as owners sent them, and their scaled copies.
+
+use blindcast_format::TitleId;
+
+use super::transaction::Store;
+use crate::{
+    error::{ApiError, ApiResult},
+    poster::{PosterSize, ScaledPoster},
+};
+
+impl Store<'_> {
+    pub(crate) fn set_poster(&self, id: TitleId, image: &[u8]) -> ApiResult<()> {
+        self.execute("DELETE FROM scaled_posters WHERE title_id = ?", [id.to_string()])?;
+        self.execute("REPLACE INTO posters VALUES (?, ?)", (id.to_string(), image)).map(drop)
+    }
+
+    pub(crate) fn get_poster(&self, id: TitleId) -> ApiResult<Vec<u8>> {
+        let sql = "SELECT image FROM posters JOIN titles ON id = title_id WHERE id = ? AND denial IS NULL";
+        let mut images = self.query_rows(sql, [id.to_string()], |row| Ok(row.get(0)?))?;
+        images.pop().ok_or(ApiError::NotFound("poster"))
+    }
+
+    /// Keeps existing copies, which are those of a poster that was published in the meantime.
+    pub(crate) fn add_scaled_posters(
+        &self,
+        id: TitleId,
+        posters: &[ScaledPoster],
+    ) -> ApiResult<()> {
+        posters.iter().try_for_each(|(size, image)| {
+            let sql = "INSERT OR IGNORE INTO scaled_posters VALUES (?, ?, ?)";
+            self.execute(sql, (id.to_string(), size.get_name(), image)).map(drop)
+        })
+    }
+
+    pub(crate) fn find_scaled_poster(
+        &self,
+        id: TitleId,
+        size: PosterSize,
+    ) -> ApiResult<Option<Vec<u8>>> {
+        let sql = "SELECT image FROM scaled_posters JOIN titles ON id = title_id
+            WHERE id = ? AND size = ? AND denial IS NULL";
+        Ok(self.query_rows(sql, (id.to_string(), size.get_name()), |row| Ok(row.get(0)?))?.pop())
+    }
+}
