@@ -18,7 +18,7 @@ pub struct Target {
     pub create_seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 15] = [
+pub const TARGETS: [Target; 16] = [
     wire::MESSAGE,
     wire::FRAME,
     wire::DESCRIPTION,
@@ -34,4 +34,5 @@ pub const TARGETS: [Target; 15] = [
     store::SLICE,
     media::SUBTITLES,
     media::MP4,
+    media::LAYOUT,
 ];

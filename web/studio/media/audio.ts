@@ -12,7 +12,12 @@ import {
   Quality,
 } from "mediabunny";
 
-import type { AudioDescription, PacketTable, TrackSet } from "../../generated/studio";
+import {
+  type AudioDescription,
+  checkAudioFormat,
+  type PacketTable,
+  type TrackSet,
+} from "../../generated/studio";
 import { describeCopyFailure } from "../failures";
 import {
   addPacket,
@@ -142,12 +147,10 @@ async function copyAudio(
   scan: AudioScan,
 ): Promise<void> {
   const [codec, decoderConfig] = [await track.getCodec(), await track.getDecoderConfig()];
-  if (!codec || !decoderConfig || !/^(mp4a\.40\.(2|5|29)|opus)$/.test(decoderConfig.codec)) {
-    throw new Error(`browsers do not all play ${String(codec)} in MP4`);
+  if (!codec || !decoderConfig) {
+    throw new Error("its codec is unknown");
   }
-  if (![1, 2, 6].includes(scan.channelCount)) {
-    throw new Error(`browsers do not all play ${scan.channelCount} channels`);
-  }
+  checkAudioFormat(decoderConfig.codec, scan.channelCount);
   if (
     scan.endTime > endTime + MAX_ENCODER_PADDING ||
     (scan.times[0] ?? 0) < origin - 2 * MAX_ENCODER_PADDING

@@ -17,9 +17,11 @@ import {
 } from "mediabunny";
 
 import {
+  checkVideoFormat,
   type ContainerView,
   FilmPlanner,
   type InputFile,
+  needsConversion,
   readContainer,
   TrackSet,
 } from "../../generated/studio";
@@ -102,7 +104,7 @@ export async function packageFilm(
   const audioTracks = await listAudioTracks(input, notes);
   const container = readContainer(hashed, MATROSKA_FORMATS.includes(await input.getFormat()));
   const editEnd = getEditEnd(container, videoTrack);
-  const scan = await spool.runStep("scan", () => video.scan(editEnd, progress));
+  const scan = await spool.runStep("scan-video", () => video.scan(editEnd, progress));
 
   const videoEnd = Math.min(scan.packets.end_time, editEnd);
   let [origin, end] = [scan.frameTimes[0] ?? 0, videoEnd];
@@ -135,17 +137,18 @@ export async function packageFilm(
     },
     spool.file,
   );
+  const format = video.describeFormat(scan);
   const encoder = new FilmEncoder(context, video, planner, {
     frameRate: planner.getMeanFrameRate(),
-    needsConversion: scan.conversionCause !== undefined,
+    needsConversion: scan.hasOtherPixelFormat === true || needsConversion(format),
   });
 
   let tracks;
   try {
-    const cause = end > videoEnd ? "it ends before the audio" : video.findEncodingCause(scan);
-    if (cause !== undefined) {
-      throw new Error(cause);
+    if (end > videoEnd) {
+      throw new Error("it ends before the audio");
     }
+    checkVideoFormat(format);
     tracks = await copyVideo(context, planner, video, scan, origin);
     notes.unshift("Video: copied without loss.");
   } catch (error) {
@@ -252,9 +255,10 @@ function readSubtitles(file: File, encoding: string): string {
     throw new Error(`it is larger than ${MAX_SUBTITLE_FILE_LENGTH} bytes`);
   }
   const text = new FileReaderSync().readAsText(file, encoding);
-  const lineIndex = text
-    .split("\n")
-    .findIndex((line) => line.includes("\ufffd") || line.includes(":\0"));
+  // Text with NUL after its colons goes to the parser, which names its encoding.
+  const lineIndex = text.includes(":\0")
+    ? -1
+    : text.split("\n").findIndex((line) => line.includes("\ufffd"));
   if (lineIndex >= 0) {
     throw new Error(
       `line ${lineIndex + 1} is not valid ${encoding}: choose its text encoding, or save it as UTF-8`,

@@ -1,4 +1,4 @@
-// Decodes a source's video, and finds what prevents copying it.
+// Decodes a source's video, and describes its format.
 
 import {
   type EncodedPacket,
@@ -7,31 +7,31 @@ import {
   VideoSample,
 } from "mediabunny";
 
-import { isInterlacedH264, type PacketTable } from "../../generated/studio";
+import {
+  getDefaultMatrix,
+  isInterlacedH264,
+  type PacketTable,
+  type VideoFormat,
+} from "../../generated/studio";
 import type { ProgressReporter } from "../progress";
 import { addPacket, createPacketTable, SECOND, toMicroseconds } from "./packets";
 
 /** Packets and frames in the decoder's queues. Hardware decoders have few output buffers. */
 const MAX_QUEUE_LENGTH = 3;
 
-/** Untagged video counts as BT.601 up to this size, and as BT.709 above. */
-const MAX_STANDARD_DEFINITION = { longSide: 1279, shortSide: 576 };
-
-/** The matrices and primaries that browsers display correctly. */
-const STANDARD_COLORS: unknown[] = ["bt709", "smpte170m", "bt470bg"];
-
 const THUMBNAIL_SIZE = [640, 360] as const;
 const THUMBNAIL_POSITION_RATIO = 0.3;
-
-/** H.264 Baseline, Main and High, and the 8-bit 4:2:0 profiles of VP9 and AV1. */
-const COPIED_CODEC_PATTERN = /^(avc1\.(42|4d|64)|vp09\.00\.|av01\.0\.\d+[MH]\.08)/i;
 
 export interface VideoScan {
   packets: PacketTable;
   /** The sorted times of the frames that the film shows. */
   frameTimes: number[];
-  /** Why frames must be converted before they are encoded. */
-  conversionCause?: string;
+  /** Of the first frame. */
+  colorSpace?: VideoColorSpaceInit;
+  /** When the size or the color space first changes. */
+  changeTime?: number;
+  /** Whether frames are not 8-bit 4:2:0 in memory, which encoders require. */
+  hasOtherPixelFormat?: boolean;
   thumbnail?: Blob;
 }
 
@@ -61,12 +61,12 @@ export class VideoSource {
     if ((await track.getCodec()) === "avc" && isInterlacedH264(config.description as Uint8Array)) {
       throw new Error("it is interlaced, and a browser cannot deinterlace");
     }
-    const sides = [await track.getCodedWidth(), await track.getCodedHeight()];
-    const isStandardDefinition =
-      Math.max(...sides) <= MAX_STANDARD_DEFINITION.longSide &&
-      Math.min(...sides) <= MAX_STANDARD_DEFINITION.shortSide;
+    const defaultMatrix = getDefaultMatrix(
+      await track.getCodedWidth(),
+      await track.getCodedHeight(),
+    );
     const colorSpace: VideoColorSpaceInit = {
-      matrix: matrix ?? (isStandardDefinition ? "smpte170m" : "bt709"),
+      matrix: matrix ?? (defaultMatrix as VideoMatrixCoefficients),
       primaries: primaries ?? "bt709",
       transfer: transfer ?? "bt709",
       fullRange: fullRange ?? false,
@@ -94,8 +94,11 @@ export class VideoSource {
         }
         scan.frameTimes.push(time);
         formats.add(JSON.stringify([frame.displayWidth, frame.displayHeight, frame.colorSpace]));
-        scan.conversionCause ??=
-          formats.size > 1 ? "its size or color space changes" : this.#findConversionCause(frame);
+        const { colorSpace, format } = frame;
+        scan.colorSpace ??=
+          colorSpace.matrix === "rgb" ? this.config.colorSpace : colorSpace.toJSON();
+        scan.changeTime ??= formats.size > 1 ? time : undefined;
+        scan.hasOtherPixelFormat ||= format !== "I420" && format !== "NV12";
         if (time >= duration * THUMBNAIL_POSITION_RATIO) {
           scan.thumbnail ??= await this.#createThumbnail(frame);
         }
@@ -106,18 +109,22 @@ export class VideoSource {
     return scan;
   }
 
-  /** Returns the reason, apart from timing, why the stream cannot be copied. */
-  findEncodingCause({ conversionCause, packets, frameTimes }: VideoScan): string | undefined {
+  describeFormat({ colorSpace, changeTime, packets, frameTimes }: VideoScan): VideoFormat {
     const { codec, codedWidth = 0, codedHeight = 0 } = this.config;
-    if (!COPIED_CODEC_PATTERN.test(codec)) {
-      return `browsers do not all play ${codec}`;
-    }
-    if (codedWidth % 2 === 1 || codedHeight % 2 === 1) {
-      return `its size ${codedWidth}x${codedHeight} is odd`;
-    }
-    return packets.times.length === frameTimes.length
-      ? conversionCause
-      : "some of its frames are hidden or damaged";
+    return {
+      codec,
+      size: [codedWidth, codedHeight],
+      matrix: colorSpace?.matrix ?? "unknown",
+      primaries: colorSpace?.primaries ?? "unknown",
+      transfer: colorSpace?.transfer ?? "unknown",
+      is_full_range: colorSpace?.fullRange ?? false,
+      is_upright: this.orientation.rotation === 0 && !this.orientation.flip,
+      // Studio has refused such video by now.
+      is_interlaced: false,
+      is_damaged: false,
+      has_hidden_frames: packets.times.length !== frameTimes.length,
+      change_time: changeTime,
+    };
   }
 
   /** Yields frames from a keyframe before `startTime`. The caller closes them. */
@@ -192,19 +199,5 @@ export class VideoSource {
     const canvas = new OffscreenCanvas(...THUMBNAIL_SIZE);
     this.drawFrame(frame, canvas);
     return canvas.convertToBlob({ type: "image/jpeg" });
-  }
-
-  #findConversionCause({ format, colorSpace }: VideoFrame): string | undefined {
-    if (this.orientation.rotation !== 0 || this.orientation.flip) {
-      return "it is rotated or mirrored";
-    }
-    if (format !== "I420" && format !== "NV12" && !COPIED_CODEC_PATTERN.test(this.config.codec)) {
-      return "its pixels are not 8-bit 4:2:0";
-    }
-    const colors = colorSpace.matrix === "rgb" ? this.config.colorSpace : colorSpace;
-    const isStandard = [colors?.matrix, colors?.primaries].every((name) =>
-      STANDARD_COLORS.includes(name),
-    );
-    return isStandard && !colors?.fullRange ? undefined : "browsers do not all display its colors";
   }
 }

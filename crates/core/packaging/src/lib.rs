@@ -6,6 +6,7 @@
 pub mod checks;
 mod edit_list;
 mod error;
+pub mod formats;
 pub mod ladder;
 pub mod language;
 pub mod layout;

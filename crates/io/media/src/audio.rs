@@ -6,6 +6,7 @@
 use blindcast_packaging::{
     SECOND,
     checks::{MAX_DRIFT, check_audio_timing},
+    formats::check_audio_format,
     plan::Plan,
     rescale, to_seconds,
 };
@@ -36,7 +37,7 @@ const MAX_BATCH_COUNT: usize = 4;
 const COST_PER_CHANNEL_SECOND: f64 = 0.005;
 
 pub(crate) struct AudioTrack {
-    pub(crate) codec: &'static str,
+    pub(crate) codec: String,
     pub(crate) channel_count: u32,
     pub(crate) samples: SpooledTrack,
 }
@@ -189,7 +190,7 @@ impl<'a> AudioPackager<'a> {
             check_extent(&part, last_frame_index as u64 + 2, to_time(last_frame_index))?;
             let samples = SpooledTrack::join_parts(vec![part], self.plan)?;
             let channel_count = get_encoded_channel_count(audio);
-            Ok(AudioTrack { codec: ENCODED_CODEC, channel_count, samples })
+            Ok(AudioTrack { codec: ENCODED_CODEC.into(), channel_count, samples })
         };
         batch.iter().enumerate().map(read_track).collect()
     }
@@ -214,15 +215,16 @@ fn check_extent(
 }
 
 /// Returns the RFC 6381 codec string of a stream that can be copied, or why it cannot.
-fn check_copy(audio: &AudioStream, origin: i64, plan: &Plan) -> Result<&'static str, String> {
+fn check_copy(audio: &AudioStream, origin: i64, plan: &Plan) -> Result<String, String> {
     let AudioStream { stream, scan, decoded } = audio;
     let codec = match (&*stream.codec_name, &*stream.profile) {
         ("aac", "LC") => ENCODED_CODEC,
         ("aac", "HE-AAC") => "mp4a.40.5",
         ("aac", "HE-AACv2") => "mp4a.40.29",
-        ("opus", _) => "opus",
-        (name, _) => return Err(format!("browsers do not all play {name} in MP4")),
+        ("aac", profile) => &format!("AAC {profile}"),
+        (name, _) => name,
     };
+    check_audio_format(codec, stream.channels)?;
     let (start, end) = (scan.first_time - origin, scan.end_time - origin);
     // Other AAC layouts need a program configuration element, which Chromium rejects.
     let is_unusual = |(_, name): &&(u32, String)| !matches!(&**name, "mono" | "stereo" | "5.1");
@@ -234,7 +236,7 @@ fn check_copy(audio: &AudioStream, origin: i64, plan: &Plan) -> Result<&'static 
         format!("it is damaged ({error})")
     } else {
         let timing = check_audio_timing(start..end, decoded.max_drift, scan.get_mean_bit_s(), plan);
-        return timing.map(|()| codec);
+        return timing.map(|()| codec.into());
     })
 }
 

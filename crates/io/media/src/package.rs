@@ -247,7 +247,7 @@ impl PackagedFilm {
     ) -> Result<(), MediaError> {
         let peak_bit_s = samples.table.measure_peak_bit_s(&self.metadata.timeline)?;
         let channel_count = channel_count as u8;
-        let kind = TrackKind::Audio { codec: codec.into(), peak_bit_s, channel_count };
+        let kind = TrackKind::Audio { codec, peak_bit_s, channel_count };
         self.metadata.tracks.push(describe_track(name, language, title, kind));
         self.tracks.push(TrackContent::Samples(samples));
         Ok(())

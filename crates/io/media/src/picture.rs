@@ -1,15 +1,10 @@
 //! The geometry and color of decoded frames, and the filters that normalize them.
 
-use blindcast_packaging::ladder::{fit_size, round_to_even};
+use blindcast_packaging::{
+    formats::{HDR_TRANSFERS, OTHER_TRANSFERS, STANDARD_COLORS, get_default_matrix},
+    ladder::{fit_size, round_to_even},
+};
 use serde::{Deserialize, Serialize};
-
-/// Color properties that browsers display correctly, by their names in ffmpeg.
-const STANDARD_MATRICES: [&str; 3] = ["bt709", "smpte170m", "bt470bg"];
-const STANDARD_PRIMARIES: [&str; 3] = STANDARD_MATRICES;
-
-/// Transfer functions that differ visibly from a display's gamma.
-const HDR_TRANSFERS: [&str; 2] = ["smpte2084", "arib-std-b67"];
-const OTHER_TRANSFERS: [&str; 3] = ["linear", "log100", "log316"];
 
 /// Matrices that neither `scale` nor `zscale` converts.
 const UNSUPPORTED_MATRICES: [&str; 2] = ["smpte2085", "ipt-c2"];
@@ -59,8 +54,8 @@ impl Color {
     fn needs_linear_conversion(&self) -> bool {
         self.is_hdr()
             || OTHER_TRANSFERS.contains(&&*self.transfer)
-            || !STANDARD_PRIMARIES.contains(&&*self.primaries)
-            || !(self.matrix == "gbr" || STANDARD_MATRICES.contains(&&*self.matrix))
+            || !STANDARD_COLORS.contains(&&*self.primaries)
+            || !(self.matrix == "gbr" || STANDARD_COLORS.contains(&&*self.matrix))
     }
 
     /// Returns the nearest color space that browsers display correctly.
@@ -93,7 +88,7 @@ impl Color {
     /// Returns the options of `scale` that convert from `self` to `output`.
     fn create_scale_options(&self, output: &Self) -> String {
         let describe = |side, color: &Self| match &*color.matrix {
-            matrix if STANDARD_MATRICES.contains(&matrix) => {
+            matrix if STANDARD_COLORS.contains(&matrix) => {
                 let matrix = if matrix == "bt709" { matrix } else { "bt601" };
                 format!("{side}_range={}:{side}_color_matrix={matrix}", color.range)
             }
@@ -127,13 +122,11 @@ impl PictureFormat {
         let has_format = |name: &&str| self.pixel_format.contains(name);
         let is_rgb = ["rgb", "bgr", "gbr", "pal8", "xyz", "bayer"].iter().any(has_format);
         let is_wide = self.color.is_hdr() || primaries == "bt2020" || matrix.starts_with("bt2020");
-        let [width, height] = self.size;
         let matrix = match matrix {
             _ if is_rgb => "gbr",
             matrix if is_known(matrix) && matrix != "gbr" => matrix,
             _ if is_wide => "bt2020nc",
-            _ if width.max(height) < 1280 && width.min(height) <= 576 => "smpte170m",
-            _ => "bt709",
+            _ => get_default_matrix(self.size),
         };
         let primaries = match primaries {
             // `scale` itself converts XYZ to BT.709 primaries.

@@ -44,10 +44,6 @@ fn read_track(
     let named_encoding = options.find_subtitle_encoding(tag);
     let (text, encoding, has_invalid_bytes) =
         named_encoding.unwrap_or(encoding_rs::UTF_8).decode(&bytes);
-    if text.contains(":\0") {
-        let cause = "it is UTF-32, or UTF-16 without a byte order mark; save it as UTF-8";
-        return Err(invalid(cause.into()).into());
-    }
     let mut description = format!("{origin} ({})", encoding.name());
     let ParsedSubtitles { cues, inverted_line_numbers } =
         parse_subtitles(&text).map_err(invalid)?;

@@ -34,6 +34,12 @@ pub struct SeekShares {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SeekIndex(Vec<[u8; 3]>);
 
+impl From<Vec<[u8; 3]>> for SeekIndex {
+    fn from(entries: Vec<[u8; 3]>) -> Self {
+        Self(entries)
+    }
+}
+
 /// Returns the position at `fraction` of the way from `start` to `end`.
 fn interpolate(start: f64, end: f64, fraction: f64) -> f64 {
     (start + (end - start) * fraction.clamp(0.0, 1.0)).min(end)

@@ -3,6 +3,7 @@
 use blindcast_packaging::{
     SECOND,
     checks::check_video_timing,
+    formats::VideoFormat,
     plan::{ChapterMark, Plan, list_keyframes},
     to_seconds,
 };
@@ -25,7 +26,7 @@ pub(crate) fn copy_video(
     marks: &[ChapterMark],
 ) -> Result<(Plan, SpooledTrack), String> {
     check_picture(&film.video)?;
-    check_timing(film)?;
+    check_packets(film)?;
     let keyframes = list_keyframes(&film.video.scan.packets, film.origin, film.duration);
     let plan = Plan::create(&keyframes, marks)?;
     let part = remux_stream(film).map_err(|error| error.to_string())?;
@@ -44,39 +45,42 @@ pub(crate) fn copy_video(
 
 fn check_picture(VideoStream { stream, scan, decoded }: &VideoStream) -> Result<(), String> {
     let (codec, profile, format) = (&stream.codec_name, &stream.profile, &decoded.runs[0].1);
-    let ([width, height], color) = (format.size, format.resolve_color());
-    Err(if !matches!(&**codec, "h264" | "vp9" | "av1") {
-        format!("browsers do not all play {codec} in MP4")
-    } else if format.pixel_format != "yuv420p" || profile.contains("4:") || profile.contains("10") {
-        format!(
-            "browsers do not all play profile {profile} with pixel format {}",
-            format.pixel_format
-        )
-    } else if let Some((frames, _)) = decoded.runs.get(1) {
-        let time_s = to_seconds(decoded.times[frames.start] - decoded.times[0]);
-        format!("its size, aspect ratio or color space changes at {time_s:.1} s")
-    } else if scan.changes_configuration {
-        "its decoder configuration changes".into()
-    } else if color != color.normalize() {
-        let Color { range, matrix, primaries, transfer } = color;
-        format!("browsers do not all display its colors ({range}, {matrix}/{primaries}/{transfer})")
-    } else if width % 2 == 1 || height % 2 == 1 {
-        format!("its size {width}x{height} is odd")
-    } else if stream.get_orientation() != Orientation::default() {
-        "it is rotated or mirrored".into()
-    } else if decoded.has_interlaced_frames || stream.is_declared_interlaced() {
-        "it is interlaced".into()
-    } else if decoded.error.is_some() {
-        "it is damaged".into()
-    } else {
-        return Ok(());
-    })
+    let is_8_bit_420 = matches!(&*format.pixel_format, "yuv420p" | "yuvj420p")
+        && !profile.contains("4:")
+        && !profile.contains("10");
+    let codec = match &**codec {
+        "h264" | "vp9" | "av1" if !is_8_bit_420 => {
+            &format!("profile {profile} with pixel format {}", format.pixel_format)
+        }
+        "h264" => "avc1.64",
+        "vp9" => "vp09.00",
+        "av1" => "av01.0.00M.08",
+        other => other,
+    };
+    let Color { range, matrix, primaries, transfer } = format.resolve_color();
+    let description = VideoFormat {
+        codec: codec.into(),
+        size: format.size,
+        matrix,
+        primaries,
+        transfer,
+        is_full_range: range == "pc",
+        is_upright: stream.get_orientation() == Orientation::default(),
+        is_interlaced: decoded.has_interlaced_frames || stream.is_declared_interlaced(),
+        is_damaged: decoded.error.is_some(),
+        has_hidden_frames: scan.has_hidden_packets,
+        change_time: decoded
+            .runs
+            .get(1)
+            .map(|(frames, _)| decoded.times[frames.start] - decoded.times[0]),
+    };
+    description.check_copy()
 }
 
-fn check_timing(film: &Film) -> Result<(), String> {
+fn check_packets(film: &Film) -> Result<(), String> {
     let (scan, times) = (film.video.scan, &film.video.decoded.times);
-    Err(if scan.has_hidden_packets {
-        "an edit list hides some of its frames".into()
+    Err(if scan.changes_configuration {
+        "its decoder configuration changes".into()
     } else if scan.lacks_timestamps {
         "it lacks presentation timestamps".into()
     } else {

@@ -3,6 +3,7 @@
 mod container;
 mod environment;
 mod error;
+mod formats;
 mod input;
 mod keys;
 mod pack_spool;
@@ -15,6 +16,7 @@ mod views;
 
 pub use self::{
     container::{is_interlaced_h264, read_container},
+    formats::{check_audio_format, check_video_format, get_default_matrix, needs_conversion},
     input::{InputFile, InputReader},
     keys::{generate_recovery_code, protect_key, read_invitation, unlock_key},
     planner::FilmPlanner,
