@@ -120,6 +120,29 @@ test("the daily traffic limit holds beside an invalid field and after a reload",
   await waitUntilCounted();
 });
 
+test("the send rate shows a transfer, within the upload limit, and then returns to zero", async () => {
+  await setLimit("Upload (Mbit/s)", "4");
+  const rates = [];
+  const waitForRate = (name, isExpected) =>
+    waitUntil(`the tab is ${name}`, async () => {
+      rates.push(parseFloat(await page.locator("#send-rate").textContent()));
+      return isExpected(rates.at(-1));
+    });
+  await waitForRate("idle", (rate) => rate === 0);
+  rates.length = 0;
+  cluster.tabs.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
+  await Promise.all([
+    cluster.runCommand("download", title.link, "--output", join(cluster.directory, "copy.bin")),
+    waitForRate("sending", (rate) => rate >= 0.5).then(() =>
+      waitForRate("idle", (rate) => rate === 0),
+    ),
+  ]).finally(() => cluster.tabs.forEach(({ pid }) => process.kill(pid, "SIGCONT")));
+  // A sample may include the limiter's burst.
+  assert.ok(Math.max(...rates) <= 6, `${rates} Mbit/s`);
+  await cluster.waitForReplication(title.title_id);
+  await setLimit("Upload (Mbit/s)", "");
+});
+
 test("at the browser's storage quota, the tab keeps its packs and waits for room", async () => {
   await waitForState(page, "Volunteering");
   const names = await listRecordNames(page);
