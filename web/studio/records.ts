@@ -11,10 +11,10 @@ export interface PendingUpload {
   keepsOriginal: boolean;
 }
 
-export interface ScreenerLink extends LinkTerms {
+/** Moves to the routers when its film's screeners are shown. */
+interface ScreenerLink extends LinkTerms {
   label: string;
   createdMs: number;
-  isRevoked: boolean;
 }
 
 interface RecordTypes {

@@ -85,7 +85,10 @@ async function hashFile(
 ): Promise<InputFile> {
   const readExact = (offset: number, buffer: Uint8Array) => {
     const slice = file.slice(offset, offset + buffer.length);
-    buffer.set(new Uint8Array(new FileReaderSync().readAsArrayBuffer(slice)));
+    const bytes = new FileReaderSync().readAsArrayBuffer(slice);
+    buffer.set(new Uint8Array(bytes));
+    // Frees the buffer now. The garbage collector would let hundreds of them accumulate.
+    bytes.transfer(0);
   };
   const reader = new InputReader(studio, { readExact }, file.size, kind);
   let hashed;

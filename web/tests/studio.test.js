@@ -148,6 +148,14 @@ test("a dropped film is copied without loss, with its original, and the command 
 
 test("an edit changes only what it names", async () => {
   await openFilm(NAME, "Edit");
+  const codePoints = Array.from("\ufeff1\n00:00:00,000 --> 00:00:09,000\nÉté\n", (text) =>
+    text.codePointAt(0),
+  );
+  await writeFile(getPath("wide.srt"), Uint32Array.from(codePoints));
+  await fillFields(page, { Language: "fr" });
+  await page.getByLabel("File", { exact: true }).setInputFiles(getPath("wide.srt"));
+  await clickButton(page, "Add track");
+  await page.getByRole("alert").getByText("it is UTF-32").waitFor();
   await writeFile(getPath("fr.srt"), "1\r\n00:00:00,000 --> 00:00:09,000\r\nÉté\r\n", "latin1");
   await fillFields(page, { Language: "fr" });
   await page.getByLabel("File", { exact: true }).setInputFiles(getPath("fr.srt"));
@@ -178,7 +186,7 @@ test("an edit changes only what it names", async () => {
   assert.match(await readFile(getPath("fr.vtt"), "utf8"), /Été/);
 });
 
-test("a screener plays until it is revoked", async () => {
+test("a screener plays until any device revokes it", async () => {
   await openFilm(NAME, "Screeners");
   await fillFields(page, { "Who is it for?": "Festival jury" });
   await clickButton(page, "Create screener");
@@ -188,10 +196,23 @@ test("a screener plays until it is revoked", async () => {
   await seekTo(player, 9);
   await player.close();
 
+  const { title_id: titleId } = await findTitle(NAME);
+  await cluster.runCommand("grant", titleId, "--label", "Press");
+  const otherDevice = await openOwnerStudio(cluster, "screeners");
+  await otherDevice.getByRole("heading", { name: NAME, level: 3 }).click();
+  await openTab(otherDevice, "Screeners");
+  await otherDevice.getByRole("group", { name: "Press" }).waitFor();
+  await clickButton(otherDevice.getByRole("group", { name: "Festival jury" }), "Revoke");
+  await clickButton(otherDevice.getByRole("dialog"), "Revoke");
+  await otherDevice.getByText("Revoked", { exact: true }).waitFor();
+  await otherDevice.close();
+  const { screeners } = await cluster.runCommand("screeners", titleId);
+  assert.deepEqual(Object.fromEntries(screeners.map((item) => [item.label, item.is_revoked])), {
+    "Festival jury": true,
+    Press: false,
+  });
   await page.reload();
   await unlockStudio(page);
-  await clickButton(page.getByRole("group", { name: "Festival jury" }), "Revoke");
-  await clickButton(page.getByRole("dialog"), "Revoke");
   await page.getByText("Revoked", { exact: true }).waitFor();
   const download = (link) =>
     cluster.runCommand("download", link, "--output", getPath("denied.mp4"));

@@ -1,6 +1,6 @@
-// Private links to a film. Routers keep no list of links, so this browser does.
+// Private links to a film. The routers keep their list, encrypted with the member's key.
 
-import type { OwnedTitle } from "../../generated/studio";
+import type { OwnedTitle, ScreenerView } from "../../generated/studio";
 import { createElement } from "../../shared/dom";
 import {
   confirmAction,
@@ -15,9 +15,9 @@ import {
   createText,
   formatDate,
 } from "../controls";
-import type { ScreenerLink } from "../records";
 import type { ViewContext } from "./context";
 
+const MAX_LABEL_LENGTH = 200;
 const DAY_S = 24 * 3600;
 const LIFETIMES_IN_DAYS = [
   ["7", "After 7 days"],
@@ -29,10 +29,22 @@ const LIFETIMES_IN_DAYS = [
 
 export async function createScreeners(context: ViewContext, film: OwnedTitle): Promise<Content[]> {
   const { studio, records } = context.session;
-  const links = (await records.listAll("link", film.id)).sort(
-    (first, second) => second.createdMs - first.createdMs,
-  );
-  const label = createElement("input", { required: true, dir: "auto" });
+  // An earlier Studio kept its list in the browser.
+  for (const link of await records.listAll("link", film.id)) {
+    await studio.saveScreener(
+      film.id,
+      link,
+      link.label.slice(0, MAX_LABEL_LENGTH),
+      link.createdMs / 1000,
+    );
+    await records.delete("link", `${film.id}/${link.ticket_id}`);
+  }
+  const { screeners: links } = await studio.listScreeners(film.id);
+  const label = createElement("input", {
+    required: true,
+    dir: "auto",
+    maxLength: MAX_LABEL_LENGTH,
+  });
   const lifetime = createSelect(LIFETIMES_IN_DAYS);
   const chapter = createSelect([
     ["", "The whole film"],
@@ -47,12 +59,7 @@ export async function createScreeners(context: ViewContext, film: OwnedTitle): P
       chapterNumbers,
       lifetime.value ? Number(lifetime.value) * DAY_S : undefined,
     );
-    await records.set("link", `${film.id}/${terms.ticket_id}`, {
-      ...terms,
-      label: label.value,
-      createdMs: Date.now(),
-      isRevoked: false,
-    });
+    await studio.saveScreener(film.id, terms, label.value, Date.now() / 1000);
     await context.refreshView();
   };
   const pasted = createElement("input", { required: true, spellcheck: false });
@@ -67,13 +74,13 @@ export async function createScreeners(context: ViewContext, film: OwnedTitle): P
         );
   const main = createBlock(
     "view",
-    createCard("Screeners made in this browser", list),
+    createCard("Your screeners", list),
     createCard(
       "Revoke another link",
       createForm(
         "Revoke this link",
         revokePasted,
-        createField("Link", pasted, "For a link that you made on another computer."),
+        createField("Link", pasted, "For a link without a label, from the command line."),
       ),
     ),
   );
@@ -97,16 +104,17 @@ async function revokeTicket(
   ticketId: string,
 ): Promise<void> {
   const isArchived = await session.studio.revokeTicket(film.id, ticketId);
-  const link = await session.records.get("link", `${film.id}/${ticketId}`);
-  if (link) {
-    await session.records.set("link", `${film.id}/${ticketId}`, { ...link, isRevoked: true });
-  }
   await refreshView(
     `The link no longer plays.${isArchived ? "" : " The archive has not recorded this yet."}`,
   );
 }
 
-function createLinkRow(context: ViewContext, film: OwnedTitle, link: ScreenerLink): HTMLElement {
+function createLinkRow(
+  context: ViewContext,
+  film: OwnedTitle,
+  screener: ScreenerView,
+): HTMLElement {
+  const { terms: link, label } = screener;
   const { studio, storefrontUrl } = context.session;
   const scope =
     link.chapter_numbers.length > 0 ? `Chapter ${link.chapter_numbers.join()}` : "Whole film";
@@ -114,10 +122,10 @@ function createLinkRow(context: ViewContext, film: OwnedTitle, link: ScreenerLin
     link.expires_at === undefined ? "never expires" : `until ${formatDate(link.expires_at)}`;
   const description = createBlock(
     "grow field",
-    createText(link.label, ""),
+    createText(label, ""),
     createText(`${scope} · ${expiry}`),
   );
-  const row = createElement("div", { role: "group", ariaLabel: link.label }, description);
+  const row = createElement("div", { role: "group", ariaLabel: label }, description);
   const output = createElement("input", { readOnly: true, ariaLabel: "Screener link" });
   const copy = createButton(
     "Copy link",
@@ -136,11 +144,11 @@ function createLinkRow(context: ViewContext, film: OwnedTitle, link: ScreenerLin
   const revoke = async () => {
     const consequence =
       "It stops playing for good. A copy that was already saved cannot be taken back.";
-    if (await confirmAction(`Revoke the screener for ${link.label}?`, consequence, "Revoke")) {
+    if (await confirmAction(`Revoke the screener for ${label}?`, consequence, "Revoke")) {
       await revokeTicket(context, film, link.ticket_id);
     }
   };
-  if (link.isRevoked) {
+  if (screener.is_revoked) {
     row.append(createBadge("Revoked", "danger"));
   } else if ((link.expires_at ?? Infinity) * 1000 < Date.now()) {
     row.append(createBadge("Expired"));

@@ -153,14 +153,20 @@ fn rents_by_free_offer_voucher_and_payment_across_a_crash() {
     let (payment, now_s) = (create_payment("3.50"), get_unix_seconds());
     assert_eq!(paying.send_event(&[8; 32], now_s, &payment), 403);
     assert_eq!(paying.send_event(&WEBHOOK_KEY, now_s - 3600, &payment), 403);
-    assert_eq!(paying.send_event(&WEBHOOK_KEY, now_s, &create_payment("0.01")), 400);
+    assert_eq!(paying.send_event(&WEBHOOK_KEY, now_s, &create_payment("0.01")), 204);
+    let expected = json!([{ "order": order, "price": "0.01 EUR", "reason": "wrong amount" }]);
+    assert_eq!(cluster.run_command(&["rentals", title_id])["due_refunds"], expected);
     assert_eq!(paying.fetch_link(), None);
     assert_eq!([(); 2].map(|()| paying.send_event(&WEBHOOK_KEY, now_s, &payment)), [204; 2]);
     assert_eq!(cluster.run_command(&["rentals", title_id])["rentals"].as_array().unwrap().len(), 4);
     let paid_link = paying.fetch_link().unwrap();
     cluster.run_command(&["seek", &paid_link, "--time", "20", "-o", "clip.mp4"]);
 
-    let refund = json!({ "type": "payment.refunded", "order": order });
+    let mut refund = json!({ "type": "payment.refunded", "order": order });
+    assert_eq!(paying.send_event(&WEBHOOK_KEY, now_s, &refund), 204);
+    assert_eq!(cluster.run_command(&["rentals", title_id])["due_refunds"], json!([]));
+    assert!(paying.fetch_link().is_some(), "the refund of the wrong amount ended the rental");
+    refund["amount"] = "3.50".into();
     assert_eq!(paying.send_event(&WEBHOOK_KEY, now_s, &refund), 204);
     assert_eq!(paying.fetch_link(), None);
     wait_until("the refunded link is refused", || is_seek_refused(&cluster, &paid_link, "revoked"));
@@ -247,8 +253,10 @@ fn removed_member_changes_nothing_and_rentals_continue_until_refunded() {
     let mut config =
         blindcast_client::ClientConfig::load(Some(&cluster.get_config_path())).unwrap();
     let member = config.root_secret.insert(blindcast_client::generate_root_secret());
-    let key = member.derive_signing_key().get_public_key().to_string();
+    let key = member.derive_signing_key().get_public_key().to_checked_text();
+    cluster.assert_failure(&["member", "add", &key[..64]], "has no checksum");
     config.save(&cluster.get_path("member.toml")).unwrap();
+    assert_eq!(cluster.run_command(&["public-key", "--config=member.toml"])["public_key"], key);
     cluster.run_command(&["member", "add", &key]);
     let film = support::Film::generate(&cluster.get_path(""));
     let as_member = "--config=member.toml";

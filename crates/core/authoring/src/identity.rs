@@ -18,43 +18,63 @@ pub enum InputKind {
     Audio,
 }
 
-/// Hashes a file block by block.
-pub struct InputHasher {
-    hasher: SourceHasher,
-    length: u64,
-    block_hashes: Vec<blake3::Hash>,
+/// The hash of one block, which is also a node of the digest's BLAKE3 tree.
+///
+/// The kind's 4 bytes precede the file, so a subtree ends 4 bytes before its block does.
+#[derive(PartialEq)]
+struct BlockHash {
+    subtree: [u8; 32],
+    /// The bytes of the block that are in the next subtree, padded with zeros.
+    remainder: [u8; 4],
 }
+
+/// Hashes a file block by block.
+pub struct InputHasher(Option<HashedInput>);
 
 /// Identifies a file's content, and proves that a block which is read later is a part of it.
 pub struct HashedInput {
     pub digest: SourceDigest,
     pub length: u64,
-    block_hashes: Vec<blake3::Hash>,
+    hasher: SourceHasher,
+    domain: [u8; 4],
+    block_hashes: Vec<BlockHash>,
 }
 
 impl InputHasher {
     pub fn new(owner: &RootSecret, kind: InputKind) -> Self {
-        let mut hasher = owner.create_source_hasher();
-        hasher.update(match kind {
+        let domain = *match kind {
             InputKind::Film => b"film",
             InputKind::Raw => b"raw\0",
             InputKind::Subtitles => b"subt",
             InputKind::Audio => b"audi",
-        });
-        Self { hasher, length: 0, block_hashes: Vec::new() }
+        };
+        let (hasher, digest) = (owner.create_source_hasher(), SourceDigest([0; 32]));
+        Self(Some(HashedInput { digest, length: 0, hasher, domain, block_hashes: Vec::new() }))
     }
 
     /// Returns the result after the last block, which is the first one shorter than `BLOCK_LENGTH`.
     pub fn add_block(&mut self, block: &[u8]) -> Option<HashedInput> {
-        self.length += block.len() as u64;
-        self.hasher.update(block);
-        self.block_hashes.push(blake3::hash(block));
-        (block.len() < BLOCK_LENGTH as usize).then(|| HashedInput {
-            digest: self.hasher.finish(),
-            length: self.length,
-            block_hashes: std::mem::take(&mut self.block_hashes),
-        })
+        let input = self.0.as_mut()?;
+        input.length += block.len() as u64;
+        input.block_hashes.push(input.hash_block(input.block_hashes.len(), block));
+        let mut input = self.0.take_if(|_| block.len() < BLOCK_LENGTH as usize)?;
+        let mut subtrees: Vec<_> = input.block_hashes.iter().map(|hash| hash.subtree).collect();
+        if let (_, remainder @ [_, ..]) = split_block(block) {
+            subtrees.push(
+                input.hasher.hash_subtree(subtrees.len() as u64 * BLOCK_LENGTH, &[remainder]),
+            );
+        }
+        input.digest = match subtrees.len() {
+            1 => input.hasher.update(&input.domain).update(block).finish(),
+            _ => input.hasher.merge_subtrees(subtrees),
+        };
+        Some(input)
     }
+}
+
+/// Returns the bytes of `block` in its own subtree, and those in the next.
+fn split_block(block: &[u8]) -> (&[u8], &[u8]) {
+    block.split_at(block.len().min(BLOCK_LENGTH as usize - 4))
 }
 
 impl HashedInput {
@@ -65,7 +85,17 @@ impl HashedInput {
     }
 
     pub fn has_block(&self, index: usize, block: &[u8]) -> bool {
-        self.block_hashes.get(index) == Some(&blake3::hash(block))
+        self.block_hashes.get(index).is_some_and(|hash| *hash == self.hash_block(index, block))
+    }
+
+    fn hash_block(&self, index: usize, block: &[u8]) -> BlockHash {
+        let prefix = self.block_hashes[..index].last().map_or(self.domain, |hash| hash.remainder);
+        let ((body, suffix), mut remainder) = (split_block(block), [0; 4]);
+        remainder[..suffix.len()].copy_from_slice(suffix);
+        BlockHash {
+            subtree: self.hasher.hash_subtree(index as u64 * BLOCK_LENGTH, &[&prefix, body]),
+            remainder,
+        }
     }
 }
 
@@ -101,5 +131,35 @@ impl UploadInputs<'_> {
         name: Option<&str>,
     ) -> Vec<Fingerprint> {
         [None, name].map(|name| self.compute_fingerprint((sizes, name))).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn block_hashes_merge_to_the_digest_and_cover_every_byte() {
+        let (owner, block_length) = (RootSecret::from_bytes([1; 32]), BLOCK_LENGTH as usize);
+        let content: Vec<_> = (0..6 * block_length).map(|index| (index % 251) as u8).collect();
+        let near_ends = [1, 2, 5].map(|count| count * block_length - 5..count * block_length + 2);
+        for length in near_ends.into_iter().flatten().chain([0, 1]) {
+            let (file, mut hasher) =
+                (&content[..length], InputHasher::new(&owner, InputKind::Film));
+            let mut blocks = file.chunks(block_length).chain([&[][..]]);
+            let input = blocks.find_map(|block| hasher.add_block(block)).unwrap();
+            assert_eq!(
+                input.digest,
+                owner.create_source_hasher().update(b"film").update(file).finish()
+            );
+            for (index, block) in file.chunks(block_length).enumerate() {
+                assert!(input.has_block(index, block));
+                for offset in [0, block.len() - 1] {
+                    let mut changed = block.to_vec();
+                    changed[offset] ^= 1;
+                    assert!(!input.has_block(index, &changed));
+                }
+            }
+        }
     }
 }

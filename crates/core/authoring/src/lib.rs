@@ -4,5 +4,6 @@
 
 pub mod identity;
 pub mod revision;
+pub mod screener;
 pub mod source;
 pub mod summary;

@@ -1,26 +1,21 @@
 //! Command dispatch, and the commands for the cluster, its members, routers and archives.
 
-use blindcast_format::{PackSerial, PublicKey};
+use blindcast_format::PublicKey;
 use blindcast_protocol::{WallTime, invitation::Invitation, session::AccessDenial};
 
 use crate::{
     Archive, CatalogTime, Change, Cluster, Command, Member, Outcome, Rejection, RouterRecord,
     schema::{
-        Archives, Clock, Clusters, CounterRow, Counters, Members, PackRow, Packs, RemovedRouters,
-        RestrictedOwners, Routers, Takedowns, Titles, UnknownSerials, UsedInvitations,
+        Archives, Clusters, Members, RemovedRouters, RestrictedOwners, Routers, Takedowns, Titles,
+        UnknownSerials, UsedInvitations,
     },
     serials::record_removal,
-    table::{StorageError, StorageResult, WriteTables},
+    table::{StorageResult, WriteTables},
+    transaction::{Applied, ApplyResult, Transaction, check_limit},
 };
 
 /// Bytes of a member's name or a router's address.
 const MAX_TEXT_LENGTH: usize = 512;
-
-#[derive(Debug)]
-pub struct Applied {
-    pub result: Result<Outcome, Rejection>,
-    pub changes: Vec<Change>,
-}
 
 /// Applies `command`. `wall_time` is in the log entry, so it is the same on every replica.
 pub fn apply(
@@ -31,51 +26,7 @@ pub fn apply(
     Transaction::run(tables, wall_time, |transaction| transaction.dispatch(command))
 }
 
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum ApplyError {
-    #[error(transparent)]
-    Storage(#[from] StorageError),
-    #[error(transparent)]
-    Rejected(#[from] Rejection),
-}
-
-pub(crate) type ApplyResult<T = ()> = Result<T, ApplyError>;
-
-/// One command in progress. Its methods finish every check before their first write.
-pub(crate) struct Transaction<'a, T> {
-    pub(crate) tables: &'a mut T,
-    pub(crate) wall_time: WallTime,
-    /// `None` until a version 1 catalog is migrated.
-    pub(crate) clock: Option<CatalogTime>,
-    pub(crate) counters: CounterRow,
-    pub(crate) changes: Vec<Change>,
-}
-
-impl<'a, T: WriteTables> Transaction<'a, T> {
-    pub(crate) fn run(
-        tables: &'a mut T,
-        wall_time: WallTime,
-        operation: impl FnOnce(&mut Self) -> ApplyResult<Outcome>,
-    ) -> StorageResult<Applied> {
-        let counters = tables.get::<Counters>(&())?.unwrap_or_default();
-        let clock = tables.get::<Clock>(&())?;
-        let mut transaction = Self { tables, wall_time, clock, counters, changes: Vec::new() };
-        let result = match operation(&mut transaction) {
-            Ok(outcome) => {
-                transaction.tables.insert::<Counters>((), transaction.counters)?;
-                Ok(outcome)
-            }
-            Err(ApplyError::Rejected(rejection)) => Err(rejection),
-            Err(ApplyError::Storage(error)) => return Err(error),
-        };
-        for change in transaction.changes.iter().filter(|_| transaction.clock.is_some()) {
-            if let Change::PackRemoved(PackSerial(serial)) = *change {
-                record_removal(transaction.tables, serial..serial + 1)?;
-            }
-        }
-        Ok(Applied { result, changes: transaction.changes })
-    }
-
+impl<T: WriteTables> Transaction<'_, T> {
     fn dispatch(&mut self, command: &Command) -> ApplyResult<Outcome> {
         match command.get_schema_version() {
             Some(1) if self.is_migrated() => {
@@ -140,6 +91,9 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
                     self.tables.get::<Titles>(&title)?.ok_or(Rejection::TitleNotFound { title })?;
                 }
                 self.tables.remove::<Takedowns>(&title)?;
+            }
+            Command::SaveTicketNote { owner, title, ticket, ref ciphertext } => {
+                self.save_ticket_note(owner, title, ticket, ciphertext)?;
             }
             Command::AdvanceClock { time } => self.advance_clock(time)?,
             Command::EnrollArchive { key, ref name } => {
@@ -238,67 +192,4 @@ impl<'a, T: WriteTables> Transaction<'a, T> {
         }
         Ok(())
     }
-
-    /// Updates a member, and drops the row of a removed member that stores nothing.
-    pub(crate) fn update_member(
-        &mut self,
-        key: PublicKey,
-        update: impl FnOnce(&mut Member),
-    ) -> StorageResult<()> {
-        let mut member = self.tables.get::<Members>(&key)?.unwrap_or_default();
-        update(&mut member);
-        if member.is_enrolled || member.used_bytes > 0 {
-            self.tables.insert::<Members>(key, member)
-        } else {
-            self.tables.remove::<Members>(&key)
-        }
-    }
-
-    /// Inserts a pack under the next serial. The caller charges its owner.
-    pub(crate) fn add_pack(&mut self, row: PackRow) -> StorageResult<PackSerial> {
-        let serial = PackSerial(self.counters.totals.next_serial);
-        self.counters.totals.next_serial += 1;
-        self.insert_pack(serial, row).map(|()| serial)
-    }
-
-    /// Makes a pack live. The caller charges its owner.
-    pub(crate) fn insert_pack(&mut self, serial: PackSerial, row: PackRow) -> StorageResult<()> {
-        self.counters.totals.pack_count += 1;
-        self.counters.totals.pack_bytes += u64::from(row.length);
-        self.changes.push(Change::PackAdded(row.to_live_pack(serial)));
-        self.tables.insert::<Packs>(serial, row)
-    }
-
-    /// Removes a pack for good, if it is live.
-    pub(crate) fn remove_pack(
-        &mut self,
-        owner: PublicKey,
-        serial: PackSerial,
-    ) -> StorageResult<()> {
-        let row = self.take_pack(owner, serial)?;
-        self.changes.extend(row.map(|_| Change::PackRemoved(serial)));
-        Ok(())
-    }
-
-    /// Takes a pack out of the live ones, and credits its length to `owner`.
-    pub(crate) fn take_pack(
-        &mut self,
-        owner: PublicKey,
-        serial: PackSerial,
-    ) -> StorageResult<Option<PackRow>> {
-        let Some(row) = self.tables.get::<Packs>(&serial)? else { return Ok(None) };
-        self.tables.remove::<Packs>(&serial)?;
-        self.counters.totals.pack_count -= 1;
-        self.counters.totals.pack_bytes -= u64::from(row.length);
-        self.update_member(owner, |member| member.used_bytes -= u64::from(row.length))?;
-        Ok(Some(row))
-    }
-}
-
-pub(crate) fn check_limit(name: &str, actual: usize, limit: usize) -> Result<(), Rejection> {
-    if actual > limit {
-        let (actual, limit) = (actual as u64, limit as u64);
-        return Err(Rejection::LimitExceeded { name: name.to_owned(), actual, limit });
-    }
-    Ok(())
 }

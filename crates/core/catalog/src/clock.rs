@@ -4,32 +4,19 @@
 //! its monotonic clock. It therefore never runs faster than real time, whatever a wall clock does,
 //! and stands still while the cluster has no leader and uploaders cannot renew their leases.
 
-use std::{ops::Add, time::Duration};
+use std::time::Duration;
 
 use blindcast_protocol::Timestamp;
-use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogView, Command,
-    apply::Transaction,
+    CatalogTime, CatalogView, Command,
     schema::Clock,
     table::{StorageResult, WriteTables},
+    transaction::Transaction,
 };
 
 /// The clock's resolution. Each step is a log entry.
 pub const CLOCK_STEP: Duration = Duration::from_secs(5);
-
-/// Microseconds on the catalog's clock.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct CatalogTime(pub u64);
-
-impl Add<Duration> for CatalogTime {
-    type Output = Self;
-
-    fn add(self, duration: Duration) -> Self {
-        Self((Timestamp(self.0) + duration).0)
-    }
-}
 
 /// Times the leader's [`Command::AdvanceClock`]. A router creates one when it becomes the leader.
 pub struct ClockTicker {

@@ -8,7 +8,7 @@ use blindcast_format::{
 use blindcast_protocol::{RouterId, WallTime, invitation::Invitation, session::CredentialId};
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogTime, Cluster, LivePack, RouterRecord};
+use crate::{CatalogTime, Cluster, LeaseId, LivePack, RouterRecord};
 
 /// Longer durations are reduced to this one, which bounds the life of an abandoned upload's packs.
 pub const MAX_LEASE_DURATION: Duration = Duration::from_secs(24 * 3600);
@@ -18,10 +18,6 @@ pub const MAX_LEASE_COUNT: usize = 1024;
 
 /// Packs per `Reserve` command.
 pub const MAX_RESERVATION_PACK_COUNT: usize = 65_536;
-
-/// Names one upload attempt among those of an owner. The uploader chooses it at random.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct LeaseId(pub u128);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PackReservation {
@@ -178,6 +174,13 @@ pub enum Command {
     RemoveAndRestrictMember {
         key: PublicKey,
         revoked_period: Option<Duration>,
+    },
+    /// Adds or replaces the owner's encrypted description of a ticket.
+    SaveTicketNote {
+        owner: PublicKey,
+        title: TitleId,
+        ticket: TicketId,
+        ciphertext: Vec<u8>,
     },
 }
 

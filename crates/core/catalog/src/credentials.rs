@@ -10,9 +10,9 @@ use blindcast_protocol::session::{AccessDenial, CredentialId};
 
 use crate::{
     Rejection,
-    apply::{ApplyResult, Transaction},
     schema::{Credentials, RestrictedOwners},
     table::{ReadTables, StorageResult, WriteTables},
+    transaction::{ApplyResult, Transaction},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

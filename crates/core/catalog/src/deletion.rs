@@ -10,12 +10,12 @@ use blindcast_protocol::{WallTime, session::AccessDenial};
 
 use crate::{
     CatalogTime, Change, DeletedTitle, Member, Rejection, Title,
-    apply::{ApplyResult, Transaction},
     schema::{
         Archives, DeletedTitles, OwnerTitles, PackRow, RetainedPacks, RevisionNumber,
         RevisionNumbers, Revisions, Titles, Tombstones,
     },
     table::{StorageResult, TableKey, WriteTables},
+    transaction::{ApplyResult, Transaction},
 };
 
 /// Time for which archives keep a deleted title.
@@ -64,6 +64,7 @@ impl<T: WriteTables> Transaction<'_, T> {
         let head = self.read_head(scope)?.ok_or(Rejection::TitleNotFound { title })?;
         self.tables.insert::<Tombstones>(scope, head)?;
         self.record_denial(AccessDenial::Title(title))?;
+        self.remove_ticket_notes(title)?;
         for pack in self.list_saved_packs(title)? {
             if let Some(row) = self.take_pack(record.owner, pack.serial)? {
                 self.tables.insert::<RetainedPacks>(pack.serial, row)?;

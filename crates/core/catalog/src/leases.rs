@@ -7,12 +7,12 @@ use blindcast_format::{PackId, PackRef, PublicKey, TitleId};
 use crate::{
     CatalogTime, LeaseId, MAX_LEASE_COUNT, MAX_LEASE_DURATION, MAX_RESERVATION_PACK_COUNT, Member,
     Outcome, PackReservation, Rejection,
-    apply::{ApplyResult, Transaction, check_limit},
     schema::{
         LeasePacks, LeaseRow, Leases, Members, PackRow, Packs, ReservationRow, Reservations,
         Takedowns, Titles,
     },
     table::{StorageResult, WriteTables},
+    transaction::{ApplyResult, Transaction, check_limit},
 };
 
 impl Member {

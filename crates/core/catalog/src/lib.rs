@@ -17,31 +17,36 @@ mod clock;
 mod command;
 mod credentials;
 mod deletion;
+mod key;
 mod leases;
 mod memory;
 mod migration;
+mod notes;
 mod records;
 mod restore;
 pub mod schema;
 mod serials;
 pub mod table;
 mod titles;
+mod transaction;
 mod view;
 
-pub use apply::{Applied, apply};
-pub use clock::{CLOCK_STEP, CatalogTime, ClockTicker};
+pub use apply::apply;
+pub use clock::{CLOCK_STEP, ClockTicker};
 pub use command::{
-    Change, Command, LeaseId, MAX_LEASE_COUNT, MAX_LEASE_DURATION, MAX_RESERVATION_PACK_COUNT,
-    Outcome, PackReservation, Rejection, RevocationTarget,
+    Change, Command, MAX_LEASE_COUNT, MAX_LEASE_DURATION, MAX_RESERVATION_PACK_COUNT, Outcome,
+    PackReservation, Rejection, RevocationTarget,
 };
 pub use credentials::CredentialStatus;
 pub use deletion::RETENTION_PERIOD;
 pub use memory::MemoryCatalog;
+pub use notes::check_note_length;
 pub use records::{
-    Archive, Cluster, DeletedTitle, LivePack, Member, PackStatus, RouterRecord, Title, TitleHead,
-    Totals,
+    Archive, CatalogTime, Cluster, DeletedTitle, LeaseId, LivePack, Member, PackStatus,
+    RouterRecord, Title, TitleHead, Totals,
 };
 pub use restore::prepare_restored_catalog;
 pub use serials::{LiveSerials, SerialSet, scan_live_serials};
 pub use titles::preload_revision;
+pub use transaction::Applied;
 pub use view::{AccessError, CatalogView, TableSource, iterate_packs};

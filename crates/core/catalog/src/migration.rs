@@ -4,12 +4,11 @@
 //! different entries therefore apply the rest of the old log by the old rules, and stay equal.
 
 use crate::{
-    CatalogTime, Change, SerialSet,
-    apply::Transaction,
-    scan_live_serials,
+    CatalogTime, Change, SerialSet, scan_live_serials,
     schema::{Clock, UnknownSerials},
     serials::record_removal,
     table::{StorageResult, WriteTables},
+    transaction::Transaction,
 };
 
 impl<T: WriteTables> Transaction<'_, T> {

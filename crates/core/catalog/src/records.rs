@@ -1,10 +1,29 @@
 //! Rows of the catalog that are visible to its readers.
 
+use std::{ops::Add, time::Duration};
+
 use blindcast_format::{ClusterId, Epoch, MerkleRoot, PackRef, PublicKey, TitleId};
-use blindcast_protocol::{RouterId, WallTime};
+use blindcast_protocol::{RouterId, Timestamp, WallTime};
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogTime, schema::RevisionNumber};
+/// Microseconds on the catalog's clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CatalogTime(pub u64);
+
+impl Add<Duration> for CatalogTime {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self((Timestamp(self.0) + duration).0)
+    }
+}
+
+/// Names one upload attempt among those of an owner. The uploader chooses it at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LeaseId(pub u128);
+
+/// Number of a commit. It is never repeated, so a cache keyed by it needs no invalidation.
+pub type RevisionNumber = u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cluster {

@@ -5,9 +5,9 @@ use blindcast_protocol::WallTime;
 
 use crate::{
     Archive, Change, Outcome,
-    apply::Transaction,
     schema::{Archives, Leases, RemovedRouters, Routers, UnknownSerials},
     table::{StorageResult, WriteTables},
+    transaction::Transaction,
 };
 
 /// Serials per second of wall-clock time. No cluster reserves packs at this rate, so a serial

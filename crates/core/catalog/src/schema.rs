@@ -4,21 +4,19 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use blindcast_format::{MerkleRoot, PackId, PackRef, PackSerial, PublicKey, Revision, TitleId};
 use blindcast_protocol::{RouterId, WallTime, session::AccessDenial};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+pub use crate::records::RevisionNumber;
 use crate::{
     Archive, CatalogTime, Cluster, DeletedTitle, LeaseId, LivePack, Member, RouterRecord, Title,
-    TitleHead, Totals, table::Table,
+    TitleHead, Totals, key::TableKey,
 };
 
 /// Version of the table set and of the encoding of its rows and of `Command`.
-pub const SCHEMA_VERSION: u32 = 2;
+pub const SCHEMA_VERSION: u32 = 3;
 
 /// Versions that are read. Each has only added tables and commands to the one before it.
 pub const READABLE_SCHEMA_VERSIONS: RangeInclusive<u32> = 1..=SCHEMA_VERSION;
-
-/// Number of a commit. It is never repeated, so a cache keyed by it needs no invalidation.
-pub type RevisionNumber = u64;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CounterRow {
@@ -57,6 +55,15 @@ pub struct LeaseRow {
 pub struct ReservationRow {
     pub serial: PackSerial,
     pub lease_count: u32,
+}
+
+pub trait Table: 'static {
+    const NAME: &'static str;
+    type Key: TableKey;
+    type Value: Clone + Serialize + DeserializeOwned;
+
+    fn get_map(tables: &MemoryTables) -> &imbl::OrdMap<Self::Key, Self::Value>;
+    fn get_map_mut(tables: &mut MemoryTables) -> &mut imbl::OrdMap<Self::Key, Self::Value>;
 }
 
 macro_rules! define_tables {
@@ -130,4 +137,6 @@ define_tables! {
     Credentials, credentials: (PublicKey, [u8; 32]) => WallTime;
     /// Removed members whose tickets and delegations are valid only if they are in `Credentials`.
     RestrictedOwners, restricted_owners: PublicKey => ();
+    /// Keyed by title and ticket ID.
+    TicketNotes, ticket_notes: (TitleId, u64) => Vec<u8>;
 }

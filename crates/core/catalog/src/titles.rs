@@ -7,12 +7,12 @@ use blindcast_protocol::{WallTime, session::AccessDenial};
 
 use crate::{
     Applied, Change, LeaseId, Outcome, Rejection, RevocationTarget, Title, TitleHead,
-    apply::{ApplyResult, Transaction, check_limit},
     schema::{
         Clusters, DenialCount, Denials, OwnerTitles, PackRow, Packs, Reservations, RevisionNumber,
         RevisionNumbers, Revisions, Revocations, Titles, Tombstones,
     },
     table::{ReadTables, StorageResult, WriteTables},
+    transaction::{ApplyResult, Transaction, check_limit},
 };
 
 /// Revisions per title. A reservation reads all of them.

@@ -8,6 +8,7 @@ use blindcast_format::{
 };
 use blindcast_protocol::{
     WallTime,
+    owner::TicketNote,
     session::{AccessDenial, CredentialId},
 };
 
@@ -15,6 +16,7 @@ use crate::{
     Archive, CatalogTime, Cluster, DeletedTitle, LivePack, LiveSerials, Member, PackStatus,
     RevocationTarget, RouterRecord, SerialSet, Title, TitleHead, Totals,
     credentials::{CredentialStatus, read_credential_status},
+    notes::list_ticket_notes,
     scan_live_serials,
     schema::{
         Archives, Clock, Clusters, Counters, DeletedTitles, DenialCount, Denials, Leases, Members,
@@ -60,6 +62,7 @@ pub trait CatalogView: Send + Sync {
     fn is_revoked(&self, title: TitleId, target: RevocationTarget) -> bool;
     /// Returns `Refused` also after a storage failure.
     fn get_credential_status(&self, id: CredentialId) -> CredentialStatus;
+    fn list_ticket_notes(&self, title: TitleId) -> Result<Vec<TicketNote>, AccessError>;
     fn list_revision_roots(&self) -> Vec<MerkleRoot>;
     /// Takes about a microsecond for a cached revision, and milliseconds for another.
     fn get_revision(&self, root: MerkleRoot) -> Option<Arc<Revision>>;
@@ -193,6 +196,10 @@ impl<S: TableSource> CatalogView for S {
 
     fn get_credential_status(&self, id: CredentialId) -> CredentialStatus {
         self.read(|tables| read_credential_status(tables, id)).unwrap_or(CredentialStatus::Refused)
+    }
+
+    fn list_ticket_notes(&self, title: TitleId) -> Result<Vec<TicketNote>, AccessError> {
+        self.read(|tables| list_ticket_notes(tables, title)).ok_or(AccessError::Unavailable)
     }
 
     fn list_revision_roots(&self) -> Vec<MerkleRoot> {

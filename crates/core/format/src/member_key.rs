@@ -1,7 +1,5 @@
 //! The text in which an owner gives its public key to the operator.
 
-use ed25519_dalek::VerifyingKey;
-
 use crate::{ParseIdError, PublicKey};
 
 #[derive(Debug, thiserror::Error)]
@@ -28,15 +26,6 @@ impl PublicKey {
             .then_some(key)
             .ok_or(MemberKeyError::Mistyped)
     }
-
-    /// Like [`Self::from_checked_text`], and requires a key that some private key yields. That
-    /// detects 15 of 16 typing errors in a key without a checksum.
-    pub fn from_owner_text(text: &str) -> Result<Self, MemberKeyError> {
-        let key = Self::from_checked_text(text)?;
-        let is_valid = VerifyingKey::from_bytes(&key.0)
-            .is_ok_and(|point| !point.is_weak() && point.to_edwards().is_torsion_free());
-        is_valid.then_some(key).ok_or(MemberKeyError::Mistyped)
-    }
 }
 
 #[cfg(test)]
@@ -48,16 +37,15 @@ mod tests {
             (0..16).map(move |digit| format!("{}{digit:x}{}", &text[..index], &text[index + 1..]))
         });
         variants
-            .filter(|variant| variant != text && PublicKey::from_owner_text(variant).is_ok())
+            .filter(|variant| variant != text && PublicKey::from_checked_text(variant).is_ok())
             .count()
     }
 
     #[test]
     fn detects_mistyped_keys() {
         let key = SigningKey::from_seed(&[1; 32]).get_public_key();
-        for (text, max_count) in [(key.to_checked_text(), 0), (key.to_string(), 64 * 15 / 10)] {
-            assert_eq!(PublicKey::from_owner_text(&text.to_uppercase()).unwrap(), key);
-            assert!(count_accepted_typing_errors(&text) <= max_count);
-        }
+        let text = key.to_checked_text();
+        assert_eq!(PublicKey::from_checked_text(&text.to_uppercase()).unwrap(), key);
+        assert_eq!(count_accepted_typing_errors(&text), 0);
     }
 }

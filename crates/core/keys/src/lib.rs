@@ -6,11 +6,13 @@ mod link;
 mod passphrase;
 mod root;
 mod secret;
+mod source;
 mod tree;
 
 pub use cipher::{CIPHERTEXT_OVERHEAD, DecryptError, KnownPlaintext, PrefixDecryptor};
 pub use grant::{Grant, GrantError, TrackSelection};
 pub use link::{DEFAULT_LINK_BASE, DecodeError, DelegatedTitle, Link, LinkIssuer};
 pub use passphrase::{PassphraseError, ProtectedSecret};
-pub use root::{RecoveryCodeError, RootSecret, SourceDigest, SourceHasher};
+pub use root::{RecoveryCodeError, RootSecret};
+pub use source::{SourceDigest, SourceHasher};
 pub use tree::{ChunkKey, InitializationKey, MetadataKey, RangeKey, TitleKey, TrackKey};

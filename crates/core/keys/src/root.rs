@@ -1,10 +1,10 @@
 //! An owner's root secret, its recovery code, and the values derived from it.
 
-use blindcast_format::{Epoch, Fingerprint, RevisionDescription, SigningKey, TitleId};
+use blindcast_format::{Epoch, Fingerprint, RevisionDescription, SigningKey, TicketId, TitleId};
 use data_encoding::{Encoding, Specification};
 use zeroize::Zeroizing;
 
-use crate::{TitleKey, secret::Secret};
+use crate::{DecryptError, SourceHasher, TitleKey, cipher, secret::Secret};
 
 const RECOVERY_CODE_VERSION: u8 = 1;
 const CHECKSUM_LENGTH: usize = 7;
@@ -59,8 +59,25 @@ impl RootSecret {
     }
 
     pub fn create_source_hasher(&self) -> SourceHasher {
-        let key = self.0.derive("blindcast v1 source hash key", &[]);
-        SourceHasher(Zeroizing::new(blake3::Hasher::new_keyed(&key.0)))
+        SourceHasher::new(self.0.derive("blindcast v1 source hash key", &[]))
+    }
+
+    fn derive_note_key(&self, title_id: TitleId) -> Secret {
+        self.0.derive("blindcast v1 ticket note key", &[&title_id.0])
+    }
+
+    /// Encrypts the owner's private description of a ticket. No link or storefront has the key.
+    pub fn encrypt_note(&self, title_id: TitleId, ticket: TicketId, note: &[u8]) -> Vec<u8> {
+        cipher::encrypt(&self.derive_note_key(title_id), &ticket.0.to_le_bytes(), note)
+    }
+
+    pub fn decrypt_note(
+        &self,
+        title_id: TitleId,
+        ticket: TicketId,
+        ciphertext: &[u8],
+    ) -> Result<Vec<u8>, DecryptError> {
+        cipher::decrypt(&self.derive_note_key(title_id), &ticket.0.to_le_bytes(), ciphertext)
     }
 
     /// Returns the public fingerprint of `content`. Fingerprints of two titles are unrelated.
@@ -109,29 +126,4 @@ fn create_base32() -> Encoding {
     specification.wrap.width = RECOVERY_CODE_GROUP_LENGTH;
     specification.wrap.separator = "-".into();
     specification.encoding().expect("the base 32 specification is consistent")
-}
-
-/// Hashes a source file under an owner's key.
-pub struct SourceHasher(Zeroizing<blake3::Hasher>);
-
-impl SourceHasher {
-    pub fn update(&mut self, bytes: &[u8]) -> &mut Self {
-        self.0.update(bytes);
-        self
-    }
-
-    pub fn finish(&self) -> SourceDigest {
-        SourceDigest(self.0.finalize().into())
-    }
-}
-
-/// Keyed hash of one source file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SourceDigest(pub [u8; 32]);
-
-impl SourceDigest {
-    /// Returns the ID of the title whose first source this is.
-    pub fn to_title_id(&self) -> TitleId {
-        TitleId(Secret(self.0).truncate())
-    }
 }

@@ -136,6 +136,16 @@ pub enum Request {
     Join {
         invitation: Box<Signed<Invitation>>,
     },
+    /// Stores the owner's encrypted description of a ticket, until the title is deleted.
+    SaveTicketNote {
+        title: TitleId,
+        ticket: TicketId,
+        ciphertext: Vec<u8>,
+    },
+    /// Answered by `TicketNotes`.
+    ListTicketNotes {
+        title: TitleId,
+    },
 }
 
 /// Whose receipts confirm a pack.
@@ -176,6 +186,14 @@ pub enum Response {
         is_archived: bool,
     },
     DeletedTitles(Vec<DeletedTitleSummary>),
+    TicketNotes(Vec<TicketNote>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TicketNote {
+    pub ticket: TicketId,
+    pub ciphertext: Vec<u8>,
+    pub is_revoked: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

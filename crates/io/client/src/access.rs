@@ -1,9 +1,12 @@
-//! The `grant` and `revoke` commands.
+//! The `grant`, `screeners` and `revoke` commands.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
-use blindcast_authoring::summary::{compute_expiry_s, issue_link, open_deliverable_title};
+use blindcast_authoring::{
+    screener::{Screener, extract_screeners},
+    summary::{compute_expiry_s, issue_link, open_deliverable_title},
+};
 use blindcast_format::{PublicKey, TicketId, TitleId};
 use blindcast_keys::Link;
 use blindcast_protocol::owner::Request;
@@ -11,11 +14,16 @@ use serde_json::json;
 
 use crate::{
     ClientConfig, Report,
-    request::{describe_archiving, execute_withdrawal, fetch_summary, register_link},
+    request::{
+        describe_archiving, execute_request, execute_withdrawal, fetch_summary, register_link,
+    },
 };
 
 /// Bytes of one command-line argument on Linux, which is how `download` and `play` take a link.
 const MAX_LINK_LENGTH: usize = (128 << 10) - 1;
+
+/// The first Unix time that RFC 3339 cannot express.
+const YEAR_10000_S: u64 = 253_402_300_800;
 
 #[derive(clap::Args)]
 pub struct GrantOptions {
@@ -29,6 +37,9 @@ pub struct GrantOptions {
     /// Time until routers refuse the link, such as 48h or 30d [default: never]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     expires: Option<Duration>,
+    /// List the link under this private label, in `screeners` and in Studio
+    #[arg(long, value_name = "TEXT")]
+    label: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -53,7 +64,7 @@ struct RevocationTarget {
 }
 
 pub(crate) fn grant_link(config: &ClientConfig, options: GrantOptions) -> anyhow::Result<Report> {
-    let GrantOptions { title_id, chapters, tracks, expires } = options;
+    let GrantOptions { title_id, chapters, tracks, expires, label } = options;
     ensure!(expires != Some(Duration::ZERO), "--expires is zero: the link would never work");
     let summary = fetch_summary(config, title_id)?;
     let expiry_s = expires.map(|lifetime| compute_expiry_s(&summary, lifetime));
@@ -66,11 +77,41 @@ pub(crate) fn grant_link(config: &ClientConfig, options: GrantOptions) -> anyhow
         text.len()
     );
     register_link(config, &link)?;
+    if let Some(label) = label {
+        let created_at = summary.router_time.to_unix_seconds();
+        let screener = Screener { label, created_at, expires_at: expiry_s, chapters, tracks };
+        execute_request(
+            config,
+            screener.create_save_request(config.get_owner()?, title_id, claims.id)?,
+        )?;
+    }
     let ticket_id = claims.id.to_string();
     Ok(Report {
         json: json!({ "link": text, "ticket_id": ticket_id, "expires_at": claims.expiry_s }),
         text,
     })
+}
+
+pub(crate) fn list_screeners(config: &ClientConfig, title: TitleId) -> anyhow::Result<Report> {
+    let response = execute_request(config, Request::ListTicketNotes { title })?;
+    let (mut rows, mut items) = (Vec::new(), Vec::new());
+    for (note, screener) in extract_screeners(config.get_owner()?, title, response)? {
+        let state = match screener.expires_at.filter(|time_s| *time_s < YEAR_10000_S) {
+            _ if note.is_revoked => "revoked".into(),
+            Some(time_s) => format!(
+                "until {}",
+                humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(time_s))
+            ),
+            None => "no expiry".into(),
+        };
+        rows.push(format!("{}  {:?}  {state}", note.ticket, screener.label));
+        let mut item = json!(screener);
+        item["ticket_id"] = note.ticket.to_string().into();
+        item["is_revoked"] = note.is_revoked.into();
+        items.push(item);
+    }
+    let text = if rows.is_empty() { "No screeners.".into() } else { rows.join("\n") };
+    Ok(Report { json: json!({ "screeners": items }), text })
 }
 
 pub(crate) fn revoke_access(

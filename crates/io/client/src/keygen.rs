@@ -116,13 +116,18 @@ fn describe_key(config: &ClientConfig, path: &Path, key_heading: &str) -> anyhow
     let (path, code) = (path.display().to_string(), code.as_str());
     let checked_key = public_key.to_checked_text();
     Ok(Report {
-        json: json!({ "public_key": public_key, "recovery_code": code, "path": path }),
+        json: json!({ "public_key": checked_key, "recovery_code": code, "path": path }),
         text: format!(
             "Wrote {path}\n\n\
              {key_heading}:\n  {checked_key}\n\n\
              Recovery code. Keep it offline: it is the only backup, and it opens all of your titles.\n  {code}"
         ),
     })
+}
+
+pub(crate) fn show_public_key(config: &ClientConfig) -> anyhow::Result<Report> {
+    let text = config.get_owner()?.derive_signing_key().get_public_key().to_checked_text();
+    Ok(Report { json: json!({ "public_key": text }), text })
 }
 
 fn read_recovery_code() -> anyhow::Result<RootSecret> {

@@ -37,6 +37,8 @@ pub use crate::{
 pub enum Command {
     /// Create an owner's root secret, or restore it from its recovery code
     Keygen(keygen::KeygenOptions),
+    /// Print the public key that an operator enrolls
+    PublicKey,
     /// Become a member with an operator's invitation, and create a root secret if you have none
     Join { invitation: String },
     /// Set, change or remove the passphrase of your root secret
@@ -47,6 +49,8 @@ pub enum Command {
     Edit(edit::EditOptions),
     /// Print a link to a title, or to some of its chapters or tracks
     Grant(access::GrantOptions),
+    /// List the links to a title that have a label, from `grant` or Studio on any device
+    Screeners { title_id: TitleId },
     /// Stop delivery for a link, or for all links of a delegate
     Revoke(access::RevokeOptions),
     /// List your titles
@@ -77,10 +81,12 @@ pub fn run(
     let load_config = || ClientConfig::load(config_path);
     let report = match command {
         Command::Keygen(options) => keygen::create_key(options, config_path)?,
+        Command::PublicKey => keygen::show_public_key(&load_config()?)?,
         Command::Join { invitation } => keygen::join_cluster(&invitation, config_path)?,
         Command::Passphrase => keygen::change_passphrase(config_path)?,
         Command::Upload(options) => upload::upload_file(&load_config()?, options)?,
         Command::Grant(options) => access::grant_link(&load_config()?, options)?,
+        Command::Screeners { title_id } => access::list_screeners(&load_config()?, title_id)?,
         Command::Revoke(options) => access::revoke_access(&load_config()?, options)?,
         Command::List => titles::list_titles(&load_config()?)?,
         Command::Edit(options) => edit::edit_title(&load_config()?, options)?,

@@ -61,10 +61,12 @@ impl SessionConfig {
             link = std::io::read_to_string(std::io::stdin()).context("cannot read the link")?;
         }
         let link = link.parse()?;
+        let is_explicit = !router_urls.is_empty();
         let config = ClientConfig::load_with_routers(config_path, router_urls)?;
         let (driver, is_relay_only) =
             (config.create_driver_config()?, is_relay_only || config.relay_only);
-        Ok(Self { link, router_urls: config.router_urls, is_relay_only, driver })
+        let router_urls = if is_explicit { config.router_urls } else { config.list_router_urls() };
+        Ok(Self { link, router_urls, is_relay_only, driver })
     }
 }
 

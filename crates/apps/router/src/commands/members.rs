@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use blindcast_catalog::Command;
 use blindcast_format::PublicKey;
 use bytesize::ByteSize;
@@ -18,9 +18,8 @@ const DEFAULT_QUOTA: ByteSize = ByteSize::gb(500);
 pub enum MemberCommand {
     /// Enroll an owner, or change a member's name or quota
     Add {
-        /// The public key that the owner's `keygen` printed
-        #[arg(value_parser = PublicKey::from_owner_text)]
-        key: PublicKey,
+        /// The public key that the owner's `keygen` printed, with its checksum
+        key: String,
         #[arg(long)]
         name: Option<String>,
         /// Size of one copy of everything that the owner may store [default for a new member: 500GB]
@@ -66,7 +65,7 @@ fn format_member(MemberEntry { key, member }: &MemberEntry) -> String {
         bytes => format!("of {}", ByteSize(bytes).display().si()),
     };
     let state = if member.is_enrolled { "" } else { " (removed)" };
-    format!("{key}  {used} {quota}  {:?}{state}", member.name)
+    format!("{}  {used} {quota}  {:?}{state}", key.to_checked_text(), member.name)
 }
 
 impl MemberCommand {
@@ -75,8 +74,14 @@ impl MemberCommand {
         let find_member =
             |key| members.iter().find(|entry| entry.key == key).map(|entry| &entry.member);
         match self {
-            Self::Add { key, name, quota } => {
+            Self::Add { key: text, name, quota } => {
+                let key = PublicKey::from_checked_text(&text)?;
                 let current = find_member(key);
+                ensure!(
+                    current.is_some() || text.eq_ignore_ascii_case(&key.to_checked_text()),
+                    "{key} is not a member and has no checksum, so it may be mistyped: use the whole \
+                     key that the owner's `blindcast public-key` or Studio's \"Your key\" shows"
+                );
                 let mut member = current.cloned().unwrap_or_default();
                 member.name = name.unwrap_or(member.name);
                 member.quota_bytes = (quota.map(|quota| quota.0))
@@ -102,8 +107,11 @@ impl MemberCommand {
                     Command::RemoveAndRestrictMember { key, revoked_period: revoke_since }
                 };
                 let receipt = client.execute(&command).await?;
-                Ok(Report { text: format!("Removed member {key}."), json: json!({ "key": key }) }
-                    .add_receipt(receipt))
+                Ok(Report {
+                    text: format!("Removed member {}.", key.to_checked_text()),
+                    json: json!({ "key": key }),
+                }
+                .add_receipt(receipt))
             }
             Self::List => {
                 let text = join_lines(members.iter().map(format_member), "No members.");

@@ -2,7 +2,7 @@
 
 use blindcast_catalog::{
     AccessError, Command, CredentialStatus, LeaseId, LivePack, Member, Outcome, PackReservation,
-    PackStatus, Rejection, RevocationTarget, Title,
+    PackStatus, Rejection, RevocationTarget, Title, check_note_length,
 };
 use blindcast_format::{
     Delegation, MAX_PACK_LENGTH, MerkleRoot, PackRef, PublicKey, Signed, TitleId,
@@ -41,6 +41,7 @@ pub(super) fn plan_action(
         Request::GetTitle { title } => return query::get_title(context, key, title),
         Request::GetStatus { title } => return query::get_status(context, key, title),
         Request::ListDeletedTitles => return query::list_deleted_titles(context, key),
+        Request::ListTicketNotes { title } => return query::list_ticket_notes(context, key, title),
         Request::CheckOwner { ref delegation } => return check_owner(context, key, delegation),
         Request::ConfirmCatalog => {
             authorize_member(context, key)?;
@@ -113,6 +114,11 @@ pub(super) fn plan_action(
                 None => authorize_title(context, key, title).map(|_| key)?,
             };
             Command::Revoke { requester, title, target: RevocationTarget::Ticket(ticket) }
+        }
+        Request::SaveTicketNote { title, ticket, ref ciphertext } => {
+            authorize_title(context, key, title)?;
+            check_note_length(ciphertext).map_err(convert_rejection)?;
+            Command::SaveTicketNote { owner: key, title, ticket, ciphertext: ciphertext.clone() }
         }
         Request::RevokeDelegate { title, delegate } => {
             authorize_title(context, key, title)?;

@@ -52,6 +52,7 @@ pub(super) fn is_catalog_query(request: &Request) -> bool {
         Request::PrepareUpload { .. }
             | Request::ListTitles
             | Request::ListDeletedTitles
+            | Request::ListTicketNotes { .. }
             | Request::ConfirmCatalog
             | Request::CheckOwner { .. }
             | Request::GetTitle { .. }
@@ -80,6 +81,14 @@ pub(super) fn estimate_free_space(
     let title_bytes = context.catalog.get_title(title).map_or(0, |record| record.stored_bytes);
     let headroom_bytes = context.storage.get_capacity().headroom_bytes / REPLICA_COUNT as i64;
     (reserved_bytes + title_bytes).saturating_add_signed(headroom_bytes)
+}
+
+pub(super) fn list_ticket_notes(context: &Context, key: PublicKey, title: TitleId) -> Plan {
+    authorize_title(context, key, title)?;
+    plan_query(move |catalog| {
+        let notes = catalog.list_ticket_notes(title).map(Response::TicketNotes);
+        notes.map_err(|error| RequestError::Unavailable(error.to_string()))
+    })
 }
 
 pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) -> Plan {

@@ -5,6 +5,7 @@ use std::{cell::RefCell, collections::BTreeMap, pin::pin, rc::Rc, time::Duration
 use anyhow::anyhow;
 use blindcast_authoring::{
     revision::TitleState,
+    screener::{Screener, extract_screeners},
     summary::{
         REQUEST_TIMEOUT, compute_expiry_s, create_mismatch_error, create_timeout_error,
         extract_summary, issue_link, open_deliverable_title, open_title, read_metadata,
@@ -26,7 +27,7 @@ use wasm_bindgen::prelude::*;
 use super::{
     environment::Environment,
     error::StudioResult,
-    views::{HealthView, LinkTerms, OwnedTitle, OwnedTitles},
+    views::{HealthView, LinkTerms, OwnedTitle, OwnedTitles, ScreenerView, ScreenerViews},
 };
 use crate::{
     driver::Driver,
@@ -115,18 +116,55 @@ impl Studio {
         let lifetime = lifetime_s.map(|seconds| Duration::from_secs(seconds.into()));
         let expires_at = lifetime.map(|lifetime| compute_expiry_s(&summary, lifetime));
         let ticket_id = TicketId(u64::from_le_bytes(generate_random_bytes())).to_string();
-        Ok(LinkTerms { ticket_id, expires_at, chapter_numbers }.into_ts()?)
+        Ok(LinkTerms { ticket_id, expires_at, chapter_numbers, tracks: Vec::new() }.into_ts()?)
     }
 
     /// Returns the fragment of a link to the latest revision. Links with equal terms are revoked together.
     #[wasm_bindgen(js_name = issueLink)]
     pub async fn issue_link(&self, title_id: &str, terms: Ts<LinkTerms>) -> StudioResult<String> {
-        let LinkTerms { ticket_id, expires_at, chapter_numbers } = terms.to_rust()?;
+        let LinkTerms { ticket_id, expires_at, chapter_numbers, tracks } = terms.to_rust()?;
         let summary = self.fetch_summary(title_id.parse()?).await?;
         let issuer = open_deliverable_title(&self.owner, &summary)?;
-        let link = issue_link(&issuer, &[], &chapter_numbers, ticket_id.parse()?, expires_at)?;
+        let link = issue_link(&issuer, &tracks, &chapter_numbers, ticket_id.parse()?, expires_at)?;
         self.send_request(Request::RegisterTicket { ticket: link.ticket.clone().into() }).await?;
         Ok(link.to_fragment())
+    }
+
+    /// `created_at` is Unix time.
+    #[wasm_bindgen(js_name = saveScreener)]
+    pub async fn save_screener(
+        &self,
+        title_id: &str,
+        terms: Ts<LinkTerms>,
+        label: String,
+        created_at: f64,
+    ) -> StudioResult {
+        let LinkTerms { ticket_id, expires_at, chapter_numbers: chapters, tracks } =
+            terms.to_rust()?;
+        let screener =
+            Screener { label, created_at: created_at as u64, expires_at, chapters, tracks };
+        let request =
+            screener.create_save_request(&self.owner, title_id.parse()?, ticket_id.parse()?)?;
+        Ok(self.send_request(request).await.map(drop)?)
+    }
+
+    #[wasm_bindgen(js_name = listScreeners)]
+    pub async fn list_screeners(&self, title_id: &str) -> StudioResult<Ts<ScreenerViews>> {
+        let title = title_id.parse()?;
+        let response = self.send_request(Request::ListTicketNotes { title }).await?;
+        let screeners =
+            extract_screeners(&self.owner, title, response)?.into_iter().map(|(note, screener)| {
+                let Screener { label, expires_at, chapters: chapter_numbers, tracks, .. } =
+                    screener;
+                let terms = LinkTerms {
+                    ticket_id: note.ticket.to_string(),
+                    expires_at,
+                    chapter_numbers,
+                    tracks,
+                };
+                ScreenerView { terms, label, is_revoked: note.is_revoked }
+            });
+        Ok(ScreenerViews { screeners: screeners.collect() }.into_ts()?)
     }
 
     /// Returns the ticket ID of `link`, and fails if revoking it for this title would do nothing.

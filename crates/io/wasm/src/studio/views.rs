@@ -107,4 +107,19 @@ pub struct LinkTerms {
     pub(super) expires_at: Option<u64>,
     /// Counted from 1. Empty for the whole title.
     pub(super) chapter_numbers: Vec<usize>,
+    /// Empty for all tracks.
+    #[serde(default)]
+    pub(super) tracks: Vec<String>,
+}
+
+#[derive(Serialize, Tsify)]
+pub(super) struct ScreenerView {
+    pub(super) terms: LinkTerms,
+    pub(super) label: String,
+    pub(super) is_revoked: bool,
+}
+
+#[derive(Serialize, Tsify)]
+pub struct ScreenerViews {
+    pub(super) screeners: Vec<ScreenerView>,
 }
