@@ -16,7 +16,7 @@ use blindcast_protocol::{
     message::DecodeError,
     transfer::{RefusalReason, TransferMessage},
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     ConnectionError, Limits,
@@ -68,8 +68,11 @@ struct Connection<F: Frame> {
     entries: [Option<Timestamp>; PRIORITY_COUNT],
     is_writable: bool,
     is_closing: bool,
-    /// `None` for a trusted connection; otherwise its share of `Multiplexer::untrusted_queued_length`.
-    untrusted_queued_length: Option<usize>,
+    is_trusted: bool,
+    /// Whether each of `fragmenters` has a frame, so that one frame reads only its own.
+    has_frames: [bool; PRIORITY_COUNT],
+    /// Bytes in all of `fragmenters`, indexed by whether the message is data.
+    queued_lengths: [usize; 2],
 }
 
 impl<F: Frame> Connection<F> {
@@ -77,13 +80,30 @@ impl<F: Frame> Connection<F> {
         self.reassemblers.iter().map(Reassembler::get_allocated_length).sum()
     }
 
-    /// Updates the connection's share of `total` after its queues have changed.
-    fn recount_queues(&mut self, total: &mut usize) {
-        let Some(counted) = &mut self.untrusted_queued_length else { return };
-        let lengths =
-            self.fragmenters.iter().map(|f| f.get_queued_length(true) + f.get_queued_length(false));
-        *total -= std::mem::replace(counted, lengths.sum());
-        *total += *counted;
+    /// Returns the connection's share of `Multiplexer::untrusted_queued_length`.
+    fn get_untrusted_length(&self) -> usize {
+        if self.is_trusted { 0 } else { self.queued_lengths.iter().sum() }
+    }
+
+    /// Changes the queue of `priority`, and updates the sums that include it.
+    fn update_queue<R>(
+        &mut self,
+        priority: Priority,
+        untrusted_length: &mut usize,
+        update: impl FnOnce(&mut Fragmenter<F>) -> R,
+    ) -> R {
+        *untrusted_length -= self.get_untrusted_length();
+        let fragmenter = &mut self.fragmenters[priority as usize];
+        let other_lengths = [false, true].map(|is_data| {
+            self.queued_lengths[usize::from(is_data)] - fragmenter.get_queued_length(is_data)
+        });
+        let result = update(fragmenter);
+        self.queued_lengths = [false, true].map(|is_data| {
+            other_lengths[usize::from(is_data)] + fragmenter.get_queued_length(is_data)
+        });
+        self.has_frames[priority as usize] = !fragmenter.is_empty();
+        *untrusted_length += self.get_untrusted_length();
+        result
     }
 }
 
@@ -92,6 +112,7 @@ impl<F: Frame> Connection<F> {
 pub struct Multiplexer<F: Frame = Vec<u8>> {
     limits: Limits,
     connections: FxHashMap<ConnectionId, Box<Connection<F>>>,
+    websockets: FxHashSet<ConnectionId>,
     schedules: [Schedule; PRIORITY_COUNT],
     pacer: Option<Pacer>,
     saturation: Saturation,
@@ -135,36 +156,41 @@ impl<F: Frame> Multiplexer<F> {
             entries: Default::default(),
             is_writable: false,
             is_closing: false,
-            untrusted_queued_length: None,
+            is_trusted: kind == ConnectionKind::WebSocket,
+            has_frames: Default::default(),
+            queued_lengths: [0; 2],
         };
         self.connections.insert(connection, Box::new(state));
-        self.set_trusted(connection, kind == ConnectionKind::WebSocket);
+        self.websockets.extend((kind == ConnectionKind::WebSocket).then_some(connection));
+        self.has_untrusted_connections |= kind == ConnectionKind::DataChannel;
     }
 
     /// Drops a connection and everything queued for it.
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         if let Some(state) = self.connections.remove(&connection) {
             self.reassembly_length -= state.get_reassembly_length();
-            self.untrusted_queued_length -= state.untrusted_queued_length.unwrap_or(0);
+            self.untrusted_queued_length -= state.get_untrusted_length();
+            self.websockets.remove(&connection);
         }
     }
 
     /// A WebSocket starts as trusted, and a data channel as untrusted. See [`Limits`].
     pub fn set_trusted(&mut self, connection: ConnectionId, is_trusted: bool) {
         let Some(state) = self.connections.get_mut(&connection) else { return };
-        self.untrusted_queued_length -= state.untrusted_queued_length.unwrap_or(0);
+        self.untrusted_queued_length -= state.get_untrusted_length();
         self.has_untrusted_connections |= !is_trusted;
-        state.untrusted_queued_length = (!is_trusted).then_some(0);
-        state.recount_queues(&mut self.untrusted_queued_length);
+        state.is_trusted = is_trusted;
+        self.untrusted_queued_length += state.get_untrusted_length();
     }
 
     /// Sends only the queued control messages of `connection`, then yields [`Transmit::Close`].
     pub fn close_connection(&mut self, connection: ConnectionId) {
         let Some(state) = self.connections.get_mut(&connection) else { return };
         state.is_closing = true;
-        let [control, others @ ..] = &mut state.fragmenters;
-        others.fill_with(Fragmenter::default);
-        if control.is_empty() {
+        for &priority in &Priority::ALL[1..] {
+            state.update_queue(priority, &mut self.untrusted_queued_length, std::mem::take);
+        }
+        if !state.has_frames[Priority::Control as usize] {
             self.finish_closing(connection);
         }
     }
@@ -208,10 +234,11 @@ impl<F: Frame> Multiplexer<F> {
             return;
         };
         let is_data = message.get_payload_length().is_some();
-        state.fragmenters[priority as usize].push(message, deadline);
-        state.recount_queues(&mut self.untrusted_queued_length);
+        state.update_queue(priority, &mut self.untrusted_queued_length, |fragmenter| {
+            fragmenter.push(message, deadline)
+        });
         schedule_connection(&mut self.schedules, connection, state, self.has_untrusted_connections);
-        let length: usize = state.fragmenters.iter().map(|f| f.get_queued_length(is_data)).sum();
+        let length = state.queued_lengths[usize::from(is_data)];
         let limit = match is_data {
             true => self.limits.max_queued_payload_length,
             false => self.limits.get_max_message_length(state.kind),
@@ -222,7 +249,7 @@ impl<F: Frame> Multiplexer<F> {
         let limit = self.limits.max_untrusted_queued_length;
         while self.untrusted_queued_length > limit {
             let largest =
-                self.connections.iter().max_by_key(|(_, state)| state.untrusted_queued_length);
+                self.connections.iter().max_by_key(|(_, state)| state.get_untrusted_length());
             let (&connection, _) =
                 largest.expect("untrusted_queued_length is a sum over the connections");
             self.fail_connection(connection, ConnectionError::QueueLimit { limit });
@@ -232,14 +259,17 @@ impl<F: Frame> Multiplexer<F> {
     pub fn discard(&mut self, connection: ConnectionId, request: RequestId) {
         if let Some(state) = self.connections.get_mut(&connection).filter(|state| !state.is_closing)
         {
-            state.fragmenters.iter_mut().for_each(|fragmenter| fragmenter.discard(request));
+            for priority in Priority::ALL {
+                state.update_queue(priority, &mut self.untrusted_queued_length, |fragmenter| {
+                    fragmenter.discard(request)
+                });
+            }
             schedule_connection(
                 &mut self.schedules,
                 connection,
                 state,
                 self.has_untrusted_connections,
             );
-            state.recount_queues(&mut self.untrusted_queued_length);
         }
     }
 
@@ -264,7 +294,7 @@ impl<F: Frame> Multiplexer<F> {
         while self.reassembly_length > limit {
             let largest = self.connections.iter().max_by_key(|(_, state)| {
                 let length = state.get_reassembly_length();
-                (length > 0 && state.untrusted_queued_length.is_some(), length)
+                (length > 0 && !state.is_trusted, length)
             });
             let (&connection, _) =
                 largest.expect("reassembly_length is a sum over the connections");
@@ -299,9 +329,7 @@ impl<F: Frame> Multiplexer<F> {
     }
 
     fn is_data_channel(&self, connection: ConnectionId) -> bool {
-        self.connections
-            .get(&connection)
-            .is_some_and(|state| state.kind == ConnectionKind::DataChannel)
+        !self.websockets.contains(&connection)
     }
 
     pub fn poll_transmit(&mut self, now: Timestamp) -> Option<Transmit<F>> {
@@ -311,15 +339,17 @@ impl<F: Frame> Multiplexer<F> {
         if let Some(pacer) = &mut self.pacer {
             pacer.refill(now);
         }
+        if self.saturation.take_websocket_turn()
+            && let Some((priority, connection)) = self.find_waiting_websocket()
+            && let Some(frame) = self.create_frame(now, connection, priority)
+        {
+            return Some(Transmit::Frame { connection, frame });
+        }
         for priority in Priority::ALL {
-            if self.pacer.as_ref().is_some_and(|pacer| !pacer.allows(priority)) {
-                break;
-            }
-            if self.saturation.take_websocket_turn()
-                && let Some((priority, connection)) = self.find_waiting_websocket()
-                && let Some(frame) = self.create_frame(now, connection, priority)
+            if !self.schedules[priority as usize].is_empty()
+                && self.pacer.as_ref().is_some_and(|pacer| !pacer.allows(priority))
             {
-                return Some(Transmit::Frame { connection, frame });
+                break;
             }
             while let Some(connection) = self.schedules[priority as usize].pop(now) {
                 let Some(state) = self.connections.get_mut(&connection) else { continue };
@@ -345,12 +375,9 @@ impl<F: Frame> Multiplexer<F> {
 
     /// Returns the writable WebSocket that has the unsent message of the highest priority.
     fn find_waiting_websocket(&self) -> Option<(Priority, ConnectionId)> {
-        let websockets = self
-            .connections
-            .iter()
-            .filter(|(_, state)| state.kind == ConnectionKind::WebSocket && state.is_writable);
-        let waiting = websockets.filter_map(|(&connection, state)| {
-            let index = state.fragmenters.iter().position(|fragmenter| !fragmenter.is_empty())?;
+        let waiting = self.websockets.iter().filter_map(|&connection| {
+            let state = self.connections.get(&connection).filter(|state| state.is_writable)?;
+            let index = state.has_frames.iter().position(|has_frame| *has_frame)?;
             Some((Priority::ALL[index], connection))
         });
         waiting.min()
@@ -363,15 +390,16 @@ impl<F: Frame> Multiplexer<F> {
         priority: Priority,
     ) -> Option<F> {
         let state = self.connections.get_mut(&connection)?;
-        let fragmenter = &mut state.fragmenters[priority as usize];
-        if !state.is_writable || fragmenter.is_empty() {
+        if !state.is_writable || !state.has_frames[priority as usize] {
             return None;
         }
         let counters = match state.kind {
             ConnectionKind::WebSocket => &mut self.traffic.websocket_sent,
             ConnectionKind::DataChannel => &mut self.traffic.channel_sent,
         };
-        let frame = fragmenter.create_frame(priority, MAX_FRAME_LENGTH, counters);
+        let frame = state.update_queue(priority, &mut self.untrusted_queued_length, |fragmenter| {
+            fragmenter.create_frame(priority, MAX_FRAME_LENGTH, counters)
+        });
         let wire_length = state.kind.estimate_wire_length(frame.get_length());
         self.sent_wire_bytes += wire_length as u64;
         if let Some(pacer) = &mut self.pacer {
@@ -380,8 +408,7 @@ impl<F: Frame> Multiplexer<F> {
         if state.kind == ConnectionKind::DataChannel {
             self.saturation.record_channel_frame(now, priority);
         }
-        let is_finished = state.is_closing && fragmenter.is_empty();
-        state.recount_queues(&mut self.untrusted_queued_length);
+        let is_finished = state.is_closing && !state.has_frames[priority as usize];
         if is_finished {
             self.finish_closing(connection);
         } else {
@@ -406,7 +433,7 @@ impl<F: Frame> Multiplexer<F> {
             return Ok(());
         };
         let mut limit = self.limits.get_max_message_length(state.kind);
-        if state.untrusted_queued_length.is_some() {
+        if !state.is_trusted {
             limit = limit.min(self.limits.max_channel_message_length);
         }
         let counters = match state.kind {
@@ -452,9 +479,9 @@ fn schedule_connection<F: Frame>(
     has_untrusted_connections: bool,
 ) {
     // A router's heartbeat must not wait for a message to each of thousands of sessions.
-    let is_preferred = has_untrusted_connections && state.untrusted_queued_length.is_none();
+    let is_preferred = has_untrusted_connections && state.is_trusted;
     for (index, schedule) in schedules.iter_mut().enumerate() {
-        if !state.is_writable || state.fragmenters[index].is_empty() {
+        if !state.is_writable || !state.has_frames[index] {
             continue;
         }
         let deadline = state.fragmenters[index].get_deadline().unwrap_or_default();
