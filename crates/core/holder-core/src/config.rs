@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use blindcast_format::{ClusterId, PackRef, SigningKey};
+use blindcast_transfer::EndpointConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::Usage;
@@ -28,6 +29,8 @@ pub struct TabConfig {
     /// Limits the scrub to one block per interval, for a store that charges for reads, such as a
     /// bucket. Otherwise it rereads every block; see `journal/damaged-replicas.md`.
     pub scrub_sample_interval: Option<Duration>,
+    /// See [`EndpointConfig::paced_unit_duration`].
+    pub paced_unit_duration: Duration,
     /// The last `Tab::get_usage` of the previous process.
     pub usage: Usage,
     pub archive: Option<ArchiveConfig>,
@@ -53,6 +56,7 @@ impl TabConfig {
             is_relay_only: false,
             uplink_kbit_s: None,
             scrub_sample_interval: None,
+            paced_unit_duration: EndpointConfig::DEFAULT_PACED_UNIT_DURATION,
             usage: Usage::default(),
             archive: None,
         }

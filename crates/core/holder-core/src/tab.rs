@@ -61,6 +61,7 @@ impl Tab {
         let endpoint_config = EndpointConfig {
             is_relay_only: config.is_relay_only,
             is_caching: config.archive.is_none(),
+            paced_unit_duration: config.paced_unit_duration,
             ..EndpointConfig::new(
                 config.router_urls,
                 config.identity.clone(),

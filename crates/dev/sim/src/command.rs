@@ -20,6 +20,9 @@ pub enum Command {
         /// Delete each title of an upload load once it is saved, and upload it again
         #[arg(long)]
         reupload: bool,
+        /// Let tabs copy packs in longer requests than real ones do, which runs faster
+        #[arg(long)]
+        large_units: bool,
         /// Print the state of the cluster on standard error as the run proceeds
         #[arg(long)]
         progress: bool,
@@ -43,11 +46,19 @@ pub enum Command {
 
 pub fn run(command: Command, is_json: bool) -> anyhow::Result<()> {
     match command {
-        Command::Sim { scenario: arguments, threads, real_bytes, reupload, progress } => {
+        Command::Sim {
+            scenario: arguments,
+            threads,
+            real_bytes,
+            reupload,
+            large_units,
+            progress,
+        } => {
             let options = Options {
                 thread_count: threads.map(usize::from),
                 has_real_bytes: real_bytes,
                 reuploads_titles: reupload,
+                has_large_units: large_units,
                 prints_progress: progress,
             };
             simulate(&arguments.load_scenario()?, options)?

@@ -16,6 +16,9 @@ pub struct WorldConfig {
     pub thread_count: usize,
     /// With several threads, no path to a peer may have a shorter RTT. A higher value runs faster.
     pub min_peer_rtt: Duration,
+    /// Tabs copy packs in longer requests, which saves about 30% of the CPU time. It is off by
+    /// default because real tabs do not, and is meant for long runs (journal/simulator-speed.md).
+    pub has_large_units: bool,
 }
 
 impl WorldConfig {
@@ -30,6 +33,7 @@ impl WorldConfig {
             internet: Arc::default(),
             thread_count: 1,
             min_peer_rtt: Duration::ZERO,
+            has_large_units: false,
         }
     }
 

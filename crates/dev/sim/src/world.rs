@@ -171,6 +171,7 @@ impl World {
         let is_archive = specification.index.is_none();
         let mut application =
             TabApplication::new(specification, self.router_urls.clone(), token, self.pool.clone());
+        application.has_large_units = self.config.has_large_units;
         application.archive_index = self.archive_count;
         self.archive_count += usize::from(is_archive);
         self.add_host(application, access_link)

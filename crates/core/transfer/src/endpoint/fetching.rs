@@ -29,9 +29,6 @@ const FILL_HEDGE_DELAY: Duration = Duration::from_millis(700);
 const TARGET_UNIT_COUNT: u32 = 12;
 const UNIT_BLOCK_COUNT_RANGE: (u32, u32) = (4, 64);
 
-/// A unit takes about this long on a tab's downlink, which bounds the queue that it causes there.
-const PACED_UNIT_DURATION: Duration = Duration::from_millis(5);
-
 /// A unit takes about this long on a source's idle uplink, so that a busy one still shows progress.
 const SOURCE_UNIT_DURATION: Duration = Duration::from_millis(150);
 
@@ -127,7 +124,7 @@ impl Endpoint {
         let downlink = self
             .access_link
             .estimate_downlink_bytes_per_s()
-            .map(|rate| (rate, PACED_UNIT_DURATION));
+            .map(|rate| (rate, self.paced_unit_duration));
         let uplinks =
             holders.iter().map(|source| (source.get_payload_bytes_per_s(), SOURCE_UNIT_DURATION));
         let lengths = uplinks.chain(downlink).map(|(bytes_per_s, duration)| {

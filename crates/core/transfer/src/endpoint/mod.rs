@@ -62,9 +62,14 @@ pub struct EndpointConfig {
     pub is_caching: bool,
     /// Tries `router_urls` in their order. Otherwise the order is random, which balances the routers.
     pub is_url_order_kept: bool,
+    /// A request takes about this long on a tab's downlink, which bounds the queue that it causes
+    /// there. The default is 5 ms. Longer ones cost less CPU time (journal/simulator-speed.md).
+    pub paced_unit_duration: Duration,
 }
 
 impl EndpointConfig {
+    pub const DEFAULT_PACED_UNIT_DURATION: Duration = Duration::from_millis(5);
+
     pub fn new(router_urls: Vec<String>, identity: SigningKey, role: Role, seed: u64) -> Self {
         Self {
             router_urls,
@@ -74,6 +79,7 @@ impl EndpointConfig {
             is_relay_only: false,
             is_caching: role == Role::Tab,
             is_url_order_kept: false,
+            paced_unit_duration: Self::DEFAULT_PACED_UNIT_DURATION,
         }
     }
 }
@@ -156,6 +162,7 @@ pub struct Endpoint {
     sessions: Sessions,
     dialer: Dialer,
     is_tab: bool,
+    paced_unit_duration: Duration,
     access_link: AccessLink,
     /// The latest rate that the driver was given.
     egress_rate: Option<EgressRate>,
@@ -198,6 +205,7 @@ impl Endpoint {
             sessions: Sessions::new(config.router_urls, config.identity, config.role, rng),
             dialer: Dialer::new(idle_timeout, config.is_relay_only, config.role == Role::Tab),
             is_tab: config.role == Role::Tab,
+            paced_unit_duration: config.paced_unit_duration,
             access_link: AccessLink::default(),
             egress_rate: None,
             sent_wire_bytes: 0,

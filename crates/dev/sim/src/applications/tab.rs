@@ -33,6 +33,9 @@ use crate::{
 /// Time to flush a pack, besides writing it.
 const FLUSH_DURATION: Duration = Duration::from_millis(3);
 
+/// See `WorldConfig::has_large_units`.
+const LARGE_UNIT_FACTOR: u32 = 8;
+
 /// Rate at which a store verifies and writes a pack.
 const WRITE_BYTES_PER_S: f64 = 400e6;
 
@@ -103,6 +106,7 @@ pub(crate) struct TabApplication {
     router_urls: Arc<[String]>,
     /// Names an archive node in the history.
     pub(crate) archive_index: usize,
+    pub(crate) has_large_units: bool,
     archive_token: [u8; 32],
     pool: Arc<ContentPool>,
     cluster: Option<ClusterId>,
@@ -127,6 +131,7 @@ impl TabApplication {
             specification,
             router_urls,
             archive_index: 0,
+            has_large_units: false,
             archive_token,
             pool,
             cluster: None,
@@ -249,7 +254,7 @@ impl Application for TabApplication {
         self.last_egress_sample = (environment.context.now, 0);
         let archive = ArchiveConfig { token: self.archive_token, ..Default::default() };
         let seed = seed ^ environment.context.now.0;
-        let config = TabConfig {
+        let mut config = TabConfig {
             cluster: self.cluster,
             inventory: self.list_packs(),
             damaged_packs: self.list_damaged_packs(),
@@ -261,6 +266,9 @@ impl Application for TabApplication {
                 self.specification.quota_bytes,
             )
         };
+        if self.has_large_units {
+            config.paced_unit_duration *= LARGE_UNIT_FACTOR;
+        }
         Tab::new(config, environment.context.now)
     }
 

@@ -57,6 +57,8 @@ pub struct Options {
     pub has_real_bytes: bool,
     /// Each device deletes its title once it is saved, and uploads it again.
     pub reuploads_titles: bool,
+    /// See `WorldConfig::has_large_units`.
+    pub has_large_units: bool,
     /// Prints each sample of the timeline on standard error.
     pub prints_progress: bool,
 }
@@ -95,6 +97,7 @@ pub fn simulate(scenario: &Scenario, options: Options) -> anyhow::Result<Report>
         let extra = json!({
             "timeline": timeline,
             "routers": routers,
+            "has_large_units": options.has_large_units,
             "verified_title_count": verified_title_count,
             "resources": resources,
         });

@@ -85,6 +85,7 @@ impl<'a> Run<'a> {
                 .unwrap_or(estimate_thread_count(scenario).min(core_count - 1))
                 .max(1),
             min_peer_rtt: compute_min_peer_rtt(scenario).min(SUCCESSOR_DELAY),
+            has_large_units: options.has_large_units,
         };
         let world = World::with_catalog(config, catalog);
         let (tabs, devices, exposures) = (Vec::new(), Vec::new(), mpsc::channel());

@@ -55,6 +55,7 @@ pub fn run_sweep(seeds: impl IntoIterator<Item = u64>) -> SweepReport {
 
 fn run_seed(seed: u64) -> Result<Report, String> {
     let options = Options {
+        has_large_units: false,
         thread_count: Some(1),
         has_real_bytes: true,
         reuploads_titles: FaultProfile::from_seed(seed) == FaultProfile::Reupload,
