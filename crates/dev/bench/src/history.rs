@@ -16,7 +16,7 @@ use blindcast_protocol::Timestamp;
 use blindcast_testkit::{Event, EventKind, Scenario};
 use serde::{Deserialize, Serialize};
 
-use crate::{nodes::ProcessName, topology::Topology, usage::UsageSample};
+use crate::{process_name::ProcessName, topology::Topology, usage::UsageSample};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Entry {

@@ -7,6 +7,7 @@ mod history;
 mod host_table;
 mod merge;
 mod nodes;
+mod process_name;
 mod run_directory;
 mod secrets;
 mod topology;

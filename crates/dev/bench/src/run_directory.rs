@@ -16,7 +16,7 @@ use blindcast_testkit::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{nodes::ProcessName, topology::MachineAddress};
+use crate::{process_name::ProcessName, topology::MachineAddress};
 
 /// Processes notice the start of the measured period within this time of its publication.
 const START_POLL_INTERVAL: Duration = Duration::from_millis(500);

@@ -6,7 +6,7 @@ use blindcast_native::Tap;
 use blindcast_testkit::{EventKind, Plan, Scenario, secrets::SecretScanner};
 use walkdir::WalkDir;
 
-use crate::{history::HistoryWriter, nodes::ProcessName, run_directory::RunDirectory};
+use crate::{history::HistoryWriter, process_name::ProcessName, run_directory::RunDirectory};
 
 pub(crate) fn create_tap(scenario: &Scenario, history: HistoryWriter, name: ProcessName) -> Tap {
     let scanner = SecretScanner::new(Plan::new(scenario).list_contents());

@@ -6,14 +6,13 @@ use std::{
     sync::Arc,
 };
 
-use blindcast_protocol::{ConnectionId, Input, Message, Node, Output, Timestamp, time::WallTime};
+use blindcast_protocol::{ConnectionId, Input, Node, Output, Timestamp, time::WallTime};
 use blindcast_testkit::{network::Internet, scenario::Direction};
 
 use crate::{
-    consensus::ConsensusSignal,
     engine::{Actor, ActorId},
     network::{AccessLink, Interface, refuse_packet},
-    signal::{Context, Control, Signal, Timer},
+    signal::{Context, Control, Interceptor, Signal, Timer, consensus::ConsensusSignal},
 };
 
 /// Timeouts at one instant after which a node is taken to be in a livelock.
@@ -21,9 +20,6 @@ const MAX_REPEATED_TIMEOUT_COUNT: u32 = 1000;
 
 /// Bytes of a traced message. Payloads would make a trace gigabytes long.
 const MAX_TRACE_LENGTH: usize = 700;
-
-/// Sees each message that a host sends or receives, may alter it, and returns false to drop it.
-pub(crate) type Interceptor = Box<dyn FnMut(Timestamp, &mut Message) -> bool + Send>;
 
 /// What a process has besides its node: its disk, and the handling of the node's events.
 pub(crate) trait Application: Send + 'static {

@@ -14,11 +14,11 @@ use crate::{
     applications::{
         ContentPool, CustomApplication, RouterApplication, TabApplication, TabSpecification,
     },
-    consensus::{Consensus, ConsensusSignal},
+    consensus::Consensus,
     engine::{ActorId, Engine, Grouping},
     host::{Application, Environment, Host},
     network::{AccessLink, MIN_LATENCY, format_url, get_latency},
-    signal::{Control, START_TIME, Signal},
+    signal::{Control, START_TIME, Signal, consensus::ConsensusSignal},
 };
 
 /// Interval at which [`World::run_until`] evaluates its condition.

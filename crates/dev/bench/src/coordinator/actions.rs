@@ -13,7 +13,8 @@ use rustix::process::Signal;
 use super::Coordinator;
 use crate::{
     history::EntryKind,
-    nodes::{HEAL_SIGNAL, ProcessName, Role, list_partition_signals},
+    nodes::{HEAL_SIGNAL, Role, list_partition_signals},
+    process_name::ProcessName,
 };
 
 impl Coordinator {

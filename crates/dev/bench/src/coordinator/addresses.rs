@@ -16,7 +16,8 @@ use blindcast_testkit::{
 
 use crate::{
     host_table::HostEntry,
-    nodes::{ProcessName, Role},
+    nodes::Role,
+    process_name::ProcessName,
     run_directory::RunConfig,
     topology::{MachineAddress, Topology},
 };

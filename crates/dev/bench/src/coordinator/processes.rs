@@ -16,7 +16,8 @@ use rustix::process::Signal;
 use super::addresses::UdpAddresses;
 use crate::{
     history::{Entry, EntryKind, HistoryReader, HistoryWriter},
-    nodes::{ProcessName, Role},
+    nodes::Role,
+    process_name::ProcessName,
     run_directory::{RunDirectory, sleep_until},
     usage::{SAMPLE_INTERVAL, UsageSampler},
 };

@@ -9,7 +9,8 @@ use blindcast_testkit::plan::SETTLE_DURATION;
 use super::Coordinator;
 use crate::{
     merge::{evaluate_events, extract_events},
-    nodes::{ProcessName, Role},
+    nodes::Role,
+    process_name::ProcessName,
 };
 
 /// Each check evaluates the whole history.

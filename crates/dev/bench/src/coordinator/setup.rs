@@ -19,7 +19,10 @@ use blindcast_testkit::{content::derive_owner_secret, workload::SavedTitle};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::{Coordinator, get_core_count};
-use crate::nodes::{ProcessName, Role, create_router_config, derive_operator_secret};
+use crate::{
+    nodes::{Role, create_router_config, derive_operator_secret},
+    process_name::ProcessName,
+};
 
 /// Limit for a step that makes no progress.
 const STEP_TIMEOUT: Duration = Duration::from_secs(180);

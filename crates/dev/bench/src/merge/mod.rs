@@ -20,7 +20,7 @@ use self::events::{collect_events, count_unreadable_chunks};
 pub(crate) use self::events::{evaluate_events, extract_events};
 use crate::{
     history::{Entry, EntryKind, HistoryReader, RunHeader},
-    nodes::ProcessName,
+    process_name::ProcessName,
     topology::Topology,
     usage::{SAMPLE_INTERVAL, UsageSummary, summarize_usage},
 };

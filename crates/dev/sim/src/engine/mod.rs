@@ -19,6 +19,7 @@ use std::{
 use blindcast_protocol::Timestamp;
 use blindcast_testkit::{Event, EventKind};
 
+pub use self::queue::ActorId;
 pub(crate) use self::queue::Grouping;
 use self::queue::{Envelope, Queue};
 
@@ -33,10 +34,6 @@ const MAX_SPIN_COUNT: usize = 40_000;
 const SPIN_COUNT_PER_ACTOR: usize = 16;
 
 const SLEEP_DURATION: Duration = Duration::from_micros(20);
-
-/// Identifies a host.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ActorId(pub(crate) u32);
 
 pub(crate) trait Actor<S>: Any + Send {
     fn handle_signal(&mut self, context: &mut Context<'_, S>, signal: S);

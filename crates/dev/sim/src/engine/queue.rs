@@ -12,7 +12,9 @@ use std::{
 
 use blindcast_protocol::Timestamp;
 
-use super::ActorId;
+/// Identifies a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ActorId(pub(crate) u32);
 
 /// A signal with its delivery time. `order` is unique, and independent of the sharding.
 pub(super) struct Envelope<S> {

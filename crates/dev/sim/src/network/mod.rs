@@ -5,7 +5,6 @@
 
 mod frame;
 mod ice;
-mod packet;
 mod path;
 mod receive;
 mod send;
@@ -21,17 +20,18 @@ use rustc_hash::FxHashMap;
 
 use self::{
     frame::ModeledFrame,
-    packet::{Families, Socket},
     path::{Modem, Route},
 };
 pub(crate) use self::{
-    packet::{Deferred, Packet},
     path::{MIN_LATENCY, get_latency},
     setup::refuse_packet,
 };
 use crate::{
     engine::ActorId,
-    signal::{Context, Signal, Timer},
+    signal::{
+        Context, Signal, Timer,
+        packet::{self, Deferred, Families, Packet, Socket},
+    },
 };
 
 /// Time until ICE gives up on a peer that does not answer.

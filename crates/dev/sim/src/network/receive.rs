@@ -4,14 +4,13 @@ use std::time::Duration;
 
 use blindcast_protocol::{ConnectionId, Input, Timestamp};
 
-use super::{
-    Deferred, Interface, Packet,
-    ice::describe_socket,
-    packet::{Frames, Socket},
-};
+use super::{Interface, ice::describe_socket};
 use crate::{
     engine::ActorId,
-    signal::{Context, Signal},
+    signal::{
+        Context, Signal,
+        packet::{Deferred, Frames, Packet, Socket},
+    },
 };
 
 /// Received bytes for each byte of acknowledgements, indexed by `ConnectionKind`. Every second packet is

@@ -4,10 +4,11 @@ use blindcast_protocol::{ConnectionId, Input, Timestamp};
 use blindcast_testkit::network::{get_send_buffer_length, get_wire_length};
 use blindcast_transport::Transmit;
 
-use super::{
-    Deferred, Interface, Packet, SendStream, frame::ModeledFrame, packet::Frames, path::RoutedPath,
+use super::{Interface, SendStream, frame::ModeledFrame, path::RoutedPath};
+use crate::signal::{
+    Context, Signal,
+    packet::{Deferred, Frames, Packet},
 };
-use crate::signal::{Context, Signal};
 
 /// Frames without the end of a message reach the receiver together, until they would occupy its
 /// downlink for this many seconds. It is the resolution of the downlink's queue.

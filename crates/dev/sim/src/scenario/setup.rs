@@ -26,8 +26,8 @@ use super::{
 use crate::{
     AccessLink, ActorId, Control, START_TIME, TabSpecification, World, WorldConfig,
     applications::{DeviceApplication, SUCCESSOR_DELAY, Successors},
-    consensus::ConsensusSignal,
     engine::HistoryBatch,
+    signal::consensus::ConsensusSignal,
     world::create_enrollment,
 };
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use super::MTU;
+use super::packet::MTU;
 
 const INITIAL_WINDOW: usize = 10 * MTU;
 const MIN_SLOW_START_THRESHOLD: usize = 4 * MTU;

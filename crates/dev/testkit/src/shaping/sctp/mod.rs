@@ -24,10 +24,6 @@ use self::{
     sender::Sender,
 };
 
-/// Bytes. The unit of the congestion window.
-const MTU: usize = 1191;
-const MAX_PACKET_LENGTH: usize = MTU / 4 * 4;
-
 /// Packets that one sent message, acknowledgement or timeout may release.
 const MAX_BURST: usize = 4;
 

@@ -2,6 +2,10 @@
 
 use bytes::{Buf, BufMut, TryGetError};
 
+/// Bytes. The unit of the congestion window.
+pub(super) const MTU: usize = 1191;
+pub(super) const MAX_PACKET_LENGTH: usize = MTU / 4 * 4;
+
 /// Both ends of a WebRTC association use this port.
 const PORT: u16 = 5000;
 const COMMON_HEADER_LENGTH: usize = 12;

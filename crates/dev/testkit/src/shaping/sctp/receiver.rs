@@ -4,12 +4,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use blindcast_protocol::Timestamp;
 use blindcast_transport::MAX_FRAME_LENGTH;
+use blindcast_transport::SctpError;
 use bytes::{Buf, BufMut};
 
-use super::{
-    SctpError,
-    packet::{BINARY_PROTOCOL, chunk_type, data_flag, write_element},
-};
+use super::packet::{BINARY_PROTOCOL, chunk_type, data_flag, write_element};
 
 /// Bytes of chunks that may wait for an earlier one.
 pub(super) const RECEIVE_WINDOW: usize = 5 * 1024 * 1024;

@@ -3,12 +3,15 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use blindcast_protocol::Timestamp;
+use blindcast_transport::SctpError;
 use bytes::{Buf, BufMut, Bytes};
 
 use super::{
-    MAX_PACKET_LENGTH, SctpError,
     congestion::{CongestionWindow, RttEstimator},
-    packet::{BINARY_PROTOCOL, DATA_HEADER_LENGTH, Init, chunk_type, data_flag, write_element},
+    packet::{
+        BINARY_PROTOCOL, DATA_HEADER_LENGTH, Init, MAX_PACKET_LENGTH, chunk_type, data_flag,
+        write_element,
+    },
 };
 
 /// SACKs that must report a chunk as missing before it is retransmitted.

@@ -1,19 +1,25 @@
 //! Everything that can happen to an actor.
 
-use blindcast_protocol::{ConnectionId, Timestamp};
-use blindcast_testkit::scenario::Direction;
+pub(crate) mod consensus;
+mod control;
+pub(crate) mod packet;
 
-use crate::{
+use blindcast_protocol::{ConnectionId, Message, Timestamp};
+
+pub use self::control::Control;
+use self::{
     consensus::ConsensusSignal,
-    engine::ActorId,
-    host::Interceptor,
-    network::{Deferred, Packet},
+    packet::{Deferred, Packet},
 };
+use crate::engine::ActorId;
 
 /// Virtual time starts on 1 January 2030.
 pub const START_TIME: Timestamp = Timestamp(1_893_456_000_000_000);
 
 pub(crate) type Context<'a> = crate::engine::Context<'a, Signal>;
+
+/// Sees each message that a host sends or receives, may alter it, and returns false to drop it.
+pub(crate) type Interceptor = Box<dyn FnMut(Timestamp, &mut Message) -> bool + Send>;
 
 pub(crate) enum Signal {
     NodeTimer,
@@ -34,33 +40,10 @@ pub(crate) enum Signal {
     Consensus(Box<ConsensusSignal>),
 }
 
-/// What the outside world does to a host.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Control {
-    /// Starts the process on the disk that it left, unless it is running.
-    Start,
-    /// Ends the process. A silent stop closes no socket.
-    Stop {
-        is_silent: bool,
-    },
-    /// Ends the process and erases its disk.
-    Wipe,
-    /// Makes one block of each pack on the disk unreadable.
-    DamageDisk,
-    /// Makes every read of the disk fail with an I/O error, or succeed again.
-    SetReadsFailing(bool),
-    Pause,
-    Resume,
-    Partition(Direction),
-    Heal,
-    /// Gives a running host the public address of a household. Its connections stay open.
-    MoveToHousehold(u8),
-    /// Sets the host's wall clock ahead of the true time, or behind it.
-    SetWallClockOffset {
-        seconds: i32,
-    },
-    /// Records the traffic since the previous sample.
-    Sample,
+impl From<ConsensusSignal> for Signal {
+    fn from(signal: ConsensusSignal) -> Self {
+        Self::Consensus(Box::new(signal))
+    }
 }
 
 /// The earliest signal of one kind that an actor has scheduled for itself.

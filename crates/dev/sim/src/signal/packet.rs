@@ -10,35 +10,35 @@ use crate::engine::ActorId;
 /// One end of a connection. The incarnation tells the connections of a restarted host from its earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Socket {
-    pub(super) host: ActorId,
-    pub(super) incarnation: u32,
-    pub(super) connection: ConnectionId,
+    pub(crate) host: ActorId,
+    pub(crate) incarnation: u32,
+    pub(crate) connection: ConnectionId,
 }
 
 /// The address families in which a description has a public candidate.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Families {
-    pub(super) has_ipv4: bool,
-    pub(super) has_ipv6: bool,
+pub(crate) struct Families {
+    pub(crate) has_ipv4: bool,
+    pub(crate) has_ipv6: bool,
 }
 
 /// The sender of a packet that sets a connection up.
 pub(crate) struct Caller {
-    pub(super) socket: Socket,
-    pub(super) access_link: AccessLink,
+    pub(crate) socket: Socket,
+    pub(crate) access_link: AccessLink,
     /// The packet's own one-way delay.
-    pub(super) latency: Duration,
+    pub(crate) latency: Duration,
     /// Of both directions of the sender's access link.
-    pub(super) queue_delay: Duration,
+    pub(crate) queue_delay: Duration,
     /// Of the receiver's candidates that the sender has.
-    pub(super) families: Families,
+    pub(crate) families: Families,
 }
 
 /// Consecutive frames of one connection, at the time when their last byte reaches the downlink.
 pub(crate) struct Frames {
-    pub(super) wire_length: u32,
-    pub(super) last_frame_number: u64,
-    pub(super) messages: Vec<Message>,
+    pub(crate) wire_length: u32,
+    pub(crate) last_frame_number: u64,
+    pub(crate) messages: Vec<Message>,
 }
 
 pub(crate) enum Packet {

@@ -1,0 +1,70 @@
+//! What the routers and the model of Raft send to each other.
+
+use std::sync::Arc;
+
+use blindcast_catalog::{Command, MemoryCatalog, Outcome, Rejection};
+use blindcast_protocol::{Timestamp, WallTime};
+use blindcast_testkit::plan::RouterFaultPlan;
+
+use super::control::Control;
+
+/// Identifies a proposal among all incarnations of a router.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ProposalId(pub(crate) u64);
+
+pub(crate) struct Proposal {
+    pub(crate) router: usize,
+    pub(crate) id: ProposalId,
+    /// `None` is a read barrier.
+    pub(crate) command: Option<Command>,
+    pub(crate) deadline: Timestamp,
+}
+
+#[derive(Clone)]
+pub(crate) struct Entry {
+    pub(crate) time: WallTime,
+    pub(crate) command: Arc<Command>,
+}
+
+pub(crate) enum ConsensusSignal {
+    Propose(Proposal),
+    /// A router started with `applied_count` entries, or with an empty disk.
+    Join {
+        router: usize,
+        applied_count: Option<usize>,
+    },
+    StartFault {
+        fault: usize,
+        plan: RouterFaultPlan,
+    },
+    EndFault {
+        fault: usize,
+    },
+    /// Starts or ends a split between the routers below `boundary` and the others.
+    SetSplit {
+        boundary: usize,
+        is_split: bool,
+    },
+    /// Applies `control` to one router.
+    Control {
+        router: usize,
+        control: Control,
+    },
+    /// Runs elections, commits and clock steps that are due.
+    Wake,
+    /// To a router: the log from `first_index` on.
+    Append {
+        first_index: usize,
+        entries: Vec<Entry>,
+    },
+    /// To a router: the state after `applied_count` entries.
+    Snapshot {
+        applied_count: usize,
+        catalog: Box<MemoryCatalog>,
+    },
+    /// To a router, after the entries that precede the result.
+    Result {
+        id: ProposalId,
+        result: Result<Outcome, Rejection>,
+    },
+}
