@@ -46,6 +46,9 @@ pub(crate) struct RunArguments {
     /// CPU time and memory in every process, so it distorts latency
     #[arg(long)]
     pub(crate) scan_secrets: bool,
+    /// Keep the archive nodes' stores under this empty prefix; `AWS_*` variables name the server
+    #[arg(long, value_name = "s3://BUCKET/PREFIX")]
+    pub(crate) archive_bucket: Option<String>,
     /// Start the measured period no earlier than this Unix time
     #[arg(long, value_name = "SECONDS")]
     start_at: Option<f64>,

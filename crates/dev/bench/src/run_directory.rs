@@ -28,6 +28,7 @@ pub(crate) struct RunConfig {
     pub(crate) listen_ip: IpAddr,
     pub(crate) history_path: PathBuf,
     pub(crate) is_scanning_secrets: bool,
+    pub(crate) archive_bucket: Option<String>,
 }
 
 impl RunConfig {

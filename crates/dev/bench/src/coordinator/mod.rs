@@ -119,6 +119,7 @@ impl Coordinator {
             listen_ip,
             history_path,
             is_scanning_secrets: arguments.scan_secrets,
+            archive_bucket: arguments.archive_bucket.clone(),
         };
         write_json(&directory.get_config_path(), &config)?;
         let plan = Plan::new(&config.scenario);

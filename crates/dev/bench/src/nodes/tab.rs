@@ -18,7 +18,7 @@ use blindcast_testkit::{
 use tokio::{sync::mpsc, time::sleep};
 
 use super::{
-    ProcessContext,
+    ProcessContext, ProcessName,
     router::derive_cluster_secret,
     store::{Holder, ObservedStore},
 };
@@ -71,7 +71,12 @@ pub(super) async fn run_archive(context: &ProcessContext, archive: usize) -> any
 }
 
 fn open_location(context: &ProcessContext) -> anyhow::Result<Location> {
-    Location::open_directory(&context.directory.get_data_directory(context.name))
+    match (&context.config.archive_bucket, context.name) {
+        (Some(url), ProcessName::Archive(index)) => {
+            Location::open_bucket(&format!("{url}/{index}"))
+        }
+        _ => Location::open_directory(&context.directory.get_data_directory(context.name)),
+    }
 }
 
 async fn open_store(
