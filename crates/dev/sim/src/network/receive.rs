@@ -98,7 +98,11 @@ impl Interface {
                 Signal::Packet(packet),
             );
         }
-        let time = if is_lost { exit_time + route.rtt + delay } else { exit_time };
+        let time = if is_lost {
+            exit_time.max(now + route.rtt + Duration::from_secs_f64(modem.access_link.buffer_s))
+        } else {
+            exit_time
+        };
         if !messages.is_empty() || is_lost {
             self.deliver(context, to, time, Deferred::Deliver(messages));
         }
