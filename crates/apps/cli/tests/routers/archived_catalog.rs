@@ -1,7 +1,15 @@
 //! Clusters whose archive node follows the catalog's log.
 
-use std::{fs, thread::sleep};
+use std::{
+    fs,
+    sync::mpsc,
+    thread::{self, sleep},
+    time::Duration,
+};
 
+use blindcast_format::PublicKey;
+use blindcast_router::{OperatorClient, create_runtime};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -249,4 +257,86 @@ fn verification_finds_a_pack_without_an_intact_copy() {
     fs::write(cluster.get_path("tab.json"), inventory.to_string()).unwrap();
     let reply = cluster.run_command(&[&verify[..], &["--inventory=tab.json"]].concat());
     assert_eq!(reply["pack_count"], status["pack_count"]);
+}
+
+fn inject_random_fault(
+    fixture: &mut Fixture,
+    archive: &Node,
+    process: &mut Option<ChildGuard>,
+    rng: &mut StdRng,
+) {
+    let router = &mut fixture.routers[rng.random_range(0..3)];
+    let duration = Duration::from_millis(rng.random_range(0..2500));
+    match rng.random_range(0..4) {
+        0 => {
+            *process = None;
+            thread::sleep(duration);
+            *process = Some(restart_node(fixture, archive));
+        }
+        1 => {
+            router.send_signal(Signal::STOP);
+            thread::sleep(duration);
+            router.send_signal(Signal::CONT);
+        }
+        kind => {
+            router.stop(Signal::KILL);
+            if kind == 3 {
+                router.wipe();
+            }
+            thread::sleep(duration);
+            router.start();
+        }
+    }
+}
+
+/// Enrolls members without a pause while routers and the archive fail, and then loses every router.
+fn check_random_faults(seed: u64) {
+    let ((mut fixture, archive), mut rng) = (start_with_archive(3), StdRng::seed_from_u64(seed));
+    archive.send_signal(Signal::KILL);
+    wait_until("the routers have no archive", || {
+        fixture.list_statuses()[0]["statistics"]["tabs"]["archive_count"] == 0
+    });
+    let mut process = Some(restart_node(&fixture, &archive));
+    let text = fs::read_to_string(fixture.cluster.get_path("cluster/operator.toml")).unwrap();
+    let client = OperatorClient::from_config(&toml::from_str(&text).unwrap()).unwrap();
+    let (runtime, (sender, confirmed_keys)) = (create_runtime().unwrap(), mpsc::channel());
+    runtime.spawn(async move {
+        loop {
+            let key = PublicKey(rand::random());
+            if client.set_member(key, "", 0).await.is_ok_and(|receipt| !receipt.is_archive_pending)
+            {
+                sender.send(key.to_string()).unwrap();
+            }
+        }
+    });
+    let first_key = confirmed_keys.recv_timeout(Duration::from_secs(120)).unwrap();
+    for _ in 0..4 {
+        fixture.cluster.run_command(&["routers", "wait", "--timeout=2m"]);
+        inject_random_fault(&mut fixture, &archive, &mut process, &mut rng);
+        thread::sleep(Duration::from_millis(rng.random_range(0..1000)));
+    }
+    drop(process);
+    lose_routers(&mut fixture);
+    drop(runtime);
+
+    fixture.cluster.run_command(&["catalog", "restore", &fixture.get_config_argument(0)]);
+    fixture.routers.iter_mut().for_each(Router::start);
+    let _process = restart_node(&fixture, &archive);
+    fixture.assert_recovery(3);
+    let members = fixture.cluster.run_command(&["member", "list"]).to_string();
+    let keys: Vec<_> = confirmed_keys.try_iter().chain([first_key]).collect();
+    let lost_count = keys.iter().filter(|key| !members.contains(*key)).count();
+    println!("seed {seed}: {lost_count} of {} confirmed commands are lost", keys.len());
+    assert_eq!(lost_count, 0);
+}
+
+#[test]
+fn random_faults_lose_no_confirmed_command() {
+    check_random_faults(0);
+}
+
+#[test]
+#[ignore = "takes about 10 minutes"]
+fn many_random_faults_lose_no_confirmed_command() {
+    (1..=40).for_each(check_random_faults);
 }
