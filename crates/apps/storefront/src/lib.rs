@@ -4,11 +4,13 @@
 //! router.
 
 mod access;
+mod backup;
 mod clock;
 mod cluster;
 mod error;
 mod http;
 mod maintenance;
+mod metrics;
 mod owner;
 mod payments;
 mod poster;
@@ -29,6 +31,8 @@ pub use crate::owner::commands::count_running_paid_rentals;
 pub enum Command {
     /// Run the storefront until SIGTERM
     Storefront(Box<server::ServerOptions>),
+    /// Save a verified copy of the storefront's database, on its machine
+    StorefrontBackup(backup::BackupOptions),
     /// Offer a title in the storefront, or change the named parts of its listing
     Publish(commands::PublishOptions),
     /// Withdraw a title's offers; current rentals continue
@@ -44,6 +48,7 @@ pub enum Command {
 pub fn run(command: Command, config_path: Option<&Path>, is_json: bool) -> anyhow::Result<()> {
     let report = match command {
         Command::Storefront(options) => return server::run_server(*options, config_path),
+        Command::StorefrontBackup(options) => backup::create_backup(options)?,
         Command::Publish(options) => commands::publish_title(options, config_path)?,
         Command::Unpublish(options) => commands::unpublish_title(options, config_path)?,
         Command::Voucher(options) => commands::create_vouchers(options, config_path)?,

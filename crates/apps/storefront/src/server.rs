@@ -15,6 +15,7 @@ use reqwest::Url;
 use crate::{
     http::{create_router, serve_connections},
     maintenance::run_maintenance,
+    metrics::Metrics,
     state::Storefront,
     store::Database,
     stripe::Stripe,
@@ -34,6 +35,9 @@ pub struct ServerOptions {
     /// Address for plain HTTP; put a TLS reverse proxy in front of it
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8090")]
     listen: SocketAddr,
+    /// Address that serves /metrics, without authentication [default: none]
+    #[arg(long, value_name = "ADDRESS", env = "BLINDCAST_METRICS_ADDRESS")]
+    metrics_address: Option<SocketAddr>,
     /// URL at which viewers reach the storefront; https marks the session cookie as secure
     #[arg(long, value_name = "URL", env = "BLINDCAST_STOREFRONT")]
     public_url: Option<Url>,
@@ -118,12 +122,21 @@ pub(crate) fn run_server(options: ServerOptions, config_path: Option<&Path>) -> 
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()?;
-    runtime.block_on(serve_requests(storefront, options.listen, options.web_dir))
+    let metrics = Metrics::new(storefront.clone(), options.data_dir)?;
+    runtime.block_on(serve_requests(
+        storefront,
+        options.listen,
+        metrics,
+        options.metrics_address,
+        options.web_dir,
+    ))
 }
 
 async fn serve_requests(
     storefront: Arc<Storefront>,
     address: SocketAddr,
+    metrics: Metrics,
+    metrics_address: Option<SocketAddr>,
     web_directory: Option<PathBuf>,
 ) -> anyhow::Result<()> {
     let termination = listen_for_termination()?;
@@ -132,7 +145,12 @@ async fn serve_requests(
     let public_key =
         storefront.database.transact(|store| Ok(store.signing_key.get_public_key())).await?;
     tracing::info!(address = %listener.local_addr()?, %public_key, "the storefront is listening");
-    let routes = create_router(storefront.clone(), web_directory);
+    let routes = metrics.measure_requests(create_router(storefront.clone(), web_directory));
+    if let Some(address) = metrics_address {
+        let listener = (tokio::net::TcpListener::bind(address).await)
+            .with_context(|| format!("cannot listen on --metrics-address {address}"))?;
+        tokio::spawn(axum::serve(listener, metrics.into_routes()).into_future());
+    }
     tokio::select! {
         result = serve_connections(listener, routes, termination) => Ok(result?),
         () = run_maintenance(storefront) => Ok(()),

@@ -11,10 +11,18 @@ const BACKUP_TIME_FILE_NAME: &str = "backup-time-v1.json";
 
 /// Replaces `path` atomically and durably with a file that only its owner can read.
 pub fn write_file(path: &Path, content: &[u8]) -> anyhow::Result<()> {
+    write_file_with(path, |file| Ok(file.write_all(content)?))
+}
+
+/// Like [`write_file`], with the content that `write_content` leaves in a temporary file.
+pub fn write_file_with(
+    path: &Path,
+    write_content: impl FnOnce(&mut NamedTempFile) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     let write = || {
         let directory = path.parent().context("the path has no parent")?;
         let mut file = NamedTempFile::new_in(directory)?;
-        file.write_all(content)?;
+        write_content(&mut file)?;
         file.as_file().sync_all()?;
         file.persist(path)?;
         anyhow::Ok(fs::File::open(directory)?.sync_all()?)

@@ -1,8 +1,10 @@
 //! Metrics, as Prometheus and the packaged alert rules read them.
 
+use blindcast_process::ports::find_free_ports;
+
 use crate::{
     fixture::Fixture,
-    support::{Cluster, wait_until},
+    support::{ChildGuard, Cluster, wait_until},
 };
 
 const ALERT_RULES: &str = include_str!("../../../../../packaging/alerts.yml");
@@ -50,4 +52,42 @@ fn router_exports_the_metrics_of_the_alert_rules_and_remembers_its_last_backup()
     wait_until("the backup has a time", || {
         find_value(&fetch_metrics(), "blindcast_backup_time_s") > Some(0.0)
     });
+}
+
+#[test]
+fn storefront_exports_the_metrics_of_the_alert_rules_and_starts_from_its_backup() {
+    let cluster = Cluster::start(1, 3);
+    let start_storefront = |directory| {
+        let [port, metrics_port] = find_free_ports(2).unwrap()[..] else { unreachable!() };
+        let mut command = cluster.create_command(&["storefront", "--data-dir", directory]);
+        command.arg(format!("--listen=127.0.0.1:{port}"));
+        command.arg(format!("--metrics-address=127.0.0.1:{metrics_port}"));
+        let (process, mut config) = (ChildGuard(command.spawn().unwrap()), String::new());
+        wait_until("the storefront answers", || {
+            config = fetch_text(port, "/config.json");
+            config.contains("public_key")
+        });
+        (process, config, metrics_port)
+    };
+    let (_process, config, metrics_port) = start_storefront("original");
+    let metrics = fetch_text(metrics_port, "/metrics");
+    for name in list_rule_metrics(true) {
+        assert!(find_value(&metrics, name).is_some(), "{name} is not in {metrics}");
+    }
+    assert!(metrics.contains(r#"_seconds_count{route="/config.json",status="200"} 1"#));
+    let name = "blindcast_storefront_backup_timestamp_seconds";
+    assert_eq!(find_value(&metrics, name), Some(0.0));
+
+    let create_arguments =
+        |output| ["storefront-backup", "--data-dir=original", "--output", output];
+    cluster.assert_failure(&create_arguments("original/storefront.sqlite"), "could replace");
+    std::fs::create_dir(cluster.get_path("restored")).unwrap();
+    cluster.run_command(&create_arguments("restored/storefront.sqlite"));
+    assert!(find_value(&fetch_text(metrics_port, "/metrics"), name) > Some(0.0));
+    assert_eq!(start_storefront("restored").1, config);
+}
+
+fn fetch_text(port: u16, path: &str) -> String {
+    let response = reqwest::blocking::get(format!("http://127.0.0.1:{port}{path}"));
+    response.and_then(|response| response.text()).unwrap_or_default()
 }

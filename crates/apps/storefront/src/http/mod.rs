@@ -105,7 +105,7 @@ async fn get_config(State(storefront): SharedState) -> Json<Value> {
     // A player with a link needs only the routers, so it works without the database.
     let public_key = storefront.database.transact(|store| Ok(store.signing_key.get_public_key()));
     Json(json!({
-        "router_urls": storefront.client_config.router_urls,
+        "router_urls": storefront.client_config.list_router_urls(),
         "public_key": public_key.await.ok(),
     }))
 }

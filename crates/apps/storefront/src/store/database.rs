@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use super::transaction::{Store, parse_column};
 use crate::error::{ApiError, ApiResult};
 
-const FILE_NAME: &str = "storefront.sqlite";
+pub(crate) const FILE_NAME: &str = "storefront.sqlite";
 
 /// Element `n` converts schema version `n` to `n + 1`.
 const MIGRATIONS: [&str; 3] = [

@@ -14,7 +14,7 @@ mod versions;
 mod viewers;
 mod vouchers;
 
-pub(crate) use database::Database;
+pub(crate) use database::{Database, FILE_NAME};
 pub(crate) use earnings::{Earnings, Totals};
 pub(crate) use orders::{Order, Payment};
 pub(crate) use rentals::Rental;

@@ -1,0 +1,50 @@
+//! The `storefront-backup` command.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use blindcast_process::files::{record_backup_time, write_file_with};
+use rusqlite::{Connection, OpenFlags};
+use serde_json::json;
+
+use crate::{owner::commands::Report, store::FILE_NAME};
+
+#[derive(clap::Args)]
+pub struct BackupOptions {
+    /// The storefront's data directory; the storefront may be running
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Replaced only by a complete copy. It holds title keys, so only its owner can read it
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+/// Does not migrate the database, so it also backs up that of an earlier release.
+pub(crate) fn create_backup(
+    BackupOptions { data_dir, output }: BackupOptions,
+) -> anyhow::Result<Report> {
+    let path = data_dir.join(FILE_NAME);
+    let database = Connection::open_with_flags(&path, OpenFlags::SQLITE_OPEN_READ_ONLY)
+        .with_context(|| format!("cannot open {path:?}"))?;
+    let output = std::path::absolute(output)?;
+    let output_directory = output.parent().and_then(|parent| parent.canonicalize().ok());
+    ensure!(
+        output_directory != Some(data_dir.canonicalize()?),
+        "--output {output:?} is in --data-dir, where it could replace the database"
+    );
+    write_file_with(&output, |file| copy_database(&database, file.path()))?;
+    if let Err(error) = record_backup_time(&data_dir) {
+        tracing::warn!("the backup is complete, but the metrics will not show it: {error:#}");
+    }
+    let length = output.metadata()?.len();
+    let text = format!("Saved {length} bytes to {}.", output.display());
+    Ok(Report { text, json: json!({ "bytes": length }) })
+}
+
+fn copy_database(database: &Connection, path: &Path) -> anyhow::Result<()> {
+    database.execute("VACUUM INTO ?", [path.to_str().context("the path is not UTF-8")?])?;
+    let result: String =
+        Connection::open(path)?.pragma_query_value(None, "integrity_check", |row| row.get(0))?;
+    ensure!(result == "ok", "the database is damaged: {result}");
+    Ok(())
+}
