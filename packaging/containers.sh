@@ -16,7 +16,7 @@ create_base_root() {
   debootstrap --variant=minbase --include=systemd-sysv,dbus,iproute2,ca-certificates,curl \
     bookworm "$base_root.partial" >/dev/null
   systemd-nspawn --quiet --register=no --keep-unit --directory "$base_root.partial" \
-    apt-get install --yes --quiet --no-install-recommends ffmpeg >/dev/null
+    apt-get install --yes --quiet --no-install-recommends ffmpeg nginx >/dev/null
   mv "$base_root.partial" "$base_root"
 }
 
