@@ -39,6 +39,8 @@ pub struct RouterConfig {
     pub tls: Option<TlsConfig>,
     #[serde(default)]
     pub limits: Limits,
+    #[serde(default)]
+    pub raft: RaftConfig,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +58,10 @@ pub struct Limits {
     /// requests and relayed bytes. 127.0.0.1 and ::1 are exempt.
     pub has_address_limits: bool,
     pub max_connection_count_per_address: usize,
+    /// New connections and HTTP requests of one address, together. A session costs two.
+    pub requests_per_s_per_address: u32,
+    /// Such requests at once.
+    pub request_burst_per_address: u32,
     /// Memory for decoded revisions.
     pub revision_cache_mib: u64,
     /// Memory for relayed ciphertext, from which seeks to popular scenes are answered.
@@ -68,8 +74,37 @@ impl Default for Limits {
             max_connection_count: 50_000,
             has_address_limits: true,
             max_connection_count_per_address: 4096,
+            requests_per_s_per_address: 200,
+            request_burst_per_address: 1000,
             revision_cache_mib: 256,
             scene_cache_mib: 256,
+        }
+    }
+}
+
+/// All routers of a cluster should have the same values.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RaftConfig {
+    pub heartbeat_interval_ms: u32,
+    /// A follower campaigns after the maximum, which is the leader's lease, plus a random time
+    /// between the minimum and the maximum.
+    pub min_election_timeout_ms: u32,
+    pub max_election_timeout_ms: u32,
+    /// Applied entries that the log keeps, so that a router which was down needs no snapshot.
+    pub retained_entry_count: u32,
+    /// Silence after which a learner replaces a voter. It should exceed a reboot.
+    pub voter_replacement_timeout_s: u32,
+}
+
+impl Default for RaftConfig {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval_ms: 150,
+            min_election_timeout_ms: 450,
+            max_election_timeout_ms: 750,
+            retained_entry_count: 10_000,
+            voter_replacement_timeout_s: 120,
         }
     }
 }
@@ -94,6 +129,7 @@ impl RouterConfig {
             replication: ReplicationMode::Full,
             tls: None,
             limits: Limits::default(),
+            raft: RaftConfig::default(),
         }
     }
 
@@ -126,6 +162,10 @@ impl RouterConfig {
         ] {
             ensure!(count > 0, "limits.{name} is 0, which would refuse every client");
         }
+        ensure!(
+            self.limits.requests_per_s_per_address.min(self.limits.request_burst_per_address) >= 2,
+            "limits.requests_per_s_per_address and limits.request_burst_per_address must be at least 2"
+        );
         for url in &self.router_urls {
             to_http_url(url, "/")?;
         }

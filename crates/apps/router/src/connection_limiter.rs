@@ -36,10 +36,6 @@ struct NetworkUsage {
     requests: Allowance,
 }
 
-/// New connections and HTTP requests of one network, together. A session costs two.
-const REQUESTS_PER_S: f64 = 200.0;
-const REQUEST_BURST: f64 = 1000.0;
-
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Connections beyond the limits that routers may open, so that clients cannot block replication.
@@ -84,7 +80,10 @@ impl ConnectionLimiter {
         }
         self.is_exempt(&state, address) || {
             let usage = state.networks.entry(get_client_network(address)).or_default();
-            usage.requests.try_spend(now, 1.0, REQUESTS_PER_S, REQUEST_BURST)
+            let Limits {
+                requests_per_s_per_address: rate, request_burst_per_address: burst, ..
+            } = self.limits;
+            usage.requests.try_spend(now, 1.0, rate.into(), burst.into())
         }
     }
 
@@ -154,9 +153,9 @@ mod tests {
             let (now, address) = (Timestamp::from_seconds(time_s), address.parse().unwrap());
             (0..5000).filter(|_| limiter.acquire_permit(now, address).is_some()).count()
         };
-        assert_eq!(count_accepted(100, "192.0.2.1"), REQUEST_BURST as usize);
-        assert_eq!(count_accepted(101, "192.0.2.1"), REQUESTS_PER_S as usize);
-        assert_eq!(count_accepted(101, "192.0.2.2"), REQUEST_BURST as usize);
+        assert_eq!(count_accepted(100, "192.0.2.1"), 1000);
+        assert_eq!(count_accepted(101, "192.0.2.1"), 200);
+        assert_eq!(count_accepted(101, "192.0.2.2"), 1000);
         assert_eq!(count_accepted(101, "127.0.0.1"), 5000);
     }
 }

@@ -35,7 +35,7 @@ mod watchdog;
 pub use archive_progress::ArchiveStatus;
 pub use bootstrap::{bootstrap, bootstrap_with_revisions, open_catalog};
 pub use commands::{Command, run};
-pub use config::{Limits, RouterConfig, TlsConfig};
+pub use config::{Limits, RaftConfig, RouterConfig, TlsConfig};
 pub use operator::{
     CommandReceipt, MemberEntry, OperatorClient, OperatorConfig, retry_until_success,
 };

@@ -15,6 +15,7 @@ mod delivery;
 mod freshness;
 mod job;
 mod network;
+pub mod network_config;
 mod owner;
 mod rebalancing;
 mod router;
@@ -29,10 +30,9 @@ pub use context::{CatalogToken, RouterEvent};
 pub use delivery::{DeliveryStatistics, HotTitle, SEEK_LATENCY_BOUNDS_MS};
 pub use freshness::CatalogFreshness;
 pub use job::{Job, JobResult};
-pub use router::Router;
+pub use router::{Router, RouterStatistics};
 pub use statistics::{
-    CapacityStatistics, HealthStatistics, NetworkStatistics, RepairStatistics, RouterStatistics,
-    TabCounts,
+    CapacityStatistics, HealthStatistics, NetworkStatistics, RepairStatistics, TabCounts,
 };
 pub use storage::{PackHealth, PlannedTab, plan_placement, recommend_pack_length};
 pub use title_health::{classify_pack, classify_stripe};

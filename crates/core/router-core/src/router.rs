@@ -8,9 +8,11 @@ use blindcast_protocol::{
     ConnectionId, Input, Message, Node, Output, Timestamp, mesh::MeshMessage,
     storage::StorageMessage, time::WallTime,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogFreshness, CatalogToken, JobResult, RouterConfig, RouterEvent, RouterStatistics,
+    CapacityStatistics, CatalogFreshness, CatalogToken, DeliveryStatistics, HealthStatistics,
+    JobResult, NetworkStatistics, RepairStatistics, RouterConfig, RouterEvent, TabCounts,
     context::{CatalogRequests, Component, Context},
     deferral::Deferral,
     delivery::Delivery,
@@ -23,6 +25,16 @@ use crate::{
 
 /// Period of heartbeats, liveness checks and repair dispatch.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RouterStatistics {
+    pub network: NetworkStatistics,
+    pub tabs: TabCounts,
+    pub health: HealthStatistics,
+    pub capacity: CapacityStatistics,
+    pub repair: RepairStatistics,
+    pub delivery: DeliveryStatistics,
+}
 
 /// See [`Node`] for the polling order.
 pub struct Router {

@@ -3,18 +3,6 @@
 use blindcast_catalog::CatalogView;
 use serde::{Deserialize, Serialize};
 
-use crate::delivery::DeliveryStatistics;
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct RouterStatistics {
-    pub network: NetworkStatistics,
-    pub tabs: TabCounts,
-    pub health: HealthStatistics,
-    pub capacity: CapacityStatistics,
-    pub repair: RepairStatistics,
-    pub delivery: DeliveryStatistics,
-}
-
 /// Figures of this router.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NetworkStatistics {

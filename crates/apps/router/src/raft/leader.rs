@@ -23,8 +23,6 @@ const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Time without an acknowledgement after which a router is no longer responsive.
 pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Time without an acknowledgement after which a learner replaces a voter. Exceeds a reboot.
-const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Entries by which a responsive router may trail the leader.
 const MAX_LAG_ENTRY_COUNT: u64 = 64;
 
@@ -124,7 +122,9 @@ impl Replica {
         let removed: BTreeSet<_> =
             membership.non_write_voter_ids().filter(|id| !routers.contains(id)).collect();
         let failed = (self.list_silence_durations().into_iter())
-            .filter(|(_, duration)| *duration >= REPLACEMENT_TIMEOUT)
+            .filter(|(_, duration)| {
+                duration.as_secs() >= self.config.raft.voter_replacement_timeout_s.into()
+            })
             .map(|(id, _)| id)
             .collect();
         let voters = choose_voters(&current, &routers, &list_responsive(&metrics), &failed);

@@ -21,13 +21,6 @@ use crate::{
     store::{Store, StoreFailure, snapshot::SnapshotFile},
 };
 
-/// A follower campaigns after the maximum (the leader's lease) plus a random time in the range.
-const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 450..750;
-const HEARTBEAT_INTERVAL_MS: u64 = 150;
-
-/// Applied entries that the log keeps, so that a router which was down needs no snapshot.
-const RETAINED_ENTRY_COUNT: u64 = 10_000;
-
 /// How often conditions on the Raft state are evaluated while something waits for them.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -88,19 +81,19 @@ impl Replica {
     ) -> anyhow::Result<Arc<Self>> {
         let raft_config = openraft::Config {
             cluster_name: "blindcast".to_owned(),
-            heartbeat_interval: HEARTBEAT_INTERVAL_MS,
-            election_timeout_min: ELECTION_TIMEOUT_MS.start,
-            election_timeout_max: ELECTION_TIMEOUT_MS.end,
+            heartbeat_interval: config.raft.heartbeat_interval_ms.into(),
+            election_timeout_min: config.raft.min_election_timeout_ms.into(),
+            election_timeout_max: config.raft.max_election_timeout_ms.into(),
             enable_elect: false,
             enable_leader_restore: Some(false),
             enable_pre_vote: Some(true),
             // A leader that can send but not receive stops its heartbeats, so the others elect.
-            quorum_loss_probe_interval: Some(3 * ELECTION_TIMEOUT_MS.end),
+            quorum_loss_probe_interval: Some(3 * u64::from(config.raft.max_election_timeout_ms)),
             // Safe because of the admission rules in `recovery`.
             allow_log_reversion: Some(true),
             backoff: Some("20ms 40ms ...250ms".to_owned()),
             snapshot_policy: SnapshotPolicy::LogsSinceLast(1000),
-            max_in_snapshot_log_to_keep: RETAINED_ENTRY_COUNT,
+            max_in_snapshot_log_to_keep: config.raft.retained_entry_count.into(),
             ..Default::default()
         };
         let rpc = Arc::new(Rpc::new(&config, store.catalog.clone())?);
@@ -155,7 +148,8 @@ impl Replica {
         } else {
             metrics.last_leader_contact
         };
-        let timeout = Duration::from_millis(2 * ELECTION_TIMEOUT_MS.end);
+        let timeout =
+            Duration::from_millis(2 * u64::from(self.config.raft.max_election_timeout_ms));
         (is_sole_voter || last_contact?.elapsed() < timeout).then_some(leader)
     }
 

@@ -14,7 +14,10 @@ use blindcast_protocol::{
 };
 use blindcast_transfer::Issuers;
 
-use super::{Network, sessions::VIEW_COUNT_PER_TICK};
+use super::{
+    sessions::VIEW_COUNT_PER_TICK,
+    state::{CapabilityIssuer, Network},
+};
 use crate::RouterConfig;
 
 /// Interval between readings to the other routers. It bounds the time for which they refuse the
@@ -26,17 +29,6 @@ const SESSION_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A reading that differs from the expected one by more than this is sent to the sessions at once.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(2);
-
-pub(super) struct CapabilityIssuer {
-    key: SigningKey,
-    clock: ClockId,
-    /// The latest reading of each other router, and when it arrived.
-    remote_clocks: BTreeMap<RouterId, (ClockReading, Timestamp)>,
-    next_mesh_update: Timestamp,
-    next_session_update: Timestamp,
-    /// Sessions that the current update has not reached.
-    outdated_connections: Vec<ConnectionId>,
-}
 
 impl CapabilityIssuer {
     pub(super) fn new(config: &RouterConfig, now: Timestamp) -> Self {

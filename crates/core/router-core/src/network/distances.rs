@@ -7,7 +7,7 @@ use blindcast_protocol::{
     ConnectionId, RouterId, Timestamp, session::SessionMessage, signal::Source,
 };
 
-use super::Network;
+use super::state::Network;
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 

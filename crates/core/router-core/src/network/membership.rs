@@ -11,7 +11,7 @@ use blindcast_protocol::{
     session::RouterInfo,
 };
 
-use super::{Network, NetworkEvent};
+use super::state::{Network, NetworkEvent, Remote};
 use crate::CatalogFreshness;
 
 /// Gap between ticks from which this process considers that it did not run.
@@ -19,35 +19,6 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(300);
 
 /// Time after a stall in which unread messages may still change the directory.
 const STALL_RECOVERY_DURATION: Duration = Duration::from_secs(1);
-
-/// Duration of a partial partition after which the router with the higher ID sheds its peers.
-const PARTIAL_PARTITION_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Added to the router timeout for each full thousand of sessions, and again for each recent death
-/// of a router. A busy router's heartbeats are late, and the failover of its peers would make the
-/// other routers late too (journal/real-machines.md).
-const TIMEOUT_PER_THOUSAND_SESSIONS: Duration = Duration::from_millis(100);
-const RECENT_DEATH_DURATION: Duration = Duration::from_secs(20);
-
-const MAX_ROUTER_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Another router of the catalog.
-#[derive(Default)]
-pub(super) struct Remote {
-    pub(super) url: String,
-    pub(super) connection: Option<ConnectionId>,
-    pub(super) is_open: bool,
-    pub(super) last_dial: Timestamp,
-    pub(super) last_heard: Timestamp,
-    pub(super) heartbeat: Option<Heartbeat>,
-    pub(super) rtt: Option<Duration>,
-    pub(super) ping_at: Timestamp,
-    is_live: bool,
-    /// Only a message clears it. The timeout grows after a death, which must not undo that death.
-    has_timed_out: bool,
-    /// Since when this router is dead here while it is live for a live router.
-    unreachable_since: Option<Timestamp>,
-}
 
 impl Remote {
     pub(super) fn record_message(&mut self, now: Timestamp) {
@@ -225,7 +196,8 @@ impl Network {
         let session_count = session_counts.fold(self.peer_connections.len(), usize::max);
         let step_count = session_count / 1000 * (1 + self.recent_deaths.len());
         let base = self.config.router_timeout;
-        (base + TIMEOUT_PER_THOUSAND_SESSIONS * step_count as u32).min(MAX_ROUTER_TIMEOUT.max(base))
+        (base + self.config.liveness.router_timeout_step * step_count as u32)
+            .min(self.config.liveness.max_router_timeout.max(base))
     }
 
     pub(super) fn send_heartbeats(&mut self) {
@@ -263,7 +235,8 @@ impl Network {
 
     /// Returns whether the view changed.
     fn refresh_view(&mut self, now: Timestamp) -> bool {
-        self.recent_deaths.retain(|(died_at, _)| now - *died_at < RECENT_DEATH_DURATION);
+        self.recent_deaths
+            .retain(|(died_at, _)| now - *died_at < self.config.liveness.recent_death_duration);
         let (own_id, timeout) = (self.config.id, self.get_router_timeout());
         let mut is_changed = false;
         for info in &mut self.view.routers {
@@ -299,8 +272,8 @@ impl Network {
         for (router, remote) in &mut self.remotes {
             let since = remote.unreachable_since.unwrap_or(now);
             remote.unreachable_since = dead_routers.contains(router).then_some(since);
-            is_partitioned |=
-                remote.unreachable_since.is_some() && now - since >= PARTIAL_PARTITION_TIMEOUT;
+            is_partitioned |= remote.unreachable_since.is_some()
+                && now - since >= self.config.liveness.partial_partition_timeout;
         }
         is_partitioned
     }

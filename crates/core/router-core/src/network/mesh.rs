@@ -7,19 +7,12 @@ use blindcast_protocol::{
 };
 use rand::RngExt;
 
-use super::{Connection, Network, NetworkEvent};
+use super::state::{Connection, Dial, Network, NetworkEvent};
 
 const REDIAL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Least silence after which a connection, open or not, is replaced. A new connection starts with a snapshot.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Copy)]
-pub(super) struct Dial {
-    pub(super) router: RouterId,
-    /// Known once the acceptor's challenge has arrived.
-    expected_mac: Option<blake3::Hash>,
-}
 
 impl Network {
     pub(super) fn maintain_mesh_connections(&mut self, now: Timestamp) {

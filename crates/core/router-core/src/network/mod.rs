@@ -9,6 +9,7 @@ mod quotas;
 mod redirects;
 mod relayed_heartbeats;
 mod sessions;
+mod state;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -29,16 +30,13 @@ use blindcast_protocol::{
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::sessions::Session;
 use self::{
-    denials::RelayedDenials, membership::Remote, mesh::Dial, quotas::Quotas,
-    relayed_heartbeats::RelayedHeartbeats,
+    denials::RelayedDenials,
+    state::{CapabilityIssuer, Connection, Dial, Quotas, RelayedHeartbeats},
 };
 use crate::{CatalogFreshness, NetworkStatistics, RouterConfig, deadlines::DeadlineQueue};
 
-/// Time in which a connection must authenticate.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-
+pub(crate) use self::state::{Network, NetworkEvent, Sender, Session};
 /// Share of the configured uplink that is used, so that queues form where priorities apply.
 const EGRESS_PERCENT: u64 = 94;
 
@@ -47,72 +45,6 @@ const OVERLOAD_RECOVERY_DURATION: Duration = Duration::from_millis(700);
 
 /// Lower request IDs belong to the fetcher of `delivery`.
 const FIRST_REQUEST: u64 = 1 << 62;
-
-/// The authenticated remote end of a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Sender {
-    Peer(PeerId),
-    Router(RouterId),
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum NetworkEvent {
-    ConnectionClosed {
-        connection: ConnectionId,
-        sender: Sender,
-    },
-    MeshOpened {
-        router: RouterId,
-    },
-    /// A monitored session did not answer a ping in time, or sent a message after that.
-    SilenceChanged {
-        connection: ConnectionId,
-        is_silent: bool,
-    },
-    /// A router, possibly this one, was added or removed, or changed its liveness or degradation.
-    RoutersChanged,
-}
-
-enum Connection {
-    Challenged { nonce: [u8; 16], remote_ip: IpAddr, sent_at: Timestamp },
-    Dialed(Dial),
-    Session(Session),
-    Mesh(RouterId),
-}
-
-pub(crate) struct Network {
-    config: RouterConfig,
-    cluster: Option<ClusterId>,
-    random: StdRng,
-    outbox: Outbox,
-    events: VecDeque<NetworkEvent>,
-    connections: FxHashMap<ConnectionId, Connection>,
-    peer_connections: FxHashMap<PeerId, ConnectionId>,
-    /// Handshake timeouts and session liveness checks.
-    checks: DeadlineQueue<ConnectionId>,
-    quotas: Quotas,
-    issuer: capabilities::CapabilityIssuer,
-    remotes: BTreeMap<RouterId, Remote>,
-    relayed: RelayedHeartbeats,
-    pub(crate) denials: RelayedDenials,
-    /// When another router was declared dead, and the number of sessions here at that time.
-    recent_deaths: Vec<(Timestamp, usize)>,
-    view: ClusterView,
-    /// Sessions that have not been sent the current view, and how many this tick may still send.
-    outdated_connections: Vec<ConnectionId>,
-    view_allowance: usize,
-    is_draining: bool,
-    has_machine_fault: bool,
-    is_synchronized: bool,
-    catalog_freshness: CatalogFreshness,
-    last_tick: Timestamp,
-    /// End of the latest period in which this process did not run.
-    last_stall: Option<Timestamp>,
-    /// When the driver last had a backlog of unread messages from all sessions.
-    last_overload: Option<Timestamp>,
-    last_request: u64,
-    statistics: NetworkStatistics,
-}
 
 impl Network {
     pub(crate) fn new(config: &RouterConfig, now: Timestamp) -> Self {
@@ -134,7 +66,7 @@ impl Network {
             peer_connections: FxHashMap::default(),
             checks: DeadlineQueue::default(),
             quotas: Quotas::default(),
-            issuer: capabilities::CapabilityIssuer::new(config, now),
+            issuer: CapabilityIssuer::new(config, now),
             remotes: BTreeMap::new(),
             recent_deaths: Vec::new(),
             view: ClusterView { routers: Vec::new(), is_degraded: true },
@@ -330,7 +262,7 @@ impl Network {
         let nonce = self.random.random();
         self.connections
             .insert(connection, Connection::Challenged { nonce, remote_ip, sent_at: now });
-        self.checks.push(now + HANDSHAKE_TIMEOUT, connection);
+        self.checks.push(now + self.config.liveness.handshake_timeout, connection);
         self.send_control(
             connection,
             SessionMessage::Challenge { cluster, router: self.config.id, nonce },

@@ -1,58 +1,21 @@
 //! Rate limits that all sessions of one client network share.
 //!
 //! Identities are free, so a limit per session bounds nothing. These limits protect what the
-//! driver's fair scheduling does not: the connections of tabs, the caches and the router's uplink
+//! driver's fair scheduling does not: the access links of tabs, the caches and the router's uplink
 //! (journal/abusive-clients.md).
 
-use std::{net::IpAddr, time::Duration};
+use std::time::Duration;
 
 use blindcast_format::PeerId;
 use blindcast_protocol::{
     ConnectionId, Timestamp,
     session::{get_client_network, is_local_network},
 };
-use rustc_hash::FxHashMap;
 
-use super::Network;
-use crate::{Allowance, allowance::RelayAllowance};
-
-/// Requests to open, locate, report or probe. A playing viewer sends about one per second.
-pub(super) const LOCATES_PER_S: f64 = 500.0;
-const LOCATE_BURST: f64 = 2000.0;
-
-/// Offers and answers to one addressee. A seek sends at most four offers to a holder.
-const SIGNALS_PER_S: f64 = 50.0;
-const SIGNAL_BURST: f64 = 200.0;
-
-/// Addressees share this many allowances, so that a network's state has a fixed size.
-const ADDRESSEE_BUCKET_COUNT: usize = 32;
-
-/// Relayed bytes with seek priority, as a share of the uplink.
-const SEEK_UPLINK_SHARE: f64 = 0.05;
-const SEEK_BURST_BYTES: f64 = 16e6;
-
-/// Reads while the relay's table of fetches is half full. One network cannot fill the other half
-/// before its fetches time out.
-const CONTENDED_READS_PER_S: f64 = 50.0;
-const CONTENDED_READ_BURST: f64 = 500.0;
+use super::state::{ADDRESSEE_BUCKET_COUNT, Network, Quota, Quotas};
+use crate::network_config::AddressLimits;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
-
-#[derive(Default)]
-struct Quota {
-    locates: Allowance,
-    signals: [Allowance; ADDRESSEE_BUCKET_COUNT],
-    seek_bytes: Allowance,
-    relay_bytes: RelayAllowance,
-    contended_reads: Allowance,
-}
-
-/// A quota outlives its sessions until it is full again, so that reconnecting gains nothing.
-#[derive(Default)]
-pub(super) struct Quotas {
-    by_network: FxHashMap<IpAddr, Box<Quota>>,
-    sweep_at: Timestamp,
-}
 
 impl Quotas {
     pub(super) fn remove_unused(&mut self, now: Timestamp) {
@@ -78,17 +41,21 @@ impl Network {
     fn spend_quota(
         &mut self,
         connection: ConnectionId,
-        try_spend: impl FnOnce(&mut Quota) -> bool,
+        try_spend: impl FnOnce(&mut Quota, &AddressLimits) -> bool,
     ) -> bool {
         let session = self.get_session(connection).filter(|_| self.config.has_address_limits);
         let network = session.map(|session| get_client_network(session.remote_ip));
-        (network.filter(|network| !is_local_network(*network)))
-            .is_none_or(|network| try_spend(self.quotas.by_network.entry(network).or_default()))
+        (network.filter(|network| !is_local_network(*network))).is_none_or(|network| {
+            try_spend(
+                self.quotas.by_network.entry(network).or_default(),
+                &self.config.address_limits,
+            )
+        })
     }
 
     pub(super) fn admit_locate(&mut self, now: Timestamp, connection: ConnectionId) -> bool {
-        self.spend_quota(connection, |quota| {
-            quota.locates.try_spend(now, 1.0, LOCATES_PER_S, LOCATE_BURST)
+        self.spend_quota(connection, |quota, limits| {
+            quota.locates.try_spend(now, 1.0, limits.locates_per_s, limits.locate_burst)
         })
     }
 
@@ -99,8 +66,8 @@ impl Network {
         addressee: PeerId,
     ) -> bool {
         let bucket = usize::from(addressee.0[0]) % ADDRESSEE_BUCKET_COUNT;
-        self.spend_quota(connection, |quota| {
-            quota.signals[bucket].try_spend(now, 1.0, SIGNALS_PER_S, SIGNAL_BURST)
+        self.spend_quota(connection, |quota, limits| {
+            quota.signals[bucket].try_spend(now, 1.0, limits.signals_per_s, limits.signal_burst)
         })
     }
 
@@ -112,13 +79,13 @@ impl Network {
         is_contended: bool,
     ) -> bool {
         let uplink_bytes_per_s = self.get_uplink_bytes_per_s();
-        self.spend_quota(connection, |quota| {
+        self.spend_quota(connection, |quota, limits| {
             (!is_contended
                 || quota.contended_reads.try_spend(
                     now,
                     1.0,
-                    CONTENDED_READS_PER_S,
-                    CONTENDED_READ_BURST,
+                    limits.contended_reads_per_s,
+                    limits.contended_read_burst,
                 ))
                 && quota.relay_bytes.try_spend(now, byte_count, uplink_bytes_per_s)
         })
@@ -131,9 +98,10 @@ impl Network {
         connection: ConnectionId,
         byte_count: f64,
     ) -> bool {
-        let bytes_per_s = SEEK_UPLINK_SHARE * self.get_uplink_bytes_per_s() as f64;
-        self.spend_quota(connection, |quota| {
-            quota.seek_bytes.try_spend(now, byte_count, bytes_per_s, SEEK_BURST_BYTES)
+        let bytes_per_s =
+            self.config.address_limits.seek_uplink_share * self.get_uplink_bytes_per_s() as f64;
+        self.spend_quota(connection, |quota, limits| {
+            quota.seek_bytes.try_spend(now, byte_count, bytes_per_s, limits.seek_burst_bytes)
         })
     }
 }

@@ -7,7 +7,7 @@ use blindcast_protocol::{
     session::{SessionMessage, SessionSlot},
 };
 
-use super::{Connection, Network};
+use super::state::{Connection, Network, RedirectBackoff};
 
 /// A tab's previous address stays usable for one move, and viewers keep it while they play a pack.
 const MIN_REDIRECT_INTERVAL: Duration = Duration::from_secs(60);
@@ -15,12 +15,6 @@ const MIN_REDIRECT_INTERVAL: Duration = Duration::from_secs(60);
 /// The interval grows with each redirect, because a tab that is far from its target always declines.
 const REDIRECT_INTERVAL_FACTOR: u32 = 4;
 const MAX_REDIRECT_INTERVAL: Duration = Duration::from_secs(3600);
-
-/// When a tab may next be redirected by its gateway.
-pub(super) struct RedirectBackoff {
-    next_redirect: Timestamp,
-    interval: Duration,
-}
 
 impl RedirectBackoff {
     pub(super) fn new(now: Timestamp) -> Self {

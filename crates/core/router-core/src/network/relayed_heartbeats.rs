@@ -13,7 +13,7 @@ use blindcast_protocol::{
 };
 use rand::seq::IteratorRandom;
 
-use super::Network;
+use super::state::{HeartbeatSender, Network, RelayedHeartbeats};
 use crate::RouterConfig;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -33,25 +33,6 @@ const MAX_DENIAL_COUNT: usize = 256;
 
 /// Silence after which a router is sent no more denials. It spans several cycles.
 const SENDER_TIMEOUT: Duration = Duration::from_secs(60);
-
-pub(super) struct RelayedHeartbeats {
-    key: SigningKey,
-    incarnation: u64,
-    next_round: Timestamp,
-    /// The tabs that have not carried a heartbeat in this cycle.
-    unused_connections: Vec<ConnectionId>,
-    senders: BTreeMap<RouterId, HeartbeatSender>,
-}
-
-struct HeartbeatSender {
-    stamp: HeartbeatStamp,
-    received_at: Timestamp,
-    denial_count: u64,
-    /// The link that delivered `stamp`, and so leads back to the sender.
-    connection: ConnectionId,
-    /// The latest time of this router that the sender has echoed.
-    echoed_time: Option<Timestamp>,
-}
 
 impl HeartbeatSender {
     fn is_alive(&self, now: Timestamp) -> bool {

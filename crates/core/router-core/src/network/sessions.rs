@@ -2,7 +2,7 @@
 
 use std::{net::IpAddr, time::Duration};
 
-use blindcast_format::{PeerId, Signed};
+use blindcast_format::Signed;
 use blindcast_protocol::{
     ConnectionId, Message, Timestamp,
     locate::LocateMessage,
@@ -12,25 +12,8 @@ use blindcast_protocol::{
 };
 use bytes::Bytes;
 
-use super::{
-    Connection, Network, NetworkEvent, Sender, quotas::LOCATES_PER_S, redirects::RedirectBackoff,
-};
+use super::state::{Connection, Network, NetworkEvent, RedirectBackoff, Sender, Session};
 use crate::{Allowance, CatalogFreshness};
-
-/// Idle time after which a monitored session is pinged, for each started thousand of sessions and
-/// at most. A tab notices that both of its routers are silent only after this interval, and pings
-/// are a third of the control messages.
-const MONITORED_PING_INTERVAL_STEP: Duration = Duration::from_millis(250);
-const MAX_MONITORED_PING_INTERVAL: Duration = Duration::from_millis(1500);
-
-/// Idle time after which any other session is pinged, only to release those of vanished peers.
-const PING_INTERVAL: Duration = Duration::from_secs(60);
-
-/// Time after a ping at which a monitored session is silent. It allows three TCP retransmissions.
-const PONG_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Time after a ping at which a session is closed.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Seconds of its sustained rate that a session may send at once.
 const BURST_DURATION_S: f64 = 4.0;
@@ -43,28 +26,6 @@ pub(super) const VIEW_COUNT_PER_TICK: usize = 700;
 
 /// Fills two TCP segments on any Internet path.
 static REPLY_PADDING: [u8; 2920] = [0; _];
-
-pub(crate) struct Session {
-    pub(crate) peer: PeerId,
-    pub(crate) role: Role,
-    pub(crate) remote_ip: IpAddr,
-    /// Lowest recent round-trip time; `None` until the first pong.
-    pub(crate) rtt: Option<Duration>,
-    /// Time from the challenge to the hello.
-    handshake_rtt: Duration,
-    pub(crate) nat: NatProfile,
-    is_monitored: bool,
-    /// The value in the latest `SessionMessage::PingInterval`.
-    ping_interval: Duration,
-    is_silent: bool,
-    last_received: Timestamp,
-    last_ping: Timestamp,
-    is_pong_pending: bool,
-    /// Time of the entry in `Network::checks` that is valid.
-    next_check: Timestamp,
-    requests: Allowance,
-    pub(super) redirects: RedirectBackoff,
-}
 
 impl Network {
     /// Turns fast silence detection on or off. Turning it on sends a ping, which measures the RTT.
@@ -82,7 +43,7 @@ impl Network {
             // The tab has just registered, which may have been a move.
             session.redirects = RedirectBackoff::new(now);
             self.send_ping(now, connection);
-            self.schedule_check(connection, now + MONITORED_PING_INTERVAL_STEP);
+            self.schedule_check(connection, now + self.config.liveness.tab_ping_interval_step);
         }
     }
 
@@ -146,7 +107,7 @@ impl Network {
             handshake_rtt,
             nat: NatProfile::default(),
             is_monitored: false,
-            ping_interval: PING_INTERVAL,
+            ping_interval: self.config.liveness.ping_interval,
             is_silent: false,
             last_received: now,
             last_ping: now,
@@ -157,7 +118,7 @@ impl Network {
         };
         self.connections.insert(connection, Connection::Session(session));
         self.peer_connections.insert(peer, connection);
-        self.schedule_check(connection, now + PING_INTERVAL);
+        self.schedule_check(connection, now + self.config.liveness.ping_interval);
         self.send_control(connection, SessionMessage::Welcome(self.view.clone()));
         self.send_clocks(now, connection);
     }
@@ -197,7 +158,7 @@ impl Network {
         }
         if std::mem::take(&mut session.is_silent) {
             self.events.push_back(NetworkEvent::SilenceChanged { connection, is_silent: false });
-            self.schedule_check(connection, now + MONITORED_PING_INTERVAL_STEP);
+            self.schedule_check(connection, now + self.config.liveness.tab_ping_interval_step);
         }
         match message {
             Message::Session(SessionMessage::Ping { sequence }) => {
@@ -215,7 +176,8 @@ impl Network {
             }
             Message::Locate(_) if !self.admit_locate(now, connection) => {
                 let reason = format!(
-                    "more than {LOCATES_PER_S} locate requests per second from this address"
+                    "more than {} locate requests per second from this address",
+                    self.config.address_limits.locates_per_s
                 );
                 self.refuse_connection(connection, &reason);
             }
@@ -226,15 +188,19 @@ impl Network {
 
     pub(super) fn check_session(&mut self, now: Timestamp, connection: ConnectionId) {
         let step_count = self.peer_connections.len().div_ceil(1000) as u32;
-        let monitored_interval =
-            (MONITORED_PING_INTERVAL_STEP * step_count).min(MAX_MONITORED_PING_INTERVAL);
+        let monitored_interval = (self.config.liveness.tab_ping_interval_step * step_count)
+            .min(self.config.liveness.max_tab_ping_interval);
         let Some(Connection::Session(session)) = self.connections.get_mut(&connection) else {
             return;
         };
         if now < session.next_check {
             return;
         }
-        let interval = if session.is_monitored { monitored_interval } else { PING_INTERVAL };
+        let interval = if session.is_monitored {
+            monitored_interval
+        } else {
+            self.config.liveness.ping_interval
+        };
         if std::mem::replace(&mut session.ping_interval, interval) != interval {
             self.outbox.send_control(connection, SessionMessage::PingInterval(interval));
         }
@@ -247,15 +213,15 @@ impl Network {
                 due
             } else {
                 self.send_ping(now, connection);
-                now + interval.min(PONG_TIMEOUT)
+                now + interval.min(self.config.liveness.pong_timeout)
             }
-        } else if now - wait_start < PONG_TIMEOUT {
-            (wait_start + PONG_TIMEOUT).min(now + interval)
-        } else if now - wait_start < CLOSE_TIMEOUT {
+        } else if now - wait_start < self.config.liveness.pong_timeout {
+            (wait_start + self.config.liveness.pong_timeout).min(now + interval)
+        } else if now - wait_start < self.config.liveness.close_timeout {
             if session.is_monitored && !std::mem::replace(&mut session.is_silent, true) {
                 self.events.push_back(NetworkEvent::SilenceChanged { connection, is_silent: true });
             }
-            wait_start + CLOSE_TIMEOUT
+            wait_start + self.config.liveness.close_timeout
         } else {
             return self.close_connection(connection);
         };

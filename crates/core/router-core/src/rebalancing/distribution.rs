@@ -5,30 +5,19 @@ use std::collections::BTreeMap;
 use blindcast_protocol::{PeerAddress, RouterId, session::SessionSlot};
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 
-/// Tabs per router below which one router could serve all of them.
-const MIN_MEAN_COUNT: f64 = 50.0;
+use crate::network_config::RebalancingConfig;
 
-/// Rebalancing starts when a router differs from the mean by this share of it, and also by this many
-/// standard deviations of the tabs' own random choice.
-const START_DEVIATION_RATIO: f64 = 0.25;
-const START_STANDARD_DEVIATION_COUNT: f64 = 4.0;
-
-/// It stops when no router differs from the mean by more than this share of it.
-const STOP_DEVIATION_RATIO: f64 = 0.1;
-
-/// Share of a router's surplus that moves in one round.
-const MOVED_SURPLUS_RATIO: f64 = 0.02;
-
-#[derive(Debug)]
 pub(super) struct Distribution {
     pub(super) slot: SessionSlot,
-    counts: BTreeMap<RouterId, u32>,
+    config: RebalancingConfig,
+    pub(super) counts: BTreeMap<RouterId, u32>,
     mean_count: f64,
 }
 
 impl Distribution {
     /// Counts the sessions in `slot` that are with one of `routers`.
     pub(super) fn new(
+        config: RebalancingConfig,
         slot: SessionSlot,
         routers: &[RouterId],
         addresses: impl Iterator<Item = PeerAddress>,
@@ -38,18 +27,19 @@ impl Distribution {
             counts.entry(router).and_modify(|count| *count += 1);
         }
         let mean_count = f64::from(counts.values().sum::<u32>()) / routers.len().max(1) as f64;
-        Self { slot, counts, mean_count }
+        Self { config, slot, counts, mean_count }
     }
 
     /// The tolerance is narrower while `is_rebalancing`.
     pub(super) fn is_uneven(&self, is_rebalancing: bool) -> bool {
         let mean = self.mean_count;
         let tolerance = if is_rebalancing {
-            STOP_DEVIATION_RATIO * mean
+            self.config.stop_deviation_ratio * mean
         } else {
-            (START_DEVIATION_RATIO * mean).max(START_STANDARD_DEVIATION_COUNT * mean.sqrt())
+            (self.config.start_deviation_ratio * mean)
+                .max(self.config.start_standard_deviation_count * mean.sqrt())
         };
-        mean >= MIN_MEAN_COUNT
+        mean >= self.config.min_mean_count
             && self.counts.values().any(|count| (f64::from(*count) - mean).abs() > tolerance)
     }
 
@@ -60,7 +50,9 @@ impl Distribution {
         random: &mut StdRng,
     ) -> Option<RouterId> {
         let count = f64::from(*self.counts.get(&address.get_router(self.slot)?)?);
-        if random.random::<f64>() * count >= MOVED_SURPLUS_RATIO * (count - self.mean_count) {
+        if random.random::<f64>() * count
+            >= self.config.moved_surplus_ratio * (count - self.mean_count)
+        {
             return None;
         }
         let deficits: Vec<_> = (self.counts.iter())
@@ -84,7 +76,8 @@ mod tests {
         let addresses = routers.iter().zip(counts).flat_map(|(&gateway, &count)| {
             std::iter::repeat_n(PeerAddress { id: PeerId([0; 16]), gateway, standby: None }, count)
         });
-        let distribution = Distribution::new(SessionSlot::Gateway, &routers, addresses);
+        let distribution =
+            Distribution::new(Default::default(), SessionSlot::Gateway, &routers, addresses);
         [false, true].map(|is_rebalancing| distribution.is_uneven(is_rebalancing))
     }
 
