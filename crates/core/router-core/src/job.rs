@@ -1,11 +1,13 @@
 //! Work that would hold up the state machine, which the host runs on another thread.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use blindcast_catalog::CatalogView;
-use blindcast_format::MerkleRoot;
-
-use crate::owner::OwnerJobResult;
+use blindcast_format::{MerkleRoot, PackRef, PublicKey, Stripe};
+use blindcast_protocol::{
+    ConnectionId, RequestId,
+    owner::{Part, Request},
+};
 
 /// Decodes a manifest or reads many revisions, which takes from milliseconds to a minute.
 pub struct Job(Box<Work>);
@@ -18,6 +20,28 @@ pub struct JobResult(pub(crate) Completion);
 pub(crate) enum Completion {
     RevisionLoaded(MerkleRoot),
     Owner(OwnerJobResult),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    pub(crate) connection: ConnectionId,
+    pub(crate) request: RequestId,
+    pub(crate) key: PublicKey,
+}
+
+pub(crate) struct OwnerJobResult(pub(crate) Caller, pub(crate) JobOutput);
+
+pub(crate) enum JobOutput {
+    Request(Result<Request, String>),
+    EncodedResponse(Vec<Part>),
+    TitlePacks(TitlePacks),
+}
+
+#[derive(Default)]
+pub(crate) struct TitlePacks {
+    /// Each pack of a title, and whether it is a parity pack.
+    pub(crate) packs: BTreeMap<PackRef, bool>,
+    pub(crate) stripes: Vec<Stripe>,
 }
 
 impl Job {

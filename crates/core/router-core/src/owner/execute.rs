@@ -1,12 +1,10 @@
 //! Authorization of each request, and its translation to catalog and storage operations.
 
 use blindcast_catalog::{
-    AccessError, Command, CredentialStatus, LeaseId, LivePack, Member, Outcome, PackReservation,
-    PackStatus, Rejection, RevocationTarget, Title, check_note_length,
+    AccessError, Command, CredentialStatus, LeaseId, LivePack, Outcome, PackReservation,
+    PackStatus, Rejection, RevocationTarget, check_note_length,
 };
-use blindcast_format::{
-    Delegation, MAX_PACK_LENGTH, MerkleRoot, PackRef, PublicKey, Signed, TitleId,
-};
+use blindcast_format::{Delegation, MAX_PACK_LENGTH, PackRef, PublicKey, Signed, TitleId};
 use blindcast_protocol::{
     PeerAddress, WallTime,
     invitation::Invitation,
@@ -15,17 +13,14 @@ use blindcast_protocol::{
     signal::Source,
 };
 
-use super::{Caller, query};
-use crate::{context::Context, storage::ConfirmationError};
-
-pub(super) enum Action {
-    Respond(Response),
-    Query(query::Query),
-    Propose(Command),
-    Confirm { pack: PackRef, uploader: Option<Source>, nonce: Option<[u8; 16]>, holders: Holders },
-    WaitForArchive { is_withdrawal: bool },
-    Announce(MerkleRoot),
-}
+use super::{
+    action::Action,
+    authorization::{
+        authorize_member, authorize_reader, authorize_title, convert_rejection, is_operator,
+    },
+    query,
+};
+use crate::{context::Context, job::Caller, storage::ConfirmationError};
 
 /// Decides from local state. The catalog repeats its own checks when it applies a command; those
 /// here keep the unauthorized requests out of its log.
@@ -128,15 +123,6 @@ pub(super) fn plan_action(
     Ok(Action::Propose(command))
 }
 
-pub(super) fn is_operator(context: &Context, key: PublicKey) -> bool {
-    context.catalog.get_cluster().is_some_and(|cluster| cluster.operator == key)
-}
-
-pub(super) fn authorize_member(context: &Context, key: PublicKey) -> Result<Member, RequestError> {
-    let member = context.catalog.get_member(key).filter(|member| member.is_enrolled);
-    member.ok_or_else(|| convert_rejection(Rejection::NotEnrolled { owner: key }))
-}
-
 fn verify_invitation(
     context: &Context,
     signed: &Signed<Invitation>,
@@ -149,24 +135,6 @@ fn verify_invitation(
         Some(invitation) => return Ok(invitation.clone()),
     };
     Err(RequestError::Refused(format!("the invitation {cause}")))
-}
-
-/// Accepts the operator and enrolled members.
-pub(super) fn authorize_reader(context: &Context, key: PublicKey) -> Result<(), RequestError> {
-    if is_operator(context, key) { Ok(()) } else { authorize_member(context, key).map(drop) }
-}
-
-/// Accepts the operator, and the title's owner while it is enrolled.
-pub(super) fn authorize_title(
-    context: &Context,
-    key: PublicKey,
-    title: TitleId,
-) -> Result<Title, RequestError> {
-    let record = context.catalog.get_title(title).ok_or(RequestError::TitleNotFound(title))?;
-    if record.owner != key && !is_operator(context, key) {
-        return Err(convert_rejection(Rejection::NotAuthorized { requester: key, title }));
-    }
-    authorize_reader(context, key).map(|()| record)
 }
 
 /// Accepts a missing title, because the request may repeat a deletion that other routers have yet
@@ -295,16 +263,6 @@ pub(super) fn convert_outcome(result: Result<Outcome, Rejection>) -> RequestResu
         Outcome::Reserved { packs, .. } => Response::Reserved(packs),
         Outcome::Committed { is_new, .. } => Response::Committed { is_new },
     })
-}
-
-pub(super) fn convert_rejection(rejection: Rejection) -> RequestError {
-    match rejection {
-        Rejection::Unavailable { .. } => RequestError::Unavailable(rejection.to_string()),
-        Rejection::ParentMismatch { .. } => RequestError::RevisionConflict,
-        Rejection::PackNotReserved { .. } => RequestError::PackRemoved,
-        Rejection::TitleNotFound { title } => RequestError::TitleNotFound(title),
-        _ => RequestError::Refused(rejection.to_string()),
-    }
 }
 
 pub(super) fn convert_confirmation_error(error: ConfirmationError) -> RequestError {

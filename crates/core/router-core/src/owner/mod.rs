@@ -3,13 +3,15 @@
 //! The router keeps only the requests in progress. Leases and reservations are in the catalog, so
 //! an upload continues on any other router.
 
+mod action;
+mod authorization;
 mod execute;
 mod query;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindcast_catalog::{CatalogView, Outcome, Rejection};
-use blindcast_format::{MerkleRoot, PublicKey, Signed};
+use blindcast_format::{MerkleRoot, Signed};
 use blindcast_protocol::{
     ConnectionId, RequestId,
     owner::{
@@ -20,32 +22,16 @@ use blindcast_protocol::{
 };
 
 use self::{
-    execute::{
-        Action, convert_confirmation_error, convert_outcome, convert_rejection, plan_action,
-    },
-    query::{Answer, TitlePacks},
+    action::{Action, Answer},
+    authorization::convert_rejection,
+    execute::{convert_confirmation_error, convert_outcome, plan_action},
 };
 use crate::{
     CatalogToken,
     context::Context,
-    job::Completion,
+    job::{Caller, Completion, JobOutput, OwnerJobResult},
     storage::{ConfirmationId, ConfirmationResult},
 };
-
-#[derive(Clone, Copy)]
-struct Caller {
-    connection: ConnectionId,
-    request: RequestId,
-    key: PublicKey,
-}
-
-pub(crate) struct OwnerJobResult(Caller, JobOutput);
-
-enum JobOutput {
-    Request(Result<Request, String>),
-    EncodedResponse(Vec<Part>),
-    TitlePacks(TitlePacks),
-}
 
 struct OwnerSession {
     /// Verified, so that later requests with the same value cost no signature check.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use blindcast_catalog::{CatalogView, Member, Rejection, Title};
-use blindcast_format::{MerkleRoot, PackRef, PublicKey, Revision, Stripe, StripeGeometry, TitleId};
+use blindcast_format::{MerkleRoot, PublicKey, Revision, StripeGeometry, TitleId};
 use blindcast_protocol::{
     WallTime,
     health::TitleState,
@@ -14,28 +14,17 @@ use blindcast_protocol::{
     storage::REPLICA_COUNT,
 };
 
-use super::execute::{
-    Action, authorize_member, authorize_reader, authorize_title, convert_rejection, is_operator,
+use super::{
+    action::{Action, Answer},
+    authorization::{
+        authorize_member, authorize_reader, authorize_title, convert_rejection, is_operator,
+    },
 };
 use crate::{
     context::Context,
+    job::TitlePacks,
     title_health::{classify_pack, classify_stripe},
 };
-
-pub(super) type Query = Box<dyn FnOnce(&dyn CatalogView) -> Result<Answer, RequestError> + Send>;
-
-#[derive(Default)]
-pub(super) struct TitlePacks {
-    /// Each pack of a title, and whether it is a parity pack.
-    packs: BTreeMap<PackRef, bool>,
-    stripes: Vec<Stripe>,
-}
-
-pub(super) enum Answer {
-    Response(Response),
-    /// For [`describe_packs`], which needs the directory.
-    TitlePacks(TitlePacks),
-}
 
 type Plan = Result<Action, RequestError>;
 

@@ -1,0 +1,27 @@
+//! What a router does for an authorized request.
+
+use blindcast_catalog::{CatalogView, Command};
+use blindcast_format::{MerkleRoot, PackRef};
+use blindcast_protocol::{
+    owner::{Holders, RequestError, Response},
+    signal::Source,
+};
+
+use crate::job::TitlePacks;
+
+pub(super) enum Action {
+    Respond(Response),
+    Query(Query),
+    Propose(Command),
+    Confirm { pack: PackRef, uploader: Option<Source>, nonce: Option<[u8; 16]>, holders: Holders },
+    WaitForArchive { is_withdrawal: bool },
+    Announce(MerkleRoot),
+}
+
+pub(super) type Query = Box<dyn FnOnce(&dyn CatalogView) -> Result<Answer, RequestError> + Send>;
+
+pub(super) enum Answer {
+    Response(Response),
+    /// For [`describe_packs`], which needs the directory.
+    TitlePacks(TitlePacks),
+}
