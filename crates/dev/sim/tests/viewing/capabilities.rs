@@ -5,9 +5,11 @@ use std::time::Duration;
 use blindcast_catalog::Command;
 use blindcast_client_core::reader::{Denial, ReadError, ReadMode};
 use blindcast_protocol::{
-    Message,
+    Message, PeerAddress,
     capability::{LIFETIME, SignedCapability},
+    locate::Located,
     session::Role,
+    signal::Source,
     transfer::TransferMessage,
 };
 use blindcast_sim::AccessLink;
@@ -30,16 +32,51 @@ fn present_capability(cluster: &mut Cluster, peer: &Peer, capability: SignedCapa
     cluster.world.run_for(Duration::from_millis(10));
 }
 
+/// A viewer that has located the video chunk and the audio chunk of the target.
+fn start_viewer(cluster: &mut Cluster, route: Route) -> (Peer, [Located; 2]) {
+    let cache = (route == Route::TabCache).then(|| start_only_cache(cluster));
+    let viewer = Peer::start(cluster, Role::Client, route);
+    let mut chunks = TARGET.map(|position| viewer.locate(cluster, position));
+    if let Some(address) = cache {
+        for holders in chunks.iter_mut().map(|located| &mut located.packs[0].holders) {
+            *holders = vec![Source { address, ..holders[0] }];
+        }
+    }
+    (viewer, chunks)
+}
+
+/// Starts a tab that has the target in its cache and no store. Routers then answer no read, so
+/// whatever a peer receives is from that cache.
+fn start_only_cache(cluster: &mut Cluster) -> PeerAddress {
+    let cache = Peer::start(cluster, Role::Tab, Route::TabCache);
+    for position in TARGET {
+        let located = cache.locate(cluster, position);
+        cache.fetch(cluster, &located).unwrap();
+    }
+    for router in cluster.world.list_routers() {
+        cluster.world.intercept_received(router, |_, message| {
+            !matches!(message, Message::Transfer(TransferMessage::Read(_)))
+        });
+    }
+    cluster.world.call(cache.node, |endpoint, _| endpoint.get_address()).unwrap()
+}
+
+#[track_caller]
+fn assert_nothing_is_read(cluster: &mut Cluster, peer: &Peer, located: &Located, route: Route) {
+    cluster.world.run_for(Duration::from_secs(1));
+    let received_bytes = peer.get_received_bytes(cluster);
+    assert!(peer.fetch(cluster, located).is_err(), "{route:?}");
+    assert_eq!(peer.get_received_bytes(cluster), received_bytes, "{route:?}");
+}
+
 #[test]
 fn session_that_calls_itself_a_tab_reads_nothing() {
     for route in ROUTES {
         let mut cluster = Cluster::start();
-        let viewer = Peer::start(&mut cluster, Role::Client, route);
-        let located = viewer.locate(&mut cluster, TARGET[0]);
-        assert!(viewer.fetch(&mut cluster, &located).is_ok(), "{route:?}");
+        let (viewer, [video, _]) = start_viewer(&mut cluster, route);
+        assert!(viewer.fetch(&mut cluster, &video).is_ok(), "{route:?}");
         let tab = Peer::start(&mut cluster, Role::Tab, route);
-        assert!(tab.fetch(&mut cluster, &located).is_err(), "{route:?}");
-        assert_eq!(tab.get_received_bytes(&mut cluster), 0, "{route:?}");
+        assert_nothing_is_read(&mut cluster, &tab, &video, route);
     }
 }
 
@@ -47,9 +84,9 @@ fn session_that_calls_itself_a_tab_reads_nothing() {
 fn capability_opens_no_other_chunk() {
     for route in ROUTES {
         let mut cluster = Cluster::start();
-        let viewer = Peer::start(&mut cluster, Role::Client, route);
-        let [video, audio] = TARGET.map(|position| viewer.locate(&mut cluster, position));
-        present_capability(&mut cluster, &viewer, audio.capability);
+        let (viewer, [video, audio]) = start_viewer(&mut cluster, route);
+        present_capability(&mut cluster, &viewer, audio.capability.clone());
+        assert!(viewer.fetch(&mut cluster, &audio).is_ok(), "{route:?}");
         assert!(viewer.fetch(&mut cluster, &video).is_err(), "{route:?}");
     }
 }
@@ -58,11 +95,12 @@ fn capability_opens_no_other_chunk() {
 fn capability_serves_no_other_peer() {
     for route in ROUTES {
         let mut cluster = Cluster::start();
-        let [viewer, other] = [(); 2].map(|()| Peer::start(&mut cluster, Role::Client, route));
-        let located = viewer.locate(&mut cluster, TARGET[0]);
-        present_capability(&mut cluster, &other, located.capability.clone());
-        assert!(other.fetch(&mut cluster, &located).is_err(), "{route:?}");
-        assert_eq!(other.get_received_bytes(&mut cluster), 0, "{route:?}");
+        let (_, [video, audio]) = start_viewer(&mut cluster, route);
+        let other = Peer::start(&mut cluster, Role::Client, route);
+        other.locate(&mut cluster, TARGET[1]);
+        assert!(other.fetch(&mut cluster, &audio).is_ok(), "{route:?}");
+        present_capability(&mut cluster, &other, video.capability.clone());
+        assert_nothing_is_read(&mut cluster, &other, &video, route);
     }
 }
 
@@ -70,14 +108,11 @@ fn capability_serves_no_other_peer() {
 fn capability_expires_also_at_holders_that_use_other_routers() {
     for route in ROUTES {
         let mut cluster = Cluster::start_with_routers(8);
-        let viewer = Peer::start(&mut cluster, Role::Client, route);
-        let located = viewer.locate(&mut cluster, TARGET[0]);
+        let (viewer, [video, _]) = start_viewer(&mut cluster, route);
         cluster.world.run_for(LIFETIME - Duration::from_secs(5));
-        assert!(viewer.fetch(&mut cluster, &located).is_ok(), "{route:?}");
-        cluster.world.run_for(Duration::from_secs(5));
-        let received_bytes = viewer.get_received_bytes(&mut cluster);
-        assert!(viewer.fetch(&mut cluster, &located).is_err(), "{route:?}");
-        assert_eq!(viewer.get_received_bytes(&mut cluster), received_bytes, "{route:?}");
+        assert!(viewer.fetch(&mut cluster, &video).is_ok(), "{route:?}");
+        cluster.world.run_for(Duration::from_secs(4));
+        assert_nothing_is_read(&mut cluster, &viewer, &video, route);
     }
 }
 
