@@ -12,13 +12,14 @@ use blindcast_testkit::plan::RouterFaultKind;
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use rustc_hash::FxHashMap;
 
-pub(crate) use crate::signal::consensus::{ConsensusSignal, Entry, Proposal, ProposalId};
 use crate::{
     WorldConfig,
+    archived_log::ArchivedLog,
     engine::{Actor, ActorId},
     signal::{Context, Control, Signal},
 };
 
+pub(crate) use crate::signal::consensus::{ConsensusSignal, Entry, Proposal, ProposalId};
 const MAX_VOTER_COUNT: usize = 5;
 
 /// Milliseconds from the loss of a leader, or the return of a quorum, to a new leader.
@@ -65,6 +66,9 @@ pub(crate) struct Consensus {
     /// The leader's.
     ticker: Option<ClockTicker>,
     log: Vec<Entry>,
+    archived_log: ArchivedLog,
+    /// Each with the number of entries that an archive node must have stored.
+    archive_barriers: Vec<(usize, Proposal)>,
     replicas: Vec<Replica>,
     latency: Duration,
     election_at: Option<Timestamp>,
@@ -108,6 +112,8 @@ impl Consensus {
             leader: Some(0),
             ticker: None,
             log: Vec::new(),
+            archived_log: ArchivedLog::default(),
+            archive_barriers: Vec::new(),
             replicas: hosts.iter().enumerate().map(create_replica).collect(),
             latency,
             election_at: None,
@@ -288,6 +294,24 @@ impl Consensus {
         }
     }
 
+    fn feed_archives(&mut self, context: &mut Context<'_>) {
+        let now = context.now;
+        for poll in self.archived_log.take_polls(self.log.len()) {
+            let (first_index, entries) =
+                (poll.stored_count, self.log[poll.stored_count..].to_vec());
+            let time = now + poll.rtt + FLUSH_DURATION;
+            context.send(poll.host, time, ConsensusSignal::Append { first_index, entries }.into());
+        }
+        for (entry_count, barrier) in std::mem::take(&mut self.archive_barriers) {
+            if self.archived_log.is_confirmed(&self.catalog, entry_count) {
+                let signal = ConsensusSignal::Result { id: barrier.id, result: Ok(Outcome::Done) };
+                self.send(context, barrier.router, Duration::ZERO, signal);
+            } else if barrier.deadline > now {
+                self.archive_barriers.push((entry_count, barrier));
+            }
+        }
+    }
+
     /// Does what only a leader can do. Returns when to continue.
     fn run_leader(&mut self, context: &mut Context<'_>) -> Option<Timestamp> {
         let now = context.now;
@@ -315,7 +339,11 @@ impl Consensus {
             }
         }
         while let Some((_, proposal)) = self.proposals.pop_front_if(|(time, _)| *time <= now) {
-            let Proposal { router, id, command, deadline } = proposal;
+            if proposal.needs_archive {
+                self.archive_barriers.push((self.log.len(), proposal));
+                continue;
+            }
+            let Proposal { router, id, command, deadline, .. } = proposal;
             if deadline > now && self.get_leader_delay(router).is_some() {
                 let result = command.map_or(Ok(Outcome::Done), |command| {
                     self.commit(context, command, Some(router))
@@ -328,6 +356,7 @@ impl Consensus {
         if let Some(command) = command {
             self.commit(context, command, None).ok();
         }
+        self.feed_archives(context);
         self.proposals.front().map(|(time, _)| *time).into_iter().chain([next_step]).min()
     }
 }
@@ -338,6 +367,7 @@ impl Actor<Signal> for Consensus {
         let now = context.now;
         match *signal {
             ConsensusSignal::Propose(proposal) => self.add_proposal(now, proposal),
+            ConsensusSignal::Poll(poll) => self.archived_log.record_poll(poll),
             ConsensusSignal::Join { router, applied_count } => {
                 self.joins.push((router, applied_count))
             }

@@ -4,6 +4,7 @@
 //! directly. `docs/simulation.md` describes what is modeled.
 
 mod applications;
+mod archived_log;
 mod command;
 mod config;
 mod consensus;

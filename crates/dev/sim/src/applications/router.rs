@@ -80,9 +80,9 @@ impl Application for RouterApplication {
         environment: &mut Environment<'_, '_>,
         event: RouterEvent,
     ) {
+        let needs_archive = matches!(event, RouterEvent::ArchiveBarrier { .. });
         let (token, command) = match event {
             RouterEvent::Propose { token, command } => (token, Some(command)),
-            // The modeled log is never lost, so it needs no archive.
             RouterEvent::ReadBarrier { token } | RouterEvent::ArchiveBarrier { token } => {
                 (token, None)
             }
@@ -97,7 +97,13 @@ impl Application for RouterApplication {
         environment.context.schedule(deadline, Signal::ApplicationTimer);
         self.send(
             environment,
-            ConsensusSignal::Propose(Proposal { router: self.get_index(), id, command, deadline }),
+            ConsensusSignal::Propose(Proposal {
+                router: self.get_index(),
+                id,
+                command,
+                deadline,
+                needs_archive,
+            }),
         );
     }
 

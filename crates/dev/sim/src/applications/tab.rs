@@ -25,6 +25,9 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
 use crate::{
+    archived_log::ArchivePoll,
+    consensus::ConsensusSignal,
+    engine::ActorId,
     host::{Application, Environment},
     network::AccessLink,
     signal::{Context, Control, Signal},
@@ -107,6 +110,8 @@ pub(crate) struct TabApplication {
     /// Names an archive node in the history.
     pub(crate) archive_index: usize,
     pub(crate) has_large_units: bool,
+    /// Entries of the catalog log that an archive node has.
+    stored_entry_count: usize,
     archive_token: [u8; 32],
     pool: Arc<ContentPool>,
     cluster: Option<ClusterId>,
@@ -131,6 +136,7 @@ impl TabApplication {
             specification,
             router_urls,
             archive_index: 0,
+            stored_entry_count: 0,
             has_large_units: false,
             archive_token,
             pool,
@@ -198,6 +204,23 @@ impl TabApplication {
         }
     }
 
+    fn poll_log(&self, environment: &mut Environment<'_, '_>) {
+        if self.specification.index.is_some() {
+            return;
+        }
+        // The consensus actor's ID follows those of the routers.
+        let consensus = ActorId(self.router_urls.len() as u32);
+        let key = derive_identity(&self.specification.seed).0.get_public_key();
+        let poll = ArchivePoll {
+            host: environment.context.actor,
+            key,
+            rtt: Duration::from_secs_f64(self.specification.access_link.rtt_s),
+            stored_count: self.stored_entry_count,
+        };
+        let time = environment.context.now + poll.rtt + FLUSH_DURATION;
+        environment.transmit(consensus, time, ConsensusSignal::Poll(poll).into());
+    }
+
     fn read_slice(&self, pack: &PackRef, blocks: BlockRange) -> Option<Slice> {
         let stored = self.packs.get(&pack.serial).filter(|stored| stored.pack == *pack)?;
         let Some(content) = &stored.content else { return Some(Slice::model(pack, blocks)) };
@@ -250,6 +273,7 @@ impl Application for TabApplication {
             self.store_pack(environment, StoredPack::new(pack, None), chunk_count);
         }
         self.writes.clear();
+        self.poll_log(environment);
         self.last_sample = TabStatistics::default();
         self.last_egress_sample = (environment.context.now, 0);
         let archive = ArchiveConfig { token: self.archive_token, ..Default::default() };
@@ -364,7 +388,22 @@ impl Application for TabApplication {
         }
     }
 
+    fn handle_consensus(
+        &mut self,
+        _: &mut Tab,
+        environment: &mut Environment<'_, '_>,
+        signal: ConsensusSignal,
+    ) {
+        if let ConsensusSignal::Append { first_index, entries } = signal
+            && first_index == self.stored_entry_count
+        {
+            self.stored_entry_count += entries.len();
+        }
+        self.poll_log(environment);
+    }
+
     fn erase_disk(&mut self) {
+        self.stored_entry_count = 0;
         (self.cluster, self.packs) = Default::default();
     }
 

@@ -7,6 +7,7 @@ use blindcast_protocol::{Timestamp, WallTime};
 use blindcast_testkit::plan::RouterFaultPlan;
 
 use super::control::Control;
+use crate::archived_log::ArchivePoll;
 
 /// Identifies a proposal among all incarnations of a router.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -18,6 +19,8 @@ pub(crate) struct Proposal {
     /// `None` is a read barrier.
     pub(crate) command: Option<Command>,
     pub(crate) deadline: Timestamp,
+    /// The result also waits until an archive node has stored the log.
+    pub(crate) needs_archive: bool,
 }
 
 #[derive(Clone)]
@@ -28,6 +31,8 @@ pub(crate) struct Entry {
 
 pub(crate) enum ConsensusSignal {
     Propose(Proposal),
+    /// Answered by `Append` once the log has entries that the archive node lacks.
+    Poll(ArchivePoll),
     /// A router started with `applied_count` entries, or with an empty disk.
     Join {
         router: usize,
@@ -52,7 +57,7 @@ pub(crate) enum ConsensusSignal {
     },
     /// Runs elections, commits and clock steps that are due.
     Wake,
-    /// To a router: the log from `first_index` on.
+    /// To a router or an archive node: the log from `first_index` on.
     Append {
         first_index: usize,
         entries: Vec<Entry>,

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use blindcast_catalog::{CatalogView, Command};
 use blindcast_client_core::owner::{KnownEpochs, UploadConfig, UploadError};
-use blindcast_format::PublicKey;
+use blindcast_format::{PublicKey, TicketId};
+use blindcast_protocol::owner::{Request, Response};
 use blindcast_sim::{AccessLink, ActorId, Control, TabSpecification};
 use blindcast_testkit::{plan::Behavior, workload::derive_identity};
 
@@ -73,4 +74,23 @@ fn retirement_of_the_archive_ends_the_wait() {
     cluster.world.run_for(Duration::from_secs(60));
     cluster.world.commit(Command::RetireArchive { key: get_archive_key() }).unwrap();
     assert!(!cluster.finish_upload(uploader).result.unwrap().is_archived);
+}
+
+#[test]
+fn revocation_is_archived_only_while_the_archive_follows_the_log() {
+    let mut cluster = Cluster::start(6);
+    cluster.upload_film(&Film::default());
+    let (archive, owner) = (enroll_archive(&mut cluster), cluster.owner.derive_signing_key());
+    let controls = [Control::Start, Control::Pause, Control::Resume, Control::Wipe, Control::Start];
+    for (index, control) in (0..).zip(controls) {
+        cluster.world.control(archive, control);
+        let request =
+            Request::RevokeTicket { title: TITLE, ticket: TicketId(index), delegation: None };
+        let result = cluster.send_request(&owner, request);
+        let expected = matches!(control, Control::Start | Control::Resume);
+        assert!(
+            matches!(result, Ok(Response::Withdrawn { is_archived }) if is_archived == expected),
+            "{control:?}: {result:?}"
+        );
+    }
 }
