@@ -18,7 +18,7 @@ use crate::{
 const SECOND_ROUTER_DELAY: Duration = Duration::from_millis(100);
 
 /// A lane takes over another's late units this long after the routers, which have them already.
-const TAKEOVER_DELAY: Duration = Duration::from_millis(700);
+const TAKEOVER_DELAY: Duration = Duration::from_millis(300);
 
 /// Where the blocks of one fetch come from.
 #[derive(Clone, Debug, Default)]

@@ -25,6 +25,9 @@ const BULK_TIMEOUT: Duration = Duration::from_secs(40);
 /// routers, if it is predicted to take longer.
 const FILL_HEDGE_DELAY: Duration = Duration::from_millis(700);
 
+/// One for each track that a viewer plays.
+const MAX_LAST_BLOCK_COUNT: usize = 3;
+
 /// Units per fetch other than a seek: enough to balance the sources, few enough to be cheap.
 const TARGET_UNIT_COUNT: u32 = 12;
 const UNIT_BLOCK_COUNT_RANGE: (u32, u32) = (4, 64);
@@ -102,7 +105,12 @@ impl Endpoint {
         } else {
             self.choose_unit_length(blocks, &sources.holders)
         };
-        let (slices, gaps) = self.retained_blocks.read(pack, blocks);
+        let first_block = self.last_blocks.iter().find(|(last_pack, slice)| {
+            *last_pack == pack && slice.get_blocks().start == blocks.start && blocks.len() > 1
+        });
+        let start = blocks.start + u32::from(first_block.is_some());
+        let (mut slices, gaps) = self.retained_blocks.read(pack, BlockRange { start, ..blocks });
+        slices.extend(first_block.map(|(_, slice)| slice.clone()));
         // Aligned units are the same for every reader, so caches never split them.
         let units = gaps.iter().flat_map(|gap| gap.split_aligned(unit_length)).collect();
         let capability = self.capabilities.find(pack.serial, blocks);
@@ -286,6 +294,7 @@ impl Endpoint {
                 }
                 FetchEvent::Completed { fetch, report } => {
                     if let Some(active) = self.fetches.remove(&fetch) {
+                        self.keep_last_block(&active);
                         let payload = join_slices(active.slices);
                         self.events.push_back(EndpointEvent::FetchCompleted {
                             fetch,
@@ -312,6 +321,16 @@ impl Endpoint {
         }
     }
 
+    fn keep_last_block(&mut self, active: &ActiveFetch) {
+        let last = active.slices.iter().max_by_key(|slice| slice.get_blocks().end);
+        if let Some(slice) = last.filter(|_| active.deadline.is_some()) {
+            let end = slice.get_blocks().end;
+            self.last_blocks.truncate(MAX_LAST_BLOCK_COUNT - 1);
+            self.last_blocks
+                .push_front((active.pack, slice.narrow(BlockRange { start: end - 1, end })));
+        }
+    }
+
     fn collect_slice(&mut self, fetch: FetchId, slice: VerifiedSlice) {
         if self.proxy.get_fill(fetch).is_some() {
             let fills = self.proxy.handle_slice(fetch, &slice, &mut self.outbox);
@@ -329,6 +348,9 @@ impl Endpoint {
     }
 
     fn handle_starvation(&mut self, now: Timestamp, fetch: FetchId, idle_duration: Duration) {
+        if idle_duration.is_zero() && self.fetcher.has_path(fetch) {
+            return self.check_routers(now);
+        }
         self.query_silent_sources(now, fetch);
         let Some(active) = self.fetches.get_mut(&fetch) else { return };
         active.is_starved = true;

@@ -12,7 +12,9 @@ use std::{
     time::Duration,
 };
 
-use blindcast_format::{BlockRange, ClusterId, PackRef, Payload, PeerId, SigningKey, Slice};
+use blindcast_format::{
+    BlockRange, ClusterId, PackRef, Payload, PeerId, SigningKey, Slice, VerifiedSlice,
+};
 use blindcast_protocol::{
     ConnectionId, EgressRate, Input, Message, Node, Outbox, Output, PeerAddress, Priority,
     RouterId, Timestamp,
@@ -169,6 +171,8 @@ pub struct Endpoint {
     sent_wire_bytes: u64,
     next_queue_sample: Timestamp,
     retained_blocks: RetainedBlocks,
+    /// The last block of each of the latest fetches, in which the next segment usually starts.
+    last_blocks: VecDeque<(PackRef, VerifiedSlice)>,
     fetcher: Fetcher,
     proxy: Proxy,
     authorizer: ReadAuthorizer,
@@ -211,6 +215,7 @@ impl Endpoint {
             sent_wire_bytes: 0,
             next_queue_sample: now,
             retained_blocks: RetainedBlocks::default(),
+            last_blocks: VecDeque::new(),
             fetcher: Fetcher::new(config.role == Role::Client),
             proxy: Proxy::new(CACHE_CAPACITY),
             authorizer: ReadAuthorizer::default(),

@@ -10,7 +10,10 @@ const INITIAL_WINDOW: f64 = 14_600.0;
 const AVERAGING_RTT_COUNT: f64 = 2.0;
 
 /// The least weight that earlier deliveries keep after a new one.
-const MIN_HISTORY_WEIGHT: f64 = 0.5;
+const MIN_HISTORY_WEIGHT: f64 = 0.25;
+
+/// Slow start ends when the rate has not grown by this factor in `AVERAGING_RTT_COUNT` round trips.
+const MIN_SLOW_START_GROWTH: f64 = 1.25;
 
 /// The most by which one sample raises the latency, so that it forgets an old route.
 const MAX_LATENCY_GROWTH: f64 = 1.25;
@@ -50,8 +53,8 @@ pub(super) struct PathEstimator {
     /// Exponentially weighted sums over the deliveries.
     recent_bytes: f64,
     recent_duration_s: f64,
-    /// True until a delivery is slower than the earlier ones.
-    is_in_slow_start: bool,
+    /// During slow start, the rate at its latest growth and the transfer time since.
+    slow_start: Option<(f64, f64)>,
 }
 
 impl PathEstimator {
@@ -63,7 +66,7 @@ impl PathEstimator {
             latency_s: None,
             recent_bytes,
             recent_duration_s: rtt_s,
-            is_in_slow_start: true,
+            slow_start: Some((0.0, 0.0)),
         }
     }
 
@@ -84,9 +87,15 @@ impl PathEstimator {
         let duration_s = gap.as_secs_f64().min(latency_s - self.rtt_s);
         let weight =
             (1.0 - duration_s / (AVERAGING_RTT_COUNT * self.rtt_s)).max(MIN_HISTORY_WEIGHT);
-        self.is_in_slow_start &= byte_count >= duration_s * self.get_bytes_per_s();
         self.recent_bytes = weight * self.recent_bytes + byte_count;
         self.recent_duration_s = weight * self.recent_duration_s + duration_s;
+        self.slow_start = self.slow_start.and_then(|(bytes_per_s, elapsed_s)| {
+            if self.get_bytes_per_s() >= MIN_SLOW_START_GROWTH * bytes_per_s {
+                return Some((self.get_bytes_per_s(), 0.0));
+            }
+            let elapsed_s = elapsed_s + duration_s;
+            (elapsed_s < AVERAGING_RTT_COUNT * self.rtt_s).then_some((bytes_per_s, elapsed_s))
+        });
     }
 
     pub(super) fn get_bytes_per_s(&self) -> f64 {
@@ -99,18 +108,24 @@ impl PathEstimator {
     }
 
     /// Predicts the bytes of a sender that starts now, and whose rate grows up to `max_bytes_per_s`.
-    pub(super) fn create_forecast(&self, max_bytes_per_s: u64) -> Forecast {
-        let slow_start = self.is_in_slow_start.then_some((self.rtt_s, max_bytes_per_s as f64));
-        Forecast { start_s: 0.0, bytes_per_s: self.get_bytes_per_s(), slow_start }
+    /// `overdue_s` is a current silence, which counts as transfer time.
+    pub(super) fn create_forecast(&self, max_bytes_per_s: u64, overdue_s: f64) -> Forecast {
+        Forecast {
+            start_s: 0.0,
+            bytes_per_s: self.recent_bytes / (self.recent_duration_s + overdue_s),
+            slow_start: self.slow_start.map(|_| (self.rtt_s + overdue_s, max_bytes_per_s as f64)),
+        }
     }
 
-    /// Keeps the measurements only if they are better than `initial`, and expects further growth.
+    /// Continues the measurements of an earlier fetch, with the round trip of `initial`.
+    pub(super) fn resume_from(self, initial: Self) -> Self {
+        Self { rtt_s: initial.rtt_s, ..self }
+    }
+
+    /// Keeps the measured rate only if it exceeds that of `initial`, and expects further growth.
     pub(super) fn restart_from(self, initial: Self) -> Self {
-        if self.get_bytes_per_s() > initial.get_bytes_per_s() {
-            Self { is_in_slow_start: true, rtt_s: initial.rtt_s, latency_s: None, ..self }
-        } else {
-            initial
-        }
+        let bytes_per_s = self.get_bytes_per_s().max(initial.get_bytes_per_s());
+        Self { recent_bytes: bytes_per_s * initial.recent_duration_s, ..initial }
     }
 }
 

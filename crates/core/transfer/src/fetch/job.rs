@@ -134,13 +134,17 @@ impl Job {
         }
         self.trace_step(now, format_args!("path {} is {path:?}", self.paths.len()));
         let request = create_request_id(self.id, self.paths.len());
-        self.paths.push(PathState::new(now, path, request, estimator));
+        let mut state = PathState::new(now, path, request, estimator);
+        if self.priority > Priority::Seek && state.path.origin != ReadOrigin::Store {
+            state.held_until = self.deadline.unwrap_or(now);
+        }
+        self.paths.push(state);
     }
 
     pub(super) fn add_pushed_path(&mut self, now: Timestamp, path: Path, push: &Push) {
         self.trace_step(now, format_args!("path {} pushes {push:?}", self.paths.len()));
         let mut state = PathState::new(now, path, push.request, None);
-        state.pushed_until = Some(now + push.expected_duration);
+        (state.is_pushed, state.held_until) = (true, now + push.expected_duration);
         for unit_index in 0..self.units.len() {
             if push.units.contains(&self.units[unit_index].blocks) {
                 state.record_request(now, &mut self.units, unit_index);
@@ -245,7 +249,7 @@ impl Job {
         }
         let sent_at = state.record_delivery(now, &mut self.units, unit_index, byte_count);
         if let Some((window, sent_at)) = window.zip(sent_at) {
-            let is_pushed = state.pushed_until.is_some() && sent_at == self.started_at;
+            let is_pushed = state.is_pushed && sent_at == self.started_at;
             let rtts = self.paths.iter().map(|state| state.path.rtt).filter(|_| !is_pushed);
             window.record_delivery(now, sent_at, rtts.min().unwrap_or_default(), byte_count as u32);
         }
@@ -358,7 +362,7 @@ impl Job {
         let downlink = self.update_window(now, window.as_deref_mut());
         let unit_delay = self.get_unit_delay(downlink);
         for state in &mut self.paths {
-            state.check_probe_timeout(now, config.tolerance + unit_delay);
+            state.check_probe_timeout(now, unit_delay, config.tolerance);
         }
         let requests = self.choose_requests(now, downlink, pacer, has_turn);
         self.send_requests(now, requests, outbox);
@@ -369,9 +373,11 @@ impl Job {
             && now - self.progress_at >= unit_delay;
         if is_idle || (!has_path && !self.is_pathless) {
             self.starved_at = now;
+            let waiting = self.paths.iter().filter(|state| !state.queue.is_empty());
+            let held_until = waiting.map(|state| state.held_until).min().unwrap_or_default();
             events.push_back(FetchEvent::Starved {
                 fetch: self.id,
-                idle_duration: now - self.progress_at,
+                idle_duration: now - self.progress_at.max(held_until),
             });
         }
         self.is_pathless = !has_path;
@@ -385,7 +391,7 @@ impl Job {
     ) {
         for path_index in 0..self.paths.len() {
             let state = &self.paths[path_index];
-            let silence = now - state.progress_at.max(state.busy_at);
+            let silence = now - state.progress_at.max(state.busy_at).max(state.held_until);
             if !state.queue.is_empty() && silence >= self.get_config().stall_timeout {
                 self.fail_path(path_index, Some(SourceFault::Stalled), outbox, events);
             }
@@ -490,9 +496,6 @@ impl Job {
                 && self.has_direct_path(now)
             {
                 read.origin = ReadOrigin::UpstreamIfIdle;
-                if read.priority == Priority::Seek {
-                    read.priority = Priority::Prefill;
-                }
             }
             outbox.send_control(path.connection, TransferMessage::Read(Box::new(read)));
         }

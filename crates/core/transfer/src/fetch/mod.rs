@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use blindcast_format::{BlockRange, PackRef, PeerId, VerifiedSlice};
+use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef, PeerId, VerifiedSlice};
 use blindcast_protocol::{
     ConnectionId, Outbox, Priority, RequestId, Timestamp,
     capability::SignedCapability,
@@ -34,6 +34,9 @@ pub const UNIT_BLOCK_COUNT: u32 = 2;
 
 /// Estimators that are kept for the paths of one connection: those to the holders of a few packs.
 const MAX_CONNECTION_PATH_COUNT: usize = 8;
+
+/// A push from one router may overtake the message of the other router that announces it.
+const MAX_EARLY_REPLY_COUNT: usize = 32;
 
 /// A request ID holds the fetch ID above these bits and the path index in them.
 const PATH_INDEX_BIT_COUNT: u32 = 12;
@@ -81,7 +84,7 @@ pub enum FetchEvent {
         report: FetchReport,
     },
     /// No slice has arrived for `idle_duration`, or no path is left. Repeats until the owner adds a
-    /// working path or cancels the fetch.
+    /// working path or cancels the fetch. Time in which servers may hold the reads does not count.
     Starved {
         fetch: FetchId,
         idle_duration: Duration,
@@ -109,6 +112,8 @@ pub struct Fetcher {
     paced: BTreeSet<(Priority, Timestamp, FetchId)>,
     /// The fetch and the path index of each request that a router started.
     pushes: FxHashMap<(ConnectionId, RequestId), (FetchId, usize)>,
+    /// The latest replies to pushes that no fetch has named yet.
+    early_replies: VecDeque<((ConnectionId, RequestId), TransferMessage)>,
     last_fetch: u64,
 }
 
@@ -163,6 +168,12 @@ impl Fetcher {
             job.add_path(now, path, estimator);
         }
         self.advance(now, fetch, outbox);
+        while let Some(index) =
+            self.early_replies.iter().rposition(|(key, _)| self.pushes.contains_key(key))
+            && let Some(((connection, _), reply)) = self.early_replies.remove(index)
+        {
+            self.handle_reply(now, connection, reply, outbox);
+        }
     }
 
     /// A higher priority also replaces the outstanding requests, from the fetch's next plan.
@@ -269,6 +280,15 @@ impl Fetcher {
             FetchId(request.0 >> PATH_INDEX_BIT_COUNT),
             (request.0 % (1 << PATH_INDEX_BIT_COUNT)) as usize,
         ));
+        if fetch.0 > self.last_fetch {
+            let is_short = !matches!(&reply, TransferMessage::Data { slice, .. }
+                if slice.payload.len() > (UNIT_BLOCK_COUNT * BLOCK_LENGTH) as usize);
+            if is_short && self.window.is_some() {
+                self.early_replies.truncate(MAX_EARLY_REPLY_COUNT - 1);
+                self.early_replies.push_front(((connection, request), reply));
+            }
+            return;
+        }
         let Some(job) = self.jobs.get_mut(&fetch) else { return };
         if job.get_path(path_index).is_none_or(|path| path.connection != connection) {
             return;

@@ -19,8 +19,8 @@ use super::{
 pub struct Affinity {
     pub period: u32,
     pub residues: Range<u32>,
-    /// The path takes over another path's unit only if that would arrive after this time. Its server
-    /// then fetches the unit too, which costs router egress.
+    /// The path takes over no other path's unit before this time. Its server would fetch the unit
+    /// too, which costs router egress.
     pub exclusive_until: Timestamp,
 }
 
@@ -78,8 +78,11 @@ pub(super) struct UnitRequest {
 pub(super) struct PathState {
     pub(super) path: Path,
     pub(super) request: RequestId,
-    /// If a router started the request, when it expects the last unit to arrive.
-    pub(super) pushed_until: Option<Timestamp>,
+    /// A router started the request.
+    pub(super) is_pushed: bool,
+    /// A busy server may hold the units until this time: the end of its push, or the deadline of
+    /// a read that no viewer waits for yet.
+    pub(super) held_until: Timestamp,
     pub(super) is_failed: bool,
     /// The path failed only because its peer left the sources, so it may be added again.
     pub(super) is_removed: bool,
@@ -93,10 +96,13 @@ pub(super) struct PathState {
     pub(super) queue: VecDeque<UnitRequest>,
     pub(super) queued_bytes: u64,
     pub(super) delivered_bytes: u64,
+    added_at: Timestamp,
     /// Time of the latest delivery, or of the request that ended an idle period.
     pub(super) progress_at: Timestamp,
     /// When the first unit of `queue` is expected.
     expected_at: Timestamp,
+    /// The longest time, since `progress_at`, that the downlink needed for a unit of every path.
+    downlink_delay: Duration,
     /// When the server last said that its uplink is full, which a relay would not change.
     pub(super) busy_at: Timestamp,
     pub(super) estimator: PathEstimator,
@@ -112,7 +118,7 @@ impl PathState {
     ) -> Self {
         let initial = PathEstimator::new(path.rtt, path.bytes_per_s);
         let estimator = match previous {
-            Some(previous) if path.role == PathRole::Direct => previous,
+            Some(previous) if path.role == PathRole::Direct => previous.resume_from(initial),
             // A router's load and its sources change between fetches.
             Some(previous) => previous.restart_from(initial),
             None => initial,
@@ -121,7 +127,8 @@ impl PathState {
             estimator,
             path,
             request,
-            pushed_until: None,
+            is_pushed: false,
+            held_until: now,
             is_failed: false,
             is_removed: false,
             is_timed_out: false,
@@ -130,8 +137,10 @@ impl PathState {
             queue: VecDeque::new(),
             queued_bytes: 0,
             delivered_bytes: 0,
+            added_at: now,
             progress_at: now,
             expected_at: now,
+            downlink_delay: Duration::ZERO,
             busy_at: now,
         }
     }
@@ -143,8 +152,12 @@ impl PathState {
 
     /// Returns whether the forecast of the queued units rests on more than the initial assumptions.
     pub(super) fn is_measured(&self, now: Timestamp) -> bool {
-        self.pushed_until.is_none_or(|pushed_until| pushed_until < now)
-            && (self.delivered_bytes > 0 || self.expected_at < now)
+        self.delivered_bytes > 0 || self.get_overdue_s(now) > 0.0
+    }
+
+    /// A sender that waits for acknowledgements pauses for up to a round trip, which is not late.
+    fn get_overdue_s(&self, now: Timestamp) -> f64 {
+        ((now - self.expected_at).as_secs_f64() - self.estimator.rtt_s).max(0.0)
     }
 
     /// Returns the requested bytes that keep the sender busy, even if its rate grows by `gain`.
@@ -180,13 +193,18 @@ impl PathState {
         self.is_suspect = false;
         let position = self.queue.iter().position(|request| request.unit_index == unit_index)?;
         let request = self.queue[position];
-        self.estimator.record_delivery(
-            byte_count as f64,
-            now - request.sent_at,
-            now - self.progress_at,
-        );
+        // A push starts a round trip before its fetch.
+        let lead = if self.is_pushed && request.sent_at == self.added_at {
+            self.path.rtt
+        } else {
+            Duration::ZERO
+        };
+        let latency = now - request.sent_at + lead;
+        self.estimator.record_delivery(byte_count as f64, latency, now - self.progress_at);
         if !units[unit_index].is_missing() {
-            self.queue.remove(position);
+            // A unit that was overtaken waits for a slower source of the server, so it is expected last.
+            self.queue.rotate_left(position);
+            self.queue.pop_front();
             self.queued_bytes -= u64::from(request.byte_count);
             units.remove_request(unit_index);
         }
@@ -200,27 +218,29 @@ impl PathState {
     }
 
     fn record_progress(&mut self, now: Timestamp) {
-        (self.progress_at, self.is_timed_out) = (now, false);
+        (self.progress_at, self.is_timed_out, self.downlink_delay) = (now, false, Duration::ZERO);
         if let Some(next) = self.queue.front() {
-            let forecast = self.estimator.create_forecast(self.path.bytes_per_s);
-            let expected_s = self.get_first_byte_delay_s(next)
+            let forecast = self.estimator.create_forecast(self.path.bytes_per_s, 0.0);
+            let waited_s = (now - next.sent_at).as_secs_f64();
+            let expected_s = (self.estimator.rtt_s - waited_s).max(0.0)
                 + forecast.predict_arrival_s(next.byte_count.into());
             self.expected_at = now + Duration::from_secs_f64(expected_s);
         }
     }
 
-    /// Returns the seconds from `progress_at` to the earliest reply to `request`.
-    fn get_first_byte_delay_s(&self, request: &UnitRequest) -> f64 {
-        (self.estimator.rtt_s - (self.progress_at - request.sent_at).as_secs_f64()).max(0.0)
-    }
-
-    /// Applies the probe timeout: the next unit is overdue by its expected time or by a
-    /// retransmission's round trip, and by `margin`.
-    pub(super) fn check_probe_timeout(&mut self, now: Timestamp, margin: Duration) {
-        if !self.queue.is_empty() && self.expected_at + margin < now {
+    /// Applies the probe timeout: the next unit is late by its expected time or by the two round
+    /// trips of a retransmission, by its wait at the downlink, and by `tolerance`.
+    pub(super) fn check_probe_timeout(
+        &mut self,
+        now: Timestamp,
+        downlink_delay: Duration,
+        tolerance: Duration,
+    ) {
+        self.downlink_delay = self.downlink_delay.max(downlink_delay);
+        let margin = self.downlink_delay + tolerance;
+        if !self.queue.is_empty() && self.held_until.max(self.expected_at + margin) < now {
             let allowance = (self.expected_at - self.progress_at)
-                .max(Duration::from_secs_f64(self.estimator.rtt_s))
-                .max(self.path.rtt);
+                .max(Duration::from_secs_f64(2.0 * self.estimator.rtt_s));
             self.is_timed_out |= self.expected_at + allowance + margin < now;
         }
     }
@@ -228,20 +248,19 @@ impl PathState {
     /// The longer a handshake or a unit is overdue, the later it is expected.
     pub(super) fn create_forecast(&self, now: Timestamp) -> Forecast {
         let rtt_s = self.estimator.rtt_s;
-        let mut forecast = self.estimator.create_forecast(self.path.bytes_per_s);
         let Some(next) = self.queue.front() else {
             let open_s = self.path.expected_open_at.map_or(0.0, |expected| {
                 (expected - now).as_secs_f64().max(rtt_s / 2.0 + (now - expected).as_secs_f64())
             });
+            let forecast = self.estimator.create_forecast(self.path.bytes_per_s, 0.0);
             return Forecast { start_s: open_s + rtt_s, ..forecast };
         };
-        let unit_bytes = f64::from(next.byte_count);
-        if self.expected_at < now {
-            let transfer_s =
-                (now - self.progress_at).as_secs_f64() - self.get_first_byte_delay_s(next);
-            (forecast.bytes_per_s, forecast.slow_start) = (unit_bytes / transfer_s, None);
-        }
-        let remaining_s = (self.expected_at - now).max(now - self.expected_at).as_secs_f64();
-        Forecast { start_s: remaining_s - forecast.predict_arrival_s(unit_bytes), ..forecast }
+        let overdue_s = self.get_overdue_s(now);
+        let forecast = self.estimator.create_forecast(self.path.bytes_per_s, overdue_s);
+        // A longer pause is usually a retransmission timeout, which lasts several round trips.
+        let remaining_s =
+            (self.expected_at - now).max(now - self.expected_at).as_secs_f64() + 2.0 * overdue_s;
+        let start_s = remaining_s - forecast.predict_arrival_s(next.byte_count.into());
+        Forecast { start_s, ..forecast }
     }
 }

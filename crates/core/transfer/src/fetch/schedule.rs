@@ -79,6 +79,7 @@ struct Planner<'a> {
     candidates: Vec<Candidate<'a>>,
     /// The sum over the candidates that are within their probe timeout.
     planned_bytes: f64,
+    min_rtt_s: f64,
     requests: Vec<PlannedRequest>,
 }
 
@@ -127,13 +128,14 @@ impl<'a> Planner<'a> {
         }
         let live = candidates.iter().filter(|candidate| !candidate.state.is_timed_out);
         let planned_bytes = live.map(|candidate| candidate.planned_bytes).sum();
-        Self { input, candidates, planned_bytes, requests: Vec::new() }
+        let rtts_s = candidates.iter().map(|candidate| candidate.state.estimator.rtt_s);
+        let min_rtt_s = rtts_s.fold(f64::MAX, f64::min);
+        Self { input, candidates, planned_bytes, min_rtt_s, requests: Vec::new() }
     }
 
     /// A duplicate must find the downlink idle when its first byte arrives.
     fn can_duplicate(&self, candidate: &Candidate) -> bool {
-        candidate.can_request(self.input.config)
-            && self.input.downlink.backlog_s <= candidate.state.estimator.rtt_s
+        candidate.can_request(self.input.config) && self.input.downlink.backlog_s <= self.min_rtt_s
     }
 
     /// Returns the outstanding units in ascending order.
@@ -205,20 +207,23 @@ impl<'a> Planner<'a> {
                     && candidate.state.path.expected_open_at.is_none()
                     && !candidate.state.is_timed_out);
             if is_requested {
+                slots.push((
+                    arrival.time_s,
+                    PlannedRequest { path_index: candidate.path_index, unit_index },
+                ));
                 has_room = requested_bytes < max_bytes;
                 requested_bytes += u64::from(unit.get_byte_count());
             }
-            slots.push((arrival.time_s, is_requested.then_some(candidate.path_index)));
             self.add_unit(arrival.candidate_index, unit);
         }
-        // A reserved path is planned last but may deliver first, so it takes the units needed first.
+        // The plan decides how many units a path gets. The earliest arrivals take those needed first.
         if !has_affinity {
             slots.sort_by(|left, right| left.0.total_cmp(&right.0));
+            for ((_, request), unit_index) in slots.iter_mut().zip(units.list_unrequested()) {
+                request.unit_index = unit_index;
+            }
         }
-        for ((_, path_index), unit_index) in slots.into_iter().zip(units.list_unrequested()) {
-            self.requests
-                .extend(path_index.map(|path_index| PlannedRequest { path_index, unit_index }));
-        }
+        self.requests.extend(slots.into_iter().map(|(_, request)| request));
         has_room
     }
 
@@ -230,10 +235,18 @@ impl<'a> Planner<'a> {
             unit.live_count == 1
                 && unit.earliest.time_s > config.tolerance.as_secs_f64()
                 && state.is_measured(now)
+                && (state.is_pushed || state.held_until <= now)
         });
         outstanding.sort_by(|left, right| right.earliest.time_s.total_cmp(&left.earliest.time_s));
         for unit in outstanding {
-            self.plan_copy(unit.unit_index, Some(unit.earliest), Self::can_duplicate);
+            let state = self.candidates[unit.earliest.candidate_index].state;
+            // Routers are busy together, so one repeats another's cold blocks only after the deadline.
+            self.plan_copy(unit.unit_index, Some(unit.earliest), |planner, candidate| {
+                let path = &candidate.state.path;
+                planner.can_duplicate(candidate)
+                    && ([state.path.role, path.role].contains(&PathRole::Direct)
+                        || (path.origin != ReadOrigin::Upstream && candidate.reserved_s <= 0.0))
+            });
         }
     }
 
@@ -305,7 +318,7 @@ impl<'a> Planner<'a> {
             if is_costlier && best.time_s <= candidate.reserved_s {
                 break;
             }
-            if !self.may_take_over(candidate, unit, best) {
+            if !self.may_take_over(candidate, unit) {
                 continue;
             }
             let min_gain_s = if found.is_none() || is_costlier {
@@ -323,14 +336,14 @@ impl<'a> Planner<'a> {
 
     /// A server that is still busy with its own units is as likely to be late as the unit's owner. An
     /// idle holder needs no fill, so unlike a cache it qualifies before its first delivery.
-    fn may_take_over(&self, candidate: &Candidate, unit: &Unit, current: Arrival) -> bool {
+    fn may_take_over(&self, candidate: &Candidate, unit: &Unit) -> bool {
         let state = candidate.state;
         let Some(affinity) = state.path.affinity.as_ref().filter(|_| !candidate.is_owner(unit))
         else {
             return true;
         };
         let is_idle_holder = state.path.role != PathRole::Direct && state.queue.is_empty();
-        current.time_s > (affinity.exclusive_until - self.input.now).as_secs_f64()
+        affinity.exclusive_until <= self.input.now
             && (state.delivered_bytes > 0 || (is_idle_holder && unit.request_count > 0))
             && state.queue.len() <= self.input.config.min_queue_length
     }

@@ -13,7 +13,10 @@ use super::estimator::CLOCK_RESOLUTION;
 
 /// Payload rate of the slowest downlink that plays a default upload. It is assumed until a higher
 /// one is measured.
-const MIN_BYTES_PER_S: f64 = 175_000.0;
+const MIN_BYTES_PER_S: f64 = 150_000.0;
+
+/// Share of its highest rate that a full downlink is assumed to sustain, given its packet losses.
+const SUSTAINED_RATIO: f64 = 0.8;
 
 /// Transfer time after which a new maximum of the rate is started. The latest two count.
 const RATE_PERIOD: Duration = Duration::from_secs(2);
@@ -49,7 +52,7 @@ pub(super) struct ReceiveWindow {
 
 impl ReceiveWindow {
     fn get_bytes_per_s(&self) -> f64 {
-        self.max_rates.into_iter().fold(MIN_BYTES_PER_S, f64::max)
+        (SUSTAINED_RATIO * self.max_rates[0].max(self.max_rates[1])).max(MIN_BYTES_PER_S)
     }
 
     /// Replaces `counted_bytes`, which is one fetch's part of the outstanding bytes.
@@ -127,7 +130,7 @@ mod tests {
         deliver_burst(&mut window, 0, 1000, 15);
         deliver_burst(&mut window, 900, 100, 1);
         let ratio = window.get_bytes_per_s() / f64::from(16 * UNIT_BYTES);
-        assert!((0.9..=1.0).contains(&ratio), "{ratio}");
+        assert!((0.7..=SUSTAINED_RATIO).contains(&ratio), "{ratio}");
     }
 
     #[test]
@@ -135,7 +138,7 @@ mod tests {
         let mut window = ReceiveWindow::default();
         deliver_burst(&mut window, 0, 100, 32);
         deliver_burst(&mut window, 600_000, 1000, 8);
-        assert!(window.get_bytes_per_s() > 10e6);
+        assert!(window.get_bytes_per_s() > 8e6);
         (1..=4).for_each(|index| deliver_burst(&mut window, 600_000 + 1000 * index, 1000, 8));
         assert!(window.get_bytes_per_s() < 0.3e6);
     }

@@ -62,9 +62,7 @@ fn lowest_rendition_plays_without_stalls_and_with_few_duplicate_blocks() {
         let link =
             AccessLink { is_browser: true, buffer_s, ..AccessLink::new(DOWNLINK_MBIT_S, rtt_ms) };
         let (stall_duration, received_ratio) = measure_playback(LOWEST_VIDEO_MBIT_S, link);
-        println!("buffer_s {buffer_s}: received_ratio {received_ratio:.2}");
         assert_eq!(stall_duration, Duration::ZERO, "buffer_s {buffer_s}");
-        // Adjacent segments share a block, which alone gives a ratio of 1.12.
-        assert!(received_ratio < 1.25, "buffer_s {buffer_s}: received_ratio {received_ratio}");
+        assert!(received_ratio < 1.1, "buffer_s {buffer_s}: received_ratio {received_ratio}");
     }
 }
