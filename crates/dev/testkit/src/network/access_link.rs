@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use blindcast_protocol::Timestamp;
-use blindcast_transport::shaping::Direction;
+use blindcast_transport::{ConnectionKind, shaping::Direction};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+use super::Algorithm;
 use crate::{
     Scenario,
     random::{create_rng, hash_to_ratio, sample_index},
@@ -64,7 +65,7 @@ pub struct AccessLink {
     pub is_relay_only: bool,
     /// Handshakes and data channel rates have Chromium's costs.
     pub is_browser: bool,
-    /// Data channels have the native driver's congestion control instead of Chromium's.
+    /// Connections have the native driver's congestion control instead of a browser's.
     pub has_native_sctp: bool,
     pub is_router: bool,
 }
@@ -126,6 +127,16 @@ impl AccessLink {
             is_browser: network.browser_costs && kind != PeerKind::Device,
             has_native_sctp: kind == PeerKind::Device,
             ..Self::from(&scenario.links[link])
+        }
+    }
+
+    /// Returns the congestion control with which this host sends.
+    pub fn get_algorithm(&self, kind: ConnectionKind) -> Algorithm {
+        match (kind, self.is_router || self.has_native_sctp) {
+            (ConnectionKind::WebSocket, true) => Algorithm::Bbr,
+            (ConnectionKind::WebSocket, false) => Algorithm::Cubic,
+            (ConnectionKind::DataChannel, true) => Algorithm::NativeSctp,
+            (ConnectionKind::DataChannel, false) => Algorithm::Sctp,
         }
     }
 

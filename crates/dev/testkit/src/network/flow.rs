@@ -10,7 +10,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use blindcast_protocol::Timestamp;
 
-use super::congestion::{Acknowledgement, Algorithm, Controller};
+use super::{
+    congestion::{Acknowledgement, Algorithm, Controller},
+    delivery_rate::DeliveryState,
+};
 
 /// Bursts whose acknowledgements are no further apart become one, so that they do not fragment.
 const MERGE_INTERVAL: Duration = Duration::from_millis(2);
@@ -18,6 +21,9 @@ const MERGE_INTERVAL: Duration = Duration::from_millis(2);
 /// A flow that has sent this many packets and has had a loss merges bursts over half an RTT. Its
 /// losses set its rate, and it would otherwise take most of a simulation's time.
 const MIN_COARSE_PACKET_COUNT: u64 = 300;
+
+/// A paced flow sends bursts of this duration, and runs up to this far ahead of its rate.
+const PACING_QUANTUM: Duration = Duration::from_millis(2);
 
 pub trait Path {
     /// Sends a burst of `length` bytes in `packet_count` packets.
@@ -54,6 +60,7 @@ struct Burst {
     total_packet_count: u64,
     send_time: Timestamp,
     acknowledgement_time: Timestamp,
+    prior_delivery: DeliveryState,
 }
 
 /// Lost packets that the sender takes to be in flight.
@@ -80,6 +87,11 @@ pub struct Flow<T> {
     total_packet_count: u64,
     last_send_time: Timestamp,
     last_reduction_time: Timestamp,
+    delivery: DeliveryState,
+    /// When the sent packets would have left at the pacing rate.
+    paced_time: Timestamp,
+    /// Pacing, and not the window, holds back the unsent data.
+    is_pacing_limited: bool,
 }
 
 impl<T> Flow<T> {
@@ -99,6 +111,9 @@ impl<T> Flow<T> {
             total_packet_count: 0,
             last_send_time: Timestamp::default(),
             last_reduction_time: Timestamp::default(),
+            delivery: DeliveryState::default(),
+            paced_time: Timestamp::default(),
+            is_pacing_limited: false,
         }
     }
 
@@ -113,7 +128,10 @@ impl<T> Flow<T> {
     pub fn push_frame(&mut self, now: Timestamp, path: &mut impl Path, content: T, length: u32) {
         self.advance(now, path);
         if self.flight_length + self.unsent_length == 0 {
-            self.controller.handle_restart(now - self.last_send_time);
+            self.controller.handle_restart(now, now - self.last_send_time);
+        }
+        if self.unsent_length == 0 {
+            self.delivery.record_write(now, self.flight_length);
         }
         let frame_number = self.first_frame_number + self.frames.len() as u64;
         self.unsent.push_back(Fragment { frame_number, length });
@@ -143,6 +161,12 @@ impl<T> Flow<T> {
     }
 
     fn get_next_event_time(&self) -> Option<Timestamp> {
+        let send_time = self.is_pacing_limited.then_some(self.paced_time);
+        self.get_feedback_time().into_iter().chain(send_time).min()
+    }
+
+    /// Returns the time of the next acknowledgement or retransmission timeout.
+    fn get_feedback_time(&self) -> Option<Timestamp> {
         // Each acknowledgement restarts the retransmission timer.
         let acknowledgement_time = self.bursts.front().map(|burst| burst.acknowledgement_time);
         acknowledgement_time.or(self.losses.front().map(|loss| loss.timeout))
@@ -153,9 +177,11 @@ impl<T> Flow<T> {
         let mut time = self.last_send_time;
         while let Some(event_time) = self.get_next_event_time().filter(|time| *time <= now) {
             time = time.max(event_time);
-            match self.bursts.pop_front() {
-                Some(burst) => self.acknowledge(time, path, &burst),
-                None => self.retransmit(time, path, None),
+            if self.get_feedback_time() == Some(event_time) {
+                match self.bursts.pop_front() {
+                    Some(burst) => self.acknowledge(time, path, &burst),
+                    None => self.retransmit(time, path, None),
+                }
             }
             self.fill_window(time, path);
         }
@@ -179,14 +205,23 @@ impl<T> Flow<T> {
 
     fn acknowledge(&mut self, time: Timestamp, path: &mut impl Path, burst: &Burst) {
         let packet_length = f64::from(self.algorithm.get_packet_length());
+        let &Burst { send_time, fragment: Fragment { length, .. }, .. } = burst;
+        // The packets after the one that reveals a loss do not open the window.
+        let recovering_count = self
+            .losses
+            .front()
+            .map_or(0, |loss| burst.total_packet_count.saturating_sub(loss.revealing_packet_count));
+        let packet_count = f64::from(length) / packet_length;
         self.controller.handle_acknowledgement(&Acknowledgement {
             time,
-            send_time: burst.send_time,
-            packet_count: f64::from(burst.fragment.length) / packet_length,
+            send_time,
+            packet_count: (packet_count - recovering_count as f64).max(packet_count.min(1.0)),
             outstanding_count: f64::from(self.flight_length + self.unsent_length) / packet_length,
-            is_recovering: burst.send_time < self.last_reduction_time,
+            is_recovering: send_time < self.last_reduction_time,
+            flight_count: f64::from(self.flight_length - length) / packet_length,
+            sample: self.delivery.record_delivery(time, send_time, length, &burst.prior_delivery),
         });
-        self.flight_length -= burst.fragment.length;
+        self.flight_length -= length;
         self.retransmit(time, path, Some(burst.total_packet_count));
     }
 
@@ -220,17 +255,30 @@ impl<T> Flow<T> {
 
     fn fill_window(&mut self, now: Timestamp, path: &mut impl Path) {
         let packet_length = self.algorithm.get_packet_length();
+        let bytes_per_s =
+            self.controller.get_pacing_rate().map(|rate| rate * f64::from(packet_length));
+        self.is_pacing_limited = false;
         while self.unsent_length > 0 {
             let flight_count = (self.flight_length + packet_length / 2) / packet_length;
-            match (self.controller.get_window() as u32).saturating_sub(flight_count) {
-                0 => return,
-                count => self.send_burst(now, path, count.saturating_mul(packet_length)),
+            let free_count = (self.controller.get_window() as u32).saturating_sub(flight_count);
+            let free_length = free_count.saturating_mul(packet_length);
+            self.is_pacing_limited = free_count > 0 && self.paced_time > now + PACING_QUANTUM;
+            match bytes_per_s {
+                _ if free_count == 0 || self.is_pacing_limited => return,
+                None => _ = self.send_burst(now, path, free_length),
+                Some(bytes_per_s) => {
+                    let quantum = (bytes_per_s * PACING_QUANTUM.as_secs_f64()) as u32;
+                    let max_length = (quantum / packet_length).max(2) * packet_length;
+                    let length = self.send_burst(now, path, free_length.min(max_length));
+                    let duration_us = f64::from(length) / bytes_per_s * 1e6;
+                    self.paced_time = Timestamp(self.paced_time.max(now).0 + duration_us as u64);
+                }
             }
         }
     }
 
-    /// Sends up to `max_length` bytes of the first unsent fragment.
-    fn send_burst(&mut self, now: Timestamp, path: &mut impl Path, max_length: u32) {
+    /// Sends up to `max_length` bytes of the first unsent fragment, and returns their number.
+    fn send_burst(&mut self, now: Timestamp, path: &mut impl Path, max_length: u32) -> u32 {
         let packet_length = self.algorithm.get_packet_length();
         let Fragment { frame_number, length } = self.unsent[0];
         let length = length.min(max_length).min(self.max_burst_length);
@@ -267,8 +315,10 @@ impl<T> Flow<T> {
                 total_packet_count,
                 send_time: now,
                 acknowledgement_time,
+                prior_delivery: self.delivery,
             });
         }
+        length
     }
 
     fn add_burst(&mut self, mut burst: Burst) {

@@ -2,6 +2,7 @@
 
 mod access_link;
 mod congestion;
+mod delivery_rate;
 mod flow;
 mod internet;
 mod queue;

@@ -63,7 +63,7 @@ impl TcpStream {
         let mut directions = [Direction::Uplink, Direction::Downlink];
         directions.rotate_left(direction as usize);
         let algorithm = match direction {
-            Direction::Uplink => Algorithm::Cubic,
+            Direction::Uplink => wire.lock().link.get_algorithm(KIND),
             Direction::Downlink => Algorithm::Bbr,
         };
         Self {

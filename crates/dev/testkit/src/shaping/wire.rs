@@ -26,7 +26,7 @@ pub(super) fn is_same_router(url: &str, router_url: &str) -> bool {
 
 /// Arrays are indexed by [`Direction`].
 pub struct Wire {
-    link: AccessLink,
+    pub(super) link: AccessLink,
     queues: [LinkQueue; 2],
     /// Jitter does not reorder, so no packet leaves before the previous one.
     last_exit_times: [Timestamp; 2],

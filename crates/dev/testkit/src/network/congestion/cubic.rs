@@ -23,6 +23,9 @@ pub(super) struct Cubic {
     /// The window before the last reduction.
     plateau: f64,
     epoch_start: Timestamp,
+    round_start: Timestamp,
+    /// The most packets that were outstanding in this round. The window grows to twice that.
+    max_outstanding_count: f64,
 }
 
 impl Cubic {
@@ -38,7 +41,12 @@ impl Controller for Cubic {
 
     fn handle_acknowledgement(&mut self, acknowledgement: &Acknowledgement) {
         let &Acknowledgement { time, send_time, packet_count, .. } = acknowledgement;
-        if acknowledgement.is_recovering || 2.0 * acknowledgement.outstanding_count <= self.window {
+        if send_time >= self.round_start {
+            (self.round_start, self.max_outstanding_count) = (time, 0.0);
+        }
+        self.max_outstanding_count =
+            self.max_outstanding_count.max(acknowledgement.outstanding_count);
+        if acknowledgement.is_recovering || 2.0 * self.max_outstanding_count <= self.window {
             return;
         }
         if self.window < self.slow_start_threshold {
@@ -59,12 +67,13 @@ impl Controller for Cubic {
     }
 
     fn handle_loss(&mut self, now: Timestamp, _: bool) {
-        self.plateau = self.window;
-        self.window = (self.window * BETA).max(MIN_WINDOW);
+        self.plateau = self.window.floor();
+        // Linux counts whole packets, which makes the reduction of a small window larger.
+        self.window = (self.window.floor() * BETA).floor().max(MIN_WINDOW);
         (self.slow_start_threshold, self.epoch_start) = (self.window, now);
     }
 
-    fn handle_restart(&mut self, idle_duration: Duration) {
+    fn handle_restart(&mut self, _: Timestamp, idle_duration: Duration) {
         let timeout_count = idle_duration.div_duration_f64(self.rtt + MIN_TIMEOUT).floor();
         if timeout_count >= 1.0 {
             self.slow_start_threshold = self.slow_start_threshold.max(0.75 * self.window);

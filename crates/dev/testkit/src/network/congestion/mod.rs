@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use blindcast_protocol::Timestamp;
 
+use super::delivery_rate::RateSample;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Algorithm {
     /// TCP with Linux's defaults.
     Cubic,
-    /// TCP as routers send it.
+    /// TCP as routers and other native programs send it.
     Bbr,
     /// A data channel with Chromium's parameters.
     Sctp,
@@ -62,13 +64,20 @@ pub(super) struct Acknowledgement {
     pub(super) outstanding_count: f64,
     /// The packets were sent before the last reduction of the window.
     pub(super) is_recovering: bool,
+    /// Packets that remain in flight.
+    pub(super) flight_count: f64,
+    pub(super) sample: RateSample,
 }
 
 pub(super) trait Controller: Send {
     fn get_window(&self) -> f64;
+    /// Returns packets per second, or `None` if the sender does not pace.
+    fn get_pacing_rate(&self) -> Option<f64> {
+        None
+    }
     fn handle_acknowledgement(&mut self, acknowledgement: &Acknowledgement);
     /// Called once for each window with losses, and for each timeout.
     fn handle_loss(&mut self, now: Timestamp, is_timeout: bool);
     /// Called when data is queued while none is in flight.
-    fn handle_restart(&mut self, idle_duration: Duration);
+    fn handle_restart(&mut self, now: Timestamp, idle_duration: Duration);
 }

@@ -64,7 +64,7 @@ impl Controller for Sctp {
         self.window = if is_timeout { 1.5 } else { self.slow_start_threshold };
     }
 
-    fn handle_restart(&mut self, _: Duration) {
+    fn handle_restart(&mut self, _: Timestamp, _: Duration) {
         self.burst_window = self.parameters.restart_window;
     }
 }
