@@ -17,9 +17,9 @@ use tokio::{
 };
 
 use crate::{
-    DriverConfig, Handle,
     clock::{find_earliest, get_time, get_wall_time},
-    handle::Shared,
+    config::DriverConfig,
+    handle::{Handle, Shared},
     network::Network,
 };
 

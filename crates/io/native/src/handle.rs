@@ -12,8 +12,8 @@ use futures_util::task::AtomicWaker;
 use tokio::sync::watch;
 
 use crate::{
+    clock::{get_time, get_wall_time},
     context::Outage,
-    get_time, get_wall_time,
     websocket::{AcceptedSocket, upgrade_request},
 };
 

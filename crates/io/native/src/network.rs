@@ -12,8 +12,8 @@ use blindcast_transport::{ConnectionKind, Limits, Multiplexer, Transmit};
 use rustc_hash::FxHashSet;
 
 use crate::{
-    DriverConfig,
     clock::{find_earliest, get_time},
+    config::DriverConfig,
     context::{ConnectionContext, Outage},
     time_share::TimeShare,
     webrtc::Channels,

@@ -8,7 +8,10 @@ use blindcast_protocol::{
 use blindcast_transport::{ConnectionKind, Description, Multiplexer, Transmit};
 use wasm_bindgen::prelude::*;
 
-use crate::host::{Host, decode_connection, encode_connection, get_wall_time};
+use crate::{
+    host::{Host, get_wall_time},
+    host_events::{ConnectionEvents, HostEvent, HostEventHandler, encode_connection},
+};
 
 type EventHandler<N> = Box<dyn Fn(&Rc<Driver<N>>, <N as Node>::Event)>;
 
@@ -178,59 +181,8 @@ impl<N: Node> State<N> {
     }
 }
 
-enum HostEvent<'a> {
-    Timeout,
-    Described(ConnectionId, &'a str),
-    Opened(ConnectionId),
-    Writable(ConnectionId),
-    Frame(ConnectionId, &'a [u8]),
-    Failed(ConnectionId, String),
-}
-
-/// Erases the node type, because an exported class cannot be generic.
-trait HostEventHandler {
-    fn dispatch_event(self: Rc<Self>, event: HostEvent<'_>);
-}
-
 impl<N: Node + 'static> HostEventHandler for Driver<N> {
     fn dispatch_event(self: Rc<Self>, event: HostEvent<'_>) {
         self.update(|state, now| state.handle_host_event(now, event));
-    }
-}
-
-/// The host's calls into the driver.
-#[wasm_bindgen]
-pub struct ConnectionEvents(Rc<dyn HostEventHandler>);
-
-#[wasm_bindgen]
-impl ConnectionEvents {
-    #[wasm_bindgen(js_name = handleTimeout)]
-    pub fn handle_timeout(&self) {
-        self.0.clone().dispatch_event(HostEvent::Timeout);
-    }
-
-    #[wasm_bindgen(js_name = handleDescribed)]
-    pub fn handle_described(&self, connection: f64, sdp: &str) {
-        self.0.clone().dispatch_event(HostEvent::Described(decode_connection(connection), sdp));
-    }
-
-    #[wasm_bindgen(js_name = handleOpened)]
-    pub fn handle_opened(&self, connection: f64) {
-        self.0.clone().dispatch_event(HostEvent::Opened(decode_connection(connection)));
-    }
-
-    #[wasm_bindgen(js_name = handleWritable)]
-    pub fn handle_writable(&self, connection: f64) {
-        self.0.clone().dispatch_event(HostEvent::Writable(decode_connection(connection)));
-    }
-
-    #[wasm_bindgen(js_name = handleFrame)]
-    pub fn handle_frame(&self, connection: f64, frame: &[u8]) {
-        self.0.clone().dispatch_event(HostEvent::Frame(decode_connection(connection), frame));
-    }
-
-    #[wasm_bindgen(js_name = handleFailed)]
-    pub fn handle_failed(&self, connection: f64, reason: String) {
-        self.0.clone().dispatch_event(HostEvent::Failed(decode_connection(connection), reason));
     }
 }

@@ -1,9 +1,9 @@
 //! The browser objects that `web/driver/links.ts` operates for the driver.
 
-use blindcast_protocol::{ConnectionId, Timestamp, time::WallTime};
+use blindcast_protocol::{Timestamp, time::WallTime};
 use wasm_bindgen::prelude::*;
 
-use crate::driver::ConnectionEvents;
+use crate::host_events::ConnectionEvents;
 
 #[wasm_bindgen(typescript_custom_section)]
 const HOST_INTERFACE: &str = r#"
@@ -59,15 +59,6 @@ impl Host {
 
 pub(crate) fn get_wall_time() -> WallTime {
     WallTime((js_sys::Date::now() * 1000.0) as u64)
-}
-
-/// The conversion is exact, because a node's own connection IDs are below 2^48.
-pub(crate) fn encode_connection(connection: ConnectionId) -> f64 {
-    connection.0 as f64
-}
-
-pub(crate) fn decode_connection(connection: f64) -> ConnectionId {
-    ConnectionId(connection as u64)
 }
 
 #[wasm_bindgen]

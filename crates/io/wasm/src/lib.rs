@@ -2,6 +2,7 @@
 
 mod driver;
 mod host;
+mod host_events;
 #[cfg(feature = "studio")]
 pub mod studio;
 #[cfg(feature = "tab")]

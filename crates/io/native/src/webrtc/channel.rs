@@ -10,7 +10,7 @@ use blindcast_transport::{
 use is::{IceCreds, stun::StunMessage};
 
 use super::{
-    dtls::{BUFFER_LENGTH, DtlsEvent, DtlsSession, Identity},
+    dtls::{BUFFER_LENGTH, DtlsError, DtlsEvent, DtlsSession, Identity},
     ice::{IceAgent, Ufrag},
     udp::DatagramQueue,
 };
@@ -40,16 +40,10 @@ pub(super) enum ChannelError {
     ConnectTimeout,
     #[error("nothing received for {SILENCE_TIMEOUT:?}")]
     SilenceTimeout,
-    #[error("DTLS failed: {0}")]
-    Dtls(#[from] dimpl::Error),
-    #[error("the peer's certificate does not match the fingerprint in its description")]
-    FingerprintMismatch,
-    #[error("DTLS record of {0} bytes exceeds the limit of {BUFFER_LENGTH}")]
-    RecordTooLong(usize),
+    #[error(transparent)]
+    Dtls(#[from] DtlsError),
     #[error(transparent)]
     Sctp(#[from] SctpError),
-    #[error("closed by the remote node")]
-    Closed,
 }
 
 /// What the channels of a node share.

@@ -8,7 +8,6 @@ use std::{
 use blindcast_protocol::Timestamp;
 use dimpl::{Config, Dtls, DtlsCertificate, NamedGroup, Output, certificate};
 
-use super::channel::ChannelError;
 use crate::clock::{to_instant, to_timestamp};
 
 /// Bytes of a datagram: one full SCTP packet in one record.
@@ -16,6 +15,18 @@ const MTU: usize = 1228;
 
 /// Bytes. Holds any record or certificate that a browser sends.
 pub(super) const BUFFER_LENGTH: usize = 4096;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum DtlsError {
+    #[error("DTLS failed: {0}")]
+    Protocol(#[from] dimpl::Error),
+    #[error("the peer's certificate does not match the fingerprint in its description")]
+    FingerprintMismatch,
+    #[error("DTLS record of {0} bytes exceeds the limit of {BUFFER_LENGTH}")]
+    RecordTooLong(usize),
+    #[error("closed by the remote node")]
+    Closed,
+}
 
 /// Chromium retransmits a flight after twice the RTT, and after no less than 50 ms. Connections
 /// share configurations, so the timeout is rounded up to one of these.
@@ -83,7 +94,7 @@ impl DtlsSession {
         remote_fingerprint: [u8; 32],
         is_client: bool,
         rtt: Duration,
-    ) -> Result<Self, ChannelError> {
+    ) -> Result<Self, DtlsError> {
         let instant = to_instant(now);
         let mut dtls = Dtls::new_auto(get_config(rtt), identity.certificate.clone(), instant);
         dtls.set_active(is_client);
@@ -101,7 +112,7 @@ impl DtlsSession {
         self.deadline
     }
 
-    pub(super) fn handle_timeout(&mut self, now: Timestamp) -> Result<(), ChannelError> {
+    pub(super) fn handle_timeout(&mut self, now: Timestamp) -> Result<(), DtlsError> {
         self.clock_time = now;
         Ok(self.dtls.handle_timeout(to_instant(now))?)
     }
@@ -110,26 +121,26 @@ impl DtlsSession {
         &mut self,
         now: Timestamp,
         datagram: &[u8],
-    ) -> Result<(), ChannelError> {
+    ) -> Result<(), DtlsError> {
         if now > self.clock_time {
             self.handle_timeout(now)?;
         }
         Ok(self.dtls.handle_packet(datagram)?)
     }
 
-    pub(super) fn send(&mut self, plaintext: &[u8]) -> Result<(), ChannelError> {
+    pub(super) fn send(&mut self, plaintext: &[u8]) -> Result<(), DtlsError> {
         self.dtls.send_application_data(plaintext)?;
         Ok(())
     }
 
-    pub(super) fn close(&mut self) -> Result<(), ChannelError> {
+    pub(super) fn close(&mut self) -> Result<(), DtlsError> {
         Ok(self.dtls.close()?)
     }
 
     pub(super) fn poll_event<'a>(
         &mut self,
         buffer: &'a mut [u8; BUFFER_LENGTH],
-    ) -> Result<Option<DtlsEvent<'a>>, ChannelError> {
+    ) -> Result<Option<DtlsEvent<'a>>, DtlsError> {
         let event = match self.dtls.poll_output(buffer) {
             Output::Timeout(instant) => {
                 self.deadline = to_timestamp(instant);
@@ -143,10 +154,10 @@ impl DtlsSession {
             Output::Connected if self.is_peer_verified => DtlsEvent::Connected,
             Output::ApplicationData(data) if self.is_peer_verified => DtlsEvent::Received(data),
             Output::PeerCert(_) | Output::Connected | Output::ApplicationData(_) => {
-                return Err(ChannelError::FingerprintMismatch);
+                return Err(DtlsError::FingerprintMismatch);
             }
-            Output::BufferTooSmall { needed } => return Err(ChannelError::RecordTooLong(needed)),
-            Output::CloseNotify => return Err(ChannelError::Closed),
+            Output::BufferTooSmall { needed } => return Err(DtlsError::RecordTooLong(needed)),
+            Output::CloseNotify => return Err(DtlsError::Closed),
             _ => DtlsEvent::Progress,
         };
         Ok(Some(event))

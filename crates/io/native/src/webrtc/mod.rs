@@ -21,7 +21,7 @@ pub use stun::serve_stun;
 pub use udp::bind_udp_socket;
 
 use self::{gatherer::Gatherer, table::ChannelTable, udp::DatagramSocket};
-use crate::{DriverConfig, clock::find_earliest, context::ConnectionContext};
+use crate::{clock::find_earliest, config::DriverConfig, context::ConnectionContext};
 
 /// The most recent addresses are kept when the host moves between networks.
 const MAX_HOST_ADDRESS_COUNT: usize = 4;

@@ -5,7 +5,12 @@ use std::{collections::VecDeque, net::IpAddr, time::Instant};
 use blindcast_protocol::{ConnectionId, Input, session::get_client_network};
 use blindcast_transport::ConnectionKind;
 
-use super::{BoxedSocket, State, WebSockets, stream::FrameStream, turns::Turns};
+use super::{
+    client::Client,
+    socket::BoxedSocket,
+    stream::FrameStream,
+    table::{State, WebSockets},
+};
 use crate::context::ConnectionContext;
 
 /// With two, the turn that reads a connection's only frame also finds its socket empty, while the connection's
@@ -21,29 +26,6 @@ pub(crate) struct AcceptedSocket {
     /// Where to move the socket's I/O if its first message leaves it untrusted. A trusted connection stays
     /// with the driver, so that a router's heartbeats never queue behind the clients' sockets.
     pub(crate) runtime: Option<tokio::runtime::Handle>,
-}
-
-/// The state of an accepted connection that the node does not trust.
-pub(super) struct Client {
-    network: IpAddr,
-    /// The messages of the last frames that the node has not handled yet.
-    inputs: VecDeque<Input>,
-    /// The connection is in `WebSockets::turns`.
-    is_waiting: bool,
-    has_sent_message: bool,
-    runtime: Option<tokio::runtime::Handle>,
-}
-
-impl Client {
-    pub(super) fn request_turn(&mut self, turns: &mut Turns, connection: ConnectionId) {
-        if !std::mem::replace(&mut self.is_waiting, true) {
-            turns.push(self.network, connection, Instant::now());
-        }
-    }
-
-    pub(super) fn discard_inputs(&mut self) {
-        self.inputs.clear();
-    }
 }
 
 impl WebSockets {
@@ -70,11 +52,11 @@ impl WebSockets {
     }
 
     pub(crate) fn has_waiting_connection(&self) -> bool {
-        !self.turns.is_empty()
+        !self.fair_queue.is_empty()
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {
-        self.has_waiting_connection() && self.turns.is_overloaded(Instant::now())
+        self.has_waiting_connection() && self.fair_queue.is_overloaded(Instant::now())
     }
 
     /// Adds a few inputs of the next untrusted connection to `context.inputs`, which is empty, or all that
@@ -84,7 +66,7 @@ impl WebSockets {
         context: &mut ConnectionContext,
         now: Instant,
     ) -> Option<ConnectionId> {
-        let connection = self.turns.pop(now)?;
+        let connection = self.fair_queue.pop(now)?;
         let Some(client) =
             self.connections.get_mut(&connection).and_then(|entry| entry.client.as_mut())
         else {
@@ -102,7 +84,7 @@ impl WebSockets {
                 .inputs
                 .extend(client.inputs.drain(..client.inputs.len().min(MAX_INPUTS_PER_TURN)));
             if has_more || !client.inputs.is_empty() {
-                client.request_turn(&mut self.turns, connection);
+                client.request_turn(&mut self.fair_queue, connection);
             }
         }
         Some(connection)
@@ -124,7 +106,7 @@ impl WebSockets {
             && client.has_sent_message
             && client.runtime.take_if(|runtime| stream.try_offload(runtime)).is_some()
         {
-            client.request_turn(&mut self.turns, connection);
+            client.request_turn(&mut self.fair_queue, connection);
         }
     }
 }

@@ -15,7 +15,7 @@ use blindcast_transport::MAX_FRAME_LENGTH;
 use bytes::Bytes;
 use futures_util::{Sink, Stream};
 
-use super::BoxedSocket;
+use super::socket::BoxedSocket;
 
 /// Bytes of received frames at which reading pauses. Each frame counts as the minimum at least.
 const MAX_INBOUND_LENGTH: usize = 3 * MAX_FRAME_LENGTH;

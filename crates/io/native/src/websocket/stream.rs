@@ -13,7 +13,7 @@ use blindcast_transport::{
 };
 use bytes::Bytes;
 
-use super::{BoxedSocket, offload::offload_socket};
+use super::{offload::offload_socket, socket::BoxedSocket};
 use crate::{
     clock::find_earliest,
     context::{ConnectionContext, Outage},

@@ -22,7 +22,7 @@ const OVERLOAD_WAIT: Duration = Duration::from_millis(50);
 const OVERLOAD_WINDOW: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(super) struct Turns {
+pub(super) struct FairQueue {
     /// The waiting connections of each network in `order`, and since when each waits.
     connections: FxHashMap<IpAddr, VecDeque<(ConnectionId, Instant)>>,
     order: VecDeque<IpAddr>,
@@ -32,7 +32,7 @@ pub(super) struct Turns {
     late_since: Option<Instant>,
 }
 
-impl Turns {
+impl FairQueue {
     pub(super) fn is_empty(&self) -> bool {
         self.order.is_empty()
     }
@@ -82,27 +82,27 @@ mod tests {
     #[test]
     fn network_with_many_busy_connections_delays_another_by_one_turn() {
         let (busy, quiet) = ([192, 0, 2, 1].into(), [192, 0, 2, 2].into());
-        let (mut turns, start) = (Turns::default(), Instant::now());
-        (0..1000).for_each(|connection| turns.push(busy, ConnectionId(connection), start));
-        turns.push(quiet, ConnectionId(1000), start);
+        let (mut fair_queue, start) = (FairQueue::default(), Instant::now());
+        (0..1000).for_each(|connection| fair_queue.push(busy, ConnectionId(connection), start));
+        fair_queue.push(quiet, ConnectionId(1000), start);
         let served: Vec<_> =
-            (0..5).map(|index| turns.pop(start + TURN_DURATION / 2 * index)).collect();
+            (0..5).map(|index| fair_queue.pop(start + TURN_DURATION / 2 * index)).collect();
         assert_eq!(served, [0, 1, 1000, 2, 3].map(|connection| Some(ConnectionId(connection))));
-        while turns.pop(start).is_some() {}
-        assert!(turns.is_empty() && turns.connections.is_empty());
+        while fair_queue.pop(start).is_some() {}
+        assert!(fair_queue.is_empty() && fair_queue.connections.is_empty());
     }
 
     #[test]
     fn is_overloaded_only_while_every_network_waits() {
         let (busy, quiet) = ([192, 0, 2, 1].into(), [192, 0, 2, 2].into());
-        let (mut turns, start) = (Turns::default(), Instant::now());
-        (0..1000).for_each(|connection| turns.push(busy, ConnectionId(connection), start));
+        let (mut fair_queue, start) = (FairQueue::default(), Instant::now());
+        (0..1000).for_each(|connection| fair_queue.push(busy, ConnectionId(connection), start));
         let later = start + OVERLOAD_WAIT + OVERLOAD_WINDOW;
-        turns.pop(start + OVERLOAD_WAIT);
-        turns.pop(later);
-        assert!(turns.is_overloaded(later));
-        turns.push(quiet, ConnectionId(1000), later);
-        assert_eq!(turns.pop(later + TURN_DURATION), Some(ConnectionId(1000)));
-        assert!(!turns.is_overloaded(later + TURN_DURATION));
+        fair_queue.pop(start + OVERLOAD_WAIT);
+        fair_queue.pop(later);
+        assert!(fair_queue.is_overloaded(later));
+        fair_queue.push(quiet, ConnectionId(1000), later);
+        assert_eq!(fair_queue.pop(later + TURN_DURATION), Some(ConnectionId(1000)));
+        assert!(!fair_queue.is_overloaded(later + TURN_DURATION));
     }
 }

@@ -1,0 +1,29 @@
+//! The state of an accepted connection that the node does not trust.
+
+use std::{collections::VecDeque, net::IpAddr, time::Instant};
+
+use blindcast_protocol::{ConnectionId, Input};
+
+use super::fair_queue::FairQueue;
+
+pub(super) struct Client {
+    pub(super) network: IpAddr,
+    /// The messages of the last frames that the node has not handled yet.
+    pub(super) inputs: VecDeque<Input>,
+    /// The connection is in `WebSockets::fair_queue`.
+    pub(super) is_waiting: bool,
+    pub(super) has_sent_message: bool,
+    pub(super) runtime: Option<tokio::runtime::Handle>,
+}
+
+impl Client {
+    pub(super) fn request_turn(&mut self, fair_queue: &mut FairQueue, connection: ConnectionId) {
+        if !std::mem::replace(&mut self.is_waiting, true) {
+            fair_queue.push(self.network, connection, Instant::now());
+        }
+    }
+
+    pub(super) fn discard_inputs(&mut self) {
+        self.inputs.clear();
+    }
+}
