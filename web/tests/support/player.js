@@ -1,6 +1,6 @@
 // Operates the player page.
 
-import { openPage } from "./browser.js";
+import { getReceivedBytes, openPage } from "./browser.js";
 import { waitUntil } from "./wait.js";
 
 export async function startWatching(context, url) {
@@ -32,6 +32,21 @@ export async function waitForPlayback(page, durationS = 0.5) {
     `${durationS} s have played`,
     async () => (await page.evaluate(getSpan)) >= durationS,
   );
+}
+
+/**
+ * Seeks until data channels carry more of the bytes that follow a seek than routers do. Requires
+ * `instrumentWorkers(context, countReceivedBytes)` and a film of 120 s.
+ */
+export function waitForDirectPlayback(page) {
+  return waitUntil("data channels carry the playback", async () => {
+    const before = await getReceivedBytes(page);
+    await seekTo(page, (await getTime(page)) < 60 ? 80 : 20);
+    await waitForPlayback(page, 2);
+    const after = await getReceivedBytes(page);
+    const relayedBytes = after.WebSocket - before.WebSocket;
+    return after.RTCDataChannel - before.RTCDataChannel > Math.max(relayedBytes, 200_000);
+  });
 }
 
 /** Clicks the chapter bar at `ratio` of the film's duration. */

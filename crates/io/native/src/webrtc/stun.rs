@@ -1,27 +1,55 @@
 //! Unauthenticated STUN binding messages (RFC 8489), and the server that routers run.
 
-use std::net::SocketAddr;
+use std::{
+    io::{self, IoSliceMut},
+    net::SocketAddr,
+};
 
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use stun_types::{
     attribute::XorMappedAddress,
     message::{BINDING, Message, MessageClass, MessageWriteVec, TransactionId},
     prelude::*,
 };
-use tokio::net::UdpSocket;
+use tokio::{io::Interest, net::UdpSocket};
 
 use super::udp::to_canonical;
 
+/// Bytes. With receive offload, one buffer holds several requests of one client.
+const BUFFER_LENGTH: usize = 4096;
+
 /// Answers binding requests on `socket` until the future is dropped.
-pub async fn serve_stun(socket: UdpSocket) {
-    let mut buffer = [0; 1280];
+pub async fn serve_stun(socket: UdpSocket) -> io::Result<()> {
+    let state = UdpSocketState::new((&socket).into())?;
+    let mut buffer = [0; BUFFER_LENGTH];
     loop {
         // An error concerns one datagram or one client, which retries.
-        if let Ok((length, source)) = socket.recv_from(&mut buffer).await
-            && let Some(response) = create_response(&buffer[..length], to_canonical(source))
-        {
-            let _ = socket.send_to(&response, source).await;
-        }
+        let answer = || answer_requests(&socket, &state, &mut buffer);
+        socket.async_io(Interest::READABLE, answer).await.ok();
     }
+}
+
+fn answer_requests(
+    socket: &UdpSocket,
+    state: &UdpSocketState,
+    buffer: &mut [u8],
+) -> io::Result<()> {
+    let mut metadata = [RecvMeta::default()];
+    state.recv(socket.into(), &mut [IoSliceMut::new(buffer)], &mut metadata)?;
+    let [RecvMeta { addr: client, len: length, stride, dst_ip: local_ip, .. }] = metadata;
+    let requests = buffer[..length].chunks(stride.max(1));
+    for response in requests.filter_map(|request| create_response(request, to_canonical(client))) {
+        // A host may have several addresses, and a NAT admits only the one that the client used.
+        let transmit = Transmit {
+            destination: client,
+            ecn: None,
+            contents: &response,
+            segment_size: None,
+            src_ip: local_ip,
+        };
+        state.try_send(socket.into(), &transmit).ok();
+    }
+    Ok(())
 }
 
 fn parse_binding(datagram: &[u8], class: MessageClass) -> Option<Message<'_>> {
