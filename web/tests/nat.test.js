@@ -20,7 +20,7 @@ import {
   servePages,
   VOLUNTEER_URL,
 } from "./support/network.js";
-import { seekTo, startWatching, waitForPlayback } from "./support/player.js";
+import { seekTo, startWatching, waitForDirectPlayback, waitForPlayback } from "./support/player.js";
 import { startVolunteer } from "./support/volunteer.js";
 import { waitUntil } from "./support/wait.js";
 
@@ -61,6 +61,18 @@ test("peers behind separate NATs connect directly through the routers' STUN", as
   await waitForPlayback(page, 2);
   const { RTCDataChannel: directBytes, WebSocket: relayedBytes } = await getReceivedBytes(page);
   assert.ok(directBytes > relayedBytes, `${directBytes} direct bytes, ${relayedBytes} relayed`);
+});
+
+test("a viewer returns to data channels after its public address changes", async (t) => {
+  await configureNetwork(
+    `ip address flush dev wan
+    ip address add 10.210.2.3/24 dev wan
+    ip route add default via 10.210.2.1`,
+    viewerNat.gateway,
+  );
+  const startMs = performance.now();
+  await waitForDirectPlayback(page);
+  t.diagnostic(`direct after ${Math.round(performance.now() - startMs)} ms`);
 });
 
 test("with UDP blocked, open and new players use the relay", async () => {

@@ -173,6 +173,13 @@ impl Channels {
         }
     }
 
+    pub(crate) fn list_open(&self) -> impl Iterator<Item = ConnectionId> {
+        self.channels
+            .iter()
+            .filter(|(_, channel)| channel.is_open)
+            .map(|(&connection, _)| connection)
+    }
+
     pub(crate) fn list_prepared(&self) -> impl DoubleEndedIterator<Item = ConnectionId> {
         let prepared = self
             .channels

@@ -158,7 +158,7 @@ impl Dialer {
         0
     }
 
-    /// Returns the prepared offers that a change of the public address has made useless.
+    /// Returns the prepared offers and open channels that a change of the public address has made useless.
     pub(crate) fn handle_described(
         &mut self,
         now: Timestamp,
@@ -177,7 +177,8 @@ impl Dialer {
             return Vec::new();
         }
         self.unreachable_peers = RecentFailures::default();
-        self.channels.list_prepared().filter(|other| *other < connection).collect()
+        let channels = self.channels.list_prepared().chain(self.channels.list_open());
+        channels.filter(|other| *other < connection).collect()
     }
 
     /// Returns false if `connection` is not a data channel.
