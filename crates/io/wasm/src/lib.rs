@@ -10,8 +10,8 @@ mod tab;
 #[cfg(feature = "viewer")]
 mod viewer;
 
-pub use driver::ConnectionEvents;
 pub use host::Host;
+pub use host_events::ConnectionEvents;
 #[cfg(feature = "tab")]
 pub use tab::{Volunteer, check_record, write_record};
 #[cfg(feature = "viewer")]

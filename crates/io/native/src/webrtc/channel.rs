@@ -243,7 +243,7 @@ impl Channel {
         if let Some(sctp) = &mut self.sctp {
             sctp.handle_timeout(now);
         }
-        self.dtls.as_mut().map_or(Ok(()), |dtls| dtls.handle_timeout(now))
+        self.dtls.as_mut().map_or(Ok(()), |dtls| Ok(dtls.handle_timeout(now)?))
     }
 
     /// Moves data between the layers. Called after every other method that changes the channel.

@@ -1,6 +1,6 @@
 //! Accepted connections, which are read only in their turns until the node trusts them.
 
-use std::{collections::VecDeque, net::IpAddr, time::Instant};
+use std::{net::IpAddr, time::Instant};
 
 use blindcast_protocol::{ConnectionId, Input, session::get_client_network};
 use blindcast_transport::ConnectionKind;
