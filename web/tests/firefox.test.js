@@ -1,4 +1,4 @@
-// Firefox as volunteer and viewer, with Chromium and native peers. Run: npm run test:firefox
+// Firefox as volunteer and viewer, with Chromium and native peers.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
