@@ -36,18 +36,24 @@ export async function createNamespace(fixture) {
   return child.pid;
 }
 
-/** Returns the namespaces of an "Open", "Restricted" or "Symmetric" NAT and of the host behind it. */
-export async function createNat(fixture, index, kind = "Restricted") {
+/**
+ * Returns the namespaces of an "Open", "Restricted" or "Symmetric" NAT and of the host behind it.
+ * Its public side is in the namespace `upstream`, or in this one.
+ */
+export async function createNat(fixture, index, kind = "Restricted", upstream) {
   const [gateway, host] = [await createNamespace(fixture), await createNamespace(fixture)];
   const [wan, lan] = [`10.210.${index}`, `192.168.${index}`];
   const inboundRule =
     kind === "Open"
       ? `mapping iifname wan meta l4proto udp dnat to ${lan}.2`
       : "transit iifname wan ct state new drop";
-  await configureNetwork(`
+  await configureNetwork(
+    `
     echo 1 > /proc/sys/net/ipv4/ip_forward
     ip link add nat${index} up type veth peer name wan netns ${gateway}
-    ip address add ${wan}.1/24 dev nat${index}`);
+    ip address add ${wan}.1/24 dev nat${index}`,
+    upstream,
+  );
   await configureNetwork(
     `echo 1 > /proc/sys/net/ipv4/ip_forward
     ip link add lan up type veth peer name uplink netns ${host}
