@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindcast_protocol::{ConnectionId, Input, signal::SessionDescription};
-use blindcast_testkit::network::{Algorithm, Flow, Nat};
+use blindcast_testkit::network::{Flow, Nat};
 use blindcast_transport::ConnectionKind;
 use rand::RngExt;
 
@@ -212,12 +212,7 @@ impl Interface {
         let connection = self.connections.get_mut(&id).expect("the connection is being set up");
         let route =
             Route::new(&self.internet, &mut self.modem, connection.kind, caller.access_link);
-        let algorithm = match connection.kind {
-            ConnectionKind::WebSocket if self.modem.access_link.is_router => Algorithm::Bbr,
-            ConnectionKind::WebSocket => Algorithm::Cubic,
-            _ if self.modem.access_link.has_native_sctp => Algorithm::NativeSctp,
-            _ => Algorithm::Sctp,
-        };
+        let algorithm = self.modem.access_link.get_algorithm(connection.kind);
         let flow = Flow::new(algorithm, route.rtt, MAX_BURST_PACKET_COUNT);
         connection.remote = Some(caller.socket);
         let send_stream = SendStream { route, flow, unreported_length: 0, advance_at: None };

@@ -85,6 +85,7 @@ fn compute_figures(samples: &[&SeekSample]) -> SeekFigures {
         p999_ms: latencies.get(0.999),
         max_ms: latencies.get(1.0),
         playable_p50_ms: playable.get(0.5),
+        playable_p90_ms: playable.get(0.9),
         playable_p99_ms: playable.get(0.99),
     }
 }

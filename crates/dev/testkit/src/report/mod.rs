@@ -104,6 +104,7 @@ pub struct SeekFigures {
     pub p999_ms: f64,
     pub max_ms: f64,
     pub playable_p50_ms: f64,
+    pub playable_p90_ms: f64,
     pub playable_p99_ms: f64,
 }
 
