@@ -68,6 +68,7 @@ export class Stream {
   #port?: MessagePort;
   /** The position that the video element gets once its buffers exist and have no stale media. */
   #pendingTimeS?: number;
+  #hasHadPosition = false;
   /** The media before this time is removed or is preroll. Infinite for a preview. */
   #validFromS = 0;
   #restartMs = 0;
@@ -288,7 +289,11 @@ export class Stream {
       const canSeek =
         video.readyState >= video.HAVE_METADATA && !buffers.some((buffer) => buffer.isRemoving());
       if (this.#pendingTimeS !== undefined && canSeek) {
-        video.currentTime = this.#pendingTimeS;
+        // A new source starts at 0, and a seek before its first frame can deadlock WebKitGTK.
+        if (this.#hasHadPosition || this.#pendingTimeS > 0) {
+          video.currentTime = this.#pendingTimeS;
+        }
+        this.#hasHadPosition = true;
         this.#pendingTimeS = undefined;
       }
       const isDrained = this.#isComplete && buffers.every((buffer) => buffer.isIdle());
