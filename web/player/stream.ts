@@ -288,8 +288,9 @@ export class Stream {
       buffers.forEach((buffer) => buffer.runNextOperation());
       const canSeek =
         video.readyState >= video.HAVE_METADATA && !buffers.some((buffer) => buffer.isRemoving());
-      if (this.#pendingTimeS !== undefined && canSeek) {
-        // A new source starts at 0, and a seek before its first frame can deadlock WebKitGTK.
+      // A first seek in an empty source can deadlock WebKitGTK. Rewritten preroll must follow its seek.
+      const isSourceReady = this.#hasHadPosition || rewritesPreroll || video.buffered.length > 0;
+      if (this.#pendingTimeS !== undefined && canSeek && isSourceReady) {
         if (this.#hasHadPosition || this.#pendingTimeS > 0) {
           video.currentTime = this.#pendingTimeS;
         }

@@ -14,6 +14,11 @@ function concatenateParts(parts: Uint8Array[]): Uint8Array<ArrayBuffer> {
   return bytes;
 }
 
+/** Shortens each codec to its first element, such as `avc1`. */
+function removeCodecParameters(mimeType: string): string {
+  return mimeType.replace(/\.[^,"]*/g, "");
+}
+
 export class TrackBuffer {
   readonly #buffer: SourceBuffer;
   #mimeType: string;
@@ -66,7 +71,8 @@ export class TrackBuffer {
     if (operation.kind === "remove") {
       this.#buffer.remove(operation.startS, operation.endS);
     } else {
-      if (operation.mimeType !== this.#mimeType) {
+      // Another profile or level needs only its initialization segment, and WebKitGTK refuses this call.
+      if (removeCodecParameters(operation.mimeType) !== removeCodecParameters(this.#mimeType)) {
         this.#buffer.changeType((this.#mimeType = operation.mimeType));
       }
       try {
