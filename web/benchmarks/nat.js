@@ -1,13 +1,13 @@
-// Runs a scenario twice: in `blindcast bench`, and with a Chromium for each tab and each viewer.
-// Usage: npm run benchmark:nat -- [BENCH_OPTION]...
+// Repeats a run of `blindcast bench` with a Chromium for each tab and each viewer.
+// Usage: blindcast bench scenarios/nat-audience.toml --data-dir DIRECTORY --report DIRECTORY/report.json
+//        npm run benchmark:nat -- DIRECTORY
 //
 // Each browser has its own access link and kernel NAT, and the kinds of NAT alternate. The exit
 // status is 1 if the pairs that connect are not those that `bench` and `sim` assume.
 
 import { randomUUID } from "node:crypto";
-import { once } from "node:events";
-import { readFile } from "node:fs/promises";
-import { join } from "node:path";
+import { mkdtemp, readFile } from "node:fs/promises";
+import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import {
@@ -31,7 +31,6 @@ import { seekTo, waitForPlayback } from "../tests/support/player.js";
 import { getPercentile } from "../tests/support/usage.js";
 import { createShapedNamespace } from "./shaped-link.js";
 
-const SCENARIO_PATH = join(import.meta.dirname, "../../scenarios/nat-audience.toml");
 const NAT_KINDS = ["Open", "Restricted", "Symmetric"];
 
 const canConnect = (kinds) => kinds.includes("Open") || !kinds.includes("Symmetric");
@@ -56,16 +55,9 @@ function recordMeasurements() {
   }).observe({ type: "measure" });
 }
 
-async function runBench(fixture) {
-  const reportPath = join(fixture.directory, "report.json");
-  const child = fixture.spawnCommand(
-    ...["bench", SCENARIO_PATH, ...process.argv.slice(2)],
-    ...["--report", reportPath, "--data-dir", join(fixture.directory, "run")],
-  );
-  const exit = once(child, "exit");
-  const { scenario } = await fixture.waitForFile("run/run.json", child);
-  await exit;
-  return { scenario, report: JSON.parse(await readFile(reportPath, "utf8")) };
+async function readBenchFile(name) {
+  const path = resolve(process.env.INIT_CWD ?? ".", process.argv[2], name);
+  return JSON.parse(await readFile(path, "utf8"));
 }
 
 async function createHome(deployment, index, link) {
@@ -81,7 +73,7 @@ async function createHome(deployment, index, link) {
 }
 
 async function uploadTitle(deployment, catalog) {
-  const path = await generateFilm(deployment.directory, {
+  const path = await generateFilm(await mkdtemp(join(deployment.directory, "film")), {
     name: randomUUID(),
     chapterTitles: ["One"],
     chapterDurationS: catalog.title_duration_s,
@@ -142,7 +134,7 @@ function printLatencies(seeks, report) {
 
 const deployment = new Deployment();
 try {
-  const { scenario, report } = await runBench(deployment);
+  const [{ scenario }, report] = await Promise.all(["run.json", "report.json"].map(readBenchFile));
   const { routers, tabs, links, catalog, loads } = scenario;
   await configureNetwork("echo 1 > /proc/sys/net/ipv4/ip_forward");
   await deployment.startRouters({
@@ -157,20 +149,28 @@ try {
     ),
   );
   const [volunteers, viewers] = [homes.slice(0, tabs.count), homes.slice(tabs.count)];
-  for (const home of volunteers) {
-    home.page = await openDefaultPage(home.browser, VOLUNTEER_URL, recordMeasurements);
-    await giveConsent(home.page);
-    await hidePage(home.page);
-  }
-  const urls = [];
-  while (urls.length < catalog.title_count) {
-    urls.push(await uploadTitle(deployment, catalog));
-  }
-  for (const [index, home] of viewers.entries()) {
-    home.page = await openDefaultPage(home.browser, urls[index % urls.length], recordMeasurements);
-    await home.page.locator("#overlay-action:not([hidden])").click();
-    await waitForPlayback(home.page);
-  }
+  await Promise.all(
+    volunteers.map(async (home) => {
+      home.page = await openDefaultPage(home.browser, VOLUNTEER_URL, recordMeasurements);
+      await giveConsent(home.page);
+      await hidePage(home.page);
+    }),
+  );
+  const urls = await Promise.all(
+    Array.from({ length: catalog.title_count }, () => uploadTitle(deployment, catalog)),
+  );
+  console.error("The titles are saved");
+  await Promise.all(
+    viewers.map(async (home, index) => {
+      home.page = await openDefaultPage(
+        home.browser,
+        urls[index % urls.length],
+        recordMeasurements,
+      );
+      await home.page.locator("#overlay-action:not([hidden])").click();
+      await waitForPlayback(home.page, 5);
+    }),
+  );
   const seeks = await Promise.all(
     viewers.map(({ page }, index) => runViewer(page, index, scenario)),
   );
