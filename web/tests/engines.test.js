@@ -1,5 +1,6 @@
 // The player in Firefox and WebKit, whose Media Source and autoplay rules differ from Chromium's.
 // Playwright drives only its own builds of them, so these tests use a smaller interface.
+// TEST_ENGINES=Firefox,WebKit adds WebKitGTK (docs/browser.md).
 
 import assert from "node:assert/strict";
 import { after, afterEach, before, describe, test } from "node:test";
@@ -57,9 +58,9 @@ before(async () => {
 
 after(() => cluster?.stop());
 
-for (const [engine, createPage] of Object.entries(PAGE_FACTORIES)) {
+for (const engine of (process.env.TEST_ENGINES ?? "Firefox").split(",")) {
   describe(engine, () => {
-    before(async () => (page = await createPage()));
+    before(async () => (page = await PAGE_FACTORIES[engine]()));
 
     afterEach(async () => {
       const errors = await page.evaluate(() => window.errors);
