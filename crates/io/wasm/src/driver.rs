@@ -6,7 +6,6 @@ use blindcast_protocol::{
     ConnectionId, Input, Node, Output, Timestamp, signal::SessionDescription,
 };
 use blindcast_transport::{ConnectionKind, Description, Multiplexer, Transmit};
-use wasm_bindgen::prelude::*;
 
 use crate::{
     host::{Host, get_wall_time},
