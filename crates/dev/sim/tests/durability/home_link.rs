@@ -55,7 +55,7 @@ fn ping_tab(cluster: &mut Cluster, tab: ActorId) -> Vec<Duration> {
 }
 
 /// Returns the rate at which the tab fills, in Mbit/s, and the p99 of the delay that this adds.
-fn measure_fill(downlink_mbit_s: f64, loss_ratio: f64) -> (f64, Duration) {
+fn measure_fill(downlink_mbit_s: f64, loss_ratio: f64, jitter_s: f64) -> (f64, Duration) {
     let mut cluster = Cluster::preload(2, 8, 500, 16 << 20);
     let source_link = AccessLink::new(30.0, 75.0);
     for index in 0..24 {
@@ -63,7 +63,13 @@ fn measure_fill(downlink_mbit_s: f64, loss_ratio: f64) -> (f64, Duration) {
     }
     cluster.world.run_for(seconds(30));
     let downlink_bytes_per_s = downlink_mbit_s * 125_000.0;
-    let link = AccessLink { downlink_bytes_per_s, loss_ratio, buffer_s: BUFFER_S, ..source_link };
+    let link = AccessLink {
+        downlink_bytes_per_s,
+        loss_ratio,
+        jitter_s,
+        buffer_s: BUFFER_S,
+        ..source_link
+    };
     let tab = cluster.start_holder(link, 1 << 40, |_| false);
     cluster.world.run_for(seconds(10));
     let get_received_bytes = |cluster: &mut Cluster| {
@@ -81,18 +87,25 @@ fn measure_fill(downlink_mbit_s: f64, loss_ratio: f64) -> (f64, Duration) {
 #[test]
 fn fills_most_of_the_downlink_and_keeps_its_queue_short() {
     for downlink_mbit_s in [50.0, 100.0, 200.0] {
-        let (mbit_s, added_delay) = measure_fill(downlink_mbit_s, 0.0);
+        let (mbit_s, added_delay) = measure_fill(downlink_mbit_s, 0.0, 0.0);
         println!("{mbit_s:.0} of {downlink_mbit_s} Mbit/s, added delay {added_delay:?}");
         assert!(mbit_s > 0.65 * downlink_mbit_s, "{mbit_s} of {downlink_mbit_s} Mbit/s");
         assert!(
-            added_delay.as_secs_f64() < BUFFER_S / 4.0,
+            added_delay.as_secs_f64() < BUFFER_S / 8.0,
             "{added_delay:?} at {downlink_mbit_s} Mbit/s"
         );
     }
 }
 
 #[test]
+fn fills_faster_than_churn_requires_despite_jitter() {
+    let (mbit_s, _) = measure_fill(100.0, 0.0, 0.03);
+    println!("{mbit_s:.0} of 100 Mbit/s with jitter");
+    assert!(mbit_s > 40.0, "{mbit_s} Mbit/s");
+}
+
+#[test]
 fn fills_faster_than_churn_requires_despite_packet_loss() {
-    let (mbit_s, _) = measure_fill(200.0, 0.003);
+    let (mbit_s, _) = measure_fill(200.0, 0.003, 0.0);
     assert!(mbit_s > 40.0, "{mbit_s} Mbit/s");
 }

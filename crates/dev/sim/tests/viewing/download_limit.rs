@@ -10,7 +10,7 @@ use blindcast_transfer::UNIT_BLOCK_COUNT;
 
 use crate::fixture::Cluster;
 
-const CACHE_COUNT: usize = 8;
+const CACHE_COUNT: usize = 24;
 const READER_COUNT: usize = 60;
 const SEEK_INTERVAL: Duration = Duration::from_secs(2);
 

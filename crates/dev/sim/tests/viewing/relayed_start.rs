@@ -48,8 +48,7 @@ fn first_part_is_released_before_any_channel_opens() {
     // The channels of the reachability test expire.
     cluster.world.run_for(Duration::from_secs(40));
     let (video_times, report) = trace_seek(&mut cluster, reader);
-    // Signaling, ICE, DTLS and SCTP take a round trip each.
-    assert!(video_times[0] < 4 * RTT && video_times.len() > 2, "{video_times:?}");
+    assert!(video_times[0] < 3 * RTT && video_times.len() > 2, "{video_times:?}");
     assert!(report.connected.is_none_or(|connected| connected > video_times[0]), "{report:?}");
 }
 
