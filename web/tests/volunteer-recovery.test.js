@@ -1,4 +1,4 @@
-// The volunteer page in a private window, and when its router restarts or is upgraded.
+// The volunteer page in a private window, with a last replica, and when its router restarts or is upgraded.
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
@@ -12,7 +12,8 @@ import {
   launchDefaultBrowser,
   openDefaultPage,
 } from "./support/default-browser.js";
-import { waitForState } from "./support/volunteer.js";
+import { stopProcess } from "./support/fixture.js";
+import { startVolunteer, waitForState } from "./support/volunteer.js";
 
 let cluster;
 
@@ -47,4 +48,20 @@ test("the page reloads itself when the routers have a later wire version", async
   await page.getByRole("button", { name: "Start volunteering" }).click();
   await reload;
   await waitForState(page, "Volunteering");
+  await page.close();
+});
+
+test("the page and its erase dialog say when the tab holds a last replica", async () => {
+  const context = await launchProfile(cluster, "last-replica");
+  const page = await startVolunteer(context, cluster.urls.volunteer);
+  const others = ["a", "b"].map((name) => cluster.startNativeTab(name));
+  await cluster.waitForTabCount(3);
+  await cluster.runCommand("upload", "--raw", import.meta.filename);
+  await page.getByRole("button", { name: "Stop and erase" }).click();
+  await page.getByText("Other volunteers will replace the copies.").waitFor();
+  await Promise.all(others.map((child) => stopProcess(child)));
+  await page.getByText("only copy online of 1 pack. Part of a film may be lost.").waitFor();
+  assert.ok(await page.locator("#last-replicas").isVisible());
+  cluster.startNativeTab("c");
+  await page.locator("#last-replicas").waitFor({ state: "hidden" });
 });

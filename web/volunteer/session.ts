@@ -33,7 +33,7 @@ export class Session {
   async getState(): Promise<SessionState> {
     return this.#volunteer === undefined
       ? this.#state
-      : { kind: "running", status: await this.#volunteer.getStatus() };
+      : { kind: "running", status: await this.#volunteer.getStatus(!document.hidden) };
   }
 
   applySettings(): void {

@@ -118,6 +118,19 @@ function renderFigures(status: Status, diskLimitBytes: number): void {
   getElement("over-limit", HTMLElement).hidden = statistics.stored_bytes <= statistics.quota_bytes;
   getElement("no-packs", HTMLElement).hidden = statistics.pack_count > 0;
   getElement("relay-only", HTMLElement).hidden = !statistics.is_relay_only;
+  renderLastReplicas(statistics.last_replica_count);
+}
+
+function renderLastReplicas(packCount: number): void {
+  const warning = `This tab has the only copy online of ${packCount} ${packCount === 1 ? "pack" : "packs"}.`;
+  setText("last-replicas", `${warning} Please keep volunteering until this message disappears.`);
+  getElement("last-replicas", HTMLElement).hidden = packCount === 0;
+  setText(
+    "erase-effect",
+    packCount === 0
+      ? "Other volunteers will replace the copies."
+      : `${warning} Part of a film may be lost.`,
+  );
 }
 
 function renderSendRate(sentBytes: number): void {

@@ -25,7 +25,7 @@ export type Status = VolunteerStatus & { isInMemory: boolean };
 
 export interface RunningVolunteer {
   applySettings(limits: TabLimits, isPaused: boolean): void;
-  getStatus(): Promise<Status>;
+  getStatus(isVisible: boolean): Promise<Status>;
 }
 
 function startRecordWriter(): RecordWriter {
@@ -72,7 +72,10 @@ const api = {
         volunteer.setLimits(capLimits(limits));
         volunteer.setPaused(isPaused);
       },
-      async getStatus() {
+      async getStatus(isVisible) {
+        if (isVisible) {
+          volunteer.requestLastReplicaCount();
+        }
         const status = volunteer.getStatus();
         // What the page has displayed survives a reload.
         await saveUsage();

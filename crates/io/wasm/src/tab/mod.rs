@@ -37,6 +37,7 @@ export interface TabStatistics {
     is_relay_only: boolean;
     nat: { ipv4: "Unknown" | "Open" | "Restricted" | "Symmetric"; has_ipv6: boolean };
     pack_count: number;
+    last_replica_count: number;
     stored_bytes: number;
     quota_bytes: number;
     active_copy_count: number;
@@ -127,6 +128,12 @@ impl Volunteer {
     #[wasm_bindgen(js_name = setPaused)]
     pub fn set_paused(&self, is_paused: bool) {
         self.driver.call(|tab, now| tab.set_paused(now, is_paused));
+    }
+
+    /// Asks the gateway to update `last_replica_count`.
+    #[wasm_bindgen(js_name = requestLastReplicaCount)]
+    pub fn request_last_replica_count(&self) {
+        self.driver.call(|tab, _| tab.request_last_replica_count());
     }
 
     /// Call it periodically. While the store is cleared or unreadable, none of its packs counts.
