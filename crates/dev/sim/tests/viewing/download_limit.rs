@@ -22,7 +22,7 @@ fn list_received_bytes(Cluster { world, tabs, .. }: &mut Cluster) -> Vec<u64> {
 
 /// Makes every video segment hot. Returns the most bytes that a tab received, and the elapsed seconds.
 fn measure_fills(download_bytes_per_s: Option<u64>) -> (u64, u64) {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_with_overrides(3, &["catalog.video_mbit_s=4".into()]);
     // These tabs have no disk quota, so all bytes that they receive are cache fills.
     cluster.tabs = cluster.world.start_tabs(CACHE_COUNT, AccessLink::new(40.0, 20.0), 0);
     cluster.world.run_for(Duration::from_secs(15));

@@ -2,7 +2,7 @@
 
 use std::{sync::mpsc, time::Duration};
 
-use blindcast_client_core::reader::{ReadReport, Reader, ReaderEvent};
+use blindcast_client_core::reader::{ReadMode, ReadReport, Reader, ReaderEvent};
 use blindcast_format::{ChunkTree, Payload};
 use blindcast_protocol::{Message, Priority, locate::LocateMessage, transfer::TransferMessage};
 use blindcast_sim::{AccessLink, NodeHandle};
@@ -45,7 +45,11 @@ fn trace_seek(cluster: &mut Cluster, reader: NodeHandle<Reader>) -> (Vec<Duratio
 fn first_part_is_released_before_any_channel_opens() {
     let mut cluster = Cluster::start();
     let reader = start_viewer(&mut cluster);
-    // The channels of the reachability test expire.
+    // Like a player, the viewer has read the opening segment, which has raised BBR's pacing rate.
+    let (root, positions) = (cluster.title.link.get_root(), [cluster.list_video_positions()[0]]);
+    cluster.world.call(reader, |reader, now| reader.read(now, root, &positions, ReadMode::Seek));
+    cluster.finish_read(reader, &positions).unwrap();
+    // The channels of that read and of the reachability test expire.
     cluster.world.run_for(Duration::from_secs(40));
     let (video_times, report) = trace_seek(&mut cluster, reader);
     assert!(video_times[0] < 3 * RTT && video_times.len() > 2, "{video_times:?}");
