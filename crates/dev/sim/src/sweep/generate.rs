@@ -302,7 +302,7 @@ fn add_seeks(scenario: &mut Scenario, period_s: Range<f64>) {
         seeks_per_s: 2.0,
         zipf_exponent: 0.5,
         play_s: 3.0,
-        open_at_first_seek: false,
+        periodic: false,
         cold_start: false,
         buffer_s: None,
     }));

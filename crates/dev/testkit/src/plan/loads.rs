@@ -49,7 +49,11 @@ impl LoadPlanner<'_> {
         let mut seeks_by_viewer = vec![Vec::new(); load.viewer_count];
         let mut time_s = load.start_s;
         for viewer in (0..load.viewer_count).cycle() {
-            time_s += interval.sample(&mut self.rng);
+            time_s += if load.periodic {
+                load.seeks_per_s.recip()
+            } else {
+                interval.sample(&mut self.rng)
+            };
             if time_s >= end_s {
                 break;
             }
@@ -60,8 +64,7 @@ impl LoadPlanner<'_> {
             let title = popularity.sample(&mut self.rng) as usize - 1;
             for seeks in seeks.chunks(if load.cold_start { 1 } else { seeks.len() }) {
                 let viewer = self.add_viewer(title, load.play_s, load.buffer_s, seeks.to_vec());
-                viewer.open_duration =
-                    (load.cold_start || load.open_at_first_seek).then_some(Duration::ZERO);
+                viewer.open_duration = load.cold_start.then_some(Duration::ZERO);
             }
         }
     }

@@ -197,9 +197,9 @@ pub struct SeekLoad {
     pub cold_start: bool,
     /// How far viewers read ahead of the playhead.
     pub buffer_s: Option<f64>,
-    /// Each viewer connects at its first seek, as a page does that plays at once.
+    /// The seeks are evenly spaced instead of Poisson arrivals.
     #[serde(default)]
-    pub open_at_first_seek: bool,
+    pub periodic: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
