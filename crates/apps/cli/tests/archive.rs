@@ -4,13 +4,12 @@ mod support;
 
 use std::{
     fs,
-    io::{Read, Write},
-    net::{TcpListener, TcpStream},
-    path::{Path, PathBuf},
+    path::Path,
     process::{Command, Stdio},
-    sync::mpsc,
+    sync::{Arc, Mutex},
 };
 
+use axum::extract::Request;
 use blindcast_catalog::CatalogTime;
 use blindcast_holder_core::store::parse_record_name;
 use blindcast_router::OperatorClient;
@@ -21,6 +20,9 @@ use support::{ChildGuard, Cluster, Node, create_command, run_program, wait_until
 const FILE_LENGTH: usize = 24 << 20;
 const ACCESS_KEY: &str = "test-access-key";
 const SECRET_KEY: &str = "test-secret-key";
+
+/// The path and the length of each range that the S3 server was asked for.
+type RangeReads = Arc<Mutex<Vec<(String, u64)>>>;
 
 fn get_archive(cluster: &Cluster) -> Node {
     let description = fs::read(cluster.get_path("cluster/cluster.json")).unwrap();
@@ -108,9 +110,10 @@ fn catalog_survives_on_directory() {
 
 #[test]
 fn catalog_survives_in_s3_bucket() {
-    let executable = find_or_install_seaweedfs();
     let directory = tempfile::tempdir().unwrap();
-    let (_server, endpoint, filer) = start_seaweedfs(&executable, directory.path());
+    let bucket = directory.path().join("films");
+    fs::create_dir(&bucket).unwrap();
+    let (_server, endpoint, reads) = start_s3_server(directory.path());
     let environment = [
         ("AWS_ENDPOINT", endpoint.as_str()),
         ("AWS_ALLOW_HTTP", "true"),
@@ -120,8 +123,8 @@ fn catalog_survives_in_s3_bucket() {
     std::thread::scope(|scope| {
         scope.spawn(|| check_recovery("s3://films/archive", &environment));
         scope.spawn(|| check_night(&environment));
-        scope.spawn(|| check_seek_cost(&endpoint, &environment));
-        check_temporary_not_found(&filer, &environment);
+        scope.spawn(|| check_seek_cost(&reads, &environment));
+        check_temporary_not_found(&bucket, &environment);
     });
 
     fs::write(directory.path().join("token"), "00".repeat(32)).unwrap();
@@ -165,11 +168,9 @@ fn check_night(environment: &[(&str, &str)]) {
 }
 
 /// A seek that only the bucket can serve takes at most 3 requests and 1.2 times its bytes.
-fn check_seek_cost(endpoint: &str, environment: &[(&str, &str)]) {
-    let (proxy, ranges) = start_counting_proxy(endpoint);
-    let environment = [environment, &[("AWS_ENDPOINT", &proxy)]].concat();
+fn check_seek_cost(reads: &RangeReads, environment: &[(&str, &str)]) {
     let arguments = ["--routers=3", "--tabs=3", "--archive=s3://films/seek"];
-    let cluster = Cluster::start_with(&arguments, &environment);
+    let cluster = Cluster::start_with(&arguments, environment);
     let path = cluster.get_path("film.mp4");
     let options = "-f lavfi -i testsrc2=s=320x180:r=25,noise=alls=60:allf=t -f lavfi -i sine -t 24 \
         -c:v libx264 -preset superfast -b:v 4600k -g 50 -sc_threshold 0 -c:a aac {}";
@@ -178,9 +179,15 @@ fn check_seek_cost(endpoint: &str, environment: &[(&str, &str)]) {
     cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::KILL));
     wait_for_tab_counts(&cluster, "counted_count", 0);
     let measure_seek = |time: &str| {
-        ranges.try_iter().for_each(drop);
+        reads.lock().unwrap().clear();
         cluster.run_command(&["seek", &link, "--time", time, "--output", "clip.mp4"]);
-        let lengths: Vec<u64> = ranges.try_iter().collect();
+        let own_reads = reads
+            .lock()
+            .unwrap()
+            .clone()
+            .into_iter()
+            .filter(|(path, _)| path.starts_with("/films/seek/"));
+        let lengths: Vec<_> = own_reads.map(|(_, length)| length).collect();
         let clip_length = fs::metadata(cluster.get_path("clip.mp4")).unwrap().len();
         println!("a seek of {clip_length} bytes read {lengths:?}");
         (lengths.len(), lengths.iter().sum::<u64>() as f64 / clip_length as f64)
@@ -192,39 +199,8 @@ fn check_seek_cost(endpoint: &str, environment: &[(&str, &str)]) {
     assert!(cheap_costs.count() >= costs.len() / 2, "requests and byte ratios: {costs:?}");
 }
 
-/// Forwards to `endpoint`. Returns its own URL, and the length of each range that is requested.
-fn start_counting_proxy(endpoint: &str) -> (String, mpsc::Receiver<u64>) {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    let (address, (sender, ranges)) = (endpoint.replace("http://", ""), mpsc::channel());
-    std::thread::spawn(move || {
-        for mut client in listener.incoming().flatten() {
-            let (mut server, sender) = (TcpStream::connect(&address).unwrap(), sender.clone());
-            let [mut reader, mut writer] =
-                [&server, &client].map(|stream| stream.try_clone().unwrap());
-            std::thread::spawn(move || std::io::copy(&mut reader, &mut writer));
-            std::thread::spawn(move || {
-                let mut buffer = vec![0; 1 << 16];
-                while let length @ 1.. = client.read(&mut buffer).ok()? {
-                    let text = String::from_utf8_lossy(&buffer[..length]);
-                    for range in text.lines().filter_map(|line| line.strip_prefix("range: bytes="))
-                    {
-                        let (first, last) = range.split_once('-').unwrap();
-                        let [first, last] =
-                            [first, last].map(|offset| offset.parse::<u64>().unwrap());
-                        sender.send(last + 1 - first).ok()?;
-                    }
-                    server.write_all(&buffer[..length]).ok()?;
-                }
-                Some(())
-            });
-        }
-    });
-    (url, ranges)
-}
-
 /// Without any viewer, the archive notices that its objects answer 404, and later that they are back.
-fn check_temporary_not_found(filer: &str, environment: &[(&str, &str)]) {
+fn check_temporary_not_found(bucket: &Path, environment: &[(&str, &str)]) {
     let arguments = ["--routers=1", "--tabs=3", "--archive=s3://films/outage"];
     let cluster = Cluster::start_with(&arguments, environment);
     fs::write(cluster.get_path("master.bin"), [1; 1000]).unwrap();
@@ -233,61 +209,31 @@ fn check_temporary_not_found(filer: &str, environment: &[(&str, &str)]) {
     wait_for_tab_counts(&cluster, "archived_pack_count", pack_count);
     cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::KILL));
     for (from, to, expected) in [("outage", "hidden", 0), ("hidden", "outage", pack_count)] {
-        let url = format!("{filer}/buckets/films/{to}?mv.from=/buckets/films/{from}");
-        reqwest::blocking::Client::new().post(url).send().unwrap().error_for_status().unwrap();
+        fs::rename(bucket.join(from), bucket.join(to)).unwrap();
         wait_for_tab_counts(&cluster, "archived_pack_count", expected);
     }
     assert_eq!(fs::read(cluster.download_link(&upload.link, "output.bin")).unwrap(), [1; 1000]);
 }
 
-fn find_or_install_seaweedfs() -> PathBuf {
-    let prefix = Path::new(env!("CARGO_TARGET_TMPDIR")).join("seaweedfs");
-    let installed = prefix.join("bin/weed");
-    let is_runnable = |path: &Path| Command::new(path).arg("version").output().is_ok();
-    if let Some(path) =
-        ["weed".into(), installed.clone()].into_iter().find(|path: &PathBuf| is_runnable(path))
-    {
-        return path;
-    }
-    let arguments =
-        ["create", "--yes", "--quiet", "--channel=conda-forge", "seaweedfs", "--prefix"];
-    let status = Command::new("micromamba")
-        .args(arguments)
-        .arg(prefix)
-        .status()
-        .expect("the S3 test needs `weed` (SeaweedFS) or `micromamba` on PATH");
-    assert!(status.success(), "micromamba could not install seaweedfs: {status}");
-    installed
-}
-
-/// Returns the server, which listens only on loopback and has a bucket `films`, its S3 endpoint
-/// and the URL of its file API.
-fn start_seaweedfs(executable: &Path, directory: &Path) -> (ChildGuard, String, String) {
-    let identities = serde_json::json!({ "identities": [{
-        "name": "test",
-        "credentials": [{ "accessKey": ACCESS_KEY, "secretKey": SECRET_KEY }],
-        "actions": ["Admin", "Read", "List", "Write"],
-    }] });
-    fs::write(directory.join("s3.json"), identities.to_string()).unwrap();
-    let ports = blindcast_process::ports::find_free_ports(8).unwrap();
-    let mut command = Command::new(executable);
-    command.current_dir(directory).stdout(Stdio::null()).stderr(Stdio::null());
-    command.args(["-logtostderr", "server", "-dir=.", "-ip=127.0.0.1", "-master.telemetry=false"]);
-    command.args(["-master.volumeSizeLimitMB=64", "-volume.max=32", "-volume.minFreeSpace=0"]);
-    command.args(["-volume.preStopSeconds=0", "-filer.localSocket=filer.socket"]);
-    command.args(["-s3", "-s3.config=s3.json", "-s3.localSocket=s3.socket", "-s3.port.iceberg=0"]);
-    for (service, ports) in ["master", "volume", "filer", "s3"].iter().zip(ports.chunks(2)) {
-        command.arg(format!("-{service}.port={}", ports[0]));
-        command.arg(format!("-{service}.port.grpc={}", ports[1]));
-    }
-    let server = ChildGuard(command.spawn().unwrap());
-    let [filer, endpoint] = [ports[4], ports[6]].map(|port| format!("http://127.0.0.1:{port}"));
-    let client = reqwest::blocking::Client::new();
-    wait_until("SeaweedFS stores a file in the bucket and serves S3", || {
-        let upload =
-            client.put(format!("{filer}/buckets/films/ready")).body(vec![0; 1 << 16]).send();
-        upload.is_ok_and(|response| response.status().is_success())
-            && client.get(&endpoint).send().is_ok()
-    });
-    (server, endpoint, filer)
+/// Serves each subdirectory of `directory` as a bucket on loopback. Returns the server and its URL.
+fn start_s3_server(directory: &Path) -> (tokio::runtime::Runtime, String, RangeReads) {
+    let mut builder =
+        s3s::service::S3ServiceBuilder::new(s3s_fs::FileSystem::new(directory).unwrap());
+    builder.set_auth(s3s::auth::SimpleAuth::from_single(ACCESS_KEY, SECRET_KEY));
+    let (service, reads) = (builder.build(), RangeReads::default());
+    let log = reads.clone();
+    let handle_request = move |request: Request| async move {
+        if let Some(range) = request.headers().get("range") {
+            let (first, last) = range.to_str().unwrap()["bytes=".len()..].split_once('-').unwrap();
+            let [first, last] = [first, last].map(|offset| offset.parse::<u64>().unwrap());
+            log.lock().unwrap().push((request.uri().path().to_owned(), last + 1 - first));
+        }
+        service.call(request.map(s3s::Body::http_body_unsync)).await.unwrap()
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    runtime
+        .spawn(axum::serve(listener, axum::Router::new().fallback(handle_request)).into_future());
+    (runtime, endpoint, reads)
 }
