@@ -128,8 +128,8 @@ pub struct TierConfig {
     pub demand_half_life: Duration,
     /// Demand that every group of packs is assumed to have, so that a few requests evict nothing.
     pub prior_demand_bytes: f64,
-    /// Share of the demand that tabs keep with `ReplicationMode::Demand`. With the error of
-    /// the estimate, the archives then serve at most a quarter.
+    /// Share of the demand that is refilled with `ReplicationMode::Demand`. The tabs keep a little
+    /// more, so the archives serve under a quarter.
     pub tab_demand_share: f64,
     /// Sum of the holders' uplinks below which viewers also play from archives.
     pub min_playback_kbit_s: u64,
@@ -261,7 +261,7 @@ impl Default for StorageConfig {
             tier: TierConfig {
                 demand_half_life: Duration::from_secs(6 * 3600),
                 prior_demand_bytes: 30e6,
-                tab_demand_share: 0.78,
+                tab_demand_share: 0.76,
                 min_playback_kbit_s: 24_000,
                 min_seek_kbit_s: 80_000,
             },

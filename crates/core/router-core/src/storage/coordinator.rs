@@ -271,8 +271,11 @@ impl Coordinator {
             return Some((risk, if is_endangered { ENDANGERED_VALUE } else { ESSENTIAL_VALUE }));
         }
         let value = directory.popularity.get_value(id.serial, entry.get_replica_count() + 1);
+        // A pack stays on the tabs for one level more, so that noise does not refill it again and again.
+        let min_value =
+            (directory.popularity.cutoff_level - i16::from(entry.health.replica_count > 0)).max(1);
         let is_left_to_archives = self.mode == ReplicationMode::Demand
-            && (value < directory.popularity.cutoff_level || entry.health.domain_count >= 2)
+            && (value < min_value || entry.health.domain_count >= 2)
             && (entry.health.archive_count >= 2
                 || directory.list_holders(id.serial).any(|holder| {
                     holder.is_archive && holder.is_reliable() && holder.is_store_redundant
