@@ -6,12 +6,12 @@ use blindcast_format::{
     BlockRange, ChunkId, ChunkTree, LocatedChunk, MerkleRoot, PackRef, PackSerial, PeerId,
     SegmentIndex, SignedHeader, Ticket, TrackIndex,
 };
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     PeerAddress, Priority, RequestId, RouterId,
     capability::SignedCapability,
+    nat::NatProfile,
     signal::{OfferId, PreparedOffer, Source},
     transfer::{ReadOrigin, SourceFault},
 };
@@ -24,12 +24,6 @@ pub const MAX_LOCATE_PEER_COUNT: usize = 64;
 
 /// Caches over which hot content is striped. Each lane carries every `LANE_COUNT`th unit.
 pub const LANE_COUNT: usize = 12;
-
-/// Bytes of padding in one downlink probe. They fit into TCP's initial window.
-pub const PROBE_LENGTH: usize = 12_000;
-
-/// A faster downlink passes the padding too quickly for timers, and a seek does not overflow it.
-pub const MAX_PROBED_BYTES_PER_S: u64 = 4_000_000;
 
 /// Chunks that are at most this many blocks apart in a pack are granted and fetched as one range.
 const MAX_GAP_BLOCK_COUNT: u32 = 2;
@@ -101,7 +95,7 @@ pub enum LocateMessage {
         rtt_ms: u16,
     },
     /// From a router to a cache: fill from this cache of the same lane, or from the router.
-    SetParent(Option<Source>),
+    SetParent(Option<CacheParent>),
     /// Asks for tabs with which to test whether data channels work.
     FindProbeTargets,
     ProbeTargets(Vec<Source>),
@@ -111,21 +105,46 @@ pub enum LocateMessage {
     Announce {
         root: MerkleRoot,
     },
-    /// From a viewer: asks for `ProbeMarker` and, directly after it, `ProbePadding`.
-    /// A busy router sends neither.
-    ProbeDownlink {
-        /// The second probe of a pair, without which the first is wasted.
-        is_repeat: bool,
-    },
-    ProbeMarker {
-        /// The router's uplink may be the slowest link, so the probe gives only a lower bound.
-        is_router_slow: bool,
-    },
-    ProbePadding(Bytes),
     /// From a router to a holder, or to that holder's router. The reply, if any, is `ChunkTree`.
     ReadChunkTree(Box<TreeRequest>),
     /// Follows `Located` for a seek, so that the viewer can verify the start of a long chunk.
     ChunkTree(Arc<ChunkTree>),
+    /// Between routers: send a part of a seek to a viewer that has sessions with both.
+    PushOrder(Box<PushOrder>),
+    /// Between routers, whenever the sender's backlog has grown.
+    EgressLoad(EgressLoad),
+    /// Between routers, every few seconds while a title is hot.
+    LaneRoots(Box<LaneRoots>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LaneRoots {
+    pub root: MerkleRoot,
+    /// The sender's first cache of each lane.
+    pub caches: [Option<Source>; LANE_COUNT],
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CacheParent {
+    pub source: Source,
+    /// Seeks are filled from the router, which saves a hop.
+    pub is_playback_only: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PushOrder {
+    pub viewer: PeerId,
+    pub push: Push,
+    /// The first units, which playback needs in order to start.
+    pub urgent_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EgressLoad {
+    /// The router's uplink.
+    pub bytes_per_s: u64,
+    /// Time that it needs for the urgent reads that it has admitted.
+    pub backlog: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -183,6 +202,8 @@ pub struct Locate {
     pub urgent_percent: Option<u8>,
     /// The reader's other router, which may send a part of the push.
     pub other_router: Option<RouterId>,
+    /// Time for which the reader has already waited, for example to connect.
+    pub elapsed: Duration,
     /// The router forwards these to the sources that are neither connected nor failed.
     pub offers: Vec<PreparedOffer>,
     /// Peers to which the reader has a channel.
@@ -191,6 +212,17 @@ pub struct Locate {
     pub failed_peers: Vec<PeerId>,
     /// The reader's working lanes for this revision. Empty if it cannot use data channels.
     pub lanes: Vec<Option<PeerId>>,
+}
+
+impl Locate {
+    /// Returns whether the reader, whose network is `nat`, would read `source` over a data channel.
+    pub fn can_connect(&self, nat: NatProfile, source: &Source) -> bool {
+        !self.lanes.is_empty()
+            && source.is_direct
+            && source.nat.can_connect(nat)
+            && !source.is_fallback
+            && !self.failed_peers.contains(&source.get_id())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -13,6 +13,9 @@ pub const MAX_SLICE_BLOCK_COUNT: u32 = 128;
 /// Blocks per read, which bounds what one message makes a server queue.
 pub const MAX_READ_BLOCK_COUNT: u32 = 512;
 
+/// Servers shorten a longer `Read::deadline` to this, so that no read waits until it times out.
+pub const MAX_READ_DEADLINE: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TransferMessage {
     Read(Box<Read>),

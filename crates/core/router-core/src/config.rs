@@ -6,6 +6,7 @@ use blindcast_protocol::RouterId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    DeliveryConfig,
     network_config::{AddressLimits, LivenessConfig, RebalancingConfig},
     storage_config::StorageConfig,
 };
@@ -50,6 +51,7 @@ pub struct RouterConfig {
     pub has_address_limits: bool,
     pub replication: ReplicationMode,
     pub storage: StorageConfig,
+    pub delivery: DeliveryConfig,
 }
 
 impl RouterConfig {
@@ -69,6 +71,7 @@ impl RouterConfig {
             has_address_limits: true,
             replication: ReplicationMode::Full,
             storage: StorageConfig::default(),
+            delivery: DeliveryConfig::default(),
         }
     }
 

@@ -27,7 +27,7 @@ mod title_health;
 pub use allowance::Allowance;
 pub use config::{ReplicationMode, RouterConfig, derive_archive_token};
 pub use context::{CatalogToken, RouterEvent};
-pub use delivery::{DeliveryStatistics, HotTitle, SEEK_LATENCY_BOUNDS_MS};
+pub use delivery::{DeliveryConfig, DeliveryStatistics, HotTitle, SEEK_LATENCY_BOUNDS_MS};
 pub use freshness::CatalogFreshness;
 pub use job::{Job, JobResult};
 pub use router::{Router, RouterStatistics};

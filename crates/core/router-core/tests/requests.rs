@@ -165,6 +165,7 @@ fn viewer_requests_wait_in_order_for_the_job_that_loads_their_revision() {
         mode: ReadMode::Download,
         urgent_percent: None,
         other_router: None,
+        elapsed: Default::default(),
         offers,
         connected_peers,
         failed_peers,

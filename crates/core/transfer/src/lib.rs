@@ -28,4 +28,4 @@ pub use fetch::{
     UNIT_BLOCK_COUNT,
 };
 pub use paths::SourceSet;
-pub use proxy::{Proxy, UpstreamRead};
+pub use proxy::{Proxy, SendOrder, UpstreamRead};

@@ -3,11 +3,13 @@
 //! A slice is forwarded to every waiting reader as soon as it arrives, so a chain of proxies adds
 //! the delay of one slice for each hop, not that of a whole chunk.
 
+use std::time::Duration;
+
 use blindcast_format::{BlockRange, PackRef, Payload, VerifiedSlice};
 use blindcast_protocol::{
-    ConnectionId, Outbox, Output, Priority, RequestId,
+    ConnectionId, Outbox, Output, Priority, RequestId, Timestamp,
     capability::SignedCapability,
-    transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
+    transfer::{MAX_READ_DEADLINE, Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 use rustc_hash::FxHashMap;
 
@@ -16,8 +18,14 @@ use crate::{FetchId, FetchSpec, cache::SliceCache};
 /// Reads of one pack from one origin share fetches. A hedge to another origin must not wait for them.
 type FlightKey = (PackRef, ReadOrigin);
 
-/// Slices of a push that wait for an earlier one: one from each session of three holders.
-const MAX_HELD_COUNT: usize = 6;
+/// How a router schedules the slices of one read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SendOrder {
+    pub deadline: Option<Timestamp>,
+    /// The first slices of a push are due earlier by `urgent_lead`.
+    pub urgent_count: usize,
+    pub urgent_lead: Duration,
+}
 
 #[derive(Debug)]
 struct Waiter {
@@ -25,63 +33,34 @@ struct Waiter {
     connection: Option<ConnectionId>,
     request: RequestId,
     priority: Priority,
+    order: SendOrder,
+    /// The requested slices, in the order of need.
+    slices: Vec<BlockRange>,
     missing: Vec<BlockRange>,
-    push: Option<PushOrder>,
-}
-
-/// Forwards a push in the order of need. Several holders deliver at once, and on a slower link to
-/// the viewer, each slice that goes ahead of its turn delays the first frame.
-#[derive(Debug)]
-struct PushOrder {
-    units: Vec<BlockRange>,
-    /// The later units follow at `Priority::Prefill`.
-    urgent_count: usize,
-    /// Slices that are ahead of a missing one, with their indices in `units`.
-    held: Vec<(usize, VerifiedSlice)>,
-}
-
-impl PushOrder {
-    fn find_index(&self, blocks: BlockRange) -> usize {
-        self.units.iter().position(|unit| unit.contains(blocks)).unwrap_or(0)
-    }
 }
 
 impl Waiter {
-    fn add_slice(&mut self, slice: VerifiedSlice, outbox: &mut Outbox) {
-        match &mut self.push {
-            Some(push) => push.held.push((push.find_index(slice.get_blocks()), slice)),
-            None => self.send_slice(slice, self.priority, outbox),
+    fn send_slice(&self, slice: VerifiedSlice, outbox: &mut Outbox) {
+        let Some(connection) = self.connection else { return };
+        let (mut priority, mut deadline) = (self.priority, self.order.deadline);
+        if let Some(deadline) = &mut deadline {
+            // Several holders deliver at once. The offset restores the order in the send queue.
+            let index = self
+                .slices
+                .iter()
+                .position(|blocks| blocks.contains(slice.get_blocks()))
+                .unwrap_or(0);
+            *deadline += Duration::from_micros(index as u64);
+            // Playback and the later parts of seeks share a priority, so only deadlines order them.
+            if index < self.order.urgent_count {
+                deadline.0 = deadline.0.saturating_sub(self.order.urgent_lead.as_micros() as u64);
+            }
+            if priority == Priority::Playback {
+                priority = Priority::Prefill;
+            }
         }
-    }
-
-    /// Sends the held slices that precede the first gap, and any that would leave the link idle.
-    fn release_slices(&mut self, outbox: &mut Outbox) {
-        let Some(mut push) = self.push.take() else { return };
-        push.held.sort_by_key(|(index, _)| *index);
-        let gap_index = self.missing.first().map_or(usize::MAX, |blocks| push.find_index(*blocks));
-        // Beside a partial push the viewer reads from channels, and would duplicate what is held.
-        let max_held_count = if push.urgent_count < push.units.len() { MAX_HELD_COUNT } else { 0 };
-        let excess_count = push.held.len().saturating_sub(max_held_count.min(self.missing.len()));
-        let count = push.held.partition_point(|(index, _)| *index <= gap_index).max(excess_count);
-        for (index, slice) in push.held.drain(..count) {
-            let priority = if index < push.urgent_count {
-                self.priority
-            } else {
-                self.priority.max(Priority::Prefill)
-            };
-            self.send_slice(slice, priority, outbox);
-        }
-        self.push = Some(push);
-    }
-
-    fn send_slice(&self, slice: VerifiedSlice, priority: Priority, outbox: &mut Outbox) {
-        if let Some(connection) = self.connection {
-            outbox.send(
-                connection,
-                priority,
-                TransferMessage::Data { request: self.request, slice: slice.into_slice() },
-            );
-        }
+        let data = TransferMessage::Data { request: self.request, slice: slice.into_slice() };
+        outbox.push(Output::Send { connection, priority, deadline, message: data.into() });
     }
 }
 
@@ -104,6 +83,7 @@ pub struct UpstreamRead {
     pub pack: PackRef,
     pub origin: ReadOrigin,
     pub priority: Priority,
+    pub deadline: Option<Timestamp>,
     pub units: Vec<BlockRange>,
     /// The reader's capability, which a caching peer presents upstream.
     pub capability: Option<SignedCapability>,
@@ -116,7 +96,7 @@ impl UpstreamRead {
             units: self.units.clone(),
             priority: self.priority,
             is_interactive: !self.priority.is_repair(),
-            deadline: None,
+            deadline: self.deadline,
             capability: self.capability.clone(),
         }
     }
@@ -165,46 +145,51 @@ impl Proxy {
     /// Sends the cached blocks of the valid `read`, and returns those that nobody fetches yet.
     pub fn handle_read(
         &mut self,
+        now: Timestamp,
         connection: Option<ConnectionId>,
         read: Read,
         outbox: &mut Outbox,
     ) -> Option<UpstreamRead> {
-        self.handle_split_read(connection, read, None, outbox)
+        self.handle_ordered_read(now, connection, read, SendOrder::default(), outbox)
     }
 
-    /// Like [`Self::handle_read`], but with `urgent_count` it is a push, whose later slices yield to the starts
-    /// of other seeks.
-    pub fn handle_split_read(
+    /// Like [`Self::handle_read`], which ignores the deadline so that readers take turns.
+    pub fn handle_ordered_read(
         &mut self,
+        now: Timestamp,
         connection: Option<ConnectionId>,
         read: Read,
-        urgent_count: Option<usize>,
+        order: SendOrder,
         outbox: &mut Outbox,
     ) -> Option<UpstreamRead> {
-        let Read { request, pack, slices, priority, origin, capability, .. } = read;
-        let push = urgent_count.map(|urgent_count| PushOrder {
-            units: slices.clone(),
-            urgent_count,
-            held: Vec::new(),
-        });
-        let mut waiter = Waiter { connection, request, priority, missing: Vec::new(), push };
-        for blocks in slices {
-            let gaps = self.cache.read(pack, blocks, |slice| waiter.add_slice(slice, outbox));
-            waiter.missing.extend(gaps);
-        }
-        waiter.release_slices(outbox);
+        let Read { request, pack, slices, priority, origin, capability, deadline } = read;
+        let mut waiter =
+            Waiter { connection, request, priority, order, slices, missing: Vec::new() };
+        waiter.missing = (waiter.slices.iter())
+            .flat_map(|&blocks| {
+                self.cache.read(pack, blocks, |slice| waiter.send_slice(slice, outbox))
+            })
+            .collect();
         if waiter.missing.is_empty() {
             return None;
         }
         let priority =
             if origin == ReadOrigin::Upstream { priority.to_fill_priority() } else { priority };
+        let deadline = deadline.map(|deadline| now + deadline.min(MAX_READ_DEADLINE));
         let flight = self.flights.entry((pack, origin)).or_default();
         let mut units = waiter.missing.clone();
         for fill in flight.fills.iter().filter(|fill| fill.priority <= priority) {
             fill.missing.iter().for_each(|&blocks| subtract_blocks(&mut units, blocks, |_| {}));
         }
         flight.waiters.push(waiter);
-        (!units.is_empty()).then_some(UpstreamRead { pack, origin, priority, units, capability })
+        (!units.is_empty()).then_some(UpstreamRead {
+            pack,
+            origin,
+            priority,
+            deadline,
+            units,
+            capability,
+        })
     }
 
     pub fn register_fill(&mut self, fetch: FetchId, read: UpstreamRead) {
@@ -226,10 +211,9 @@ impl Proxy {
         for waiter in &mut flight.waiters {
             let mut missing = std::mem::take(&mut waiter.missing);
             subtract_blocks(&mut missing, slice.get_blocks(), |blocks| {
-                waiter.add_slice(slice.narrow(blocks), outbox);
+                waiter.send_slice(slice.narrow(blocks), outbox);
             });
             waiter.missing = missing;
-            waiter.release_slices(outbox);
         }
         flight.waiters.retain(|waiter| !waiter.missing.is_empty());
         for fill in &mut flight.fills {

@@ -109,6 +109,7 @@ fn create_locate(ticket: &Ticket, mode: ReadMode, offer_count: u64) -> Message {
         offers: (0..offer_count).map(create_offer).collect(),
         urgent_percent: None,
         other_router: None,
+        elapsed: Default::default(),
         connected_peers: Vec::new(),
         failed_peers: Vec::new(),
         lanes: vec![None; offer_count as usize],

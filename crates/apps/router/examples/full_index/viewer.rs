@@ -73,6 +73,7 @@ impl LoadViewer {
             offers: (0..LANE_COUNT as u64).filter(|_| is_seek).map(create_offer).collect(),
             urgent_percent: None,
             other_router: None,
+            elapsed: Default::default(),
             connected_peers: Vec::new(),
             failed_peers: Vec::new(),
             lanes: self.lanes.clone(),

@@ -72,6 +72,7 @@ impl Reader {
                 .iter()
                 .copied()
                 .find(|other| *other != router && active.report.locate_count == 1),
+            elapsed: now - active.started_at,
             offers: active.offers.clone(),
             connected_peers: connected_peers
                 .into_iter()

@@ -55,7 +55,7 @@ pub(crate) struct ActiveRead {
     pub(crate) root: MerkleRoot,
     pub(crate) positions: Vec<ChunkPosition>,
     pub(crate) options: ReadOptions,
-    started_at: Timestamp,
+    pub(crate) started_at: Timestamp,
     pub(crate) fails_at: Timestamp,
     /// When to send the next locate request. `None` while no reply is needed.
     pub(crate) locate_at: Option<Timestamp>,

@@ -90,12 +90,6 @@ impl Access {
         title.check(context).map(|()| title)
     }
 
-    pub(super) fn has_valid_ticket(&self, context: &Context, connection: ConnectionId) -> bool {
-        self.sessions
-            .get(&connection)
-            .is_some_and(|titles| titles.iter().any(|title| title.check(context).is_ok()))
-    }
-
     pub(super) fn open(
         &mut self,
         context: &mut Context,

@@ -1,12 +1,16 @@
 //! Decides whether a router serves a read, and at which priority.
 
+use std::time::Duration;
+
 use blindcast_format::BLOCK_LENGTH;
 use blindcast_protocol::{
-    ConnectionId, Priority,
-    transfer::{EchoReply, Read, ReadOrigin, RefusalReason, TransferMessage},
+    ConnectionId, Priority, Timestamp,
+    locate::LocateMessage,
+    session::Role,
+    transfer::{EchoReply, MAX_READ_DEADLINE, Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 
-use super::Delivery;
+use super::{Delivery, locate::broadcast};
 use crate::{Allowance, allowance::RelayAllowance, context::Context, network::Session};
 
 /// Concurrent fetches above which reads are refused as `Busy`.
@@ -21,6 +25,9 @@ const SEEK_BYTES_PER_S: f64 = 2e6;
 pub(super) struct SessionAllowances {
     seek_bytes: Allowance,
     relay_bytes: RelayAllowance,
+    /// When the reads so far would end at `SEEK_BYTES_PER_S`. No further read is due earlier, so a
+    /// client gains little by understating its deadlines.
+    virtual_time: Timestamp,
 }
 
 impl Delivery {
@@ -50,8 +57,15 @@ impl Delivery {
         connection: ConnectionId,
         read: &mut Read,
     ) -> Result<(), RefusalReason> {
+        let is_cache = context
+            .network
+            .get_session(connection)
+            .is_some_and(|session| session.role == Role::Tab || self.lanes.is_cache(session.peer));
         if read.origin == ReadOrigin::UpstreamIfIdle {
-            if !self.relay.budget.is_idle(context.now) {
+            // A cache's parent is about to deliver, while a viewer's lane is already late.
+            let max_backlog =
+                if is_cache { self.config.max_idle_backlog } else { self.config.push_deadline };
+            if self.relay.budget.uplink.get_backlog(context.now) > max_backlog {
                 return Err(RefusalReason::Busy);
             }
             read.origin = ReadOrigin::Upstream;
@@ -70,17 +84,32 @@ impl Delivery {
                 // The router reads upstream in its own name, for all readers together.
                 read.capability = None;
                 self.admit_session_read(context, connection, read)?;
+                if is_cache && read.origin == ReadOrigin::Upstream {
+                    // Many viewers wait for a fill, not only the one whose deadline it has.
+                    read.deadline = Some(Duration::ZERO);
+                }
             }
             // A read passes through at most two routers, so it cannot loop.
             (None, ReadOrigin::Relay(peer))
                 if context.network.get_peer_connection(peer.id).is_some() => {}
             (None, _) => return Err(RefusalReason::Missing),
         }
-        // Full buffers and downloads delay no waiting viewer.
-        if read.priority < Priority::Playback {
-            self.relay.budget.reserve_egress(context.now, read.get_block_count() * BLOCK_LENGTH);
-        }
+        self.reserve_egress(context, read);
         Ok(())
+    }
+
+    pub(super) fn reserve_egress(&mut self, context: &mut Context, read: &Read) {
+        self.relay.budget.reserve_egress(context.now, read);
+        if self.relay.budget.is_report_due(context.now) {
+            self.report_load(context);
+        }
+    }
+
+    pub(super) fn report_load(&mut self, context: &mut Context) {
+        broadcast(
+            context,
+            &LocateMessage::EgressLoad(self.relay.budget.create_report(context.now)),
+        );
     }
 
     /// Checks the limits, and lowers the priority of an excessive read.
@@ -110,6 +139,12 @@ impl Delivery {
             ) && network.admit_seek(*now, connection, byte_count))
         {
             read.priority = Priority::Playback;
+        }
+        if let Some(deadline) = &mut read.deadline {
+            let lead = (allowances.virtual_time - *now).min(MAX_READ_DEADLINE);
+            *deadline = (*deadline).clamp(lead, MAX_READ_DEADLINE);
+            allowances.virtual_time =
+                *now + lead + Duration::from_secs_f64(byte_count / SEEK_BYTES_PER_S);
         }
         // A block for another router serves all of that router's caches, so it must not share the
         // uplink equally with each cache here.

@@ -1,121 +1,124 @@
 //! Rations router egress among the viewers who could also use data channels.
 //!
-//! A viewer relays the bytes that its channels would deliver after a deadline. The router raises
-//! that deadline as its egress exceeds a share of the demand, so the share goes to the slowest
-//! seeks, whatever the links and bitrates are (journal/relay-deadline.md).
+//! A router relays what peers would deliver after a deadline. It raises that deadline as its budget
+//! is spent or its backlog grows, so its egress goes to the slowest seeks, whatever the links and
+//! bitrates are (journal/egress-scheduling.md).
 
 use std::time::Duration;
 
-use blindcast_protocol::Timestamp;
+use blindcast_format::BLOCK_LENGTH;
+use blindcast_protocol::{RouterId, Timestamp, locate::EgressLoad, transfer::Read};
+use rustc_hash::FxHashMap;
 
-use crate::Allowance;
+use super::DeliveryConfig;
 
-/// Bytes that the router may send for each byte that its viewers request.
-const EGRESS_SHARE: f64 = 0.07;
+/// Bounds the backlog, from which canceled reads are not removed.
+const MAX_BACKLOG: Duration = Duration::from_millis(600);
 
-/// Credit accrues at no more than this share of the uplink. In a premiere the demand is many times
-/// the uplink, and hedges would otherwise keep a queue there.
-const MAX_UPLINK_SHARE: f64 = 0.25;
+/// Growth of the backlog after which the other routers are told.
+const LOAD_REPORT_STEP: Duration = Duration::from_millis(25);
 
-/// The credit is limited to this much egress, which averages over many seeks.
-const MAX_CREDIT_DURATION: Duration = Duration::from_secs(2);
+/// A forecast of one router's urgent egress.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Uplink {
+    pub(super) bytes_per_s: u64,
+    busy_until: Timestamp,
+}
 
-/// The deadline with full credit, and its increase as the credit runs out.
-const MIN_DEADLINE: Duration = Duration::from_millis(420);
-const DEADLINE_RANGE: Duration = Duration::from_millis(200);
+impl Uplink {
+    pub(super) fn get_backlog(&self, now: Timestamp) -> Duration {
+        self.busy_until - now
+    }
 
-/// A queue at the router makes a relay slower, and delays the viewers that have no other path.
-const BACKLOG_WEIGHT: u32 = 2;
-const MAX_BACKLOG: Duration = Duration::from_millis(200);
-
-/// Reserved egress up to which the router serves readers that have another path. Beyond it, their
-/// reads would delay the fills that end the overload (journal/premiere-overload.md).
-pub(super) const MAX_IDLE_BACKLOG: Duration = Duration::from_millis(100);
-
-/// Bounds the reservations, which canceled reads do not return.
-const MAX_RESERVATION: Duration = Duration::from_millis(600);
-
-/// Reserved egress up to which a router pushes the starts of seeks.
-const MAX_PUSH_BACKLOG: Duration = Duration::from_millis(200);
-
-/// Share of the uplink for the parts of seeks that are not urgent, and seconds of it that may be
-/// used at once.
-const SPARE_UPLINK_SHARE: f64 = 0.05;
-const SPARE_BURST_DURATION_S: f64 = 4.0;
+    pub(super) fn reserve_bytes(&mut self, now: Timestamp, byte_count: u32) {
+        let duration = Duration::from_secs_f64(f64::from(byte_count) / self.bytes_per_s as f64);
+        self.busy_until = now + (self.get_backlog(now) + duration).min(MAX_BACKLOG);
+    }
+}
 
 pub(super) struct EgressBudget {
-    uplink_bytes_per_s: f64,
-    /// From 0 to 1.
-    credit: f64,
-    /// When the uplink will have sent the admitted reads.
-    busy_until: Timestamp,
-    /// When the credit so far would have accrued at the highest rate.
-    earned_until: Timestamp,
-    spare: Allowance,
+    config: DeliveryConfig,
+    pub(super) uplink: Uplink,
+    pub(super) remote_uplinks: FxHashMap<RouterId, Uplink>,
+    /// The end of the backlog in the latest report.
+    reported_until: Timestamp,
+    /// Totals that decay with `DeliveryConfig::budget_window`.
+    located_bytes: f64,
+    sent_bytes: f64,
 }
 
 impl EgressBudget {
-    pub(super) fn new(uplink_bytes_per_s: u64) -> Self {
+    pub(super) fn new(config: DeliveryConfig, bytes_per_s: u64) -> Self {
         Self {
-            uplink_bytes_per_s: uplink_bytes_per_s as f64,
-            credit: 0.5,
-            spare: Allowance::default(),
-            busy_until: Timestamp::default(),
-            earned_until: Timestamp::default(),
+            config,
+            uplink: Uplink { bytes_per_s, busy_until: Timestamp::default() },
+            remote_uplinks: FxHashMap::default(),
+            reported_until: Timestamp::default(),
+            located_bytes: 0.0,
+            sent_bytes: 0.0,
         }
     }
 
-    fn add_credit(&mut self, byte_count: f64) {
-        let max_credit_bytes = self.uplink_bytes_per_s * MAX_CREDIT_DURATION.as_secs_f64();
-        self.credit = (self.credit + byte_count / max_credit_bytes).clamp(0.0, 1.0);
-    }
-
-    pub(super) fn record_demand(&mut self, now: Timestamp, byte_count: u64) {
-        let earned_bytes = EGRESS_SHARE * byte_count as f64;
-        if self.earned_until - now < MAX_BACKLOG {
-            self.earned_until = self.earned_until.max(now)
-                + Duration::from_secs_f64(
-                    earned_bytes / (MAX_UPLINK_SHARE * self.uplink_bytes_per_s),
-                );
-            self.add_credit(earned_bytes);
-        }
+    pub(super) fn record_demand(&mut self, byte_count: u64) {
+        self.located_bytes += byte_count as f64;
     }
 
     pub(super) fn record_egress(&mut self, byte_count: usize) {
-        self.add_credit(-(byte_count as f64));
+        self.sent_bytes += byte_count as f64;
     }
 
-    pub(super) fn reserve_egress(&mut self, now: Timestamp, byte_count: u32) {
-        let duration = Duration::from_secs_f64(f64::from(byte_count) / self.uplink_bytes_per_s);
-        self.busy_until = (self.busy_until.max(now) + duration).min(now + MAX_RESERVATION);
+    pub(super) fn decay_totals(&mut self, elapsed: Duration) {
+        let factor = (-elapsed.div_duration_f64(self.config.budget_window)).exp();
+        self.located_bytes *= factor;
+        self.sent_bytes *= factor;
     }
 
-    /// Returns the most bytes to push for one seek. One that `is_yielding` leaves room for a premiere.
-    pub(super) fn get_push_length(&self, now: Timestamp, is_yielding: bool) -> usize {
-        let limit = if is_yielding { MAX_IDLE_BACKLOG } else { MAX_PUSH_BACKLOG };
-        (limit.saturating_sub(self.busy_until - now).as_secs_f64() * self.uplink_bytes_per_s)
-            as usize
+    /// Adds `read` to the backlog if it is urgent. Full buffers and downloads delay no waiting viewer.
+    pub(super) fn reserve_egress(&mut self, now: Timestamp, read: &Read) {
+        if read.deadline.is_some_and(|deadline| deadline <= self.config.backlog_horizon) {
+            self.uplink.reserve_bytes(now, read.get_block_count() * BLOCK_LENGTH);
+        }
     }
 
-    /// Returns whether to push `byte_count` bytes that are not urgent.
-    pub(super) fn try_spend_spare(&mut self, now: Timestamp, byte_count: usize) -> bool {
-        let bytes_per_s = SPARE_UPLINK_SHARE * self.uplink_bytes_per_s;
-        self.spare.try_spend(
-            now,
-            byte_count as f64,
-            bytes_per_s,
-            bytes_per_s * SPARE_BURST_DURATION_S,
-        )
+    /// Returns whether the other routers underestimate the backlog.
+    pub(super) fn is_report_due(&self, now: Timestamp) -> bool {
+        self.uplink.busy_until - self.reported_until.max(now) >= LOAD_REPORT_STEP
     }
 
-    pub(super) fn is_idle(&self, now: Timestamp) -> bool {
-        self.busy_until - now <= MAX_IDLE_BACKLOG
+    pub(super) fn create_report(&mut self, now: Timestamp) -> EgressLoad {
+        self.reported_until = self.uplink.busy_until;
+        EgressLoad { bytes_per_s: self.uplink.bytes_per_s, backlog: self.uplink.get_backlog(now) }
     }
 
-    /// Returns the time from the start of a seek after which its bytes may be relayed.
-    pub(super) fn get_seek_deadline(&self, now: Timestamp) -> Duration {
-        MIN_DEADLINE
-            + DEADLINE_RANGE.mul_f64(1.0 - self.credit)
-            + BACKLOG_WEIGHT * (self.busy_until - now).min(MAX_BACKLOG)
+    pub(super) fn record_report(&mut self, now: Timestamp, router: RouterId, load: EgressLoad) {
+        let busy_until = now + load.backlog.min(MAX_BACKLOG);
+        self.remote_uplinks
+            .insert(router, Uplink { bytes_per_s: load.bytes_per_s.max(1), busy_until });
+    }
+
+    /// Returns the share of the budget that is spent, which may exceed 1.
+    pub(super) fn get_usage(&self) -> f64 {
+        let DeliveryConfig { relay_share, min_uplink_share, budget_window, .. } = self.config;
+        let min_bytes =
+            min_uplink_share * self.uplink.bytes_per_s as f64 * budget_window.as_secs_f64();
+        self.sent_bytes / (relay_share * self.located_bytes).max(min_bytes).max(1.0)
+    }
+
+    /// Returns the time from the start of a seek after which its bytes are worth relaying behind
+    /// `backlog`. The first half of the budget is spent freely.
+    pub(super) fn get_relay_deadline(&self, backlog: Duration) -> Duration {
+        let scarcity = (2.0 * self.get_usage() - 1.0).clamp(0.0, 1.0);
+        let load = backlog.div_duration_f64(
+            (backlog + self.config.half_load_backlog).max(Duration::from_nanos(1)),
+        );
+        self.config
+            .max_budget_deadline
+            .mul_f64(scarcity)
+            .max(self.config.max_load_deadline.mul_f64(load))
+    }
+
+    /// Returns `Located::seek_deadline` for a viewer that opens new channels.
+    pub(super) fn get_hedge_deadline(&self, now: Timestamp) -> Duration {
+        self.get_relay_deadline(self.uplink.get_backlog(now)).max(self.config.min_hedge_deadline)
     }
 }

@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef};
-use blindcast_protocol::{ConnectionId, RouterId, signal::Source, transfer::ReadOrigin};
+use blindcast_format::PackRef;
+use blindcast_protocol::{ConnectionId, RouterId, Timestamp, signal::Source, transfer::ReadOrigin};
 use blindcast_transfer::{Affinity, Path, PathRole};
 
 use crate::context::Context;
@@ -21,7 +21,7 @@ const HOLDER_STRIPE_PERIOD: u32 = 32;
 /// A path through another router is planned with at most the uplink over this, because that router
 /// fills its own caches at the same time. It matters only where routers are about as slow as tabs,
 /// which then read mostly their own holders (journal/hot-content.md).
-const REMOTE_PATH_DIVISOR: u64 = 20;
+pub(super) const REMOTE_PATH_DIVISOR: u64 = 20;
 
 /// A hot block is read from a second holder only if it would arrive later than this, because the
 /// copy costs another router its egress.
@@ -133,12 +133,10 @@ pub(super) fn is_mesh_cheap(context: &Context) -> bool {
 }
 
 /// A block that comes through another router costs egress twice. It does so only if this router's
-/// own tabs would need longer than that egress takes for all `units`.
-pub(super) fn reserve_mesh_paths(context: &Context, units: &[BlockRange], paths: &mut [Path]) {
-    let byte_count: u32 = units.iter().map(|unit| unit.len() * BLOCK_LENGTH).sum();
-    let egress_s = 2.0 * f64::from(byte_count) / context.network.get_uplink_bytes_per_s() as f64;
+/// own tabs would miss `deadline`.
+pub(super) fn reserve_mesh_paths(deadline: Timestamp, paths: &mut [Path]) {
     for path in paths.iter_mut().filter(|path| path.role == PathRole::Relay) {
-        path.role = PathRole::Reserve { until: context.now + Duration::from_secs_f64(egress_s) };
+        path.role = PathRole::Reserve { until: deadline };
     }
 }
 

@@ -1,5 +1,7 @@
 //! Sends the viewer of a hot pack to its lanes, and starts the fills that a seek will wait for.
 
+use std::time::Duration;
+
 use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef, PeerId, Revision};
 use blindcast_protocol::{
     ConnectionId, Priority, RequestId,
@@ -93,7 +95,7 @@ impl Delivery {
 
 /// Returns whether the viewer of a hot pack has channels to most of its lanes already.
 pub(super) fn has_connected_lanes(located: &Located) -> bool {
-    located.lanes.iter().flatten().count() < LANE_COUNT / 4
+    !located.lanes.is_empty() && located.lanes.iter().flatten().count() < LANE_COUNT / 4
 }
 
 /// Returns the mean rate of all tracks together, which bounds what one viewer plays.
@@ -123,7 +125,7 @@ fn create_prefetch(pack: PackRef, units: &[BlockRange]) -> Read {
         pack,
         slices,
         priority: Priority::Seek,
-        deadline: None,
+        deadline: Some(Duration::ZERO),
         origin: ReadOrigin::Upstream,
         capability: None,
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindcast_format::{MerkleRoot, PeerId, TitleId};
 use blindcast_protocol::{
     ConnectionId, Timestamp,
-    locate::{LANE_COUNT, LocateMessage},
+    locate::{CacheParent, LANE_COUNT, LocateMessage},
     nat::{NatBehavior, NatProfile},
     signal::Source,
 };
@@ -64,8 +64,10 @@ pub(super) struct Cache {
     busy_until: Timestamp,
     /// The first of the two viewers whose reports retire the cache.
     pub(super) reporter: Option<PeerId>,
-    /// An earlier cache of the lane, or `None` for the router.
+    /// An earlier cache of the lane, `remote_parent`, or `None` for the router.
     parent: Option<PeerId>,
+    /// For the first cache of a lane, that of another router.
+    pub(super) remote_parent: Option<Source>,
 }
 
 impl Cache {
@@ -78,6 +80,7 @@ impl Cache {
             seeks_until: now,
             busy_until: now,
             reporter: None,
+            remote_parent: None,
             parent,
         }
     }
@@ -97,15 +100,17 @@ impl Cache {
 /// Gives each cache without a valid parent an earlier cache as its parent, which excludes cycles.
 ///
 /// `is_renewal` also names the unchanged parents, which keeps the channels to them open.
-pub(super) fn connection_caches(context: &mut Context, caches: &mut [Cache], is_renewal: bool) {
+pub(super) fn assign_parents(context: &mut Context, caches: &mut [Cache], is_renewal: bool) {
     for index in 0..caches.len() {
-        let Cache { source, parent: previous, .. } = caches[index];
+        let Cache { source, parent: previous, remote_parent, .. } = caches[index];
         let earlier = caches[..index].iter().map(|cache| cache.source);
         let mut reachable = earlier.filter(|parent| parent.nat.can_connect(source.nat));
         let count_children = |id| caches.iter().filter(|cache| cache.parent == Some(id)).count();
         let parent = (reachable.clone().find(|parent| Some(parent.get_id()) == previous))
-            .or_else(|| reachable.find(|parent| count_children(parent.get_id()) < MAX_CHILD_COUNT));
-        caches[index].parent = parent.map(|parent| parent.get_id());
+            .or_else(|| reachable.find(|parent| count_children(parent.get_id()) < MAX_CHILD_COUNT))
+            .map(|source| CacheParent { source, is_playback_only: false })
+            .or(remote_parent.map(|source| CacheParent { source, is_playback_only: true }));
+        caches[index].parent = parent.map(|parent| parent.source.get_id());
         if (caches[index].parent != previous || (is_renewal && parent.is_some()))
             && let Some(connection) = context.network.get_peer_connection(source.get_id())
         {

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use blindcast_format::{BlockRange, MerkleRoot, PackSerial, PeerId, TitleId};
 use blindcast_protocol::{
     PeerAddress, Timestamp,
-    locate::LANE_COUNT,
+    locate::{LANE_COUNT, LaneRoots, LocateMessage},
     nat::{NatBehavior, NatProfile},
     signal::Source,
 };
@@ -17,8 +17,10 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    budget::MAX_IDLE_BACKLOG,
-    lane::{Cache, LaneRequest, connection_caches, find_cache, find_least_loaded_cache},
+    DeliveryConfig,
+    lane::{Cache, LaneRequest, assign_parents, find_cache, find_least_loaded_cache},
+    lane_roots::RemoteRoots,
+    locate::broadcast,
 };
 use crate::context::Context;
 
@@ -27,9 +29,6 @@ const VIEWER_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Round trips of a seek from a new cache, which weigh its latency against its uplink.
 const SEEK_RTT_COUNT: f64 = 5.0;
-
-/// A premiere's burst has ended when no viewer has sought a hot scene for this long.
-const BURST_DURATION: Duration = Duration::from_millis(500);
 
 /// Lanes that may lack a cache. Their neighbors serve them.
 const MAX_EMPTY_LANE_COUNT: usize = LANE_COUNT / 3;
@@ -59,32 +58,35 @@ struct TitleLanes {
 }
 
 pub(super) struct Lanes {
+    config: DeliveryConfig,
     uplink_bytes_per_s: f64,
     /// When this router would finish filling the caches that it has allocated for seeks.
     fills_until: Timestamp,
-    /// Until when further viewers of a hot scene are expected.
-    pub(super) burst_until: Timestamp,
+
     titles: BTreeMap<MerkleRoot, TitleLanes>,
     /// Peers that are not available as new caches: those in use, and retired ones until a time.
     unavailable: FxHashMap<PeerId, Option<Timestamp>>,
     sharers: BTreeMap<PeerId, Source>,
+    pub(super) remote_roots: RemoteRoots,
 }
 
 impl Lanes {
-    pub(super) fn new(uplink_bytes_per_s: u64) -> Self {
+    pub(super) fn new(config: DeliveryConfig, uplink_bytes_per_s: u64) -> Self {
         Self {
+            config,
             uplink_bytes_per_s: uplink_bytes_per_s as f64,
             fills_until: Timestamp::default(),
-            burst_until: Timestamp::default(),
+
             titles: BTreeMap::new(),
             unavailable: FxHashMap::default(),
             sharers: BTreeMap::new(),
+            remote_roots: RemoteRoots::default(),
         }
     }
 
     /// Beyond the router's idle backlog, parents fill the new caches.
     pub(super) fn get_fill_backlog(&self, now: Timestamp) -> Duration {
-        (self.fills_until - now).min(MAX_IDLE_BACKLOG)
+        (self.fills_until - now).min(self.config.max_idle_backlog)
     }
 
     pub(super) fn add_sharer(&mut self, context: &Context, id: PeerId, rtt_ms: u16) {
@@ -119,9 +121,7 @@ impl Lanes {
             waiting_until: now,
             scene: None,
         });
-        if request.is_seek {
-            self.burst_until = now + BURST_DURATION;
-        }
+
         if !request.is_reading {
             title.waiting_until = now + VIEWER_TIMEOUT;
         }
@@ -129,7 +129,7 @@ impl Lanes {
             title.refresh_at = now + REFRESH_INTERVAL;
             for caches in &mut title.lanes {
                 self.refresh_caches(context, caches);
-                connection_caches(context, caches, false);
+                assign_parents(context, caches, false);
             }
         }
         // A viewer that has not measured its NAT yet prefers the caches that every viewer reaches.
@@ -165,7 +165,7 @@ impl Lanes {
                     caches.push(self.allocate_cache(context, request, idle_peers)?);
                     self.fills_until = self.fills_until.max(now)
                         + Duration::from_secs_f64(byte_count / self.uplink_bytes_per_s);
-                    connection_caches(context, caches, false);
+                    assign_parents(context, caches, false);
                     Some(caches.len() - 1)
                 })
             });
@@ -185,8 +185,18 @@ impl Lanes {
     }
 
     pub(super) fn renew_parents(&mut self, context: &mut Context) {
-        for caches in self.titles.values_mut().flat_map(|title| &mut title.lanes) {
-            connection_caches(context, caches, true);
+        self.remote_roots.remove_expired(context.now);
+        let router = context.network.get_router_id();
+        for (&root, title) in &mut self.titles {
+            for (lane, caches) in title.lanes.iter_mut().enumerate() {
+                if let Some(first) = caches.first_mut() {
+                    first.remote_parent =
+                        self.remote_roots.find_parent(router, root, lane, &first.source);
+                }
+                assign_parents(context, caches, true);
+            }
+            let caches = title.lanes.each_ref().map(|caches| Some(caches.first()?.source));
+            broadcast(context, &LocateMessage::LaneRoots(Box::new(LaneRoots { root, caches })));
         }
     }
 

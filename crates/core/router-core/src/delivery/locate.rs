@@ -17,7 +17,7 @@ use crate::{context::Context, network::Sender};
 
 /// A new channel delivers this much in three round trips, so a further one would gain little.
 const MIN_CHANNEL_BYTES: u64 = 48 * 1024;
-const MAX_HOLDER_CHANNEL_COUNT: u64 = 4;
+pub(super) const MAX_HOLDER_CHANNEL_COUNT: u64 = 4;
 
 impl Delivery {
     pub(super) fn handle_locate(
@@ -38,13 +38,16 @@ impl Delivery {
                 );
             }
         };
-        let urgent_percent = locate.urgent_percent.filter(|_| locate.mode == ReadMode::Seek);
-        let (pushes, tree_requests) = urgent_percent.map_or_else(Default::default, |percent| {
-            (
-                self.plan_pushes(context, connection, percent, &mut located),
-                list_tree_requests(&located),
-            )
-        });
+        let (orders, tree_requests) =
+            if locate.mode == ReadMode::Seek && locate.urgent_percent.is_some() {
+                (
+                    self.plan_pushes(context, (connection, peer), &locate, &located),
+                    list_tree_requests(&located),
+                )
+            } else {
+                Default::default()
+            };
+        located.pushes = orders.iter().map(|order| order.push.clone()).collect();
         let targets = choose_offer_targets(&locate, &located, context.network.get_nat(connection));
         if locate.mode == ReadMode::Seek {
             context.network.pad_reply(connection);
@@ -53,8 +56,8 @@ impl Delivery {
             locate.offers.iter().map(|offer| offer.id).zip(targets.iter().copied()).collect();
         context.network.send_control(connection, LocateMessage::Located(Box::new(located)));
         self.chunk_trees.send_trees(context, &mut self.relay.proxy, connection, &tree_requests);
-        for (read, urgent_count) in pushes {
-            self.relay.push_blocks(context, connection, read, urgent_count);
+        for order in orders {
+            self.dispatch_push(context, order);
         }
         let from =
             PeerAddress { id: peer, gateway: context.network.get_router_id(), standby: None };
@@ -126,10 +129,10 @@ impl Delivery {
                     && self.heat.is_hot(context.now, pack.serial));
             packs.push(PackSources { serial: pack.serial, holders, is_hot });
         }
-        let seek_deadline = self.relay.budget.get_seek_deadline(context.now)
+        let seek_deadline = self.relay.budget.get_hedge_deadline(context.now)
             + self.lanes.get_fill_backlog(context.now);
         if locate.mode != ReadMode::Prepare {
-            self.relay.budget.record_demand(context.now, count_bytes(&chunks));
+            self.relay.budget.record_demand(count_bytes(&chunks));
         }
         let ranges = list_block_ranges(&chunks).into_iter();
         let grant = ReadGrant {
@@ -164,11 +167,7 @@ impl Delivery {
 /// further channels to the holders whose uplinks are furthest from full.
 fn choose_offer_targets(locate: &Locate, located: &Located, nat: NatProfile) -> Vec<PeerAddress> {
     let is_useful = |source: &&Source| {
-        source.is_direct
-            && source.nat.can_connect(nat)
-            && !source.is_fallback
-            && !locate.connected_peers.contains(&source.get_id())
-            && !locate.failed_peers.contains(&source.get_id())
+        locate.can_connect(nat, source) && !locate.connected_peers.contains(&source.get_id())
     };
     let mut targets: Vec<PeerAddress> =
         located.lanes.iter().flatten().filter(is_useful).map(|source| source.address).collect();

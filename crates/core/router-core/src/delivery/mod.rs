@@ -6,13 +6,15 @@ mod announce;
 mod audience;
 mod budget;
 mod chunk_trees;
-mod downlink_probe;
+mod config;
 mod heat;
 mod holder_paths;
 mod hot;
 mod lane;
+mod lane_roots;
 mod lanes;
 mod locate;
+mod peer_forecast;
 mod playhead;
 mod push;
 mod relay;
@@ -27,11 +29,11 @@ use blindcast_transfer::ReadAuthorizer;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-pub use self::lanes::HotTitle;
 use self::{
     access::Access, admission::SessionAllowances, announce::Announcements, chunk_trees::ChunkTrees,
-    downlink_probe::ProbeQueue, heat::Heat, lanes::Lanes, relay::Relay, signaling::ProbeTargets,
+    heat::Heat, lanes::Lanes, relay::Relay, signaling::ProbeTargets,
 };
+pub use self::{config::DeliveryConfig, lanes::HotTitle};
 use crate::{CatalogToken, RouterConfig, context::Context, network::Sender};
 
 /// Period at which expired heat, lanes and announcements are removed.
@@ -65,11 +67,11 @@ pub struct DeliveryStatistics {
 pub const SEEK_LATENCY_BOUNDS_MS: [u32; 10] = [100, 200, 300, 400, 500, 600, 700, 1000, 1500, 2000];
 
 pub(crate) struct Delivery {
+    config: DeliveryConfig,
     access: Access,
     authorizer: ReadAuthorizer,
     allowances: FxHashMap<ConnectionId, SessionAllowances>,
     announcements: Announcements,
-    probes: ProbeQueue,
     chunk_trees: ChunkTrees,
     heat: Heat,
     lanes: Lanes,
@@ -83,16 +85,16 @@ impl Delivery {
     pub(crate) fn new(config: &RouterConfig) -> Self {
         let uplink_bytes_per_s = config.get_uplink_bytes_per_s();
         Self {
+            config: config.delivery,
             access: Access::default(),
             authorizer: ReadAuthorizer::default(),
             allowances: FxHashMap::default(),
             announcements: Announcements::default(),
             chunk_trees: ChunkTrees::default(),
-            probes: ProbeQueue::new(uplink_bytes_per_s),
             heat: Heat::default(),
-            lanes: Lanes::new(uplink_bytes_per_s),
+            lanes: Lanes::new(config.delivery, uplink_bytes_per_s),
             probe_targets: ProbeTargets::default(),
-            relay: Relay::new(uplink_bytes_per_s, config.scene_cache_bytes),
+            relay: Relay::new(config),
             sweep_at: Timestamp::default(),
             statistics: DeliveryStatistics::default(),
         }
@@ -121,6 +123,17 @@ impl Delivery {
             (Message::Locate(LocateMessage::ReadChunkTree(request)), Sender::Router(_)) => {
                 self.chunk_trees.send_trees(context, &mut self.relay.proxy, connection, &[*request])
             }
+            (Message::Locate(LocateMessage::PushOrder(order)), Sender::Router(_)) => {
+                self.serve_push(context, *order)
+            }
+            (Message::Locate(LocateMessage::EgressLoad(load)), Sender::Router(router)) => {
+                self.relay.budget.record_report(context.now, router, load)
+            }
+            (Message::Locate(LocateMessage::LaneRoots(roots)), Sender::Router(router))
+                if context.network.get_router_rtt(router) < self.config.max_region_rtt =>
+            {
+                self.lanes.remote_roots.record_report(context.now, router, roots)
+            }
             (Message::Locate(LocateMessage::ChunkTree(tree)), _) => {
                 self.chunk_trees.handle_tree(context, tree)
             }
@@ -144,12 +157,6 @@ impl Delivery {
                     self.statistics.seek_latency_sum_ms += u64::from(latency_ms);
                 }
                 LocateMessage::Share { rtt_ms } => self.lanes.add_sharer(context, peer, rtt_ms),
-                LocateMessage::ProbeDownlink { is_repeat }
-                    if self.access.has_valid_ticket(context, connection) =>
-                {
-                    self.probes.push_request(connection, is_repeat);
-                    self.probes.send_probes(context, self.relay.budget.is_idle(context.now));
-                }
                 LocateMessage::FindProbeTargets => {
                     self.probe_targets.send_targets(context, connection, peer)
                 }
@@ -185,9 +192,17 @@ impl Delivery {
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
         self.relay.handle_timeout(context);
-        self.probes.send_probes(context, self.relay.budget.is_idle(context.now));
         if self.sweep_at <= context.now {
             self.sweep_at = context.now + SWEEP_INTERVAL;
+            self.relay.budget.decay_totals(SWEEP_INTERVAL);
+            self.report_load(context);
+            tracing::debug!(
+                now = context.now.0,
+                router = context.network.get_router_id().0,
+                viewer_bytes = self.relay.viewer_bytes,
+                budget_usage = self.relay.budget.get_usage(),
+                "egress"
+            );
             self.heat.remove_expired(context.now);
             self.chunk_trees.remove_expired(context.now);
             self.lanes.remove_expired(context.now);
@@ -198,10 +213,7 @@ impl Delivery {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
-        [Some(self.sweep_at), self.relay.poll_timeout(), self.probes.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        [Some(self.sweep_at), self.relay.poll_timeout()].into_iter().flatten().min()
     }
 
     /// Returns whether `peer` caches a hot title for this router's viewers.

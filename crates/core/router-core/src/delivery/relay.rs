@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use blindcast_protocol::{
     ConnectionId, Message, Outbox, Output, Timestamp,
-    transfer::{Read, ReadOrigin, RefusalReason, TransferMessage},
+    transfer::{MAX_READ_DEADLINE, Read, ReadOrigin, RefusalReason, TransferMessage},
 };
-use blindcast_transfer::{FetchEvent, FetchId, Fetcher, Proxy};
+use blindcast_transfer::{FetchEvent, FetchId, Fetcher, Proxy, SendOrder};
 
 use super::{
     budget::EgressBudget,
     holder_paths::{LOOPBACK, build_paths, is_mesh_cheap, reserve_mesh_paths},
 };
-use crate::context::Context;
+use crate::{RouterConfig, context::Context};
 
 /// A fill that makes no progress for this long fails. Its reader usually cancels it earlier.
 const FILL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -21,18 +21,20 @@ pub(super) struct Relay {
     pub(super) proxy: Proxy,
     fetcher: Fetcher,
     outbox: Outbox,
+
     pub(super) budget: EgressBudget,
     pub(super) viewer_bytes: u64,
     pub(super) repair_bytes: u64,
 }
 
 impl Relay {
-    pub(super) fn new(uplink_bytes_per_s: u64, cache_bytes: usize) -> Self {
+    pub(super) fn new(config: &RouterConfig) -> Self {
         Self {
-            proxy: Proxy::new(cache_bytes),
+            proxy: Proxy::new(config.scene_cache_bytes),
             fetcher: Fetcher::default(),
             outbox: Outbox::default(),
-            budget: EgressBudget::new(uplink_bytes_per_s),
+            budget: EgressBudget::new(config.delivery, config.get_uplink_bytes_per_s()),
+
             viewer_bytes: 0,
             repair_bytes: 0,
         }
@@ -57,21 +59,21 @@ impl Relay {
         self.flush(context);
     }
 
-    /// Serves an admitted read whose slices after the first `urgent_count` yield to other seeks.
+    /// Serves an admitted read in `order`.
     pub(super) fn push_blocks(
         &mut self,
         context: &mut Context,
         connection: ConnectionId,
         read: Read,
-        urgent_count: usize,
+        order: SendOrder,
     ) {
-        self.serve_read(context, Some(connection), read, Some(urgent_count));
+        self.serve_read(context, Some(connection), read, order);
         self.flush(context);
     }
 
     /// Starts to fill the cache, for readers whose requests are a round trip away.
     pub(super) fn prefetch(&mut self, context: &mut Context, read: Read) {
-        self.serve_read(context, None, read, None);
+        self.serve_read(context, None, read, SendOrder::default());
         self.flush(context);
     }
 
@@ -97,7 +99,11 @@ impl Relay {
 
     fn dispatch(&mut self, context: &Context, connection: ConnectionId, message: TransferMessage) {
         match message {
-            TransferMessage::Read(read) => self.serve_read(context, Some(connection), *read, None),
+            TransferMessage::Read(read) => {
+                let deadline = read.deadline.map(|deadline| context.now + deadline);
+                let order = SendOrder { deadline, ..SendOrder::default() };
+                self.serve_read(context, Some(connection), *read, order)
+            }
             TransferMessage::Cancel { request } => {
                 let fills = self.proxy.cancel_reads(connection, Some(request), &mut self.outbox);
                 self.cancel_fills(fills);
@@ -111,14 +117,21 @@ impl Relay {
         context: &Context,
         connection: Option<ConnectionId>,
         read: Read,
-        urgent_count: Option<usize>,
+        order: SendOrder,
     ) {
-        if let Some(upstream) =
-            self.proxy.handle_split_read(connection, read, urgent_count, &mut self.outbox)
+        if let Some(mut upstream) =
+            self.proxy.handle_ordered_read(context.now, connection, read, order, &mut self.outbox)
         {
+            if upstream.origin == ReadOrigin::Upstream {
+                // Caches may join the fill of a reader with a full buffer.
+                upstream.deadline = Some(context.now);
+            }
             let mut paths = build_paths(context, &upstream.pack, upstream.origin, false);
             if upstream.origin == ReadOrigin::Holders && !is_mesh_cheap(context) {
-                reserve_mesh_paths(context, &upstream.units, &mut paths);
+                reserve_mesh_paths(
+                    upstream.deadline.unwrap_or(context.now + MAX_READ_DEADLINE),
+                    &mut paths,
+                );
             }
             let spec = upstream.to_fetch_spec();
             let fetch = self.fetcher.start(context.now, spec, paths, &mut self.outbox);

@@ -48,7 +48,6 @@ impl Network {
     }
 
     /// Returns the round trip of a session, which need not have been pinged.
-    #[expect(dead_code)]
     pub(crate) fn get_session_rtt(&self, connection: ConnectionId) -> Duration {
         self.get_session(connection)
             .map_or(Duration::ZERO, |session| session.rtt.unwrap_or(session.handshake_rtt))

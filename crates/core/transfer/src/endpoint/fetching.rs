@@ -6,7 +6,7 @@ use blindcast_format::{BLOCK_LENGTH, BlockRange, PackRef, Payload, VerifiedSlice
 use blindcast_protocol::{
     Priority, Timestamp,
     capability::SignedCapability,
-    locate::Push,
+    locate::{CacheParent, Push},
     signal::Source,
     transfer::{RefusalReason, SourceFault, TransferMessage},
 };
@@ -142,9 +142,12 @@ impl Endpoint {
         length.next_power_of_two().clamp(UNIT_BLOCK_COUNT_RANGE.0, UNIT_BLOCK_COUNT_RANGE.1)
     }
 
-    pub(super) fn set_parent(&mut self, now: Timestamp, parent: Option<Source>) {
+    pub(super) fn set_parent(&mut self, now: Timestamp, parent: Option<CacheParent>) {
         self.parent = parent;
-        self.connect_sources(now, &SourceSet { lanes: vec![parent], ..SourceSet::default() });
+        self.connect_sources(
+            now,
+            &SourceSet { lanes: vec![parent.map(|parent| parent.source)], ..SourceSet::default() },
+        );
     }
 
     /// Opens channels to `sources` ahead of a fetch, and keeps the open ones from timing out.
@@ -204,10 +207,17 @@ impl Endpoint {
                 peer == parent.get_id() && channel.connecting_since.is_none()
             })
         };
-        let is_racing = read.priority <= Priority::Seek
-            && self.parent.is_some_and(|parent| !is_connected(parent));
-        let deadline = if is_racing { now } else { now + FILL_HEDGE_DELAY };
-        let lanes = self.parent.map(Some).into_iter().collect();
+        let is_seek = read.priority <= Priority::Seek;
+        let parent = self
+            .parent
+            .filter(|parent| !(is_seek && parent.is_playback_only))
+            .map(|parent| parent.source);
+        let deadline = if is_seek && parent.is_some_and(|parent| !is_connected(parent)) {
+            now
+        } else {
+            read.deadline.unwrap_or(now).max(now + FILL_HEDGE_DELAY)
+        };
+        let lanes = parent.map(Some).into_iter().collect();
         let sources = SourceSet { holders: Vec::new(), lanes, is_hot: true };
         let fetch = self.register_fetch(
             now,

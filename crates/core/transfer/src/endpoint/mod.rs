@@ -18,11 +18,11 @@ use blindcast_format::{
 use blindcast_protocol::{
     ConnectionId, EgressRate, Input, Message, Node, Outbox, Output, PeerAddress, Priority,
     RouterId, Timestamp,
-    locate::LocateMessage,
+    locate::{CacheParent, LocateMessage},
     message::VersionMismatch,
     nat::NatProfile,
     session::{Role, SessionMessage},
-    signal::{OfferId, PreparedOffer, Source},
+    signal::{OfferId, PreparedOffer},
     transfer::{SourceFault, TransferMessage},
 };
 use rand::{SeedableRng, rngs::StdRng};
@@ -182,7 +182,7 @@ pub struct Endpoint {
     pending_block_count: u64,
     reply_order: ReplyOrder<(ReadToken, Option<Slice>)>,
     /// The cache from which this one is filled, if not from a router.
-    parent: Option<Source>,
+    parent: Option<CacheParent>,
     fetches: BTreeMap<FetchId, ActiveFetch>,
     faulty_peers: RecentFailures,
     /// The values in the latest events.

@@ -108,7 +108,7 @@ impl Endpoint {
             }
             ReadOrigin::Upstream if self.is_caching => {
                 if let Some(upstream_read) =
-                    self.proxy.handle_read(Some(connection), read, &mut self.outbox)
+                    self.proxy.handle_read(now, Some(connection), read, &mut self.outbox)
                 {
                     self.start_fill(now, upstream_read);
                 }
@@ -159,7 +159,7 @@ impl Endpoint {
         if self.is_serving
             && self.is_caching
             && read.is_valid()
-            && let Some(upstream_read) = self.proxy.handle_read(None, read, &mut self.outbox)
+            && let Some(upstream_read) = self.proxy.handle_read(now, None, read, &mut self.outbox)
         {
             self.start_fill(now, upstream_read);
         }

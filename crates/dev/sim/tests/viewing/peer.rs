@@ -59,6 +59,7 @@ impl Peer {
             offers: Vec::new(),
             urgent_percent: None,
             other_router: None,
+            elapsed: Default::default(),
             connected_peers: Vec::new(),
             failed_peers: Vec::new(),
             lanes: Vec::new(),

@@ -1,0 +1,62 @@
+//! Joins the cache trees of nearby routers, so that one router of a region fills each lane.
+//!
+//! All routers rank each other alike for a lane, and a lane's first cache takes the first cache of a
+//! lower rank as its parent, which excludes cycles (journal/egress-scheduling.md).
+
+use std::{collections::BTreeMap, time::Duration};
+
+use blindcast_format::MerkleRoot;
+use blindcast_protocol::{RouterId, Timestamp, locate::LaneRoots, signal::Source};
+
+/// Routers repeat their roots at each sweep. One report may be late.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct RemoteRoots {
+    reports: BTreeMap<MerkleRoot, BTreeMap<RouterId, (Timestamp, Box<LaneRoots>)>>,
+}
+
+impl RemoteRoots {
+    pub(super) fn record_report(
+        &mut self,
+        now: Timestamp,
+        router: RouterId,
+        roots: Box<LaneRoots>,
+    ) {
+        self.reports.entry(roots.root).or_default().insert(router, (now, roots));
+    }
+
+    pub(super) fn remove_expired(&mut self, now: Timestamp) {
+        self.reports.retain(|_, reports| {
+            reports.retain(|_, (received_at, _)| now - *received_at < REPORT_TIMEOUT);
+            !reports.is_empty()
+        });
+    }
+
+    /// Returns the parent of `cache`, which is the first cache of `lane` on `own_router`.
+    pub(super) fn find_parent(
+        &self,
+        own_router: RouterId,
+        root: MerkleRoot,
+        lane: usize,
+        cache: &Source,
+    ) -> Option<Source> {
+        let candidates = self.reports.get(&root)?.iter().filter_map(|(router, (_, roots))| {
+            Some((get_rank(*router, lane), roots.caches[lane]?))
+        });
+        let own_rank = get_rank(own_router, lane);
+        candidates
+            .filter(|(rank, parent)| {
+                *rank < own_rank
+                    && parent.nat.can_connect(cache.nat)
+                    && parent.get_id() != cache.get_id()
+            })
+            .min_by_key(|(rank, _)| *rank)
+            .map(|(_, parent)| parent)
+    }
+}
+
+/// Rendezvous hashing, which spreads the lanes over the routers.
+fn get_rank(router: RouterId, lane: usize) -> [u8; 32] {
+    blake3::Hasher::new().update(&router.0.to_le_bytes()).update(&[lane as u8]).finalize().into()
+}
