@@ -63,6 +63,10 @@ impl SliceCache {
         self.protected.slices.contains(key) || self.probationary.slices.contains(key)
     }
 
+    pub(crate) fn has_block(&self, pack: PackRef, block: BlockRange) -> bool {
+        self.contains(&(pack, get_unit(block))) || self.contains(&(pack, block))
+    }
+
     fn read_slice(&mut self, key: Key) -> Option<VerifiedSlice> {
         let Some(slice) = self.probationary.remove(&key) else {
             return self.protected.slices.get(&key).cloned();

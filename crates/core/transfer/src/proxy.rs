@@ -18,13 +18,16 @@ use crate::{FetchId, FetchSpec, cache::SliceCache};
 /// Reads of one pack from one origin share fetches. A hedge to another origin must not wait for them.
 type FlightKey = (PackRef, ReadOrigin);
 
+/// Slices of a push that wait for an earlier one: one from each session of three holders.
+const MAX_HELD_COUNT: usize = 6;
+
 /// How a router schedules the slices of one read.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SendOrder {
     pub deadline: Option<Timestamp>,
-    /// The first slices of a push are due earlier by `urgent_lead`.
+    /// The first slices of a push. The others are due `remainder_delay` after `deadline`.
     pub urgent_count: usize,
-    pub urgent_lead: Duration,
+    pub remainder_delay: Duration,
 }
 
 #[derive(Debug)]
@@ -37,28 +40,46 @@ struct Waiter {
     /// The requested slices, in the order of need.
     slices: Vec<BlockRange>,
     missing: Vec<BlockRange>,
+    /// Unsent slices, with their indices in `slices`.
+    held: Vec<(usize, VerifiedSlice)>,
 }
 
 impl Waiter {
-    fn send_slice(&self, slice: VerifiedSlice, outbox: &mut Outbox) {
-        let Some(connection) = self.connection else { return };
-        let (mut priority, mut deadline) = (self.priority, self.order.deadline);
-        if let Some(deadline) = &mut deadline {
-            // Several holders deliver at once. The offset restores the order in the send queue.
-            let index = self
-                .slices
-                .iter()
-                .position(|blocks| blocks.contains(slice.get_blocks()))
-                .unwrap_or(0);
-            *deadline += Duration::from_micros(index as u64);
-            // Playback and the later parts of seeks share a priority, so only deadlines order them.
-            if index < self.order.urgent_count {
-                deadline.0 = deadline.0.saturating_sub(self.order.urgent_lead.as_micros() as u64);
-            }
-            if priority == Priority::Playback {
-                priority = Priority::Prefill;
-            }
+    fn add_slice(&mut self, slice: VerifiedSlice) {
+        let index = self.slices.iter().position(|blocks| blocks.contains(slice.get_blocks()));
+        self.held.push((index.unwrap_or(0), slice));
+    }
+
+    /// Several holders deliver at once. While an urgent slice is missing, a few later ones wait, because
+    /// they would precede it in the viewer's socket and delay the first frame.
+    fn release_slices(&mut self, outbox: &mut Outbox) {
+        let mut urgent = self.slices.iter().take(self.order.urgent_count);
+        let gap_index =
+            self.missing.first().and_then(|gap| urgent.position(|blocks| blocks.contains(*gap)));
+        let mut held = std::mem::take(&mut self.held);
+        held.sort_by_key(|(index, _)| *index);
+        let ordered_count =
+            held.partition_point(|(index, _)| gap_index.is_none_or(|gap| *index <= gap));
+        let excess_count = held.len().saturating_sub(MAX_HELD_COUNT);
+        for (index, slice) in held.drain(..ordered_count.max(excess_count)) {
+            self.send_slice(index, slice, outbox);
         }
+        self.held = held;
+    }
+
+    fn send_slice(&self, index: usize, slice: VerifiedSlice, outbox: &mut Outbox) {
+        let Some(connection) = self.connection else { return };
+        let SendOrder { deadline, urgent_count, remainder_delay } = self.order;
+        let delay = if index < urgent_count { Duration::ZERO } else { remainder_delay };
+        // The offset keeps the order of need in the send queue.
+        let deadline =
+            deadline.map(|deadline| deadline + delay + Duration::from_micros(index as u64));
+        // All playback shares one priority, so that only its deadlines order it.
+        let priority = if deadline.is_some() && self.priority == Priority::Playback {
+            Priority::Prefill
+        } else {
+            self.priority
+        };
         let data = TransferMessage::Data { request: self.request, slice: slice.into_slice() };
         outbox.push(Output::Send { connection, priority, deadline, message: data.into() });
     }
@@ -138,6 +159,11 @@ impl Proxy {
         gaps.is_empty().then(|| Payload::concatenate(parts.iter()))
     }
 
+    /// Returns whether all of `units` are cached. It does not count as a read of them.
+    pub fn has_cached(&self, pack: PackRef, units: &[BlockRange]) -> bool {
+        units.iter().flat_map(|unit| unit.split(1)).all(|block| self.cache.has_block(pack, block))
+    }
+
     pub fn insert(&mut self, pack: PackRef, slice: &VerifiedSlice) {
         self.cache.insert(pack, slice);
     }
@@ -163,13 +189,20 @@ impl Proxy {
         outbox: &mut Outbox,
     ) -> Option<UpstreamRead> {
         let Read { request, pack, slices, priority, origin, capability, deadline } = read;
-        let mut waiter =
-            Waiter { connection, request, priority, order, slices, missing: Vec::new() };
-        waiter.missing = (waiter.slices.iter())
-            .flat_map(|&blocks| {
-                self.cache.read(pack, blocks, |slice| waiter.send_slice(slice, outbox))
-            })
-            .collect();
+        let mut waiter = Waiter {
+            connection,
+            request,
+            priority,
+            order,
+            slices,
+            missing: Vec::new(),
+            held: Vec::new(),
+        };
+        for (index, &blocks) in waiter.slices.iter().enumerate() {
+            let gaps = self.cache.read(pack, blocks, |slice| waiter.held.push((index, slice)));
+            waiter.missing.extend(gaps);
+        }
+        waiter.release_slices(outbox);
         if waiter.missing.is_empty() {
             return None;
         }
@@ -211,9 +244,10 @@ impl Proxy {
         for waiter in &mut flight.waiters {
             let mut missing = std::mem::take(&mut waiter.missing);
             subtract_blocks(&mut missing, slice.get_blocks(), |blocks| {
-                waiter.send_slice(slice.narrow(blocks), outbox);
+                waiter.add_slice(slice.narrow(blocks));
             });
             waiter.missing = missing;
+            waiter.release_slices(outbox);
         }
         flight.waiters.retain(|waiter| !waiter.missing.is_empty());
         for fill in &mut flight.fills {

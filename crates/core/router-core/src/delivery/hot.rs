@@ -55,6 +55,7 @@ impl Delivery {
             is_reading,
             playback_bytes_per_s: estimate_bytes_per_s(revision),
         };
+        let fill_backlog = self.lanes.get_fill_backlog(context.now);
         let Some(new_caches) = self.lanes.assign(context, &request) else {
             // An audience that prepares must not connect to the holders.
             return located.packs.iter_mut().for_each(|pack| pack.is_hot &= !is_reading);
@@ -63,7 +64,8 @@ impl Delivery {
         if !request.is_seek {
             return;
         }
-        if has_connected_lanes(located) {
+        located.seek_deadline += fill_backlog;
+        if has_connected_lanes(locate, located) {
             // Handshakes are half of a seek's time.
             located.seek_deadline /= 2;
         }
@@ -94,8 +96,8 @@ impl Delivery {
 }
 
 /// Returns whether the viewer of a hot pack has channels to most of its lanes already.
-pub(super) fn has_connected_lanes(located: &Located) -> bool {
-    !located.lanes.is_empty() && located.lanes.iter().flatten().count() < LANE_COUNT / 4
+pub(super) fn has_connected_lanes(locate: &Locate, located: &Located) -> bool {
+    3 * located.lanes.iter().flatten().count() < locate.lanes.iter().flatten().count()
 }
 
 /// Returns the mean rate of all tracks together, which bounds what one viewer plays.

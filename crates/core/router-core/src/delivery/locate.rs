@@ -129,8 +129,7 @@ impl Delivery {
                     && self.heat.is_hot(context.now, pack.serial));
             packs.push(PackSources { serial: pack.serial, holders, is_hot });
         }
-        let seek_deadline = self.relay.budget.get_hedge_deadline(context.now)
-            + self.lanes.get_fill_backlog(context.now);
+        let seek_deadline = self.relay.budget.get_hedge_deadline(context.now);
         if locate.mode != ReadMode::Prepare {
             self.relay.budget.record_demand(count_bytes(&chunks));
         }

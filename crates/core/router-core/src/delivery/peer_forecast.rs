@@ -9,6 +9,9 @@ use super::locate::MAX_HOLDER_CHANNEL_COUNT;
 /// Round trips until a new channel delivers: signaling, ICE, two for DTLS, SCTP and the read.
 const SETUP_RTT_COUNT: u32 = 6;
 
+/// Round trips in which a new cache reads a unit from its parent.
+const FILL_RTT_COUNT: u32 = 2;
+
 /// Bytes that a sender may send in its first round trip (RFC 6928).
 const INITIAL_WINDOW: f64 = 14_600.0;
 
@@ -44,7 +47,8 @@ impl PeerForecast {
 
     /// Returns `None` without a cache. Each has its own units, so the slowest one decides.
     pub(super) fn for_lanes(viewer: ViewerPath, caches: &[Source]) -> Option<Self> {
-        Some(Self::new(viewer, caches, caches.iter().map(Source::get_rtt).max()?, 1))
+        let forecast = Self::new(viewer, caches, caches.iter().map(Source::get_rtt).max()?, 1);
+        Some(Self { first_byte: forecast.first_byte + FILL_RTT_COUNT * forecast.rtt, ..forecast })
     }
 
     fn new(

@@ -34,6 +34,8 @@ struct PushSender {
     backlog: Duration,
     /// From the router that plans the push.
     distance: Duration,
+    /// Until it has the first blocks.
+    fill_delay: Duration,
     /// The lower of its uplink and the rate at which it obtains the blocks.
     bytes_per_s: f64,
     assigned_bytes: f64,
@@ -47,30 +49,42 @@ impl PushSender {
             .filter(|holder| !holder.is_fallback && holder.address.uses_router(router));
         let supply = holders.map(Source::get_payload_bytes_per_s).sum::<u64>()
             + uplink.bytes_per_s.div_ceil(REMOTE_PATH_DIVISOR);
-        Self {
+        let mut sender = Self {
             router,
+            fill_delay: sources.holders.iter().map(Source::get_rtt).min().unwrap_or_default(),
             backlog: uplink.get_backlog(context.now),
             distance: context.network.get_router_rtt(router),
-            bytes_per_s: uplink.bytes_per_s.min(if sources.is_hot { u64::MAX } else { supply })
-                as f64,
+            bytes_per_s: uplink.bytes_per_s.min(supply) as f64,
             assigned_bytes: 0.0,
+        };
+        if sources.is_hot {
+            sender.set_cached(uplink);
         }
+        sender
+    }
+
+    fn set_cached(&mut self, uplink: Uplink) {
+        (self.fill_delay, self.bytes_per_s) = (Duration::ZERO, uplink.bytes_per_s as f64);
     }
 
     /// Returns when `added_bytes` after the assigned ones would reach the viewer, after the reply.
     fn predict_arrival(&self, viewer_rtt: Duration, added_bytes: f64) -> Duration {
         let byte_count = self.assigned_bytes + added_bytes;
         let transfer = self.backlog + Duration::from_secs_f64(byte_count / self.bytes_per_s);
-        self.distance + transfer.max(predict_slow_start(viewer_rtt + self.distance, byte_count))
+        // The slower of the sessions of the holders and of the viewer sets the pace.
+        let slow_start =
+            predict_slow_start(self.fill_delay.max(viewer_rtt + self.distance), byte_count);
+        self.distance + self.fill_delay + transfer.max(slow_start)
     }
 }
 
-/// Gives the next unit to the sender that would deliver it first, and returns that router.
-fn assign_unit(senders: &mut [PushSender], viewer_rtt: Duration) -> RouterId {
+/// Gives `unit` to the sender that would deliver it first, and returns that router.
+fn assign_unit(senders: &mut [PushSender], viewer_rtt: Duration, unit: BlockRange) -> RouterId {
+    let byte_count = f64::from(unit.len() * BLOCK_LENGTH);
     let sender =
-        senders.iter_mut().min_by_key(|sender| sender.predict_arrival(viewer_rtt, UNIT_LENGTH));
+        senders.iter_mut().min_by_key(|sender| sender.predict_arrival(viewer_rtt, byte_count));
     let sender = sender.expect("the planning router is a sender");
-    sender.assigned_bytes += UNIT_LENGTH;
+    sender.assigned_bytes += byte_count;
     sender.router
 }
 
@@ -111,7 +125,7 @@ impl Delivery {
         let Some(sources) = ranges
             .last()
             .and_then(|(pack, _)| find_sources(pack.serial))
-            .filter(|sources| !(sources.is_hot && has_connected_lanes(located)))
+            .filter(|sources| !(sources.is_hot && has_connected_lanes(locate, located)))
         else {
             return Vec::new();
         };
@@ -124,6 +138,9 @@ impl Delivery {
         let peers = forecast_peers(context, connection, locate, located, sources);
         let viewer_rtt = context.network.get_session_rtt(connection);
         let mut senders = self.list_senders(context, locate, sources);
+        if unit_lists.iter().all(|(pack, units)| self.relay.proxy.has_cached(*pack, units)) {
+            senders[0].set_cached(self.relay.budget.uplink);
+        }
         let urgent_count =
             (self.get_urgent_share(locate, located, peers) * total_count as f64).ceil() as usize;
         let backlog =
@@ -133,16 +150,16 @@ impl Delivery {
             .map(|peers| locate.elapsed.saturating_add(peers.predict_completion(remaining_bytes)));
         let pushed_count = match peers {
             None => total_count,
-            // The push waits for one backlog at most, and delays the reads of another.
-            Some(peers) if peers.first_byte < 2 * backlog => 0,
+            // The start would delay others for longer than it saves this viewer.
+            Some(peers) if locate.elapsed.saturating_add(peers.first_byte) < backlog => 0,
             Some(_) if completion > Some(self.relay.budget.get_relay_deadline(backlog)) => {
                 total_count
             }
             Some(_) => urgent_count,
         };
-        let routers: Vec<_> = (0..pushed_count
-            .min((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize))
-            .map(|_| assign_unit(&mut senders, viewer_rtt))
+        let routers: Vec<_> = (unit_lists.iter().flat_map(|(_, units)| units))
+            .take(pushed_count.min((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize))
+            .map(|unit| assign_unit(&mut senders, viewer_rtt, *unit))
             .collect();
         tracing::debug!(
             now = context.now.0,
@@ -156,8 +173,6 @@ impl Delivery {
             "planned a push"
         );
 
-        let holder_rtt =
-            sources.holders.iter().map(Source::get_rtt).min().filter(|_| !sources.is_hot);
         let mut orders = Vec::new();
         let mut first_index = 0;
         for (pack, units) in unit_lists {
@@ -176,8 +191,7 @@ impl Delivery {
                     pack,
                     units,
                     origin: if is_hot { ReadOrigin::Upstream } else { ReadOrigin::Holders },
-                    expected_duration: holder_rtt.unwrap_or_default()
-                        + sender.predict_arrival(viewer_rtt, 0.0),
+                    expected_duration: sender.predict_arrival(viewer_rtt, 0.0),
                 };
                 let urgent_count = indices.partition_point(|index| *index < urgent_count) as u32;
                 orders.push(PushOrder { viewer, push, urgent_count });
@@ -235,22 +249,24 @@ impl Delivery {
         let Push { request, pack, units: slices, origin, .. } = order.push;
         let DeliveryConfig { start_deadline, push_deadline, .. } = self.config;
         let urgent_count = order.urgent_count as usize;
-        let urgent_lead = if urgent_count < slices.len() {
+        let remainder_delay = if urgent_count < slices.len() {
             push_deadline.saturating_sub(start_deadline)
         } else {
             Duration::ZERO
         };
-        let (priority, deadline) = (Priority::Seek, Some(start_deadline + urgent_lead));
+        let (priority, deadline) = (Priority::Seek, Some(start_deadline + remainder_delay));
         let mut read = Read { request, pack, slices, priority, deadline, origin, capability: None };
         match self.admit_session_read(context, connection, &mut read) {
             Ok(()) => {
                 self.reserve_egress(context, &read);
-                let deadline = read.deadline.map(|deadline| context.now + deadline);
+                let deadline = read
+                    .deadline
+                    .map(|deadline| context.now + deadline.saturating_sub(remainder_delay));
                 self.relay.push_blocks(
                     context,
                     connection,
                     read,
-                    SendOrder { deadline, urgent_count, urgent_lead },
+                    SendOrder { deadline, urgent_count, remainder_delay },
                 );
             }
             Err(reason) => context
