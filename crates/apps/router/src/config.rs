@@ -66,6 +66,8 @@ pub struct Limits {
     pub revision_cache_mib: u64,
     /// Memory for relayed ciphertext, from which seeks to popular scenes are answered.
     pub scene_cache_mib: usize,
+    /// See `DeliveryConfig::relay_share`.
+    pub relay_share: f64,
 }
 
 impl Default for Limits {
@@ -78,6 +80,7 @@ impl Default for Limits {
             request_burst_per_address: 1000,
             revision_cache_mib: 256,
             scene_cache_mib: 256,
+            relay_share: blindcast_router_core::DeliveryConfig::default().relay_share,
         }
     }
 }
@@ -165,6 +168,11 @@ impl RouterConfig {
         ensure!(
             self.limits.requests_per_s_per_address.min(self.limits.request_burst_per_address) >= 2,
             "limits.requests_per_s_per_address and limits.request_burst_per_address must be at least 2"
+        );
+        let relay_share = self.limits.relay_share;
+        ensure!(
+            (0.0..=1.0).contains(&relay_share),
+            "limits.relay_share is {relay_share}: expected 0 to 1"
         );
         for url in &self.router_urls {
             to_http_url(url, "/")?;

@@ -122,3 +122,24 @@ impl EgressBudget {
         self.get_relay_deadline(self.uplink.get_backlog(now)).max(self.config.min_hedge_deadline)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deadline_rises_as_the_budget_is_spent_and_falls_with_demand_and_time() {
+        let config = DeliveryConfig { relay_share: 0.2, ..DeliveryConfig::default() };
+        let mut budget = EgressBudget::new(config, 1_000_000);
+        budget.record_egress(1_000_000);
+        assert_eq!(budget.get_relay_deadline(Duration::ZERO), Duration::ZERO);
+        budget.record_demand(500_000_000);
+        budget.record_egress(100_000_000);
+        assert_eq!(budget.get_relay_deadline(Duration::ZERO), config.max_budget_deadline);
+        budget.record_demand(600_000_000);
+        assert_eq!(budget.get_relay_deadline(Duration::ZERO), Duration::ZERO);
+        budget.record_egress(200_000_000);
+        budget.decay_totals(5 * config.budget_window);
+        assert_eq!(budget.get_relay_deadline(Duration::ZERO), Duration::ZERO);
+    }
+}

@@ -70,7 +70,7 @@ impl Delivery {
             located.seek_deadline /= 2;
         }
         // The caches of a waiting audience have their viewers already, so they all need its scene.
-        let is_premiere = self.heat.is_hot(context.now, pack.serial);
+        let is_premiere = self.demand.is_hot(context.now, pack.serial);
         let mut caches: Vec<_> = new_caches
             .iter()
             .enumerate()

@@ -60,3 +60,47 @@ impl RemoteRoots {
 fn get_rank(router: RouterId, lane: usize) -> [u8; 32] {
     blake3::Hasher::new().update(&router.0.to_le_bytes()).update(&[lane as u8]).finalize().into()
 }
+
+#[cfg(test)]
+mod tests {
+    use blindcast_format::PeerId;
+    use blindcast_protocol::{PeerAddress, locate::LANE_COUNT};
+
+    use super::*;
+
+    const ROOT: MerkleRoot = MerkleRoot([1; 32]);
+
+    fn create_cache(router: RouterId) -> Source {
+        let address =
+            PeerAddress { id: PeerId([router.0 as u8; 16]), gateway: router, standby: None };
+        Source {
+            address,
+            uplink_kbit_s: 0,
+            rtt_ms: 20,
+            is_direct: true,
+            nat: Default::default(),
+            is_fallback: false,
+        }
+    }
+
+    #[test]
+    fn one_router_fills_each_lane_until_the_reports_expire() {
+        let (mut remote, now) = (RemoteRoots::default(), Timestamp::from_seconds(100));
+        let routers = [0, 1, 2, 3].map(RouterId);
+        for router in routers {
+            let caches = [Some(create_cache(router)); LANE_COUNT];
+            remote.record_report(now, router, Box::new(LaneRoots { root: ROOT, caches }));
+        }
+        let count_fillers = |remote: &RemoteRoots, lane| {
+            routers
+                .iter()
+                .filter(|router| {
+                    remote.find_parent(**router, ROOT, lane, &create_cache(**router)).is_none()
+                })
+                .count()
+        };
+        assert!((0..LANE_COUNT).all(|lane| count_fillers(&remote, lane) == 1));
+        remote.remove_expired(now + REPORT_TIMEOUT);
+        assert_eq!(count_fillers(&remote, 0), routers.len());
+    }
+}

@@ -95,7 +95,7 @@ impl Delivery {
         // The viewers of a hot scene play on into the next pack, so it is hot from its first request.
         let is_following = locate.mode == ReadMode::Playback
             && previous_pack.is_some_and(|serial| {
-                serial != chunks[0].pack.serial && self.heat.is_popular(context.now, serial)
+                serial != chunks[0].pack.serial && self.demand.is_popular(context.now, serial)
             });
         let is_announced =
             self.announcements.contains(locate.root) && locate.mode != ReadMode::Download;
@@ -119,14 +119,14 @@ impl Delivery {
                     is_hot: is_following,
                     request_count: 1,
                 };
-                if let Some(demand) = self.heat.record_local(context.now, demand, &holders) {
+                if let Some(demand) = self.demand.record_local(context.now, demand, &holders) {
                     broadcast(context, &LocateMessage::Demand(demand));
                 }
             }
             let is_hot = is_announced
                 || is_warming
                 || (locate.mode != ReadMode::Download
-                    && self.heat.is_hot(context.now, pack.serial));
+                    && self.demand.is_hot(context.now, pack.serial));
             packs.push(PackSources { serial: pack.serial, holders, is_hot });
         }
         let seek_deadline = self.relay.budget.get_hedge_deadline(context.now);

@@ -7,7 +7,7 @@ mod audience;
 mod budget;
 mod chunk_trees;
 mod config;
-mod heat;
+mod demand;
 mod holder_paths;
 mod hot;
 mod lane;
@@ -31,12 +31,12 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     access::Access, admission::SessionAllowances, announce::Announcements, chunk_trees::ChunkTrees,
-    heat::Heat, lanes::Lanes, relay::Relay, signaling::ProbeTargets,
+    demand::DemandTracker, lanes::Lanes, relay::Relay, signaling::ProbeTargets,
 };
 pub use self::{config::DeliveryConfig, lanes::HotTitle};
 use crate::{CatalogToken, RouterConfig, context::Context, network::Sender};
 
-/// Period at which expired heat, lanes and announcements are removed.
+/// Period at which expired demand, lanes and announcements are removed.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -73,7 +73,7 @@ pub(crate) struct Delivery {
     allowances: FxHashMap<ConnectionId, SessionAllowances>,
     announcements: Announcements,
     chunk_trees: ChunkTrees,
-    heat: Heat,
+    demand: DemandTracker,
     lanes: Lanes,
     probe_targets: ProbeTargets,
     relay: Relay,
@@ -91,7 +91,7 @@ impl Delivery {
             allowances: FxHashMap::default(),
             announcements: Announcements::default(),
             chunk_trees: ChunkTrees::default(),
-            heat: Heat::default(),
+            demand: DemandTracker::default(),
             lanes: Lanes::new(config.delivery, uplink_bytes_per_s),
             probe_targets: ProbeTargets::default(),
             relay: Relay::new(config),
@@ -115,7 +115,7 @@ impl Delivery {
             (Message::Transfer(message), _) => self.handle_transfer(context, connection, message),
             (Message::Locate(LocateMessage::Demand(demand)), Sender::Router(_)) => {
                 let holders = context.storage.get_sources(demand.serial);
-                self.heat.record_remote(context.now, demand, &holders);
+                self.demand.record_remote(context.now, demand, &holders);
             }
             (Message::Locate(LocateMessage::Announce { root }), Sender::Router(_)) => {
                 self.warm_premiere(context, root)
@@ -203,7 +203,7 @@ impl Delivery {
                 budget_usage = self.relay.budget.get_usage(),
                 "egress"
             );
-            self.heat.remove_expired(context.now);
+            self.demand.remove_expired(context.now);
             self.chunk_trees.remove_expired(context.now);
             self.lanes.remove_expired(context.now);
             self.lanes.renew_parents(context);

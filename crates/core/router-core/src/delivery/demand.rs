@@ -36,7 +36,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(6);
 
 #[derive(Default)]
-struct PackHeat {
+struct PackDemand {
     /// When the holders would finish the requests so far.
     backlog_until: Timestamp,
     last_seek: Option<(Timestamp, BlockRange)>,
@@ -49,7 +49,7 @@ struct PackHeat {
     reported_at: Timestamp,
 }
 
-impl PackHeat {
+impl PackDemand {
     fn get_score(&self, now: Timestamp) -> f64 {
         self.score * (-(now - self.scored_at).as_secs_f64() / SCORE_TIME_CONSTANT_S).exp()
     }
@@ -97,24 +97,24 @@ impl PackHeat {
 }
 
 #[derive(Default)]
-pub(super) struct Heat {
-    packs: FxHashMap<PackSerial, PackHeat>,
+pub(super) struct DemandTracker {
+    packs: FxHashMap<PackSerial, PackDemand>,
 }
 
-impl Heat {
+impl DemandTracker {
     pub(super) fn is_hot(&self, now: Timestamp, serial: PackSerial) -> bool {
-        self.packs.get(&serial).is_some_and(|heat| now < heat.hot_until)
+        self.packs.get(&serial).is_some_and(|pack| now < pack.hot_until)
     }
 
     /// Returns whether several viewers are playing the hot pack, and will need the next one.
     pub(super) fn is_popular(&self, now: Timestamp, serial: PackSerial) -> bool {
-        self.packs.get(&serial).is_some_and(|heat| heat.is_popular(now))
+        self.packs.get(&serial).is_some_and(|pack| pack.is_popular(now))
     }
 
     pub(super) fn record_remote(&mut self, now: Timestamp, demand: Demand, holders: &[Source]) {
-        let heat = self.packs.entry(demand.serial).or_default();
-        if !heat.is_repetition(now, &demand) {
-            heat.record(now, demand, holders);
+        let pack = self.packs.entry(demand.serial).or_default();
+        if !pack.is_repetition(now, &demand) {
+            pack.record(now, demand, holders);
         }
     }
 
@@ -125,30 +125,30 @@ impl Heat {
         mut demand: Demand,
         holders: &[Source],
     ) -> Option<Demand> {
-        let heat = self.packs.entry(demand.serial).or_default();
-        if heat.is_repetition(now, &demand) {
+        let pack = self.packs.entry(demand.serial).or_default();
+        if pack.is_repetition(now, &demand) {
             return None;
         }
-        let previous = heat.last_local_request.replace(now);
-        let was_hot = now < heat.hot_until;
-        heat.record(now, demand, holders);
-        heat.unreported_count += 1;
+        let previous = pack.last_local_request.replace(now);
+        let was_hot = now < pack.hot_until;
+        pack.record(now, demand, holders);
+        pack.unreported_count += 1;
         let is_reported = if was_hot {
-            now - heat.reported_at >= REPORT_INTERVAL
+            now - pack.reported_at >= REPORT_INTERVAL
         } else {
             demand.is_seek
                 || demand.is_hot
                 || previous.is_some_and(|request_at| now - request_at < SHARED_PLAYBACK_WINDOW)
         };
         is_reported.then(|| {
-            heat.reported_at = now;
-            demand.request_count = std::mem::take(&mut heat.unreported_count);
+            pack.reported_at = now;
+            demand.request_count = std::mem::take(&mut pack.unreported_count);
             demand
         })
     }
 
     pub(super) fn remove_expired(&mut self, now: Timestamp) {
-        self.packs.retain(|_, heat| now - heat.scored_at < IDLE_TIMEOUT);
+        self.packs.retain(|_, pack| now - pack.scored_at < IDLE_TIMEOUT);
     }
 }
 
@@ -176,7 +176,7 @@ mod tests {
 
     #[test]
     fn second_seek_on_another_router_makes_the_scene_hot() {
-        let (mut first, mut second) = (Heat::default(), Heat::default());
+        let (mut first, mut second) = (DemandTracker::default(), DemandTracker::default());
         let demand = first.record_local(get_time(0), create_seek(1, 0), &[]).unwrap();
         assert!(!first.is_hot(get_time(0), SERIAL));
         second.record_remote(get_time(1), demand, &[]);
@@ -187,7 +187,7 @@ mod tests {
 
     #[test]
     fn hedge_to_a_second_router_is_not_a_second_viewer() {
-        let mut standby = Heat::default();
+        let mut standby = DemandTracker::default();
         standby.record_remote(get_time(0), create_seek(1, 0), &[]);
         standby.record_local(get_time(60), create_seek(1, 0), &[]);
         assert!(!standby.is_hot(get_time(60), SERIAL));
@@ -195,18 +195,18 @@ mod tests {
 
     #[test]
     fn seeks_to_adjacent_segments_stay_cold() {
-        let mut heat = Heat::default();
-        heat.record_local(get_time(0), create_seek(1, 0), &[]);
-        heat.record_local(get_time(10), create_seek(2, 63), &[]);
-        assert!(!heat.is_hot(get_time(10), SERIAL));
+        let mut pack = DemandTracker::default();
+        pack.record_local(get_time(0), create_seek(1, 0), &[]);
+        pack.record_local(get_time(10), create_seek(2, 63), &[]);
+        assert!(!pack.is_hot(get_time(10), SERIAL));
     }
 
     #[test]
     fn one_viewer_cannot_make_a_pack_hot() {
-        let mut heat = Heat::default();
+        let mut pack = DemandTracker::default();
         for milliseconds in 0..100 {
-            heat.record_local(get_time(milliseconds), create_seek(1, 0), &[]);
+            pack.record_local(get_time(milliseconds), create_seek(1, 0), &[]);
         }
-        assert!(!heat.is_hot(get_time(100), SERIAL));
+        assert!(!pack.is_hot(get_time(100), SERIAL));
     }
 }
