@@ -6,7 +6,6 @@ use blindcast_format::BLOCK_LENGTH;
 use blindcast_protocol::{
     ConnectionId, Priority, Timestamp,
     locate::LocateMessage,
-    session::Role,
     transfer::{EchoReply, MAX_READ_DEADLINE, Read, ReadOrigin, RefusalReason, TransferMessage},
 };
 
@@ -57,15 +56,9 @@ impl Delivery {
         connection: ConnectionId,
         read: &mut Read,
     ) -> Result<(), RefusalReason> {
-        let is_cache = context
-            .network
-            .get_session(connection)
-            .is_some_and(|session| session.role == Role::Tab || self.lanes.is_cache(session.peer));
-        if read.origin == ReadOrigin::UpstreamIfIdle {
-            // A cache's parent is about to deliver, while a viewer's lane is already late.
-            let max_backlog =
-                if is_cache { self.config.max_idle_backlog } else { self.config.push_deadline };
-            if self.relay.budget.uplink.get_backlog(context.now) > max_backlog {
+        let is_hedge = read.origin == ReadOrigin::UpstreamIfIdle;
+        if is_hedge {
+            if !self.relay.budget.is_idle(context.now, read.priority) {
                 return Err(RefusalReason::Busy);
             }
             read.origin = ReadOrigin::Upstream;
@@ -84,9 +77,8 @@ impl Delivery {
                 // The router reads upstream in its own name, for all readers together.
                 read.capability = None;
                 self.admit_session_read(context, connection, read)?;
-                if is_cache && read.origin == ReadOrigin::Upstream {
-                    // Many viewers wait for a fill, not only the one whose deadline it has.
-                    read.deadline = Some(Duration::ZERO);
+                if !is_hedge && read.origin == ReadOrigin::Upstream && self.lanes.is_cache(peer) {
+                    self.promote_fill(read);
                 }
             }
             // A read passes through at most two routers, so it cannot loop.
@@ -96,6 +88,16 @@ impl Delivery {
         }
         self.reserve_egress(context, read);
         Ok(())
+    }
+
+    /// A cache's fill outranks the reads of its viewers, whose hedges would otherwise delay it. Blocks for
+    /// other routers are due at once, and so precede it.
+    fn promote_fill(&self, read: &mut Read) {
+        (read.priority, read.deadline) = match read.priority {
+            Priority::Seek => (Priority::Fill, Some(self.config.start_deadline)),
+            Priority::Prefill => (Priority::Seek, Some(self.config.push_deadline)),
+            _ => return,
+        };
     }
 
     pub(super) fn reserve_egress(&mut self, context: &mut Context, read: &Read) {
@@ -146,8 +148,7 @@ impl Delivery {
             allowances.virtual_time =
                 *now + lead + Duration::from_secs_f64(byte_count / SEEK_BYTES_PER_S);
         }
-        // A block for another router serves all of that router's caches, so it must not share the
-        // uplink equally with each cache here.
+        // Only the router decides what is a fill.
         read.priority = read.priority.max(Priority::Seek);
         Ok(())
     }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use blindcast_format::BLOCK_LENGTH;
-use blindcast_protocol::{RouterId, Timestamp, locate::EgressLoad, transfer::Read};
+use blindcast_protocol::{Priority, RouterId, Timestamp, locate::EgressLoad, transfer::Read};
 use rustc_hash::FxHashMap;
 
 use super::DeliveryConfig;
@@ -39,6 +39,8 @@ impl Uplink {
 pub(super) struct EgressBudget {
     config: DeliveryConfig,
     pub(super) uplink: Uplink,
+    /// The part of `uplink` for seeks and fills.
+    seek_uplink: Uplink,
     pub(super) remote_uplinks: FxHashMap<RouterId, Uplink>,
     /// The end of the backlog in the latest report.
     reported_until: Timestamp,
@@ -49,9 +51,11 @@ pub(super) struct EgressBudget {
 
 impl EgressBudget {
     pub(super) fn new(config: DeliveryConfig, bytes_per_s: u64) -> Self {
+        let uplink = Uplink { bytes_per_s, busy_until: Timestamp::default() };
         Self {
             config,
-            uplink: Uplink { bytes_per_s, busy_until: Timestamp::default() },
+            uplink,
+            seek_uplink: uplink,
             remote_uplinks: FxHashMap::default(),
             reported_until: Timestamp::default(),
             located_bytes: 0.0,
@@ -75,9 +79,19 @@ impl EgressBudget {
 
     /// Adds `read` to the backlog if it is urgent. Full buffers and downloads delay no waiting viewer.
     pub(super) fn reserve_egress(&mut self, now: Timestamp, read: &Read) {
+        let byte_count = read.get_block_count() * BLOCK_LENGTH;
         if read.deadline.is_some_and(|deadline| deadline <= self.config.backlog_horizon) {
-            self.uplink.reserve_bytes(now, read.get_block_count() * BLOCK_LENGTH);
+            self.uplink.reserve_bytes(now, byte_count);
         }
+        if read.priority <= Priority::Seek {
+            self.seek_uplink.reserve_bytes(now, byte_count);
+        }
+    }
+
+    /// Returns whether to serve a reader of `priority` that has another path.
+    pub(super) fn is_idle(&self, now: Timestamp, priority: Priority) -> bool {
+        let uplink = if priority <= Priority::Seek { self.seek_uplink } else { self.uplink };
+        uplink.get_backlog(now) <= self.config.max_idle_backlog
     }
 
     /// Returns whether the other routers underestimate the backlog.

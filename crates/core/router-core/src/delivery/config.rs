@@ -17,6 +17,9 @@ pub struct DeliveryConfig {
     pub max_load_deadline: Duration,
     /// The backlog at which that deadline is half of its maximum. Default: 40 ms.
     pub half_load_backlog: Duration,
+    /// A seek gets no push if the backlog exceeds the time that it has waited by this share of the time
+    /// until its channels deliver. Default: 0.5.
+    pub max_backlog_ratio: f64,
     /// A viewer does not relay bytes that new channels deliver by this time. Default: 420 ms.
     pub min_hedge_deadline: Duration,
     /// Reads that are due within this time are the router's backlog. Default: 2.5 s.
@@ -43,6 +46,7 @@ impl Default for DeliveryConfig {
             max_budget_deadline: Duration::from_millis(600),
             max_load_deadline: Duration::from_millis(900),
             half_load_backlog: Duration::from_millis(40),
+            max_backlog_ratio: 0.5,
             min_hedge_deadline: Duration::from_millis(420),
             backlog_horizon: Duration::from_millis(2500),
             max_idle_backlog: Duration::from_millis(100),

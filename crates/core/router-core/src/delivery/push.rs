@@ -150,8 +150,13 @@ impl Delivery {
             .map(|peers| locate.elapsed.saturating_add(peers.predict_completion(remaining_bytes)));
         let pushed_count = match peers {
             None => total_count,
-            // The start would delay others for longer than it saves this viewer.
-            Some(peers) if locate.elapsed.saturating_add(peers.first_byte) < backlog => 0,
+            // Playback that has no other path would stall.
+            Some(peers)
+                if backlog.saturating_sub(locate.elapsed)
+                    > peers.first_byte.mul_f64(self.config.max_backlog_ratio) =>
+            {
+                0
+            }
             Some(_) if completion > Some(self.relay.budget.get_relay_deadline(backlog)) => {
                 total_count
             }
