@@ -6,8 +6,8 @@ use blindcast_protocol::{WallTime, invitation::Invitation, session::AccessDenial
 use crate::{
     Archive, CatalogTime, Change, Cluster, Command, Member, Outcome, Rejection, RouterRecord,
     schema::{
-        Archives, Clusters, Members, RemovedRouters, RestrictedOwners, Routers, Takedowns, Titles,
-        UnknownSerials, UsedInvitations,
+        Archives, Clusters, Members, RemovedRouters, RestrictedOwners, RevokedTokens, Routers,
+        Takedowns, Titles, UnknownSerials, UsedInvitations,
     },
     serials::record_removal,
     table::{StorageResult, WriteTables},
@@ -51,6 +51,7 @@ impl<T: WriteTables> Transaction<'_, T> {
                 self.restrict_owner(key, revoked_period)?;
             }
             Command::RegisterCredential(id) => self.register_credential(id)?,
+            Command::RevokeToken { digest } => self.tables.insert::<RevokedTokens>(digest, ())?,
             Command::SetRouter(ref router) => self.set_router(router)?,
             Command::RemoveRouter { id } => {
                 if self.tables.list_all::<Routers>()?.iter().all(|(other, _)| *other == id) {

@@ -182,6 +182,10 @@ pub enum Command {
         ticket: TicketId,
         ciphertext: Vec<u8>,
     },
+    /// Ends a token of the operator's API before its expiry.
+    RevokeToken {
+        digest: [u8; 32],
+    },
 }
 
 impl Command {
@@ -192,6 +196,7 @@ impl Command {
             Self::Revoke { .. }
                 | Self::DeleteTitleVersion { .. }
                 | Self::SetTakedown { .. }
+                | Self::RevokeToken { .. }
                 | Self::RemoveMember { .. }
                 | Self::RemoveAndRestrictMember { .. }
         )

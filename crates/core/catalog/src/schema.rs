@@ -139,4 +139,5 @@ define_tables! {
     RestrictedOwners, restricted_owners: PublicKey => ();
     /// Keyed by title and ticket ID.
     TicketNotes, ticket_notes: (TitleId, u64) => Vec<u8>;
+    RevokedTokens, revoked_tokens: [u8; 32] => ();
 }

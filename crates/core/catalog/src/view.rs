@@ -21,7 +21,7 @@ use crate::{
     schema::{
         Archives, Clock, Clusters, Counters, DeletedTitles, DenialCount, Denials, Leases, Members,
         OwnerTitles, Packs, Reservations, RetainedPacks, RevisionNumber, RevisionNumbers,
-        Revisions, Revocations, Routers, Takedowns, Titles, Tombstones,
+        Revisions, Revocations, RevokedTokens, Routers, Takedowns, Titles, Tombstones,
     },
     serials::find_removal,
     table::{ReadTables, StorageResult, TableKey},
@@ -63,6 +63,8 @@ pub trait CatalogView: Send + Sync {
     /// Returns `Refused` also after a storage failure.
     fn get_credential_status(&self, id: CredentialId) -> CredentialStatus;
     fn list_ticket_notes(&self, title: TitleId) -> Result<Vec<TicketNote>, AccessError>;
+    /// Returns true also after a storage failure.
+    fn is_token_revoked(&self, digest: [u8; 32]) -> bool;
     fn list_revision_roots(&self) -> Vec<MerkleRoot>;
     /// Takes about a microsecond for a cached revision, and milliseconds for another.
     fn get_revision(&self, root: MerkleRoot) -> Option<Arc<Revision>>;
@@ -200,6 +202,10 @@ impl<S: TableSource> CatalogView for S {
 
     fn list_ticket_notes(&self, title: TitleId) -> Result<Vec<TicketNote>, AccessError> {
         self.read(|tables| list_ticket_notes(tables, title)).ok_or(AccessError::Unavailable)
+    }
+
+    fn is_token_revoked(&self, digest: [u8; 32]) -> bool {
+        self.read(|tables| tables.get::<RevokedTokens>(&digest)) != Some(None)
     }
 
     fn list_revision_roots(&self) -> Vec<MerkleRoot> {

@@ -55,6 +55,20 @@ fn router_exports_the_metrics_of_the_alert_rules_and_remembers_its_last_backup()
 }
 
 #[test]
+fn revoked_token_reads_no_metrics() {
+    let cluster = Cluster::start(1, 3);
+    let [revoked, kept] = [(); 2].map(|()| cluster.run_command(&["dashboard"]));
+    cluster.run_command(&["dashboard", "--revoke", revoked["url"].as_str().unwrap()]);
+    let statuses = [revoked, kept].map(|reply| {
+        let url = reqwest::Url::parse(reply["url"].as_str().unwrap()).unwrap().join("/metrics");
+        let request = reqwest::blocking::Client::new().get(url.unwrap());
+        let token = reply["token"].as_str().unwrap().to_uppercase();
+        request.bearer_auth(token).send().unwrap().status().as_u16()
+    });
+    assert_eq!(statuses, [401, 200]);
+}
+
+#[test]
 fn storefront_exports_the_metrics_of_the_alert_rules_and_starts_from_its_backup() {
     let cluster = Cluster::start(1, 3);
     let start_storefront = |directory| {

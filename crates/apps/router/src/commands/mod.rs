@@ -71,6 +71,9 @@ pub enum Command {
         /// Validity of the token
         #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = humantime::parse_duration)]
         expires: Duration,
+        /// Revoke this token, or the one in this dashboard URL, instead
+        #[arg(long, value_name = "TOKEN", conflicts_with = "expires")]
+        revoke: Option<String>,
     },
 }
 
@@ -99,7 +102,12 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
         Command::Catalog { operator, command } => {
             command.execute(&operator.resolve_path(client_config_path)).await
         }
-        Command::Dashboard { operator, expires } => {
+        Command::Dashboard { operator, revoke: Some(token), .. } => {
+            let receipt = connect(operator)?.revoke_token(&token).await?;
+            Ok(Report { text: "Revoked the token.".to_owned(), json: json!({}) }
+                .add_receipt(receipt))
+        }
+        Command::Dashboard { operator, expires, revoke: None } => {
             let url = connect(operator)?.get_dashboard_url(expires)?;
             let token = url.rsplit('#').next();
             Ok(Report { json: json!({ "url": url, "token": token }), text: url })

@@ -72,8 +72,14 @@ impl FromRequestParts<Arc<Server>> for Observer {
             )
         })?;
         let token = get_bearer_token(&parts.headers).unwrap_or_default();
-        let scope = verify_token(token, cluster.operator, get_wall_time())
+        let (scope, digest) = verify_token(token, cluster.operator, get_wall_time())
             .map_err(|error| ApiError(StatusCode::UNAUTHORIZED, error.to_string()))?;
+        if server.replica.store.catalog.is_token_revoked(digest) {
+            return Err(ApiError(
+                StatusCode::UNAUTHORIZED,
+                "the operator has revoked the token".to_owned(),
+            ));
+        }
         Ok(Self(server.clone(), scope))
     }
 }

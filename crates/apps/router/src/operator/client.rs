@@ -267,6 +267,13 @@ impl OperatorClient {
         Ok(length)
     }
 
+    /// `text` is a token, or a dashboard URL with one.
+    pub async fn revoke_token(&self, text: &str) -> anyhow::Result<CommandReceipt> {
+        let token = text.rsplit_once('#').map_or(text, |(_, token)| token);
+        let (_, digest) = verify_token(token.trim(), self.get_public_key(), get_wall_time())?;
+        self.execute(&Command::RevokeToken { digest }).await
+    }
+
     /// Returns the first router's dashboard URL. Its fragment is a token that permits only the
     /// dashboard and the metrics.
     pub fn get_dashboard_url(&self, lifetime: Duration) -> anyhow::Result<String> {

@@ -27,18 +27,19 @@ pub(super) fn create_token(operator: &SigningKey, scope: Scope, expires: WallTim
     hex::encode(postcard::to_vec(&claims).expect("claims have an encoding"))
 }
 
+/// Also returns the digest by which the token is revoked, which the caller looks up.
 pub(crate) fn verify_token(
     token: &str,
     operator: PublicKey,
     now: WallTime,
-) -> anyhow::Result<Scope> {
+) -> anyhow::Result<(Scope, [u8; 32])> {
     let signed: Signed<Claims> = (hex::decode(token).ok())
         .and_then(|bytes| postcard::from_bytes(&bytes).ok())
         .context("the operator token is missing or malformed")?;
     ensure!(signed.get_signer() == operator, "the token is not signed by this cluster's operator");
     let claims = signed.verify()?;
     ensure!(now < claims.expires, "the operator token has expired");
-    Ok(claims.scope)
+    Ok((claims.scope, signed.compute_credential_digest()))
 }
 
 #[cfg(test)]
@@ -48,8 +49,11 @@ mod tests {
     #[test]
     fn accepts_only_unexpired_unaltered_tokens_of_the_operator() {
         let (operator, other) = (SigningKey::from_seed(&[1; 32]), SigningKey::from_seed(&[2; 32]));
-        let verify =
-            |token: &str, now| verify_token(token, operator.get_public_key(), WallTime(now)).ok();
+        let verify = |token: &str, now| {
+            verify_token(token, operator.get_public_key(), WallTime(now))
+                .ok()
+                .map(|(scope, _)| scope)
+        };
         let token = create_token(&operator, Scope::Monitor, WallTime(100));
         assert_eq!(verify(&token, 99), Some(Scope::Monitor));
         assert_eq!(verify(&token, 100), None);
