@@ -24,7 +24,8 @@ const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 
 const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Idle time per unit of time that a scan of the titles takes, within those limits.
+/// The pause after a scan of the titles is its duration times this factor, clamped to
+/// `MIN_SCAN_INTERVAL..=MAX_SCAN_INTERVAL`.
 const SCAN_IDLE_FACTOR: u32 = 30;
 
 impl Server {

@@ -18,7 +18,8 @@ const FAULT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 const MIN_VERIFICATION_INTERVAL: Duration = Duration::from_secs(30);
 
-/// Idle time per unit of time that the verification of a large catalog takes.
+/// The pause after a verification is its duration times this factor, and at least
+/// `MIN_VERIFICATION_INTERVAL`.
 const VERIFICATION_IDLE_FACTOR: u32 = 100;
 
 impl Server {

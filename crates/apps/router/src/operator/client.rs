@@ -17,7 +17,10 @@ use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{CommandReceipt, MemberEntry, OperatorConfig, Scope, token::create_token};
+use super::{
+    CommandReceipt, MemberEntry, OperatorConfig, Scope,
+    token::{create_token, verify_token},
+};
 use crate::{
     ArchiveStatus, MAX_VOTER_COUNT, RouterStatus, TitleHealth,
     http_client::create_client,

@@ -9,20 +9,20 @@ use super::backoff::Phase;
 /// Routers that are slow and not dead would be overloaded if every peer tried all of them.
 pub(super) const MAX_ATTEMPT_COUNT: usize = 5;
 
-/// Delay before the second attempt. The first one's head start balances the routers. A peer that has
-/// seen a failure starts the later ones after twice as long.
+/// Delay before the second attempt. It favors the first, random choice, which balances the routers.
+/// After a failure, further attempts follow at intervals of `2 * HEDGE_DELAY`.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
 
-/// The head start covers the four round trips of a connection. A first choice whose round trip is
-/// longer than the second's by more than this therefore does not become the gateway.
+/// A connection takes four round trips, so the second attempt finishes first, and becomes the
+/// gateway, if its round trip is shorter by more than `HEDGE_DELAY / 4`.
 pub(super) const MAX_GATEWAY_RTT_EXCESS: Duration = HEDGE_DELAY.checked_div(4).unwrap();
 
 /// Least delay between the later attempts of a new peer.
 const NEW_PEER_HEDGE_DELAY: Duration = Duration::from_millis(300);
 
-/// A new peer also waits for a welcome: this many times as long as the challenge took, up to the
-/// maximum. The viewers of a premiere arrive together, so a slow router is normal, but a fast one that
-/// falls silent has failed.
+/// A new peer also waits for a welcome: `WELCOME_DELAY_FACTOR` times as long as the challenge took,
+/// up to `MAX_WELCOME_DELAY`. The viewers of a premiere arrive together, so a slow router is
+/// normal, but a fast one that falls silent has failed.
 const WELCOME_DELAY_FACTOR: u32 = 4;
 const MAX_WELCOME_DELAY: Duration = Duration::from_millis(1500);
 

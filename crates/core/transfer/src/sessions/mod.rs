@@ -9,12 +9,13 @@ mod candidates;
 mod proximity;
 mod redirection;
 mod session;
+mod state;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
-use blindcast_format::{ClusterId, PeerId, SigningKey};
+use blindcast_format::{PeerId, SigningKey};
 use blindcast_protocol::{
     ConnectionId, Outbox, Output, PeerAddress, RouterId, Timestamp,
     message::VersionMismatch,
@@ -22,50 +23,18 @@ use blindcast_protocol::{
 };
 use rand::{rngs::StdRng, seq::IndexedRandom};
 
-pub(crate) use self::session::Session;
 use self::{
     attempts::{Attempt, MAX_ATTEMPT_COUNT, get_hedge_time},
     backoff::Backoff,
     candidates::{Candidate, Candidates},
-    proximity::Proximity,
-    redirection::RetiredSession,
-    session::PingPolicy,
+    session::{PingPolicy, SESSION_COUNT},
+    state::Proximity,
 };
 
-const SESSION_COUNT: usize = 2;
-
+pub(crate) use self::{session::Session, state::Sessions};
 /// Interval between attempts to replace a degraded standby. It stays until another router answers,
 /// because it may be the only one that runs.
 const DEGRADED_TIMEOUT: Duration = Duration::from_secs(2);
-
-#[derive(Debug)]
-pub(crate) struct Sessions {
-    identity: SigningKey,
-    peer_id: PeerId,
-    role: Role,
-    rng: StdRng,
-    candidates: Candidates,
-    proximity: Proximity,
-    ping_policy: PingPolicy,
-    attempts: Vec<Attempt>,
-    backoff: Backoff,
-    /// The gateway first.
-    sessions: Vec<Session>,
-    retired: Option<RetiredSession>,
-    /// When another attempt may become possible.
-    connect_at: Option<Timestamp>,
-    closed_connections: Vec<ConnectionId>,
-    stun_addresses: Vec<String>,
-    pub(crate) cluster_id: Option<ClusterId>,
-    /// The routers of the latest cluster view.
-    pub(crate) cluster_urls: Vec<String>,
-    pub(crate) is_url_order_kept: bool,
-    last_error: Option<String>,
-    /// The latest refusal since a session started. It explains more than a later connection error.
-    last_refusal: Option<String>,
-    /// Set if a router of a later wire version has answered since a session started.
-    pub(crate) required_upgrade: Option<VersionMismatch>,
-}
 
 impl Sessions {
     pub(crate) fn new(

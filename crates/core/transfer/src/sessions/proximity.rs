@@ -12,9 +12,10 @@ use blindcast_protocol::{
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{
-    SESSION_COUNT, Session, Sessions,
     attempts::{Attempt, MAX_GATEWAY_RTT_EXCESS},
     backoff::Phase,
+    session::{SESSION_COUNT, Session},
+    state::{Proximity, Sessions, Stage},
 };
 
 /// A router within this round trip is on the peer's continent, so a nearer one would gain little.
@@ -36,27 +37,6 @@ const SETTLING_DELAY: Duration = Duration::from_secs(15);
 /// The interval between moves doubles, because a near router may keep refusing the peer.
 const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_MOVE_INTERVAL: Duration = Duration::from_secs(600);
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Stage {
-    #[default]
-    New,
-    /// A client that has had no challenge by then races further routers.
-    RaceAt(Timestamp),
-    Unsurveyed,
-    /// The survey of all routers has started or ended.
-    Surveyed,
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Proximity {
-    stage: Stage,
-    timing_connections: Vec<Attempt>,
-    close_at: Option<Timestamp>,
-    /// No survey or move starts earlier.
-    settled_at: Timestamp,
-    move_interval: Duration,
-}
 
 impl Proximity {
     pub(super) fn poll_timeout(&self) -> Option<Timestamp> {

@@ -3,20 +3,16 @@
 
 use std::time::Duration;
 
-use blindcast_protocol::{ConnectionId, Outbox, Output, RouterId, Timestamp, session::SessionSlot};
+use blindcast_protocol::{ConnectionId, Outbox, Output, Timestamp, session::SessionSlot};
 
-use super::{SESSION_COUNT, Session, Sessions, attempts::MAX_GATEWAY_RTT_EXCESS};
+use super::{
+    attempts::MAX_GATEWAY_RTT_EXCESS,
+    session::{SESSION_COUNT, Session},
+    state::{RetiredSession, Sessions},
+};
 
 /// Time for which a replaced session stays open, for the offers and relayed reads in flight.
 const RETIREMENT_DURATION: Duration = Duration::from_secs(5);
-
-/// A replaced standby session. It still receives requests, but is not in the peer's address.
-#[derive(Debug)]
-pub(super) struct RetiredSession {
-    pub(super) connection: ConnectionId,
-    pub(super) router: RouterId,
-    pub(super) close_at: Timestamp,
-}
 
 impl Sessions {
     pub(super) fn are_all_healthy(&self) -> bool {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use blindcast_protocol::{ConnectionId, Outbox, RouterId, Timestamp, session::SessionMessage};
 
-use super::SESSION_COUNT;
+/// A gateway and a standby.
+pub(super) const SESSION_COUNT: usize = 2;
 
 /// Silence after which the gateway, and the standby, is pinged.
 const PING_INTERVALS: [Duration; SESSION_COUNT] = [Duration::from_secs(5), Duration::from_secs(30)];

@@ -1,5 +1,6 @@
 //! When a peer starts connection attempts, which error it reports, and how it follows redirects.
 
+use blindcast_format::ClusterId;
 use blindcast_protocol::session::RouterInfo;
 use rand::SeedableRng;
 
