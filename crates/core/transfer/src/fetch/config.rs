@@ -17,6 +17,9 @@ pub(super) struct FetchConfig {
     pub(super) min_queue_length: usize,
     /// Bytes that a path may always have outstanding if there is no other path.
     pub(super) single_path_bytes: f64,
+    /// The most that a server is assumed to have passed to its socket. It discards the later bytes of
+    /// a canceled read.
+    pub(super) max_committed_bytes: f64,
     /// Delay before the next request to a server whose refusal may be temporary.
     pub(super) retry_delay: Duration,
     /// Least interval between `FetchEvent::Starved` events.
@@ -35,6 +38,7 @@ const SEEK: FetchConfig = FetchConfig {
     pipeline_gain: 2.0,
     min_queue_length: 2,
     single_path_bytes: 4.0 * 1024.0 * 1024.0,
+    max_committed_bytes: 256.0 * 1024.0,
     retry_delay: Duration::from_millis(150),
     starvation_interval: Duration::from_millis(500),
     max_holder_silence: Duration::from_millis(300),

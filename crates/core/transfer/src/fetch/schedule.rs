@@ -5,7 +5,8 @@
 //! path never holds many units. A unit is requested again in two cases:
 //!
 //! - All of its paths have passed their probe timeout. Their number then doubles.
-//! - The receive window has room, and another path is predicted to be clearly faster.
+//! - Another path is predicted to be clearly faster, and either the receive window has room, or the
+//!   unit is so far back in its queue that the end of the fetch will cancel it.
 
 use blindcast_protocol::{Timestamp, transfer::ReadOrigin};
 
@@ -71,6 +72,8 @@ struct Outstanding {
     earliest: Arrival,
     /// Its paths that are within their probe timeout.
     live_count: usize,
+    /// A server may have sent it.
+    is_committed: bool,
 }
 
 struct Planner<'a> {
@@ -90,7 +93,7 @@ pub(super) fn plan_requests(input: PlanInput) -> Vec<PlannedRequest> {
         planner.plan_lost_units();
     }
     if planner.plan_unrequested_units()
-        && planner.candidates.iter().any(|candidate| planner.can_duplicate(candidate))
+        && planner.candidates.iter().any(|candidate| candidate.can_request(planner.input.config))
     {
         planner.plan_duplicates();
     }
@@ -133,11 +136,6 @@ impl<'a> Planner<'a> {
         Self { input, candidates, planned_bytes, min_rtt_s, requests: Vec::new() }
     }
 
-    /// A duplicate must find the downlink idle when its first byte arrives.
-    fn can_duplicate(&self, candidate: &Candidate) -> bool {
-        candidate.can_request(self.input.config) && self.input.downlink.backlog_s <= self.min_rtt_s
-    }
-
     /// Returns the outstanding units in ascending order.
     fn list_outstanding(&self) -> Vec<Outstanding> {
         let mut outstanding = Vec::new();
@@ -153,6 +151,7 @@ impl<'a> Planner<'a> {
                         unit_index: request.unit_index,
                         earliest: Arrival { time_s, candidate_index },
                         live_count: usize::from(state.is_live()),
+                        is_committed: byte_count <= self.input.config.max_committed_bytes,
                     });
                 }
             }
@@ -162,6 +161,7 @@ impl<'a> Planner<'a> {
             let is_same = copy.unit_index == unit.unit_index;
             if is_same {
                 unit.live_count += copy.live_count;
+                unit.is_committed |= copy.is_committed;
                 if copy.earliest.time_s < unit.earliest.time_s {
                     unit.earliest = copy.earliest;
                 }
@@ -172,13 +172,14 @@ impl<'a> Planner<'a> {
     }
 
     fn plan_lost_units(&mut self) {
+        let config = self.input.config;
         for unit in self.list_outstanding().into_iter().filter(|unit| unit.live_count == 0) {
             // A silent cache usually waits for its fill, so it keeps its forecast.
             let path = &self.candidates[unit.earliest.candidate_index].state.path;
             let current = path.affinity.is_some().then_some(unit.earliest);
             for _ in 0..self.input.units[unit.unit_index].request_count {
-                self.plan_copy(unit.unit_index, current, |planner, candidate| {
-                    current.is_none() || candidate.can_request(planner.input.config)
+                self.plan_copy(unit.unit_index, current, |candidate| {
+                    current.is_none() || candidate.can_request(config)
                 });
             }
         }
@@ -239,11 +240,15 @@ impl<'a> Planner<'a> {
         });
         outstanding.sort_by(|left, right| right.earliest.time_s.total_cmp(&left.earliest.time_s));
         for unit in outstanding {
+            // A duplicate must find the downlink idle when its first byte arrives.
+            if unit.is_committed && self.input.downlink.backlog_s > self.min_rtt_s {
+                continue;
+            }
             let state = self.candidates[unit.earliest.candidate_index].state;
             // Routers are busy together, so one repeats another's cold blocks only after the deadline.
-            self.plan_copy(unit.unit_index, Some(unit.earliest), |planner, candidate| {
+            self.plan_copy(unit.unit_index, Some(unit.earliest), |candidate| {
                 let path = &candidate.state.path;
-                planner.can_duplicate(candidate)
+                candidate.can_request(config)
                     && ([state.path.role, path.role].contains(&PathRole::Direct)
                         || (path.origin != ReadOrigin::Upstream && candidate.reserved_s <= 0.0))
             });
@@ -255,12 +260,12 @@ impl<'a> Planner<'a> {
         &mut self,
         unit_index: usize,
         current: Option<Arrival>,
-        is_eligible: impl Fn(&Self, &Candidate) -> bool,
+        is_eligible: impl Fn(&Candidate) -> bool,
     ) {
         let unit = &self.input.units[unit_index];
         let arrival = self.find_earlier_arrival(unit, current, |candidate| {
             let path_index = candidate.path_index;
-            is_eligible(self, candidate)
+            is_eligible(candidate)
                 && candidate.state.queue.iter().all(|request| request.unit_index != unit_index)
                 && !self.requests.contains(&PlannedRequest { path_index, unit_index })
         });
