@@ -6,15 +6,12 @@
 mod access_link;
 mod authorization;
 mod cache;
-mod channels;
 mod dialer;
 mod endpoint;
 mod failures;
 mod fetch;
-mod nat_detector;
 mod paths;
 mod proxy;
-mod reachability;
 mod sessions;
 
 pub use access_link::{DownloadStatus, RateLimits};

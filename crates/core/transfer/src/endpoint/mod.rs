@@ -40,16 +40,11 @@ use crate::{
     authorization::{CapabilityStore, ReportedClocks},
     dialer::Dialer,
     failures::RecentFailures,
-    reachability::Reachability,
     sessions::Sessions,
 };
 
 /// Bytes of hot content that a caching peer keeps in memory.
 const CACHE_CAPACITY: usize = 16 << 20;
-
-/// A tab rarely reads twice from the same peer; a viewer returns to the same holders as it scrubs.
-const TAB_CHANNEL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
-const CLIENT_CHANNEL_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug)]
 pub struct EndpointConfig {
@@ -197,17 +192,13 @@ pub struct Endpoint {
 impl Endpoint {
     pub fn new(config: EndpointConfig, now: Timestamp) -> Self {
         let rng = StdRng::seed_from_u64(config.seed);
-        let idle_timeout = match config.role {
-            Role::Tab => TAB_CHANNEL_IDLE_TIMEOUT,
-            Role::Client => CLIENT_CHANNEL_IDLE_TIMEOUT,
-        };
         let mut endpoint = Self {
             is_relay_only: config.is_relay_only,
             is_caching: config.is_caching,
             is_serving: true,
             prepared_offer_count: 0,
             sessions: Sessions::new(config.router_urls, config.identity, config.role, rng),
-            dialer: Dialer::new(idle_timeout, config.is_relay_only, config.role == Role::Tab),
+            dialer: Dialer::new(config.role, config.is_relay_only),
             is_tab: config.role == Role::Tab,
             paced_unit_duration: config.paced_unit_duration,
             access_link: AccessLink::default(),
@@ -263,8 +254,7 @@ impl Endpoint {
     pub fn allow_peers(&mut self, now: Timestamp, is_caching: bool) {
         self.is_caching = is_caching;
         if std::mem::take(&mut self.is_relay_only) {
-            self.dialer.reachability = Reachability::new(false);
-            self.dialer.reachability.handle_session_started(now);
+            self.dialer.allow_peers(now);
         }
         self.process_changes(now);
     }

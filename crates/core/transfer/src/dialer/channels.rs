@@ -1,6 +1,6 @@
 //! A peer's data channels: prepared offers, signaling, reuse and expiry.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use blindcast_format::PeerId;
 use blindcast_protocol::{
@@ -8,27 +8,8 @@ use blindcast_protocol::{
     signal::{OfferId, PreparedOffer, SessionDescription, SignalBody, SignalMessage},
 };
 
+use super::config::DialerConfig;
 use crate::sessions::Sessions;
-
-/// Allows for a lost DTLS or SCTP handshake packet, which is retransmitted after a second.
-pub(crate) const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
-
-/// An unanswered offer is sent through both routers after this time, and again whenever its age has
-/// doubled: a busy router needs longer to notice that the next router on the route has failed.
-const RESEND_DELAY: Duration = Duration::from_millis(500);
-
-/// Longer than any requester's idle timeout, so that the requester closes first.
-const INCOMING_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Browsers slow down with more than a few dozen connections.
-const MAX_INCOMING_COUNT: usize = 96;
-const MAX_IDLE_OUTGOING_COUNT: usize = 24;
-
-/// A prepared offer that was given to a router is not used elsewhere for this long.
-const LEND_DURATION: Duration = Duration::from_secs(1);
-
-/// A NAT may drop the mapping of a prepared offer without any sign.
-const OFFER_LIFETIME: Duration = Duration::from_secs(120);
 
 #[derive(Debug)]
 enum Kind {
@@ -76,7 +57,7 @@ pub(crate) struct ConnectFailure {
 pub(crate) struct Channels {
     channels: BTreeMap<ConnectionId, Channel>,
     open_count: usize,
-    outgoing_idle_timeout: Duration,
+    config: &'static DialerConfig,
     pub(crate) max_incoming_count: usize,
     /// No channel needs attention before this time.
     check_at: Option<Timestamp>,
@@ -85,12 +66,12 @@ pub(crate) struct Channels {
 }
 
 impl Channels {
-    pub(crate) fn new(outgoing_idle_timeout: Duration) -> Self {
+    pub(super) fn new(config: &'static DialerConfig) -> Self {
         Self {
             channels: BTreeMap::new(),
             open_count: 0,
-            outgoing_idle_timeout,
-            max_incoming_count: MAX_INCOMING_COUNT,
+            config,
+            max_incoming_count: config.max_incoming_count,
             check_at: None,
             prepare_at: Timestamp::default(),
         }
@@ -154,7 +135,7 @@ impl Channels {
             connection,
             Channel { kind, description: None, is_open: false, active_at: now },
         );
-        self.schedule_check(now + OFFER_LIFETIME);
+        self.schedule_check(now + self.config.offer_lifetime);
         connection
     }
 
@@ -195,7 +176,7 @@ impl Channels {
             &channel.description,
         ) {
             (Kind::Prepared { lent_until }, Some(description)) if *lent_until <= now => {
-                *lent_until = now + LEND_DURATION;
+                *lent_until = now + self.config.lend_duration;
                 Some(PreparedOffer { id: OfferId(connection.0), description: description.clone() })
             }
             _ => None,
@@ -216,10 +197,13 @@ impl Channels {
         if let Some(channel) = self.channels.get_mut(&ConnectionId(offer.0))
             && matches!(channel.kind, Kind::Prepared { .. })
         {
-            channel.kind =
-                Kind::Outgoing { peer, answered_at: None, resend_at: Some(now + RESEND_DELAY) };
+            channel.kind = Kind::Outgoing {
+                peer,
+                answered_at: None,
+                resend_at: Some(now + self.config.resend_delay),
+            };
             channel.active_at = now;
-            self.schedule_check(now + RESEND_DELAY);
+            self.schedule_check(now + self.config.resend_delay);
         }
     }
 
@@ -395,7 +379,7 @@ impl Channels {
             connection,
             Channel { kind, description: None, is_open: false, active_at: now },
         );
-        self.schedule_check(now + OPEN_TIMEOUT);
+        self.schedule_check(now + self.config.open_timeout);
         true
     }
 
@@ -404,7 +388,7 @@ impl Channels {
         let Some(channel) = self.channels.get_mut(&connection) else { return false };
         self.open_count += usize::from(!channel.is_open);
         (channel.is_open, channel.active_at, channel.description) = (true, now, None);
-        self.schedule_check(now + self.outgoing_idle_timeout);
+        self.schedule_check(now + self.config.outgoing_idle_timeout);
         true
     }
 
@@ -420,7 +404,7 @@ impl Channels {
             .get(&connection)
             .is_some_and(|channel| matches!(channel.kind, Kind::Prepared { .. }))
         {
-            self.prepare_at = now + RESEND_DELAY;
+            self.prepare_at = now + self.config.resend_delay;
             self.schedule_check(self.prepare_at);
         }
     }
@@ -460,7 +444,7 @@ impl Channels {
         for (&connection, channel) in &mut self.channels {
             let timeout = match &mut channel.kind {
                 Kind::Prepared { lent_until } => {
-                    OFFER_LIFETIME.max(*lent_until - channel.active_at)
+                    self.config.offer_lifetime.max(*lent_until - channel.active_at)
                 }
                 Kind::Outgoing { .. } if channel.is_open => {
                     if is_used(connection) {
@@ -468,18 +452,18 @@ impl Channels {
                     } else {
                         idle.push((channel.active_at, connection));
                     }
-                    self.outgoing_idle_timeout
+                    self.config.outgoing_idle_timeout
                 }
                 Kind::Outgoing { resend_at, .. } => {
                     if let Some(resend_at) = resend_at.as_mut().filter(|at| **at <= now) {
-                        *resend_at = now + (now - channel.active_at).max(RESEND_DELAY);
+                        *resend_at = now + (now - channel.active_at).max(self.config.resend_delay);
                         resent.push(connection);
                     }
                     timeouts.extend(*resend_at);
-                    OPEN_TIMEOUT
+                    self.config.open_timeout
                 }
-                Kind::Incoming { .. } if channel.is_open => INCOMING_IDLE_TIMEOUT,
-                Kind::Incoming { .. } => OPEN_TIMEOUT,
+                Kind::Incoming { .. } if channel.is_open => self.config.incoming_idle_timeout,
+                Kind::Incoming { .. } => self.config.open_timeout,
             };
             match channel.active_at + timeout {
                 expires_at if expires_at <= now => expired.push(connection),
@@ -494,7 +478,10 @@ impl Channels {
         }
         idle.sort_unstable();
         expired.extend(
-            idle.iter().rev().skip(MAX_IDLE_OUTGOING_COUNT).map(|&(_, connection)| connection),
+            idle.iter()
+                .rev()
+                .skip(self.config.max_idle_outgoing_count)
+                .map(|&(_, connection)| connection),
         );
         expired
     }

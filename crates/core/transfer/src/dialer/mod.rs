@@ -3,33 +3,27 @@
 //! Before a channel opens, only the round trip through the routers is known. The dialer learns
 //! how the round trips and handshakes of this peer's channels relate to that.
 
+mod channels;
+mod config;
+mod nat_detector;
+mod reachability;
+
 use std::time::Duration;
 
 use blindcast_format::PeerId;
 use blindcast_protocol::{
     ConnectionId, Outbox, Timestamp,
     nat::NatBehavior,
+    session::Role,
     signal::{SessionDescription, Source},
     transfer::{EchoReply, TransferMessage},
 };
 use rustc_hash::FxHashMap;
 
-use crate::{
-    channels::Channels, failures::RecentFailures, nat_detector::NatDetector,
-    reachability::Reachability, sessions::Sessions,
+use self::{
+    channels::Channels, config::DialerConfig, nat_detector::NatDetector, reachability::Reachability,
 };
-
-/// Round trips from an answer to an open channel, until one is measured: ICE, DTLS and SCTP.
-const MIN_HANDSHAKE_RTT_COUNT: f64 = 3.0;
-
-/// Outgoing channels up to which copies open several to one source.
-const MAX_OUTGOING_COUNT: usize = 64;
-
-/// Further channels for copies of last replicas.
-const URGENT_CHANNEL_COUNT: usize = 16;
-
-/// Keeps the handshake of a viewer's NAT test out of its first seek.
-const CLIENT_FILTER_TEST_DELAY: Duration = Duration::from_secs(3);
+use crate::{failures::RecentFailures, sessions::Sessions};
 
 /// A duration as a multiple of the round trip through the routers.
 #[derive(Debug, Default)]
@@ -62,6 +56,7 @@ pub(crate) struct DialedChannel {
 
 #[derive(Debug)]
 pub(crate) struct Dialer {
+    config: &'static DialerConfig,
     pub(crate) channels: Channels,
     pub(crate) reachability: Reachability,
     pub(crate) nat: NatDetector,
@@ -72,16 +67,23 @@ pub(crate) struct Dialer {
 }
 
 impl Dialer {
-    pub(crate) fn new(idle_timeout: Duration, is_relay_only: bool, is_tab: bool) -> Self {
+    pub(crate) fn new(role: Role, is_relay_only: bool) -> Self {
+        let config = DialerConfig::for_role(role);
         Self {
-            channels: Channels::new(idle_timeout),
-            reachability: Reachability::new(is_relay_only),
-            nat: NatDetector::new(if is_tab { Duration::ZERO } else { CLIENT_FILTER_TEST_DELAY }),
+            config,
+            channels: Channels::new(config),
+            reachability: Reachability::new(config, is_relay_only),
+            nat: NatDetector::new(config),
             unreachable_peers: RecentFailures::default(),
             measurements: FxHashMap::default(),
             rtt_ratio: RelayRttRatio::default(),
             handshake_ratio: RelayRttRatio::default(),
         }
+    }
+
+    pub(crate) fn allow_peers(&mut self, now: Timestamp) {
+        self.reachability = Reachability::new(self.config, false);
+        self.reachability.handle_session_started(now);
     }
 
     /// Returns false if data channels are disabled or known to fail.
@@ -109,8 +111,8 @@ impl Dialer {
         let Some(gateway) = sessions.list().first() else { return Vec::new() };
         let relay_rtt = gateway.rtt + source.get_rtt();
         let expected_rtt = relay_rtt.mul_f64(self.rtt_ratio.0.unwrap_or(1.0));
-        let open_delay =
-            relay_rtt.mul_f64(1.0 + self.handshake_ratio.0.unwrap_or(MIN_HANDSHAKE_RTT_COUNT));
+        let open_delay = relay_rtt
+            .mul_f64(1.0 + self.handshake_ratio.0.unwrap_or(self.config.handshake_rtt_count));
         let channels = self.channels.connect(now, source.address, channel_count, sessions, outbox);
         let dialed = channels.into_iter().map(|channel| {
             let measurement =
@@ -130,8 +132,7 @@ impl Dialer {
 
     /// Returns how many further channels the copy of a last replica may open.
     pub(crate) fn count_urgent_channels(&self) -> usize {
-        (MAX_OUTGOING_COUNT + URGENT_CHANNEL_COUNT)
-            .saturating_sub(self.channels.list_outgoing().count())
+        self.config.max_urgent_outgoing_count.saturating_sub(self.channels.list_outgoing().count())
     }
 
     /// Returns how many further channels a copy may open to `peer`. If the peer was busy, asks it again.
@@ -152,7 +153,10 @@ impl Dialer {
             .get(&newest.connection)
             .is_some_and(|measurement| measurement.has_spare_capacity)
         {
-            return MAX_OUTGOING_COUNT.saturating_sub(self.channels.list_outgoing().count());
+            return self
+                .config
+                .max_outgoing_count
+                .saturating_sub(self.channels.list_outgoing().count());
         }
         outbox.send_control(newest.connection, TransferMessage::Echo { sent_at: now });
         0
@@ -170,7 +174,7 @@ impl Dialer {
         let has_moved = self.nat.handle_described(now, connection, &description, sessions, outbox);
         self.channels.handle_described(connection, description, sessions, outbox);
         if self.nat.profile.ipv4 == NatBehavior::Symmetric {
-            // STUN has shown that UDP works, although most probes would fail.
+            // STUN has shown that UDP works, although most reachability tests would fail.
             self.reachability.handle_channel_opened();
         }
         if !has_moved {

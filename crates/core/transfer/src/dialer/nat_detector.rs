@@ -4,10 +4,7 @@
 //! two STUN servers saw. The filter test offers a channel to a tab and discards the candidates of
 //! the answer, so the channel opens only if the NAT admits a stranger. See `journal/nat-pairing.md`.
 
-use std::{
-    net::{IpAddr, SocketAddr},
-    time::Duration,
-};
+use std::net::{IpAddr, SocketAddr};
 
 use blindcast_format::PeerId;
 use blindcast_protocol::{
@@ -18,13 +15,8 @@ use blindcast_protocol::{
 use blindcast_transport::{Candidate, CandidateAddress, CandidateKind, Description};
 use rustc_hash::FxHashSet;
 
-use crate::{
-    channels::{OPEN_TIMEOUT, send_signal},
-    sessions::Sessions,
-};
-
-/// Requests for a target, after which the filter stays unknown. A small cluster has no stranger.
-const MAX_ATTEMPT_COUNT: u32 = 4;
+use super::{channels::send_signal, config::DialerConfig};
+use crate::sessions::Sessions;
 
 #[derive(Debug)]
 struct FilterTest {
@@ -34,11 +26,10 @@ struct FilterTest {
     is_answered: bool,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct NatDetector {
     pub(crate) profile: NatProfile,
-    /// Time from the first description to the filter test.
-    test_delay: Duration,
+    config: &'static DialerConfig,
     public_ips: Vec<IpAddr>,
     /// The next description is compared with `public_ips`.
     is_move_suspected: bool,
@@ -51,8 +42,17 @@ pub(crate) struct NatDetector {
 }
 
 impl NatDetector {
-    pub(crate) fn new(test_delay: Duration) -> Self {
-        Self { test_delay, ..Self::default() }
+    pub(super) fn new(config: &'static DialerConfig) -> Self {
+        Self {
+            profile: NatProfile::default(),
+            config,
+            public_ips: Vec::new(),
+            is_move_suspected: false,
+            attempt_count: 0,
+            deadline: None,
+            test: None,
+            contacted_peers: FxHashSet::default(),
+        }
     }
 
     /// Call it for each new session, which is the first sign of another network. Returns whether a
@@ -82,7 +82,7 @@ impl NatDetector {
             && addresses.iter().any(SocketAddr::is_ipv4)
         {
             (self.profile.ipv4, self.deadline) =
-                (NatBehavior::Restricted, Some(now + self.test_delay));
+                (NatBehavior::Restricted, Some(now + self.config.filter_test_delay));
         }
         if let Some(test) = self.test.as_ref().filter(|test| test.connection == connection) {
             description.candidates.retain(|candidate| {
@@ -111,7 +111,7 @@ impl NatDetector {
             && ips.iter().any(|ip| !self.public_ips.contains(ip));
         if has_moved {
             self.end_test(false, outbox);
-            *self = Self::new(self.test_delay);
+            *self = Self::new(self.config);
         }
         if ips.len() >= self.public_ips.len() {
             self.public_ips = ips;
@@ -137,11 +137,11 @@ impl NatDetector {
             let connection = outbox.allocate_connection();
             outbox.push(Output::CreateOffer { connection });
             self.test = Some(FilterTest { connection, target: *target, is_answered: false });
-            self.deadline = Some(now + OPEN_TIMEOUT);
+            self.deadline = Some(now + self.config.open_timeout);
         }
     }
 
-    /// Takes every signal. [`crate::channels::Channels`] ignores those of the filter test.
+    /// Takes every signal. [`super::channels::Channels`] ignores those of the filter test.
     pub(crate) fn handle_signal(&mut self, signal: &SignalMessage, outbox: &mut Outbox) {
         if let (Some(test), SignalBody::Answer(answer)) = (&mut self.test, &signal.body)
             && (signal.offer.0, signal.from.id) == (test.connection.0, test.target.get_id())
@@ -181,10 +181,10 @@ impl NatDetector {
         let Some(deadline) = self.deadline.as_mut().filter(|deadline| **deadline <= now) else {
             return false;
         };
-        *deadline = now + OPEN_TIMEOUT * (1 << self.attempt_count);
+        *deadline = now + self.config.open_timeout * (1 << self.attempt_count);
         self.attempt_count += 1;
         let is_last = self.profile.ipv4 != NatBehavior::Restricted
-            || self.attempt_count > MAX_ATTEMPT_COUNT
+            || self.attempt_count > self.config.max_filter_test_count
             || self.test.as_ref().is_some_and(|test| test.is_answered);
         self.end_test(is_last, outbox);
         !is_last
