@@ -18,20 +18,25 @@ mod peer_forecast;
 mod playhead;
 mod push;
 mod relay;
+mod session_warm_up;
 mod signaling;
 
 use std::time::Duration;
 
 use blindcast_catalog::{Outcome, Rejection};
 use blindcast_format::PeerId;
-use blindcast_protocol::{ConnectionId, Message, Timestamp, locate::LocateMessage};
+use blindcast_protocol::{
+    ConnectionId, Message, Timestamp,
+    locate::{LocateMessage, ReadMode},
+};
 use blindcast_transfer::ReadAuthorizer;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::{
     access::Access, admission::SessionAllowances, announce::Announcements, chunk_trees::ChunkTrees,
-    demand::DemandTracker, lanes::Lanes, relay::Relay, signaling::ProbeTargets,
+    demand::DemandTracker, lanes::Lanes, relay::Relay, session_warm_up::SessionWarmUp,
+    signaling::ProbeTargets,
 };
 pub use self::{config::DeliveryConfig, lanes::HotTitle};
 use crate::{CatalogToken, RouterConfig, context::Context, network::Sender};
@@ -77,6 +82,7 @@ pub(crate) struct Delivery {
     lanes: Lanes,
     probe_targets: ProbeTargets,
     relay: Relay,
+    session_warm_up: SessionWarmUp,
     sweep_at: Timestamp,
     statistics: DeliveryStatistics,
 }
@@ -95,6 +101,7 @@ impl Delivery {
             lanes: Lanes::new(config.delivery, uplink_bytes_per_s),
             probe_targets: ProbeTargets::default(),
             relay: Relay::new(config),
+            session_warm_up: SessionWarmUp::default(),
             sweep_at: Timestamp::default(),
             statistics: DeliveryStatistics::default(),
         }
@@ -142,8 +149,12 @@ impl Delivery {
                     let root = ticket.get_root();
                     self.access.open(context, connection, request, *ticket, needs_header);
                     self.notify_premiere(context, connection, root);
+                    self.session_warm_up.record_open(context.now, connection);
                 }
                 LocateMessage::Locate(locate) => {
+                    if locate.mode != ReadMode::Prepare {
+                        self.session_warm_up.record_read(connection);
+                    }
                     self.handle_locate(context, connection, peer, *locate)
                 }
                 LocateMessage::Report { peer: suspect, pack, .. } => {
@@ -173,6 +184,7 @@ impl Delivery {
         sender: Sender,
     ) {
         self.access.remove_session(connection);
+        self.session_warm_up.remove_session(connection);
         self.authorizer.remove_connection(connection);
         self.allowances.remove(&connection);
         self.relay.handle_connection_closed(context, connection);
@@ -192,6 +204,7 @@ impl Delivery {
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
         self.relay.handle_timeout(context);
+        self.session_warm_up.handle_timeout(context);
         if self.sweep_at <= context.now {
             self.sweep_at = context.now + SWEEP_INTERVAL;
             self.relay.budget.decay_totals(SWEEP_INTERVAL);
@@ -213,7 +226,10 @@ impl Delivery {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
-        [Some(self.sweep_at), self.relay.poll_timeout()].into_iter().flatten().min()
+        [Some(self.sweep_at), self.relay.poll_timeout(), self.session_warm_up.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns whether `peer` caches a hot title for this router's viewers.
