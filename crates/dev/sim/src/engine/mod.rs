@@ -3,8 +3,9 @@
 //! Actors are partitioned into shards, one per thread. A shard runs until the earliest time at
 //! which another shard could still affect it: that shard's clock plus the minimum latency between
 //! them. Simultaneous signals are ordered by sender and send count, so results do not depend on
-//! the number of shards.
+//! the number of shards, or on the moves of actors that balance them.
 
+mod balance;
 mod queue;
 
 use std::{
@@ -21,7 +22,10 @@ use blindcast_testkit::{Event, EventKind};
 
 pub use self::queue::ActorId;
 pub(crate) use self::queue::Grouping;
-use self::queue::{Envelope, Queue};
+use self::{
+    balance::{ShardSample, plan_moves},
+    queue::{Envelope, Queue},
+};
 
 /// Bits of a signal's order that hold the sender's send count.
 const SEND_COUNT_BITS: u32 = 38;
@@ -32,6 +36,9 @@ const MAX_SPIN_COUNT: usize = 40_000;
 
 /// A small world's steps take microseconds, so a longer wait is for a thread that has no core.
 const SPIN_COUNT_PER_ACTOR: usize = 16;
+
+/// Signals per shard between two balancings. Fewer would be a noisy sample, and make balancing costly.
+const BALANCING_SIGNAL_COUNT: u64 = 50_000;
 
 const SLEEP_DURATION: Duration = Duration::from_micros(20);
 
@@ -82,13 +89,22 @@ struct ShardIo<S> {
     history: Vec<(ActorId, Event)>,
 }
 
+struct ActorEntry<S> {
+    id: ActorId,
+    actor: Box<dyn Actor<S>>,
+    send_count: u64,
+    /// Signals since the latest balancing.
+    recent_signal_count: u32,
+}
+
 struct Shard<S> {
-    /// Each actor with its send count.
-    actors: Vec<(Box<dyn Actor<S>>, u64)>,
+    actors: Vec<ActorEntry<S>>,
     io: ShardIo<S>,
     /// The minimum latency from each shard to this one, in microseconds.
     lookaheads_us: Vec<u64>,
     load: ShardLoad,
+    /// The value at the latest balancing.
+    balanced_load: ShardLoad,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -122,6 +138,7 @@ pub(crate) struct Engine<S> {
     now: Timestamp,
     shards: Vec<Shard<S>>,
     placements: Vec<Placement>,
+    grouping: Grouping,
     external_send_count: u64,
 }
 
@@ -162,9 +179,10 @@ impl<S: Send + 'static> Engine<S> {
                 .map(|from| get_lookahead(from, shard).as_micros() as u64)
                 .collect(),
             load: ShardLoad::default(),
+            balanced_load: ShardLoad::default(),
         };
         let shards = (0..shard_count).map(create_shard).collect();
-        Self { now, shards, placements: Vec::new(), external_send_count: 0 }
+        Self { now, shards, placements: Vec::new(), grouping, external_send_count: 0 }
     }
 
     pub(crate) fn get_time(&self) -> Timestamp {
@@ -182,7 +200,12 @@ impl<S: Send + 'static> Engine<S> {
     pub(crate) fn add_actor(&mut self, shard: usize, actor: impl Actor<S>) -> ActorId {
         let (id, actors) = (self.get_next_actor(), &mut self.shards[shard].actors);
         self.placements.push(Placement { shard: shard as u32, index: actors.len() as u32 });
-        actors.push((Box::new(actor), 0));
+        actors.push(ActorEntry {
+            id,
+            actor: Box::new(actor),
+            send_count: 0,
+            recent_signal_count: 0,
+        });
         id
     }
 
@@ -230,6 +253,41 @@ impl<S: Send + 'static> Engine<S> {
         for (shard, mailbox) in self.shards.iter_mut().zip(&mailboxes) {
             shard.drain_inbox(mailbox, self.now, &mut Vec::new());
         }
+        let counts = self
+            .shards
+            .iter()
+            .map(|shard| shard.load.signal_count - shard.balanced_load.signal_count);
+        if counts.sum::<u64>() >= BALANCING_SIGNAL_COUNT * self.shards.len() as u64 {
+            self.balance_shards();
+        }
+    }
+
+    fn balance_shards(&mut self) {
+        // Several shards with shared actors take short steps and wait for each other, so they get no others.
+        let last_shared_actor = self.grouping.last_shared_actor;
+        let shared = self.placements.iter().take(last_shared_actor.0 as usize + 1);
+        let last_shared_shard = shared.map(|placement| placement.shard as usize).max();
+        let first_shard = last_shared_shard.filter(|shard| *shard > 0).map_or(0, |shard| shard + 1);
+        let samples = self.shards.iter_mut().map(|shard| shard.take_sample(last_shared_actor));
+        for (id, index) in plan_moves(Vec::from_iter(samples).split_off(first_shard)) {
+            let (old, shard) = (self.placements[id.0 as usize], first_shard + index);
+            let actors = &mut self.shards[old.shard as usize].actors;
+            let entry = actors.swap_remove(old.index as usize);
+            if let Some(swapped) = actors.get(old.index as usize) {
+                self.placements[swapped.id.0 as usize] = old;
+            }
+            let actors = &mut self.shards[shard].actors;
+            self.placements[id.0 as usize] =
+                Placement { shard: shard as u32, index: actors.len() as u32 };
+            actors.push(entry);
+        }
+        let get_shard = |id: ActorId| self.placements[id.0 as usize].shard as usize;
+        for shard in 0..self.shards.len() {
+            for envelope in self.shards[shard].io.queue.remove_signals(|to| get_shard(to) != shard)
+            {
+                self.shards[get_shard(envelope.to)].io.queue.push(envelope);
+            }
+        }
     }
 
     pub(crate) fn take_history(&mut self) -> HistoryBatch {
@@ -244,14 +302,27 @@ impl<S: 'static> Shard<S> {
         id: ActorId,
         placements: &'a [Placement],
     ) -> (&'a mut dyn Actor<S>, Context<'a, S>) {
-        let (actor, send_count) = &mut self.actors[placements[id.0 as usize].index as usize];
+        let ActorEntry { actor, send_count, recent_signal_count, .. } =
+            &mut self.actors[placements[id.0 as usize].index as usize];
+        *recent_signal_count = recent_signal_count.saturating_add(1);
         (&mut **actor, Context { now, actor: id, send_count, placements, io: &mut self.io })
+    }
+
+    fn take_sample(&mut self, last_shared_actor: ActorId) -> ShardSample<ActorId> {
+        let earlier = std::mem::replace(&mut self.balanced_load, self.load);
+        let load_s = (self.load.busy_time - earlier.busy_time).as_secs_f64();
+        let signal_s = load_s / (self.load.signal_count - earlier.signal_count).max(1) as f64;
+        let actors =
+            self.actors.iter_mut().filter(|entry| entry.id > last_shared_actor).map(|entry| {
+                (entry.id, signal_s * f64::from(std::mem::take(&mut entry.recent_signal_count)))
+            });
+        ShardSample { load_s, actors: actors.collect() }
     }
 
     fn run_window(&mut self, end: Timestamp, placements: &[Placement]) {
         let started_at = Instant::now();
-        while let Some((now, to, signal)) = self.io.queue.pop_before(end) {
-            let (actor, mut context) = self.borrow_actor(now, to, placements);
+        while let Some(Envelope { time, to, signal, .. }) = self.io.queue.pop_before(end) {
+            let (actor, mut context) = self.borrow_actor(time, to, placements);
             actor.handle_signal(&mut context, signal);
             self.load.signal_count += 1;
         }

@@ -85,16 +85,33 @@ impl<S> Queue<S> {
     }
 
     /// Successive calls must have the same `end` until one returns `None`.
-    pub(super) fn pop_before(&mut self, end: Timestamp) -> Option<(Timestamp, ActorId, S)> {
+    pub(super) fn pop_before(&mut self, end: Timestamp) -> Option<Envelope<S>> {
         if self.batch.is_empty() && self.additions.is_empty() {
             self.start_batch(end)?;
         }
         let addition = self.additions.peek();
         let key = self.batch.pop_if(|key| addition.is_none_or(|addition| *key < addition.0));
-        let Key { time, slot, .. } = key.or_else(|| self.additions.pop().map(|key| key.0))?;
+        let key = key.or_else(|| self.additions.pop().map(|key| key.0))?;
+        Some(self.take_envelope(key))
+    }
+
+    /// Removes the signals to the groups that `is_selected` accepts. No batch may be in progress.
+    pub(super) fn remove_signals(
+        &mut self,
+        is_selected: impl Fn(ActorId) -> bool,
+    ) -> Vec<Envelope<S>> {
+        let mut keys = Vec::new();
+        self.buckets.retain(|_, bucket| {
+            keys.extend(bucket.extract_if(.., |key| is_selected(ActorId(key.group))));
+            !bucket.is_empty()
+        });
+        keys.into_iter().map(|key| self.take_envelope(key)).collect()
+    }
+
+    fn take_envelope(&mut self, Key { time, order, slot, .. }: Key) -> Envelope<S> {
         self.free_slots.push(slot);
         let (to, signal) = self.slots[slot as usize].take().expect("a key names an occupied slot");
-        Some((time, to, signal))
+        Envelope { time, order, to, signal }
     }
 
     fn start_batch(&mut self, end: Timestamp) -> Option<()> {
