@@ -19,6 +19,7 @@ use std::{
 
 use blindcast_protocol::Timestamp;
 use blindcast_testkit::{Event, EventKind};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 pub use self::queue::ActorId;
 pub(crate) use self::queue::Grouping;
@@ -97,6 +98,8 @@ struct ActorEntry<S> {
     recent_signal_count: u32,
 }
 
+/// Aligned so that neighbors in `Engine::shards` share no cache line.
+#[repr(align(128))]
 struct Shard<S> {
     actors: Vec<ActorEntry<S>>,
     io: ShardIo<S>,
@@ -139,6 +142,8 @@ pub(crate) struct Engine<S> {
     shards: Vec<Shard<S>>,
     placements: Vec<Placement>,
     grouping: Grouping,
+    /// One per shard. They outlive each run, so that a shard keeps its core and its heap.
+    threads: Option<ThreadPool>,
     external_send_count: u64,
 }
 
@@ -182,7 +187,14 @@ impl<S: Send + 'static> Engine<S> {
             balanced_load: ShardLoad::default(),
         };
         let shards = (0..shard_count).map(create_shard).collect();
-        Self { now, shards, placements: Vec::new(), grouping, external_send_count: 0 }
+        Self {
+            now,
+            shards,
+            placements: Vec::new(),
+            grouping,
+            threads: None,
+            external_send_count: 0,
+        }
     }
 
     pub(crate) fn get_time(&self) -> Timestamp {
@@ -245,10 +257,16 @@ impl<S: Send + 'static> Engine<S> {
             |_| Mailbox { clock: AtomicU64::new(start.0), inbox: Aligned(Mutex::default()) };
         let mailboxes: Vec<_> = self.shards.iter().map(create_mailbox).collect();
         let has_panicked = AtomicBool::new(false);
-        std::thread::scope(|scope| {
-            for shard in &mut self.shards {
-                scope.spawn(|| shard.run_in_parallel(end, placements, &mailboxes, &has_panicked));
-            }
+        let shards = Vec::from_iter(self.shards.iter_mut().map(Mutex::new));
+        let threads = self.threads.get_or_insert_with(|| {
+            ThreadPoolBuilder::new()
+                .num_threads(shards.len())
+                .build()
+                .expect("the system can start a thread for each shard")
+        });
+        threads.broadcast(|thread| {
+            let mut shard = shards[thread.index()].lock().expect("only one thread locks a shard");
+            shard.run_in_parallel(end, placements, &mailboxes, &has_panicked)
         });
         for (shard, mailbox) in self.shards.iter_mut().zip(&mailboxes) {
             shard.drain_inbox(mailbox, self.now, &mut Vec::new());
