@@ -38,6 +38,14 @@ fn smoke_scenario_keeps_every_promise_with_modeled_and_real_bytes() {
 }
 
 #[test]
+fn copies_of_an_upload_are_not_repair() {
+    let report =
+        run_on_threads(&parse_scenario(SMOKE, &["tabs.lifetime.mean_s=1e6", "faults=[]"]), 1);
+    assert_eq!((report.upload.saved_count, report.repair.departed_bytes), (1, 0));
+    assert_eq!(report.repair.bytes, 0);
+}
+
+#[test]
 fn report_depends_on_the_seed_and_not_on_the_thread_count() {
     let mut scenario = generate_scenario(0);
     (scenario.routers.rtt_ms, scenario.links[0].rtt_ms) = (30.0, 40.0);

@@ -115,7 +115,7 @@ impl<'a> Evaluator<'a> {
                 self.start = Some(now);
                 self.traffic.reset(now);
                 replicas.repairs.clear();
-                replicas.departed_bytes = 0;
+                (replicas.departed_bytes, replicas.upload_copy_bytes) = (0, 0);
             }
             EventKind::TabStarted { tab, id } => {
                 replicas.start_tab(now, tab, id);
@@ -411,7 +411,7 @@ impl<'a> Evaluator<'a> {
         let first_tab_fault = tab_fault_times.reduce(f64::min).map(Duration::from_secs_f64);
         let durations = collect_durations(Timestamp(u64::MAX));
         RepairReport {
-            bytes: self.traffic.repair_bytes,
+            bytes: self.traffic.repair_bytes.saturating_sub(self.replicas.upload_copy_bytes),
             departed_bytes: self.replicas.departed_bytes,
             count: self.replicas.repairs.len(),
             p50_s: durations.get(0.5),

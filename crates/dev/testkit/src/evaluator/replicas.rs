@@ -50,6 +50,8 @@ struct PackState {
     degraded_at: Option<Timestamp>,
     length: u32,
     chunk_count: u32,
+    /// How often a tab has stored it, up to 255.
+    store_count: u8,
     is_saved: bool,
     /// Its title was deleted, so only archive nodes keep it.
     is_retained: bool,
@@ -99,6 +101,8 @@ pub(super) struct Replicas {
     pub(super) outages: Outages,
     pub(super) repairs: Vec<RepairSample>,
     pub(super) departed_bytes: u64,
+    /// Of the second and third replicas of new packs, which tabs copy as they do for repair.
+    pub(super) upload_copy_bytes: u64,
     pub(super) early_ack_count: u64,
     pub(super) duplicate_set_count: u64,
 }
@@ -200,6 +204,10 @@ impl Replicas {
         if pack.length == 0 {
             (pack.length, pack.chunk_count) = (length, chunk_count);
         }
+        if (1..REPLICA_COUNT).contains(&pack.store_count.into()) {
+            self.upload_copy_bytes += u64::from(length);
+        }
+        pack.store_count = pack.store_count.saturating_add(1);
         self.tabs[tab].damaged_packs.remove(&serial);
         if self.tabs[tab].packs.insert(serial) && self.tabs[tab].is_running {
             self.add_holder(now, tab, serial);
