@@ -1,13 +1,15 @@
 // A `blindcast cluster` process, and the commands of its demo owner.
 
+import { rm } from "node:fs/promises";
 import { join } from "node:path";
 
 import { BINARY, Fixture, runProgram } from "./fixture.js";
 import { waitUntil } from "./wait.js";
 
 export class Cluster extends Fixture {
-  static async start({ routerCount = 3, tabCount = 0, extraArguments = [] } = {}) {
-    const cluster = new Cluster();
+  /** With `directory`, the cluster in it resumes. */
+  static async start({ routerCount = 3, tabCount = 0, extraArguments = [], directory } = {}) {
+    const cluster = new Cluster(directory);
     try {
       await cluster.#startNodes(["--routers", routerCount, "--tabs", tabCount, ...extraArguments]);
     } catch (error) {
@@ -18,6 +20,7 @@ export class Cluster extends Fixture {
   }
 
   async #startNodes(options) {
+    await rm(join(this.directory, "cluster.json"), { force: true });
     const child = this.spawnCommand("cluster", "--data-dir", this.directory, ...options);
     Object.assign(this, await this.waitForFile("cluster.json", child));
     const response = await fetch(new URL("config.json", this.urls.volunteer));

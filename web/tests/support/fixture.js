@@ -23,8 +23,15 @@ export async function stopProcess(child, signal = "SIGTERM") {
 }
 
 export class Fixture {
-  directory = mkdtempSync(join(tmpdir(), "blindcast-web-"));
-  #cleanups = [() => rm(this.directory, { recursive: true, maxRetries: 10 })];
+  #cleanups = [];
+
+  /** A given `directory` is kept after `stop`. */
+  constructor(directory) {
+    this.directory = directory ?? mkdtempSync(join(tmpdir(), "blindcast-web-"));
+    if (directory === undefined) {
+      this.addCleanup(() => rm(this.directory, { recursive: true, maxRetries: 10 }));
+    }
+  }
 
   /** Cleanups run in reverse order in `stop`. */
   addCleanup(cleanup) {
