@@ -1,7 +1,8 @@
 // Bundles the pages into dist/. Usage: node build.js [PAGE]...
 // Most pages import generated/, which `cargo xtask build-web` writes first.
 
-import { copyFile, mkdir, readdir, rm } from "node:fs/promises";
+import { createHash } from "node:crypto";
+import { mkdir, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 
@@ -20,7 +21,24 @@ const OUTPUT_DIRECTORIES = {
   dashboard: "dist/dashboard",
   studio: "dist/studio",
 };
-const ENTRY_NAMES = ["main.ts", "worker.ts", "writer.ts", "embed.ts", "style.css"];
+const ENTRY_NAMES = ["main.ts", "worker.ts", "writer.ts", "embed.ts", "inline.ts", "style.css"];
+const INLINE_MARKER = "<!-- inline scripts -->";
+
+/** Puts worker.js into `html` as data and inline.js as a script, which the page's policy allows. */
+async function insertScripts(html, directory) {
+  const [worker, script] = await Promise.all(
+    ["worker.js", "inline.js"].map((name) => readFile(join(directory, name), "utf8")),
+  );
+  if (/<!--|<\/script/i.test(worker + script)) {
+    throw new Error(`a script in ${directory} contains markup that would end its element`);
+  }
+  await rm(join(directory, "inline.js"));
+  const hash = createHash("sha256").update(script).digest("base64");
+  const elements = `<script id="worker-script" type="text/plain">${worker}</script><script type="module" async>${script}</script>`;
+  return html
+    .replace("script-src", `script-src 'sha256-${hash}'`)
+    .replace(INLINE_MARKER, () => elements);
+}
 
 async function buildPage(page) {
   const outputDirectory = OUTPUT_DIRECTORIES[page];
@@ -44,7 +62,11 @@ async function buildPage(page) {
     logLevel: "warning",
   });
   for (const name of fileNames.filter((name) => name.endsWith(".html"))) {
-    await copyFile(join(page, name), join(outputDirectory, name));
+    const html = await readFile(join(page, name), "utf8");
+    await writeFile(
+      join(outputDirectory, name),
+      html.includes(INLINE_MARKER) ? await insertScripts(html, outputDirectory) : html,
+    );
   }
   await compressFiles(outputDirectory);
 }

@@ -14,7 +14,11 @@ import { parseArgs } from "node:util";
 import { CHROMIUM, launchProfile, openPage } from "../tests/support/browser.js";
 import { Cluster } from "../tests/support/cluster.js";
 import { Fixture, runProgram } from "../tests/support/fixture.js";
-import { configureNetwork, getNamespaceLaunchOptions, PUBLIC_IP } from "../tests/support/network.js";
+import {
+  configureNetwork,
+  getNamespaceLaunchOptions,
+  PUBLIC_IP,
+} from "../tests/support/network.js";
 import { seekTo } from "../tests/support/player.js";
 import { getPercentile } from "../tests/support/usage.js";
 import { createShapedNamespace } from "./shaped-link.js";
@@ -151,7 +155,9 @@ async function measureScrubbing(page) {
     }
     const [frames, endMs] = [await listFrames(page, startMs), await getPageTime(page)];
     await page.keyboard.up("ArrowLeft");
-    const jumps = frames.filter((frame, index) => frame.mediaTime < (frames[index - 1]?.mediaTime ?? startS) - 1);
+    const jumps = frames.filter(
+      (frame, index) => frame.mediaTime < (frames[index - 1]?.mediaTime ?? startS) - 1,
+    );
     rates.push(Number(((1000 * jumps.length) / (endMs - startMs)).toFixed(1)));
   }
   return { pictures_per_s: rates };

@@ -32,7 +32,8 @@ async function launchBrowser(fixture, index, link) {
   const namespace = await createShapedNamespace(fixture, index, link);
   await servePages(fixture, namespace);
   const context = await launchInNamespace(fixture, index, namespace);
-  const contents = 'export * from "../player/session"; export { transfer } from "comlink";';
+  const contents =
+    'export * from "../player/session"; export * from "../player/launch"; export { transfer } from "comlink";';
   const { outputFiles } = await build({
     stdin: { contents, resolveDir: import.meta.dirname },
     bundle: true,
@@ -69,9 +70,10 @@ function planSeeks({ duration_s: durationS, loads, catalog }) {
 }
 
 async function openViewer({ link, mode }) {
-  const { Session, transfer } = await import(new URL("session.js", location.href));
+  const { launchWorker, Session, transfer } = await import(new URL("session.js", location.href));
   window.transfer = transfer;
-  window.session = new Session((message) => reportError(new Error(message)));
+  const worker = launchWorker(await (await fetch("worker.js")).text());
+  window.session = new Session((message) => reportError(new Error(message)), worker);
   window.session.setMode(mode);
   window.film = await window.session.open(link);
 }

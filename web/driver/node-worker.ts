@@ -16,7 +16,13 @@ export function startNodeWorker<Api>(
   handleCrash: (message: string) => void,
   scriptUrl = new URL("worker.js", import.meta.url).href,
 ): NodeWorker<Api> {
-  const worker = new Worker(scriptUrl, { type: "module" });
+  return wrapNodeWorker(new Worker(scriptUrl, { type: "module" }), handleCrash);
+}
+
+export function wrapNodeWorker<Api>(
+  worker: Worker,
+  handleCrash: (message: string) => void,
+): NodeWorker<Api> {
   const connections = new Connections();
   const terminate = () => {
     worker.terminate();

@@ -10,6 +10,7 @@ import { OfferDialog } from "../shared/offer-dialog";
 import { fetchTitleState, type TitleState, watchTitleState } from "../shared/rentals";
 import { scheduleUpgrade } from "../shared/upgrade";
 import { attachControls } from "./controls";
+import { takeInitialWorker } from "./launch";
 import { Menus } from "./menus";
 import {
   describeError,
@@ -148,6 +149,7 @@ export class Player {
     this.#applyConnectionMode();
     this.#link = titleId === null ? location.hash.slice(1) || null : await this.#fetchLink(titleId);
     if (this.#link === null) {
+      takeInitialWorker()?.worker.terminate();
       this.#closeSession();
       return;
     }

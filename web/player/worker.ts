@@ -13,24 +13,27 @@ const SPARE_OFFER_COUNT = 12;
 /** A viewer has a gateway and a standby router. */
 const SESSION_COUNT = 2;
 
-let links: Links;
 let routerUrls: string[];
 
-const api = {
-  /** Opens WebSockets to random routers while the module is still loading. */
-  connectRouters(connections: Remote<Connections>, urls: string[]): void {
-    const ranked = urls.map((url) => ({ url, rank: Math.random() }));
-    routerUrls = ranked.sort((first, second) => first.rank - second.rank).map(({ url }) => url);
-    links = new Links(connections, SPARE_OFFER_COUNT);
-    routerUrls.slice(0, SESSION_COUNT).forEach(preconnectWebSocket);
-  },
+/** Opens WebSockets to random routers while the module is still loading. */
+function connectRouters({ data: urls }: MessageEvent<string[]>): void {
+  const ranked = urls.map((url) => ({ url, rank: Math.random() }));
+  routerUrls = ranked.sort((first, second) => first.rank - second.rank).map(({ url }) => url);
+  routerUrls.slice(0, SESSION_COUNT).forEach(preconnectWebSocket);
+  expose(api);
+}
 
-  startViewer(module: WebAssembly.Module, initialBitS: number | undefined) {
+const api = {
+  startViewer(
+    connections: Remote<Connections>,
+    module: WebAssembly.Module,
+    initialBitS: number | undefined,
+  ) {
     initSync({ module });
-    return proxy(new Viewer(links, routerUrls, initialBitS));
+    return proxy(new Viewer(new Links(connections, SPARE_OFFER_COUNT), routerUrls, initialBitS));
   },
 };
 
 export type ViewerWorker = typeof api;
 
-expose(api);
+addEventListener("message", connectRouters, { once: true });

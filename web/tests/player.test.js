@@ -11,6 +11,7 @@ import {
   instrumentWorkers,
   launchProfile,
   openPage,
+  prependWorkerScript,
   recordConnections,
 } from "./support/browser.js";
 import { Cluster } from "./support/cluster.js";
@@ -310,8 +311,8 @@ test("a link plays in a browser that blocks site data", async () => {
 test("a worker that never answers gets a message, and a retry plays", async () => {
   const page = await context.newPage();
   await page.clock.install();
-  const silentWorker = { body: "", contentType: "text/javascript" };
-  await page.route("**/worker.js", (route) => route.fulfill(silentWorker), { times: 1 });
+  const prelude = "self.postMessage = () => {};";
+  await page.addInitScript(prependWorkerScript, { prelude, count: 1 });
   await Promise.all([page.waitForEvent("worker"), page.goto(url)]);
   await page.clock.fastForward("01:00");
   await page.getByText(/did not open within/).waitFor();
@@ -328,7 +329,7 @@ test("each file that fails to load is named in a message", async () => {
     await page.getByText(fileName).waitFor();
   };
   await Promise.all([
-    ...["main.js", "worker.js", "viewer_bg.wasm", "config.json"].map((fileName) =>
+    ...["main.js", "viewer_bg.wasm", "config.json"].map((fileName) =>
       expectMessage(fileName, (route) => route.abort()),
     ),
     expectMessage("config.json", (route) => route.fulfill({ body: '{"router_urls":' })),

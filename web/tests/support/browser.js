@@ -42,13 +42,23 @@ export async function openPage(context, url) {
   return page;
 }
 
-/** Makes every `worker.js` of `context` run `prelude`, a function without free variables, first. */
+/** An initialization script that makes the player's first `count` workers run `prelude` first. */
+export function prependWorkerScript({ prelude, count = Infinity }) {
+  window.Blob = new Proxy(Blob, {
+    construct(NativeBlob, [parts, options]) {
+      const isSelected = options?.type === "text/javascript" && count-- > 0;
+      return new NativeBlob(isSelected ? [prelude, ...parts] : parts, options);
+    },
+  });
+}
+
+/** Makes every worker of `context` run `prelude`, a function without free variables, first. */
 export async function instrumentWorkers(context, prelude) {
   // Chromium treats a script that Playwright supplies as coming from a public address.
   await context.grantPermissions(["local-network-access"]);
+  await context.addInitScript(prependWorkerScript, { prelude: `(${prelude})();` });
   await context.route("**/worker.js", async (route) => {
-    const page = route.request().url().includes("/player/") ? "storefront/player" : "volunteer";
-    const script = await readFile(join(PAGE_DIRECTORY, page, "worker.js"), "utf8");
+    const script = await readFile(join(PAGE_DIRECTORY, "volunteer/worker.js"), "utf8");
     await route.fulfill({ body: `(${prelude})();\n${script}`, contentType: "text/javascript" });
   });
 }

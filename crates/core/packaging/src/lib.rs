@@ -27,7 +27,7 @@ pub use track::SegmentedTrack;
 
 /// Version of the stored form of a new title's segments. A title keeps its version until its keys
 /// change, so that an upload can reproduce its chunks to heal or reuse them.
-pub const PACKAGING_VERSION: u32 = 1;
+pub const PACKAGING_VERSION: u32 = 2;
 
 /// Bytes. Three holders with slow uplinks deliver this much well within the seek deadline.
 pub const MAX_SEGMENT_LENGTH: u64 = 3 << 20;

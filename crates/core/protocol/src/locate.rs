@@ -12,6 +12,7 @@ use crate::{
     PeerAddress, Priority, RequestId, RouterId,
     capability::SignedCapability,
     nat::NatProfile,
+    seek_layout::SeekLayout,
     signal::{OfferId, PreparedOffer, Source},
     transfer::{ReadOrigin, SourceFault},
 };
@@ -200,6 +201,8 @@ pub struct Locate {
     /// Asks the router to send the start of a seek itself. The value is the share of the bytes that
     /// the viewer needs for its first frame.
     pub urgent_percent: Option<u8>,
+    /// Orders the pushed blocks of one chunk, and leaves some out.
+    pub layout: Option<SeekLayout>,
     /// The reader's other router, which may send a part of the push.
     pub other_router: Option<RouterId>,
     /// Time for which the reader has already waited, for example to connect.

@@ -164,6 +164,7 @@ fn viewer_requests_wait_in_order_for_the_job_that_loads_their_revision() {
         chunks,
         mode: ReadMode::Download,
         urgent_percent: None,
+        layout: None,
         other_router: None,
         elapsed: Default::default(),
         offers,

@@ -108,6 +108,7 @@ fn create_locate(ticket: &Ticket, mode: ReadMode, offer_count: u64) -> Message {
         mode,
         offers: (0..offer_count).map(create_offer).collect(),
         urgent_percent: None,
+        layout: None,
         other_router: None,
         elapsed: Default::default(),
         connected_peers: Vec::new(),

@@ -72,6 +72,7 @@ impl LoadViewer {
             mode: if is_seek { ReadMode::Seek } else { ReadMode::Playback },
             offers: (0..LANE_COUNT as u64).filter(|_| is_seek).map(create_offer).collect(),
             urgent_percent: None,
+            layout: None,
             other_router: None,
             elapsed: Default::default(),
             connected_peers: Vec::new(),

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::Context as _;
-use blindcast_native::{bind_listener, get_time, select_congestion_control};
+use blindcast_native::{PacingLimit, bind_listener, get_time, select_congestion_control};
 use blindcast_process::http::ROUTER_IDLE_TIMEOUT;
 use hyper::{
     Request,
@@ -129,7 +129,10 @@ impl Listener {
             let ip = address.ip().to_canonical();
             if let Some(permit) = self.limiter.acquire_permit(get_time(), ip) {
                 select_congestion_control(&stream).ok();
-                break (CountedStream { stream, _permit: permit }, ip);
+                break (
+                    CountedStream { stream, pacing_limit: PacingLimit::default(), _permit: permit },
+                    ip,
+                );
             }
         };
         let acceptor = self.tls.as_mut().map(|tls| tls.get_acceptor(Instant::now()));
@@ -167,7 +170,17 @@ async fn serve_connection(
 /// Holds the permit for as long as the socket is open, also after a WebSocket upgrade.
 struct CountedStream {
     stream: TcpStream,
+    pacing_limit: PacingLimit,
     _permit: ConnectionPermit,
+}
+
+impl CountedStream {
+    fn record_write(&mut self, result: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        if let Poll::Ready(Ok(length)) = result {
+            self.pacing_limit.record_write(&self.stream, length);
+        }
+        result
+    }
 }
 
 impl AsyncRead for CountedStream {
@@ -186,7 +199,8 @@ impl AsyncWrite for CountedStream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+        let result = Pin::new(&mut self.stream).poll_write(context, bytes);
+        self.record_write(result)
     }
 
     fn poll_write_vectored(
@@ -194,7 +208,8 @@ impl AsyncWrite for CountedStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        let result = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        self.record_write(result)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -6,6 +6,7 @@ mod health;
 mod listener;
 mod owner;
 mod payment;
+mod player_policy;
 mod rent;
 mod session;
 
@@ -67,7 +68,11 @@ pub(crate) fn create_router(storefront: Arc<Storefront>, web_directory: Option<P
     };
     let router = match web_directory {
         Some(directory) => router
-            .fallback_service(ServeDir::new(directory).precompressed_br().precompressed_gzip()),
+            .fallback_service(ServeDir::new(&directory).precompressed_br().precompressed_gzip())
+            .layer(middleware::map_response_with_state(
+                directory,
+                player_policy::add_player_policy,
+            )),
         None => router.fallback(async || {
             (StatusCode::NOT_FOUND, "No pages: run `cargo xtask build-web` and pass --web-dir.")
         }),

@@ -3,9 +3,11 @@
 //! Frames before a seek's target (the preroll) are decoded and never shown. Those that no frame
 //! refers to are dropped, and the others' times are free to change. See journal/media-source.md.
 
+use blindcast_keys::PrefixDecryptor;
 use blindcast_packaging::{
     PackagingError, TrackHeader,
-    mp4::{Sample, parse_fragment_prefix, write_fragment_header},
+    layout::{SegmentTable, StoredSample},
+    mp4::{Sample, write_fragment_header},
 };
 
 pub(super) struct FragmentWriter {
@@ -13,10 +15,11 @@ pub(super) struct FragmentWriter {
     /// A seek's target in ticks, if the preroll may be rewritten.
     target: Option<i64>,
     /// Empty until the sample table has arrived.
-    samples: Vec<Sample>,
-    /// The first sample that is neither written nor dropped, and the offset of its data.
+    samples: Vec<StoredSample>,
+    /// Frames with an earlier presentation time are never shown.
+    preroll_end: i64,
+    /// The first sample that is neither written nor dropped.
     next_index: usize,
-    next_offset: usize,
     /// Later decode times move back by this much, because Media Source waits for a keyframe after
     /// a gap in them.
     dropped_ticks: i32,
@@ -31,7 +34,7 @@ impl FragmentWriter {
             target,
             samples: Vec::new(),
             next_index: 0,
-            next_offset: 0,
+            preroll_end: i64::MIN,
             dropped_ticks: 0,
         }
     }
@@ -40,39 +43,47 @@ impl FragmentWriter {
     pub(super) fn get_extended_keyframe_us(&self) -> Option<i64> {
         let keyframe =
             self.samples.first().filter(|_| self.next_index > 0 && self.is_extended())?;
-        Some(self.header.to_microseconds(keyframe.get_presentation_time()))
+        Some(self.header.to_microseconds(keyframe.sample.get_presentation_time()))
     }
 
-    /// Returns the samples of `prefix` that earlier calls did not return.
-    pub(super) fn write_fragments(&mut self, prefix: &[u8]) -> Result<Vec<u8>, PackagingError> {
+    /// Returns whether every sample is written or dropped.
+    pub(super) fn is_finished(&self) -> bool {
+        self.next_index > 0 && self.next_index == self.samples.len()
+    }
+
+    /// Returns the next samples that `plaintext` has, in decode order.
+    pub(super) fn write_fragments(
+        &mut self,
+        plaintext: &PrefixDecryptor,
+    ) -> Result<Vec<u8>, PackagingError> {
         if self.samples.is_empty() {
-            let Some(table) = parse_fragment_prefix(&self.header, prefix)? else {
+            let Some(table) = SegmentTable::parse(&self.header, plaintext.get_plaintext())? else {
                 return Ok(Vec::new());
             };
-            (self.samples, self.next_offset) = table;
+            self.preroll_end = self.target.map_or(i64::MIN, |target| table.get_preroll_end(target));
+            self.samples = table.samples;
         }
-        let mut remaining = &prefix[self.next_offset.min(prefix.len())..];
-        let received: Vec<_> = (self.samples[self.next_index..].iter())
-            .map_while(|sample| Some((*sample, remaining.split_off(..sample.length as usize)?)))
-            .collect();
         let is_extended = self.is_extended();
-        if is_extended && self.next_index + received.len() < 2 {
+        if is_extended && plaintext.get_range(0..self.samples[1].data.end).is_none() {
             return Ok(Vec::new());
         }
-        let (preroll_end, mut kept) = (self.get_preroll_end(), Vec::new());
-        for (mut sample, data) in received {
-            let index = self.next_index;
-            (self.next_index, self.next_offset) = (index + 1, self.next_offset + data.len());
-            if is_extended && index < 2 {
-                self.extend_keyframe(index, &mut sample);
-            } else if sample.get_presentation_time() < preroll_end
-                && self.header.is_disposable(data)
-            {
+        let mut kept = Vec::new();
+        for stored in &self.samples[self.next_index..] {
+            let (mut sample, data) = (stored.sample, plaintext.get_range(stored.data.clone()));
+            let is_rewritten = is_extended && self.next_index < 2;
+            let is_disposable =
+                stored.is_deferred || data.is_some_and(|data| self.header.is_disposable(data));
+            if !is_rewritten && is_disposable && sample.get_presentation_time() < self.preroll_end {
                 self.dropped_ticks = self.dropped_ticks.saturating_add_unsigned(sample.duration);
-                continue;
+            } else {
+                let Some(data) = data else { break };
+                if is_rewritten {
+                    self.extend_keyframe(self.next_index, &mut sample);
+                }
+                sample.shift_decode_time(-self.dropped_ticks);
+                kept.push((sample, data));
             }
-            sample.shift_decode_time(-self.dropped_ticks);
-            kept.push((sample, data));
+            self.next_index += 1;
         }
         let mut output = Vec::new();
         let get_end = |sample: &Sample| sample.decode_time.saturating_add(sample.duration.into());
@@ -84,23 +95,16 @@ impl FragmentWriter {
         Ok(output)
     }
 
-    /// Returns the time of the last frame that starts before the target. A tick of margin covers
-    /// the browser's rounding of the target.
-    fn get_preroll_end(&self) -> i64 {
-        let times = self.samples.iter().map(Sample::get_presentation_time);
-        times.filter(|time| Some(*time) < self.target).max().unwrap_or(i64::MIN)
-    }
-
     fn is_extended(&self) -> bool {
         let second = self.samples.get(1);
-        second.is_some_and(|sample| sample.get_presentation_time() < self.get_preroll_end())
+        second.is_some_and(|stored| stored.sample.get_presentation_time() < self.preroll_end)
     }
 
     /// Chromium decodes nothing until the buffer covers the target, so the keyframe is given a
     /// duration that does. Chromium would then show it, but it looks up a decoded frame's duration
     /// by timestamp: the second sample takes the keyframe's timestamp and restores the duration.
     fn extend_keyframe(&self, index: usize, sample: &mut Sample) {
-        let start = self.samples[0].get_presentation_time();
+        let start = self.samples[0].sample.get_presentation_time();
         if index == 0 {
             let end = self.target.unwrap_or(start).saturating_add(sample.duration.into());
             sample.duration = end.saturating_sub(start) as u32;

@@ -1,15 +1,19 @@
 //! The read of one segment's audio and video chunks, and their decryption.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use blindcast_format::{Leaf, Payload, SegmentIndex, TrackIndex};
 use blindcast_keys::{DecryptError, GrantError, KnownPlaintext, PrefixDecryptor};
-use blindcast_packaging::{PackagingError, mp4::FRAGMENT_SIGNATURE};
-use blindcast_protocol::Timestamp;
+use blindcast_packaging::{
+    PackagingError,
+    layout::{SeekIndex, SeekShares},
+    mp4::FRAGMENT_SIGNATURE,
+};
+use blindcast_protocol::{Timestamp, seek_layout::SeekLayout};
 use blindcast_title::OpenTitle;
 
 use super::{fragments::FragmentWriter, policy::DECODER_LEAD};
-use crate::reader::{ReadId, ReadReport};
+use crate::reader::{ReadId, ReadOptions, ReadReport};
 
 /// A rate over less time than this is mostly slow start and the order of arrival.
 const MIN_RATE_INTERVAL: Duration = Duration::from_millis(500);
@@ -34,6 +38,8 @@ pub(super) struct TrackLoad {
     pub(super) track: TrackIndex,
     /// Bytes of ciphertext. It is estimated from the peak bit rate until the first part arrives.
     length: usize,
+    /// The share of those bytes that the read leaves out.
+    skipped_share: f64,
     pub(super) decryptor: Option<PrefixDecryptor>,
     /// `None` until the track's output starts.
     pub(super) writer: Option<FragmentWriter>,
@@ -43,6 +49,8 @@ pub(super) struct Load {
     pub(super) segment: SegmentIndex,
     pub(super) tracks: Vec<TrackLoad>,
     pub(super) state: LoadState,
+    /// The read may leave out frames before this film time.
+    pub(super) valid_from: Duration,
     started_at: Timestamp,
     /// A read may use all of this time, so its rate until then says nothing about the downlink.
     deadline: Option<Duration>,
@@ -57,14 +65,57 @@ impl Load {
         tracks: impl Iterator<Item = (TrackIndex, usize)>,
     ) -> Self {
         let tracks = tracks
-            .map(|(track, length)| TrackLoad { track, length, decryptor: None, writer: None })
+            .map(|(track, length)| TrackLoad {
+                track,
+                length,
+                skipped_share: 0.0,
+                decryptor: None,
+                writer: None,
+            })
             .collect();
         let state = LoadState::Waiting { until: now };
-        Self { segment, tracks, state, started_at: now, deadline: None, first_part_at: None }
+        Self {
+            segment,
+            tracks,
+            state,
+            valid_from: Duration::ZERO,
+            started_at: now,
+            deadline: None,
+            first_part_at: None,
+        }
     }
 
     pub(super) fn iter_tracks(&self) -> impl Iterator<Item = TrackIndex> {
         self.tracks.iter().map(|load| load.track)
+    }
+
+    /// Narrows a seek's `options` to what playback from `times.start` needs, with the frames of `times`
+    /// first. They are fractions of the segment's duration.
+    pub(super) fn apply_layout(
+        &mut self,
+        title: &OpenTitle,
+        times: Range<f64>,
+        options: &mut ReadOptions,
+    ) {
+        for (chunk_index, load) in (0..).zip(&mut self.tracks) {
+            let initialization = title.decrypt_initialization(load.track).ok();
+            let index = initialization.and_then(|bytes| SeekIndex::parse(&bytes));
+            let Some(SeekShares { urgent: [head, tail], skipped }) =
+                index.and_then(|index| index.plan_seek(self.segment, times.clone()))
+            else {
+                continue;
+            };
+            load.skipped_share = skipped.end - skipped.start;
+            let urgent_share = (head.end + tail.end - tail.start) / (1.0 - load.skipped_share);
+            options.urgent_percent = (100.0 * urgent_share).ceil() as u8;
+            let scale_share = |share: f64| share * f64::from(u16::MAX);
+            options.layout = Some(SeekLayout {
+                chunk_index,
+                head_end: scale_share(skipped.start).ceil() as u16,
+                tail_start: scale_share(skipped.end) as u16,
+                urgent_ends: [head.end, tail.end].map(|share| scale_share(share) as u16),
+            });
+        }
     }
 
     pub(super) fn set_read(&mut self, now: Timestamp, read: ReadId, deadline: Option<Duration>) {
@@ -98,12 +149,7 @@ impl Load {
             }
         };
         let bytes = payload.as_bytes().ok_or(DecryptError::Malformed)?;
-        let known_length = (decryptor.get_received_length().checked_sub(offset))
-            .expect("the reader releases parts without gaps");
-        match bytes.get(known_length..) {
-            None | Some([]) => Ok(()),
-            Some(part) => Ok(decryptor.push_part(part)?),
-        }
+        Ok(decryptor.push_part_at(offset, bytes)?)
     }
 
     pub(super) fn is_within_deadline(&self, now: Timestamp) -> bool {
@@ -111,7 +157,7 @@ impl Load {
     }
 
     pub(super) fn count_bits(&self) -> f64 {
-        self.tracks.iter().map(|load| 8.0 * load.length as f64).sum()
+        self.tracks.iter().map(|load| 8.0 * load.length as f64 * (1.0 - load.skipped_share)).sum()
     }
 
     pub(super) fn count_received_bits(&self) -> f64 {

@@ -22,6 +22,9 @@ pub enum PlayerState {
 pub struct PlaybackPolicy {
     /// Media that is read ahead of the playhead, at the cost of volunteers' uplinks. Default: 30 s.
     pub buffer_duration: Duration,
+    /// The same directly after a seek. It grows by the media played since, because a viewer who looks
+    /// for a scene seeks again, and bytes in flight then delay that seek. Default: 4 s.
+    pub initial_buffer_duration: Duration,
     /// The same for an idle player, whose reads all pass through routers. Default: 1 s.
     pub idle_buffer_duration: Duration,
     /// The downlink that is assumed until a read has measured it. Default: 3 Mbit/s.
@@ -35,6 +38,7 @@ impl Default for PlaybackPolicy {
     fn default() -> Self {
         Self {
             buffer_duration: Duration::from_secs(30),
+            initial_buffer_duration: Duration::from_secs(4),
             idle_buffer_duration: Duration::from_secs(1),
             initial_bit_s: 3e6,
             downlink_share: 0.8,
@@ -43,10 +47,13 @@ impl Default for PlaybackPolicy {
 }
 
 impl PlaybackPolicy {
-    /// Returns the playing time until a segment that starts `lead` after the playhead is read.
-    pub fn get_read_delay(&self, state: PlayerState, lead: Duration) -> Duration {
-        let is_idle = state == PlayerState::Idle;
-        lead.saturating_sub(if is_idle { self.idle_buffer_duration } else { self.buffer_duration })
+    /// Returns the media to read ahead of a playhead that has moved by `played` since its seek.
+    pub(super) fn get_read_ahead(&self, state: PlayerState, played: Duration) -> Duration {
+        match state {
+            PlayerState::Idle => self.idle_buffer_duration,
+            PlayerState::Paused => self.buffer_duration,
+            PlayerState::Playing => self.buffer_duration.min(self.initial_buffer_duration + played),
+        }
     }
 
     /// Plans the read of a segment that lasts `duration`, for a seek to `offset` in it.

@@ -11,7 +11,7 @@ use std::{
 };
 
 use blindcast_format::{SegmentIndex, TrackIndex};
-use blindcast_packaging::parse_initialization;
+use blindcast_packaging::{layout::SeekIndex, parse_initialization};
 use blindcast_protocol::Timestamp;
 use blindcast_title::OpenTitle;
 
@@ -23,9 +23,12 @@ use super::{
     source::{ChunkSource, cancel_reads, start_read},
     tracks::sum_bit_s,
 };
-use crate::reader::{ReadOptions, ReaderEvent};
+use crate::reader::{ReadMode, ReadOptions, ReaderEvent};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A click this much before the hovered time still uses the prefetched segment.
+const PREFETCH_MARGIN: Duration = Duration::from_millis(250);
 
 /// Buffered media that keeps playing while later segments are replaced by a better rendition.
 const UPGRADE_LEAD: Duration = Duration::from_secs(3);
@@ -42,6 +45,8 @@ pub struct Stream {
     request: StreamRequest,
     playhead: Duration,
     state: PlayerState,
+    /// The media to read ahead of the playhead. It never shrinks until the next start.
+    read_ahead: Duration,
     /// The segments for which no load exists yet.
     unread_segments: Range<u32>,
     /// Consecutive segments that are not completely appended. Only the first has output.
@@ -69,6 +74,7 @@ impl Stream {
             request: StreamRequest::default(),
             playhead: Duration::ZERO,
             state: PlayerState::Idle,
+            read_ahead: Duration::ZERO,
             unread_segments: 0..0,
             loads: VecDeque::new(),
             prefetched: None,
@@ -98,13 +104,17 @@ impl Stream {
 
     /// Starts to fill an empty buffer. A running or prefetched load of the first segment is reused.
     pub fn start(&mut self, now: Timestamp, source: &mut impl ChunkSource, request: StreamRequest) {
-        (self.request, self.playhead) = (request, request.start);
+        (self.request, self.playhead, self.read_ahead) = (request, request.start, Duration::ZERO);
         let [first, end] = [request.start, request.end].map(|time| self.find_segment(time));
         // A restart can come when playback has reached the end.
         let first = first.min(SegmentIndex(end.0.saturating_sub(1)));
         let tracks = self.choose_tracks(source, first, Duration::ZERO);
-        let is_reusable =
-            |load: &Load| load.segment == first && load.iter_tracks().eq(tracks.iter().copied());
+        let valid_from = self.get_valid_from(request.start);
+        let is_reusable = |load: &Load| {
+            load.segment == first
+                && load.valid_from <= valid_from
+                && load.iter_tracks().eq(tracks.iter().copied())
+        };
         let running = self.loads.iter().position(is_reusable);
         let reused = (running.and_then(|index| self.loads.remove(index)))
             .or_else(|| self.prefetched.take_if(|load| is_reusable(load)));
@@ -138,8 +148,8 @@ impl Stream {
         let is_starving = self.loads.front().is_some_and(|load| self.is_imminent(load.segment));
         if !is_loading && !is_starving {
             let mut load = self.create_load(now, source, segment, Duration::ZERO);
-            let times = self.get_times(segment);
-            let options = PlaybackPolicy::plan_seek(time - times.start, times.end - times.start);
+            load.valid_from = self.get_valid_from(time.saturating_sub(PREFETCH_MARGIN));
+            let options = self.plan_read(source, &mut load, time);
             start_read(now, source, &self.title, &mut load, options);
             cancel_reads(source, self.prefetched.replace(load));
         }
@@ -224,35 +234,57 @@ impl Stream {
         let is_due = if self.request.is_preview {
             lead <= DECODER_LEAD
         } else {
-            self.policy.get_read_delay(self.state, lead).is_zero()
+            let played = self.playhead.saturating_sub(self.request.start);
+            self.read_ahead = self.read_ahead.max(self.policy.get_read_ahead(self.state, played));
+            lead <= self.read_ahead
         };
         let is_downlink_free =
             self.loads.len() < 2 && self.loads.iter().all(|load| load.is_ending(now));
         if is_due && is_downlink_free && self.unread_segments.next().is_some() {
-            self.loads.push_back(self.create_load(now, source, segment, lead));
+            let mut load = self.create_load(now, source, segment, lead);
+            load.valid_from = self.get_valid_from(self.request.start);
+            self.loads.push_back(load);
         }
-        for index in 0..self.loads.len() {
-            if matches!(self.loads[index].state, LoadState::Waiting { until } if until <= now) {
+        let mut loads = std::mem::take(&mut self.loads);
+        for load in &mut loads {
+            if matches!(load.state, LoadState::Waiting { until } if until <= now) {
                 self.retained_bit_s =
                     self.retained_bit_s.max(source.get_downlink_bit_s().unwrap_or(0.0));
-                let options = self.plan_read(source, &self.loads[index]);
-                start_read(now, source, &self.title, &mut self.loads[index], options);
+                let options = self.plan_read(source, load, self.playhead);
+                start_read(now, source, &self.title, load, options);
             }
         }
+        self.loads = loads;
     }
 
-    fn plan_read(&self, source: &impl ChunkSource, load: &Load) -> ReadOptions {
+    fn plan_read(
+        &self,
+        source: &impl ChunkSource,
+        load: &mut Load,
+        playhead: Duration,
+    ) -> ReadOptions {
         let times = self.get_times(load.segment);
         let duration = times.end - times.start;
-        if let Some(offset) = self.playhead.checked_sub(times.start) {
-            return PlaybackPolicy::plan_seek(offset, duration);
-        }
         let transfer_s = load.count_bits() / self.get_downlink_bit_s(source).max(1.0);
-        PlaybackPolicy::plan_read(
-            self.get_lead(load.segment),
-            duration,
-            Duration::from_secs_f64(transfer_s),
-        )
+        let mut options = match playhead.checked_sub(times.start) {
+            Some(offset) => PlaybackPolicy::plan_seek(offset, duration),
+            None => PlaybackPolicy::plan_read(
+                times.start - playhead,
+                duration,
+                Duration::from_secs_f64(transfer_s),
+            ),
+        };
+        if options.mode == ReadMode::Seek {
+            let [start, end] = [load.valid_from, playhead.max(times.start) + DECODER_LEAD]
+                .map(|time| time.saturating_sub(times.start).div_duration_f64(duration));
+            load.apply_layout(&self.title, start..end, &mut options);
+        }
+        options
+    }
+
+    /// Returns the time before which frames may be left out of a seek to `target`.
+    fn get_valid_from(&self, target: Duration) -> Duration {
+        if self.request.rewrites_preroll { target } else { Duration::ZERO }
     }
 
     fn append_samples(&mut self) -> Result<(), MediaError> {
@@ -265,7 +297,8 @@ impl Stream {
                 let writer = match &mut track_load.writer {
                     Some(writer) => writer,
                     empty => {
-                        let bytes = self.title.decrypt_initialization(track)?;
+                        let bytes =
+                            SeekIndex::remove_box(self.title.decrypt_initialization(track)?);
                         let header = parse_initialization(&bytes)?;
                         let initialized =
                             &mut self.initialized_tracks[usize::from(header.is_video)];
@@ -277,7 +310,7 @@ impl Stream {
                 };
                 let Some(decryptor) = &track_load.decryptor else { continue };
                 let was_extended = writer.get_extended_keyframe_us().is_some();
-                let bytes = writer.write_fragments(decryptor.get_plaintext())?;
+                let bytes = writer.write_fragments(decryptor)?;
                 if let Some(time_us) = writer.get_extended_keyframe_us().filter(|_| !was_extended) {
                     let keyframe = Duration::from_micros(time_us.max(0) as u64);
                     self.events.push_back(StreamEvent::PrerollRewritten { keyframe });
@@ -287,6 +320,13 @@ impl Stream {
                 }
             }
             let LoadState::Complete(report) = load.state else { break };
+            let mut writers = load.tracks.iter().filter_map(|track| track.writer.as_ref());
+            // A wrong seek index costs a second read, which leaves nothing out.
+            if !writers.all(FragmentWriter::is_finished) && !load.valid_from.is_zero() {
+                load.valid_from = Duration::ZERO;
+                load.state = LoadState::Waiting { until: Timestamp::default() };
+                break;
+            }
             if load.segment == first_segment {
                 self.events.push_back(StreamEvent::SeekCompleted(report));
             }

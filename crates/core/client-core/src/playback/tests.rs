@@ -1,14 +1,16 @@
 //! Streams of an encrypted title, over a chunk source with a settable rate.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use blindcast_format::{
     BLOCK_LENGTH, ChunkId, ChunkTree, Epoch, Manifest, MerkleRoot, Payload, RevisionDescription,
     Segment, SegmentIndex, TicketId,
 };
-use blindcast_keys::{LinkIssuer, RootSecret};
-use blindcast_packaging::mp4::{
-    Sample, TrackHeader, parse_fragment_prefix, write_fragment_header, write_initialization,
+use blindcast_keys::{CIPHERTEXT_OVERHEAD, LinkIssuer, RootSecret};
+use blindcast_packaging::{
+    SECOND, SegmentedTrack,
+    layout::{SeekIndex, SegmentTable, reorder_segment},
+    mp4::{Sample, TrackHeader, write_fragment_header, write_initialization},
 };
 use blindcast_protocol::Timestamp;
 use blindcast_title::{Chapter, Metadata, OpenTitle, Track, TrackKind};
@@ -40,16 +42,31 @@ fn create_header() -> TrackHeader {
     }
 }
 
-/// Every second frame is disposable.
-fn create_segment(segment: u32, bit_s: u32) -> Vec<u8> {
-    let length = bit_s / 80;
-    let samples = Vec::from_iter((0..FRAMES_PER_SEGMENT).map(|index| Sample {
+fn list_samples(segment: u32, bit_s: u32) -> Vec<Sample> {
+    Vec::from_iter((0..FRAMES_PER_SEGMENT).map(|index| Sample {
         decode_time: (i64::from(segment) * FRAMES_PER_SEGMENT + index) * FRAME_MS,
         composition_offset: 0,
         duration: FRAME_MS as u32,
-        length,
+        length: bit_s / 80,
         is_sync: index == 0,
-    }));
+    }))
+}
+
+/// Returns the index of a track in which `disposable_count` of every 4 frames are disposable.
+fn create_index(metadata: &Metadata, bit_s: u32, disposable_count: usize) -> Option<SeekIndex> {
+    let samples = Vec::from_iter((0..SEGMENT_COUNT).flat_map(|index| list_samples(index, bit_s)));
+    let flags =
+        (0..samples.len()).map(|index| [3, 0, 2, 1][index % 4] < disposable_count).collect();
+    let starts = Vec::from_iter((0..SEGMENT_COUNT).map(|index| 2 * SECOND * i64::from(index)));
+    let mut track = SegmentedTrack::cut_segments(create_header(), samples, &starts).unwrap();
+    track.set_disposable_flags(flags);
+    SeekIndex::create(&track, metadata, CIPHERTEXT_OVERHEAD)
+}
+
+/// Every second frame is disposable.
+fn create_segment(segment: u32, bit_s: u32) -> Vec<u8> {
+    let samples = list_samples(segment, bit_s);
+    let length = samples[0].length;
     let mut bytes = write_fragment_header(&create_header(), 1, 1, &samples);
     for index in 0..FRAMES_PER_SEGMENT {
         bytes.extend((length - 4).to_be_bytes());
@@ -63,7 +80,9 @@ struct Source {
     ciphertexts: Vec<Payload>,
     /// Every read that was started, by its ID.
     requests: Vec<(ChunkPosition, ReadMode)>,
-    /// Running reads, and the bytes that each has delivered.
+    /// The bytes that each of those reads leaves out.
+    skipped_ranges: Vec<Range<u32>>,
+    /// Running reads, and the offset that each has reached.
     reads: VecDeque<(ReadId, u32)>,
     bit_s: f64,
     available_bits: f64,
@@ -80,6 +99,9 @@ impl ChunkSource for Source {
     ) -> ReadId {
         let read = ReadId(self.requests.len() as u64);
         self.requests.push((chunks[0], options.mode));
+        let length = self.manifest.get_leaf(chunks[0].0, chunks[0].1).unwrap().length;
+        let ranges = options.layout.map(|layout| layout.get_byte_ranges(length));
+        self.skipped_ranges.push(ranges.map_or(0..0, |[head, tail]| head.end..tail.start));
         self.reads.push_back((read, 0));
         read
     }
@@ -101,10 +123,13 @@ impl Source {
             let leaf = self.manifest.get_leaf(track, segment).unwrap();
             let payload =
                 &self.ciphertexts[(u32::from(track.0) * SEGMENT_COUNT + segment.0) as usize];
+            let skipped = &self.skipped_ranges[read.0 as usize];
+            let offset = if offset == skipped.start { skipped.end } else { offset };
             if offset == leaf.length {
                 self.reads.pop_front();
                 self.measured_bit_s = Some(self.bit_s);
-                let chunks = vec![leaf.verify_chunk(payload.clone()).unwrap()];
+                let chunk = leaf.verify_chunk(payload.clone()).unwrap();
+                let chunks = Vec::from_iter(skipped.is_empty().then_some(chunk));
                 return Some(ReaderEvent::ReadCompleted {
                     read,
                     chunks,
@@ -138,6 +163,11 @@ struct Player {
 impl Player {
     /// The chunks are encrypted under `chunk_epoch`, and the link has the keys of epoch 0.
     fn new(bit_s: f64, chunk_epoch: Epoch) -> Self {
+        Self::with_seek_index(bit_s, chunk_epoch, 0)
+    }
+
+    /// The index is correct if `disposable_count` is 2, and absent if it is 0.
+    fn with_seek_index(bit_s: f64, chunk_epoch: Epoch, disposable_count: usize) -> Self {
         let owner = RootSecret::from_bytes([1; 32]);
         let title_id = owner.create_source_hasher().finish().to_title_id();
         let [title_key, chunk_title_key] =
@@ -163,8 +193,10 @@ impl Player {
         let (mut tracks, mut segments, mut ciphertexts) = (Vec::new(), Vec::new(), Vec::new());
         for (name, bit_s) in RENDITIONS {
             let key = title_key.derive_track_key(name).derive_initialization_key();
-            let initialization =
-                key.encrypt(&write_initialization(&[(&create_header(), "und")])).into();
+            let seek_index = create_index(&metadata, bit_s, disposable_count);
+            let mut boxes = write_initialization(&[(&create_header(), "und")]);
+            boxes.extend(seek_index.iter().flat_map(SeekIndex::encode));
+            let initialization = key.encrypt(&boxes).into();
             tracks.push(blindcast_format::TrackHeader {
                 range_lengths: vec![SEGMENT_COUNT],
                 initialization,
@@ -172,9 +204,11 @@ impl Player {
             let range_key =
                 chunk_title_key.derive_track_key(name).derive_range_key(0..SEGMENT_COUNT);
             for index in (0..SEGMENT_COUNT).map(SegmentIndex) {
-                let bytes = range_key
-                    .derive_chunk_key(index)
-                    .encrypt(index, &create_segment(index.0, bit_s));
+                let mut plaintext = create_segment(index.0, bit_s);
+                if seek_index.as_ref().is_some_and(|seek_index| seek_index.is_reordered(index)) {
+                    plaintext = reorder_segment(&create_header(), &plaintext).unwrap();
+                }
+                let bytes = range_key.derive_chunk_key(index).encrypt(index, &plaintext);
                 let (length, chunk_id) = (bytes.len() as u32, ChunkId::compute(&bytes));
                 segments.push(Segment {
                     start_ms: 2000 * index.0,
@@ -212,6 +246,7 @@ impl Player {
                 manifest,
                 ciphertexts,
                 requests: Vec::new(),
+                skipped_ranges: Vec::new(),
                 reads: VecDeque::new(),
                 bit_s,
                 available_bits: 0.0,
@@ -255,10 +290,10 @@ impl Player {
             StreamEvent::Append { track, bytes } => {
                 let mut rest = &bytes[..];
                 while rest.get(4..8) == Some(b"moof") {
-                    let (samples, offset) =
-                        parse_fragment_prefix(&create_header(), rest).unwrap().unwrap();
-                    rest = &rest[offset + samples.len() * samples[0].length as usize..];
-                    self.buffer.extend(samples.into_iter().map(|sample| (track.0, sample)));
+                    let samples =
+                        SegmentTable::parse(&create_header(), rest).unwrap().unwrap().samples;
+                    rest = &rest[samples.last().unwrap().data.end..];
+                    self.buffer.extend(samples.into_iter().map(|stored| (track.0, stored.sample)));
                 }
             }
             StreamEvent::Remove { start } => self
@@ -290,9 +325,15 @@ fn appends_frames_before_their_segment_is_whole_and_reads_no_further_than_its_bu
     assert_eq!(player.list_frame_indices(), Vec::from_iter(0..20));
     player.state = PlayerState::Playing;
     player.advance_time(10_000);
-    assert_eq!(player.list_frame_indices(), Vec::from_iter(0..320));
+    assert_eq!(player.list_frame_indices(), Vec::from_iter(0..60));
+    player.playhead = Duration::from_secs(2);
+    player.advance_time(10_000);
+    assert_eq!(player.list_frame_indices(), Vec::from_iter(0..100));
+    player.state = PlayerState::Paused;
+    player.advance_time(10_000);
+    assert_eq!(player.list_frame_indices(), Vec::from_iter(0..340));
     assert!(player.other_events.is_empty());
-    player.playhead = Duration::from_secs(30);
+    (player.state, player.playhead) = (PlayerState::Playing, Duration::from_secs(30));
     player.advance_time(10_000);
     assert_eq!(player.list_frame_indices(), Vec::from_iter(0..600));
     assert!(matches!(player.other_events[..], [StreamEvent::Ended]));
@@ -308,6 +349,31 @@ fn rewrites_only_the_frames_before_the_target() {
     let samples = Vec::from_iter(player.buffer[..18].iter().map(|(_, sample)| sample));
     assert!(samples[0].duration > 750 && samples[1].duration == 100);
     assert!(samples.windows(2).all(|pair| pair[1].decode_time == pair[0].decode_time + FRAME_MS));
+}
+
+#[test]
+fn reordered_segment_gives_the_same_samples_with_or_without_a_correct_index() {
+    for (time_ms, rewrites_preroll) in [(2000, true), (3050, true), (3990, true), (3500, false)] {
+        let [plain, reordered, misindexed] = [0, 2, 3].map(|disposable_count| {
+            let mut player = Player::with_seek_index(40e6, Epoch(0), disposable_count);
+            player.seek_to(time_ms, rewrites_preroll);
+            player.advance_time(500);
+            player
+        });
+        assert!(plain.buffer.len() > 40);
+        assert!(reordered.buffer == plain.buffer && misindexed.buffer == plain.buffer);
+        assert_eq!(reordered.source.requests, plain.source.requests);
+        let has_skipped = !reordered.source.skipped_ranges[0].is_empty();
+        assert_eq!(has_skipped, rewrites_preroll && time_ms > 2000);
+    }
+}
+
+#[test]
+fn earlier_seek_does_not_reuse_a_read_that_skips_its_frames() {
+    let mut player = Player::with_seek_index(4e6, Epoch(0), 2);
+    player.seek_to(3900, true);
+    player.seek_to(2000, true);
+    assert_eq!(Vec::from(player.source.reads), [(ReadId(1), 0)]);
 }
 
 #[test]
@@ -352,12 +418,14 @@ fn reads_a_prefetched_segment_once() {
 #[test]
 fn abandons_a_rendition_that_is_too_large_and_returns_to_it() {
     let mut player = Player::new(400e3, Epoch(0));
+    player.state = PlayerState::Paused;
     player.seek_to(0, false);
     player.advance_time(2000);
     assert_eq!(player.list_segment_tracks(), [1]);
     player.advance_time(20_000);
     assert_eq!(player.list_segment_tracks(), [1; 16]);
     (player.source.bit_s, player.playhead) = (8e6, Duration::from_secs(2));
+    player.state = PlayerState::Playing;
     player.advance_time(5000);
     assert_eq!(player.list_segment_tracks(), [&[1; 3][..], &[0; 14]].concat());
     assert_eq!(player.list_frame_indices(), Vec::from_iter(0..340));
@@ -367,6 +435,7 @@ fn abandons_a_rendition_that_is_too_large_and_returns_to_it() {
 fn keeps_its_rendition_while_slow_reads_meet_their_deadlines() {
     let mut player = Player::new(4e6, Epoch(0));
     player.seek_to(0, false);
+    player.state = PlayerState::Paused;
     player.advance_time(2000);
     player.source.bit_s = 700e3;
     player.advance_time(30_000);

@@ -73,6 +73,7 @@ impl Reader {
             chunks: active.positions.clone(),
             mode: active.options.mode,
             urgent_percent: active.parts.is_empty().then_some(active.options.urgent_percent),
+            layout: active.options.layout,
             other_router: routers.iter().copied().find(|other| {
                 *other != router && active.report.locate_count == 1 && !is_downlink_slow
             }),

@@ -17,7 +17,7 @@ use blindcast_format::{MerkleRoot, Ticket, VerifiedChunk, VerifiedHeader, Verifi
 pub use blindcast_protocol::locate::{ChunkPosition, Denial, ReadMode};
 use blindcast_protocol::{
     Input, Message, Node, Output, Priority, RequestId, RouterId, Timestamp, locate::LocateMessage,
-    transfer::TransferMessage,
+    seek_layout::SeekLayout, transfer::TransferMessage,
 };
 use blindcast_transfer::{Endpoint, EndpointEvent};
 pub use blindcast_transfer::{EndpointConfig, TransferTotals};
@@ -43,11 +43,18 @@ pub struct ReadOptions {
     pub deadline: Option<Duration>,
     /// For a seek: the share of the bytes that the first frame needs.
     pub urgent_percent: u8,
+    /// For a seek: the needed parts of one chunk.
+    pub layout: Option<SeekLayout>,
 }
 
 impl ReadOptions {
     pub fn new(mode: ReadMode) -> Self {
-        Self { mode, deadline: None, urgent_percent: 0 }
+        Self { mode, deadline: None, urgent_percent: 0, layout: None }
+    }
+
+    fn get_layout(&self, chunk_index: usize) -> Option<SeekLayout> {
+        let is_seek = self.mode == ReadMode::Seek;
+        self.layout.filter(|layout| is_seek && usize::from(layout.chunk_index) == chunk_index)
     }
 }
 
@@ -61,13 +68,14 @@ pub enum ReaderEvent {
         root: MerkleRoot,
         error: ReadError,
     },
-    /// The next bytes of the chunk at `index` of a seek. They cover every chunk before `ReadCompleted`.
+    /// The next bytes of the chunk at `index` of a seek, or of the head or the tail of its layout. They
+    /// cover all that the seek needs before `ReadCompleted`.
     ReadProgressed {
         read: ReadId,
         index: usize,
         part: VerifiedPart,
     },
-    /// `chunks` are in the order of the request.
+    /// `chunks` are in the order of the request, without one of which a layout has skipped a part.
     ReadCompleted {
         read: ReadId,
         chunks: Vec<VerifiedChunk>,

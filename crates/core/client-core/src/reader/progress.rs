@@ -1,50 +1,60 @@
-//! Releases the start of each chunk of a seek as soon as it is verified against the Merkle root.
+//! Releases the parts of each chunk of a seek as soon as they are verified against the Merkle root.
+
+use std::ops::Range;
 
 use blindcast_format::{
-    BLOCK_LENGTH, ChunkTree, VerifiedChunk, VerifiedLeaf, VerifiedPart, VerifiedTree,
+    BLOCK_LENGTH, ChunkTree, Payload, VerifiedLeaf, VerifiedPart, VerifiedTree,
 };
-use blindcast_protocol::Timestamp;
-use blindcast_transfer::{Endpoint, FetchId};
+use blindcast_protocol::{Timestamp, seek_layout::SeekLayout};
+use blindcast_transfer::FetchId;
 
 use crate::reader::{ReadError, ReadId, Reader, ReaderEvent, ReplyError};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ChunkProgress {
-    released_length: u32,
+    /// Of the head and the tail. A chunk without a layout has only a head.
+    released_lengths: [u32; 2],
     /// Without it, the chunk is released as a whole.
     tree: Option<VerifiedTree>,
 }
 
 impl ChunkProgress {
-    /// Returns the further bytes that `fetch` has of the chunk at `pack_offset`.
-    fn release_blocks(
-        &mut self,
-        endpoint: &Endpoint,
-        fetch: FetchId,
-        leaf: VerifiedLeaf,
-        pack_offset: u32,
-    ) -> Result<Option<VerifiedPart>, ReplyError> {
-        let missing = pack_offset + self.released_length..pack_offset + leaf.length;
-        let length = match endpoint.get_verified_length(fetch, missing.clone()) {
-            length if length as usize == missing.len() => length,
-            length if self.tree.is_some() => length - length % BLOCK_LENGTH,
-            _ => 0,
-        };
-        if length == 0 {
-            return Ok(None);
-        }
-        let payload = endpoint.read_verified(fetch, missing.start..missing.start + length);
-        let part = match &self.tree {
-            Some(tree) => tree.verify_part(self.released_length, payload)?,
-            None => leaf.verify_chunk(payload)?.get_suffix(0),
-        };
-        self.released_length += length;
-        Ok(Some(part))
+    pub(crate) fn has_tree(&self) -> bool {
+        self.tree.is_some()
     }
 
-    pub(crate) fn release_remainder(&mut self, chunk: &VerifiedChunk) -> Option<VerifiedPart> {
-        let offset = std::mem::replace(&mut self.released_length, chunk.get_leaf().length);
-        (offset < self.released_length).then(|| chunk.get_suffix(offset))
+    /// Returns the further parts of the chunk. `read_prefix` returns the received start of a byte range.
+    fn release_blocks(
+        &mut self,
+        leaf: VerifiedLeaf,
+        layout: Option<SeekLayout>,
+        read_prefix: impl Fn(Range<u32>) -> Vec<Payload>,
+    ) -> Result<Vec<VerifiedPart>, ReplyError> {
+        let whole = [0..leaf.length, leaf.length..leaf.length];
+        let ranges = (layout.filter(|_| self.has_tree()))
+            .map_or(whole, |layout| layout.get_byte_ranges(leaf.length));
+        let mut parts = Vec::new();
+        for (range, released_length) in ranges.into_iter().zip(&mut self.released_lengths) {
+            let missing = range.end.min(range.start + *released_length)..range.end;
+            if missing.is_empty() {
+                continue;
+            }
+            let pieces = read_prefix(missing.clone());
+            let length = match pieces.iter().map(Payload::len).sum() {
+                length if length == missing.len() => length,
+                length if self.tree.is_some() => length - length % BLOCK_LENGTH as usize,
+                _ => 0,
+            };
+            if length > 0 {
+                let payload = Payload::concatenate(pieces.iter()).slice(0..length);
+                parts.push(match &self.tree {
+                    Some(tree) => tree.verify_part(missing.start, payload)?,
+                    None => leaf.verify_chunk(payload)?.get_suffix(0),
+                });
+                *released_length += length as u32;
+            }
+        }
+        Ok(parts)
     }
 }
 
@@ -68,24 +78,35 @@ impl Reader {
 
     pub(crate) fn handle_fetch_progress(&mut self, now: Timestamp, fetch: FetchId) {
         let Some(read) = self.find_read(fetch) else { return };
-        if let Err(error) = self.release_parts(read, fetch) {
+        if let Err(error) = self.release_parts(read, fetch, None) {
             self.retry_read(now, read, error);
         }
     }
 
-    fn release_parts(&mut self, read: ReadId, fetch: FetchId) -> Result<(), ReadError> {
+    /// `completed` is the payload of `fetch` if it has ended.
+    pub(crate) fn release_parts(
+        &mut self,
+        read: ReadId,
+        fetch: FetchId,
+        completed: Option<&Payload>,
+    ) -> Result<(), ReadError> {
         let active = self.reads.get_mut(&read).expect("find_read returns an active read");
         for fetched in active.parts.iter().filter(|part| part.fetch == fetch) {
             for &(index, leaf, offset) in &fetched.span.chunks {
+                let Some(progress) = active.progress.get_mut(index) else { return Ok(()) };
+                let read_prefix = |bytes: Range<u32>| {
+                    let bytes = offset + bytes.start..offset + bytes.end;
+                    match completed {
+                        Some(payload) => Vec::from_iter(fetched.span.slice_payload(payload, bytes)),
+                        None => self.endpoint.list_verified_parts(fetch, bytes),
+                    }
+                };
                 // The blocks match the pack ID, so a mismatch means that the location was wrong.
-                let part = active.progress[index]
-                    .release_blocks(&self.endpoint, fetch, leaf, offset)
+                let parts = progress
+                    .release_blocks(leaf, active.options.get_layout(index), read_prefix)
                     .map_err(|cause| ReadError::from_reply(fetched.router, cause))?;
-                self.events.extend(part.map(|part| ReaderEvent::ReadProgressed {
-                    read,
-                    index,
-                    part,
-                }));
+                let create_event = |part| ReaderEvent::ReadProgressed { read, index, part };
+                self.events.extend(parts.into_iter().map(create_event));
             }
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! One read: verifies the router's reply, fetches block ranges and verifies the chunks in them.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use blindcast_format::{
     BLOCK_LENGTH, BlockRange, MAX_PACK_LENGTH, MerkleRoot, PackRef, Payload, VerifiedChunk,
@@ -38,8 +38,21 @@ const MIN_RATE_SAMPLE_BYTES: u64 = 64 * 1024;
 pub(crate) struct Span {
     pack: PackRef,
     blocks: BlockRange,
+    /// The blocks in `blocks` that a seek's layout leaves out.
+    skipped: Option<BlockRange>,
     /// Index in the read, leaf and byte offset in the pack.
     pub(crate) chunks: Vec<(usize, VerifiedLeaf, u32)>,
+}
+
+impl Span {
+    /// Returns the pack's `bytes` from the `payload` of a completed fetch, unless some were skipped.
+    pub(crate) fn slice_payload(&self, payload: &Payload, bytes: Range<u32>) -> Option<Payload> {
+        let skipped = self.skipped.map_or(0..0, |blocks| blocks.to_byte_range(self.pack.length));
+        let skipped_length = if skipped.end <= bytes.start { skipped.len() } else { 0 };
+        let start = (bytes.start - self.blocks.start * BLOCK_LENGTH) as usize - skipped_length;
+        (skipped.end <= bytes.start || bytes.end <= skipped.start)
+            .then(|| payload.slice(start..start + bytes.len()))
+    }
 }
 
 #[derive(Debug)]
@@ -154,10 +167,10 @@ impl ActiveRead {
                     };
                     let pushes = located.pushes.extract_if(.., is_in_span).collect();
                     let deadline = self.started_at + located.seek_deadline.min(MAX_SEEK_DEADLINE);
-                    let chunks = &located.chunks;
+                    let (chunks, layout) = (&located.chunks, self.options.layout);
                     endpoint.start_seek(
                         now,
-                        SeekRequest { pack, blocks, chunks, sources, deadline, pushes },
+                        SeekRequest { pack, blocks, chunks, layout, sources, deadline, pushes },
                     )
                 }
                 mode @ (ReadMode::Playback | ReadMode::Download) => {
@@ -215,11 +228,23 @@ impl ActiveRead {
             let contained = missing.iter().filter(|(.., chunk)| {
                 chunk.pack == pack && blocks.contains(get_chunk_blocks(chunk))
             });
+            let skipped = (contained.clone())
+                .filter_map(|(index, _, chunk)| {
+                    Some(self.options.get_layout(*index)?.get_skipped_blocks(chunk))
+                })
+                .find(|blocks| !blocks.is_empty());
             let chunks = contained.map(|&(index, leaf, chunk)| (index, leaf, chunk.offset));
-            Span { pack, blocks, chunks: chunks.collect() }
+            Span { pack, blocks, skipped, chunks: chunks.collect() }
         };
         let ranges = list_block_ranges(missing.iter().map(|(.., chunk)| *chunk));
         Ok(ranges.into_iter().map(create_span).collect())
+    }
+
+    /// Returns whether `fetch` has skipped a part of a chunk whose other parts no tree can verify.
+    fn lacks_tree(&self, fetch: FetchId) -> bool {
+        self.parts.iter().any(|part| part.fetch == fetch && part.span.skipped.is_some())
+            && (self.options.layout)
+                .is_some_and(|layout| !self.progress[usize::from(layout.chunk_index)].has_tree())
     }
 
     /// Verifies the chunks of the part `fetch`, whose blocks are `payload`.
@@ -241,10 +266,12 @@ impl ActiveRead {
         self.report.direct_bytes += report.direct_bytes;
         self.report.relayed_bytes += report.relayed_bytes;
         self.report.path_count += report.path_count;
-        for (index, leaf, offset) in span.chunks {
-            let start = (offset - span.blocks.start * BLOCK_LENGTH) as usize;
+        for &(index, leaf, offset) in &span.chunks {
+            let Some(bytes) = span.slice_payload(payload, offset..offset + leaf.length) else {
+                continue;
+            };
             // The blocks match the pack ID, so a mismatch means that the location was wrong.
-            let chunk = leaf.verify_chunk(payload.slice(start..start + leaf.length as usize));
+            let chunk = leaf.verify_chunk(bytes);
             self.chunks[index] = Some(chunk.map_err(|error| ReadError::from_reply(router, error))?);
             self.report.chunk_bytes += u64::from(leaf.length);
         }
@@ -269,13 +296,15 @@ impl Reader {
     ) {
         let Some(read) = self.find_read(fetch) else { return };
         let active = self.reads.get_mut(&read).expect("find_read returns an active read");
-        if let Err(error) = active.complete_part(fetch, payload, report) {
-            return self.retry_read(now, read, error);
+        if active.lacks_tree(fetch) {
+            active.options.layout = None;
+            active.cancel_fetches(&mut self.endpoint);
+            return self.send_locate(now, read);
         }
-        for (index, (progress, chunk)) in active.progress.iter_mut().zip(&active.chunks).enumerate()
-        {
-            let part = chunk.as_ref().and_then(|chunk| progress.release_remainder(chunk));
-            self.events.extend(part.map(|part| ReaderEvent::ReadProgressed { read, index, part }));
+        let result = self.release_parts(read, fetch, Some(payload));
+        let active = self.reads.get_mut(&read).expect("find_read returns an active read");
+        if let Err(error) = result.and_then(|()| active.complete_part(fetch, payload, report)) {
+            return self.retry_read(now, read, error);
         }
         if active.parts.is_empty() {
             let chunks = active.chunks.drain(..).flatten().collect();

@@ -7,7 +7,7 @@ mod write;
 
 pub use movie::{MovieTrack, read_movie_tracks};
 pub(crate) use read::{find_base_decode_time, find_box, parse_samples};
-pub use read::{parse_fragment, parse_fragment_prefix, parse_initialization, read_box};
+pub use read::{parse_fragment, parse_initialization, read_box};
 pub use write::{FRAGMENT_SIGNATURE, write_fragment_header, write_initialization};
 
 use crate::{SECOND, rescale};

@@ -101,19 +101,6 @@ pub fn parse_initialization(bytes: &[u8]) -> Result<TrackHeader, PackagingError>
     })
 }
 
-/// Returns the samples of the fragment that starts with `prefix` and the offset of their data, or
-/// `None` if `prefix` ends before that offset.
-pub fn parse_fragment_prefix(
-    header: &TrackHeader,
-    prefix: &[u8],
-) -> Result<Option<(Vec<Sample>, usize)>, PackagingError> {
-    let moof_length = prefix.first_chunk().map_or(0, |word| u32::from_be_bytes(*word));
-    let data_offset = (moof_length as usize).saturating_add(8);
-    (data_offset <= prefix.len())
-        .then(|| Ok((parse_samples(header.media_time, prefix)?, data_offset)))
-        .transpose()
-}
-
 pub(crate) fn parse_samples(media_time: i64, bytes: &[u8]) -> Result<Vec<Sample>, PackagingError> {
     let fragment = find_box(bytes, "moof/traf")?;
     let mut tfhd = find_box(fragment, "tfhd")?;

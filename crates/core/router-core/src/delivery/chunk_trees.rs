@@ -8,14 +8,12 @@ use blindcast_format::{BLOCK_LENGTH, BlockRange, ChunkId, ChunkTree, MAX_CHUNK_L
 use blindcast_protocol::{
     ConnectionId, Timestamp,
     locate::{LocateMessage, Located, TreeRequest},
+    seek_layout::MIN_TREE_CHUNK_LENGTH,
 };
 use blindcast_transfer::Proxy;
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
-
-/// A shorter chunk arrives about as soon as its tree would.
-const MIN_CHUNK_LENGTH: u32 = 6 * BLOCK_LENGTH;
 
 /// Chunks of one seek whose trees are sent, and holders that are asked for each. A holder reads and
 /// hashes the whole chunk, and the second one covers for a failure of the first.
@@ -52,7 +50,7 @@ pub(super) fn list_tree_requests(located: &Located) -> Vec<TreeRequest> {
     for chunk in located
         .chunks
         .iter()
-        .filter(|chunk| chunk.leaf.length >= MIN_CHUNK_LENGTH)
+        .filter(|chunk| chunk.leaf.length >= MIN_TREE_CHUNK_LENGTH)
         .take(MAX_CHUNK_COUNT)
     {
         let packs = located.packs.iter().filter(|sources| sources.serial == chunk.pack.serial);

@@ -131,7 +131,9 @@ impl Delivery {
         };
         let unit_lists: Vec<_> = ranges
             .iter()
-            .map(|&(pack, blocks)| (pack, list_seek_units(&located.chunks, pack, blocks)))
+            .map(|&(pack, blocks)| {
+                (pack, list_seek_units(&located.chunks, locate.layout, pack, blocks))
+            })
             .collect();
         let total_count: usize = unit_lists.iter().map(|(_, units)| units.len()).sum();
 

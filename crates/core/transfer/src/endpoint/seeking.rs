@@ -6,6 +6,7 @@ use blindcast_format::{BLOCK_LENGTH, BlockRange, LocatedChunk, PackRef, Payload,
 use blindcast_protocol::{
     Priority, Timestamp,
     locate::{Push, get_chunk_blocks},
+    seek_layout::SeekLayout,
 };
 
 use super::Endpoint;
@@ -16,46 +17,59 @@ pub struct SeekRequest<'a> {
     pub blocks: BlockRange,
     /// All chunks of the seek.
     pub chunks: &'a [LocatedChunk],
+    pub layout: Option<SeekLayout>,
     pub sources: SourceSet,
     /// Bytes that would arrive later are relayed.
     pub deadline: Timestamp,
     pub pushes: Vec<Push>,
 }
 
-/// Returns the units of `blocks` in the order in which a seek needs them. Shorter chunks come first,
+/// Returns the units of `blocks` that a seek needs, in the order of need. Shorter chunks come first,
 /// because nothing plays without its audio. A unit is split at a chunk boundary, so that the end of the
 /// video does not precede its start.
 pub fn list_seek_units(
     chunks: &[LocatedChunk],
+    layout: Option<SeekLayout>,
     pack: PackRef,
     blocks: BlockRange,
 ) -> Vec<BlockRange> {
-    let get_min_chunk_length = |unit: BlockRange| {
-        let overlapping = chunks.iter().filter(|chunk| {
-            chunk.pack == pack && !get_chunk_blocks(chunk).intersect(unit).is_empty()
-        });
+    let reordered = layout
+        .and_then(|layout| Some((layout, chunks.get(usize::from(layout.chunk_index))?)))
+        .filter(|(_, chunk)| chunk.pack == pack);
+    let is_skipped = |block: u32| {
+        reordered
+            .is_some_and(|(layout, chunk)| layout.get_skipped_blocks(chunk).iter().contains(&block))
+    };
+    let get_min_chunk_length = |block: u32| {
+        let overlapping = chunks
+            .iter()
+            .filter(|chunk| chunk.pack == pack && get_chunk_blocks(chunk).iter().contains(&block));
         overlapping.map(|chunk| chunk.leaf.length).min().unwrap_or(u32::MAX)
+    };
+    let rank_block = |block: u32| {
+        let length = get_min_chunk_length(block);
+        let reordered = reordered.filter(|(_, chunk)| chunk.leaf.length == length);
+        (length, reordered.map_or(0, |(layout, chunk)| layout.rank_block(chunk, block)))
     };
     let mut units = Vec::new();
     for unit in blocks.split_aligned(UNIT_BLOCK_COUNT) {
-        let unit_blocks: Vec<_> = unit.split_aligned(1).collect();
-        let runs = unit_blocks
-            .chunk_by(|left, right| get_min_chunk_length(*left) == get_min_chunk_length(*right));
-        units.extend(
-            runs.map(|run| BlockRange { start: run[0].start, end: run[run.len() - 1].end }),
-        );
+        let needed: Vec<_> = unit.iter().filter(|block| !is_skipped(*block)).collect();
+        let runs = needed.chunk_by(|left, right| {
+            left + 1 == *right && get_min_chunk_length(*left) == get_min_chunk_length(*right)
+        });
+        units.extend(runs.map(|run| BlockRange { start: run[0], end: run[0] + run.len() as u32 }));
     }
-    units.sort_by_cached_key(|unit| get_min_chunk_length(*unit));
+    units.sort_by_cached_key(|unit| unit.iter().map(rank_block).min());
     units
 }
 
 impl Endpoint {
     /// Starts a fetch that also reports `EndpointEvent::FetchProgressed`.
     pub fn start_seek(&mut self, now: Timestamp, request: SeekRequest) -> FetchId {
-        let SeekRequest { pack, blocks, chunks, sources, deadline, pushes } = request;
+        let SeekRequest { pack, blocks, chunks, layout, sources, deadline, pushes } = request;
         let spec = FetchSpec {
             pack,
-            units: list_seek_units(chunks, pack, blocks),
+            units: list_seek_units(chunks, layout, pack, blocks),
             priority: Priority::Seek,
             is_interactive: true,
             deadline: Some(deadline),
@@ -76,17 +90,8 @@ impl Endpoint {
         fetch
     }
 
-    /// Returns the length of the verified prefix of `bytes`, which are offsets in the pack of `fetch`.
-    pub fn get_verified_length(&self, fetch: FetchId, bytes: Range<u32>) -> u32 {
-        self.list_verified_parts(fetch, bytes).iter().map(|part| part.len() as u32).sum()
-    }
-
-    /// Returns the verified prefix of `bytes`.
-    pub fn read_verified(&self, fetch: FetchId, bytes: Range<u32>) -> Payload {
-        Payload::concatenate(self.list_verified_parts(fetch, bytes).iter())
-    }
-
-    fn list_verified_parts(&self, fetch: FetchId, mut bytes: Range<u32>) -> Vec<Payload> {
+    /// Returns the verified prefix of `bytes`, which are offsets in the pack of `fetch`.
+    pub fn list_verified_parts(&self, fetch: FetchId, mut bytes: Range<u32>) -> Vec<Payload> {
         let slices: &[VerifiedSlice] =
             self.fetches.get(&fetch).map_or(&[], |active| &active.slices);
         let mut parts = Vec::new();

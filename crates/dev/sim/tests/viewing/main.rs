@@ -13,6 +13,7 @@ mod rebalancing;
 mod regions;
 mod relayed_start;
 mod scene_cache;
+mod skipped_frames;
 mod slow_downlink;
 mod tampering;
 mod versions;

@@ -58,6 +58,7 @@ impl Peer {
             mode: ReadMode::Download,
             offers: Vec::new(),
             urgent_percent: None,
+            layout: None,
             other_router: None,
             elapsed: Default::default(),
             connected_peers: Vec::new(),

@@ -1,0 +1,145 @@
+//! Keeps the burst of a seek from overflowing the queue of a viewer's downlink.
+//!
+//! BBR leaves its startup only after three busy round trips without growth, which a seek is too short
+//! for. Every seek would thus be sent at 2.9 times the known bandwidth (journal/router-sockets.md).
+
+use std::{os::fd::AsFd, time::Duration};
+
+use blindcast_protocol::Timestamp;
+
+/// The limit as a multiple of the highest bandwidth so far. BBR probes with this gain after its startup.
+const PROBE_GAIN: f64 = 1.25;
+
+/// Growth of the bandwidth that shows spare capacity, and the round trips for which it lifts the limit.
+const MIN_GROWTH_RATIO: f64 = 1.15;
+const GROWTH_RTT_COUNT: u32 = 2;
+
+/// Bytes per round trip that are always allowed, because a session's small messages measure nothing.
+const MIN_FLIGHT_LENGTH: f64 = 64.0 * 1024.0;
+
+/// Bytes that are written between two readings of the kernel's estimate.
+const UPDATE_INTERVAL_LENGTH: usize = 32 * 1024;
+
+#[derive(Clone, Copy, Debug)]
+struct PathEstimate {
+    bytes_per_s: f64,
+    rtt: Duration,
+}
+
+/// The state of one TCP socket. It has no effect unless the socket uses Linux's BBR.
+#[derive(Debug, Default)]
+pub struct PacingLimit {
+    written_length: usize,
+    peak_bytes_per_s: f64,
+    /// The bandwidth at the latest growth.
+    base_bytes_per_s: f64,
+    updated_at: Timestamp,
+    unlimited_until: Timestamp,
+    applied_bytes_per_s: Option<u32>,
+}
+
+impl PacingLimit {
+    /// Call it after each write of `length` bytes to `socket`.
+    pub fn record_write(&mut self, socket: &impl AsFd, length: usize) {
+        self.written_length += length;
+        if self.written_length < UPDATE_INTERVAL_LENGTH {
+            return;
+        }
+        self.written_length = 0;
+        #[cfg(target_os = "linux")]
+        if let Some(estimate) = linux::read_estimate(socket.as_fd()) {
+            let limit = self.update_limit(crate::get_time(), estimate);
+            if std::mem::replace(&mut self.applied_bytes_per_s, limit) != limit {
+                linux::set_max_pacing_rate(socket.as_fd(), limit.unwrap_or(u32::MAX));
+            }
+        }
+    }
+
+    /// Returns the limit in bytes per second, or `None` while the bandwidth grows.
+    fn update_limit(&mut self, now: Timestamp, estimate: PathEstimate) -> Option<u32> {
+        let growth_duration = GROWTH_RTT_COUNT * estimate.rtt;
+        // Growth that is first seen after a pause belongs to the previous burst.
+        let is_sending = now - std::mem::replace(&mut self.updated_at, now) <= growth_duration;
+        self.peak_bytes_per_s = self.peak_bytes_per_s.max(estimate.bytes_per_s);
+        if !is_sending {
+            self.base_bytes_per_s = self.peak_bytes_per_s;
+        } else if self.peak_bytes_per_s >= MIN_GROWTH_RATIO * self.base_bytes_per_s {
+            self.base_bytes_per_s = self.peak_bytes_per_s;
+            self.unlimited_until = now + growth_duration;
+        }
+        let min_bytes_per_s = MIN_FLIGHT_LENGTH / estimate.rtt.as_secs_f64();
+        (self.unlimited_until <= now)
+            .then_some((PROBE_GAIN * self.peak_bytes_per_s).max(min_bytes_per_s) as u32)
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "socket2 has neither TCP_CC_INFO nor SO_MAX_PACING_RATE")]
+mod linux {
+    use std::{
+        os::fd::{AsRawFd, BorrowedFd},
+        time::Duration,
+    };
+
+    use super::PathEstimate;
+
+    pub(super) fn read_estimate(socket: BorrowedFd) -> Option<PathEstimate> {
+        // `struct tcp_bbr_info`. That of every other algorithm is shorter.
+        let mut fields = [0u32; 5];
+        let mut length = size_of_val(&fields) as libc::socklen_t;
+        // SAFETY: the kernel writes at most `length` bytes to `fields`.
+        let status = unsafe {
+            libc::getsockopt(
+                socket.as_raw_fd(),
+                libc::IPPROTO_TCP,
+                libc::TCP_CC_INFO,
+                fields.as_mut_ptr().cast(),
+                &raw mut length,
+            )
+        };
+        let [bandwidth_low, bandwidth_high, rtt_us, ..] = fields;
+        (status == 0 && length as usize == size_of_val(&fields)).then(|| PathEstimate {
+            bytes_per_s: (u64::from(bandwidth_high) << 32 | u64::from(bandwidth_low)) as f64,
+            rtt: Duration::from_micros(rtt_us.into()),
+        })
+    }
+
+    /// A failure leaves the socket unlimited, which costs only latency.
+    pub(super) fn set_max_pacing_rate(socket: BorrowedFd, bytes_per_s: u32) {
+        // SAFETY: the pointer and the length describe `bytes_per_s`.
+        unsafe {
+            libc::setsockopt(
+                socket.as_raw_fd(),
+                libc::SOL_SOCKET,
+                libc::SO_MAX_PACING_RATE,
+                (&raw const bytes_per_s).cast(),
+                size_of::<u32>() as libc::socklen_t,
+            );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the limit after each pair of a time in ms and a bandwidth, at an RTT of 64 ms.
+    fn list_limits<const N: usize>(samples: [(u64, f64); N]) -> [Option<u32>; N] {
+        let (mut limit, rtt) = (PacingLimit::default(), Duration::from_millis(64));
+        samples.map(|(time_ms, bytes_per_s)| {
+            limit.update_limit(Timestamp(1000 * time_ms), PathEstimate { bytes_per_s, rtt })
+        })
+    }
+
+    #[test]
+    fn first_burst_is_unlimited_until_its_bandwidth_stops_growing() {
+        let limits = list_limits([(1000, 1e4), (1100, 1e6), (1200, 4e6), (1300, 4e6), (1400, 4e6)]);
+        assert_eq!(limits, [Some(1_024_000), None, None, None, Some(5_000_000)]);
+    }
+
+    #[test]
+    fn later_burst_starts_near_the_peak_bandwidth_and_is_released_by_growth() {
+        let limits = list_limits([(1000, 1e6), (5000, 4e6), (9000, 2e6), (9100, 4e6), (9200, 5e6)]);
+        assert_eq!(limits[1..], [Some(5_000_000), Some(5_000_000), Some(5_000_000), None]);
+    }
+}
