@@ -21,6 +21,7 @@ import {
 } from "../tests/support/network.js";
 import { seekTo } from "../tests/support/player.js";
 import { getPercentile } from "../tests/support/usage.js";
+import { waitUntil } from "../tests/support/wait.js";
 import { createShapedNamespace } from "./shaped-link.js";
 
 const FILMS = {
@@ -95,9 +96,7 @@ async function watchFilm(name, [downlink, uplink, rttMs, lossRatio = 0], measure
     await context.addInitScript(recordFrames);
     await sleep(1000);
     const page = await openPage(context, url);
-    while ((await listFrames(page)).length === 0) {
-      await sleep(100);
-    }
+    await waitUntil("a frame is presented", async () => (await listFrames(page)).length > 0);
     return await measure(page, `10.220.${index}.2`);
   } finally {
     await fixture.stop();

@@ -82,10 +82,13 @@ fn ensure_tab_has_no_keys() -> Result<()> {
 
 /// Writes `FEATURE.js`, `FEATURE.d.ts` and `FEATURE_bg.wasm` to `output_directory`.
 fn build_wasm_module(feature: &str, output_directory: &Path) -> Result<()> {
+    let profile = if feature == "viewer" { "viewer" } else { "release" };
     run_command(
-        create_wasm_cargo_command("build")?.arg("--release").args(select_wasm_feature(feature)),
+        create_wasm_cargo_command("build")?
+            .args(["--profile", profile])
+            .args(select_wasm_feature(feature)),
     )?;
-    let module_path = format!("target/wasm/{WASM_TARGET}/release/blindcast_wasm.wasm");
+    let module_path = format!("target/wasm/{WASM_TARGET}/{profile}/blindcast_wasm.wasm");
     Bindgen::new()
         .input_path(get_workspace_directory().join(module_path))
         .out_name(feature)

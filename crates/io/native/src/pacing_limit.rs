@@ -7,11 +7,11 @@ use std::{os::fd::AsFd, time::Duration};
 
 use blindcast_protocol::Timestamp;
 
-/// The limit as a multiple of the highest bandwidth so far. BBR probes with this gain after its startup.
-const PROBE_GAIN: f64 = 1.25;
+/// The limit as a multiple of the highest bandwidth so far. The excess waits in the queue.
+const PROBE_GAIN: f64 = 1.125;
 
 /// Growth of the bandwidth that shows spare capacity, and the round trips for which it lifts the limit.
-const MIN_GROWTH_RATIO: f64 = 1.15;
+const MIN_GROWTH_RATIO: f64 = 1.08;
 const GROWTH_RTT_COUNT: u32 = 2;
 
 /// Bytes per round trip that are always allowed, because a session's small messages measure nothing.
@@ -134,12 +134,12 @@ mod tests {
     #[test]
     fn first_burst_is_unlimited_until_its_bandwidth_stops_growing() {
         let limits = list_limits([(1000, 1e4), (1100, 1e6), (1200, 4e6), (1300, 4e6), (1400, 4e6)]);
-        assert_eq!(limits, [Some(1_024_000), None, None, None, Some(5_000_000)]);
+        assert_eq!(limits, [Some(1_024_000), None, None, None, Some(4_500_000)]);
     }
 
     #[test]
     fn later_burst_starts_near_the_peak_bandwidth_and_is_released_by_growth() {
         let limits = list_limits([(1000, 1e6), (5000, 4e6), (9000, 2e6), (9100, 4e6), (9200, 5e6)]);
-        assert_eq!(limits[1..], [Some(5_000_000), Some(5_000_000), Some(5_000_000), None]);
+        assert_eq!(limits[1..], [Some(4_500_000), Some(4_500_000), Some(4_500_000), None]);
     }
 }
