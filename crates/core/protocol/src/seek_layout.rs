@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 /// A shorter chunk arrives about as soon as its tree would, so it gets none and is verified whole.
 pub const MIN_TREE_CHUNK_LENGTH: u32 = 6 * BLOCK_LENGTH;
 
+/// Bytes by which the urgent part of the tail ends before that of the head, whose last bytes are a
+/// margin that the first frame rarely needs (journal/segment-layout.md).
+const URGENT_TAIL_LEAD: i64 = 8 * BLOCK_LENGTH as i64;
+
 /// Playback consumes a head, which starts the chunk, and a tail, which ends it, in parallel. The bytes
 /// between them are not read. Positions are shares of the chunk's length, in which `u16::MAX` is 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,8 +47,8 @@ impl SeekLayout {
         BlockRange { start, end: start.max((chunk.offset + tail.start) / BLOCK_LENGTH) }
     }
 
-    /// Returns a key that sorts the pack's blocks of `chunk` in the order of need. The head and the tail
-    /// reach their urgent ends together, and then their own ends together.
+    /// Returns a key that sorts the pack's blocks of `chunk` in the order of need. After their urgent
+    /// parts, the head and the tail advance in proportion.
     pub fn rank_block(&self, chunk: &LocatedChunk, block: u32) -> i64 {
         let offset = (block * BLOCK_LENGTH).saturating_sub(chunk.offset);
         let ranges = self.get_byte_ranges(chunk.leaf.length);
@@ -54,7 +58,7 @@ impl SeekLayout {
         let rank_in = |index: usize| {
             let urgent_end = i64::from(to_offset(self.urgent_ends[index], chunk.leaf.length));
             match i64::from(offset) - urgent_end {
-                distance @ ..=0 => distance,
+                distance @ ..=0 => distance - [0, URGENT_TAIL_LEAD][index],
                 distance => (distance << 16) / (i64::from(ranges[index].end) - urgent_end).max(1),
             }
         };

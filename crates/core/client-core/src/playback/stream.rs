@@ -60,6 +60,8 @@ pub struct Stream {
     downlink_limit: (f64, u32),
     /// The estimate before the latest reads, for as long as they meet their deadlines.
     retained_bit_s: f64,
+    /// The time that the read of the first segment took.
+    seek_duration: Duration,
     upgrade_at: Timestamp,
     upgrade_interval: Duration,
     has_error: bool,
@@ -82,6 +84,7 @@ impl Stream {
             initialized_tracks: [None; 2],
             downlink_limit: (0.0, 0),
             retained_bit_s: 0.0,
+            seek_duration: Duration::ZERO,
             upgrade_at: Timestamp::default(),
             upgrade_interval: UPGRADE_INTERVAL,
             has_error: false,
@@ -266,8 +269,13 @@ impl Stream {
         let times = self.get_times(load.segment);
         let duration = times.end - times.start;
         let transfer_s = load.count_bits() / self.get_downlink_bit_s(source).max(1.0);
+        // New channels take about twice as long as the routers did for the seek.
+        let min_lead = duration.min(2 * (DECODER_LEAD + self.seek_duration));
         let mut options = match playhead.checked_sub(times.start) {
             Some(offset) => PlaybackPolicy::plan_seek(offset, duration),
+            None if times.start - playhead < min_lead => {
+                PlaybackPolicy::plan_seek(Duration::ZERO, duration)
+            }
             None => PlaybackPolicy::plan_read(
                 times.start - playhead,
                 duration,
@@ -328,6 +336,7 @@ impl Stream {
                 break;
             }
             if load.segment == first_segment {
+                self.seek_duration = report.completed;
                 self.events.push_back(StreamEvent::SeekCompleted(report));
             }
             self.appended_bit_s.insert(load.segment, sum_bit_s(&self.title, load.iter_tracks()));

@@ -140,6 +140,13 @@ impl Delivery {
         let peers = forecast_peers(context, connection, locate, located, sources);
         let viewer_rtt = context.network.get_session_rtt(connection);
         let mut senders = self.list_senders(context, locate, sources);
+        // A second sender competes for the holders' uplinks and the viewer's downlink, which delays
+        // the first units. It gains only if this router's own uplink is slow (journal/browser-seek.md).
+        let egress_s =
+            total_count as f64 * UNIT_LENGTH / self.relay.budget.uplink.bytes_per_s as f64;
+        if senders[0].backlog.as_secs_f64() + egress_s < viewer_rtt.as_secs_f64() / 2.0 {
+            senders.truncate(1);
+        }
         if unit_lists.iter().all(|(pack, units)| self.relay.proxy.has_cached(*pack, units)) {
             senders[0].set_cached(self.relay.budget.uplink);
         }
