@@ -114,7 +114,7 @@ async function measurePhase(namespace, countPackBytes = () => 0) {
   const readCounters = async () => [await countPackBytes(), ...readInterfaceBytes(namespace)];
   const [before, startMs] = [await readCounters(), performance.now()];
   const { stdout } = await configureNetwork(
-    `ping -i 0.1 -w ${options["duration-s"]} ${PUBLIC_IP}`,
+    `ping -i 0.02 -w ${options["duration-s"]} ${PUBLIC_IP}`,
     namespace,
   );
   const [packs, down, up] = (await readCounters()).map((count, index) =>
@@ -188,6 +188,9 @@ try {
   const minBytes = (options["uplink-mbit-s"] / 8e-6) * sendingS;
   await waitUntil("the tab has enough to send", async () => (await countStoredBytes()) > minBytes);
   await Promise.all(sources.map((child) => stopProcess(child)));
+  await Promise.all(
+    sourceNames.map((name) => rm(join(cluster.directory, name), { recursive: true })),
+  );
   listNames("destination", DESTINATION_COUNT).forEach((name) => cluster.startNativeTab(name));
   printPhase("sending", await measurePhase(home));
   printPhase(

@@ -182,6 +182,9 @@ try {
   console.table(rows);
   const isWrong = (row) => row.is_expected !== row.connected_count > 0;
   process.exitCode = Number(Object.values(rows).some(isWrong));
+} catch (error) {
+  console.error(JSON.stringify(await deployment.runCommand("status").catch(String)));
+  throw error;
 } finally {
   await deployment.stop();
 }
