@@ -1,8 +1,8 @@
 //! Chooses the rate up to which repair may load one direction of an access link.
 //!
 //! The rate falls while the link has a queue. Otherwise it grows while it is in use or below the known
-//! capacity: slowly near the rate at which the last queue formed, and faster with the distance from
-//! it, as in CUBIC.
+//! capacity: slowly near
+//! the rate at which the last queue formed, and faster with the distance from it, as in CUBIC.
 
 use std::time::Duration;
 
@@ -146,13 +146,9 @@ impl RateController {
         Duration::from_secs_f64(if is_filling { next_s.min(DRAIN_DURATION_S) } else { next_s })
     }
 
-    pub(super) fn is_congested(&self) -> bool {
-        self.queue_s.is_some()
-    }
-
     /// Returns whether other traffic holds the limit down.
     pub(super) fn is_yielding(&self) -> bool {
-        self.is_congested() || self.limit < self.capacity / 2.0
+        self.queue_s.is_some() || self.limit < self.capacity / 2.0
     }
 
     /// Returns whether the limit is still above its minimum. One decrease is small, because a late

@@ -28,13 +28,6 @@ const MIN_SATURATION_DURATION: Duration = Duration::from_secs(3);
 /// A received rate that rises by this factor within that time shows spare capacity.
 const MIN_GAIN_RATIO: f64 = 1.08;
 
-/// Share of the downlink's capacity from which varying delays are taken for a queue, not for jitter.
-/// The tab's own queue inflates the estimate of the jitter, which would then hide that queue.
-const FULL_DOWNLINK_RATIO: f64 = 0.85;
-
-/// How long a congestion gives that capacity. Jitter alone may have caused it.
-const CAPACITY_LIFETIME: Duration = Duration::from_secs(120);
-
 /// Seconds over which the received rate is averaged.
 const AVERAGING_DURATION_S: f64 = 1.0;
 
@@ -88,8 +81,6 @@ pub(crate) struct AccessLink {
     received_bytes_per_s: f64,
     /// The received rate when the window became full, or at its latest gain since.
     plateau_bytes_per_s: f64,
-    /// The received rate during a queue that jitter did not explain, and when it expires.
-    downlink_capacity: Option<(f64, Timestamp)>,
     echo_at: Option<Timestamp>,
     /// The session and time of the latest echo.
     last_echo: Option<(ConnectionId, Timestamp)>,
@@ -250,21 +241,11 @@ impl AccessLink {
             counters.sent_bytes.saturating_sub(start.sent_bytes),
             ((counters.window_occupancy - start.window_occupancy) / WINDOW_DURATION_S) as u64,
         ];
-        let is_downlink_full = self.downlink_capacity.is_some_and(|(bytes_per_s, expires_at)| {
-            now < expires_at && self.received_bytes_per_s >= FULL_DOWNLINK_RATIO * bytes_per_s
-        });
         let intervals = controllers.iter_mut().enumerate().map(|(index, controller)| {
-            let mut queues: Vec<_> =
-                self.delays.iter().map(|(_, delay)| delay.queues[index]).collect();
-            if index == 1 && is_downlink_full {
-                queues.iter_mut().for_each(|queue| queue.jitter_s = 0.0);
-            }
+            let queues: Vec<_> = self.delays.iter().map(|(_, delay)| delay.queues[index]).collect();
             controller.update(byte_counts[index], now - started_at, now - reply.sent_at, &queues)
         });
         self.echo_at = intervals.min().map(|interval| now.max(reply.sent_at + interval));
-        if controllers[1].is_congested() && !is_downlink_full {
-            self.downlink_capacity = Some((self.received_bytes_per_s, now + CAPACITY_LIFETIME));
-        }
         true
     }
 

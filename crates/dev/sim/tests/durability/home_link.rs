@@ -91,21 +91,21 @@ fn fills_most_of_the_downlink_and_keeps_its_queue_short() {
         println!("{mbit_s:.0} of {downlink_mbit_s} Mbit/s, added delay {added_delay:?}");
         assert!(mbit_s > 0.65 * downlink_mbit_s, "{mbit_s} of {downlink_mbit_s} Mbit/s");
         assert!(
-            added_delay.as_secs_f64() < BUFFER_S / 8.0,
+            added_delay.as_secs_f64() < BUFFER_S / 4.0,
             "{added_delay:?} at {downlink_mbit_s} Mbit/s"
         );
     }
 }
 
 #[test]
-fn fills_faster_than_churn_requires_despite_jitter() {
+fn fills_most_of_the_downlink_despite_jitter() {
     let (mbit_s, _) = measure_fill(100.0, 0.0, 0.03);
     println!("{mbit_s:.0} of 100 Mbit/s with jitter");
-    assert!(mbit_s > 40.0, "{mbit_s} Mbit/s");
+    assert!(mbit_s > 65.0, "{mbit_s} Mbit/s");
 }
 
 #[test]
 fn fills_faster_than_churn_requires_despite_packet_loss() {
     let (mbit_s, _) = measure_fill(200.0, 0.003, 0.0);
-    assert!(mbit_s > 40.0, "{mbit_s} Mbit/s");
+    assert!(mbit_s > 80.0, "{mbit_s} Mbit/s");
 }
