@@ -2,13 +2,11 @@
 
 import { transfer } from "comlink";
 
+import { requestGarbageCollection } from "./memory";
 import { forwardChannel } from "./sockets";
 
 /** Chromium limits a page to 500 connections, and counts closed ones until garbage collection. */
 const CONNECTIONS_PER_COLLECTION = 100;
-
-/** Bytes of an allocation that makes V8 start a full garbage collection. It is never touched. */
-const COLLECTION_TRIGGER_LENGTH = 256 * 1024 * 1024;
 
 export interface ConnectionListener {
   /** Reports the local description each time it gains a candidate. */
@@ -110,10 +108,6 @@ export class Connections {
       throw error;
     }
   }
-}
-
-function requestGarbageCollection(): void {
-  new ArrayBuffer(COLLECTION_TRIGGER_LENGTH);
 }
 
 function detectChannelTransfer(): boolean {

@@ -5,6 +5,7 @@ import { get, set } from "idb-keyval";
 
 import type { Connections } from "../driver/connections";
 import { Links } from "../driver/links";
+import { requestGarbageCollection } from "../driver/memory";
 import initialize, {
   generateRecoveryCode,
   protectKey,
@@ -15,6 +16,9 @@ import initialize, {
 import moduleUrl from "../generated/studio_bg.wasm";
 import { type Progress, ProgressReporter, sleep } from "./progress";
 import { executeTask, type Task } from "./tasks";
+
+/** By itself, V8 lets over 100 MB of a task's packets and sample tables wait for a collection. */
+const COLLECTION_INTERVAL_MS = 1000;
 
 export interface Credentials {
   routerUrls: string[];
@@ -52,6 +56,7 @@ const api = {
     task: Task,
     reportProgress: (progress: Progress) => void,
   ) {
+    setInterval(requestGarbageCollection, COLLECTION_INTERVAL_MS);
     const [studio, progress] = [
       await openStudio(connections, credentials),
       new ProgressReporter(reportProgress),
