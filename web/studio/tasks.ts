@@ -1,5 +1,6 @@
 // The tasks that move data. Each runs in a worker of its own, so terminating that worker pauses it.
 
+import { requestGarbageCollection } from "../driver/memory";
 import {
   type Host,
   type InputFile,
@@ -35,6 +36,9 @@ export interface TaskContext {
   routerUrls: string[];
   progress: ProgressReporter;
 }
+
+/** Only a collection frees the buffer of a read, which has up to 1 MiB. */
+const READS_PER_COLLECTION = 32;
 
 const PROGRESS_INTERVAL_MS = 250;
 
@@ -83,12 +87,13 @@ async function hashFile(
   file: File,
   kind: string,
 ): Promise<InputFile> {
+  let readCount = 0;
   const readExact = (offset: number, buffer: Uint8Array) => {
     const slice = file.slice(offset, offset + buffer.length);
-    const bytes = new FileReaderSync().readAsArrayBuffer(slice);
-    buffer.set(new Uint8Array(bytes));
-    // Frees the buffer now. The garbage collector would let hundreds of them accumulate.
-    bytes.transfer(0);
+    buffer.set(new Uint8Array(new FileReaderSync().readAsArrayBuffer(slice)));
+    if (++readCount % READS_PER_COLLECTION === 0) {
+      requestGarbageCollection();
+    }
   };
   const reader = new InputReader(studio, { readExact }, file.size, kind);
   let hashed;
