@@ -8,6 +8,7 @@ use crate::{
     clock::{ClockLag, ClockSample},
     cluster::CHECK_VALIDITY,
     error::ApiResult,
+    poster::PosterSize,
     state::Storefront,
 };
 
@@ -50,11 +51,23 @@ async fn monitor_clock(storefront: &Storefront, start: Instant) -> ApiResult<()>
         .await
 }
 
+/// Scales the posters of an earlier release, those of the front page first.
+async fn scale_posters(storefront: &Storefront) {
+    let database = &storefront.database;
+    for title_id in
+        database.transact(|store| store.list_unscaled_posters()).await.unwrap_or_default()
+    {
+        // After a failure, the poster's next request tries again.
+        let _ = database.find_scaled_poster(title_id, PosterSize::Card).await;
+    }
+}
+
 /// Never returns.
 pub(crate) async fn run_maintenance(storefront: Arc<Storefront>) {
     let (start, database) = (Instant::now(), &storefront.database);
     let mut cursor = None;
     tokio::join!(
+        scale_posters(&storefront),
         repeat_job("clock", JOB_INTERVAL, async || monitor_clock(&storefront, start).await),
         repeat_job("revocation", JOB_INTERVAL, async || storefront.send_revocations().await),
         repeat_job("refund", REFUND_INTERVAL, async || storefront.send_refunds().await),

@@ -33,7 +33,7 @@ pub struct StatementOptions {
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
     /// Public key of one member [default: all members]
-    #[arg(long, value_name = "KEY")]
+    #[arg(long, value_name = "KEY", value_parser = PublicKey::from_checked_text)]
     member: Option<PublicKey>,
 }
 
@@ -64,11 +64,9 @@ pub(crate) fn list_rows(
     member: Option<PublicKey>,
 ) -> ApiResult<Vec<StatementRow>> {
     let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for earnings in
-        store.list_earnings(None)?.into_iter().filter(|earnings| earnings.month == month)
-    {
+    for earnings in store.list_earnings(None, Some(month))? {
         let title = store.get_title(earnings.title_id)?;
-        let owner = store.get_revision(title.revision_id)?.issuer.header.get_owner();
+        let owner = store.read_delegated_title(title.revision_id)?.header.get_signer();
         if member.is_none_or(|member| member == owner) {
             let labels = [title.id.to_string(), title.listing.name, title.listing.filmmaker];
             groups

@@ -16,9 +16,9 @@ use super::extract::{SharedState, parse_id};
 use crate::{
     cluster::CHECK_VALIDITY,
     error::{ApiError, ApiResult},
-    poster::{PosterSize, acquire_scaler},
+    poster::PosterSize,
     state::Storefront,
-    store::{Database, Store, StoredTitle},
+    store::{Store, StoredTitle},
 };
 
 /// Fills the last row of a grid of 2, 3, 4 or 6 columns.
@@ -146,30 +146,6 @@ pub(super) struct PosterQuery {
     size: Option<PosterSize>,
 }
 
-/// Scales a poster from before schema version 3 when it is first requested. Returns `None` if it
-/// cannot be decoded.
-async fn find_scaled_poster(
-    database: &Database,
-    title_id: TitleId,
-    size: PosterSize,
-) -> ApiResult<Option<Vec<u8>>> {
-    let find_stored = move |store: &Store| store.find_scaled_poster(title_id, size);
-    if let stored @ Some(_) = database.transact(find_stored).await? {
-        return Ok(stored);
-    }
-    let scaler = acquire_scaler().await;
-    if let stored @ Some(_) = database.transact(find_stored).await? {
-        return Ok(stored);
-    }
-    let original = database.transact(move |store| store.get_poster(title_id)).await?;
-    let posters = scaler.scale_poster(original).await.unwrap_or_default();
-    database
-        .transact(move |store| {
-            store.add_scaled_posters(title_id, &posters).and_then(|()| find_stored(store))
-        })
-        .await
-}
-
 pub(super) async fn get_poster(
     State(storefront): SharedState,
     Path(title_id): Path<String>,
@@ -177,7 +153,7 @@ pub(super) async fn get_poster(
 ) -> ApiResult<impl IntoResponse> {
     let title_id = parse_id(&title_id, "title")?;
     let image = if let Some(size) = size
-        && let Some(image) = find_scaled_poster(&storefront.database, title_id, size).await?
+        && let Some(image) = storefront.database.find_scaled_poster(title_id, size).await?
     {
         image
     } else {

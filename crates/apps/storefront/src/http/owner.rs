@@ -157,7 +157,8 @@ fn apply_action(
                 let order_id = order.intended_order_id.unwrap_or(order_id);
                 json!({ "order": order_id, "price": amount.format_price(&currency), "reason": order.refund_reason })
             });
-            let earnings = store.list_earnings(Some(title_id))?.into_iter().map(describe_earnings);
+            let earnings =
+                store.list_earnings(Some(title_id), None)?.into_iter().map(describe_earnings);
             json!({
                 "rentals": store.list_title_rentals(title_id)?,
                 "due_refunds": refunds.collect::<Vec<_>>(),

@@ -39,8 +39,12 @@ pub(crate) struct Earnings {
 }
 
 impl Store<'_> {
-    /// Returns the earnings of one title or of all, newest month first.
-    pub(crate) fn list_earnings(&self, title_id: Option<TitleId>) -> ApiResult<Vec<Earnings>> {
+    /// Returns the earnings of one title or of all, in one month or in all, newest month first.
+    pub(crate) fn list_earnings(
+        &self,
+        title_id: Option<TitleId>,
+        month: Option<&str>,
+    ) -> ApiResult<Vec<Earnings>> {
         let condition = if title_id.is_some() { "title_id = ?1" } else { "?1 IS NULL" };
         let sql = format!(
             "SELECT title_id, strftime('%Y-%m', time, 'unixepoch') AS month, currency,
@@ -51,9 +55,11 @@ impl Store<'_> {
                 UNION ALL
                 SELECT title_id, currency, max(paid_at, refunds.created_at), 0, refunds.amount
                 FROM orders JOIN refunds ON id = order_id WHERE paid_at IS NOT NULL AND {condition}
-            ) GROUP BY month, title_id, currency ORDER BY month DESC"
+            ) WHERE ?2 IS NULL
+                OR (time >= unixepoch(?2 || '-01') AND time < unixepoch(?2 || '-01', '+1 month'))
+            GROUP BY month, title_id, currency ORDER BY month DESC"
         );
-        self.query_rows(&sql, [title_id.map(|id| id.to_string())], |row| {
+        self.query_rows(&sql, (title_id.map(|id| id.to_string()), month), |row| {
             Ok(Earnings {
                 title_id: parse_column(row, "title_id")?,
                 month: row.get("month")?,

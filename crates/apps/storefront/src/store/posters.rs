@@ -2,13 +2,48 @@
 
 use blindcast_format::TitleId;
 
-use super::transaction::Store;
+use super::{
+    database::Database,
+    transaction::{Store, parse_column},
+};
 use crate::{
     error::{ApiError, ApiResult},
-    poster::{PosterSize, ScaledPoster},
+    poster::{PosterSize, ScaledPoster, acquire_scaler},
 };
 
+impl Database {
+    /// Scales a poster from before schema version 3 when it is first needed. Returns `None` if it
+    /// cannot be decoded.
+    pub(crate) async fn find_scaled_poster(
+        &self,
+        title_id: TitleId,
+        size: PosterSize,
+    ) -> ApiResult<Option<Vec<u8>>> {
+        let find_stored = move |store: &Store| store.find_scaled_poster(title_id, size);
+        if let stored @ Some(_) = self.transact(find_stored).await? {
+            return Ok(stored);
+        }
+        let scaler = acquire_scaler().await;
+        if let stored @ Some(_) = self.transact(find_stored).await? {
+            return Ok(stored);
+        }
+        let original = self.transact(move |store| store.get_poster(title_id)).await?;
+        let posters = scaler.scale_poster(original).await.unwrap_or_default();
+        self.transact(move |store| {
+            store.add_scaled_posters(title_id, &posters).and_then(|()| find_stored(store))
+        })
+        .await
+    }
+}
+
 impl Store<'_> {
+    pub(crate) fn list_unscaled_posters(&self) -> ApiResult<Vec<TitleId>> {
+        let sql = "SELECT id FROM titles WHERE is_listed AND denial IS NULL
+            AND id IN (SELECT title_id FROM posters) AND id NOT IN (SELECT title_id FROM scaled_posters)
+            ORDER BY published_at DESC";
+        self.query_rows(sql, [], |row| parse_column(row, "id"))
+    }
+
     pub(crate) fn set_poster(&self, id: TitleId, image: &[u8]) -> ApiResult<()> {
         self.execute("DELETE FROM scaled_posters WHERE title_id = ?", [id.to_string()])?;
         self.execute("REPLACE INTO posters VALUES (?, ?)", (id.to_string(), image)).map(drop)

@@ -60,13 +60,18 @@ impl StoredTitle {
 }
 
 impl Store<'_> {
+    /// Unlike `get_revision`, it verifies and decrypts nothing. Its publication has verified it.
+    pub(crate) fn read_delegated_title(&self, id: RevisionId) -> ApiResult<DelegatedTitle> {
+        let sql = "SELECT delegated_title FROM revisions WHERE id = ?";
+        let mut rows = self.query_rows(sql, [id], |row| parse_column(row, "delegated_title"))?;
+        rows.pop().ok_or(ApiError::NotFound("revision"))
+    }
+
     pub(crate) fn get_revision(&self, id: RevisionId) -> ApiResult<Arc<Revision>> {
         if let Some(revision) = self.revision_cache.borrow().get(&id) {
             return Ok(revision.clone());
         }
-        let sql = "SELECT delegated_title FROM revisions WHERE id = ?";
-        let mut rows = self.query_rows(sql, [id], |row| parse_column(row, "delegated_title"))?;
-        let delegated = rows.pop().ok_or(ApiError::NotFound("revision"))?;
+        let delegated = self.read_delegated_title(id)?;
         let revision = Arc::new(Revision::open(&delegated, self.signing_key)?);
         self.revision_cache.borrow_mut().insert(id, revision.clone());
         Ok(revision)
