@@ -5,7 +5,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     net::Ipv4Addr,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use anyhow::{Context, ensure};
@@ -24,6 +24,7 @@ use blindcast_packaging::{
 };
 use blindcast_title::{ExcerptSegment, OpenTitle, Playlists, Resource, SegmentFormat, TrackKind};
 use serde::Serialize;
+use tokio::task::JoinHandle;
 
 use super::session::{LinkOptions, Session, SessionConfig};
 use crate::runtime::print_report;
@@ -74,6 +75,17 @@ struct Server {
     tracks: HashMap<TrackIndex, ServedTrack>,
     format: SegmentFormat,
     last_segments: Mutex<HashMap<TrackIndex, SegmentIndex>>,
+    audio: Mutex<AudioPrefetch>,
+}
+
+/// A track, a position in its excerpt, and a format.
+type SegmentRequest = (TrackIndex, usize, SegmentFormat);
+
+/// Players request a seek's audio only after its video has arrived, so the server reads both at once.
+struct AudioPrefetch {
+    /// The default audio track, until the player requests another.
+    track: Option<TrackIndex>,
+    read: Option<(SegmentRequest, JoinHandle<Body>)>,
 }
 
 /// Prints the URL once the server listens, then serves until the future is dropped.
@@ -96,7 +108,10 @@ pub(crate) async fn run_play(
     // The secret directory keeps other local users, and web pages, away from the plaintext.
     let directory = format!("{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?);
     let tracks = prepare_tracks(&session)?;
-    let server = Server { session, tracks, format, last_segments: Mutex::default() };
+    let track =
+        title.iter_granted_tracks().find(|(_, track)| track.is_audio()).map(|(index, _)| index);
+    let audio = Mutex::new(AudioPrefetch { track, read: None });
+    let server = Server { session, tracks, format, audio, last_segments: Mutex::default() };
     let router = Router::new()
         .route(&format!("/{directory}/{{name}}"), get(handle_hls_request))
         .route(&format!("/{directory}/dash/{{name}}"), get(handle_dash_request))
@@ -206,7 +221,7 @@ fn create_response(resource: Resource, body: Body) -> Response {
 }
 
 impl Server {
-    async fn read_hls_resource(&self, resource: Resource) -> Body {
+    async fn read_hls_resource(self: &Arc<Self>, resource: Resource) -> Body {
         let title = &*self.session.title;
         let playlists = Playlists { title, format: self.format };
         Ok(match resource {
@@ -222,12 +237,12 @@ impl Server {
                     served.segments.binary_search_by_key(&index, |segment| segment.index).ok()
                 });
                 let Some(position) = position else { return Ok(None) };
-                self.read_segment(track, position, self.format).await?
+                self.serve_segment((track, position, self.format)).await?
             }
         })
     }
 
-    async fn read_dash_resource(&self, resource: Resource) -> Body {
+    async fn read_dash_resource(self: &Arc<Self>, resource: Resource) -> Body {
         let (Resource::Initialization(track) | Resource::Segment(track, ..)) = resource else {
             return Ok(None);
         };
@@ -238,7 +253,7 @@ impl Server {
         let Resource::Segment(_, SegmentIndex(number), _) = resource else {
             return Ok(Some(converter.create_initialization()));
         };
-        let segment = self.read_segment(track, number as usize, SegmentFormat::Cmaf).await?;
+        let segment = self.serve_segment((track, number as usize, SegmentFormat::Cmaf)).await?;
         Ok(segment.map(|bytes| converter.convert_segment(number + 1, &bytes)).transpose()?)
     }
 
@@ -246,14 +261,47 @@ impl Server {
         self.session.title.get_metadata().get_track(track).is_some_and(|track| track.is_subtitle())
     }
 
+    /// Like `read_segment`, with the prefetch of audio.
+    async fn serve_segment(
+        self: &Arc<Self>,
+        request @ (track, position, format): SegmentRequest,
+    ) -> Body {
+        let ServedTrack { segments, header } = &self.tracks[&track];
+        let mut prefetched = None;
+        if let Some((header, segment)) = header.as_ref().zip(segments.get(position)) {
+            let mut audio = self.audio.lock().expect("no code panics while it holds the lock");
+            if !header.is_video {
+                audio.track = Some(track);
+                prefetched = audio.read.take_if(|(expected, _)| *expected == request);
+            } else if let Some(audio_track) = audio.track
+                && !self.is_sequential(track, segment.index)
+            {
+                let (server, request) = (self.clone(), (audio_track, position, format));
+                let task = tokio::spawn(async move { server.read_segment(request).await });
+                if let Some((_, unused)) = audio.read.replace((request, task)) {
+                    unused.abort();
+                }
+            }
+        }
+        if let Some((_, task)) = prefetched
+            && let Ok(body) = task.await?
+        {
+            return Ok(body);
+        }
+        self.read_segment(request).await
+    }
+
+    fn lock_last_segments(&self) -> MutexGuard<'_, HashMap<TrackIndex, SegmentIndex>> {
+        self.last_segments.lock().expect("no code panics while it holds the lock")
+    }
+
+    fn is_sequential(&self, track: TrackIndex, segment: SegmentIndex) -> bool {
+        self.lock_last_segments().get(&track).is_some_and(|previous| previous.0 + 1 == segment.0)
+    }
+
     /// Returns the excerpt's segment at `position` in the excerpt's time, and prepares the read of
     /// a later one. `track` must be granted.
-    async fn read_segment(
-        &self,
-        track: TrackIndex,
-        position: usize,
-        format: SegmentFormat,
-    ) -> Body {
+    async fn read_segment(&self, (track, position, format): SegmentRequest) -> Body {
         let ServedTrack { segments, header } = &self.tracks[&track];
         let Some(&ExcerptSegment { index, skipped_ms, .. }) = segments.get(position) else {
             return Ok(None);
@@ -280,10 +328,8 @@ impl Server {
         track: TrackIndex,
         segment: SegmentIndex,
     ) -> anyhow::Result<Vec<u8>> {
-        let previous = (self.last_segments.lock())
-            .expect("no code panics while it holds the lock")
-            .insert(track, segment);
-        let is_sequential = previous.is_some_and(|previous| previous.0 + 1 == segment.0);
+        let is_sequential = self.is_sequential(track, segment);
+        self.lock_last_segments().insert(track, segment);
         let mode = if is_sequential { ReadMode::Playback } else { ReadMode::Seek };
         let (chunks, _) = self.session.read_chunks(&[(track, segment)], mode).await?;
         chunks.into_iter().next().context("the read returned no chunk")

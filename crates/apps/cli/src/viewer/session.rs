@@ -10,7 +10,8 @@ use std::{
 use anyhow::Context;
 use blindcast_client::ClientConfig;
 use blindcast_client_core::reader::{
-    ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode, ReadReport, Reader, ReaderEvent,
+    ChunkPosition, EndpointConfig, ReadError, ReadId, ReadMode, ReadOptions, ReadReport, Reader,
+    ReaderEvent,
 };
 use blindcast_format::{SigningKey, TrackIndex, VerifiedChunk};
 use blindcast_keys::Link;
@@ -142,9 +143,16 @@ impl Session {
         positions: &[ChunkPosition],
         mode: ReadMode,
     ) -> anyhow::Result<(Vec<Vec<u8>>, ReadReport)> {
+        // These commands use nothing before the segment is whole.
+        let options = ReadOptions { urgent_percent: 100, ..ReadOptions::new(mode) };
         let (sender, receiver) = oneshot::channel();
         let read = self.handle.call(|reader, now| {
-            let read = reader.read(now, self.title.get_header().get_root(), positions, mode);
+            let read = reader.read_with_options(
+                now,
+                self.title.get_header().get_root(),
+                positions,
+                options,
+            );
             self.pending_reads.lock().insert(read, sender);
             read
         });
