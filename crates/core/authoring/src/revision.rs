@@ -92,3 +92,21 @@ pub fn merge_film(
     }
     Ok(Metadata { tracks, packaging_version, ..film.clone() })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_title_keeps_its_packaging_version_until_a_recut() {
+        let create_film = |packaging_version, duration_ms| Metadata {
+            packaging_version,
+            timeline: vec![duration_ms].into(),
+            ..Metadata::describe_raw_file("film".into(), 0)
+        };
+        for (duration_ms, expected) in [(2000, 1), (1000, 2)] {
+            let merged = merge_film(Some(create_film(1, 2000)), &create_film(2, duration_ms), &[]);
+            assert_eq!(merged.unwrap().packaging_version, expected);
+        }
+    }
+}

@@ -18,8 +18,9 @@ const UNIT_COUNT: f64 = u8::MAX as f64;
 /// The fraction of a segment's duration by which the head is expected to lead the presentation.
 const HEAD_LEAD: f64 = 0.125;
 
-/// Mean bytes per tail below which a seek would lose its gain to the rounding to whole blocks.
-const MIN_MEAN_TAIL_LENGTH: u64 = 64 << 10;
+/// Mean bytes per tail below which a seek would lose its gain to the bounds' margins and to
+/// the rounding to whole blocks (journal/segment-layout.md).
+const MIN_MEAN_TAIL_LENGTH: u64 = 128 << 10;
 
 /// Parts of a chunk's ciphertext, as shares of its length.
 #[derive(Clone, Debug, PartialEq)]
