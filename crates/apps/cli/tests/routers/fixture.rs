@@ -92,7 +92,9 @@ impl Fixture {
     /// Waits until all routers are ready and each has every saved title, then reads the files.
     #[track_caller]
     pub(crate) fn assert_recovery(&self, router_count: usize) {
-        let reply = self.cluster.run_command(&["routers", "wait", "--timeout=2m"]);
+        // A restored catalog lists one router until the others have joined.
+        let count = format!("--count={router_count}");
+        let reply = self.cluster.run_command(&["routers", "wait", "--timeout=2m", &count]);
         assert_eq!(reply["router_count"], router_count);
         wait_until("every router has every title", || {
             let statuses = self.list_statuses();
