@@ -6,6 +6,11 @@ use std::time::Duration;
 /// until the first delivery.
 const INITIAL_WINDOW: f64 = 14_600.0;
 
+/// Growth of a congestion window per round trip of slow start. SCTP adds one packet for each
+/// acknowledgement, which covers two (RFC 9260, sections 6.2 and 7.2.1).
+const TCP_GROWTH: f64 = 2.0;
+const SCTP_GROWTH: f64 = 1.5;
+
 /// Round trips over which the rate is averaged. Deliveries come in one burst per round trip.
 const AVERAGING_RTT_COUNT: f64 = 2.0;
 
@@ -28,19 +33,27 @@ pub(super) const CLOCK_RESOLUTION: Duration = Duration::from_millis(1);
 pub(super) struct Forecast {
     pub(super) start_s: f64,
     pub(super) bytes_per_s: f64,
-    /// The round trip in which the rate doubles, and the rate at which it stops.
-    pub(super) slow_start: Option<(f64, f64)>,
+    pub(super) slow_start: Option<SlowStart>,
+}
+
+/// A sender whose rate grows by `growth` in each `rtt_s`, up to `max_bytes_per_s`.
+#[derive(Clone, Copy)]
+pub(super) struct SlowStart {
+    rtt_s: f64,
+    growth: f64,
+    max_bytes_per_s: f64,
 }
 
 impl Forecast {
     pub(super) fn predict_arrival_s(&self, byte_count: f64) -> f64 {
         let duration_s = byte_count / self.bytes_per_s;
-        self.start_s
-            + self.slow_start.map_or(duration_s, |(rtt_s, max_bytes_per_s)| {
-                (rtt_s * (1.0 + duration_s / rtt_s).log2())
-                    .max(byte_count / max_bytes_per_s)
-                    .min(duration_s)
-            })
+        let Some(SlowStart { rtt_s, growth, max_bytes_per_s }) = self.slow_start else {
+            return self.start_s + duration_s;
+        };
+        let round_count = (1.0 + (growth - 1.0) * duration_s / rtt_s).log(growth);
+        let uplink_s = byte_count / max_bytes_per_s;
+        let last_flight_s = uplink_s * (1.0 - growth.recip());
+        self.start_s + (round_count * rtt_s + last_flight_s).max(uplink_s).min(duration_s)
     }
 }
 
@@ -107,13 +120,22 @@ impl PathEstimator {
         self.get_bytes_per_s() * (gain * self.latency_s.unwrap_or(self.rtt_s) + SCHEDULING_DELAY_S)
     }
 
-    /// Predicts the bytes of a sender that starts now, and whose rate grows up to `max_bytes_per_s`.
-    /// `overdue_s` is a current silence, which counts as transfer time.
-    pub(super) fn create_forecast(&self, max_bytes_per_s: u64, overdue_s: f64) -> Forecast {
+    /// Predicts the bytes that the path starts to send now. `overdue_s` is its current silence, which
+    /// counts as transfer time.
+    pub(super) fn create_forecast(
+        &self,
+        max_bytes_per_s: u64,
+        is_channel: bool,
+        overdue_s: f64,
+    ) -> Forecast {
         Forecast {
             start_s: 0.0,
             bytes_per_s: self.recent_bytes / (self.recent_duration_s + overdue_s),
-            slow_start: self.slow_start.map(|_| (self.rtt_s + overdue_s, max_bytes_per_s as f64)),
+            slow_start: self.slow_start.map(|_| SlowStart {
+                rtt_s: self.rtt_s + overdue_s,
+                growth: if is_channel { SCTP_GROWTH } else { TCP_GROWTH },
+                max_bytes_per_s: max_bytes_per_s.max(1) as f64,
+            }),
         }
     }
 

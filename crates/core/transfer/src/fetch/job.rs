@@ -362,7 +362,7 @@ impl Job {
         let downlink = self.update_window(now, window.as_deref_mut());
         let unit_delay = self.get_unit_delay(downlink);
         for state in &mut self.paths {
-            state.check_probe_timeout(now, unit_delay, config.tolerance);
+            state.check_probe_timeout(now, now - self.progress_at, unit_delay, config.tolerance);
         }
         let requests = self.choose_requests(now, downlink, pacer, has_turn);
         self.send_requests(now, requests, outbox);

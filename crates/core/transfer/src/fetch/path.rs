@@ -66,6 +66,12 @@ pub struct Path {
     pub affinity: Option<Affinity>,
 }
 
+impl Path {
+    fn is_channel(&self) -> bool {
+        self.role == PathRole::Direct && !self.is_persistent
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(super) struct UnitRequest {
     pub(super) unit_index: usize,
@@ -220,7 +226,7 @@ impl PathState {
     fn record_progress(&mut self, now: Timestamp) {
         (self.progress_at, self.is_timed_out, self.downlink_delay) = (now, false, Duration::ZERO);
         if let Some(next) = self.queue.front() {
-            let forecast = self.estimator.create_forecast(self.path.bytes_per_s, 0.0);
+            let forecast = self.forecast_sender(0.0);
             let waited_s = (now - next.sent_at).as_secs_f64();
             let expected_s = (self.estimator.rtt_s - waited_s).max(0.0)
                 + forecast.predict_arrival_s(next.byte_count.into());
@@ -230,19 +236,31 @@ impl PathState {
 
     /// Applies the probe timeout: the next unit is late by its expected time or by the two round
     /// trips of a retransmission, by its wait at the downlink, and by `tolerance`.
+    ///
+    /// A holder's channel that stops while all other paths are done has usually lost its last packets,
+    /// and waits for SCTP's timer. It gets no such allowance after `fetch_silence` of a round trip.
     pub(super) fn check_probe_timeout(
         &mut self,
         now: Timestamp,
+        fetch_silence: Duration,
         downlink_delay: Duration,
         tolerance: Duration,
     ) {
         self.downlink_delay = self.downlink_delay.max(downlink_delay);
-        let margin = self.downlink_delay + tolerance;
-        if !self.queue.is_empty() && self.held_until.max(self.expected_at + margin) < now {
-            let allowance = (self.expected_at - self.progress_at)
-                .max(Duration::from_secs_f64(2.0 * self.estimator.rtt_s));
-            self.is_timed_out |= self.expected_at + allowance + margin < now;
+        let late_at = self.expected_at + self.downlink_delay + tolerance;
+        if !self.queue.is_empty() && self.held_until.max(late_at) < now {
+            let rtt = Duration::from_secs_f64(self.estimator.rtt_s);
+            let is_tail_loss = self.path.is_channel()
+                && self.path.origin == ReadOrigin::Store
+                && self.delivered_bytes > 0
+                && fetch_silence > rtt + tolerance;
+            self.is_timed_out |=
+                is_tail_loss || late_at + (self.expected_at - self.progress_at).max(2 * rtt) < now;
         }
+    }
+
+    fn forecast_sender(&self, overdue_s: f64) -> Forecast {
+        self.estimator.create_forecast(self.path.bytes_per_s, self.path.is_channel(), overdue_s)
     }
 
     /// The longer a handshake or a unit is overdue, the later it is expected.
@@ -252,11 +270,11 @@ impl PathState {
             let open_s = self.path.expected_open_at.map_or(0.0, |expected| {
                 (expected - now).as_secs_f64().max(rtt_s / 2.0 + (now - expected).as_secs_f64())
             });
-            let forecast = self.estimator.create_forecast(self.path.bytes_per_s, 0.0);
+            let forecast = self.forecast_sender(0.0);
             return Forecast { start_s: open_s + rtt_s, ..forecast };
         };
         let overdue_s = self.get_overdue_s(now);
-        let forecast = self.estimator.create_forecast(self.path.bytes_per_s, overdue_s);
+        let forecast = self.forecast_sender(overdue_s);
         // A longer pause is usually a retransmission timeout, which lasts several round trips.
         let remaining_s =
             (self.expected_at - now).max(now - self.expected_at).as_secs_f64() + 2.0 * overdue_s;

@@ -241,7 +241,8 @@ impl<'a> Planner<'a> {
         outstanding.sort_by(|left, right| right.earliest.time_s.total_cmp(&left.earliest.time_s));
         for unit in outstanding {
             // A duplicate must find the downlink idle when its first byte arrives.
-            if unit.is_committed && self.input.downlink.backlog_s > self.min_rtt_s {
+            let has_room = self.input.downlink.backlog_s <= self.min_rtt_s;
+            if unit.is_committed && !has_room {
                 continue;
             }
             let state = self.candidates[unit.earliest.candidate_index].state;
@@ -249,6 +250,7 @@ impl<'a> Planner<'a> {
             self.plan_copy(unit.unit_index, Some(unit.earliest), |candidate| {
                 let path = &candidate.state.path;
                 candidate.can_request(config)
+                    && (has_room || path.role == PathRole::Direct)
                     && ([state.path.role, path.role].contains(&PathRole::Direct)
                         || (path.origin != ReadOrigin::Upstream && candidate.reserved_s <= 0.0))
             });
