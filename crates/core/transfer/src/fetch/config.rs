@@ -15,7 +15,7 @@ pub(super) struct FetchConfig {
     pub(super) pipeline_gain: f64,
     /// Units that a path may always have outstanding.
     pub(super) min_queue_length: usize,
-    /// Bytes that a path may always have outstanding if there is no other path.
+    /// Bytes that a path may always have outstanding if there is no other path, or no peer.
     pub(super) single_path_bytes: f64,
     /// The most that a server is assumed to have passed to its socket. It discards the later bytes of
     /// a canceled read.

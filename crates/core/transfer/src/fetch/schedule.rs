@@ -126,8 +126,15 @@ impl<'a> Planner<'a> {
         let mut candidates = Vec::with_capacity(paths.len());
         candidates.extend(paths.iter().enumerate().filter_map(create_candidate));
         candidates.sort_by(|left, right| left.reserved_s.total_cmp(&right.reserved_s));
-        if let [candidate] = &mut candidates[..] {
-            candidate.pipeline_bytes = candidate.pipeline_bytes.max(config.single_path_bytes);
+        // Routers order reads by deadline, so a viewer without peers shows them all of its demand.
+        let has_only_routers = candidates.iter().all(|Candidate { state, .. }| {
+            state.path.role != PathRole::Direct
+                && matches!(state.path.origin, ReadOrigin::Holders | ReadOrigin::Upstream)
+        });
+        if candidates.len() == 1 || has_only_routers {
+            for candidate in &mut candidates {
+                candidate.pipeline_bytes = candidate.pipeline_bytes.max(config.single_path_bytes);
+            }
         }
         let live = candidates.iter().filter(|candidate| !candidate.state.is_timed_out);
         let planned_bytes = live.map(|candidate| candidate.planned_bytes).sum();
