@@ -1,6 +1,6 @@
 # Playback on a 1.5 Mbit/s downlink
 
-A default upload stalls on a 1.5 Mbit/s downlink. The cause is known, and no fix is adopted.
+A default upload stalled on a 1.5 Mbit/s downlink. Four fixes based on queueing delay failed, and one based on the rate is adopted.
 
 ## Cause
 
@@ -44,3 +44,20 @@ At 0.3 Mbit/s the unchanged fetcher does not stall in the simulator, and receive
 B and C violate P4, and D gains nothing in Chromium. B and D differ only in seeks before the first
 measured queue, so those seeks appear to matter most. B needs evidence that distinguishes a full downlink
 from paused routers. Echoes on the data channels could provide it, and were not tried.
+
+## The adopted design
+
+Delay cannot tell a full downlink from a paused router in time, and a fair-queueing home router shows none. Delivered bytes can. The receive window assumes that the
+downlink is only as fast as the highest rate that it has delivered, and at least 1.2 Mbit/s. It has two effects:
+
+- The probe timeout includes the time in which that link carries one unit of every sending path. A single silent push then times out after about half a second, and five
+  paths that share 1.5 Mbit/s are given over a second.
+- Other duplicates wait until that link would have carried all outstanding bytes. If the sources are the limit, the rate falls as fast ones finish, and the link looks idle.
+
+First requests are never limited, so a low estimate rises with the next fast source. The limit on bytes in flight, the downlink probe and the echoes during seeks are deleted.
+
+In the simulated test above nothing stalls, and P4 holds with four of five routers paused. The three links received 1.07, 1.15 and 1.11 blocks per distinct block, most of it
+the block that adjacent segments share. With that block kept (fetch-planner.md), the test requires less than 1.1.
+
+Two details each cost a failed run. The allowance must not shrink when other paths finish, because the last path has waited behind them. And the test for an idle link must use the
+lowest round trip of all paths, because a session's own was measured behind the queue.
