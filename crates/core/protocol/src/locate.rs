@@ -136,8 +136,11 @@ pub struct CacheParent {
 pub struct PushOrder {
     pub viewer: PeerId,
     pub push: Push,
+    pub priority: Priority,
     /// The first units, which playback needs in order to start.
     pub urgent_count: u32,
+    /// Time by which the push yields to those of viewers that have no other path.
+    pub slack: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ use crate::reader::{
 };
 
 /// Bounds the deadline that a router names for a seek.
-const MAX_SEEK_DEADLINE: Duration = Duration::from_millis(1200);
+const MAX_SEEK_DEADLINE: Duration = Duration::from_millis(1600);
 
 /// Shorter than the two seconds that the previous segment plays.
 const PLAYBACK_DEADLINE: Duration = Duration::from_millis(1500);

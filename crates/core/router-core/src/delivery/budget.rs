@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use super::DeliveryConfig;
 
 /// Bounds the backlog, from which canceled reads are not removed.
-const MAX_BACKLOG: Duration = Duration::from_millis(600);
+const MAX_BACKLOG: Duration = Duration::from_secs(1);
 
 /// Growth of the backlog after which the other routers are told.
 const LOAD_REPORT_STEP: Duration = Duration::from_millis(25);
@@ -34,6 +34,11 @@ impl Uplink {
         let duration = Duration::from_secs_f64(f64::from(byte_count) / self.bytes_per_s as f64);
         self.busy_until = now + (self.get_backlog(now) + duration).min(MAX_BACKLOG);
     }
+}
+
+/// Returns a ratio that rises from 0 toward 1, and is one half if `value` is `half_value`.
+fn saturate_ratio(value: Duration, half_value: Duration) -> f64 {
+    value.div_duration_f64((value + half_value).max(Duration::from_nanos(1)))
 }
 
 pub(super) struct EgressBudget {
@@ -122,13 +127,17 @@ impl EgressBudget {
     /// `backlog`. The first half of the budget is spent freely.
     pub(super) fn get_relay_deadline(&self, backlog: Duration) -> Duration {
         let scarcity = (2.0 * self.get_usage() - 1.0).clamp(0.0, 1.0);
-        let load = backlog.div_duration_f64(
-            (backlog + self.config.half_load_backlog).max(Duration::from_nanos(1)),
-        );
+        let load = saturate_ratio(backlog, self.config.half_load_backlog);
         self.config
             .max_budget_deadline
             .mul_f64(scarcity)
             .max(self.config.max_load_deadline.mul_f64(load))
+    }
+
+    /// Returns the backlog up to which a seek gets a push if its channels deliver after `first_byte`.
+    pub(super) fn get_push_limit(&self, first_byte: Duration) -> Duration {
+        let limit = self.config.max_push_backlog;
+        limit.mul_f64(saturate_ratio(first_byte, limit))
     }
 
     /// Returns `Located::seek_deadline` for a viewer that opens new channels.

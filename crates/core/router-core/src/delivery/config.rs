@@ -17,9 +17,9 @@ pub struct DeliveryConfig {
     pub max_load_deadline: Duration,
     /// The backlog at which that deadline is half of its maximum. Default: 40 ms.
     pub half_load_backlog: Duration,
-    /// A seek gets no push if the backlog exceeds the time that it has waited by this share of the time
-    /// until its channels deliver. Default: 0.5.
-    pub max_backlog_ratio: f64,
+    /// A viewer that has peers gets no push if the backlog exceeds the time that it has waited by this
+    /// much, or by less if its channels open soon. Default: 400 ms.
+    pub max_push_backlog: Duration,
     /// A viewer does not relay bytes that new channels deliver by this time. Default: 420 ms.
     pub min_hedge_deadline: Duration,
     /// Reads that are due within this time are the router's backlog. Default: 2.5 s.
@@ -33,6 +33,9 @@ pub struct DeliveryConfig {
     pub start_deadline: Duration,
     /// The same for the remainder. Default: 400 ms.
     pub push_deadline: Duration,
+    /// Added to both if data channels could take over, less the time that the viewer has waited.
+    /// Default: 300 ms.
+    pub push_slack: Duration,
     /// The least share of a seek that its first frame needs: the audio and a key frame. Default: 0.2.
     pub first_frame_share: f64,
 }
@@ -46,13 +49,14 @@ impl Default for DeliveryConfig {
             max_budget_deadline: Duration::from_millis(600),
             max_load_deadline: Duration::from_millis(900),
             half_load_backlog: Duration::from_millis(40),
-            max_backlog_ratio: 0.5,
+            max_push_backlog: Duration::from_millis(400),
             min_hedge_deadline: Duration::from_millis(420),
             backlog_horizon: Duration::from_millis(2500),
             max_idle_backlog: Duration::from_millis(100),
             push_deadline: Duration::from_millis(400),
             max_region_rtt: Duration::from_millis(50),
             start_deadline: Duration::from_millis(150),
+            push_slack: Duration::from_millis(300),
             first_frame_share: 0.2,
         }
     }

@@ -1,5 +1,7 @@
 //! Answers a reader's request with proofs and sources, and forwards its offers to those sources.
 
+use std::time::Duration;
+
 use blindcast_format::{BLOCK_LENGTH, BlockRange, LocatedChunk, PackRef, PeerId};
 use blindcast_protocol::{
     ConnectionId, PeerAddress,
@@ -12,12 +14,19 @@ use blindcast_protocol::{
     signal::{SignalBody, SignalMessage, Source},
 };
 
-use super::{Delivery, chunk_trees::list_tree_requests};
+use super::{
+    Delivery, chunk_trees::list_tree_requests, holder_paths::is_mesh_cheap,
+    peer_forecast::predict_slow_start,
+};
 use crate::{context::Context, network::Sender};
 
 /// A new channel delivers this much in three round trips, so a further one would gain little.
 const MIN_CHANNEL_BYTES: u64 = 48 * 1024;
 pub(super) const MAX_HOLDER_CHANNEL_COUNT: u64 = 4;
+
+/// Share of a segment's duration that slow start may take between its holder and the router. The
+/// viewer's own round trip and Chromium's slower growth about triple it.
+const MAX_SLOW_START_SHARE: f64 = 0.25;
 
 impl Delivery {
     pub(super) fn handle_locate(
@@ -41,14 +50,19 @@ impl Delivery {
         let (orders, tree_requests) =
             if locate.mode == ReadMode::Seek && locate.urgent_percent.is_some() {
                 (
-                    self.plan_pushes(context, (connection, peer), &locate, &located),
+                    self.plan_pushes(context, (connection, peer), &locate, &mut located),
                     list_tree_requests(&located),
                 )
             } else {
                 Default::default()
             };
         located.pushes = orders.iter().map(|order| order.push.clone()).collect();
-        let targets = choose_offer_targets(&locate, &located, context.network.get_nat(connection));
+        let targets = choose_offer_targets(
+            &locate,
+            &located,
+            context.network.get_nat(connection),
+            is_mesh_cheap(context),
+        );
         if locate.mode == ReadMode::Seek {
             context.network.pad_reply(connection);
         }
@@ -88,7 +102,12 @@ impl Delivery {
             chunk.flatten().ok_or(Denial::NotGranted { track, segment })
         };
         let chunks = locate.chunks.iter().map(locate_chunk).collect::<Result<Vec<_>, _>>()?;
-        let (priority, buffer) = title.playhead.record_request(context.now, locate.mode, &chunks);
+        // Every viewer of an overloaded router runs out of buffer, and then requests its segments as seeks.
+        let is_rebuffering = locate.mode == ReadMode::Seek
+            && title.playhead.is_next(&chunks)
+            && self.relay.budget.uplink.get_backlog(context.now) > self.config.max_push_backlog;
+        let mode = if is_rebuffering { ReadMode::Playback } else { locate.mode };
+        let (priority, buffer) = title.playhead.record_request(context.now, mode, &chunks);
         let is_warming = locate.mode == ReadMode::Prepare && context.now < title.warm_until;
         let previous_pack = title.last_pack.replace(chunks[0].pack.serial);
 
@@ -164,7 +183,12 @@ impl Delivery {
 
 /// Returns the addressee of each offer: every new source once, and for a seek or a prepared one,
 /// further channels to the holders whose uplinks are furthest from full.
-fn choose_offer_targets(locate: &Locate, located: &Located, nat: NatProfile) -> Vec<PeerAddress> {
+fn choose_offer_targets(
+    locate: &Locate,
+    located: &Located,
+    nat: NatProfile,
+    is_router_fast: bool,
+) -> Vec<PeerAddress> {
     let is_useful = |source: &&Source| {
         locate.can_connect(nat, source) && !locate.connected_peers.contains(&source.get_id())
     };
@@ -184,7 +208,19 @@ fn choose_offer_targets(locate: &Locate, located: &Located, nat: NatProfile) -> 
         .flat_map(|push| &push.units)
         .map(|unit| unit.len() * BLOCK_LENGTH)
         .sum();
-    let byte_count = count_bytes(&located.chunks).saturating_sub(pushed_bytes.into());
+    let segment_bytes = count_bytes(&located.chunks);
+    // One channel per holder may deliver the next segment late, over a long or lossy path. Only a fast
+    // router can then relay it.
+    let duration = Duration::from_millis(located.chunks[0].leaf.duration_ms.into());
+    let is_distant = holders.iter().all(|(source, _)| {
+        predict_slow_start(source.get_rtt(), segment_bytes as f64)
+            > duration.mul_f64(MAX_SLOW_START_SHARE)
+    });
+    let byte_count = if is_distant || !is_router_fast {
+        segment_bytes
+    } else {
+        segment_bytes.saturating_sub(pushed_bytes.into())
+    };
     let is_seek = matches!(locate.mode, ReadMode::Seek | ReadMode::Prepare);
     let channel_count = if is_seek {
         locate.offers.len().min((byte_count / MIN_CHANNEL_BYTES) as usize)

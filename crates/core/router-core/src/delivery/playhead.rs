@@ -19,10 +19,23 @@ pub(super) struct Playhead {
     end_ms: u64,
 }
 
+/// Returns the start and the duration, in milliseconds, of the media that all `chunks` have.
+fn get_media_span(chunks: &[LocatedChunk]) -> (u64, u64) {
+    let leaves = chunks.iter().map(|chunk| &chunk.leaf);
+    let start_ms = leaves.clone().map(|leaf| u64::from(leaf.start_ms)).max().unwrap_or(0);
+    (start_ms, leaves.map(|leaf| u64::from(leaf.duration_ms)).min().unwrap_or(0))
+}
+
 impl Playhead {
     /// Returns whether the viewer has not played beyond the title's opening.
     pub(super) fn is_waiting(&self) -> bool {
         self.end_ms <= OPENING_DURATION_MS
+    }
+
+    /// Returns whether `chunks` continue the latest request.
+    pub(super) fn is_next(&self, chunks: &[LocatedChunk]) -> bool {
+        let (start_ms, duration_ms) = get_media_span(chunks);
+        self.end_ms > 0 && start_ms.abs_diff(self.end_ms) < duration_ms / 2
     }
 
     /// Returns the priority of the request, and the buffer that precedes its chunks.
@@ -32,9 +45,7 @@ impl Playhead {
         mode: ReadMode,
         chunks: &[LocatedChunk],
     ) -> (Priority, Duration) {
-        let leaves = chunks.iter().map(|chunk| &chunk.leaf);
-        let start_ms = leaves.clone().map(|leaf| u64::from(leaf.start_ms)).max().unwrap_or(0);
-        let duration_ms = leaves.map(|leaf| u64::from(leaf.duration_ms)).min().unwrap_or(0);
+        let (start_ms, duration_ms) = get_media_span(chunks);
         match mode {
             ReadMode::Seek => *self = Self::default(),
             ReadMode::Playback => {}

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange, PeerId};
 use blindcast_protocol::{
-    ConnectionId, Priority, RequestId, RouterId,
+    ConnectionId, RequestId, RouterId,
     locate::{Locate, LocateMessage, Located, PackSources, Push, PushOrder, list_block_ranges},
     signal::Source,
     transfer::{MAX_READ_BLOCK_COUNT, Read, ReadOrigin, TransferMessage},
@@ -116,7 +116,7 @@ impl Delivery {
         context: &mut Context,
         (connection, viewer): (ConnectionId, PeerId),
         locate: &Locate,
-        located: &Located,
+        located: &mut Located,
     ) -> Vec<PushOrder> {
         let mut ranges = list_block_ranges(&located.chunks);
         ranges.sort_by_key(|(_, blocks)| blocks.len());
@@ -162,7 +162,7 @@ impl Delivery {
             // Playback that has no other path would stall.
             Some(peers)
                 if backlog.saturating_sub(locate.elapsed)
-                    > peers.first_byte.mul_f64(self.config.max_backlog_ratio) =>
+                    > self.relay.budget.get_push_limit(peers.first_byte) =>
             {
                 0
             }
@@ -171,6 +171,10 @@ impl Delivery {
             }
             Some(_) => urgent_count,
         };
+        if pushed_count < total_count {
+            // The viewer must not relay what the router has just declined to push.
+            located.seek_deadline = located.seek_deadline.max(completion.unwrap_or_default());
+        }
         let routers: Vec<_> = (unit_lists.iter().flat_map(|(_, units)| units))
             .take(pushed_count.min((MAX_READ_BLOCK_COUNT / UNIT_BLOCK_COUNT) as usize))
             .map(|unit| assign_unit(&mut senders, viewer_rtt, *unit))
@@ -187,6 +191,9 @@ impl Delivery {
             "planned a push"
         );
 
+        let slack =
+            peers.map_or(Duration::ZERO, |_| self.config.push_slack.saturating_sub(locate.elapsed));
+        let priority = located.capability.get_unverified().grant.priority;
         let mut orders = Vec::new();
         let mut first_index = 0;
         for (pack, units) in unit_lists {
@@ -208,7 +215,7 @@ impl Delivery {
                     expected_duration: sender.predict_arrival(viewer_rtt, 0.0),
                 };
                 let urgent_count = indices.partition_point(|index| *index < urgent_count) as u32;
-                orders.push(PushOrder { viewer, push, urgent_count });
+                orders.push(PushOrder { viewer, push, priority, urgent_count, slack });
             }
             first_index += units.len();
         }
@@ -268,14 +275,14 @@ impl Delivery {
         } else {
             Duration::ZERO
         };
-        let (priority, deadline) = (Priority::Seek, Some(start_deadline + remainder_delay));
+        let (priority, deadline) = (order.priority, Some(start_deadline + remainder_delay));
         let mut read = Read { request, pack, slices, priority, deadline, origin, capability: None };
         match self.admit_session_read(context, connection, &mut read) {
             Ok(()) => {
                 self.reserve_egress(context, &read);
-                let deadline = read
-                    .deadline
-                    .map(|deadline| context.now + deadline.saturating_sub(remainder_delay));
+                let deadline = read.deadline.map(|deadline| {
+                    context.now + order.slack + deadline.saturating_sub(remainder_delay)
+                });
                 self.relay.push_blocks(
                     context,
                     connection,

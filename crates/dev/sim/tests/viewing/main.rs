@@ -15,5 +15,6 @@ mod relayed_start;
 mod scene_cache;
 mod skipped_frames;
 mod slow_downlink;
+mod split_push;
 mod tampering;
 mod versions;
