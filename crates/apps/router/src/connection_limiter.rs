@@ -10,7 +10,7 @@ use blindcast_protocol::{
     Timestamp,
     session::{get_client_network, is_local_network},
 };
-use blindcast_router_core::Allowance;
+use blindcast_router_core::TokenBucket;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Limits;
@@ -33,7 +33,7 @@ struct State {
 #[derive(Default)]
 struct NetworkUsage {
     open_count: usize,
-    requests: Allowance,
+    requests: TokenBucket,
 }
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);

@@ -6,7 +6,6 @@
 //! - `owner` serves uploads and other requests of owners.
 //! - `rebalancing` evens out the tabs' sessions over the routers.
 
-mod allowance;
 mod config;
 mod context;
 mod deadlines;
@@ -23,8 +22,8 @@ mod statistics;
 mod storage;
 pub mod storage_config;
 mod title_health;
+mod token_bucket;
 
-pub use allowance::Allowance;
 pub use config::{ReplicationMode, RouterConfig, derive_archive_token};
 pub use context::{CatalogToken, RouterEvent};
 pub use delivery::{DeliveryConfig, DeliveryStatistics, HotTitle, SEEK_LATENCY_BOUNDS_MS};
@@ -36,3 +35,4 @@ pub use statistics::{
 };
 pub use storage::{PackHealth, PlannedTab, plan_placement, recommend_pack_length};
 pub use title_health::{classify_pack, classify_stripe};
+pub use token_bucket::TokenBucket;

@@ -10,7 +10,7 @@ use blindcast_protocol::{
 };
 
 use super::{Delivery, locate::broadcast};
-use crate::{Allowance, allowance::RelayAllowance, context::Context, network::Session};
+use crate::{TokenBucket, context::Context, network::Session, token_bucket::RelayBucket};
 
 /// Concurrent fetches above which reads are refused as `Busy`.
 const MAX_FILL_COUNT: usize = 8192;
@@ -21,9 +21,9 @@ const SEEK_BURST_BYTES: f64 = 8e6;
 const SEEK_BYTES_PER_S: f64 = 2e6;
 
 #[derive(Default)]
-pub(super) struct SessionAllowances {
-    seek_bytes: Allowance,
-    relay_bytes: RelayAllowance,
+pub(super) struct SessionLimits {
+    seek_bytes: TokenBucket,
+    relay_bytes: RelayBucket,
     /// When the reads so far would end at `SEEK_BYTES_PER_S`. No further read is due earlier, so a
     /// client gains little by understating its deadlines.
     virtual_time: Timestamp,
@@ -122,30 +122,26 @@ impl Delivery {
         read: &mut Read,
     ) -> Result<(), RefusalReason> {
         let Context { now, network, .. } = context;
-        let allowances = self.allowances.entry(connection).or_default();
+        let limits = self.session_limits.entry(connection).or_default();
         let byte_count = f64::from(read.get_block_count() * BLOCK_LENGTH);
         let fill_count = self.relay.get_fill_count();
         let is_contended = 2 * fill_count >= MAX_FILL_COUNT;
         if fill_count >= MAX_FILL_COUNT
-            || !allowances.relay_bytes.try_spend(*now, byte_count, network.get_uplink_bytes_per_s())
+            || !limits.relay_bytes.try_spend(*now, byte_count, network.get_uplink_bytes_per_s())
             || !network.admit_relay(*now, connection, byte_count, is_contended)
         {
             return Err(RefusalReason::Busy);
         }
         if read.priority <= Priority::Seek
-            && !(allowances.seek_bytes.try_spend(
-                *now,
-                byte_count,
-                SEEK_BYTES_PER_S,
-                SEEK_BURST_BYTES,
-            ) && network.admit_seek(*now, connection, byte_count))
+            && !(limits.seek_bytes.try_spend(*now, byte_count, SEEK_BYTES_PER_S, SEEK_BURST_BYTES)
+                && network.admit_seek(*now, connection, byte_count))
         {
             read.priority = Priority::Playback;
         }
         if let Some(deadline) = &mut read.deadline {
-            let lead = (allowances.virtual_time - *now).min(MAX_READ_DEADLINE);
+            let lead = (limits.virtual_time - *now).min(MAX_READ_DEADLINE);
             *deadline = (*deadline).clamp(lead, MAX_READ_DEADLINE);
-            allowances.virtual_time =
+            limits.virtual_time =
                 *now + lead + Duration::from_secs_f64(byte_count / SEEK_BYTES_PER_S);
         }
         // Only the router decides what is a fill.

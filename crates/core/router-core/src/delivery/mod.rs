@@ -34,7 +34,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::{
-    access::Access, admission::SessionAllowances, announce::Announcements, chunk_trees::ChunkTrees,
+    access::Access, admission::SessionLimits, announce::Announcements, chunk_trees::ChunkTrees,
     demand::DemandTracker, lanes::Lanes, relay::Relay, session_warm_up::SessionWarmUp,
     signaling::ProbeTargets,
 };
@@ -75,7 +75,7 @@ pub(crate) struct Delivery {
     config: DeliveryConfig,
     access: Access,
     authorizer: ReadAuthorizer,
-    allowances: FxHashMap<ConnectionId, SessionAllowances>,
+    session_limits: FxHashMap<ConnectionId, SessionLimits>,
     announcements: Announcements,
     chunk_trees: ChunkTrees,
     demand: DemandTracker,
@@ -94,7 +94,7 @@ impl Delivery {
             config: config.delivery,
             access: Access::default(),
             authorizer: ReadAuthorizer::default(),
-            allowances: FxHashMap::default(),
+            session_limits: FxHashMap::default(),
             announcements: Announcements::default(),
             chunk_trees: ChunkTrees::default(),
             demand: DemandTracker::default(),
@@ -186,7 +186,7 @@ impl Delivery {
         self.access.remove_session(connection);
         self.session_warm_up.remove_session(connection);
         self.authorizer.remove_connection(connection);
-        self.allowances.remove(&connection);
+        self.session_limits.remove(&connection);
         self.relay.handle_connection_closed(context, connection);
         if let Sender::Peer(peer) = sender {
             self.lanes.remove_sharer(peer);

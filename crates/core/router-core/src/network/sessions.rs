@@ -13,7 +13,7 @@ use blindcast_protocol::{
 use bytes::Bytes;
 
 use super::state::{Connection, Network, NetworkEvent, RedirectBackoff, Sender, Session};
-use crate::{Allowance, CatalogFreshness};
+use crate::{CatalogFreshness, TokenBucket};
 
 /// Seconds of its sustained rate that a session may send at once.
 const BURST_DURATION_S: f64 = 4.0;
@@ -112,7 +112,7 @@ impl Network {
             last_ping: now,
             is_pong_pending: false,
             next_check: now,
-            requests: Allowance::default(),
+            requests: TokenBucket::default(),
             redirects: RedirectBackoff::new(now),
         };
         self.connections.insert(connection, Connection::Session(session));

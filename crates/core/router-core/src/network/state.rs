@@ -19,8 +19,8 @@ use rustc_hash::FxHashMap;
 
 use super::denials::RelayedDenials;
 use crate::{
-    Allowance, CatalogFreshness, NetworkStatistics, RouterConfig, allowance::RelayAllowance,
-    deadlines::DeadlineQueue,
+    CatalogFreshness, NetworkStatistics, RouterConfig, TokenBucket, deadlines::DeadlineQueue,
+    token_bucket::RelayBucket,
 };
 
 /// The authenticated remote end of a connection.
@@ -107,7 +107,7 @@ pub(crate) struct Session {
     pub(super) is_pong_pending: bool,
     /// Time of the entry in `Network::checks` that is valid.
     pub(super) next_check: Timestamp,
-    pub(super) requests: Allowance,
+    pub(super) requests: TokenBucket,
     pub(super) redirects: RedirectBackoff,
 }
 
@@ -177,11 +177,11 @@ pub(super) const ADDRESSEE_BUCKET_COUNT: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Quota {
-    pub(super) locates: Allowance,
-    pub(super) signals: [Allowance; ADDRESSEE_BUCKET_COUNT],
-    pub(super) seek_bytes: Allowance,
-    pub(super) relay_bytes: RelayAllowance,
-    pub(super) contended_reads: Allowance,
+    pub(super) locates: TokenBucket,
+    pub(super) signals: [TokenBucket; ADDRESSEE_BUCKET_COUNT],
+    pub(super) seek_bytes: TokenBucket,
+    pub(super) relay_bytes: RelayBucket,
+    pub(super) contended_reads: TokenBucket,
 }
 
 /// A quota outlives its sessions until it is full again, so that reconnecting gains nothing.

@@ -10,9 +10,9 @@ const RELAY_BURST_BYTES: f64 = 32e6;
 
 /// A token bucket, stored as the time at which it is full again.
 #[derive(Clone, Copy, Default)]
-pub struct Allowance(Timestamp);
+pub struct TokenBucket(Timestamp);
 
-impl Allowance {
+impl TokenBucket {
     /// Spends `amount` unless the bucket, which holds `burst` and refills at `rate_per_s`, is empty.
     pub fn try_spend(&mut self, now: Timestamp, amount: f64, rate_per_s: f64, burst: f64) -> bool {
         let is_allowed = (self.0 - now).as_secs_f64() * rate_per_s < burst;
@@ -29,9 +29,9 @@ impl Allowance {
 
 /// The bytes that a router relays for one session, or for one client network.
 #[derive(Default)]
-pub(crate) struct RelayAllowance(pub(crate) Allowance);
+pub(crate) struct RelayBucket(pub(crate) TokenBucket);
 
-impl RelayAllowance {
+impl RelayBucket {
     pub(crate) fn try_spend(
         &mut self,
         now: Timestamp,
