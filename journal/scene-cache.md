@@ -30,3 +30,20 @@ I expected protecting seeks from playback to matter most. It gains almost nothin
   asynchronous reads in the router's core, and erasure of deleted titles from routers' disks. It is the next step for the median. It cannot move the p99.
 - **`lru`**, whose eviction order does not depend on hashing. `quick_cache` was not tried. Its queue for new entries is a few percent of the
   capacity by default, and the same code caches a premiere's stream in tabs, where every block is new.
+
+## Latency
+
+Simulated, one seed: the links of `internet.toml`, four 1 Gbit/s routers, 60 tabs and 32 scenes, so that nearly every scene has been relayed before. One router
+pushes each seek. The figures are the last 400 of about 800 seeks, as p50 / p99 in ms.
+
+| Cached | Whole segment | Playable |
+| --- | --- | --- |
+| Nothing | 188 / 486 | 134 / 305 |
+| The start, about 40% | 158 / 427 | 44 / 155 |
+| Whole segments | 78 / 433 | 44 / 154 |
+
+A cached start is playable as soon as a whole segment, but saves 30 ms of the whole time instead of 110. Weighted by the hit ratios for 4 GiB with openings, whole segments
+save 24 ms of a mean seek and starts 9; of the playable time they save 20 and 27. The exact frame needs half of a segment on average, so whole segments stay.
+
+A direct read of 1 MiB from a busy machine's virtual disk took 0.5 ms at the median and 8 ms at p99, in 200 reads that its host may have cached. A hit on such a disk would
+be about as fast as one in memory, and a terabyte would save 46-61 ms of a mean seek. That is an estimate: no disk tier was built.

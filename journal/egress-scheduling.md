@@ -1,0 +1,80 @@
+# What routers send, and in which order
+
+## Problem
+
+At a5cbf8a a router pushed 45% of each seek, the remainder with 5% of its uplink, and nothing during a premiere. Its four 80 Mbit/s routers in `internet.toml` were
+mostly idle before the premiere, and overloaded during it.
+
+All figures are simulated, and times are in ms. "Shortened" is `internet.toml` with 34 s of cold seeks, the premiere at 10 s with 12 s of playback, and the pause at 14 s.
+The viewer's fetcher (fetch-planner.md) and the simulator's TCP model changed during this work, so only the figures of one row are comparable. Most are one run of seed 3;
+pairs are seeds 3 and 4. A premiere's p99 is its second or third slowest seek, and varies by 150 ms.
+
+## The roofline
+
+Three routers send 225 Mbit/s while the fourth is paused. The demand in that part of the burst:
+
+| Traffic | Mbit/s |
+| --- | --- |
+| Playback of premiere viewers without UDP | up to 78 |
+| Cold viewers that reach no holder | 16 |
+| Cache fills | 60 with a tree per router, 20 with one per region |
+| Blocks between routers | 15 |
+| Starts of the other cold seeks; all of their bytes | 52; 116 |
+| Starts of unconnected viewers' seeks; all of their bytes | 50; 103 |
+
+The first four rows have no other path, and leave about 95 Mbit/s for a demand of 219. A ninth of the cold seeks fall in the burst, so the cold p99 is the p90 of seeks that
+use new channels, which is 610-820 ms. A p99 of 600 ms therefore needs faster channels or larger routers, and a playable p99 of 350 ms competes with the stall limit.
+
+## Design
+
+- A router predicts each seek's time over new channels. It pushes the whole seek if that exceeds a deadline, which rises with its backlog and as its budget is spent.
+  Otherwise it pushes what plays until the channels deliver, and under overload nothing. Lengths between those gain little (relayed-start.md).
+- The gateway divides a push between the viewer's two routers, by their backlogs and their own holders. Fast routers do not (browser-seek.md).
+- Reads have deadlines, and the multiplexer sends the earliest first within a priority. Overdue connections take turns, which bounds what a false deadline gains.
+- Nearby routers join their cache trees.
+
+## What each change gained
+
+| Change | Scenario and measure | Without | With |
+| --- | --- | --- | --- |
+| Whole pushes by forecast, with one router | Cold load alone, p50 / p99 | 490 / 723 | 401 / 708 |
+| Two routers | The same | 401 / 708 | 351 / 611 |
+| Reading through another router three times as reluctantly | The same; routers' share | 351 / 611; 66% | 361 / 601; 59% |
+| A push's remainder stays above playback, and fills are due at once | Shortened, cold p99; share | 1,251; 30% | 949; 13% |
+| One cache tree per region | Shortened, unconnected p50 | 876, 820 | 708, 751 |
+| | Connected viewers' stalls | 1.5, 0.6% | 1.0, 0.4% |
+| No start for near viewers under overload | Whole, premiere stalls; cold playable p99 | 1.03%; 389 | 0.78%; 572 |
+| Fills outrank their viewers, whose hedges are refused by the backlog of their own priority | `swarm.toml` in 2 s, p99; stalls | 1,168; 4.6% | 728; 0% |
+| A viewer without peers requests a whole segment at once | Whole, and its first 62 s; premiere stalls | 1.46, 0.62% | 0.16, 0.21% |
+| A seek that has already waited is due earlier | First 62 s, seed 4, unconnected p99 | 1,304 | 1,033 |
+| Rebuffering yields to seeks, and a whole push still opens 12 channels | Shortened with 1% loss each way, seeks over 2 s | 15 | 4 |
+
+Deadline order was not measured against round robin alone. The row on starts also has a longer forecast for lanes.
+
+## What failed
+
+- **One queue for playback and the remainders of seeks.** I expected deadlines to make priorities unnecessary. Under overload every reader is overdue, so a remainder got one
+  share in twenty: the cold p99 was 1,929 and 1,457 ms, against 1,207 and 1,183 before any change.
+- **Fills with their reader's deadline.** Late fills made caches ask their second router too. Routers queued 215 MB of fills for 44 MB of distinct blocks, and 5.5% stalled.
+  Delaying only the fills of full buffers, by up to 1 s, raised stalls from 0.78 to 0.96%.
+- **Accepting viewers' hedges up to 400 ms of backlog.** They starved the fills in a short burst; see the table.
+- **A limit on pushes proportional to the handshake.** With 120 ms to every router it was never reached. It now saturates at 400 ms.
+- **A budget that also stops starts.** This was rejected by arithmetic. The first 30 s of `internet.toml` have only plays of 4 s, whose starts alone are 31% of their bytes.
+  No router can tell them from `repair.toml`, so a hard limit of 20% would remove the start from about a third of those seeks. The budget therefore limits only remainders,
+  and `repair.toml` and `faults.toml` exceed it: 28% and 36%, against 37% and 58% before. `peak.toml` has 17%.
+
+## Relaying through tabs or through routers
+
+A lane is a relay through a well-connected tab, so the premiere measures both. Medians of the shortened scenario, seed 4:
+
+| Viewer | Through tabs | Through routers |
+| --- | --- | --- |
+| Connected | 296 (238 seeks) | 464 (11) |
+| Unconnected | 958 (13) | 566 (92) |
+
+The groups are not random: viewers without UDP have slower links, and unconnected viewers use tabs alone only when routers are busiest. Tabs win once their channels are open,
+and routers before that. Cold content is not relayed through tabs. It would help only viewers that have UDP and reach no holder, about 1% of the cold seeks,
+and only after their first segment. Viewers without UDP cannot reach a tab at all.
+
+## Result
+
