@@ -8,7 +8,7 @@ import { type Socket, type SocketListener, wrapChannel, wrapPort } from "./socke
 /** Longest wait for a STUN response. With a silent server, gathering takes 40 s. */
 const GATHERING_TIMEOUT_MS = 1000;
 
-/** Time for a closing data channel to deliver its last frames. */
+/** Time for an answerer to deliver its last frames. An offerer only reads, and closes to stop the data. */
 const CLOSE_DELAY_MS = 250;
 
 export interface ChannelListener extends SocketListener {
@@ -73,7 +73,7 @@ export class Channel implements Socket {
 
   close(): void {
     this.#socket?.close();
-    setTimeout(() => this.#release(), CLOSE_DELAY_MS);
+    setTimeout(() => this.#release(), this.#isAnswer ? CLOSE_DELAY_MS : 0);
   }
 
   fail(reason: string): void {

@@ -17,6 +17,10 @@ pub trait ChunkSource {
         options: ReadOptions,
     ) -> ReadId;
     fn cancel_read(&mut self, read: ReadId);
+    /// Cancels a read whose bytes in flight would delay a seek.
+    fn abort_read(&mut self, _now: Timestamp, read: ReadId) {
+        self.cancel_read(read);
+    }
     fn get_downlink_bit_s(&self) -> Option<f64>;
 }
 
@@ -33,6 +37,10 @@ impl ChunkSource for Reader {
 
     fn cancel_read(&mut self, read: ReadId) {
         self.cancel(read);
+    }
+
+    fn abort_read(&mut self, now: Timestamp, read: ReadId) {
+        self.abort(now, read);
     }
 
     fn get_downlink_bit_s(&self) -> Option<f64> {

@@ -121,6 +121,11 @@ impl Stream {
         let running = self.loads.iter().position(is_reusable);
         let reused = (running.and_then(|index| self.loads.remove(index)))
             .or_else(|| self.prefetched.take_if(|load| is_reusable(load)));
+        for load in self.loads.drain(..) {
+            if let LoadState::Reading(read) = load.state {
+                source.abort_read(now, read);
+            }
+        }
         self.stop(source);
         self.unread_segments = first.0..end.0;
         if let Some(mut load) = reused {
@@ -243,7 +248,10 @@ impl Stream {
         };
         let is_downlink_free =
             self.loads.len() < 2 && self.loads.iter().all(|load| load.is_ending(now));
-        if is_due && is_downlink_free && self.unread_segments.next().is_some() {
+        let is_yielding = !self.is_imminent(segment)
+            && (self.prefetched.as_ref())
+                .is_some_and(|load| matches!(load.state, LoadState::Reading(_)));
+        if is_due && !is_yielding && is_downlink_free && self.unread_segments.next().is_some() {
             let mut load = self.create_load(now, source, segment, lead);
             load.valid_from = self.get_valid_from(self.request.start);
             self.loads.push_back(load);

@@ -197,6 +197,14 @@ impl Reader {
         }
     }
 
+    /// Like [`Self::cancel`], but also frees the downlink at the cost of the read's channels.
+    pub fn abort(&mut self, now: Timestamp, read: ReadId) {
+        for part in self.reads.get(&read).into_iter().flat_map(|active| &active.parts) {
+            self.endpoint.abort_fetch(now, part.fetch);
+        }
+        self.cancel(read);
+    }
+
     fn allocate_request(&mut self) -> RequestId {
         self.last_request += 1;
         RequestId(self.last_request)

@@ -316,13 +316,14 @@ impl Reader {
                     LocateMessage::SeekCompleted { latency_ms },
                 );
             }
-            // Concurrent reads count too. Slices complete in bursts, which the second term allows for.
+            // Concurrent reads count too.
             let received_bytes =
                 self.endpoint.get_totals().received_bytes - active.earlier_received_bytes;
-            let duration = report
-                .completed
-                .saturating_sub(report.first_slice)
-                .max(report.completed.saturating_sub(report.located) / 2);
+            // A later first slice has shared the downlink with others, which then complete with it.
+            let latency = (report.first_slice.saturating_sub(report.located))
+                .min(2 * self.endpoint.get_gateway_rtt().unwrap_or_default());
+            let elapsed = report.completed.saturating_sub(report.located);
+            let duration = elapsed.saturating_sub(latency).max(elapsed / 2);
             if received_bytes >= MIN_RATE_SAMPLE_BYTES && !duration.is_zero() {
                 self.record_rate(received_bytes as f64 / duration.as_secs_f64());
             }

@@ -90,6 +90,23 @@ impl Endpoint {
         fetch
     }
 
+    /// Cancels `fetch` and, for playback, closes the channels to its holders. They cannot take back what
+    /// SCTP has queued, and on a lossy link those bytes would compete with all of the next seek.
+    pub fn abort_fetch(&mut self, now: Timestamp, fetch: FetchId) {
+        let Some(active) = self.fetches.get(&fetch) else { return };
+        let uses_holders = !active.is_reporting_progress && !active.sources.is_hot;
+        let connections: Vec<_> = (self.dialer.channels.list_outgoing())
+            .filter(|(peer, channel)| {
+                uses_holders
+                    && channel.connecting_since.is_none()
+                    && active.sources.holders.iter().any(|holder| holder.get_id() == *peer)
+            })
+            .map(|(_, channel)| channel.connection)
+            .collect();
+        self.cancel_fetch(fetch);
+        connections.into_iter().for_each(|connection| self.close_channel(now, connection));
+    }
+
     /// Returns the verified prefix of `bytes`, which are offsets in the pack of `fetch`.
     pub fn list_verified_parts(&self, fetch: FetchId, mut bytes: Range<u32>) -> Vec<Payload> {
         let slices: &[VerifiedSlice] =
