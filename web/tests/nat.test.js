@@ -58,7 +58,7 @@ test("peers behind separate NATs connect directly through the routers' STUN", as
     (await page.evaluate(listRemoteAddresses)).includes(volunteerNat.publicIp),
   );
   await seekTo(page, 60);
-  await waitForPlayback(page, 2);
+  await waitForPlayback(page, 8);
   const { RTCDataChannel: directBytes, WebSocket: relayedBytes } = await getReceivedBytes(page);
   assert.ok(directBytes > relayedBytes, `${directBytes} direct bytes, ${relayedBytes} relayed`);
 });

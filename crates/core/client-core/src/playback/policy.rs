@@ -30,7 +30,7 @@ pub struct PlaybackPolicy {
     /// The downlink that is assumed until a read has measured it. Default: 3 Mbit/s.
     pub initial_bit_s: f64,
     /// The share of the downlink that a rendition's peak may take while the buffer is empty. It
-    /// rises to 1 as the buffer fills. Default: 0.8.
+    /// rises to 1 as the buffer fills. Default: 0.7.
     pub downlink_share: f64,
 }
 
@@ -41,7 +41,7 @@ impl Default for PlaybackPolicy {
             initial_buffer_duration: Duration::from_secs(4),
             idle_buffer_duration: Duration::from_secs(1),
             initial_bit_s: 3e6,
-            downlink_share: 0.8,
+            downlink_share: 0.7,
         }
     }
 }

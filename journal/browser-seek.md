@@ -1,0 +1,72 @@
+# The timeline of a seek in Chromium
+
+## Problem
+
+Beside a CDN, a cold seek took 1.04 times as long at 50 Mbit/s, and a scene in the routers' caches 0.85 times, against targets of 0.85 and 0.5.
+
+The comparison of `docs/performance.md` was run with hooks that record each received frame, each append and the routers' `ss -ti`. Every run below has the same
+eight offsets in a segment on each link. It had eight reserved cores of a machine with a load average of 55 to 110, and all but the first had debug servers. The figures show
+directions, not results. They are medians in ms at 200, 50 and 20 Mbit/s.
+
+The roofline of a cached seek is one round trip, about 510 KB on the downlink, and 35 ms from the last append to the picture: about 165 ms at 50 Mbit/s and 305 at 20.
+A cold one adds a holder's round trip, and each random loss up to one more. At 200 Mbit/s decoding, about 100 ms, is the limit.
+
+| Run | Seek | Page to first frame |
+| --- | --- | --- |
+| Before, cached | 190, 332, 635 | 659, 922, 1,150 |
+| Before, cold (idle machine, other offsets) | 275, 383, 510 | 685, 986, 1,358 |
+| Cold: pacing limit of 1.25, gradual read-ahead, skipped frames, inline worker | 250, 264, 577 | 726, 846, 1,138 |
+| The same with a limit of 1.125, a smaller module, and pushes from two routers | 312, 360, 584 | 840, 954, 1,098 |
+| The same from one router | 271, 269, 574 | 735, 803, 1,180 |
+
+The four changes of the third row were not measured one by one. The timelines show what each removed.
+
+## What the timelines showed
+
+- **BBR never left its startup.** A push left at 2.9 times the downlink and overflowed the 50 ms queue. Six of eight seeks at 50 Mbit/s paused for 40 to 200 ms.
+  With the pacing limit none did.
+- **Read-ahead filled the link when the next seek came.** The buffer now starts at 4 s and grows with the time played.
+- **Two routers read the same holders.** One router's requests delayed the other's audio by about 100 ms, and Chromium decodes nothing without audio. A second router
+  now takes part only if the first one's uplink is the limit.
+- **A cached scene had gaps.** A relayed download divided each segment between two routers, so the late blocks waited behind the cached ones. Such a download now uses one
+  router, which costs more traffic between routers.
+- **Canceled reads kept arriving.** With 0.3% loss, channels delivered 230 to 510 KB during seven of eight seeks, without a new request. SCTP cannot take back what it
+  has queued, so a seek now closes those channels.
+- **The second segment was late.** New channels need about twice as long as the push did. It is now pushed too if its lead is shorter than that.
+- **The WebSockets opened up to 130 ms after the module was compiled.** The worker now starts from the page itself, and they are usually open first.
+  Optimizing the module for size took it from 348 to 289 KB with Brotli.
+
+## Pacing limit
+
+BBR leaves its startup after three busy round trips without growth. A seek is shorter, so `ss` showed a pacing gain of 2.88 before nearly every seek at 50 Mbit/s.
+The router reads BBR's bandwidth every 32 KiB and sets `SO_MAX_PACING_RATE` to 1.125 times its maximum, except for two round trips after it has grown by 8%.
+A gain of 1.25 was as good at 50 Mbit/s, but by calculation it fills a 50 ms queue at 20 Mbit/s after 500 KB.
+
+Pacing at a rate that the viewer reports was considered and not built: a slow first read would limit all later ones, whereas the kernel's estimate recovers within a seek.
+The models of the simulator and the benchmark do not have this limit.
+
+## Skipped frames
+
+The request names a head and a tail of the video chunk as shares of its length ([segment-layout.md](segment-layout.md)). The router and the viewer derive the same units from that.
+At 50 Mbit/s, a seek 1.44 s into its segment completed after about 640 KB; the mean segment has 1,030.
+Such a chunk is never whole, so its tag is not checked: each block is proved against the Merkle root, and known plaintext tests the key.
+
+## What did not help
+
+Padding the title's header to fill TCP's first window should save the opening a round of slow start. It delayed the header by 16 ms, gained nothing visible, and cost a viewer that
+sends its seek behind its hello a round trip. It was removed. The player's first read still waits for the header, because only the encrypted metadata names the tracks.
+
+## A default upload
+
+`npm run benchmark:playback`, one run each, with a 1080p film and its renditions. The holders are native tabs without a link of their own.
+
+| Case | Result |
+| --- | --- |
+| 4 Mbit/s | first frame 1,710 ms after navigation, no stall in 20 s |
+| 20 Mbit/s, 0.3% loss | starts in 720p, 1080p after 4 s, no stall |
+| After a 30 s outage | plays after 0.5 s, 1080p after 4.5 s |
+| Held arrow key at 50 Mbit/s | 5.3 to 5.6 pictures per second |
+| 1.5 Mbit/s | 16 s without a stall, then a switch to 480p and a stall of 3.8 s |
+
+On the slowest link, slices from several channels complete together, so the time after the first one overstated the rate. A sample now excludes two round trips at most.
+That alone still chose 480p in two of three runs, so a rendition may now take 0.7 of the estimate with an empty buffer, not 0.8.
