@@ -3,7 +3,7 @@
 use std::{
     ffi::{OsStr, OsString},
     fs::File,
-    io::{BufRead, BufReader, Read, Seek},
+    io::{BufRead, BufReader, Read, Seek, Write},
     os::fd::AsFd,
     path::Path,
     process::{Child, ChildStdin, ChildStdout, Command, Stdio},
@@ -75,11 +75,6 @@ impl Invocation {
         self.add_options(FRAGMENT_OPTIONS).add_output(output_index.to_string().as_ref())
     }
 
-    pub(crate) fn set_stdin(mut self, file: File) -> Self {
-        self.command.stdin(file);
-        self
-    }
-
     /// Starts the process. `action` completes the sentence "ffmpeg failed while ...".
     pub(crate) fn spawn(mut self, action: impl Into<String>) -> Result<Process, MediaError> {
         let Self { program, .. } = self;
@@ -105,11 +100,7 @@ impl Invocation {
 
     /// Runs the process to its end and returns its standard output.
     pub(crate) fn run(self, action: impl Into<String>) -> Result<Vec<u8>, MediaError> {
-        let mut process = self.spawn(action)?;
-        let mut output = Vec::new();
-        process.stdout.read_to_end(&mut output)?;
-        process.wait()?;
-        Ok(output)
+        self.spawn(action)?.collect_output(&[])
     }
 }
 
@@ -182,6 +173,17 @@ pub(crate) struct Process {
 impl Process {
     pub(crate) fn get_stdin(&mut self) -> Option<&mut ChildStdin> {
         self.child.stdin.as_mut()
+    }
+
+    /// Writes `input`, waits for a successful exit and returns standard output.
+    pub(crate) fn collect_output(mut self, input: &[u8]) -> Result<Vec<u8>, MediaError> {
+        let (stdin, mut output) = (self.child.stdin.take(), Vec::new());
+        std::thread::scope(|scope| {
+            // A write fails only if the process has exited, whose status then has the cause.
+            scope.spawn(move || stdin.map(|mut stdin| stdin.write_all(input)));
+            self.stdout.read_to_end(&mut output)
+        })?;
+        self.wait().map(|_| output)
     }
 
     /// Closes standard input, waits for a successful exit and returns standard error.

@@ -25,7 +25,7 @@ mod work;
 
 pub use error::MediaError;
 pub use export::{Container, Export, ExportChapter, ExportRequest, ExportSubtitle};
-pub use mpegts::{add_mpegts_timestamp_map, convert_to_mpegts};
+pub use mpegts::{MpegTsConverter, add_mpegts_timestamp_map};
 pub use options::{PackageOptions, Rendition, SubtitleEncoding, TrackFile};
 pub use package::{PackagedFilm, package_film, package_tracks};
 pub use progress::PackagingProgress;

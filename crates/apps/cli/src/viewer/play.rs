@@ -18,7 +18,7 @@ use axum::{
 };
 use blindcast_client_core::reader::ReadMode;
 use blindcast_format::{SegmentIndex, TrackIndex};
-use blindcast_media::{add_mpegts_timestamp_map, convert_to_mpegts};
+use blindcast_media::{MpegTsConverter, add_mpegts_timestamp_map};
 use blindcast_packaging::{
     EditListConverter, TrackHeader, layout::SeekIndex, shift_media_segment, shift_subtitle_segment,
 };
@@ -306,18 +306,19 @@ impl Server {
         let Some(&ExcerptSegment { index, skipped_ms, .. }) = segments.get(position) else {
             return Ok(None);
         };
+        let is_mpegts = format == SegmentFormat::MpegTs;
+        let converter = (is_mpegts && header.is_some()).then(MpegTsConverter::start).transpose()?;
         let mut bytes = self.read_chunk(track, index).await?;
         if let Some(upcoming) = segments.get(position + PREPARE_DISTANCE) {
             self.session.prepare_read((track, upcoming.index));
         }
-        let is_mpegts = format == SegmentFormat::MpegTs;
         let Some(header) = header.clone() else {
             let bytes = shift_subtitle_segment(&bytes, skipped_ms)?;
             return Ok(Some(if is_mpegts { add_mpegts_timestamp_map(&bytes) } else { bytes }));
         };
         shift_media_segment(&header, &mut bytes, skipped_ms)?;
-        if is_mpegts {
-            let convert_segment = move || convert_to_mpegts(&header, &bytes);
+        if let Some(converter) = converter {
+            let convert_segment = move || converter.convert_segment(&header, &bytes);
             bytes = tokio::task::spawn_blocking(convert_segment).await??;
         }
         Ok(Some(bytes))
