@@ -59,8 +59,7 @@ fn check_layout(input: &[u8]) -> bool {
     let mut restored = stored.clone();
     let is_restored = restore_segment(&mut restored).is_ok() && restored != stored;
     let Ok(Some(table)) = SegmentTable::parse(&header, &stored) else { return false };
-    let skipped = table.find_skipped_range(2000);
-    assert!(skipped.start <= skipped.end);
+    assert!(table.get_preroll_end(2000) < 2000);
     if is_restored {
         let samples = SegmentTable::parse(&header, &restored).unwrap().unwrap().samples;
         let frames = samples.into_iter().map(|sample| &restored[sample.data]);

@@ -11,8 +11,10 @@ use std::{
 };
 
 use blindcast_client::{ClientConfig, fetch_title};
-use blindcast_format::TitleId;
+use blindcast_format::{SegmentIndex, TitleId, TrackIndex};
 use blindcast_keys::Link;
+use blindcast_media::{PackageOptions, WorkDirectory, package_film};
+use blindcast_packaging::layout::SeekIndex;
 use rustix::process::Signal;
 use serde_json::Value;
 use support::{
@@ -67,6 +69,39 @@ fn downloads_seeks_and_plays_identical_frames() {
     assert_eq!(hash_frames("-ss 16", &url), film.get_frames(16, 24));
     let (_player, [url, _]) = start_playback(&cluster, &[&upload.link, "--cmaf"]);
     assert_eq!(hash_frames("", &url), film.frames);
+}
+
+#[test]
+fn reordered_segments_are_restored_exactly_also_after_an_edit() {
+    let cluster = Cluster::start(1, 3);
+    let path = cluster.get_path("film.mp4");
+    let options = "-f lavfi -i testsrc2=s=320x180:r=25:d=6,noise=c0s=60:c0f=t -c:v libx264 \
+        -preset superfast -b:v 4M -x264-params b-adapt=0:keyint=50:scenecut=0 {}";
+    run_program("ffmpeg", options, &[&path]);
+    let title_id = cluster.upload_file(&path, &["--no-renditions"]).title_id;
+    let edit = cluster.run_command(&["edit", &title_id, "--name=Edited"]);
+    assert_eq!(edit["new_chunk_count"], 0);
+    let link = edit["link"].as_str().unwrap();
+    let config = ClientConfig::load(Some(&cluster.get_config_path())).unwrap();
+    let header = fetch_title(&config, title_id.parse().unwrap()).unwrap().header;
+    let (grant, track) = (link.parse::<Link>().unwrap().grant, TrackIndex(0));
+    let index = SeekIndex::parse(&grant.decrypt_initialization(&header, track).unwrap());
+    assert!(index.unwrap().is_reordered(SegmentIndex(1)));
+
+    let frames = hash_frames("", &path);
+    assert_eq!(hash_frames("", &cluster.download_link(link, "out.mp4")), frames);
+    cluster.run_command(&["seek", link, "--time=3", "--output=clip.mp4"]);
+    assert_eq!(hash_frames("", &cluster.get_path("clip.mp4")), frames[50..100]);
+    let options = PackageOptions { no_renditions: true, ..Default::default() };
+    let film = package_film(&path, &options, &WorkDirectory::create_temporary().unwrap(), &|_| ())
+        .unwrap();
+    let (_player, [url, _]) = start_playback(&cluster, &[link, "--cmaf"]);
+    let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let fetch_file = |name| {
+        client.get(url.with_file_name(name).to_str().unwrap()).send().unwrap().bytes().unwrap()
+    };
+    assert!(fetch_file("0.mp4") == film.get_initialization(track));
+    assert!(fetch_file("0-1.m4s") == film.read_segment(track, SegmentIndex(1)).unwrap());
 }
 
 #[test]

@@ -110,11 +110,6 @@ impl PrefixDecryptor {
         Self { key, associated_data, known, buffer, received, keystream: None, is_released: false }
     }
 
-    /// Decrypts the `part` that follows the received prefix of the ciphertext.
-    pub fn push_part(&mut self, part: &[u8]) -> Result<(), DecryptError> {
-        self.push_part_at(self.get_prefix().len(), part)
-    }
-
     /// Decrypts the bytes of `part` that are new. A part that completes the ciphertext is checked
     /// against the tag.
     pub fn push_part_at(&mut self, offset: usize, part: &[u8]) -> Result<(), DecryptError> {

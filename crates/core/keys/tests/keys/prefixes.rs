@@ -29,7 +29,7 @@ fn releases_each_prefix_that_contains_the_known_plaintext() {
     for part_length in [1, 7, 25, 64, 100, 1000] {
         let (plaintext, ciphertext, mut decryptor) = start_decryption("video");
         for part in ciphertext.chunks(part_length) {
-            decryptor.push_part(part).unwrap();
+            decryptor.push_part_at(decryptor.get_received_length(), part).unwrap();
             let length = decryptor.get_received_length().saturating_sub(CIPHERTEXT_OVERHEAD);
             let expected = &plaintext[..if length < 20 { 0 } else { length }];
             assert_eq!(decryptor.get_plaintext(), expected);
@@ -41,7 +41,7 @@ fn releases_each_prefix_that_contains_the_known_plaintext() {
 #[test]
 fn releases_nothing_under_a_wrong_key() {
     let (_, ciphertext, mut decryptor) = start_decryption("audio");
-    let result = decryptor.push_part(&ciphertext[..100]);
+    let result = decryptor.push_part_at(0, &ciphertext[..100]);
     assert!(decryptor.get_plaintext().is_empty(), "P3 (a wrong key released wrong bytes)");
     assert_eq!(result, Err(DecryptError::TagMismatch));
 }
@@ -50,8 +50,8 @@ fn releases_nothing_under_a_wrong_key() {
 fn checks_the_tag_with_the_last_part() {
     let (_, mut ciphertext, mut decryptor) = start_decryption("video");
     ciphertext[200] ^= 1;
-    decryptor.push_part(&ciphertext[..100]).unwrap();
-    assert_eq!(decryptor.push_part(&ciphertext[100..]), Err(DecryptError::TagMismatch));
+    decryptor.push_part_at(0, &ciphertext[..100]).unwrap();
+    assert_eq!(decryptor.push_part_at(100, &ciphertext[100..]), Err(DecryptError::TagMismatch));
     assert!(decryptor.get_plaintext().is_empty());
 }
 

@@ -96,14 +96,6 @@ impl SegmentTable {
         times.filter(|time| *time < target).max().unwrap_or(i64::MIN)
     }
 
-    /// Returns the plaintext bytes that playback from `target` ticks does not need.
-    pub fn find_skipped_range(&self, target: i64) -> Range<usize> {
-        let (tail, preroll_end) = (self.get_tail(), self.get_preroll_end(target));
-        let first_shown = (self.samples.iter().filter(|stored| stored.is_deferred))
-            .find(|stored| stored.sample.get_presentation_time() >= preroll_end);
-        tail.start..first_shown.map_or(tail.end, |stored| stored.data.start)
-    }
-
     /// Returns the bytes of the deferred samples, which end the segment.
     pub(super) fn get_tail(&self) -> Range<usize> {
         let get_end = |stored: &StoredSample| stored.data.end;

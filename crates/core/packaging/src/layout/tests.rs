@@ -70,6 +70,14 @@ fn create_index(track: &SegmentedTrack) -> Option<SeekIndex> {
     SeekIndex::create(track, &metadata, OVERHEAD)
 }
 
+/// Returns the plaintext bytes that playback from `target` ticks does not need.
+fn find_skipped_range(table: &SegmentTable, target: i64) -> std::ops::Range<usize> {
+    let (tail, preroll_end) = (table.get_tail(), table.get_preroll_end(target));
+    let first_shown = (table.samples.iter().filter(|stored| stored.is_deferred))
+        .find(|stored| stored.sample.get_presentation_time() >= preroll_end);
+    tail.start..first_shown.map_or(tail.end, |stored| stored.data.start)
+}
+
 proptest! {
     #![proptest_config(ProptestConfig {
         cases: 24,
@@ -106,7 +114,7 @@ proptest! {
             if head.end == tail.start {
                 head.end = tail.end;
             }
-            let exact = table.find_skipped_range(target);
+            let exact = find_skipped_range(&table, target);
             prop_assert!(skipped.is_empty() || get_share(exact.start) <= skipped.start);
             prop_assert!(skipped.is_empty() || skipped.end <= get_share(exact.end));
             let is_due = |stored: &StoredSample| stored.sample.get_presentation_time() <= target + 100;
