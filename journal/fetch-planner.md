@@ -38,6 +38,8 @@ whatever the planner does: 260 ms for the handshake and three round trips of slo
 Measured alone:
 
 - **A cache takes over another's unit by the clock, not by a forecast.** Each takeover costs a fill. `swarm.toml`'s p99 fell from 666 to 641 ms.
+- **Single blocks for the part of a cold seek that is not pushed.** Cold fell from 400 / 630 to 397 / 601 ms, and the first 50 s of `repair.toml` from 388 / 694 to 373 / 591.
+  Duplicates rose by half a point.
 - **Keeping a fetch's last block.** Adjacent segments share one block, which is a seventh of a 0.4 Mbit/s segment. On `population-internet.toml` at 1,250 tabs,
   duplicates fell from 13.6 to 2.1%. I had taken them for hedges.
 
@@ -55,4 +57,4 @@ Measured alone:
 ## Not tried
 
 A viewer at 5 Mbit/s needs about 500 ms for 134 KB from five warm channels, probably because their bursts overflow its queue. Pacing the first requests should help, but needs a rate
-that is never too low. Units of one block might save a new channel part of a round trip.
+that is never too low.

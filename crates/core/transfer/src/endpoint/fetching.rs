@@ -232,12 +232,20 @@ impl Endpoint {
     pub(super) fn register_fetch(
         &mut self,
         now: Timestamp,
-        (spec, pushes): (FetchSpec, Vec<(Path, Push)>),
+        (mut spec, pushes): (FetchSpec, Vec<(Path, Push)>),
         sources: SourceSet,
         deadline: Option<Timestamp>,
         slices: Vec<VerifiedSlice>,
     ) -> FetchId {
         let pack = spec.pack;
+        // A new channel needs three round trips for a whole unit, so a cold seek reads single blocks.
+        if spec.priority == Priority::Seek && !sources.is_hot {
+            let split_unit = |unit: &BlockRange| {
+                let is_pushed = pushes.iter().any(|(_, push)| push.units.contains(unit));
+                unit.split_aligned(if is_pushed { UNIT_BLOCK_COUNT } else { 1 })
+            };
+            spec.units = spec.units.iter().flat_map(split_unit).collect();
+        }
         let verified_bytes = slices.iter().map(|slice| slice.get_payload().len() as u64).sum();
         let missing_bytes: u64 =
             spec.units.iter().map(|unit| u64::from(unit.len() * BLOCK_LENGTH)).sum();
