@@ -1,6 +1,9 @@
 //! The state of one fetch: its units, its paths and their failures.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use blindcast_format::{PackRef, PeerId, Slice};
 use blindcast_protocol::{
@@ -360,9 +363,10 @@ impl Job {
         }
         let mut window = window.filter(|_| self.is_interactive);
         let downlink = self.update_window(now, window.as_deref_mut());
-        let unit_delay = self.get_unit_delay(downlink);
+        let interleaved_bytes = if window.is_some() { self.count_interleaved_bytes() } else { 0.0 };
         for state in &mut self.paths {
-            state.check_probe_timeout(now, now - self.progress_at, unit_delay, config.tolerance);
+            state.interleaved_bytes = state.interleaved_bytes.max(interleaved_bytes);
+            state.check_probe_timeout(now, now - self.progress_at, downlink, config.tolerance);
         }
         let requests = self.choose_requests(now, downlink, pacer, has_turn);
         self.send_requests(now, requests, outbox);
@@ -370,7 +374,7 @@ impl Job {
 
         let has_path = self.has_path();
         let is_idle = now - self.progress_at.max(self.starved_at) >= config.starvation_interval
-            && now - self.progress_at >= unit_delay;
+            && now - self.progress_at >= downlink.get_transfer_duration(interleaved_bytes);
         if is_idle || (!has_path && !self.is_pathless) {
             self.starved_at = now;
             let waiting = self.paths.iter().filter(|state| !state.queue.is_empty());
@@ -409,13 +413,14 @@ impl Job {
         })
     }
 
-    /// Returns the time in which `downlink` carries the next unit of every path that may be sending.
-    fn get_unit_delay(&self, downlink: Downlink) -> Duration {
+    /// Returns the bytes of one unit on every connection that may be sending. The downlink may carry
+    /// that many before any unit is complete.
+    fn count_interleaved_bytes(&self) -> f64 {
         let sending = self.paths.iter().filter(|state| !state.is_timed_out);
-        let byte_counts = sending.filter_map(|state| Some(state.queue.front()?.byte_count));
-        Duration::from_secs_f64(
-            byte_counts.map(u64::from).sum::<u64>() as f64 / downlink.bytes_per_s,
-        )
+        let units: BTreeMap<_, _> = sending
+            .filter_map(|state| Some((state.path.connection, state.queue.front()?.byte_count)))
+            .collect();
+        units.into_values().map(u64::from).sum::<u64>() as f64
     }
 
     /// Returns the planned requests that the pacer allows now.

@@ -9,6 +9,7 @@ use super::{
     UNIT_BLOCK_COUNT,
     estimator::{Forecast, PathEstimator},
     units::Units,
+    window::Downlink,
 };
 
 /// Assigns to a path the units whose index modulo `period` is in `residues`.
@@ -107,8 +108,8 @@ pub(super) struct PathState {
     pub(super) progress_at: Timestamp,
     /// When the first unit of `queue` is expected.
     expected_at: Timestamp,
-    /// The longest time, since `progress_at`, that the downlink needed for a unit of every path.
-    downlink_delay: Duration,
+    /// The most bytes, since `progress_at`, that may have shared the downlink with the next unit.
+    pub(super) interleaved_bytes: f64,
     /// When the server last said that its uplink is full, which a relay would not change.
     pub(super) busy_at: Timestamp,
     pub(super) estimator: PathEstimator,
@@ -146,7 +147,7 @@ impl PathState {
             added_at: now,
             progress_at: now,
             expected_at: now,
-            downlink_delay: Duration::ZERO,
+            interleaved_bytes: 0.0,
             busy_at: now,
         }
     }
@@ -224,7 +225,7 @@ impl PathState {
     }
 
     fn record_progress(&mut self, now: Timestamp) {
-        (self.progress_at, self.is_timed_out, self.downlink_delay) = (now, false, Duration::ZERO);
+        (self.progress_at, self.is_timed_out, self.interleaved_bytes) = (now, false, 0.0);
         if let Some(next) = self.queue.front() {
             let forecast = self.forecast_sender(0.0);
             let waited_s = (now - next.sent_at).as_secs_f64();
@@ -243,11 +244,11 @@ impl PathState {
         &mut self,
         now: Timestamp,
         fetch_silence: Duration,
-        downlink_delay: Duration,
+        downlink: Downlink,
         tolerance: Duration,
     ) {
-        self.downlink_delay = self.downlink_delay.max(downlink_delay);
-        let late_at = self.expected_at + self.downlink_delay + tolerance;
+        let late_at =
+            self.expected_at + downlink.get_transfer_duration(self.interleaved_bytes) + tolerance;
         if !self.queue.is_empty() && self.held_until.max(late_at) < now {
             let rtt = Duration::from_secs_f64(self.estimator.rtt_s);
             let is_tail_loss = self.path.is_channel()

@@ -53,6 +53,13 @@ impl Candidate<'_> {
                 || self.planned_count < config.min_queue_length)
     }
 
+    fn is_open_holder(&self) -> bool {
+        let path = &self.state.path;
+        path.origin == ReadOrigin::Store
+            && path.expected_open_at.is_none()
+            && !self.state.is_timed_out
+    }
+
     fn is_owner(&self, unit: &Unit) -> bool {
         self.state.path.affinity.as_ref().is_some_and(|affinity| affinity.contains(unit.blocks))
     }
@@ -184,9 +191,13 @@ impl<'a> Planner<'a> {
             // A silent cache usually waits for its fill, so it keeps its forecast.
             let path = &self.candidates[unit.earliest.candidate_index].state.path;
             let current = path.affinity.is_some().then_some(unit.earliest);
-            for _ in 0..self.input.units[unit.unit_index].request_count {
+            // A silent router's other paths look idle, so the first copy takes a channel if one is open.
+            let needs_channel = path.role != PathRole::Direct
+                && self.candidates.iter().any(Candidate::is_open_holder);
+            for copy_index in 0..self.input.units[unit.unit_index].request_count {
                 self.plan_copy(unit.unit_index, current, |candidate| {
-                    current.is_none() || candidate.can_request(config)
+                    (current.is_none() || candidate.can_request(config))
+                        && (copy_index > 0 || !needs_channel || candidate.is_open_holder())
                 });
             }
         }

@@ -34,6 +34,10 @@ pub(super) struct Downlink {
 
 impl Downlink {
     pub(super) const UNLIMITED: Self = Self { bytes_per_s: f64::INFINITY, backlog_s: 0.0 };
+
+    pub(super) fn get_transfer_duration(self, byte_count: f64) -> Duration {
+        Duration::from_secs_f64(byte_count / self.bytes_per_s)
+    }
 }
 
 #[derive(Debug, Default)]
