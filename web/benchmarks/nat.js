@@ -39,13 +39,20 @@ const canConnect = (kinds) => kinds.includes("Open") || !kinds.includes("Symmetr
 function recordMeasurements() {
   Object.assign(window, { attempts: [], seeks: [] });
   window.RTCPeerConnection = class extends RTCPeerConnection {
+    #attempt = { remoteCandidates: "", isConnected: false };
+
     setRemoteDescription(description) {
-      const attempt = { ip: /(\S+) \d+ typ srflx/.exec(description.sdp)?.[1], isConnected: false };
-      window.attempts.push(...(description.type === "answer" ? [attempt] : []));
+      this.#attempt.remoteCandidates += description.sdp;
+      window.attempts.push(...(description.type === "answer" ? [this.#attempt] : []));
       this.addEventListener("connectionstatechange", () => {
-        attempt.isConnected ||= this.connectionState === "connected";
+        this.#attempt.isConnected ||= this.connectionState === "connected";
       });
       return super.setRemoteDescription(description);
+    }
+
+    addIceCandidate(options) {
+      this.#attempt.remoteCandidates += options.candidate;
+      return super.addIceCandidate(options);
     }
   };
   new PerformanceObserver((entries) => {
@@ -102,13 +109,15 @@ async function runViewer(page, index, { loads: [load], catalog }) {
 
 async function countAttempts(homes) {
   const rows = {};
+  for (const kinds of NAT_KINDS.flatMap((left) => NAT_KINDS.map((right) => [left, right].sort()))) {
+    rows[kinds] = { is_expected: canConnect(kinds), attempt_count: 0, connected_count: 0 };
+  }
   for (const { kind, page } of homes) {
-    for (const { ip, isConnected } of await page.evaluate(() => window.attempts)) {
+    for (const { remoteCandidates, isConnected } of await page.evaluate(() => window.attempts)) {
       // The test of a NAT's filter withholds the address, and is not counted.
-      const remote = homes.find(({ publicIp }) => publicIp === ip);
+      const remote = homes.find(({ publicIp }) => remoteCandidates.includes(` ${publicIp} `));
       if (remote !== undefined) {
         const kinds = [kind, remote.kind].sort();
-        rows[kinds] ??= { is_expected: canConnect(kinds), attempt_count: 0, connected_count: 0 };
         rows[kinds].attempt_count += 1;
         rows[kinds].connected_count += Number(isConnected);
       }
@@ -120,7 +129,7 @@ async function countAttempts(homes) {
 function printLatencies(seeks, report) {
   const createRow = (name, quantile, benchMs) => {
     const values = seeks.flatMap((seek) => seek[`${name}_ms`] ?? []);
-    const chromiumMs = getPercentile(values, quantile);
+    const chromiumMs = Math.round(getPercentile(values, quantile));
     const ratio = Number((chromiumMs / benchMs).toFixed(2));
     return { name, quantile, chromium_ms: chromiumMs, bench_ms: Math.round(benchMs), ratio };
   };

@@ -61,12 +61,15 @@ test("pages behind symmetric NATs connect over IPv6", async (t) => {
     ip address add ${PUBLIC_IPV6}/64 dev host0 nodad`);
   await deployment.startRouters({ routerCount: 3, host: "router.test" });
   const homes = [await createHome(deployment, 1), await createHome(deployment, 2)];
+  const pages = [];
   for (const name of ["a", "b", "c"]) {
     const context = await launchInNamespace(deployment, name, homes[0]);
-    const page = await startVolunteer(context, VOLUNTEER_URL);
-    await page.getByText("Symmetric NAT, with IPv6").waitFor();
+    pages.push(await startVolunteer(context, VOLUNTEER_URL));
   }
-  const { link } = await deployment.runCommand("upload", await generateFilm(deployment.directory));
+  const path = await generateFilm(deployment.directory);
+  const { link } = await deployment.runCommand("upload", path, "--no-renditions");
+  // A tab that is alone at its gateway measures its network with its first copy.
+  await Promise.all(pages.map((page) => page.getByText("Symmetric NAT, with IPv6").waitFor()));
   const context = await launchInNamespace(deployment, "viewer", homes[1]);
   await instrumentWorkers(context, countReceivedBytes);
   await waitForDirectPlayback(await startWatching(context, `${PLAYER_URL}#${link.split("#")[1]}`));

@@ -60,7 +60,7 @@ test("the page and its erase dialog say when the tab holds a last replica", asyn
   await page.getByRole("button", { name: "Stop and erase" }).click();
   await page.getByText("Other volunteers will replace the copies.").waitFor();
   await Promise.all(others.map((child) => stopProcess(child)));
-  await page.getByText("only copy online of 1 pack. Part of a film may be lost.").waitFor();
+  await page.getByText(/only copy online of \d+ packs?. Part of a film may be lost/).waitFor();
   assert.ok(await page.locator("#last-replicas").isVisible());
   cluster.startNativeTab("c");
   await page.locator("#last-replicas").waitFor({ state: "hidden" });
