@@ -42,4 +42,27 @@ The first three rows sampled the delay by the tab's own echoes, those to other t
 I first paced the requests, so that one controller would serve both directions. Sources answer after different delays, so the replies came in bursts
 anyway. Three more ideas did not shorten the queue at 200 Mbit/s: sampling three to ten times as often, pacing beside the window, and larger decreases.
 
-The 50 ms target is missed at 200 Mbit/s. The window grows while requests wait at a contended source, and is too large once they move to idle ones.
+The window grows while requests wait at a contended source, and is too large once they move to idle ones.
+
+## The queue that passed for jitter
+
+A trace of the controller showed a standing queue of 13 to 39 ms. The threshold is 8 ms and twice the jitter. Replies arrive in bursts, so
+the tab's own queue drove the jitter estimate to its 10 ms maximum, and the threshold to 28 ms.
+
+The same simulation, one run per cell. The p99 varies by about 20 ms between similar links.
+
+| Variant, each alone | 200 Mbit/s | With 0.3% loss | 100 Mbit/s, 30 ms of jitter |
+| --- | --- | --- | --- |
+| Before | 176, 80 | 127 | 84 |
+| The window is at most the received rate times the lowest latency and 40 ms | 169, 62 | 80, 120 | 64, 69 |
+| Requests are paced at 92% of the rate at the last queue | 143, 42 | | |
+| No allowance for jitter near the rate at the last queue | 169, 43 | 49 | 49 |
+| No allowance after five delayed echoes in a row | 172, 82 | 118, 175 | 77, 69 |
+| The downlink's jitter is at most 3 times the uplink's | 168, 112 | 130, 167 | 84, 71 |
+| **At most 1.5 times** | 171, 45 | 139, 169 | 70, 68 |
+
+On links of 50, 100, 190 and 210 Mbit/s the chosen variant took the delay from 62, 50, 91 and 68 ms to 50, 36, 55 and 53, for 1 to 6% of the rate.
+
+Bounding the window by the received rate was the obvious remedy. But bytes that wait behind a retransmission or at a source need window
+too, so it costs a third of the rate under loss. I first chose the fourth row from its lossless figure, and it was on the main branch
+briefly: one false congestion fixes a low capacity, and the tab stays there. With loss, the delay still misses the target by far.

@@ -52,6 +52,6 @@ blindcast bench scenarios/calibration.toml --set links.1.downlink_mbit_s=20 --se
 is in the transfer.
 
 The first attempt connected its viewers before the measured period, and gave 569 / 675, 753 / 1,020 and 1,212 / 1,844. A viewer that
-is busy from its first moment is slower, which is why `open_at_first_seek` exists. The likely cause of both gaps, not proven, is that
+is busy from its first moment is slower, so the table's viewers connect at their first seek. The likely cause of both gaps, not proven, is that
 reader's downlink window: it follows the measured rate, which the window itself limits. No constant of the harness was fitted to close
-the gap. The comparison has to be repeated whenever the fetcher's flow control changes.
+the gap. The comparison has to be repeated whenever the fetcher's flow control changes; [calibration.md](calibration.md) has the latest.

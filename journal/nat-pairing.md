@@ -33,3 +33,11 @@ viewers would do that in the middle of their seeks.
 | After | 557 / 895 | 620 / 865 | 814 / 2,081 | 0.69% | 9.5% |
 
 `web/tests/nat-kinds.test.js` checks that Chromium classifies the kernel's NATs of all three kinds.
+
+## What real browsers showed
+
+- With routers on `[::]` and a name that has both records, no page learned any public address. The STUN server answered from its route's
+  source address, which on a host with several addresses is not the one that the page had used, so the NAT dropped the answer.
+  It now answers from the request's destination. Every earlier test had bound one address.
+- After its public address changed, a viewer needed 18 s to return to data channels. Its offers were replaced, but its open channels
+  stayed in use until ICE gave up. Closing them too took that to 2.3 s, of which the test's playback is 2 s. One run each, on a busy machine.

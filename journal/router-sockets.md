@@ -24,8 +24,21 @@ also pad every tab's ping. The option is set on each accepted socket, because a 
 Links between routers and from native tabs use BBR too, which keeps them warm without a system setting. A link that is never idle
 still enters PROBE_RTT, for about 2% of the time; that cost has not been measured. A page cannot choose its own algorithm.
 
-The simulator and the benchmark model BBR's window for what routers send, without pacing or PROBE_RTT. The model has not been
-calibrated against the table above.
+[calibration.md](calibration.md) compares the harness's models with the kernel.
+
+## A holder's socket after idleness
+
+Kernel TCP on 30 Mbit/s and 30 ms: 256 KB, 11 idle seconds, then a request for 100 KB. Three runs each agreed within 1 ms.
+
+| | Half, all (ms) |
+| --- | --- |
+| BBR, also after a short reply that has been acknowledged | 45, 58 |
+| CUBIC | 94, 108 |
+
+So PROBE_RTT needs the short packet to be still in flight, and native holders need no padding for an earlier pong. A browser holder
+restarts from ten packets. In Chromium at 200 Mbit/s, seeks were playable after a median of 147 ms from BBR holders (6 seeks) and 197 ms
+from CUBIC holders (18), so a benchmark with native holders flatters. Linux halves an idle window every 230 ms on this path, and keeping
+it open on two sessions of 40,000 tabs would take 350,000 messages a second. That was not built.
 
 ## CPU time
 
