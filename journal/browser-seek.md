@@ -18,8 +18,10 @@ A cold one adds a holder's round trip, and each random loss up to one more. At 2
 | Cold: pacing limit of 1.25, gradual read-ahead, skipped frames, inline worker | 250, 264, 577 | 726, 846, 1,138 |
 | The same with a limit of 1.125, a smaller module, and pushes from two routers | 312, 360, 584 | 840, 954, 1,098 |
 | The same from one router | 271, 269, 574 | 735, 803, 1,180 |
+| Cached, with whole scenes in the caches, and channels closed at a seek | 129, 201, 475 | 597, 787, 1,154 |
 
 The four changes of the third row were not measured one by one. The timelines show what each removed.
+At 20 Mbit/s the targets are missed: a cached seek without a loss took 318 ms, but a loss blocks the push for 100 to 220 ms.
 
 ## What the timelines showed
 

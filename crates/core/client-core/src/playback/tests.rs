@@ -28,6 +28,9 @@ const STEP: Duration = Duration::from_millis(50);
 /// The name and the bit rate of each track.
 const RENDITIONS: [(&str, u32); 2] = [("video", 800_000), ("video:90p", 160_000)];
 
+/// The first has enough disposable bytes to be reordered.
+const LARGE_RENDITIONS: [(&str, u32); 2] = [("video", 1_600_000), RENDITIONS[1]];
+
 /// H.264 with 4-byte NAL unit lengths, in ticks of a millisecond.
 fn create_header() -> TrackHeader {
     let entry = [&b"\0\0\0\x63avc1"[..], &[0; 78], b"\0\0\0\x0davcC\x01\x64\0\x1f\xff"].concat();
@@ -163,11 +166,16 @@ struct Player {
 impl Player {
     /// The chunks are encrypted under `chunk_epoch`, and the link has the keys of epoch 0.
     fn new(bit_s: f64, chunk_epoch: Epoch) -> Self {
-        Self::with_seek_index(bit_s, chunk_epoch, 0)
+        Self::with_seek_index(bit_s, chunk_epoch, RENDITIONS, 0)
     }
 
     /// The index is correct if `disposable_count` is 2, and absent if it is 0.
-    fn with_seek_index(bit_s: f64, chunk_epoch: Epoch, disposable_count: usize) -> Self {
+    fn with_seek_index(
+        bit_s: f64,
+        chunk_epoch: Epoch,
+        renditions: [(&str, u32); 2],
+        disposable_count: usize,
+    ) -> Self {
         let owner = RootSecret::from_bytes([1; 32]);
         let title_id = owner.create_source_hasher().finish().to_title_id();
         let [title_key, chunk_title_key] =
@@ -188,10 +196,10 @@ impl Player {
             packaging_version: 1,
             timeline: vec![2000; SEGMENT_COUNT as usize].into(),
             chapters: vec![Chapter { title: "One".into(), first_segment: SegmentIndex(0) }],
-            tracks: RENDITIONS.map(create_track).into(),
+            tracks: renditions.map(create_track).into(),
         };
         let (mut tracks, mut segments, mut ciphertexts) = (Vec::new(), Vec::new(), Vec::new());
-        for (name, bit_s) in RENDITIONS {
+        for (name, bit_s) in renditions {
             let key = title_key.derive_track_key(name).derive_initialization_key();
             let seek_index = create_index(&metadata, bit_s, disposable_count);
             let mut boxes = write_initialization(&[(&create_header(), "und")]);
@@ -355,7 +363,8 @@ fn rewrites_only_the_frames_before_the_target() {
 fn reordered_segment_gives_the_same_samples_with_or_without_a_correct_index() {
     for (time_ms, rewrites_preroll) in [(2000, true), (3050, true), (3990, true), (3500, false)] {
         let [plain, reordered, misindexed] = [0, 2, 3].map(|disposable_count| {
-            let mut player = Player::with_seek_index(40e6, Epoch(0), disposable_count);
+            let mut player =
+                Player::with_seek_index(40e6, Epoch(0), LARGE_RENDITIONS, disposable_count);
             player.seek_to(time_ms, rewrites_preroll);
             player.advance_time(500);
             player
@@ -370,7 +379,7 @@ fn reordered_segment_gives_the_same_samples_with_or_without_a_correct_index() {
 
 #[test]
 fn earlier_seek_does_not_reuse_a_read_that_skips_its_frames() {
-    let mut player = Player::with_seek_index(4e6, Epoch(0), 2);
+    let mut player = Player::with_seek_index(4e6, Epoch(0), LARGE_RENDITIONS, 2);
     player.seek_to(3900, true);
     player.seek_to(2000, true);
     assert_eq!(Vec::from(player.source.reads), [(ReadId(1), 0)]);
