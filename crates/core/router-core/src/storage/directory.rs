@@ -396,3 +396,39 @@ pub(super) fn create_source(record: &TabRecord) -> Source {
         is_fallback: !record.is_counted(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether readers use an archive beside one tab, given both uplinks in Mbit/s.
+    fn is_archive_read(tab_mbit_s: u32, archive_mbit_s: u32) -> bool {
+        let (mut directory, serial) = (Directory::default(), PackSerial(0));
+        for (mbit_s, is_archive) in [(tab_mbit_s, false), (archive_mbit_s, true)] {
+            let id = PeerId([u8::from(is_archive); _]);
+            let record = TabRecord {
+                address: PeerAddress { id, gateway: RouterId(0), standby: None },
+                counter: 1,
+                domain: 0,
+                uplink_kbit_s: 1000 * mbit_s,
+                rtt_ms: 0,
+                send_limit: 1,
+                receive_limit: 1,
+                is_direct: true,
+                nat: Default::default(),
+                is_archive,
+                is_store_redundant: false,
+                is_responsive: true,
+                is_trusted: true,
+            };
+            directory.register_tab(&record, &[serial]);
+        }
+        !directory.get_sources(serial, 24_000..=80_000)[1].is_fallback
+    }
+
+    #[test]
+    fn archive_joins_very_slow_holders_and_moderate_ones_that_it_outruns() {
+        assert!(is_archive_read(10, 5) && is_archive_read(60, 250));
+        assert!(!is_archive_read(60, 50) && !is_archive_read(100, 250));
+    }
+}

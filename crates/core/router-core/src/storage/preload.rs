@@ -80,6 +80,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn slow_tabs_hold_little_while_faster_ones_have_space() {
+        let tabs = Vec::from_iter((0..100).map(|index| PlannedTab {
+            capacity_bytes: 100_000,
+            uplink_kbit_s: [10_000, 30_000, 30_000, 100_000][index % 4],
+            is_direct: true,
+            region: 0,
+            nat: NatProfile::default(),
+        }));
+        let inventories = plan_placement(&tabs, &[1000; 2500], 1);
+        let slow_count: usize = inventories.iter().step_by(4).map(Vec::len).sum();
+        // Even filling gives each tab 75 packs.
+        assert!(slow_count < 25 * 45, "25 slow tabs hold {slow_count} packs");
+    }
+
+    #[test]
     fn spreads_open_tabs_over_more_packs_than_chance_would() {
         let create_tab = |index| {
             let ipv4 = if index % 4 == 0 { NatBehavior::Open } else { NatBehavior::Restricted };
