@@ -14,11 +14,14 @@ use crate::ArchiveConfig;
 /// Some copies use the link while others are in their handshakes.
 const MIN_COUNT: u8 = 4;
 
+/// The same for a source, whose copies each take its whole uplink for seconds.
+const MIN_SEND_LIMIT: u8 = 2;
+
 /// Concurrent copies from one tab. Expedited ones may double it, within the limit on channels.
 const MAX_SEND_LIMIT: u8 = 40;
 
 /// A node may always send as many copies as each get this share of its uplink.
-const NOMINAL_COPY_BYTES_PER_S: u64 = 500_000;
+const NOMINAL_COPY_BYTES_PER_S: u64 = 1_250_000;
 
 const BUDGET_PERIOD: Duration = Duration::from_secs(24 * 3600);
 
@@ -37,7 +40,7 @@ fn adjust_count(count: u8, active_count: usize, is_saturated: bool, max_count: u
     } else {
         count
     };
-    next_count.clamp(MIN_COUNT, max_count)
+    next_count.clamp(MIN_SEND_LIMIT, max_count)
 }
 
 pub(crate) struct ReceiveLimit {
@@ -58,7 +61,8 @@ impl ReceiveLimit {
         is_saturated: bool,
     ) -> bool {
         self.next_update = now + RECEIVE_INTERVAL;
-        let count = adjust_count(self.count, active_count, is_saturated, MAX_SLOT_COUNT);
+        let count =
+            adjust_count(self.count, active_count, is_saturated, MAX_SLOT_COUNT).max(MIN_COUNT);
         std::mem::replace(&mut self.count, count) != count
     }
 }
@@ -90,7 +94,7 @@ impl SendLimit {
 
     pub(crate) fn get_count(&self, uplink_bytes_per_s: u64) -> u8 {
         let count = (uplink_bytes_per_s / NOMINAL_COPY_BYTES_PER_S).max(self.count.into());
-        let count = count.clamp(MIN_COUNT.into(), self.max_count.into()) as u8;
+        let count = count.clamp(MIN_SEND_LIMIT.into(), self.max_count.into()) as u8;
         if self.poll_timeout().is_some() { 0 } else { count }
     }
 
@@ -174,7 +178,7 @@ mod tests {
     #[test]
     fn send_limit_fills_the_uplink_with_copies_that_their_paths_limit() {
         let (mut limit, uplink) = (SendLimit::new(None), 3_750_000);
-        assert_eq!(limit.get_count(uplink), 7);
+        assert_eq!(limit.get_count(uplink), 3);
         for time_s in 1..200 {
             let count = limit.get_count(uplink).into();
             for serial in (0..count).map(PackSerial) {
@@ -199,7 +203,7 @@ mod tests {
             })),
             Timestamp::from_seconds(50),
         );
-        for expected in [MIN_COUNT, 0] {
+        for expected in [MIN_SEND_LIMIT, 0] {
             limit.record_read(start, PackSerial(0), 500, 0, false);
             assert_eq!(limit.get_count(0), expected);
         }
@@ -208,6 +212,6 @@ mod tests {
             !limit.renew_budget(start + BUDGET_PERIOD / 2)
                 && limit.renew_budget(start + BUDGET_PERIOD)
         );
-        assert_eq!(limit.get_count(0), MIN_COUNT);
+        assert_eq!(limit.get_count(0), MIN_SEND_LIMIT);
     }
 }
