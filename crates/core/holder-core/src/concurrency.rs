@@ -14,7 +14,7 @@ use crate::ArchiveConfig;
 /// Some copies use the link while others are in their handshakes.
 const MIN_COUNT: u8 = 4;
 
-/// The same for a source, whose copies each take its whole uplink for seconds.
+/// The same for a source. With fewer copies at once, fewer are wasted when a tab departs.
 const MIN_SEND_LIMIT: u8 = 2;
 
 /// Concurrent copies from one tab. Expedited ones may double it, within the limit on channels.
@@ -154,8 +154,8 @@ mod tests {
 
     #[test]
     fn settles_near_the_count_that_saturates_the_link_from_any_start() {
-        for (start, required) in
-            (MIN_COUNT..=40).flat_map(|start| (1..=60).map(move |required| (start, required)))
+        for (start, required) in (MIN_SEND_LIMIT..=40)
+            .flat_map(|start| (MIN_COUNT..=60).map(move |required| (start, required)))
         {
             let step =
                 |count: &u8| Some(adjust_count(*count, (*count).into(), *count >= required, 40));

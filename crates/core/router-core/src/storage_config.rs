@@ -69,6 +69,8 @@ pub struct PlacementConfig {
     pub second_slow_holder_weight: f32,
     /// Weight of the tab's used quota, over its uplink relative to the mean.
     pub fill_weight: f32,
+    /// Weight of the inverse of its free share, which keeps space for bursts on fast tabs too.
+    pub headroom_weight: f32,
     /// Weight of its used copy slots.
     pub load_weight: f32,
     /// Weight of the kinds of NAT that reach no holder.
@@ -233,6 +235,7 @@ impl Default for StorageConfig {
                 excess_weight: 1.0,
                 second_slow_holder_weight: 1.0,
                 fill_weight: 0.4,
+                headroom_weight: 0.05,
                 load_weight: 0.3,
                 unreached_weight: 1.0,
                 slow_holders_cost: 1.0,

@@ -81,6 +81,7 @@ impl UplinkProfile {
         self.compute_uplink_cost(holders, candidate.uplink_kbit_s)
             + self.config.unreached_weight * holders.compute_unreached_ratio(candidate.nat)
             + self.config.fill_weight * candidate.fill_ratio / relative_uplink
+            + self.config.headroom_weight / (1.0 - candidate.fill_ratio).max(f32::EPSILON)
             + self.config.load_weight * candidate.load_ratio
     }
 
