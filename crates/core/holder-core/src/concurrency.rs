@@ -23,6 +23,9 @@ const MAX_SEND_LIMIT: u8 = 40;
 /// A node may always send as many copies as each get this share of its uplink.
 const NOMINAL_COPY_BYTES_PER_S: u64 = 1_250_000;
 
+/// The share with which it starts, since lossy paths need many copies.
+const INITIAL_COPY_BYTES_PER_S: u64 = 500_000;
+
 const BUDGET_PERIOD: Duration = Duration::from_secs(24 * 3600);
 
 /// Covers the handshake and slow start of the copies that the previous step added.
@@ -69,7 +72,8 @@ impl ReceiveLimit {
 
 #[derive(Default)]
 pub(crate) struct SendLimit {
-    count: u8,
+    /// `None` until the first interval ends.
+    count: Option<u8>,
     max_count: u8,
     interval_start: Timestamp,
     /// Packs that repair has read since `interval_start`.
@@ -93,7 +97,8 @@ impl SendLimit {
     }
 
     pub(crate) fn get_count(&self, uplink_bytes_per_s: u64) -> u8 {
-        let count = (uplink_bytes_per_s / NOMINAL_COPY_BYTES_PER_S).max(self.count.into());
+        let count = self.count.map_or(uplink_bytes_per_s / INITIAL_COPY_BYTES_PER_S, u64::from);
+        let count = count.max(uplink_bytes_per_s / NOMINAL_COPY_BYTES_PER_S);
         let count = count.clamp(MIN_SEND_LIMIT.into(), self.max_count.into()) as u8;
         if self.poll_timeout().is_some() { 0 } else { count }
     }
@@ -136,12 +141,12 @@ impl SendLimit {
             // A very slow uplink sends too few frames for the endpoint's short samples.
             let is_full = self.interval_bytes as f64
                 >= 0.75 * uplink_bytes_per_s as f64 * elapsed.as_secs_f64();
-            self.count = adjust_count(
+            self.count = Some(adjust_count(
                 count,
                 self.active_packs.len(),
                 is_full || self.saturation_balance > 0,
                 self.max_count,
-            );
+            ));
         }
         (self.interval_start, self.saturation_balance, self.interval_bytes) = (now, 0, 0);
         self.active_packs.clear();
@@ -178,7 +183,7 @@ mod tests {
     #[test]
     fn send_limit_fills_the_uplink_with_copies_that_their_paths_limit() {
         let (mut limit, uplink) = (SendLimit::new(None), 3_750_000);
-        assert_eq!(limit.get_count(uplink), 3);
+        assert_eq!(limit.get_count(uplink), 7);
         for time_s in 1..200 {
             let count = limit.get_count(uplink).into();
             for serial in (0..count).map(PackSerial) {

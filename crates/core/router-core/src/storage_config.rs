@@ -235,7 +235,7 @@ impl Default for StorageConfig {
                 excess_weight: 1.0,
                 second_slow_holder_weight: 1.0,
                 fill_weight: 0.4,
-                headroom_weight: 0.05,
+                headroom_weight: 0.2,
                 load_weight: 0.3,
                 unreached_weight: 1.0,
                 slow_holders_cost: 1.0,

@@ -80,7 +80,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn slow_tabs_hold_little_while_faster_ones_have_space() {
+    fn slow_tabs_hold_less_but_faster_ones_keep_space_for_a_burst() {
         let tabs = Vec::from_iter((0..100).map(|index| PlannedTab {
             capacity_bytes: 100_000,
             uplink_kbit_s: [10_000, 30_000, 30_000, 100_000][index % 4],
@@ -88,10 +88,15 @@ mod tests {
             region: 0,
             nat: NatProfile::default(),
         }));
-        let inventories = plan_placement(&tabs, &[1000; 2500], 1);
-        let slow_count: usize = inventories.iter().step_by(4).map(Vec::len).sum();
-        // Even filling gives each tab 75 packs.
-        assert!(slow_count < 25 * 45, "25 slow tabs hold {slow_count} packs");
+        for (pack_count, free_count) in [(2500, 2500), (3000, 1000)] {
+            let inventories = plan_placement(&tabs, &vec![1000; pack_count], 1);
+            let slow_free_count: usize =
+                inventories.iter().step_by(4).map(|packs| 100 - packs.len()).sum();
+            // Even filling leaves 25% of the free space on the slow tabs.
+            let percent = 100 * slow_free_count / free_count;
+            println!("{percent}");
+            assert!((30..70).contains(&percent), "slow tabs have {percent}% of the free space");
+        }
     }
 
     #[test]
