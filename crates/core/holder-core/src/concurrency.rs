@@ -21,10 +21,10 @@ const MIN_SEND_LIMIT: u8 = 2;
 const MAX_SEND_LIMIT: u8 = 40;
 
 /// A node may always send as many copies as each get this share of its uplink.
-const NOMINAL_COPY_BYTES_PER_S: u64 = 1_250_000;
+const NOMINAL_COPY_BYTES_PER_S: u64 = 500_000;
 
-/// The share with which it starts, since lossy paths need many copies.
-const INITIAL_COPY_BYTES_PER_S: u64 = 500_000;
+/// The same while its copies fill the uplink.
+const FULL_COPY_BYTES_PER_S: u64 = 1_250_000;
 
 const BUDGET_PERIOD: Duration = Duration::from_secs(24 * 3600);
 
@@ -72,8 +72,9 @@ impl ReceiveLimit {
 
 #[derive(Default)]
 pub(crate) struct SendLimit {
-    /// `None` until the first interval ends.
-    count: Option<u8>,
+    count: u8,
+    /// Repair used most of the uplink in the previous interval.
+    is_full: bool,
     max_count: u8,
     interval_start: Timestamp,
     /// Packs that repair has read since `interval_start`.
@@ -97,8 +98,8 @@ impl SendLimit {
     }
 
     pub(crate) fn get_count(&self, uplink_bytes_per_s: u64) -> u8 {
-        let count = self.count.map_or(uplink_bytes_per_s / INITIAL_COPY_BYTES_PER_S, u64::from);
-        let count = count.max(uplink_bytes_per_s / NOMINAL_COPY_BYTES_PER_S);
+        let share = if self.is_full { FULL_COPY_BYTES_PER_S } else { NOMINAL_COPY_BYTES_PER_S };
+        let count = (uplink_bytes_per_s / share).max(self.count.into());
         let count = count.clamp(MIN_SEND_LIMIT.into(), self.max_count.into()) as u8;
         if self.poll_timeout().is_some() { 0 } else { count }
     }
@@ -139,14 +140,14 @@ impl SendLimit {
         if elapsed < 2 * SEND_INTERVAL {
             let count = self.get_count(uplink_bytes_per_s);
             // A very slow uplink sends too few frames for the endpoint's short samples.
-            let is_full = self.interval_bytes as f64
+            self.is_full = self.interval_bytes as f64
                 >= 0.75 * uplink_bytes_per_s as f64 * elapsed.as_secs_f64();
-            self.count = Some(adjust_count(
+            self.count = adjust_count(
                 count,
                 self.active_packs.len(),
-                is_full || self.saturation_balance > 0,
+                self.is_full || self.saturation_balance > 0,
                 self.max_count,
-            ));
+            );
         }
         (self.interval_start, self.saturation_balance, self.interval_bytes) = (now, 0, 0);
         self.active_packs.clear();
