@@ -39,8 +39,8 @@ With 150 tabs and an archive for 600 s, nothing is lost at 1% loss or at 200 ms,
 ## Overload
 
 `churn-burst.toml` closes 47% of the tabs in 5 minutes. Repair then runs at about 410 to 580 copies per 20 s without collapsing.
-Without an archive 11% of the chunks are lost, and with one none. The backlog has not drained 15 minutes later, because the
-last replicas that remain are on 10 Mbit/s tabs.
+Without an archive 11% of the chunks are lost, and with one none. The backlog had not drained 15 minutes later, because the
+last replicas that remained were on 10 Mbit/s tabs. [repair-overload.md](repair-overload.md) continues from there.
 
 Third replicas first timed out behind last replicas: 848 by the end of the burst. Not counting that time, and treating a fetch's
 timeout as a pause, left 16, in a run that also had an archive.
@@ -63,6 +63,11 @@ Rows now get the priority of last replicas after 10 s, unless there are fewer ta
 A sweep found two lost packs of one stripe whose holders stalled. Each reconstruction waited for the other's row. Rows of holders on
 probation are now read only if the others do not suffice.
 
+Sweep seed 910085 makes 10 of 22 tabs dishonest at one instant. A pack then has only such holders with a probability of 8%, and a stripe of 14 packs
+loses more than its two parity packs about one time in eleven, before repair can act. In three builds every lost chunk was beyond parity. One way to lose a
+recoverable chunk remained in the code: a decoding that reads rows on probation keeps its helpers until its lease ends, and a few hopeless stripes could take
+all helpers of a small gateway. A gateway now runs one such decoding at a time, on one tab.
+
 ## Split routers
 
 | `split.toml`, seed 42, cumulative | Repair over departed bytes | Repair p99 | Seeks over 2 s |
@@ -73,7 +78,11 @@ probation are now read only if the others do not suffice.
 
 ## What did not happen
 
-The code did not shrink. Before the archive tier, `storage` had 5,970 lines and 91 constants, against 5,340 and 115.
+The code did not shrink. Before the archive tier, `storage` had 5,970 lines and 91 constants, against 5,340 and 115. With it there were 6,859.
+
+A second pass gave each tab its own orders, auditor, measurement, inventory and evidence requests, in place of a `Gateway` that 12 files extended. That
+removed three tables of the gateway, one of two eviction mechanisms, and the copies of manifests to archives, which follow the catalog log. `storage` still has
+about 6,700 lines, and its tunables 300 more in `storage_config.rs`. I found nothing else that could go without a feature.
 
 ## The full lossy scenario
 
