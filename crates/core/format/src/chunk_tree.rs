@@ -14,7 +14,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkTree {
     values: Vec<ChainingValue>,
-    /// The whole chunk, if it is a modeled payload.
+    /// The whole chunk, if it is a virtual payload.
     #[serde(skip)]
     model: Option<Payload>,
 }

@@ -42,7 +42,7 @@ pub use pack::{
     encode_pack, encode_pack_header, get_pack_header_length, verify_pack,
 };
 pub use parity::ParityEncoder;
-pub use payload::Payload;
+pub use payload::{Payload, VirtualPayload};
 pub use plan::{ChunkShape, MAX_TARGET_PACK_LENGTH, PackPlan, PlannedChunk, plan_packs};
 pub use reconstruction::{DecodedPart, Reconstruction, ReconstructionError, assemble_pack};
 pub use revision::{ChunkLocation, LocatedChunk, Revision, RevisionError};

@@ -130,7 +130,7 @@ pub fn verify_pack(pack: &PackRef, payload: &Payload) -> Result<(), PackError> {
     if expected != actual {
         return Err(PackError::LengthMismatch { expected, actual });
     }
-    if *payload == Payload::model(&pack.id, 0..pack.length) {
+    if payload.read_virtual_pack(&pack.id, 0..pack.length).as_ref() == Some(payload) {
         return Ok(());
     }
     let actual = PackId(payload.compute_hash());

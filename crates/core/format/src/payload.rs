@@ -1,38 +1,52 @@
-//! Ciphertext bytes, or a description of them in simulations.
+//! Ciphertext bytes.
 
-use std::ops::Range;
+use std::{fmt::Debug, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::PackId;
 
+/// Content that has no bytes in memory. Only the test kit implements this.
+pub trait VirtualPayload: Debug + Send + Sync {
+    fn get_length(&self) -> usize;
+    /// Returns a value that is equal exactly for equal content.
+    fn get_identity(&self) -> u128;
+    /// Returns `range` of this content, which continues with the rest of its pack.
+    fn select_range(&self, range: Range<usize>) -> Payload;
+    /// Returns the correct content of `bytes` of any pack.
+    fn read_pack(&self, pack_id: &PackId, bytes: Range<u32>) -> Payload;
+}
+
+impl PartialEq for dyn VirtualPayload {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_identity() == other.get_identity()
+    }
+}
+
+impl Eq for dyn VirtualPayload {}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Payload {
     Bytes(Bytes),
-    /// Stands for `length` bytes at `offset` of the pack whose ID starts with `origin`.
-    ///
-    /// Only the simulator creates this variant. It has no encoding, so a peer cannot send it.
+    /// It has no encoding, so a peer cannot send it.
     #[serde(skip)]
-    Modeled {
-        origin: u64,
-        offset: u32,
-        length: u32,
-    },
+    Virtual(Arc<dyn VirtualPayload>),
 }
 
 impl Payload {
-    /// Describes `bytes` of the pack `pack_id` without content.
-    pub fn model(pack_id: &PackId, bytes: Range<u32>) -> Self {
-        let origin = pack_id.0.first_chunk().expect("a pack ID is longer than 8 bytes");
-        let length = bytes.end - bytes.start;
-        Self::Modeled { origin: u64::from_le_bytes(*origin), offset: bytes.start, length }
+    /// Calls [`VirtualPayload::read_pack`], or returns `None` for real bytes.
+    pub(crate) fn read_virtual_pack(&self, pack_id: &PackId, bytes: Range<u32>) -> Option<Self> {
+        match self {
+            Self::Bytes(_) => None,
+            Self::Virtual(content) => Some(content.read_pack(pack_id, bytes)),
+        }
     }
 
     pub fn len(&self) -> usize {
         match self {
             Self::Bytes(bytes) => bytes.len(),
-            Self::Modeled { length, .. } => *length as usize,
+            Self::Virtual(content) => content.get_length(),
         }
     }
 
@@ -40,11 +54,11 @@ impl Payload {
         self.len() == 0
     }
 
-    /// Returns the content, or `None` for a modeled payload.
+    /// Returns the content, or `None` for a virtual payload.
     pub fn as_bytes(&self) -> Option<&Bytes> {
         match self {
             Self::Bytes(bytes) => Some(bytes),
-            Self::Modeled { .. } => None,
+            Self::Virtual(_) => None,
         }
     }
 
@@ -53,11 +67,7 @@ impl Payload {
         assert!(range.end <= self.len(), "range {range:?} exceeds length {}", self.len());
         match self {
             Self::Bytes(bytes) => Self::Bytes(bytes.slice(range)),
-            Self::Modeled { origin, offset, .. } => Self::Modeled {
-                origin: *origin,
-                offset: offset + range.start as u32,
-                length: range.len() as u32,
-            },
+            Self::Virtual(content) => content.select_range(range),
         }
     }
 
@@ -66,9 +76,7 @@ impl Payload {
         let length: usize = parts.clone().map(Self::len).sum();
         match parts.clone().next() {
             Some(first) if first.len() == length => first.clone(),
-            Some(&Self::Modeled { origin, offset, .. }) => {
-                Self::Modeled { origin, offset, length: length as u32 }
-            }
+            Some(Self::Virtual(first)) => first.select_range(0..length),
             _ => {
                 let mut buffer = Vec::with_capacity(length);
                 parts.filter_map(Self::as_bytes).for_each(|bytes| buffer.extend_from_slice(bytes));
@@ -77,14 +85,11 @@ impl Payload {
         }
     }
 
-    /// Returns the BLAKE3 hash of the content, or of the description for a modeled payload.
+    /// Returns the BLAKE3 hash of the content, or of the identity of a virtual payload.
     pub fn compute_hash(&self) -> [u8; 32] {
         match self {
             Self::Bytes(bytes) => blake3::hash(bytes).into(),
-            Self::Modeled { origin, offset, length } => {
-                let position = u64::from(*offset) << 32 | u64::from(*length);
-                blake3::hash([origin.to_le_bytes(), position.to_le_bytes()].as_flattened()).into()
-            }
+            Self::Virtual(content) => blake3::hash(&content.get_identity().to_le_bytes()).into(),
         }
     }
 }

@@ -3,11 +3,11 @@
 //! The code treats each byte position of the rows separately. Several tabs can therefore each decode
 //! one block range of all lost packs, and together they read the stripe once.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use crate::{
     BLOCK_LENGTH, BlockRange, PackError, PackId, PackRef, PackSerial, PackTree, ParityCode,
-    Payload, Slice, Stripe, encode_pack, field, parity::SHARD_OFFSET, verify_pack,
+    Payload, Slice, Stripe, VirtualPayload, encode_pack, field, parity::SHARD_OFFSET, verify_pack,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,7 +31,8 @@ pub struct Reconstruction {
     /// The bytes of each shard that are decoded.
     shard_bytes: Range<u32>,
     is_added: Vec<bool>,
-    is_modeled: bool,
+    /// One of the added rows, if they are virtual.
+    virtual_row: Option<Arc<dyn VirtualPayload>>,
     /// For each parity row, the sum of its shard and the added data rows' terms. Once the shard is
     /// added, it equals the sum of the missing rows' terms. Empty until it has a term.
     syndromes: Vec<Vec<u8>>,
@@ -64,7 +65,7 @@ impl Reconstruction {
             packs,
             target_rows,
             shard_bytes,
-            is_modeled: false,
+            virtual_row: None,
             syndromes: vec![Vec::new(); stripe.parity.len()],
         })
     }
@@ -107,9 +108,12 @@ impl Reconstruction {
             return Err(ReconstructionError::UnexpectedInput(row));
         }
         self.is_added[row] = true;
-        let Some(bytes) = payload.as_bytes() else {
-            self.is_modeled = true;
-            return Ok(());
+        let bytes = match payload {
+            Payload::Bytes(bytes) => bytes,
+            Payload::Virtual(content) => {
+                self.virtual_row = Some(content.clone());
+                return Ok(());
+            }
         };
         let range = self.get_input_bytes(row);
         let input = &bytes[(range.start % BLOCK_LENGTH) as usize..][..range.len()];
@@ -135,8 +139,8 @@ impl Reconstruction {
     fn decode_part(&self, target_row: usize) -> Option<DecodedPart> {
         let weights = self.code.solve(target_row, |row| self.is_added[row])?;
         let (target, length) = (self.packs[target_row], self.shard_bytes.len() as u32);
-        let content = if self.is_modeled {
-            Payload::model(&target.id, self.shard_bytes.clone())
+        let content = if let Some(row) = &self.virtual_row {
+            row.read_pack(&target.id, self.shard_bytes.clone())
         } else {
             let mut sum = vec![0; length as usize];
             for (row, weight) in weights.into_iter().chain([(target_row, 1)]) {
@@ -158,7 +162,7 @@ impl Reconstruction {
 pub struct DecodedPart {
     pack: PackRef,
     content: Payload,
-    /// `None` if the content is modeled.
+    /// `None` if the content is virtual.
     tree: Option<PackTree>,
 }
 
@@ -173,9 +177,13 @@ impl DecodedPart {
 
     /// `blocks` must be blocks of the part.
     pub fn create_slice(&self, blocks: BlockRange) -> Slice {
-        let Some(tree) = &self.tree else { return Slice::model(&self.pack, blocks) };
         let range = blocks.to_byte_range(self.pack.length);
-        tree.create_slice(blocks, self.content.slice(range.start as usize..range.end as usize))
+        let payload = (self.content.read_virtual_pack(&self.pack.id, range.clone()))
+            .unwrap_or_else(|| self.content.slice(range.start as usize..range.end as usize));
+        match &self.tree {
+            Some(tree) => tree.create_slice(blocks, payload),
+            None => Slice { blocks, proof: Vec::new(), payload },
+        }
     }
 }
 
@@ -183,15 +191,15 @@ impl DecodedPart {
 /// and its chunk IDs.
 pub fn assemble_pack(target: &PackRef, parts: &[Payload]) -> Result<Payload, ReconstructionError> {
     let shard = Payload::concatenate(parts.iter());
-    let is_modeled = parts.iter().any(|part| part.as_bytes().is_none());
-    let payload = match shard.as_bytes().filter(|_| !is_modeled) {
-        None => Payload::model(&target.id, 0..target.length),
+    let virtual_pack =
+        parts.iter().find_map(|part| part.read_virtual_pack(&target.id, 0..target.length));
+    let payload = virtual_pack.unwrap_or_else(|| match shard.as_bytes() {
         // Only a parity pack, which has a header before its shard, is longer than the shard.
         Some(bytes) if bytes.len() < target.length as usize => {
             Payload::Bytes(encode_pack(&[bytes]).bytes)
         }
-        Some(_) => shard.slice(0..target.length as usize),
-    };
+        _ => shard.slice(0..target.length as usize),
+    });
     verify_pack(target, &payload)?;
     Ok(payload)
 }

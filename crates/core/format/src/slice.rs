@@ -128,12 +128,6 @@ pub struct Slice {
 }
 
 impl Slice {
-    /// Returns the simulator's stand-in for `blocks` of `pack`.
-    pub fn model(pack: &PackRef, blocks: BlockRange) -> Self {
-        let payload = Payload::model(&pack.id, blocks.to_byte_range(pack.length));
-        Self { blocks, proof: Vec::new(), payload }
-    }
-
     pub fn verify(self, pack: &PackRef) -> Result<VerifiedSlice, SliceError> {
         let (blocks, pack_blocks) = (self.blocks, pack.get_all_blocks());
         if !pack_blocks.contains(blocks) {
@@ -150,7 +144,7 @@ impl Slice {
                 tree.siblings.len() == self.proof.len()
                     && tree.compute_root(pack_blocks) == pack.id.0
             }
-            modeled => *modeled == Payload::model(&pack.id, byte_range),
+            Payload::Virtual(content) => self.payload == content.read_pack(&pack.id, byte_range),
         };
         if is_valid {
             Ok(VerifiedSlice { slice: self, pack_length: pack.length })
@@ -426,14 +420,6 @@ mod tests {
         for slice in invalid_slices {
             assert!(slice.verify(&pack).is_err());
         }
-    }
-
-    #[test]
-    fn modeled_slices_have_no_encoding() {
-        let (pack, _) = create_pack(BLOCK_LENGTH);
-        let slice = Slice::model(&pack, pack.get_all_blocks());
-        assert!(postcard::to_vec(&slice).is_err());
-        assert!(slice.verify(&pack).is_ok());
     }
 
     #[test]

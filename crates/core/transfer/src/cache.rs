@@ -131,7 +131,8 @@ fn get_unit(part: BlockRange) -> BlockRange {
 
 #[cfg(test)]
 mod tests {
-    use blindcast_format::{BLOCK_LENGTH, PackId, PackSerial, Slice};
+    use blindcast_format::{BLOCK_LENGTH, PackId, PackSerial};
+    use blindcast_testkit::modeled::model_slice;
 
     use super::*;
 
@@ -139,7 +140,7 @@ mod tests {
         PackRef { serial: PackSerial(1), id: PackId([1; 32]), length: 64 * BLOCK_LENGTH };
 
     fn insert_blocks(cache: &mut SliceCache, start: u32, end: u32) {
-        cache.insert(PACK, &Slice::model(&PACK, BlockRange { start, end }).verify(&PACK).unwrap());
+        cache.insert(PACK, &model_slice(&PACK, BlockRange { start, end }).verify(&PACK).unwrap());
     }
 
     fn list_gaps(cache: &mut SliceCache, pack: PackRef, start: u32, end: u32) -> Vec<(u32, u32)> {

@@ -16,10 +16,12 @@ use crate::{
     WorldConfig,
     archived_log::ArchivedLog,
     engine::{Actor, ActorId},
-    signal::{Context, Control, Signal},
+    signal::{
+        Context, Control, Signal,
+        consensus::{ConsensusSignal, Entry, Proposal},
+    },
 };
 
-pub(crate) use crate::signal::consensus::{ConsensusSignal, Entry, Proposal, ProposalId};
 const MAX_VOTER_COUNT: usize = 5;
 
 /// Milliseconds from the loss of a leader, or the return of a quorum, to a new leader.

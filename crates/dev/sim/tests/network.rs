@@ -2,12 +2,13 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use blindcast_format::{BlockRange, PackId, PackRef, PackSerial, Slice};
+use blindcast_format::{BlockRange, PackId, PackRef, PackSerial};
 use blindcast_protocol::{
     ConnectionId, EgressRate, Input, Message, Node, Outbox, Output, Priority, RequestId, Timestamp,
     session::SessionMessage, transfer::TransferMessage,
 };
 use blindcast_sim::{AccessLink, Control, NodeHandle, World, WorldConfig};
+use blindcast_testkit::modeled::model_slice;
 
 const CONNECTION: ConnectionId = ConnectionId(1);
 const RTT: Duration = Duration::from_millis(40);
@@ -29,7 +30,7 @@ impl Probe {
         for blocks in (BlockRange { start: 0, end: block_count }).split(SLICE_BLOCK_COUNT) {
             let data = TransferMessage::Data {
                 request: RequestId(request),
-                slice: Slice::model(&pack, blocks),
+                slice: model_slice(&pack, blocks),
             };
             self.outbox.send(CONNECTION, priority, data);
         }

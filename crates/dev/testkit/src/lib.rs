@@ -7,6 +7,7 @@ pub mod content;
 pub mod evaluator;
 pub mod history;
 pub mod misbehavior;
+pub mod modeled;
 pub mod network;
 pub mod plan;
 pub mod random;

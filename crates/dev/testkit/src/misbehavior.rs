@@ -1,6 +1,6 @@
 //! What dishonest tabs and routers do with a read.
 
-use blindcast_format::{BLOCK_LENGTH, Payload, Revision, SegmentIndex, Slice};
+use blindcast_format::{BLOCK_LENGTH, PackId, Payload, Revision, SegmentIndex, Slice};
 use blindcast_protocol::{Message, locate::LocateMessage};
 
 use crate::plan::Behavior;
@@ -58,11 +58,11 @@ impl Corruption {
             (Self::Swap, Payload::Bytes(bytes)) => {
                 Payload::Bytes([&bytes[middle..], &bytes[..middle]].concat().into())
             }
-            (Self::Flip, &Payload::Modeled { origin, offset, length }) => {
-                Payload::Modeled { origin: origin ^ 1, offset, length }
+            (Self::Flip, Payload::Virtual(content)) => {
+                content.read_pack(&PackId(payload.compute_hash()), 0..payload.len() as u32)
             }
-            (Self::Swap, &Payload::Modeled { origin, offset, length }) => {
-                Payload::Modeled { origin, offset: offset ^ BLOCK_LENGTH, length }
+            (Self::Swap, Payload::Virtual(content)) => {
+                content.select_range(BLOCK_LENGTH as usize..BLOCK_LENGTH as usize + payload.len())
             }
         }
     }

@@ -35,7 +35,6 @@ fn header_locates_each_chunk_and_both_kinds_of_id_are_checked() {
     let result = verify_pack(&pack, &Payload::Bytes(flipped.clone().into()));
     assert!(matches!(result, Err(PackError::IdMismatch { .. })));
     assert!(matches!(verify_self_named(flipped), Err(PackError::Chunk(_))));
-    assert!(verify_pack(&pack, &Payload::model(&PackId([0; 32]), 0..pack.length)).is_err());
 }
 
 proptest! {

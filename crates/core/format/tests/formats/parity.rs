@@ -178,14 +178,6 @@ fn rejects_wrong_and_repeated_inputs() {
 }
 
 #[test]
-fn reconstructs_modeled_payloads() {
-    let (stripe, _) = create_stripe(&[500, 700], 1);
-    let payloads: Vec<_> =
-        stripe.list_packs().map(|pack| Payload::model(&pack.id, 0..pack.length)).collect();
-    assert_eq!(reconstruct_row(&stripe, &payloads, 1, &[0, 2]).as_ref(), Ok(&payloads[1]));
-}
-
-#[test]
 fn stripes_partition_the_packs_evenly() {
     let geometry = StripeGeometry::default();
     let summarize = |count| -> Vec<_> {

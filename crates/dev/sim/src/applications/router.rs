@@ -8,10 +8,13 @@ use blindcast_router_core::{CatalogToken, Router, RouterConfig, RouterEvent, Rou
 use blindcast_testkit::{EventKind, history::RouterTraffic};
 
 use crate::{
-    consensus::{ConsensusSignal, PROPOSAL_TIMEOUT, Proposal, ProposalId},
+    consensus::PROPOSAL_TIMEOUT,
     engine::ActorId,
     host::{Application, Environment},
-    signal::{Control, Signal},
+    signal::{
+        Control, Signal,
+        consensus::{ConsensusSignal, Proposal, ProposalId},
+    },
 };
 
 pub(crate) struct RouterApplication {

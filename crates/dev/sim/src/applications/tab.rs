@@ -17,6 +17,7 @@ use blindcast_testkit::{
     EventKind,
     history::{TabTraffic, count_chunks},
     misbehavior::apply_behavior,
+    modeled::model_slice,
     plan::{Behavior, Machine},
     workload::derive_identity,
 };
@@ -26,11 +27,10 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     archived_log::ArchivePoll,
-    consensus::ConsensusSignal,
     engine::ActorId,
     host::{Application, Environment},
     network::AccessLink,
-    signal::{Context, Control, Signal},
+    signal::{Context, Control, Signal, consensus::ConsensusSignal},
 };
 
 /// Time to flush a pack, besides writing it.
@@ -223,7 +223,7 @@ impl TabApplication {
 
     fn read_slice(&self, pack: &PackRef, blocks: BlockRange) -> Option<Slice> {
         let stored = self.packs.get(&pack.serial).filter(|stored| stored.pack == *pack)?;
-        let Some(content) = &stored.content else { return Some(Slice::model(pack, blocks)) };
+        let Some(content) = &stored.content else { return Some(model_slice(pack, blocks)) };
         let range = blocks.to_byte_range(pack.length);
         let bytes = content.bytes.slice(range.start as usize..range.end as usize);
         Some(content.tree.create_slice(blocks, Payload::Bytes(bytes)))

@@ -6,8 +6,8 @@ use anyhow::{Context, bail};
 use blindcast_catalog::{MemoryCatalog, preload_revision};
 use blindcast_format::{
     ChunkId, ChunkLocation, ChunkShape, Epoch, Fingerprint, Manifest, PackId, PackPlan, PackRef,
-    PackSerial, Payload, Revision, RevisionDescription, Segment, Stripe, StripeGeometry,
-    TrackHeader, TrackIndex, get_parity_pack_length, limit_pack_length, plan_packs,
+    PackSerial, Revision, RevisionDescription, Segment, Stripe, StripeGeometry, TrackHeader,
+    TrackIndex, get_parity_pack_length, limit_pack_length, plan_packs,
 };
 use blindcast_keys::CIPHERTEXT_OVERHEAD;
 use blindcast_protocol::nat::{NatBehavior, NatProfile};
@@ -17,6 +17,7 @@ use blindcast_testkit::{
     Plan, Scenario, TitleContent,
     content::TrackContent,
     history::SavedPack,
+    modeled::model_payload,
     network::{AccessLink, Nat, PeerKind},
     random::derive_seed,
     workload::{SavedTitle, describe_saved_packs, get_geometry},
@@ -173,7 +174,7 @@ pub fn model_revision(
             let segment = &mut segments[chunk.index];
             segment.length = chunk.length;
             segment.chunk_id = ChunkId(
-                Payload::model(&pack.id, chunk.offset..chunk.offset + chunk.length).compute_hash(),
+                model_payload(&pack.id, chunk.offset..chunk.offset + chunk.length).compute_hash(),
             );
             locations[chunk.index] = ChunkLocation { pack_index, offset: chunk.offset };
         }

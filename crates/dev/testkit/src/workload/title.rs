@@ -17,6 +17,7 @@ use crate::{
     EventKind, TitleContent,
     content::TrackContent,
     history::{SavedPack, SavedStripe},
+    modeled::model_payload,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,7 +118,7 @@ impl SavedTitle {
         let expected = expected_chunk.get_or_insert_with(|| {
             if part.get_payload().as_bytes().is_none() {
                 let (pack, bytes) = self.get_extent(position);
-                return Payload::model(&pack.id, bytes);
+                return model_payload(&pack.id, bytes);
             }
             let key = self.link.grant.derive_chunk_key(self.revision.get_header(), track, segment);
             let key = key.expect("the link grants every track");
@@ -131,7 +132,7 @@ impl SavedTitle {
     fn is_expected(&self, position: ChunkPosition, chunk: &VerifiedChunk) -> bool {
         if chunk.get_payload().as_bytes().is_none() {
             let (pack, bytes) = self.get_extent(position);
-            return *chunk.get_payload() == Payload::model(&pack.id, bytes);
+            return *chunk.get_payload() == model_payload(&pack.id, bytes);
         }
         let expected = self.generate_plaintext(position);
         self.link
