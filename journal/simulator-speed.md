@@ -50,8 +50,10 @@ and seeks were 23 to 32% too slow; at the pacer's pace, they are as in the table
 
 ## Threads
 
-With 8 threads on 1,000 tabs, the two threads of the routers were busy for 6 s and the others for 16. Routers now get one thread in six, and hosts move from the busiest
-thread to the idlest after every 50,000 signals per thread, which no result depends on. The threads were then busy for 16 to 19 s each, on a run with a quarter more signals.
-They also persist between runs of the engine instead of starting every 2 virtual seconds.
+With 8 threads on 1,000 tabs, the two threads of the routers were busy for 6 s and the others for 16, so I gave the routers one thread. It then was the busiest, with 14 s against 11, and
+the run took 31 s on free cores, an efficiency of under a half. The likely cause is that routers work in bursts at their ticks, during which the other threads wait. They have one thread in four again.
+
+Hosts now move from the busiest thread to the idlest after every 50,000 signals per thread, which no result depends on, and threads persist instead of starting every 2 virtual
+seconds. The seven threads of the tabs were equally busy to the second. The gain in wall time of these two changes is not measured, because no cores were free for the comparison.
 
 At 40,000 tabs, the routers' code was 1.4% of the profile while repair ramped up, no function of it exceeded 0.3%, and the process had 23 GB.

@@ -43,7 +43,7 @@ impl WorldConfig {
 
     /// Routers exchange messages with a short latency, so they get threads of their own.
     pub(crate) fn get_router_shard_count(&self) -> usize {
-        let max_count = (self.thread_count / 6).clamp(1, self.router_count);
+        let max_count = (self.thread_count / 4).clamp(1, self.router_count);
         self.router_count.div_ceil(self.router_count.div_ceil(max_count))
     }
 }
