@@ -134,10 +134,12 @@ impl EgressBudget {
             .max(self.config.max_load_deadline.mul_f64(load))
     }
 
-    /// Returns the backlog up to which a seek gets a push if its channels deliver after `first_byte`.
-    pub(super) fn get_push_limit(&self, first_byte: Duration) -> Duration {
-        let limit = self.config.max_push_backlog;
-        limit.mul_f64(saturate_ratio(first_byte, limit))
+    /// Returns the backlog up to which a seek gets a push, if it is late by `lateness` and its channels
+    /// deliver after `first_byte`.
+    pub(super) fn get_push_limit(&self, lateness: Duration, first_byte: Duration) -> Duration {
+        let DeliveryConfig { max_push_backlog, lateness_weight, .. } = self.config;
+        max_push_backlog.mul_f64(saturate_ratio(first_byte, max_push_backlog))
+            + lateness.min(max_push_backlog).mul_f64(lateness_weight)
     }
 
     /// Returns `Located::seek_deadline` for a viewer that opens new channels.

@@ -17,9 +17,15 @@ pub struct DeliveryConfig {
     pub max_load_deadline: Duration,
     /// The backlog at which that deadline is half of its maximum. Default: 40 ms.
     pub half_load_backlog: Duration,
-    /// A viewer that has peers gets no push if the backlog exceeds the time that it has waited by this
-    /// much, or by less if its channels open soon. Default: 400 ms.
+    /// Backlog above which a viewer that has peers gets no push. The limit is lower if its channels
+    /// open soon. Default: 200 ms.
     pub max_push_backlog: Duration,
+    /// That limit rises by this multiple of the seek's lateness, of which at most `max_push_backlog`
+    /// counts. Default: 2.
+    pub lateness_weight: f64,
+    /// Lateness is the time that the viewer has waited, or that by which peers would exceed this
+    /// duration, which leaves a margin below the limit of 2 s. Default: 1.4 s.
+    pub max_peer_duration: Duration,
     /// A viewer does not relay bytes that new channels deliver by this time. Default: 420 ms.
     pub min_hedge_deadline: Duration,
     /// Reads that are due within this time are the router's backlog. Default: 2.5 s.
@@ -49,7 +55,9 @@ impl Default for DeliveryConfig {
             max_budget_deadline: Duration::from_millis(600),
             max_load_deadline: Duration::from_millis(900),
             half_load_backlog: Duration::from_millis(40),
-            max_push_backlog: Duration::from_millis(400),
+            max_push_backlog: Duration::from_millis(200),
+            lateness_weight: 2.0,
+            max_peer_duration: Duration::from_millis(1400),
             min_hedge_deadline: Duration::from_millis(420),
             backlog_horizon: Duration::from_millis(2500),
             max_idle_backlog: Duration::from_millis(100),

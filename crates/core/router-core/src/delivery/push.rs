@@ -157,12 +157,13 @@ impl Delivery {
         let remaining_bytes = (total_count - urgent_count) as f64 * UNIT_LENGTH;
         let completion = peers
             .map(|peers| locate.elapsed.saturating_add(peers.predict_completion(remaining_bytes)));
+        let excess = completion.unwrap_or_default().saturating_sub(self.config.max_peer_duration);
+        let lateness = locate.elapsed.max(excess);
         let pushed_count = match peers {
             None => total_count,
             // Playback that has no other path would stall.
             Some(peers)
-                if backlog.saturating_sub(locate.elapsed)
-                    > self.relay.budget.get_push_limit(peers.first_byte) =>
+                if backlog > self.relay.budget.get_push_limit(lateness, peers.first_byte) =>
             {
                 0
             }
