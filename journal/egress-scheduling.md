@@ -58,10 +58,26 @@ Deadline order was not measured against round robin alone. The row on starts als
 - **Fills with their reader's deadline.** Late fills made caches ask their second router too. Routers queued 215 MB of fills for 44 MB of distinct blocks, and 5.5% stalled.
   Delaying only the fills of full buffers, by up to 1 s, raised stalls from 0.78 to 0.96%.
 - **Accepting viewers' hedges up to 400 ms of backlog.** They starved the fills in a short burst; see the table.
-- **A limit on pushes proportional to the handshake.** With 120 ms to every router it was never reached. It now saturates at 400 ms.
+- **A limit on pushes proportional to the handshake.** With 120 ms to every router it was never reached. It now saturates.
+- **Sending short buffers at the priority of seeks**, for hot content. Cold viewers' stalls rose from 0.9 to 4.5% (seed 62), and the premiere's did not fall.
+- **A longer probe timeout for late routers.** Viewers without UDP receive 20-30% duplicates under overload, but this did not lower their stalls.
 - **A budget that also stops starts.** This was rejected by arithmetic. The first 30 s of `internet.toml` have only plays of 4 s, whose starts alone are 31% of their bytes.
   No router can tell them from `repair.toml`, so a hard limit of 20% would remove the start from about a third of those seeks. The budget therefore limits only remainders,
   and `repair.toml` and `faults.toml` exceed it: 28% and 36%, against 37% and 58% before. `peak.toml` has 17%.
+
+## Stalls against seeks
+
+Seed 62 has a premiere segment of 1.4 MB and 22 premiere viewers without peers. Its unconnected load:
+
+| `max_push_backlog` | p99 | Stalled |
+| --- | --- | --- |
+| 400 | 1,083 | 1.42% |
+| 250 | 1,059 | 0.98% |
+| 150 | 1,271 | 0.40% |
+| **200, with twice the time already waited added** | 970 | 0.79% |
+
+Counting a forecast beyond 1.4 s as waiting time lowered the slowest cold seek of `world.toml` from 2,120 to 1,715 ms (seed 71).
+With the later fetcher, delaying the fills of full buffers did lower stalls, from 1.42 to 0.82%. It was not kept, because it raised the routers' share from 15.4 to 19.6%.
 
 ## Relaying through tabs or through routers
 
@@ -78,3 +94,34 @@ and only after their first segment. Viewers without UDP cannot reach a tab at al
 
 ## Result
 
+Whole scenarios with seeds that no choice used. In brackets is a5cbf8a with seed 3, under its more optimistic TCP model. The new fetcher's gains are included.
+
+| Load | p50 | p99 | Playable p99 | Stalled |
+| --- | --- | --- | --- | --- |
+| `internet.toml`, seeds 81-83, cold | 364-366 (511) | 674-746 (1,127) | 479-559 (688) | 0.05-0.19% |
+| Connected | 223-253 (253) | 498-572 (650) | 415-544 (481) | 0-0.12% |
+| Unconnected | 480-610 (754) | 677-914 (1,133) | 500-613 (960) | 0-0.20% |
+| `world.toml`, seed 81, cold | 451 | 1,171 | 813 | 0.53% |
+| Connected | 235 | 541 | 535 | 0.03% |
+| Unconnected | 560 | 806 | 675 | 0.01% |
+
+Four other seeds of `internet.toml` (62 and 71-73, one change earlier) were worse: p99 772-818, 547-713 and 891-1,121, and 0.17-0.79% stalled. No seek of these runs took 2 s.
+Routers sent 14-16% of the bytes in `internet.toml`, and 20% in `world.toml`.
+
+Single runs of slightly earlier builds follow. "A tenth" is `navalia-internet.toml` with 4,000 tabs, 1,500 premiere viewers, three routers of 400 Mbit/s, 8 s of
+playback and a small catalog, which leaves out most repair.
+
+| Scenario | p99: cold, connected, unconnected | Over 2 s | Stalled, worst load |
+| --- | --- | --- | --- |
+| A tenth | 665, 577, 731 | 0 | 0.8% |
+| A tenth, 35% symmetric NATs | 946, 709, 1,125 | 0 | 0.06% |
+| A tenth, all unconnected | 1,679, -, 1,548 | 2 | 2.9% |
+| Shortened, two routers paused | 1,065, 786, 1,397 | 0 | 1.1% |
+| Shortened, 1% loss each way | 1,854, 1,038, 1,897 | 4 | 11% |
+| Shortened, 120 ms to every router | 2,971, 2,024, 3,535 | 211 | 23% |
+| `peak.toml` | 482, 349, - | 0 | 0 |
+| `repair.toml`; `faults.toml` | 634; 480 | 0 | 0 |
+| `swarm.toml`, whose p50 is 191 | -, 715, - | 0 | 0 |
+
+At 120 ms a seek that gets no push takes 2.2 s, and cold seeks alone fill the routers. The slow seeks of `swarm.toml` are those of its first 300 ms, which wait for the
+caches' first fill. Treating the first seek as hot did not change them. Its p99 was 515-537 at 7a66754; the cause of that difference was not isolated.
