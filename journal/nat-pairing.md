@@ -41,3 +41,17 @@ viewers would do that in the middle of their seeks.
   It now answers from the request's destination. Every earlier test had bound one address.
 - After its public address changed, a viewer needed 18 s to return to data channels. Its offers were replaced, but its open channels
   stayed in use until ICE gave up. Closing them too took that to 2.3 s, of which the test's playback is 2 s. One run each, on a busy machine.
+
+`npm run benchmark:nat` runs 21 hidden volunteers and 9 viewers, each a Chromium behind its own link and kernel NAT. With short titles on
+a saturated machine, the pairs connected as the harness assumes:
+
+| Pair | Attempts | Connected |
+| --- | --- | --- |
+| Open with open, restricted or symmetric | 154 | 154 |
+| Both restricted | 15 | 15 |
+| Symmetric with restricted or symmetric | 15 | 0 |
+
+Only 16 volunteers showed their true kind at the end of that run; the other results were not recorded. All 21 did in a run of the whole
+scenario on 8 cores. Its 76 seeks took 520 ms at p50 and 743 at p90, against 356 and 465 in `bench`, which misses the goal of 25%.
+The router's first reply already took 67 ms instead of 42, which suggests a shortage of CPU. The routers were debug builds, and that `bench`
+had the unpaced BBR model and an earlier fetcher, so the comparison must be repeated on an idle machine.
