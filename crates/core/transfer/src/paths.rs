@@ -166,7 +166,7 @@ pub(crate) fn build_router_path(
         rtt: session.rtt + holders.iter().map(Source::get_rtt).min().unwrap_or_default(),
         bytes_per_s: uplinks.reduce(u64::saturating_add).unwrap_or(u64::MAX),
         expected_open_at: None,
-        is_persistent: false,
+        is_persistent: origin == ReadOrigin::Holders,
         affinity: None,
     }
 }
