@@ -40,6 +40,9 @@ Measured alone:
 - **A cache takes over another's unit by the clock, not by a forecast.** Each takeover costs a fill. `swarm.toml`'s p99 fell from 666 to 641 ms.
 - **Single blocks for the part of a cold seek that is not pushed.** Cold fell from 400 / 630 to 397 / 601 ms, and the first 50 s of `repair.toml` from 388 / 694 to 373 / 591.
   Duplicates rose by half a point.
+- **Requesting a relay's whole share at once.** The cold p99 of `world.toml` (45 s, seeds 11 and 12) fell from 1,473 and 1,461 to 1,312 and 1,347 ms. At 120 ms RTT, where the routers are
+  overloaded, seeks over 2 s rose from 125 to 172.
+- **A starved seek reads from every connected holder.** In sweep seed 910461 the caches, the routers and the probes all waited for one silent holder, while a distant one was idle for 1.2 s.
 - **Keeping a fetch's last block.** Adjacent segments share one block, which is a seventh of a 0.4 Mbit/s segment. On `population-internet.toml` at 1,250 tabs,
   duplicates fell from 13.6 to 2.1%. I had taken them for hedges.
 
@@ -50,6 +53,7 @@ Measured alone:
 - **A slow push confirmed itself.** Its rate was the only measurement of the downlink, so the window allowed no other path: 3.1 s at 120 ms RTT, beside three idle channels.
   Units that are more than 256 KiB back in a queue are now exempt, since the end of the fetch cancels them. Exempting them for relays too raised the duplicates at 2% loss
   (19.2% against 17.8%, with other changes).
+- **The same exemption for a second router, if the viewer has no peer.** At 2% loss the slowest seek fell from 4.0 to 3.3 s, and 8 instead of 7 took over 2 s. Dropped.
 - **Four channels per holder for late playback.** At 2% loss the routers' share fell from 71 to 68%, and at 120 ms from 110 to 109%. Dropped.
 - **Relaying at once when a viewer's offer has no public address.** In the two seeks that I traced the rule did not apply, probably because no offer was complete yet.
   Those seeks were slow because their relayed reads had a lower priority, which they no longer have.

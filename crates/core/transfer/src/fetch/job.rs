@@ -446,6 +446,9 @@ impl Job {
             units: &self.units,
             paths: &self.paths,
             downlink,
+            has_starved: self.priority <= Priority::Seek
+                && self.report.path_count > 0
+                && self.starved_at > self.started_at + self.report.first_slice_delay,
             max_bytes: pacer.get_window_room(self.priority),
         });
         let first_paced_index = requests.iter().position(|request| {

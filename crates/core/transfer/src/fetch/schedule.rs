@@ -2,11 +2,12 @@
 //!
 //! Every unit is planned on the path that is predicted to deliver it first. Only the start of each
 //! path's plan is requested, and planning stops once every pipeline is full, so a slow or silent
-//! path never holds many units. A unit is requested again in two cases:
+//! path never holds many units. A unit is requested again in three cases:
 //!
 //! - All of its paths have passed their probe timeout. Their number then doubles.
 //! - Another path is predicted to be clearly faster, and either the receive window has room, or the
 //!   unit is so far back in its queue that the end of the fetch will cancel it.
+//! - A seek has starved, and the receive window and a holder's pipeline have room.
 
 use blindcast_protocol::{Timestamp, transfer::ReadOrigin};
 
@@ -24,6 +25,8 @@ pub(super) struct PlanInput<'a> {
     pub(super) units: &'a Units,
     pub(super) paths: &'a [PathState],
     pub(super) downlink: Downlink,
+    /// The fetch is a seek that has had a `FetchEvent::Starved` after its first slice.
+    pub(super) has_starved: bool,
     /// Planning stops after the first request that starts beyond this many bytes.
     pub(super) max_bytes: u64,
 }
@@ -103,6 +106,9 @@ pub(super) fn plan_requests(input: PlanInput) -> Vec<PlannedRequest> {
         && planner.candidates.iter().any(|candidate| candidate.can_request(planner.input.config))
     {
         planner.plan_duplicates();
+        if planner.input.has_starved {
+            planner.plan_holder_copies();
+        }
     }
     planner.requests
 }
@@ -272,6 +278,18 @@ impl<'a> Planner<'a> {
                     && ([state.path.role, path.role].contains(&PathRole::Direct)
                         || (path.origin != ReadOrigin::Upstream && candidate.reserved_s <= 0.0))
             });
+        }
+    }
+
+    /// Caches and routers may all wait for one silent holder, which no forecast of their paths shows.
+    fn plan_holder_copies(&mut self) {
+        let config = self.input.config;
+        for unit in self.list_outstanding() {
+            if self.input.downlink.backlog_s <= self.min_rtt_s {
+                self.plan_copy(unit.unit_index, None, |candidate| {
+                    candidate.is_open_holder() && candidate.can_request(config)
+                });
+            }
         }
     }
 

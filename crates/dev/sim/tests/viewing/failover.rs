@@ -90,3 +90,9 @@ fn slow_holder_serves_a_seek_while_its_uplink_is_measured() {
     let report = run_sweep([101795, 216450]);
     assert!(report.failures.is_empty(), "{report}");
 }
+
+#[test]
+fn starved_seek_reads_a_distant_holder_while_its_other_paths_wait_for_a_silent_one() {
+    let report = run_sweep([910461]);
+    assert!(report.failures.is_empty(), "{report}");
+}
