@@ -19,6 +19,7 @@ A cold one adds a holder's round trip, and each random loss up to one more. At 2
 | The same with a limit of 1.125, a smaller module, and pushes from two routers | 312, 360, 584 | 840, 954, 1,098 |
 | The same from one router | 271, 269, 574 | 735, 803, 1,180 |
 | Cached, with whole scenes in the caches, and channels closed at a seek | 129, 201, 475 | 597, 787, 1,154 |
+| The same cold, with CUBIC as the default and 12 s before each seek; four offsets | 235, 310, 471 | 674, 810, 1,104 |
 
 The four changes of the third row were not measured one by one. The timelines show what each removed.
 At 20 Mbit/s the targets are missed: a cached seek without a loss took 318 ms, but a loss blocks the push for 100 to 220 ms.
@@ -72,3 +73,5 @@ sends its seek behind its hello a round trip. It was removed. The player's first
 
 On the slowest link, slices from several channels complete together, so the time after the first one overstated the rate. A sample now excludes two round trips at most.
 That alone still chose 480p in two of three runs, so a rendition may now take 0.7 of the estimate with an empty buffer, not 0.8.
+One further run had no stall at 1.5 Mbit/s, although it alternated between 360p and 480p, and the same starts at 4 and 20 Mbit/s.
+In that run a source with 250-frame GOPs had a median seek of 327 ms, against 279 with 2 s GOPs.
