@@ -14,7 +14,8 @@ use crate::ArchiveConfig;
 /// Some copies use the link while others are in their handshakes.
 const MIN_COUNT: u8 = 4;
 
-/// The same for a source. With fewer copies at once, fewer are wasted when a tab departs.
+/// The same for a tab whose copies fill its uplink.
+/// With fewer copies at once, fewer are wasted when a tab departs.
 const MIN_SEND_LIMIT: u8 = 2;
 
 /// Concurrent copies from one tab. Expedited ones may double it, within the limit on channels.
@@ -75,6 +76,7 @@ pub(crate) struct SendLimit {
     count: u8,
     /// Repair used most of the uplink in the previous interval.
     is_full: bool,
+    is_archive: bool,
     max_count: u8,
     interval_start: Timestamp,
     /// Packs that repair has read since `interval_start`.
@@ -91,6 +93,7 @@ pub(crate) struct SendLimit {
 impl SendLimit {
     pub(crate) fn new(archive: Option<&ArchiveConfig>) -> Self {
         Self {
+            is_archive: archive.is_some(),
             max_count: if archive.is_some() { u8::MAX } else { MAX_SEND_LIMIT },
             budget_bytes: archive.and_then(|archive| archive.daily_refill_bytes),
             ..Self::default()
@@ -98,9 +101,13 @@ impl SendLimit {
     }
 
     pub(crate) fn get_count(&self, uplink_bytes_per_s: u64) -> u8 {
-        let share = if self.is_full { FULL_COPY_BYTES_PER_S } else { NOMINAL_COPY_BYTES_PER_S };
+        // An archive is the only source of many packs, so its uplink must not idle between copies.
+        let (share, min_count) = match self.is_full && !self.is_archive {
+            true => (FULL_COPY_BYTES_PER_S, MIN_SEND_LIMIT),
+            false => (NOMINAL_COPY_BYTES_PER_S, MIN_COUNT),
+        };
         let count = (uplink_bytes_per_s / share).max(self.count.into());
-        let count = count.clamp(MIN_SEND_LIMIT.into(), self.max_count.into()) as u8;
+        let count = count.clamp(min_count.into(), self.max_count.into()) as u8;
         if self.poll_timeout().is_some() { 0 } else { count }
     }
 
@@ -209,7 +216,7 @@ mod tests {
             })),
             Timestamp::from_seconds(50),
         );
-        for expected in [MIN_SEND_LIMIT, 0] {
+        for expected in [MIN_COUNT, 0] {
             limit.record_read(start, PackSerial(0), 500, 0, false);
             assert_eq!(limit.get_count(0), expected);
         }
@@ -218,6 +225,6 @@ mod tests {
             !limit.renew_budget(start + BUDGET_PERIOD / 2)
                 && limit.renew_budget(start + BUDGET_PERIOD)
         );
-        assert_eq!(limit.get_count(0), MIN_SEND_LIMIT);
+        assert_eq!(limit.get_count(0), MIN_COUNT);
     }
 }
