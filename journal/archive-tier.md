@@ -87,7 +87,8 @@ A model of `night-demand.toml` at the level of groups, without wire overhead or 
 | **A refill needs one level more than staying does** | 20.8% | 1.67 GB/h | 4 GB/h |
 
 With the second rule, and without the third replicas that the most watched packs had, `night-small.toml` on seed 211 went from 2.5 to 1.82 GB/h,
-and its archives' share from 13 to 18%.
+and its archives' share from 13 to 18%. With the third, seed 651 had 1.42 GB/h and 19%. That run breaks P2: the archives hold every pack, but three
+reads fail in the final read, in which about 20 downloads share their 62 Mbit/s.
 
 ## Real processes
 

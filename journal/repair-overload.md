@@ -41,3 +41,5 @@ new tabs are empty. A term that grows with the inverse of a tab's free share kee
 | **With 0.2** | 21 s | 68 s |
 
 A fixed limit of one copy per 10 Mbit/s raised the p99 of 200 tabs of `lossy.toml` from 118 to 153 s, so that limit applies only while copies fill the uplink.
+
+With all of these changes, 735 packs (7.1%) were lost at 720 s, against 921 at a5cbf8a.

@@ -34,7 +34,8 @@ replicas cut the packs with one replica from 34 and 17 to 14 and 0, at 45 and 60
 under half as fast as another gained nothing there, and was dropped.
 
 With 150 tabs and an archive for 600 s, nothing is lost at 1% loss or at 200 ms, but repair no longer keeps up: its p99 is 340 and
-408 s, and 7 and 13% of the packs lack a replica at the end.
+408 s, and 7 and 13% of the packs lack a replica at the end. At a85dc7c, 900 s on seed 611 also lost nothing, with p99s of 258 and 315 s;
+41 and 183 of 252 seeks took over 2 s.
 
 ## Overload
 
