@@ -175,6 +175,7 @@ impl Sessions {
                     .iter_mut()
                     .find(|session| session.connection == connection)?
                     .handle_pong(now);
+                self.close_unreachable_session(now, outbox);
                 self.promote_standby();
             }
             SessionMessage::PingInterval(interval) => {
@@ -282,10 +283,28 @@ impl Sessions {
                 session.send_ping(now, outbox);
             }
         }
+        self.close_unreachable_session(now, outbox);
         self.promote_standby();
         self.update_stun_servers(&view, outbox);
         self.cluster_urls = view.routers.into_iter().map(|info| info.url).collect();
         self.connect(now, outbox);
+    }
+
+    /// A degraded router's report that the other router is dead proves nothing alone, because it may
+    /// be the one that is cut off. An overdue ping confirms the report.
+    fn close_unreachable_session(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        let is_reported = |session: &Session| {
+            self.sessions.iter().any(|other| {
+                !other.is_pinged()
+                    && !other.partition_urls.is_empty()
+                    && !other.partition_urls.contains(&session.url)
+            })
+        };
+        let failed =
+            self.sessions.iter().find(|session| session.is_overdue && is_reported(session));
+        if let Some(connection) = failed.map(|session| session.connection) {
+            self.handle_closed(now, connection, "another router reports it as dead", outbox);
+        }
     }
 
     /// Replaces a degraded gateway with a standby that has answered its last ping, if the standby is
@@ -527,6 +546,7 @@ impl Sessions {
         for (connection, reason) in failures {
             self.close(now, connection, reason, outbox);
         }
+        self.close_unreachable_session(now, outbox);
         self.promote_standby();
         if needs_replacement && self.attempts.len() < MAX_ATTEMPT_COUNT {
             self.start_attempt(now, outbox);

@@ -208,12 +208,13 @@ fn standby_that_a_degraded_gateway_reports_as_dead_is_promoted_only_after_a_pong
 fn list_routers_after_ping(pong_delay_ms: Option<u64>) -> Vec<u16> {
     let outbox = &mut Outbox::default();
     let mut sessions = establish_sessions(outbox);
-    let connection = sessions.sessions[0].connection;
+    let [connection, standby] = [0, 1].map(|index| sessions.sessions[index].connection);
     sessions.sessions[0].send_ping(START, outbox);
     for elapsed_ms in (50..=6000).step_by(50) {
         run_until(&mut sessions, elapsed_ms, outbox);
         let now = START + Duration::from_millis(elapsed_ms);
         sessions.record_traffic(now, connection);
+        sessions.handle_message(now, standby, SessionMessage::Pong { sequence: 0 }, outbox);
         if pong_delay_ms == Some(elapsed_ms) {
             assert!(sessions.sessions[0].is_healthy());
             sessions.handle_message(now, connection, SessionMessage::Pong { sequence: 0 }, outbox);
@@ -230,4 +231,28 @@ fn leaves_a_router_that_sends_but_answers_no_ping() {
 #[test]
 fn keeps_a_router_whose_pong_is_queued_behind_data() {
     assert_eq!(list_routers_after_ping(Some(2500)), [0, 1]);
+}
+
+#[test]
+fn overdue_ping_confirms_the_report_of_a_degraded_router() {
+    for (is_answered, expected) in [(true, vec![1, 0]), (false, vec![0])] {
+        let outbox = &mut Outbox::default();
+        let mut sessions = establish_sessions(outbox);
+        let [gateway, standby] = [0, 1].map(|index| sessions.sessions[index].connection);
+        let routers = Vec::from([0, 1].map(|id| RouterInfo {
+            id: RouterId(id),
+            url: format!("ws://router{id}"),
+            stun_address: None,
+            is_live: id == 0,
+        }));
+        let view = SessionMessage::Welcome(ClusterView { routers, is_degraded: true });
+        sessions.handle_message(START, gateway, view, outbox);
+        if is_answered {
+            sessions.handle_message(START, standby, SessionMessage::Pong { sequence: 0 }, outbox);
+        }
+        run_until(&mut sessions, 200, outbox);
+        let now = START + Duration::from_millis(200);
+        sessions.handle_message(now, gateway, SessionMessage::Pong { sequence: 0 }, outbox);
+        assert_eq!(sessions.list_router_ids(), expected);
+    }
 }
