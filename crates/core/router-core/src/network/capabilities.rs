@@ -1,9 +1,14 @@
 //! Issues read capabilities, and distributes the clocks on which they expire.
 //!
-//! Each router sends its clock to the other routers, and all clocks that it knows to its sessions.
+//! Each router sends the other routers its own clock and those that it has read directly, so that a
+//! restarted router honors earlier capabilities. Its sessions get all clocks that it knows.
 //! A capability on an unknown clock is refused.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use blindcast_format::{BlockRange, PackSerial, PeerId, PublicKey, SigningKey};
 use blindcast_protocol::{
@@ -38,6 +43,9 @@ impl CapabilityIssuer {
             key: SigningKey::from_seed(&key_seed),
             clock: ClockId(*clock_seed.first_chunk().expect("a seed is longer than a clock ID")),
             remote_clocks: BTreeMap::new(),
+            ended_clocks: Vec::new(),
+            indirect_clocks: BTreeMap::new(),
+            announced_clocks: Vec::new(),
             next_mesh_update: now,
             next_session_update: now,
             outdated_connections: Vec::new(),
@@ -45,9 +53,19 @@ impl CapabilityIssuer {
     }
 
     fn list_readings(&self, now: Timestamp) -> impl Iterator<Item = ClockReading> {
-        let remote = self.remote_clocks.values();
+        let direct = self.remote_clocks.values().chain(&self.ended_clocks).copied();
+        let indirect = self.indirect_clocks.values().flat_map(|(readings, received_at)| {
+            readings.iter().map(|reading| (*reading, *received_at))
+        });
+        let remote = direct.chain(indirect);
         std::iter::once(ClockReading { clock: self.clock, time: now })
-            .chain(remote.map(move |(reading, received_at)| reading.advance(now - *received_at)))
+            .chain(remote.map(move |(reading, received_at)| reading.advance(now - received_at)))
+    }
+
+    /// Keeps the first, most direct reading of each clock.
+    fn list_distinct_readings(&self, now: Timestamp) -> Vec<ClockReading> {
+        let mut clocks = BTreeSet::new();
+        self.list_readings(now).filter(|reading| clocks.insert(reading.clock.0)).collect()
     }
 }
 
@@ -82,8 +100,28 @@ impl Network {
 
     pub(super) fn send_clocks(&mut self, now: Timestamp, connection: ConnectionId) {
         let capability_key = self.issuer.key.get_public_key();
-        let readings = self.issuer.list_readings(now).collect();
+        let readings = self.issuer.list_distinct_readings(now);
         self.send_control(connection, RouterClocks { capability_key, readings });
+    }
+
+    /// Omits indirect readings, which would circulate for ever, and those that a stall has delayed.
+    pub(super) fn send_direct_clocks(&mut self, now: Timestamp) {
+        let issuer = &self.issuer;
+        let direct = (issuer.remote_clocks.values().chain(&issuer.ended_clocks))
+            .filter(|(_, received_at)| {
+                self.last_stall.is_none_or(|end| *received_at - end > MAX_CLOCK_ERROR)
+            })
+            .map(|(reading, received_at)| reading.advance(now - *received_at));
+        let own = ClockReading { clock: issuer.clock, time: now };
+        let clocks = RouterClocks {
+            capability_key: issuer.key.get_public_key(),
+            readings: std::iter::once(own).chain(direct).collect(),
+        };
+        let connections: Vec<_> =
+            self.remotes.keys().filter_map(|router| self.get_mesh_connection(*router)).collect();
+        connections
+            .into_iter()
+            .for_each(|connection| self.send_control(connection, clocks.clone()));
     }
 
     pub(super) fn handle_clocks(
@@ -92,9 +130,13 @@ impl Network {
         router: RouterId,
         clocks: &RouterClocks,
     ) {
-        let Some(&reading) = clocks.readings.first() else { return };
+        let Some((&reading, indirect)) = clocks.readings.split_first() else { return };
         let expected = self.read_clock(now, reading.clock);
-        self.issuer.remote_clocks.insert(router, (reading, now));
+        let previous = self.issuer.remote_clocks.insert(router, (reading, now));
+        self.issuer
+            .ended_clocks
+            .extend(previous.filter(|(previous, _)| previous.clock != reading.clock));
+        self.issuer.indirect_clocks.insert(router, (indirect.to_vec(), now));
         if expected
             .is_none_or(|time| (time - reading.time).max(reading.time - time) > MAX_CLOCK_ERROR)
         {
@@ -110,13 +152,18 @@ impl Network {
             if self.is_router_alive_through_tabs(now, *router) {
                 (*reading, *received_at) = (reading.advance(now - *received_at), now);
             }
-            let is_expired = now - *received_at >= LIFETIME;
-            if is_expired {
-                self.issuer.next_session_update = now;
-            }
-            !is_expired
+            now - *received_at < LIFETIME
         });
-        self.issuer.remote_clocks = clocks;
+        let issuer = &mut self.issuer;
+        issuer.remote_clocks = clocks;
+        issuer.ended_clocks.retain(|(_, received_at)| now - *received_at < LIFETIME);
+        issuer.indirect_clocks.retain(|_, (_, received_at)| now - *received_at < 2 * MESH_INTERVAL);
+        let mut ids: Vec<_> =
+            issuer.list_distinct_readings(now).iter().map(|reading| reading.clock).collect();
+        ids.sort_unstable_by_key(|clock| clock.0);
+        if ids != issuer.announced_clocks {
+            (issuer.announced_clocks, issuer.next_session_update) = (ids, now);
+        }
     }
 
     /// Called on every tick. Sessions are updated at the pace of cluster views.
@@ -128,11 +175,10 @@ impl Network {
         }
         let remaining_count =
             self.issuer.outdated_connections.len().saturating_sub(VIEW_COUNT_PER_TICK);
-        let mut connections = self.issuer.outdated_connections.split_off(remaining_count);
+        let connections = self.issuer.outdated_connections.split_off(remaining_count);
         if self.issuer.next_mesh_update <= now {
             self.issuer.next_mesh_update = now + MESH_INTERVAL;
-            connections
-                .extend(self.remotes.keys().filter_map(|router| self.get_mesh_connection(*router)));
+            self.send_direct_clocks(now);
         }
         connections.into_iter().for_each(|connection| self.send_clocks(now, connection));
     }

@@ -116,6 +116,12 @@ pub(super) struct CapabilityIssuer {
     pub(super) clock: ClockId,
     /// The latest reading of each other router, and when it arrived.
     pub(super) remote_clocks: BTreeMap<RouterId, (ClockReading, Timestamp)>,
+    /// The last readings of routers that have restarted since, whose capabilities remain valid.
+    pub(super) ended_clocks: Vec<(ClockReading, Timestamp)>,
+    /// Each other router's latest readings of further clocks, which may predate this router's start.
+    pub(super) indirect_clocks: BTreeMap<RouterId, (Vec<ClockReading>, Timestamp)>,
+    /// The clocks in the latest update of the sessions.
+    pub(super) announced_clocks: Vec<ClockId>,
     pub(super) next_mesh_update: Timestamp,
     pub(super) next_session_update: Timestamp,
     /// Sessions that the current update has not reached.

@@ -12,7 +12,7 @@ use blindcast_protocol::{
     signal::Source,
     transfer::TransferMessage,
 };
-use blindcast_sim::AccessLink;
+use blindcast_sim::{AccessLink, Control};
 
 use crate::{
     fixture::{Cluster, TARGET},
@@ -139,5 +139,24 @@ fn slow_download_renews_its_capability_until_a_takedown() {
                 assert_eq!((is_taken_down, error), (true, ReadError::Denied(Denial::TakenDown)))
             }
         }
+    }
+}
+
+#[test]
+fn capability_outlives_a_restart_of_its_issuer_until_it_expires() {
+    for route in [Route::Holders, Route::Relay] {
+        let mut cluster = Cluster::start();
+        let (viewer, [video, _]) = start_viewer(&mut cluster, route);
+        let address = cluster.world.call(viewer.node, |endpoint, _| endpoint.get_address());
+        let issuer = cluster.world.list_routers()[usize::from(address.unwrap().gateway.0)];
+        for control in [Control::Stop { is_silent: false }, Control::Start] {
+            cluster.world.control(issuer, control);
+            cluster.world.run_for(Duration::from_secs(4));
+        }
+        present_capability(&mut cluster, &viewer, video.capability);
+        let video = viewer.locate(&mut cluster, TARGET[0]);
+        assert!(viewer.fetch(&mut cluster, &video).is_ok(), "{route:?}");
+        cluster.world.run_for(LIFETIME - Duration::from_secs(8));
+        assert_nothing_is_read(&mut cluster, &viewer, &video, route);
     }
 }
