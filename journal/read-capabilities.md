@@ -32,3 +32,10 @@ A server remembers the last four verified capabilities of each link, so a fetch 
 
 A download on a 0.5 Mbit/s link completed after a takedown. The reader ignored a new router's refusal of a title that was already open, and
 kept retrying with "not open". It now fails the read with the router's reason.
+
+## A restarted issuer
+
+Sweep seed 20008895 kills four of five routers for half a second during a premiere. Each new clock replaced its router's old one, so all running
+reads and cache fills were refused as expired, and viewers asked again only after 2.2 s without data: 2.08% of the playback stalled. Routers now keep
+an ended clock for one lifetime, and pass the clocks that they have read directly to each other, so the restarted router learns its own earlier one.
+The seed passes. If all routers restart together, the old clocks are still lost, and readers renew their capabilities when they starve.

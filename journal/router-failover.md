@@ -106,3 +106,26 @@ Simulated with five pauses in 45 s, 30 seeks a second and round trips of 80-120 
 
 At 20-45 ms no option changed the p99 by more than 12 ms. With the long round trips, 11 of the 16 seeds still have a seek over 2 s: the routers
 carry half of all bytes, so the relay that replaces a channel is slow too.
+
+## What a pause costs on the Internet-like network
+
+`internet.toml` shortened to 75 s, simulated at `c54b081`, seeds 311, 312 and 313. A killed router is noticed at once, so the difference between a
+kill and a pause is the cost of detection, and the rest is lost capacity. Seek p99 in ms:
+
+| Fault | Cold | Premiere | Unconnected premiere |
+| --- | --- | --- | --- |
+| None | 672, 658, 725 | 568, 536, 643 | 778, 833, 969 |
+| One of four killed | 704, 717, 732 | 678, 656, 664 | 931, 994, 1,034 |
+| One paused | 778, 727, 781 | 660, 671, 622 | 1,020, 1,294, 1,020 |
+| Two killed | 843, 841, 885 | 879, 864, 788 | 1,317, 1,359, 1,236 |
+| Two paused | 923, 979, 986 | 1,032, 974, 1,009 | 1,363, 1,760, 1,487 |
+
+Most peers leave a paused router after 0.5 to 0.8 s, and the slowest seeks are those in flight meanwhile. An idle viewer whose two routers have
+both paused learns it at its next seek, which then takes 500 ms longer. Pinging idle viewers every second would avoid that, at 30,000 messages a second for a premiere.
+
+| Option | Result |
+| --- | --- |
+| Route to a peer's standby once its gateway has missed one heartbeat | No consistent gain: the p99 moved by -200 to +42 ms. Not kept |
+| **Close a session once its ping is overdue and the other, degraded router reports it as dead** | In seed 312 the survivors had no majority, and viewers kept the paused router for the whole ping timeout of 2 s. The slowest seek fell from 2,416 to 1,728 ms. The other seeds did not change |
+
+Only a pong answers a ping. Earlier any message did, so a peer could stay with a router that sent but did not receive.
