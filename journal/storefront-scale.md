@@ -29,4 +29,5 @@ One two-hour film of 64x36 pixels was uploaded and published. Its rows were then
 | `download`; `upload`, which decodes every frame | 2,881; 33,624 |
 | `statement` | 8,865 |
 
-`statement` summed every month, and verified and decrypted each title to learn its owner. It now does neither.
+`statement` summed every month, and verified and decrypted each title to learn its owner. It now does neither, and took 2,427 ms.
+In that second run, posters of 1.8 MB gave the same 786 KB.

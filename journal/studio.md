@@ -32,7 +32,7 @@ The emulated link had 100 Mbit/s and 20 ms.
 | Encoding one rendition | 26.1 s | 256 | 471 |
 | Uploading 685 MB | 74.2 s, or 74 Mbit/s | 240 | 455 |
 
-A second run, at a load of about 50, reached 72 Mbit/s. The target is 80. A 10 GB file was not measured. 30 s of 1080p at 20 Mbit/s took 7.3 s to re-encode and 7.9 s for its renditions, and peaked at 332 MiB in the page
+A second run, at a load of about 50, reached 72 Mbit/s. The target is 80. 30 s of 1080p at 20 Mbit/s took 7.3 s to re-encode and 7.9 s for its renditions, and peaked at 332 MiB in the page
 and 559 MiB in the whole browser. An earlier run with the 640 MB source lost its router when the upload
 began, and failed after 180 s. It did not recur, and its cause is unknown.
 
@@ -40,3 +40,35 @@ began, and failed after 180 s. It did not recur, and its cause is unknown.
 
 An edit that added audio reported success and saved nothing. The uploader had asked for its source while the audio was being encoded, and the page took that queued
 event for the end of the upload. Subtitle edits finish before the router answers, so only the test with audio showed it.
+
+## Stalls of 25 s
+
+A resumed upload stalled for about 30 s, which we blamed on a copy order for the closed page. That was wrong: plain uploads of 80 MB stalled
+too, and took 30 s. Our second guess, that the answer overtook the transfer of the data channel to the worker, was also wrong: with that order
+enforced, 5 of 5 runs stalled. A trace of each channel's events showed the cause. Chromium delivered the first message while `readyState` was
+still `connecting`. The driver dropped its reply and waited for a writable event that never came, until the tab's stall timeout.
+It now holds such messages until the channel is open.
+
+Afterwards 529 MB went through the emulated 100 Mbit/s link at 81.2 and 74.8 Mbit/s, on 8 reserved cores of a machine with a load of 100 to 190.
+The target of 80 is therefore not met reliably, and the difference between the runs is not diagnosed.
+
+The upload that lost its router did not recur in five runs on the emulated link. Uploads also continued after a pause of the router for 25 s, and of the page for 40 s.
+
+## A 10 GB file
+
+The source was 8,000 s of 320x180 H.264, padded to 10 Mbit/s, with AAC audio, on loopback. It got one rendition. The table has the peak
+anonymous memory of the page's process in MiB, sampled every 2 s, from one run each.
+
+| Stage | Before | With requested garbage collections |
+| --- | --- | --- |
+| Hashing | 906 | 232 |
+| Decoding every frame | 286 | 299 |
+| Copying the video, and the audio | 363, 474 | 365, 441 |
+| Encoding the rendition | 500 | 498 |
+| Uploading 10.7 GB | 564 | 483 |
+
+Each read of the file leaves a buffer that only a collection frees. Detaching it with `transfer(0)` failed: hashing took 489 MiB and decoding 529.
+The worker now requests a collection every 32 reads and every second. The whole browser peaked at 716 MiB, of which 338 are its idle size.
+
+The margin to 512 MiB is small, and a 1080p film's decoder and encoders would probably exceed it. About 200 MiB grow with the number of
+frames: a film of the same length in 157 MB peaked at 354 MiB, of which 65 were wasm memory. Packet tables in typed arrays are the next step.
