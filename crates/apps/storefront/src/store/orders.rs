@@ -232,10 +232,21 @@ impl Store<'_> {
         amount: Option<Amount>,
         currency: Option<&str>,
     ) -> ApiResult<()> {
-        let orders = self.list_refunded_orders(order_id, |payment| {
+        let is_selected = |payment: &Payment| {
             amount.is_none_or(|amount| amount == payment.amount)
                 && currency.is_none_or(|currency| currency.eq_ignore_ascii_case(&payment.currency))
-        })?;
+        };
+        let mut orders = self.list_refunded_orders(order_id, is_selected)?;
+        if let Some(order) = orders.iter().find(|order| !is_selected(&order.payment)) {
+            // The refund names a wrong payment whose own event has not arrived yet.
+            self.record_wrong_payment(&Payment {
+                order_id: order_id.to_owned(),
+                amount: amount.unwrap_or(order.payment.amount),
+                currency: currency.unwrap_or(&order.payment.currency).to_owned(),
+            })?;
+            orders = self.list_refunded_orders(order_id, is_selected)?;
+            orders.retain(|order| is_selected(&order.payment));
+        }
         orders.iter().try_for_each(|order| self.book_refund(order, order.payment.amount))
     }
 

@@ -155,6 +155,24 @@ fn payment_of_the_wrong_amount_is_not_due_if_its_refund_arrived_first() {
 }
 
 #[test]
+fn refund_that_names_a_wrong_amount_spares_the_correct_payment_in_any_event_order() {
+    for event_order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let fixture = Fixture::new();
+        let expected = fixture.create_order("film").unwrap();
+        let wrong = Payment { amount: Amount(1000), ..expected.clone() };
+        for event in event_order.repeat(2) {
+            fixture.transact(|store| match event {
+                0 => store.settle_order(&expected),
+                1 => store.settle_order(&wrong),
+                _ => store.refund_payment(&wrong.order_id, Some(wrong.amount), None),
+            });
+        }
+        assert_eq!(fixture.list_unlocked(0), [true, true, false], "{event_order:?}");
+        assert!(fixture.list_refund_reasons().is_empty(), "{event_order:?}");
+    }
+}
+
+#[test]
 fn voucher_works_once_more_if_its_rental_expired_during_a_denial() {
     for (end_s, is_returned) in [(PERIOD_S, false), (PERIOD_S + 1, true)] {
         let fixture = Fixture::new();
