@@ -132,13 +132,18 @@ fn tabs_leave_a_silent_standby_after_a_loss_of_quorum() {
 
 #[test]
 fn reconstruction_avoids_rows_whose_holders_are_on_probation() {
-    let report = run_sweep([1509]);
-    assert!(report.failures.is_empty(), "{report}");
-    // Here 10 of 22 tabs turn dishonest at once, so placement decides whether parity suffices.
-    let options = Options { has_real_bytes: true, ..Options::default() };
-    let report = simulate(&blindcast_sim::generate_scenario(910085), options).unwrap();
-    let durability = &report.durability;
-    assert_eq!(durability.lost_chunk_count, durability.unrecoverable_chunk_count, "{report}");
+    let sweep = run_sweep([1509, 910085]);
+    // In seed 910085, 10 of 22 tabs turn dishonest at once, so placement decides whether parity
+    // suffices. Its only permitted failure is the loss of chunks that parity cannot restore.
+    for failure in &sweep.failures {
+        let is_only_loss = matches!(&failure.problems[..], [problem]
+            if problem.starts_with("P2 (1)") && problem.contains("saved chunks are lost"));
+        assert!(failure.seed == 910085 && is_only_loss, "{sweep}");
+        let options = Options { has_real_bytes: true, ..Options::default() };
+        let report = simulate(&generate_scenario(failure.seed), options).unwrap();
+        let durability = &report.durability;
+        assert_eq!(durability.lost_chunk_count, durability.unrecoverable_chunk_count, "{report}");
+    }
 }
 
 #[test]

@@ -57,6 +57,17 @@ fn first_part_is_released_before_any_channel_opens() {
 }
 
 #[test]
+fn first_part_of_a_first_read_is_released_before_any_channel_opens() {
+    let mut cluster = Cluster::start();
+    let reader = start_viewer(&mut cluster);
+    // The channels of the reachability test expire.
+    cluster.world.run_for(Duration::from_secs(40));
+    let (video_times, report) = trace_seek(&mut cluster, reader);
+    assert!(video_times[0] < 3 * RTT && video_times.len() > 2, "{video_times:?}");
+    assert!(report.connected.is_none_or(|connected| connected > video_times[0]), "{report:?}");
+}
+
+#[test]
 fn push_is_read_from_every_holder_at_seek_priority() {
     let mut cluster = Cluster::start();
     let reader = start_viewer(&mut cluster);
