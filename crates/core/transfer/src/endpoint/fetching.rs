@@ -64,6 +64,8 @@ pub(super) struct ActiveFetch {
     pub(super) checkpoint: Checkpoint,
     pub(super) priority: Priority,
     is_starved: bool,
+    /// When another fetch from one of its holders last completed. This one may be queued behind it.
+    last_queue_progress: Timestamp,
     corrupt_count: usize,
     pub(super) slices: Vec<VerifiedSlice>,
     pub(super) is_reporting_progress: bool,
@@ -261,6 +263,7 @@ impl Endpoint {
                 sources,
                 deadline,
                 is_starved: false,
+                last_queue_progress: now,
                 corrupt_count: 0,
                 total_bytes: verified_bytes + missing_bytes,
                 verified_bytes,
@@ -313,6 +316,14 @@ impl Endpoint {
                 FetchEvent::Completed { fetch, report } => {
                     if let Some(active) = self.fetches.remove(&fetch) {
                         self.keep_last_block(&active);
+                        let is_shared = |holder: &Source| {
+                            active.sources.holders.iter().any(|own| own.get_id() == holder.get_id())
+                        };
+                        for other in self.fetches.values_mut().filter(|other| {
+                            other.deadline.is_none() && other.sources.holders.iter().any(is_shared)
+                        }) {
+                            other.last_queue_progress = now;
+                        }
                         let payload = join_slices(active.slices);
                         self.events.push_back(EndpointEvent::FetchCompleted {
                             fetch,
@@ -372,6 +383,7 @@ impl Endpoint {
         self.query_silent_sources(now, fetch);
         let Some(active) = self.fetches.get_mut(&fetch) else { return };
         active.is_starved = true;
+        let idle_duration = idle_duration.min(now - active.last_queue_progress);
         let timeout = if active.deadline.is_some() { INTERACTIVE_TIMEOUT } else { BULK_TIMEOUT };
         let exhausted = FetchError::SourcesExhausted {
             source_count: active.sources.holders.len(),

@@ -1,5 +1,8 @@
 //! Fetches without a deadline, as repair and downloads use them.
 
+use std::time::Duration;
+
+use blindcast_client_core::reader::{ReadMode, ReaderEvent};
 use blindcast_protocol::{Message, session::Role};
 use blindcast_sim::AccessLink;
 
@@ -46,4 +49,32 @@ fn only_a_lossy_path_gets_parallel_channels() {
         report.path_count
     });
     assert!(matches!(path_counts, [1, 2..=6]), "{path_counts:?}");
+}
+
+#[test]
+fn download_waits_behind_its_own_reads_on_slow_holders() {
+    let mut cluster = Cluster::start_with_overrides(3, &["catalog.video_mbit_s=4".to_owned()]);
+    let limits = blindcast_holder_core::TabLimits {
+        quota_bytes: 64 << 20,
+        upload_bytes_per_s: Some(16_000),
+        ..Default::default()
+    };
+    for &tab in &cluster.tabs {
+        cluster.world.call_tab(tab, |tab, now| tab.set_limits(now, limits));
+    }
+    let reader = cluster.start_reader(AccessLink::new(40.0, 20.0), false);
+    let (root, positions) = (cluster.title.link.get_root(), cluster.list_video_positions());
+    for &position in &positions {
+        cluster
+            .world
+            .call(reader, |reader, now| reader.read(now, root, &[position], ReadMode::Download));
+    }
+    cluster.world.run_for(Duration::from_secs(400));
+    let events = cluster.world.take_events(reader).into_iter();
+    let durations = Vec::from_iter(events.filter_map(|(_, event)| match event {
+        ReaderEvent::ReadCompleted { report, .. } => Some(report.completed),
+        ReaderEvent::ReadFailed { error, .. } => panic!("{error}"),
+        _ => None,
+    }));
+    assert_eq!(durations.len(), positions.len(), "{durations:?}");
 }
