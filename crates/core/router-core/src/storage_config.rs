@@ -135,7 +135,8 @@ pub struct TierConfig {
     pub tab_demand_share: f64,
     /// Sum of the holders' uplinks below which viewers also play from archives.
     pub min_playback_kbit_s: u64,
-    /// The same for a seek, if the archive is faster. A segment of 1 MB takes 100 ms at this rate.
+    /// The same for a seek in a pack with three replicas, if the archive is faster. A segment of
+    /// 1 MB takes 100 ms at this rate.
     pub min_seek_kbit_s: u64,
 }
 

@@ -33,7 +33,7 @@ use blindcast_protocol::{
     mesh::{Batch, DirectoryUpdate, GatewayLoad, GatewayRequest, RouterRequest},
     owner::Holders,
     signal::Source,
-    storage::TabMessage,
+    storage::{REPLICA_COUNT, TabMessage},
     transfer::TransferMessage,
 };
 use rand::{SeedableRng, rngs::StdRng};
@@ -143,7 +143,10 @@ impl Storage {
     /// Like [`Self::get_sources`], but an archive is no fallback if it would shorten a seek.
     pub(crate) fn get_seek_sources(&self, serial: PackSerial) -> Vec<Source> {
         let tier = &self.shared.config.tier;
-        self.shared.directory.get_sources(serial, tier.min_playback_kbit_s..=tier.min_seek_kbit_s)
+        // The holders of a pack that lacks a replica are probably busy with repair.
+        let is_degraded = usize::from(self.get_pack_health(serial).replica_count) < REPLICA_COUNT;
+        let max_kbit_s = if is_degraded { u64::MAX } else { tier.min_seek_kbit_s };
+        self.shared.directory.get_sources(serial, tier.min_playback_kbit_s..=max_kbit_s)
     }
 
     /// Records that a viewer requested `byte_count` bytes of a pack.
