@@ -24,6 +24,8 @@ pub struct QueueConfig {
     pub max_retry_delay: Duration,
     /// Limit after rejections, which transfer no byte.
     pub max_rejection_delay: Duration,
+    /// Delay of an archived pack that finds no connectable tab while space is short.
+    pub unconnectable_delay: Duration,
     /// Seconds in the queue that are worth one second less for copying a pack's last replica.
     pub wait_per_exposure: u32,
     /// Rejections after which a pack may be left with slow holders. Routers relay its copy only
@@ -215,6 +217,7 @@ impl Default for StorageConfig {
                 min_retry_delay: Duration::from_millis(50),
                 max_retry_delay: Duration::from_secs(8),
                 max_rejection_delay: Duration::from_millis(300),
+                unconnectable_delay: Duration::from_secs(60),
                 wait_per_exposure: 32,
                 selective_rejection_count: 4,
                 selective_failure_count: 3,

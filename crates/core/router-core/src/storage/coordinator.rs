@@ -55,6 +55,8 @@ enum Obstacle {
     /// Nothing can restore the pack, or take it, until the cluster changes.
     Infeasible,
     NoCredit,
+    /// Routers would have to relay a copy whose space another pack can use.
+    Unconnectable,
     Busy(Vec<TransferKey>),
     DecodingRequested,
 }
@@ -82,6 +84,7 @@ pub(super) struct Coordinator {
     mean_pack_length: u32,
     /// The free space is kept for packs with under two replicas.
     is_space_reserved: bool,
+    is_catalog_too_large: bool,
 }
 
 impl Coordinator {
@@ -228,6 +231,7 @@ impl Coordinator {
     ) {
         self.mean_pack_length = capacity.mean_pack_length;
         self.is_space_reserved = capacity.is_space_reserved;
+        self.is_catalog_too_large = capacity.is_catalog_too_large;
         let coordinator_count = scope.partitions.get_router_count();
         self.scheduler.refill_credits(scope, coordinator_count as u32);
         self.requested_stripes.clear();
@@ -473,6 +477,12 @@ impl Coordinator {
             }
             filter = None;
         }
+        if task.rank.risk == Risk::Archived
+            && self.is_catalog_too_large
+            && filter.is_some_and(|filter| filter.allows_unconnectable)
+        {
+            return Err(Obstacle::Unconnectable);
+        }
         if filter.is_none() {
             self.request_space(id.serial, task);
         }
@@ -578,6 +588,10 @@ fn postpone_task(scope: &Scope, task: &mut Task, obstacle: Obstacle) -> Wait {
                 config.min_retry_delay..config.max_rejection_delay,
             ),
         ),
+        Obstacle::Unconnectable => {
+            task.rejection_count = 0;
+            Wait::Until(now + config.unconnectable_delay)
+        }
         Obstacle::DecodingRequested => {
             // Unless an offer arrives, the next request goes to another gateway.
             task.rejection_count = task.rejection_count.wrapping_add(1);
