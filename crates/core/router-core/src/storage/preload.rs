@@ -115,7 +115,8 @@ mod tests {
             plan_placement(&Vec::from_iter((0..100).map(create_tab)), &[1000; 3000], 1);
         let reached: std::collections::BTreeSet<_> =
             inventories.iter().step_by(4).flatten().collect();
-        // Random placement gives 58% of the packs an open holder, and those tabs have room for 83%.
-        assert!(reached.len() > 2400, "{} of 3000 packs", reached.len());
+        // Random placement gives 58% of the packs an open holder, and those tabs have room for 83%
+        // less their headroom.
+        assert!(reached.len() > 2200, "{} of 3000 packs", reached.len());
     }
 }

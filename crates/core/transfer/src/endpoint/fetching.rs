@@ -64,8 +64,9 @@ pub(super) struct ActiveFetch {
     pub(super) checkpoint: Checkpoint,
     pub(super) priority: Priority,
     is_starved: bool,
-    /// When another fetch from one of its holders last completed. This one may be queued behind it.
-    last_queue_progress: Timestamp,
+    last_slice_at: Timestamp,
+    /// When the fetch was last found waiting behind another one.
+    queued_at: Timestamp,
     corrupt_count: usize,
     pub(super) slices: Vec<VerifiedSlice>,
     pub(super) is_reporting_progress: bool,
@@ -263,7 +264,8 @@ impl Endpoint {
                 sources,
                 deadline,
                 is_starved: false,
-                last_queue_progress: now,
+                last_slice_at: Timestamp::default(),
+                queued_at: now,
                 corrupt_count: 0,
                 total_bytes: verified_bytes + missing_bytes,
                 verified_bytes,
@@ -310,20 +312,12 @@ impl Endpoint {
         while let Some(event) = self.fetcher.poll_event() {
             match event {
                 FetchEvent::Slice { fetch, slice } => {
-                    self.collect_slice(fetch, slice);
+                    self.collect_slice(now, fetch, slice);
                     self.add_parallel_channels(now, fetch);
                 }
                 FetchEvent::Completed { fetch, report } => {
                     if let Some(active) = self.fetches.remove(&fetch) {
                         self.keep_last_block(&active);
-                        let is_shared = |holder: &Source| {
-                            active.sources.holders.iter().any(|own| own.get_id() == holder.get_id())
-                        };
-                        for other in self.fetches.values_mut().filter(|other| {
-                            other.deadline.is_none() && other.sources.holders.iter().any(is_shared)
-                        }) {
-                            other.last_queue_progress = now;
-                        }
                         let payload = join_slices(active.slices);
                         self.events.push_back(EndpointEvent::FetchCompleted {
                             fetch,
@@ -360,7 +354,7 @@ impl Endpoint {
         }
     }
 
-    fn collect_slice(&mut self, fetch: FetchId, slice: VerifiedSlice) {
+    fn collect_slice(&mut self, now: Timestamp, fetch: FetchId, slice: VerifiedSlice) {
         if self.proxy.get_fill(fetch).is_some() {
             let fills = self.proxy.handle_slice(fetch, &slice, &mut self.outbox);
             fills.into_iter().for_each(|fill| self.cancel_fetch(fill));
@@ -370,9 +364,36 @@ impl Endpoint {
             }
             active.verified_bytes += slice.get_payload().len() as u64;
             active.slices.push(slice);
+            active.last_slice_at = now;
             self.events.extend(
                 active.is_reporting_progress.then_some(EndpointEvent::FetchProgressed { fetch }),
             );
+        }
+    }
+
+    /// Restarts the timeouts of a bulk fetch whose holders are delivering this endpoint's other fetches.
+    fn detect_own_queue(&mut self, now: Timestamp, fetch: FetchId) {
+        let Some(active) = self.fetches.get(&fetch).filter(|active| active.deadline.is_none())
+        else {
+            return;
+        };
+        let advancing = self.fetches.iter().filter(|(id, other)| {
+            **id != fetch
+                && other.verified_bytes > 0
+                && now - other.last_slice_at < BULK_TIMEOUT / 4
+        });
+        let peers: Vec<_> = advancing
+            .flat_map(|(_, other)| &other.sources.holders)
+            .map(Source::get_id)
+            .filter(|peer| active.sources.holders.iter().any(|own| own.get_id() == *peer))
+            .collect();
+        for (_, status) in
+            self.dialer.channels.list_outgoing().filter(|(peer, _)| peers.contains(peer))
+        {
+            self.fetcher.record_busy_server(now, status.connection);
+        }
+        if let Some(active) = self.fetches.get_mut(&fetch).filter(|_| !peers.is_empty()) {
+            active.queued_at = now;
         }
     }
 
@@ -381,9 +402,10 @@ impl Endpoint {
             return self.check_routers(now);
         }
         self.query_silent_sources(now, fetch);
+        self.detect_own_queue(now, fetch);
         let Some(active) = self.fetches.get_mut(&fetch) else { return };
         active.is_starved = true;
-        let idle_duration = idle_duration.min(now - active.last_queue_progress);
+        let idle_duration = idle_duration.min(now - active.queued_at);
         let timeout = if active.deadline.is_some() { INTERACTIVE_TIMEOUT } else { BULK_TIMEOUT };
         let exhausted = FetchError::SourcesExhausted {
             source_count: active.sources.holders.len(),
