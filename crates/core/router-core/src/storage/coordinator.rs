@@ -448,7 +448,7 @@ impl Coordinator {
         let previous = task.attempt.take().map(|attempt| attempt.transfers).unwrap_or_default();
         self.sources.replace_transfers(scope, &previous, &transfers);
         task.attempt = Some(Attempt { gateway, request, transfers });
-        let (is_urgent, failure_count) = (is_urgent(task), task.failure_count);
+        let (is_urgent, failure_count) = (self.is_urgent(task), task.failure_count);
         let placement = Placement { task: id, request, pack, sources, is_urgent, failure_count };
         scope.send_request(gateway, GatewayRequest::Place(placement, destination));
         Ok(())
@@ -483,7 +483,10 @@ impl Coordinator {
         {
             return Err(Obstacle::Unconnectable);
         }
-        if filter.is_none() {
+        // Archived packs also make room for a copy that routers would otherwise relay.
+        if filter
+            .is_none_or(|filter| filter.is_relay_only && scope.directory.has_archived_replica())
+        {
             self.request_space(id.serial, task);
         }
         let mut excluded = scope.directory.list_excluded(pack.serial);
@@ -517,7 +520,7 @@ impl Coordinator {
         destination: Option<Destination>,
         sources: &mut CopySources,
     ) -> Result<Vec<TransferKey>, Obstacle> {
-        let is_expedited = is_urgent(task) || task.rank.risk == Risk::Unsaved;
+        let is_expedited = self.is_urgent(task) || task.rank.risk == Risk::Unsaved;
         let current = task.attempt.iter().flat_map(|attempt| &attempt.transfers);
         let mut transfers: Vec<_> = current.clone().filter(|key| key.is_inbound).copied().collect();
         if let Some(Destination::Node(node)) = destination {
@@ -563,18 +566,23 @@ impl Coordinator {
         Obstacle::DecodingRequested
     }
 
+    /// Returns whether the task's only sources are one tab, or damaged replicas. While space is short,
+    /// so many archived packs have one replica that their copies would starve those of uploads.
+    fn is_urgent(&self, task: &Task) -> bool {
+        match task.rank.risk {
+            Risk::Lost => true,
+            Risk::Unsaved => false,
+            Risk::Archived if self.is_catalog_too_large => false,
+            _ => task.health.replica_count == 1,
+        }
+    }
+
     fn cancel_attempt(&mut self, scope: &mut Scope, id: TaskId, task: &mut Task) {
         if let Some(Attempt { gateway, request, transfers }) = task.attempt.take() {
             self.sources.replace_transfers(scope, &transfers, &[]);
             scope.send_request(gateway, GatewayRequest::CancelPlacement { task: id, request });
         }
     }
-}
-
-/// Returns whether the task's only sources are one tab, or damaged replicas.
-fn is_urgent(task: &Task) -> bool {
-    task.rank.risk == Risk::Lost
-        || (task.rank.risk != Risk::Unsaved && task.health.replica_count == 1)
 }
 
 fn postpone_task(scope: &Scope, task: &mut Task, obstacle: Obstacle) -> Wait {
