@@ -1,6 +1,6 @@
 // The player in Firefox and WebKit, whose Media Source and autoplay rules differ from Chromium's.
 // Playwright drives only its own builds of them, so these tests use a smaller interface.
-// TEST_ENGINES=Firefox,WebKit adds WebKitGTK (docs/browser.md).
+// TEST_ENGINES=Firefox,WebKit adds WebKitGTK (docs/contributor/testing.md).
 
 import assert from "node:assert/strict";
 import { after, afterEach, before, describe, test } from "node:test";

@@ -203,7 +203,7 @@ fn router_refuses_clients_that_exceed_a_limit() {
 
 /// `ABUSE_SESSION_COUNT` sets the number of misbehaving sessions per router.
 #[test]
-#[ignore = "a benchmark of several minutes; docs/threat-model.md has its figures"]
+#[ignore = "a benchmark of several minutes; see docs/contributor/testing.md"]
 fn measure_seeks_beside_misbehaving_clients() {
     rlimit::increase_nofile_limit(u64::MAX).unwrap();
     let session_count =
@@ -223,7 +223,7 @@ fn measure_seeks_beside_misbehaving_clients() {
 }
 
 #[test]
-#[ignore = "a benchmark of a minute; docs/threat-model.md has its figures"]
+#[ignore = "a benchmark of a minute; see docs/contributor/testing.md"]
 fn measure_seeks_beside_viewers_that_flood_the_holders() {
     println!("behavior, seeks, p50, max, over 2 s or failed, tab exits, tabs' peak RSS");
     for behavior in ChannelBehavior::ALL {

@@ -27,7 +27,7 @@ const REQUEST_COUNT_PER_SAMPLE: u32 = 2;
 pub enum Command {
     /// Volunteer disk space and bandwidth without a browser
     Tab(TabArguments),
-    /// Keep one copy of every saved pack and manifest in a directory or S3 bucket
+    /// Keep one copy of every saved pack and of the catalog in a directory or S3 bucket
     Archive(ArchiveArguments),
     /// Read every pack of a store, and print the intact ones for `catalog verify`
     VerifyStore(VerificationArguments),

@@ -74,7 +74,7 @@ pub struct TabLimits {
     pub daily_volume_bytes: Option<u64>,
 }
 
-/// Makes the node an archive: it stores every saved pack and manifest, and is never counted.
+/// Makes the node an archive: it stores every saved pack and the catalog, and is never counted.
 #[derive(Default)]
 pub struct ArchiveConfig {
     /// Derived from the cluster secret.

@@ -1,7 +1,7 @@
 //! Runs the router, tab and client state machines in virtual time.
 //!
 //! [`simulate`] runs a scenario. [`World`] is the cluster beneath it, which protocol tests drive
-//! directly. `docs/simulation.md` describes what is modeled.
+//! directly. `docs/contributor/testing.md` describes what is modeled.
 
 mod applications;
 mod archived_log;

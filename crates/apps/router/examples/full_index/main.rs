@@ -1,6 +1,6 @@
 //! Measures real router processes with a full-size catalog, and optionally under churn and a premiere.
 //!
-//! `docs/deployment.md` has the commands and the figures. Each result is one line of JSON, and the
+//! `docs/contributor/testing.md` has the commands. Each result is one line of JSON, and the
 //! data is deleted afterwards. Several machines coordinate only through the routers' status.
 
 mod arguments;

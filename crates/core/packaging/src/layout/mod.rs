@@ -2,7 +2,8 @@
 //!
 //! A reordered segment has the length of its CMAF fragment. Its sample data is the *head*, with the
 //! frames to which others may refer, and then the *tail*, with the deferred frames. Both are in
-//! decode order. docs/media.md has the format, and journal/segment-layout.md the alternatives.
+//! decode order. docs/contributor/formats.md has the format, and journal/segment-layout.md the
+//! alternatives.
 
 mod index;
 mod segment;

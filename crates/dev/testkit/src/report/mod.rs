@@ -1,4 +1,4 @@
-//! The result of a run. `docs/scenarios.md` describes each field.
+//! The result of a run. `docs/contributor/scenarios.md` describes each field.
 //!
 //! JSON has no infinity, so an infinite figure is written as `null`.
 

@@ -1,4 +1,4 @@
-//! The scenario file format. `docs/scenarios.md` describes each key.
+//! The scenario file format. `docs/contributor/scenarios.md` describes each key.
 
 mod network;
 mod parse;

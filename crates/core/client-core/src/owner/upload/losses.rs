@@ -13,7 +13,7 @@ use blindcast_format::{PackSerial, Revision};
 use blindcast_protocol::Timestamp;
 
 /// Time from the first report of a lost pack until it is abandoned. It is about three times the
-/// median wait for a reconstruction after a mass closure (`docs/durability.md`).
+/// median wait for a reconstruction after a mass closure.
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
