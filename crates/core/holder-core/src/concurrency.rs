@@ -11,20 +11,21 @@ use blindcast_protocol::{Timestamp, storage::MAX_SLOT_COUNT};
 
 use crate::ArchiveConfig;
 
-/// Some copies use the link while others are in their handshakes.
+/// Minimum number of concurrent copies, so that some transfer data while others are in their
+/// handshakes.
 const MIN_COUNT: u8 = 4;
 
-/// The same for a tab whose copies fill its uplink.
-/// With fewer copies at once, fewer are wasted when a tab departs.
+/// Minimum number of concurrent copies from a tab whose copies saturate its uplink. With fewer
+/// concurrent copies, fewer are left incomplete when the tab departs.
 const MIN_SEND_LIMIT: u8 = 2;
 
 /// Concurrent copies from one tab. Expedited ones may double it, within the limit on channels.
 const MAX_SEND_LIMIT: u8 = 40;
 
-/// A node may always send as many copies as each get this share of its uplink.
+/// A node may always send one concurrent copy per this much of its uplink rate.
 const NOMINAL_COPY_BYTES_PER_S: u64 = 500_000;
 
-/// The same while its copies fill the uplink.
+/// Replaces `NOMINAL_COPY_BYTES_PER_S` while copies saturate the uplink.
 const FULL_COPY_BYTES_PER_S: u64 = 1_250_000;
 
 const BUDGET_PERIOD: Duration = Duration::from_secs(24 * 3600);

@@ -9,10 +9,10 @@ use crate::{Tab, WriteError};
 /// No pack is accepted for this long after a failed write. The delay doubles with each failure.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
 
-/// Uploads wait for an archive.
+/// Maximum retry delay of an archive. It is short because uploads wait for an archive.
 const MAX_ARCHIVE_RETRY_DELAY: Duration = Duration::from_secs(30);
 
-/// Each retry costs a volunteer the download of several packs.
+/// Maximum retry delay of a tab. It is long because each retry downloads several packs.
 const MAX_TAB_RETRY_DELAY: Duration = Duration::from_secs(1800);
 
 /// A failure that has not recurred this long after its retry time is forgotten.

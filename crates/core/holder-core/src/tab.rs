@@ -27,7 +27,7 @@ use crate::{
     store_health::StoreHealth,
 };
 
-/// An archive serves every viewer whose pack is on no tab.
+/// Maximum data channels of an archive, which serves every viewer whose pack is on no tab.
 const MAX_ARCHIVE_CHANNEL_COUNT: usize = 4096;
 
 /// See [`Node`] for the polling order.

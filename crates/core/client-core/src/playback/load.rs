@@ -15,7 +15,7 @@ use blindcast_title::OpenTitle;
 use super::{fragments::FragmentWriter, policy::DECODER_LEAD};
 use crate::reader::{ReadId, ReadOptions, ReadReport};
 
-/// A rate over less time than this is mostly slow start and the order of arrival.
+/// Minimum duration of a rate sample. A shorter one is dominated by slow start and reordering.
 const MIN_RATE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A failure that no retry can fix.

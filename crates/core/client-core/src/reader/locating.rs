@@ -16,7 +16,8 @@ const SEEK_HEDGE_MARGIN: Duration = Duration::from_millis(20);
 /// Interval between further requests, and the hedge margin of other reads.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
-/// One session fills a slower downlink within three round trips, so a second adds only losses.
+/// Minimum downlink rate at which a push is split between two routers. One session saturates a
+/// slower downlink within three round trips, so a second would only add packet loss.
 const MIN_SPLIT_PUSH_BYTES_PER_S: f64 = 1e6;
 
 impl Reader {

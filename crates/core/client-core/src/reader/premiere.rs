@@ -14,7 +14,8 @@ use crate::reader::{
     titles::{LaneStage, Premiere},
 };
 
-/// Shorter than the time after which a router releases an idle viewer's lanes.
+/// Interval between requests for lanes. It is shorter than the timeout after which a router
+/// releases an idle viewer's lanes.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(6);
 
 /// Least time from the first request for lanes to the second, in which their channels open.
@@ -23,7 +24,7 @@ const CONNECT_DURATION: Duration = Duration::from_secs(1);
 /// Blocks of the title's opening that a viewer reads once and discards: one unit from each lane.
 const WARM_UP_BLOCK_COUNT: u32 = LANE_COUNT as u32 * UNIT_BLOCK_COUNT;
 
-/// Late enough that no router relays those blocks.
+/// Deadline of the warm-up read. It is long so that the read does not fall back to a relay.
 const WARM_UP_DEADLINE: Duration = Duration::from_secs(60);
 
 impl Reader {

@@ -18,17 +18,18 @@ pub(super) const LOOPBACK: ConnectionId = ConnectionId(0);
 /// Units over which a hot range is divided among its holders.
 const HOLDER_STRIPE_PERIOD: u32 = 32;
 
-/// A path through another router is planned with at most the uplink over this, because that router
-/// fills its own caches at the same time. It matters only where routers are about as slow as tabs,
-/// which then read mostly their own holders (journal/hot-content.md).
+/// The planned rate of a path through another router is at most the uplink rate divided by this
+/// value, because that router fills its own caches at the same time. The limit matters only where
+/// routers are about as slow as tabs, and makes them read mostly from their own holders
+/// (journal/hot-content.md).
 pub(super) const REMOTE_PATH_DIVISOR: u64 = 20;
 
 /// A hot block is read from a second holder only if it would arrive later than this, because the
 /// copy costs another router its egress.
 const HOLDER_HEDGE_DELAY: Duration = Duration::from_millis(400);
 
-/// From this uplink, a segment takes a router less than a holder's round trip, so seeks are read
-/// through other routers freely.
+/// Uplink rate from which seeks are read through other routers without restriction, because a
+/// router then sends a segment in less than a holder's round trip.
 const MIN_CHEAP_MESH_BYTES_PER_S: u64 = 50_000_000;
 
 /// `is_starved` adds the sources of last resort.

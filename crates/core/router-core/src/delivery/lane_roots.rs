@@ -8,7 +8,8 @@ use std::{collections::BTreeMap, time::Duration};
 use blindcast_format::MerkleRoot;
 use blindcast_protocol::{RouterId, Timestamp, locate::LaneRoots, signal::Source};
 
-/// Routers repeat their roots at each sweep. One report may be late.
+/// Age at which another router's report of its lane roots expires. Routers report at each sweep,
+/// and this allows one report to be late.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]

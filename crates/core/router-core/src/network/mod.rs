@@ -71,7 +71,7 @@ impl Network {
             recent_deaths: Vec::new(),
             view: ClusterView { routers: Vec::new(), is_degraded: true },
             outdated_connections: Vec::new(),
-            view_allowance: 0,
+            remaining_view_count: 0,
             is_draining: false,
             has_machine_fault: false,
             is_synchronized: false,
@@ -243,7 +243,7 @@ impl Network {
         self.maintain_mesh_connections(now);
         self.ping_routers(now);
         self.distribute_clocks(now);
-        self.view_allowance = sessions::VIEW_COUNT_PER_TICK;
+        self.remaining_view_count = sessions::VIEW_COUNT_PER_TICK;
         self.update_view(now);
         self.send_heartbeats();
         self.send_relayed_heartbeats(now, catalog);

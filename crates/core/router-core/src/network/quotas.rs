@@ -25,9 +25,9 @@ impl Quotas {
         self.sweep_at = now + SWEEP_INTERVAL;
         self.by_network.retain(|_, quota| {
             let Quota { locates, signals, seek_bytes, relay_bytes, contended_reads } = &**quota;
-            let mut allowances =
+            let mut buckets =
                 signals.iter().chain([locates, seek_bytes, &relay_bytes.0, contended_reads]);
-            !allowances.all(|allowance| allowance.is_full(now))
+            !buckets.all(|bucket| bucket.is_full(now))
         });
     }
 }

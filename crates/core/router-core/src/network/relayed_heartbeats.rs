@@ -28,7 +28,7 @@ const CYCLE_ROUND_COUNT: usize = 20;
 /// Tabs per round in a small cluster, so that the first round probably reaches every router.
 const MIN_CARRIER_COUNT: usize = 32;
 
-/// About 10 kB.
+/// Maximum denials per heartbeat, which bounds its length to about 10 kB.
 const MAX_DENIAL_COUNT: usize = 256;
 
 /// Silence after which a router is sent no more denials. It spans several cycles.

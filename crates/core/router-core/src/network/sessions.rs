@@ -237,10 +237,10 @@ impl Network {
     /// delay the heartbeats, which would change the view again.
     pub(super) fn send_views(&mut self) {
         let is_small = self.peer_connections.len() <= VIEW_COUNT_PER_TICK;
-        while (is_small || self.view_allowance > 0)
+        while (is_small || self.remaining_view_count > 0)
             && let Some(connection) = self.outdated_connections.pop()
         {
-            self.view_allowance = self.view_allowance.saturating_sub(1);
+            self.remaining_view_count = self.remaining_view_count.saturating_sub(1);
             self.send_control(connection, SessionMessage::Welcome(self.view.clone()));
         }
     }

@@ -75,7 +75,7 @@ pub(crate) struct Network {
     pub(super) view: ClusterView,
     /// Sessions that have not been sent the current view, and how many this tick may still send.
     pub(super) outdated_connections: Vec<ConnectionId>,
-    pub(super) view_allowance: usize,
+    pub(super) remaining_view_count: usize,
     pub(super) is_draining: bool,
     pub(super) has_machine_fault: bool,
     pub(super) is_synchronized: bool,
@@ -178,7 +178,7 @@ pub(super) struct HeartbeatSender {
     pub(super) echoed_time: Option<Timestamp>,
 }
 
-/// Addressees share this many allowances, so that a network's state has a fixed size.
+/// Addressees share this many token buckets, so that a network's state has a fixed size.
 pub(super) const ADDRESSEE_BUCKET_COUNT: usize = 32;
 
 #[derive(Default)]

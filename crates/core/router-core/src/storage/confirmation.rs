@@ -19,7 +19,8 @@ use rustc_hash::FxHashMap;
 use super::{pack_table::PackState, scope::Scope};
 use crate::deadlines::DeadlineQueue;
 
-/// Exceeds the timeout of a first copy of a recommended pack from an uploader.
+/// Timeout of a pack's confirmation. It exceeds the timeout of the first copy from an uploader, for
+/// a pack of the recommended length.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(900);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -9,7 +9,8 @@ use super::{
 };
 use crate::storage_config::StorageConfig;
 
-/// Stands for the preference of coordinators for a gateway in a new region.
+/// Placement cost of sharing a region with another holder. It models the coordinators' preference
+/// for a gateway in a new region.
 const SHARED_REGION_COST: f32 = 0.5;
 
 #[derive(Clone, Copy, Debug)]

@@ -25,7 +25,7 @@ use crate::storage::{
     scope::{Scope, TabSession},
 };
 
-/// Quota up to which a tab's claim is believed, so that one tab cannot fake the cluster's capacity.
+/// Cap on the quota that a tab reports, so that one tab cannot inflate the cluster's capacity.
 const MAX_QUOTA_BYTES: u64 = 1 << 40;
 
 pub(in crate::storage) type Tabs = FxHashMap<PeerId, LocalTab>;
