@@ -181,6 +181,13 @@ fn viewer_requests_wait_in_order_for_the_job_that_loads_their_revision() {
             (_, Message::Locate(LocateMessage::Located(_)))
         ]
     ));
+    assert!(matches!(
+        fixture.router.poll_event(),
+        Some(RouterEvent::Propose {
+            command: blindcast_catalog::Command::RegisterCredential(_),
+            ..
+        })
+    ));
     assert!(fixture.router.poll_event().is_none());
 }
 
