@@ -35,3 +35,9 @@ was tried and not kept. The seed then had no late seek, but its premiere stalled
 
 Seed 910461 is open too. During a split, its seek to hot content gets almost nothing from caches, routers or the one holder that it asks for over a
 second, and its gateway then fails. It takes 2,579 ms. The cause of that first silence is not known.
+
+## A silent router across the split
+
+In sweep seed 23000573 both routers of a viewer were on the smaller side, and its one attempt across the split went to a router that was cut off too.
+It tried another only when a seek starved, which took 2,186 ms. A peer now starts both replacements at once; it needs both sessions anyway.
+That seed passes, but the profile as a whole gained nothing: 4 of 300 other seeds have a late seek before and after, the slowest 2,817 ms before and 2,166 ms after.

@@ -256,13 +256,15 @@ impl Sessions {
         session.degraded_check_at =
             view.is_degraded.then(|| session.degraded_check_at.unwrap_or(now + DEGRADED_TIMEOUT));
         session.partition_urls = list_partition_urls(&view);
-        // Two routers that fail together are probably on the smaller side of a split.
+        // Two routers that fail together are probably on the smaller side of a split. Both
+        // replacements start at once, so one silent router on the other side causes no delay.
         if let [gateway, standby] = &mut self.sessions[..]
             && let Some(check_at) = &mut standby.degraded_check_at
             && gateway.degraded_check_at.is_some()
             && was_healthy
         {
             *check_at = now;
+            self.start_attempt(now, outbox);
         }
         for info in &view.routers {
             let is_live = info.is_live || view.is_degraded;

@@ -256,3 +256,14 @@ fn overdue_ping_confirms_the_report_of_a_degraded_router() {
         assert_eq!(sessions.list_router_ids(), expected);
     }
 }
+
+#[test]
+fn replaces_both_routers_at_once_when_both_become_degraded() {
+    let outbox = &mut Outbox::default();
+    let mut sessions = establish_sessions(outbox);
+    for connection in [0, 1].map(|index| sessions.sessions[index].connection) {
+        sessions.handle_message(START, connection, create_welcome(true), outbox);
+    }
+    run_until(&mut sessions, 0, outbox);
+    assert_eq!((sessions.list().len(), sessions.attempts.len()), (2, 2));
+}
