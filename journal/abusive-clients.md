@@ -5,7 +5,7 @@
 An abusive client must not push other viewers past 2 s. The first release limited each session to 2,000 messages per second and to
 half of the uplink, and nobody had tried it. `crates/apps/cli/tests/abuse.rs` runs ten kinds of client, 500 sessions per router from one
 address, beside `seek` commands. On that release six of the ten broke the deadline, five of them in nearly every seek, and
-routers grew to 3.8 GiB. `docs/threat-model.md` has both columns.
+routers grew to 3.8 GiB. [The figures](first-release-figures.md#misbehaving-clients) have both columns.
 
 Reading the code gave the causes:
 

@@ -79,7 +79,7 @@ str0m's data channels. The likely cause is that a shaped link wakes its process 
 
 ## Beside libtorrent
 
-The target was half of libtorrent's p99 on `swarm.toml`. At commit 3681c51 the ratio was 0.77 to 0.81 ([figures](../docs/bench.md#beside-libtorrent)):
+The target was half of libtorrent's p99 on `swarm.toml`. At commit 3681c51 the ratio was 0.77 to 0.81 ([figures](first-release-figures.md#beside-libtorrent)):
 a miss. A real-time libtorrent run would have shown 0.43 to 0.51, but its p99 of 2,211 ms was the saturated machine's, so the
 comparison uses its half-speed runs. In an earlier run (p99 1,335 ms) the median seek was located at 50 ms, connected at 232 ms and
 had its first slice at 370 ms, by which time libtorrent's median seek on open connections has long ended. Its slowest seeks had

@@ -30,7 +30,7 @@ But a fixed window cannot serve both kinds of link. 150 MB through a 100 Mbit/s 
 | 4, 1 | 77.0 | 1.03 | |
 | 2, 1 | 79.9 | 1.02 | |
 | 2 + reads completed in the last 250 ms | 72.3 | 1.08 | 180-192 |
-| **2 + a quarter of the reads completed in the last second** | 81.5-83.3 | 1.01 | See docs/cli.md |
+| **2 + a quarter of the reads completed in the last second** | 81.5-83.3 | 1.01 | See [the figures](first-release-figures.md#commands) |
 
 We expected more reads in flight to be harmless. On a full downlink each read sees its holders as slow and requests its blocks again
 elsewhere, and the duplicates take the bandwidth. The first adaptive rule failed because reads complete in bursts, which looked like a

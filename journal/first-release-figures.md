@@ -302,13 +302,13 @@ premiere viewers and 15 cold seeks per second.
 | 4 | 299 | 628 | 887 | 253 | 535 | 602 | 0 | 6.3% |
 
 The lower bound for a cold seek is a p50 of 205 and a p99 of 435, without loss, CPU time or other traffic
-(`cargo run --example roofline scenarios/peak.toml`). Chromium viewers take longer than native ones; see [Browser](../docs/browser.md).
+(`cargo run --example roofline scenarios/peak.toml`). Chromium viewers take longer than native ones; see [Browsers](#browsers).
 
 ### Other scenarios
 
 `blindcast bench` on one 32-core AMD EPYC. `faults.toml` and `repair.toml` ran side by side. The last row is
-from f1262b8, the first from 3b7508c, and the others from 36c6d56. Each cell lists the worst load of the seeds in order. [Bench](../docs/bench.md) compares
-`swarm.toml` with libtorrent, and [Uploading](../docs/uploading.md) has the transfer rates.
+from f1262b8, the first from 3b7508c, and the others from 36c6d56. Each cell lists the worst load of the seeds in order. [A section above](#beside-libtorrent) compares
+`swarm.toml` with libtorrent, and [another](#uploads-and-downloads) has the transfer rates.
 
 | Scenario | Seeds | p50 | p99 | max |
 | --- | --- | --- | --- | --- |
@@ -337,14 +337,14 @@ Dividing the link rates leaves packets and initial windows as they are, so the s
 run every other link class had a p99 under 490. Both real runs predate the downlink probe. With 500 tabs on one machine, it lowers the
 premiere's p99 at these rates from 627-878 to 513-585 ([journal](downlink-limit.md#the-first-seek)).
 The 40,000-tab run predates the routers' [separate state-machine
-thread](../docs/deployment.md): its routers peaked at the one core that they could use, and its busiest machine at 84%.
+thread](router-load.md): its routers peaked at the one core that they could use, and its busiest machine at 84%.
 
 With 10,000 tabs, a power cut of the leader, a partitioned router, a destroyed tab machine, an empty replacement router and a power
 cut of all routers during uploads lost nothing, in one site and in two sites 80 ms apart. In two sites the first three faults hit the
 premiere's seeks, whose p99 was 585; in one site they hit its playback.
 
 `population-faults.toml` has 20,000 tab processes, 6 routers and 750 premiere viewers at the same rates. It ran on one idle 32-core machine, as ten
-[coordinators](../docs/bench.md) with separate port ranges, and with the routers at the highest scheduling priority. Two routers fail
+[coordinators](../docs/contributor/testing.md#several-machines) with separate port ranges, and with the routers at the highest scheduling priority. Two routers fail
 and 625 tabs close during the premiere. At 36c6d56 its p99 was 773 and the cold p99 832; the slowest seek took 1,375, and nothing stalled. All routers
 were later killed during uploads, and nothing was lost. The machine peaked at 100% and the busiest router averaged 0.45 cores. In an earlier run beside other
 jobs, the premiere's p99 was 1,755 and 5 of 2,740 seeks took over 2 s.

@@ -4,7 +4,7 @@
 
 No run with 4 million packs and 40,000 tabs had ever been stable, and in the premiere on real machines the state machine's thread had
 peaked at a whole core. `crates/apps/router/examples/full_index` now spans machines, steps through churn factors and adds viewers.
-`docs/deployment.md` has the final figures.
+[Another entry](first-release-figures.md#routers) has the final figures.
 
 ## The view-change storm
 

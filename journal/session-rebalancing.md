@@ -8,7 +8,7 @@ routers restarted together, one of the others became the gateway of 228 of 240 t
 
 ## Options
 
-Only the last was built. [architecture.md](../docs/architecture.md#rebalancing) has its rules.
+Only the last was built. [architecture.md](../docs/contributor/architecture.md#rebalancing) describes it.
 
 | Option | Assessment |
 | --- | --- |

@@ -37,7 +37,7 @@ RSS in MiB of an idle tab, before and after a 300 MiB upload to a cluster of 6 t
 | One glibc arena, `malloc_trim` every 10 s | 2.0 + 16.4 | 4.0 |
 | The same, as `blindcast-tab` | 0.9 + 8.9 | 2.8 |
 
-These are release builds without link-time optimization; [the manual](../docs/archive.md#memory) has the default build's figures.
+These are release builds without link-time optimization; [another entry](first-release-figures.md#a-native-tabs-memory) has the default build's figures.
 
 The wrong guess was that an idle tab's size is its heap. Almost all of it is code: the kernel maps 64 KiB around each fault, and a
 tab's functions are scattered over a 39 MB binary. Dropping those mappings with `madvise` would lower the figure without freeing a
