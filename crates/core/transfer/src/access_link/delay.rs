@@ -12,6 +12,10 @@ const MAX_DRIFT_RATIO: f64 = 200e-6;
 const JITTER_RANGE_S: (f64, f64) = (0.001, 0.010);
 const JITTER_STEP_RATIO: f64 = 1.2;
 
+/// The most jitter that the downlink is allowed, as a multiple of the uplink's. Replies arrive in
+/// bursts, so a download's own queue inflates the estimate, which would then hide that queue.
+const MAX_DOWNLINK_JITTER_RATIO: f64 = 1.5;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct QueueDelay {
     pub(super) delay_s: f64,
@@ -31,7 +35,7 @@ impl QueueDelay {
 #[derive(Debug)]
 pub(super) struct DelayEstimator {
     /// Of the uplink and of the downlink.
-    pub(super) queues: [QueueDelay; 2],
+    queues: [QueueDelay; 2],
     min_one_way_s: [f64; 2],
     min_rtt_s: f64,
     updated_at: Timestamp,
@@ -41,6 +45,13 @@ impl DelayEstimator {
     pub(super) fn new(now: Timestamp) -> Self {
         let (min_one_way_s, min_rtt_s) = ([f64::INFINITY; 2], f64::INFINITY);
         Self { queues: Default::default(), min_one_way_s, min_rtt_s, updated_at: now }
+    }
+
+    /// Returns the queues of the uplink and of the downlink.
+    pub(super) fn get_queues(&self) -> [QueueDelay; 2] {
+        let [uplink, downlink] = self.queues;
+        let jitter_s = downlink.jitter_s.min(MAX_DOWNLINK_JITTER_RATIO * uplink.jitter_s);
+        [uplink, QueueDelay { jitter_s, ..downlink }]
     }
 
     pub(super) fn record_echo(

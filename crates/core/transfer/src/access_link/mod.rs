@@ -111,7 +111,11 @@ impl AccessLink {
 
     /// Returns the queueing delay of the downlink that the latest echoes of all routers show.
     pub(crate) fn get_downlink_queue_s(&self) -> f64 {
-        self.delays.iter().map(|(_, delay)| delay.queues[1].delay_s).reduce(f64::min).unwrap_or(0.0)
+        self.delays
+            .iter()
+            .map(|(_, delay)| delay.get_queues()[1].delay_s)
+            .reduce(f64::min)
+            .unwrap_or(0.0)
     }
 
     pub(crate) fn get_download_status(&self) -> DownloadStatus {
@@ -242,7 +246,8 @@ impl AccessLink {
             ((counters.window_occupancy - start.window_occupancy) / WINDOW_DURATION_S) as u64,
         ];
         let intervals = controllers.iter_mut().enumerate().map(|(index, controller)| {
-            let queues: Vec<_> = self.delays.iter().map(|(_, delay)| delay.queues[index]).collect();
+            let queues: Vec<_> =
+                self.delays.iter().map(|(_, delay)| delay.get_queues()[index]).collect();
             controller.update(byte_counts[index], now - started_at, now - reply.sent_at, &queues)
         });
         self.echo_at = intervals.min().map(|interval| now.max(reply.sent_at + interval));

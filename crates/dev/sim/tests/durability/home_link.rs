@@ -91,7 +91,7 @@ fn fills_most_of_the_downlink_and_keeps_its_queue_short() {
         println!("{mbit_s:.0} of {downlink_mbit_s} Mbit/s, added delay {added_delay:?}");
         assert!(mbit_s > 0.65 * downlink_mbit_s, "{mbit_s} of {downlink_mbit_s} Mbit/s");
         assert!(
-            added_delay.as_secs_f64() < BUFFER_S / 4.0,
+            added_delay.as_secs_f64() < BUFFER_S / 6.0,
             "{added_delay:?} at {downlink_mbit_s} Mbit/s"
         );
     }
