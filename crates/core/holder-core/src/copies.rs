@@ -70,7 +70,8 @@ impl Tab {
         let mut expired = Vec::new();
         for (&serial, copy) in &mut self.copies {
             if let Stage::Fetching { download, expiry } = &mut copy.stage {
-                download.measure_progress(&self.endpoint);
+                self.statistics.repair_received_bytes +=
+                    download.take_repair_bytes(&self.endpoint, 0);
                 expired.extend((*expiry <= now).then_some(serial));
             }
         }
@@ -84,10 +85,11 @@ impl Tab {
     /// Returns false if there is no such copy, or if the store is already writing it.
     pub(crate) fn cancel_copy(&mut self, serial: PackSerial) -> bool {
         let Some(PendingCopy { stage: Stage::Fetching { download, .. }, .. }) =
-            self.copies.get(&serial)
+            self.copies.get_mut(&serial)
         else {
             return false;
         };
+        self.statistics.repair_received_bytes += download.take_repair_bytes(&self.endpoint, 0);
         download.cancel_fetches(&mut self.endpoint);
         self.copies.remove(&serial).is_some()
     }
@@ -123,16 +125,18 @@ impl Tab {
             self.statistics.repair_received_bytes += received_bytes;
             return self.complete_row(now, fetch, result.ok());
         };
-        if !matches!(download.get_sources(), CopySources::Uploaders(_)) {
-            self.statistics.repair_received_bytes += received_bytes;
-        }
-        match result {
-            Ok(payload) => download.complete_range(index, payload),
-            Err(error) if download.fail_range(index, &error) => {}
-            Err(_) => {
-                self.cancel_copy(serial);
-                return self.report_failure(serial, CopyFailure::Sources);
+        let is_failed = match result {
+            Ok(payload) => {
+                download.complete_range(index, payload);
+                false
             }
+            Err(error) => !download.fail_range(index, &error),
+        };
+        self.statistics.repair_received_bytes +=
+            download.take_repair_bytes(&self.endpoint, received_bytes);
+        if is_failed {
+            self.cancel_copy(serial);
+            return self.report_failure(serial, CopyFailure::Sources);
         }
         self.advance_copy(now, serial);
     }

@@ -28,6 +28,9 @@ pub(crate) struct Download {
     /// The highest result of `measure_progress`, now and at the latest failure.
     fetched_bytes: u64,
     fetched_bytes_at_failure: u64,
+    /// Bytes of the completed fetches with their duplicates, and those that the statistics have.
+    reported_bytes: u64,
+    counted_bytes: u64,
 }
 
 impl Download {
@@ -44,7 +47,15 @@ impl Download {
             state: find_local_part(&pack).map_or(State::Waiting, State::Fetched),
         };
         let ranges = list_inputs(pack, &sources).into_iter().map(create_range).collect();
-        Self { sources, priority, ranges, fetched_bytes: 0, fetched_bytes_at_failure: 0 }
+        Self {
+            sources,
+            priority,
+            ranges,
+            fetched_bytes: 0,
+            fetched_bytes_at_failure: 0,
+            reported_bytes: 0,
+            counted_bytes: 0,
+        }
     }
 
     pub(crate) fn get_sources(&self) -> &CopySources {
@@ -144,6 +155,15 @@ impl Download {
         };
         self.fetched_bytes = self.fetched_bytes.max(self.ranges.iter().map(count_bytes).sum());
         self.fetched_bytes
+    }
+
+    /// Returns the bytes of repair that arrived since the previous call, so that a copy counts even
+    /// if it never ends. `reported_bytes` are those of a fetch that has just completed.
+    pub(crate) fn take_repair_bytes(&mut self, endpoint: &Endpoint, reported_bytes: u64) -> u64 {
+        self.reported_bytes += reported_bytes;
+        let total_bytes = self.measure_progress(endpoint).max(self.reported_bytes);
+        let new_bytes = total_bytes - std::mem::replace(&mut self.counted_bytes, total_bytes);
+        if matches!(self.sources, CopySources::Uploaders(_)) { 0 } else { new_bytes }
     }
 
     pub(crate) fn cancel_fetches(&self, endpoint: &mut Endpoint) {
