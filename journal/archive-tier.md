@@ -66,6 +66,16 @@ the 16 slowest seeks waited 270 to 400 ms for their first block while the archiv
 Eviction may take a pack's fastest holder. I left that: the freed space goes to a pack that is watched at least twice as much, and an order by
 uplink would differ between two routers' views, which the secret order exists to prevent.
 
+## The full exodus
+
+Full size showed what the small scenarios did not. All runs are `exodus.toml --large-units --seed 621`; none lost a chunk or had a seek over 2 s.
+
+| Cumulative | Seek p99 | Playable p99 | Repair through routers | Failed copies by 900 s | Uploads saved after |
+| --- | --- | --- | --- | --- | --- |
+| 596a3ed | 849 ms | 559 ms | 39.6 GB | 1,292 | one never |
+| The archive joins the seeks of all packs with under three replicas; archived packs are not relayed while space is short | 781 ms | 544 ms | 12.6 GB | 1,125 | 350 s |
+| Their single replicas are not urgent then; uploads evict although relay-only tabs have space | 766 ms | 521 ms | 2.6 GB | 30 | 150 s |
+
 ## Eviction without a scan
 
 | Design | Cost per coordinator |
@@ -87,8 +97,9 @@ A model of `night-demand.toml` at the level of groups, without wire overhead or 
 | **A refill needs one level more than staying does** | 20.8% | 1.67 GB/h | 4 GB/h |
 
 With the second rule, and without the third replicas that the most watched packs had, `night-small.toml` on seed 211 went from 2.5 to 1.82 GB/h,
-and its archives' share from 13 to 18%. With the third, seed 651 had 1.42 GB/h and 19%. That run breaks P2: the archives hold every pack, but three
-reads fail in the final read, in which about 20 downloads share their 62 Mbit/s.
+and its archives' share from 13 to 18%. With the third, seed 651 had 1.42 GB/h and 19%. That run broke P2: the archives held every pack, but three
+reads timed out behind their own reader's other reads when about 20 downloads shared 62 Mbit/s. A bulk fetch now waits while its holders deliver the others.
+The premiere of that seed still stalls for 1.5% of its time.
 
 ## Real processes
 

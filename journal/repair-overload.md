@@ -42,4 +42,5 @@ new tabs are empty. A term that grows with the inverse of a tab's free share kee
 
 A fixed limit of one copy per 10 Mbit/s raised the p99 of 200 tabs of `lossy.toml` from 118 to 153 s, so that limit applies only while copies fill the uplink.
 
-With all of these changes, 735 packs (7.1%) were lost at 720 s, against 921 at a5cbf8a.
+With all of these changes, 853 packs (8.2%) are lost, and 204 others lack a replica at 1,260 s. Copies per minute peak at 1,761 and stay
+above 80% of that until 540 s. Until 1,020 s they are at 64 to 84%, probably because the fast tabs have then sent their share.

@@ -89,3 +89,6 @@ about 6,700 lines, and its tunables 300 more in `storage_config.rs`. I found not
 
 One run at 451b9e0, seed 501, which took about half an hour on 6 threads of a busy machine: 0 of 2,928,192 chunks lost (143,000 at f7a573d), 526 reconstructed, repair p50 16 s and
 p99 55.7 s, 1.005 times the departed bytes. Seeks had a p50 of 980 ms and a p99 of 1,702; 10 of 4,742 took over 2 s, so the run breaks P4. Duplicates were 8.5% and the routers' share 24%.
+
+Seeds 601 to 603 with the code of 596a3ed and `--large-units`, 35 CPU-minutes each, lost nothing and left nothing under-replicated. Repair p99 was 59, 73 and 53 s at 1.03 times
+the departed bytes, which then omitted unfinished transfers. 28, 22 and 16 seeks took over 2 s, so all three break P4.
