@@ -138,7 +138,7 @@ impl RateController {
             {
                 DRAIN_DURATION_S
             } else {
-                MAX_OVERSHOOT_S / self.increase_limit(rtt)
+                self.increase_limit(rtt)
             }
         };
         let is_filling =
@@ -171,7 +171,7 @@ impl RateController {
         self.limit > min_limit
     }
 
-    /// Returns the increase as a share of the limit.
+    /// Returns the seconds until the next sample.
     fn increase_limit(&mut self, rtt: Duration) -> f64 {
         let distance = (self.limit / self.congestion_rate - 1.0).abs();
         let cubic_increase = (distance / 2.0).min(MAX_OVERSHOOT_S / rtt.as_secs_f64());
@@ -184,7 +184,10 @@ impl RateController {
         };
         // The queue of the latest increases may not have been sampled yet.
         self.capacity = self.capacity.max(self.rate.min(self.limit) / (1.0 + 2.0 * increase));
-        self.limit *= 1.0 + increase;
-        increase
+        let step_s = MAX_OVERSHOOT_S / increase;
+        // A rate above the capacity builds a queue until the next sample, so a long step is divided.
+        let next_s = if self.is_window { step_s } else { step_s.min(DRAIN_DURATION_S) };
+        self.limit *= 1.0 + increase * next_s / step_s;
+        next_s
     }
 }
