@@ -143,8 +143,10 @@ fn one_honest_tab_among_thousands_delivers_denials_within_25_seconds() {
     split.run_for(1);
     assert_eq!(split.open_ticket(600), Err(Denial::Revoked));
     apply_commands(&split.catalogs[1], &commands);
-    split.run_for(1);
-    assert_eq!([599, 600].map(|id| split.open_ticket(id)), [Err(Denial::Revoked), Ok(())]);
+    for duration_s in [0, 1] {
+        split.run_for(duration_s);
+        assert_eq!([599, 600].map(|id| split.open_ticket(id)), [Err(Denial::Revoked), Ok(())]);
+    }
 }
 
 #[test]

@@ -49,15 +49,19 @@ impl RelayedDenials {
     ) -> Result<(), Denial> {
         let delegate = ticket.get_delegate().map(|key| AccessDenial::Delegate(title, key));
         let credential = CredentialId::from(ticket);
+        // The catalog may have applied a denial, and a command that undoes it, since `remove_applied`.
+        let is_unapplied = |denial| {
+            self.numbers.get(&denial).is_some_and(|number| *number >= catalog.count_denials())
+        };
         let is_refused_credential =
-            self.numbers.contains_key(&AccessDenial::UnregisteredCredentials(credential.owner))
+            is_unapplied(AccessDenial::UnregisteredCredentials(credential.owner))
                 && catalog.get_credential_status(credential) != CredentialStatus::Registered;
         let is_denied =
             [AccessDenial::Title(title), AccessDenial::Ticket(title, ticket.get_claims().id)]
                 .into_iter()
                 .chain(delegate)
                 .chain([AccessDenial::Credential(credential)])
-                .any(|denial| self.numbers.contains_key(&denial));
+                .any(is_unapplied);
         if is_denied || is_refused_credential { Err(Denial::Revoked) } else { Ok(()) }
     }
 }
