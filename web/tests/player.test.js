@@ -25,7 +25,7 @@ import {
   servePages,
 } from "./support/network.js";
 import { routeToNewerRouter } from "./support/newer-router.js";
-import { getTime, seekTo, startWatching, waitForPlayback } from "./support/player.js";
+import { captureSeek, getTime, seekTo, startWatching, waitForPlayback } from "./support/player.js";
 import { waitUntil } from "./support/wait.js";
 
 let cluster, context, film, url;
@@ -60,24 +60,6 @@ function waitForTone(page, expectedHz) {
 async function locateTime(page, timeS) {
   const { width, height } = await page.getByRole("slider", { name: "Position" }).boundingBox();
   return { x: (width * timeS) / 120, y: height / 2 };
-}
-
-/** Seeks, and returns the time and the hash of the next frame that is presented. */
-async function captureSeek(timeS) {
-  const [video, slider] = document.querySelectorAll("video, #position");
-  // Seeks in quick succession would be a burst.
-  await new Promise((resolve) => setTimeout(resolve, 200));
-  slider.valueAsNumber = timeS;
-  slider.dispatchEvent(new Event("input"));
-  const { mediaTime } = await new Promise((resolve) =>
-    video.requestVideoFrameCallback((_, frame) => resolve(frame)),
-  );
-  const canvas = new OffscreenCanvas(640, 360).getContext("2d");
-  canvas.drawImage(video, 0, 0);
-  const hash = canvas
-    .getImageData(0, 0, 640, 360)
-    .data.reduce((hash, byte) => (hash * 31 + byte) | 0, 0);
-  return { mediaTime, hash };
 }
 
 before(async () => {

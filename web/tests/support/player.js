@@ -93,3 +93,21 @@ export function seekTo(page, timeS) {
     timeS,
   );
 }
+
+/** Runs in the page. It seeks, and returns the time and the hash of the next frame presented. */
+export async function captureSeek(timeS) {
+  const [video, slider] = document.querySelectorAll("video, #position");
+  // Seeks in quick succession would be a burst.
+  await new Promise((resolve) => setTimeout(resolve, 200));
+  slider.valueAsNumber = timeS;
+  slider.dispatchEvent(new Event("input"));
+  const { mediaTime } = await new Promise((resolve) =>
+    video.requestVideoFrameCallback((_, frame) => resolve(frame)),
+  );
+  const canvas = new OffscreenCanvas(640, 360).getContext("2d");
+  canvas.drawImage(video, 0, 0);
+  const hash = canvas
+    .getImageData(0, 0, 640, 360)
+    .data.reduce((hash, byte) => (hash * 31 + byte) | 0, 0);
+  return { mediaTime, hash };
+}
