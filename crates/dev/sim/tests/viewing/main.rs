@@ -1,5 +1,6 @@
 //! Reads in virtual time.
 
+mod aborted_reads;
 mod bulk;
 mod capabilities;
 mod download_limit;
