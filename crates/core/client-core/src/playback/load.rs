@@ -174,17 +174,25 @@ impl Load {
         })
     }
 
+    /// Returns the rate since the first part.
+    pub(super) fn measure_progress_bit_s(&self, now: Timestamp) -> Option<f64> {
+        compute_bit_s(self.count_received_bits(), now - self.first_part_at?)
+    }
+
     /// Returns the rate of a running read that is too slow for a segment that plays for `duration`.
     /// It is an upper bound if the read reports no progress.
     pub(super) fn measure_slow_bit_s(&self, now: Timestamp, duration: Duration) -> Option<f64> {
-        let (bit_count, elapsed) = match self.first_part_at {
-            Some(first) => (self.count_received_bits(), now - first),
-            None => (self.count_bits(), now - self.started_at),
+        let bit_s = match self.first_part_at {
+            Some(_) => self.measure_progress_bit_s(now)?,
+            None => compute_bit_s(self.count_bits(), now - self.started_at)?,
         };
-        let bit_s = bit_count / elapsed.as_secs_f64();
         let is_slow =
             !self.is_within_deadline(now) && bit_s * duration.as_secs_f64() < self.count_bits();
         let is_reading = matches!(self.state, LoadState::Reading(_));
-        (is_reading && is_slow && elapsed >= MIN_RATE_INTERVAL).then_some(bit_s)
+        (is_reading && is_slow).then_some(bit_s)
     }
+}
+
+fn compute_bit_s(bit_count: f64, elapsed: Duration) -> Option<f64> {
+    (elapsed >= MIN_RATE_INTERVAL).then(|| bit_count / elapsed.as_secs_f64())
 }

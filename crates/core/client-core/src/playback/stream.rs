@@ -208,6 +208,9 @@ impl Stream {
             ReaderEvent::ReadProgressed { part, .. } => {
                 let offset = part.get_offset() as usize;
                 load.decrypt_part(now, &self.title, part.get_leaf(), offset, part.get_payload())?;
+                // Parts are released in order, so a read seems slow until its late unit arrives.
+                let bit_s = load.measure_progress_bit_s(now).unwrap_or(0.0);
+                self.downlink_limit.0 = self.downlink_limit.0.max(bit_s);
             }
             ReaderEvent::ReadCompleted { chunks, report, .. } => {
                 for chunk in chunks {
@@ -440,8 +443,26 @@ impl Stream {
         lead: Duration,
     ) -> Vec<TrackIndex> {
         let budget_bit_s = self.policy.get_budget_bit_s(self.get_downlink_bit_s(source), lead);
-        let budget_bit_s = if self.request.is_preview { 0.0 } else { budget_bit_s };
+        let budget_bit_s = match self.get_previous_bit_s(segment) {
+            _ if self.request.is_preview => 0.0,
+            // A switch to a larger rendition must also fit in the time that the buffer leaves.
+            Some(previous_bit_s) if !lead.is_zero() => {
+                let times = self.get_times(segment);
+                let ratio =
+                    lead.saturating_sub(2 * DECODER_LEAD).div_duration_f64(times.end - times.start);
+                budget_bit_s.min(previous_bit_s.max(ratio * budget_bit_s))
+            }
+            _ => budget_bit_s,
+        };
         self.request.tracks.choose_tracks(&self.title, segment, budget_bit_s)
+    }
+
+    /// Returns the peak bit rate in which the segment before `segment` is buffered or being read.
+    fn get_previous_bit_s(&self, segment: SegmentIndex) -> Option<f64> {
+        let previous = SegmentIndex(segment.0.checked_sub(1)?);
+        let load = self.loads.iter().find(|load| load.segment == previous);
+        load.map(|load| sum_bit_s(&self.title, load.iter_tracks()))
+            .or_else(|| self.appended_bit_s.get(&previous).copied())
     }
 
     fn get_downlink_bit_s(&self, source: &impl ChunkSource) -> f64 {

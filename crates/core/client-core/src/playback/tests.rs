@@ -4,7 +4,7 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use blindcast_format::{
     BLOCK_LENGTH, ChunkId, ChunkTree, Epoch, Manifest, MerkleRoot, Payload, RevisionDescription,
-    Segment, SegmentIndex, TicketId,
+    Segment, SegmentIndex, TicketId, TrackIndex,
 };
 use blindcast_keys::{CIPHERTEXT_OVERHEAD, LinkIssuer, RootSecret};
 use blindcast_packaging::{
@@ -449,4 +449,29 @@ fn keeps_its_rendition_while_slow_reads_meet_their_deadlines() {
     player.source.bit_s = 700e3;
     player.advance_time(30_000);
     assert_eq!(player.list_segment_tracks(), [0; 16]);
+}
+
+#[test]
+fn read_that_recovers_from_a_late_unit_does_not_make_the_next_read_a_seek() {
+    let mut player = Player::new(2e6, Epoch(0));
+    let mut request = StreamRequest { end: Duration::from_secs(4), ..StreamRequest::default() };
+    request.tracks.video = Some(TrackIndex(0));
+    player.stream.start(player.now, &mut player.source, request);
+    for (bit_s, duration_ms) in [(2e6, 100), (0.0, 700), (8e6, 300)] {
+        player.source.bit_s = bit_s;
+        player.advance_time(duration_ms);
+    }
+    assert_eq!(player.source.requests[1].1, ReadMode::Playback);
+}
+
+#[test]
+fn switches_up_only_when_the_larger_segment_fits_in_the_buffered_time() {
+    for (bit_s, expected_tracks) in [(1.2e6, [1, 1, 0]), (4e6, [1, 0, 0])] {
+        let mut player = Player::new(bit_s, Epoch(0));
+        player.source.measured_bit_s = Some(1e6);
+        player.seek_to(0, false);
+        player.source.measured_bit_s = Some(bit_s);
+        player.advance_time(5000);
+        assert_eq!(player.list_segment_tracks(), expected_tracks);
+    }
 }
