@@ -62,3 +62,8 @@ Measured alone:
 
 A viewer at 5 Mbit/s needs about 500 ms for 134 KB from five warm channels, probably because their bursts overflow its queue. Pacing the first requests should help, but needs a rate
 that is never too low.
+
+## Not adopted: renewing a capability at its first refusal
+
+After a failover, a seek in sweep seed 25001693 is refused as expired until it starves. A new `Locate` at the first refusal of any interactive fetch lowered that seed's slowest
+seek from 2,073 to 1,706 ms. It also raised the premiere's stalls in seed 932957 from 0.58% to 2.22%, which violates P4 and was not traced. Renewing only for seeks is untried.

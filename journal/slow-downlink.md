@@ -61,3 +61,14 @@ the block that adjacent segments share. With that block kept (fetch-planner.md),
 
 Two details each cost a failed run. The allowance must not shrink when other paths finish, because the last path has waited behind them. And the test for an idle link must use the
 lowest round trip of all paths, because a session's own was measured behind the queue.
+
+## The second segment in Chromium
+
+With that design, `benchmark:playback -- 1.5-mbit` still stalled in 2 of 4 runs. A log of each read in 16 further starts (6 s each, four viewers at a time, debug
+servers on a busy machine) had 3 stalls and two causes, both in the player.
+
+- In 5 starts a late unit held back the first segment's verified prefix, and the player limited its estimate to about 0.6 Mbit/s for the next reads. It read them as seeks,
+  and their pushes delayed the next `Locate` by a second. Two of these stalled. The limit now rises with the read's progress. With this change alone 0 of 16 starts stalled.
+  Raising it at the read's completion would be too late, because the next read starts before that.
+- In one start the estimate was 1.56 Mbit/s, so the second segment was read in 480p, over new channels and with 2 s buffered. A switch to a larger rendition must now fit in
+  the buffered time. A unit test covers this; it is too rare for these runs to measure its gain.
