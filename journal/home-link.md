@@ -71,6 +71,46 @@ The last step trades delay for rate. In the simulator (`durability`, `home_link`
 | No plateau, and no fewer copies while the queue is empty | 46, 62 ms | 90, 52 ms | 180, 82 ms |
 | Chosen | 44, 62 ms | 90, 79 ms | 178, 84 ms |
 
-The catalog's three replicas fit only if tabs fill quickly, so the rate won, and the target of 50 ms is missed while filling. The
+The catalog's three replicas fit only if tabs fill quickly, so the rate won, and the target of 50 ms was missed while filling. The
 window grows to twice the necessary size while the sources limit the rate, and their backlog reaches the link when more copies
-start. Bounding the window by the received rate has not been tried.
+start. [household-yield.md](household-yield.md) compares the remedies in the simulator.
+
+## Reducing the added delay
+
+These runs used release builds on 8 reserved cores of a busy machine. Each figure is one window of 20 s, whose p99 is its tenth slowest ping.
+Earlier runs on saturated cores, with debug peers, had filled at 35 to 135 Mbit/s. I suspected the rewritten fetcher and the bound on the
+downlink's jitter estimate, and reverted the bound. Neither was the cause. Fresh tabs that alternated in one cluster gave:
+
+| Filling | Stored, Mbit/s | Added ping p50, ms | Added ping p99, ms |
+| --- | --- | --- | --- |
+| No bound | 168, 182, 162 | 13, 18, 16 | 95, 53, 42 |
+| **The downlink's jitter is at most 1.5 times the uplink's** | 191, 180, 168 | 8, 6, 5 | 42, 29, 43 |
+
+Only the first run without the bound began with the departure of the sources, which is the harder case.
+
+A sending tab added 61 to 82 ms. Near the capacity its limit rose by 1.5% and the next echo came a second later, so a limit that
+was a few percent too high built a queue for that whole second.
+
+| Sending, some runs beside a second benchmark | Wire, Mbit/s | Added ping p99, ms |
+| --- | --- | --- |
+| Before | 29.4, 29.1, 29.1 | 82, 61, 69 |
+| **The same growth in steps of at most 0.3 s** | 29.1, 29.6 | 48, 33 |
+| The uplink's jitter is bounded by the downlink's, and the rate at the last congestion is lowered by the queue's growth | 28.8, 28.0 | 40, 109 |
+| Both | 28.1, 28.9 | 32, 36 |
+
+The chosen row costs up to three times as many echoes while the uplink is saturated. The other changes showed no clear gain, and
+a cable uplink can have much more jitter than its downlink.
+
+## Results of the chosen controller
+
+One whole `npm run benchmark:home` per row. Successive runs overlapped on the 8 cores, and the machine's load average reached 79.
+
+| Browser, loss | Filling, stored / wire | Sending, wire | Added ping p99 in ms, filling / sending | TCP upload, alone / beside the tab |
+| --- | --- | --- | --- | --- |
+| Chromium 156, none | 147 / 182 | 26.5 | 96 / 62 | 28.9 / 24.8 |
+| Chromium 156, 0.3% | 111 / 149 | 24.6 | 42 / 47 | 2.5 / 2.3 |
+| Firefox ESR, none | 67 / 113 | 29.0 | 59 / 38 | 28.9 / 24.1 |
+
+The 50 ms target is not met reliably. Five more lossless runs with the same downlink controller also filled right after the departure, four of them
+beside a second benchmark. They stored 152, 127, 147, 111 and 185 Mbit/s, and added 63, 93, 71, 177 and 31 ms. In three of them the tab also sent at
+nearly its full uplink for 6 s or more while it filled; I did not trace what it sent.

@@ -55,3 +55,9 @@ Only 16 volunteers showed their true kind at the end of that run; the other resu
 scenario on 8 cores. Its 76 seeks took 520 ms at p50 and 743 at p90, against 356 and 465 in `bench`, which misses the goal of 25%.
 The router's first reply already took 67 ms instead of 42, which suggests a shortage of CPU. The routers were debug builds, and that `bench`
 had the unpaced BBR model and an earlier fetcher, so the comparison must be repeated on an idle machine.
+
+## Gathering ends when a channel connects
+
+Chromium stops gathering candidates once ICE has connected. Between pages on one LAN that took 5 to 35 ms, and sometimes preceded the IPv6
+address or the second IPv4 mapping. A tab whose only channels are of that kind has an incomplete profile until a later channel gathers fully.
+An unanswered offer at the start of each session would avoid that, and has not been tried.
