@@ -104,6 +104,8 @@ pub enum SessionMessage {
     Nat(NatProfile),
     /// From a router, and ignored. It fills the first packet of a reply.
     Padding(Bytes),
+    /// From a router with many sessions: how much later than usual it may reply during a burst.
+    ReplyMargin(Duration),
 }
 
 /// What a router tells those that it cannot reach. The signing key derives from the cluster secret.

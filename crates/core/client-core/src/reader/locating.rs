@@ -121,7 +121,15 @@ impl Reader {
                 continue;
             }
             if active.asked_router.is_some() {
+                // Both routers have the request and have not reached the ping behind it. A repetition
+                // would only lengthen their queues (journal/real-machines.md).
+                let is_queued =
+                    active.report.locate_count >= 2 && self.endpoint.are_all_routers_pinged();
                 self.endpoint.check_routers(now);
+                if is_queued {
+                    active.locate_at = Some(now + RETRY_INTERVAL);
+                    continue;
+                }
             }
             self.send_locate(now, read);
         }

@@ -120,6 +120,11 @@ impl Network {
         self.schedule_check(connection, now + self.config.liveness.ping_interval);
         self.send_control(connection, SessionMessage::Welcome(self.view.clone()));
         self.send_clocks(now, connection);
+        // Peers allow a large router the same extra time as its fellow routers do.
+        let margin = self.get_router_timeout().saturating_sub(self.config.router_timeout);
+        if !margin.is_zero() {
+            self.send_control(connection, SessionMessage::ReplyMargin(margin));
+        }
     }
 
     pub(super) fn handle_session_message(

@@ -133,6 +133,10 @@ impl Sessions {
         }
     }
 
+    pub(crate) fn are_all_pinged(&self) -> bool {
+        !self.sessions.is_empty() && self.sessions.iter().all(Session::is_pinged)
+    }
+
     /// Pings both routers, because they may have failed together.
     pub(crate) fn check_routers(&mut self, now: Timestamp, outbox: &mut Outbox) {
         self.sessions.iter_mut().for_each(|session| session.send_ping(now, outbox));
@@ -181,6 +185,10 @@ impl Sessions {
             SessionMessage::PingInterval(interval) => {
                 self.sessions.iter().find(|session| session.connection == connection)?;
                 self.ping_policy.set_router_interval(interval);
+            }
+            SessionMessage::ReplyMargin(margin) => {
+                self.sessions.iter().find(|session| session.connection == connection)?;
+                self.ping_policy.reply_margin = margin;
             }
             SessionMessage::Redirect { url, slot } => {
                 self.handle_redirect(now, connection, url, slot, outbox)

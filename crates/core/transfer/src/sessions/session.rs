@@ -17,6 +17,9 @@ const PING_INTERVAL_MARGIN: Duration = Duration::from_millis(150);
 /// other routers are tried at once, and the first that answers replaces the sessions.
 const PING_OVERDUE_MARGIN: Duration = Duration::from_millis(100);
 
+/// Limit of `SessionMessage::ReplyMargin`, which leaves a seek time to replace both routers.
+const MAX_REPLY_MARGIN: Duration = Duration::from_secs(1);
+
 /// Silence after a ping that ends the session.
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -35,6 +38,8 @@ const IDLE_ROUTER_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct PingPolicy {
     pub(super) router_interval: Option<Duration>,
+    /// The latest `SessionMessage::ReplyMargin`.
+    pub(super) reply_margin: Duration,
 }
 
 impl PingPolicy {
@@ -52,7 +57,9 @@ impl PingPolicy {
 
     fn get_overdue_margin(self) -> Duration {
         let interval = self.router_interval.unwrap_or_default();
-        PING_OVERDUE_MARGIN.max(interval.saturating_sub(IDLE_ROUTER_INTERVAL))
+        PING_OVERDUE_MARGIN
+            .max(interval.saturating_sub(IDLE_ROUTER_INTERVAL))
+            .max(self.reply_margin.min(MAX_REPLY_MARGIN))
     }
 }
 

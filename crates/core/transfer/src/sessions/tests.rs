@@ -140,6 +140,21 @@ fn create_welcome(is_degraded: bool) -> SessionMessage {
 }
 
 #[test]
+fn waits_for_the_reply_margin_before_it_tries_other_routers() {
+    for (margin_ms, expected_ms) in [(0, 100), (800, 800), (5000, 1000)] {
+        let outbox = &mut Outbox::default();
+        let mut sessions = establish_sessions(outbox);
+        let margin = SessionMessage::ReplyMargin(Duration::from_millis(margin_ms));
+        sessions.handle_message(START, sessions.sessions[0].connection, margin, outbox);
+        sessions.check_routers(START, outbox);
+        sessions.handle_timeout(START + Duration::from_millis(expected_ms - 1), outbox);
+        assert!(sessions.attempts.is_empty(), "margin of {margin_ms} ms");
+        sessions.handle_timeout(START + Duration::from_millis(expected_ms), outbox);
+        assert!(!sessions.attempts.is_empty(), "margin of {margin_ms} ms");
+    }
+}
+
+#[test]
 fn redirect_keeps_the_gateway_session_and_closes_the_replaced_standby_later() {
     for (slot, rtt_ms, expected) in
         [(SessionSlot::Gateway, 20, [2, 0]), (SessionSlot::Standby, 80, [0, 2])]

@@ -1,6 +1,6 @@
 //! P4 for a viewer whose routers fail before its channels are open.
 
-use std::time::Duration;
+use std::{sync::mpsc, time::Duration};
 
 use blindcast_protocol::{
     Message,
@@ -31,6 +31,27 @@ fn seek_completes_in_two_seconds_if_four_of_five_routers_pause_while_the_viewer_
             cluster.world.run_for(Duration::from_secs(120));
         }
     }
+}
+
+#[test]
+fn viewer_asks_each_slow_router_once() {
+    let mut cluster = Cluster::start_with_routers(2);
+    let reader = cluster.start_reader(AccessLink::new(100.0, 20.0), false);
+    cluster.world.run_for(Duration::from_secs(10));
+    let (sender, locates) = mpsc::channel();
+    cluster.world.intercept_sent(reader.host, move |now, message| {
+        if matches!(message, Message::Locate(LocateMessage::Locate(_))) {
+            sender.send(now).unwrap();
+        }
+        true
+    });
+    let routers = cluster.world.list_routers();
+    routers.iter().for_each(|router| cluster.world.control(*router, Control::Pause));
+    cluster.start_seek(reader);
+    cluster.world.run_for(Duration::from_millis(1500));
+    assert_eq!(locates.try_iter().count(), 2);
+    routers.iter().for_each(|router| cluster.world.control(*router, Control::Resume));
+    cluster.finish_seek(reader).unwrap();
 }
 
 #[test]
