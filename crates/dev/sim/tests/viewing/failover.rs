@@ -37,7 +37,6 @@ fn seek_completes_in_two_seconds_if_four_of_five_routers_pause_while_the_viewer_
 fn viewer_asks_each_slow_router_once() {
     let mut cluster = Cluster::start_with_routers(2);
     let reader = cluster.start_reader(AccessLink::new(100.0, 20.0), false);
-    cluster.world.run_for(Duration::from_secs(10));
     let (sender, locates) = mpsc::channel();
     cluster.world.intercept_sent(reader.host, move |now, message| {
         if matches!(message, Message::Locate(LocateMessage::Locate(_))) {
@@ -45,6 +44,7 @@ fn viewer_asks_each_slow_router_once() {
         }
         true
     });
+    cluster.world.run_for(Duration::from_secs(10));
     let routers = cluster.world.list_routers();
     routers.iter().for_each(|router| cluster.world.control(*router, Control::Pause));
     cluster.start_seek(reader);
