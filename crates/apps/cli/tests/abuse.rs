@@ -7,7 +7,6 @@ mod support;
 
 use std::{
     fs,
-    sync::RwLock,
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -34,9 +33,6 @@ const TAB_UPLINK_OPTION: &str = "--upload-mbit-s=30";
 
 /// A flooded tab that allocates more aborts, as a browser would end it.
 const TAB_MEMORY_BYTES: u64 = 1 << 30;
-
-/// The flood of the holders occupies two cores by itself, so no other test runs beside it.
-static CPU_LOCK: RwLock<()> = RwLock::new(());
 
 struct Fixture {
     target: Target,
@@ -163,7 +159,6 @@ fn count_exits(processes: &mut [ChildGuard]) -> usize {
 
 #[test]
 fn seeks_meet_their_deadline_beside_misbehaving_clients() {
-    let _guard = CPU_LOCK.read();
     let fixture = Fixture::start(1);
     for behavior in Behavior::ALL {
         let outcome = fixture.seek_during(behavior, 32, Duration::from_secs(1));
@@ -175,7 +170,6 @@ fn seeks_meet_their_deadline_beside_misbehaving_clients() {
 
 #[test]
 fn seeks_meet_their_deadline_beside_viewers_that_flood_the_holders() {
-    let _guard = CPU_LOCK.write();
     for behavior in [ChannelBehavior::ContinuousReads(Priority::Fill), ChannelBehavior::ReadFlood] {
         // Each behavior gets a router with an empty cache.
         let (fixture, mut tabs) = Fixture::start_with_paced_holders();
@@ -187,7 +181,6 @@ fn seeks_meet_their_deadline_beside_viewers_that_flood_the_holders() {
 
 #[test]
 fn router_refuses_clients_that_exceed_a_limit() {
-    let _guard = CPU_LOCK.read();
     let fixture = Fixture::start(1);
     for behavior in [
         Behavior::OversizedMessages,
