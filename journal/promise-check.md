@@ -328,3 +328,78 @@ status request, so fast repair could hide an early acknowledgement; the simulato
 | Shared reconstructions by block range | As strict. Deadlines and the bound on bytes are unchanged, and further lost packs only add work |
 | Restores pass `--backup-only`; a rolled-back cluster must refuse sessions | Accepted as the new specification. A new test covers the wait without the option |
 | The evaluator's tests clear planned seeks; the priority test sets an egress rate | Accepted. Unfinished seeks have their own test, and the priority test's assertions are unchanged |
+
+## Seventh check, at `732526f`
+
+This check used a new script with the method above, and is the first with browsers, the storefront and a full cluster. It is independent of the code,
+except for the fixes of findings 1 and 2, which have had no second reader.
+
+Two clusters of 5 routers, an archive and a storefront ran release builds for 300 s on loopback, at a load average of about 50 on 32 cores. One had 9 native
+tabs, 3 Chromium volunteers and a Chromium viewer. The other had 8 tabs of 16 MiB, and ended with two thirds of its packs on the archive alone.
+Two devices sent every upload at once. After the load, the script read every link, wiped all tabs, and read every link again.
+
+| Promise | Check | With browsers | Full | Exceptions |
+| --- | --- | --- | --- | --- |
+| P1 | Just after an upload, each pack hashes to its ID on 3 tabs, browsers included, and on the archive | 308 uploads | 218 | 9; finding 3 |
+| P2, P3 | Downloads match by SHA-256, or by video and audio packets. A failure leaves no file | 789 | 602 | 0 |
+| P3, P4 | A `seek` command has the source's video and audio packets, and takes under 2 s | 3,806; at most 0.95 s | 3,748 | 10; finding 4 |
+| P3, P4 | After a seek in a reordered track, Chromium's frames equal ffmpeg's bit for bit | 219 seeks, 4,380 frames; at most 0.27 s | | 0 |
+| P5 | Disks and debug logs of routers, tabs and archives, wiped ones included, hold no marker, film sample, sampled link key or root secret | 7,993 files | 1,490 | 0 |
+| P5 | A chapter's link seeks to no other chapter | 132 | 143 | 0 |
+| P6 | Both devices get one root and one serial per pack. Native tabs end with no other pack | 154 pairs | 109 | 0 |
+| P7 | Every pack has 3 replicas after the load, and again 5 s after all tabs are wiped | 363 packs | | 0 |
+| Withdrawals | Links are refused after `revoke`, `delete`, `undelete` and refunds | 1,181 commands, 20 pages | 1,074 | 0 |
+| Rentals | A payment gives a link, a wrong amount gives none, and a voucher works once | 176 | 171 | 0 |
+
+| Both clusters | Killed | Killed and wiped | Paused |
+| --- | --- | --- | --- |
+| Routers, up to three at once | 38 | 19 | 87 |
+| Native tabs | 48 | 35 | 53 |
+| Chromium volunteers | 7 | 6 | 6 |
+| Archives | 12 | 4 | 11 |
+| Storefronts | 18 | | |
+
+No owner's command failed. Three pages did not load while the storefront was dead. Eight falsified records and four files with secrets were all reported.
+A repeat of 100 s at `9d5f163`, version 0.2.0, had 194 uploads, 2,565 seeks and 477 downloads. Its only exceptions were two late seeks as in finding 4.
+
+Not checked: buckets, partitions, power loss, slow links, damaged records, rollbacks, premieres, Studio, Stripe, and plaintext in network traffic.
+The film lasts 24 s, so some of the browser's seeks may have found their target buffered; 72 reported a whole read before their first frame.
+
+### Findings
+
+1. **A refund canceled the wrong payment; fixed in `1f49743`.** If the refund of a wrong amount arrived before that payment's event, it was booked against the
+   order's correct payment. The viewer had paid, and had neither a rental nor a due refund. Rehearsals showed it 14 times, and the test tries all six orders of events.
+2. **A valid link was refused as revoked; fixed in `732526f`.** Once in a rehearsal, a new link to an undeleted title was refused 50 ms after a paused router had resumed.
+   A relayed denial stayed in force until the router's next tick, although its catalog had applied that denial and the command that undid it. The existing test waited
+   1 s at that point, and failed without the wait.
+3. **In the full cluster, 9 uploads had a pack on fewer than 3 tabs** when the script read the disks. The archive had each one.
+   That was 0.05 to 0.8 s after the command's exit, and an archived pack may be evicted at once, so eviction is the likely cause. This is unconfirmed: the repeat tracked each pack's
+   highest replica count, but had no such case.
+4. **In the full cluster, 10 seeks took up to 4.6 s.** Each needed a pack that no running tab had while the archive was down, so P4 does not apply. All succeeded.
+5. In two of three rehearsals, three replicas were confirmed only 32 and 35 s after all tabs were wiped, against 4 s in the third and 13 s in the final run, hashing included. The cause is unknown.
+
+### Compatibility and single trials
+
+These ran on `093e422`.
+
+- Clusters made by `f7a573d` and `a5cbf8a`, with and without an archive, resumed whole. Downloads and clips were identical, revoked and deleted links stayed refused, and rentals and vouchers kept their state.
+  Repeated uploads sent no chunk, and healed a film whose tabs were all wiped. After `--rotate-keys` a film had the same packets; that of `f7a573d` also gained color tags.
+- After `member remove --revoke-since`, earlier links and rentals played, and later links, unopened links of the old release and the key's commands were refused. That held after
+  a restart of all routers. The removal also survived a restore from the archive alone.
+- Without an archive, a nearly full cluster went from 8 tabs to 5 while routers paused. No eviction took a pack below two replicas, and every pack had two again within 13 s.
+
+### Changes to tests since `a5cbf8a`
+
+| Change | Verdict |
+| --- | --- |
+| Seed 910085 asserted only that its lost chunks are beyond parity | Too loose, because it dropped every other check; those are restored. The seed now loses 10 chunks, so it remains weaker than before, and `sweep` reports it. Accepted together with the new test that requires recovery at a fixed placement |
+| A seek's first part is timed after an opening read | Too loose. The original case passes again, and is restored beside it |
+| Open tabs must reach 2,200 of 3,000 packs instead of 2,400 | Weaker. It is the cost of their new headroom: they reach 76% instead of 80%. No promise depends on it |
+| The NAT test plays 8 s instead of 2 | Accepted as the new specification. With the shorter read-ahead the original fails, at 758 KB direct and 824 KB relayed |
+| The download limit's title has 4 Mbit/s; false reports no longer replace pongs; three playback tests pause to fill the buffer; `routers wait --count` | As strict; the assertions are unchanged |
+| A wrong amount gets 204 and a due refund; `member add` needs a checksum; archives write no manifest; the player has no `worker.js`; finer demand levels; a send limit from 2 | Accepted as new specifications. The last is not tested on links that fewer than 4 copies saturate |
+| The S3 tests use s3s instead of SeaweedFS | The same assertions, on another server |
+| "Correct three browser checks" | It changes only new tests |
+| The new IPv6 test gives each volunteer its own home, and accepts any kind of NAT | Accepted. Another test checks the kind |
+| Capabilities; a home link's fill | Stricter |
+| All others | Renames, moves, adaptations to new interfaces, and the unit tests of the deleted downlink probe and window |
