@@ -100,3 +100,56 @@ These runs cannot tell how much of that latency is the machine's.
 I meant these runs to have the population's connected viewers too, but the session counts show only about as many viewers as seeks: 2,740 here.
 The counts of 18,000 viewers and 29,000 peers in the messages of def0bcc and 7845c69 are therefore too high, and the start of 18,000
 viewers at once has not been repeated since 50a50c0.
+
+## A premiere that did not end: viewers multiplied their requests
+
+`population-internet.toml` adds NATs, 30 s buffers and 5,000 viewers who arrive during the burst. Two rehearsals at a5cbf8a had no fault. With 1,250 tabs on 5
+machines the connected p99 was 690 ms. With 12,500 tabs on 36 machines it was 1,056 ms, 8 seeks took over 2 s, and 15% of the bytes were duplicates, mostly blocks that
+adjacent segments share (fetch-planner.md). Neither rehearsal collapsed.
+
+The full runs had 12 router machines with 4 cores, and 64 tab and 48 client machines with 8, and seed 71. Router 0 lost power within 2 s of the burst's start, and a machine
+with 625 tabs 2 s later. They resumed 39 and 57 s after that.
+
+| One run each | 3b05a74 | With both changes below |
+| --- | --- | --- |
+| Failed seeks, of 21,126 | 3,310 | 0 |
+| Over 2 s, failures included | 6,174 | 878 |
+| Connected premiere, p50 / p99 | 460 / failed | 459 / 2,375 |
+| New viewers | 1,227 / failed | 1,252 / 3,271 |
+| Cold seeks | 2,335 / failed | 249 / 1,804 |
+| Median cold seek 10 to 15 s after the burst | 6,951, of the quarter that succeeded | 260 |
+| The same 65 to 70 s after it | 2,427 | 208 |
+| Stall time over play time | 138% | 2.2% |
+| Routers' share | 58% | 13% |
+| Most connections on a router, sampled every 10 s | 18,720, its limit | 13,517 |
+| Chunks lost | 0 | 0 |
+
+In the first run the overload outlasted the burst by more than a minute. The routers' counters showed two feedback loops:
+
+- A router with 10,600 sessions had 18,500 connections. A viewer took 100 ms and two round trips of silence from both routers for their failure, and opened five further
+  connections. In the burst's first 5 s a locate reply already took 350 ms at p90. Tabs had a margin that grows with the router's size, but viewers had none.
+  Every session now gets the margin that routers allow each other: 100 ms per 1,000 sessions, up to 1 s. The cost is that a viewer of a large cluster needs that much longer
+  to replace both routers if they fail together.
+- A viewer repeated an unanswered locate every 250 ms, with its offers, and the router forwarded the offers each time. One router sent 27,000 control messages and 42 Mbit/s
+  of control traffic a second on a 100 Mbit/s uplink, ahead of all film data. A session is ordered, so while the ping behind a request is unanswered, the request is still queued.
+  A viewer now asks each router once, and again only after a pong. I preferred that to an exponential backoff, which would also delay the retries of a failover.
+
+The two changes went in together, along with unrelated repair changes, and the runs had different machines, so their separate gains are unknown. I stopped a simulation of 2,000 tabs on
+slow routers after three minutes without a result, so no cheap reproduction of the whole collapse exists; the tests cover each loop alone.
+
+The target of 700 ms is still far away. During the burst the median locate takes 200 ms instead of 45, so requests queue at or before the routers. A sampled router process used 1.3 cores, its machine
+was about 80% busy, and tab machines peaked at 62 to 97%. The machines' tunnels use much of that: on a router of the first run, about as much as the router itself. Dividing the rates by 10 also leaves control traffic at its full size, 30% of a router's uplink in the burst.
+These runs cannot separate the three. Viewers without UDP have 122 of the 161 late connected seeks. Sessions are uneven too: the busiest router had 1.7 times the connections of the least busy one, and 3 times in the first run.
+Next to try: fewer handshakes per viewer, a limit on the seven routers that a new viewer races when its first two are slow, and router machines with 8 cores.
+
+## Three regions with kernel delays
+
+`world.toml --seed 72 --set 'regions=[]'` ran once with those changes on 46 machines in three sites, 90, 150 and 220 ms apart, with 45%, 35% and 20% of the tab and client machines.
+
+| Load | p50 | p99 | Playable p99 | Slowest | Stalled |
+| --- | --- | --- | --- | --- | --- |
+| Cold | 493 | 1,377 | 877 | 1,718 | 2.0% |
+| Connected premiere | 305 | 860 | 555 | 886 | 1.0% |
+| New viewers | 767 | 1,229 | 1,172 | 1,413 | 1.9% |
+
+Routers carried 20% of the bytes, and nothing was lost. The stalls break P4's limit of 1%; the simulator had at most 0.5%.
