@@ -75,3 +75,43 @@ On the slowest link, slices from several channels complete together, so the time
 That alone still chose 480p in two of three runs, so a rendition may now take 0.7 of the estimate with an empty buffer, not 0.8.
 One further run had no stall at 1.5 Mbit/s, although it alternated between 360p and 480p, and the same starts at 4 and 20 Mbit/s.
 In that run a source with 250-frame GOPs had a median seek of 327 ms, against 279 with 2 s GOPs.
+
+## Beside the CDN on an idle machine
+
+One run per row at 732526f, seed 204, with the three links side by side on 10 cores each.
+
+| Blindcast / CDN (ratio); bold misses the target | 200 Mbit/s, 30 ms | 50 Mbit/s, 45 ms | 20 Mbit/s, 60 ms, 0.3% | Target |
+| --- | --- | --- | --- | --- |
+| Cold, median of 20 | 224 / 214 (1.05) | 256 / 355 (0.72) | 442 / 673 (**0.66**) | 1.4, 0.85, 0.65 |
+| p90 | 272 / 296 (0.92) | 375 / 492 (0.76) | 641 / 795 (0.81) | 1.3, 0.9, 0.9 |
+| max | 407 / 428 | 642 / 675 | 790 / 848 | 2 s |
+| Warm routers, median of 16 | 124 / 194 (0.64) | 175 / 342 (**0.51**) | 467 / 651 (**0.72**) | 0.7, 0.5, 0.5 |
+| p90 | 160 / 319 | 225 / 449 | 904 / 740 | |
+| max | 174 / 329 | 275 / 490 | 974 / 780 | |
+| Hover 300 ms, median of 12 | 101 / 211 (0.48) | 115 / 318 (0.36) | 275 / 642 (**0.43**) | 0.65, 0.4, 0.4 |
+| p90 | 132 / 246 | 163 / 449 | 443 / 842 | |
+| max | 133 / 313 | 235 / 705 | 451 / 944 | |
+| CUBIC and 12 s delay, median of 12 | 225 / 309 | 256 / 394 | 453 / 2214 | |
+| p90 | 309 / 379 | 408 / 501 | 590 / 3229 | |
+| max | 389 / 380 | 425 / 549 | 658 / 3946 | |
+| Our CUBIC median over our cold median | 1.00 | 1.00 | 1.02 | 1.15 |
+| The same, over the cold run's first 12 (224, 276, 460) | 1.00 | 0.93 | 0.98 | |
+| Page to first frame, cold run, median of 3 | 632 / 601 (**1.05**) | 836 / 921 (**0.91**) | 1101 / 1501 (0.73) | 1.0, 0.85, 0.75 |
+| Idle click, cold run, slower of 2 | 117 / 176 (0.66) | 101 / 169 (0.60) | 113 / 174 (0.65) | 1.1 |
+
+Of 180 seeks each, Blindcast had no failure, timeout or rebuffer, and its slowest took 974.
+The CDN rebuffered after 12, all at 20 Mbit/s: 0 cold, 2 in the warm row (212, 435), 1 in the hover row (205), 9 with CUBIC (243 to 1978).
+The script counts one more CDN timeout and rebuffer (CUBIC, 200 Mbit/s). Its previous target was 353 s, so the film ended during the delay; its frame came in 322 ms, which is in the percentiles.
+At 20 Mbit/s warm routers gained nothing over cold ones, and their p90 and max are worse than the CDN's.
+The CDN's own median varied by 5 to 12% between the three BBR rows. Load average was at most 17; vCPU wait 5-23 s per repeat.
+
+| Every start, Blindcast / CDN | 200 Mbit/s | 50 Mbit/s | 20 Mbit/s |
+| --- | --- | --- | --- |
+| Page, cold | 612 632 639 / 589 601 614 | 832 836 859 / 918 921 974 | 1080 1101 1114 / 1495 1501 1503 |
+| Page, warm | 573 582 / 585 589 | 785 786 / 923 968 | 1107 1173 / 1436 1501 |
+| Page, hover row | 619 633 / 594 631 | 829 831 / 981 991 | 1112 1256 / 1495 1633 |
+| Page, CUBIC | 623 640 / 576 598 | 861 862 / 970 978 | 1075 1150 / 1613 2103 |
+| Idle click, cold | 103 117 / 171 176 | 99 101 / 168 169 | 87 113 / 166 174 |
+| Idle click, warm | 93 97 / 170 181 | 94 102 / 179 180 | 95 96 / 167 179 |
+| Idle click, hover row | 93 / 179 | 91 / 188 | 113 / 168 |
+| Idle click, CUBIC | 122 / 172 | 93 / 173 | 95 / 165 |

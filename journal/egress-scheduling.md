@@ -125,3 +125,50 @@ playback and a small catalog, which leaves out most repair.
 
 At 120 ms a seek that gets no push takes 2.2 s, and cold seeks alone fill the routers. The slow seeks of `swarm.toml` are those of its first 300 ms, which wait for the
 caches' first fill. Treating the first seek as hot did not change them. Its p99 was 515-537 at 7a66754; the cause of that difference was not isolated.
+
+## On real processes
+
+`bench scenarios/NAME.toml --seed N` on an idle 32-core machine, a5cbf8a (old) and 3b05a74 (new) alternately. The new commit also has the new fetcher, and the harness's paced BBR model, so the network differs too.
+
+| Scenario, load | Commit | Seed | Count | p50 | p99 | Max | Playable p50 | Playable p99 | Over 2 s | Stalled % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| internet, cold | old | 201 | 1402 | 562 | 1336 | 2537 | 213 | 886 | 2 | 0.40 |
+| | old | 202 | 1392 | 537 | 1295 | 2015 | 203 | 816 | 1 | 0.51 |
+| | old | 203 | 1392 | 522 | 1117 | 2499 | 199 | 711 | 1 | 0.27 |
+| | new | 201 | 1402 | 400 | 893 | 1047 | 203 | 690 | 0 | 0.30 |
+| | new | 202 | 1392 | 381 | 811 | 1860 | 198 | 609 | 0 | 0.51 |
+| | new | 203 | 1392 | 388 | 781 | 1059 | 195 | 577 | 0 | 0.36 |
+| internet, connected premiere | old | 201 | 250 | 384 | 791 | 881 | 230 | 640 | 0 | 0.26 |
+| | old | 202 | 250 | 264 | 777 | 886 | 180 | 435 | 0 | 0.15 |
+| | old | 203 | 250 | 265 | 733 | 1010 | 183 | 588 | 0 | 0.29 |
+| | new | 201 | 250 | 300 | 843 | 876 | 177 | 570 | 0 | 0.34 |
+| | new | 202 | 250 | 252 | 520 | 561 | 171 | 438 | 0 | 0.62 |
+| | new | 203 | 250 | 231 | 538 | 590 | 164 | 477 | 0 | 0.36 |
+| internet, new viewers' premiere | old | 201 | 125 | 916 | 1737 | 2740 | 405 | 1464 | 1 | 0.32 |
+| | old | 202 | 125 | 834 | 1233 | 1237 | 299 | 979 | 0 | 0.21 |
+| | old | 203 | 125 | 775 | 1432 | 1526 | 305 | 845 | 0 | 0.50 |
+| | new | 201 | 125 | 748 | 1246 | 1273 | 477 | 1093 | 0 | 0.57 |
+| | new | 202 | 125 | 554 | 794 | 874 | 365 | 719 | 0 | 0.36 |
+| | new | 203 | 125 | 554 | 946 | 1007 | 379 | 812 | 0 | 0.94 |
+| split, seeks | new | 42 | 1186 | 272 | 640 | 1646 | 150 | 447 | 0 | 0.01 |
+| split, premiere | new | 42 | 150 | 156 | 519 | 598 | 123 | 382 | 0 | 0.00 |
+| swarm, premiere | new | 6 | 500 | 199 | 579 | 752 | 144 | 526 | 0 | 0.00 |
+| peak, seeks | new | 2 | 1450 | 252 | 510 | 759 | 156 | 368 | 0 | 0.00 |
+| peak, premiere | new | 2 | 375 | 163 | 630 | 650 | 123 | 342 | 0 | 0.00 |
+
+| Run | Routers' share % | Duplicates % | Stalled % | Violations | CPU mean / peak % | Repair bytes | Departed bytes | Repairs | Repair p99, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| internet old 201 | 13.10 | 2.62 | 0.32 | P4: 3 | 45 / 94 | 258,167,473 | 258,167,473 | 162 | 6.96 |
+| internet old 202 | 13.44 | 2.52 | 0.28 | P4: 1 | 43 / 98 | 305,865,679 | 305,865,679 | 193 | 8.83 |
+| internet old 203 | 13.34 | 2.61 | 0.33 | P4: 1 | 44 / 99 | 166,546,694 | 166,546,694 | 109 | 4.64 |
+| internet new 201 | 13.63 | 2.14 | 0.38 | none | 42 / 96 | 252,979,311 | 252,979,311 | 164 | 6.44 |
+| internet new 202 | 14.37 | 2.01 | 0.53 | none | 42 / 94 | 292,242,251 | 292,242,251 | 188 | 8.45 |
+| internet new 203 | 13.95 | 2.22 | 0.49 | none | 42 / 96 | 154,556,000 | 154,556,000 | 102 | 4.85 |
+| split new | 27.05 | 4.18 | 0.00 | none | 15 / 35 | 1,391,974,118 (1.052 x departed) | 1,322,989,634 | 841 | 6.19 |
+| swarm new | 1.25 | 3.71 | 0.00 | none | 33 / 86 | 12,385,512 | 12,385,512 | 6 | 1.69 |
+| peak new | 19.08 | 4.68 | 0.00 | none | 31 / 71 | 373,187,221 | 373,187,221 | 241 | 6.20 |
+
+- Worse than old in all three seeds: new viewers' playable p50 (+66 to +74), both premieres' stalls, the overall stall ratio, and the routers' share. Seed 201's connected p99 is worse too.
+- The targets for cold seeks (320 / 600, playable 180 / 350) are missed.
+- Peak CPU exceeds 90% in every internet run, old and new, so the machine adds latency.
+- The host was contended during old 201 (287 s of vCPU wait, against 5-52 s in the other repeats), so that pair may overstate the gain.
