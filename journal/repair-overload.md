@@ -44,3 +44,15 @@ A fixed limit of one copy per 10 Mbit/s raised the p99 of 200 tabs of `lossy.tom
 
 With all of these changes, 853 packs (8.2%) are lost, and 204 others lack a replica at 1,260 s. Copies per minute peak at 1,761 and stay
 above 80% of that until 540 s. Until 1,020 s they are at 64 to 84%, probably because the fast tabs have then sent their share.
+
+## With unfinished copies counted
+
+`sim scenarios/lossy.toml --large-units` at 2205969, on fresh seeds. A full run takes about 5 minutes on 10 idle cores. No run lost a chunk or ended with a pack under-replicated.
+
+| Run | Repair p99, s | Copied / departed bytes | Stalled | Seeks over 2 s |
+| --- | --- | --- | --- | --- |
+| Seeds 701, 702, 703 | 52, 59, 54 | 1.03 | 0.08-0.09% | 19, 18 and 16 of about 4,860 |
+| 150 tabs, 60 titles, an archive, 900 s, seed 711; 1% loss | 104 | 1.06 | 1.2% | 13 of 254 |
+| The same with 0.3% loss and 200 ms | 125 | 1.07 | 10.4% | 169 of 254 |
+
+So seeks break before repair does.
