@@ -60,3 +60,19 @@ The variant still ends with 381 packs that would fit into the last 67 MB of 122 
 
 Its stall of 2.78% at 7e6fd27 comes from [premiere-few-caches](bug-premiere-few-caches.md). Two of a pack's three holders pause just before 16 viewers play into
 it. No playback read gets a cache, so the third holder, of 5 Mbit/s, is asked for 181 blocks of this 13-block pack in 4 s. The runs in this file precede that fix.
+
+## The full population
+
+The first 120 s of `navalia.toml`, with its 40,000 tabs, 60,000 departures an hour and the seek load, but without the later premiere, uploads and faults.
+The runs are simulated with `--large-units`, and alternate between a385bc8 and 50d96b4. Each took about 6,000 CPU-seconds, so the whole hour was not run.
+
+| Seed | Release | Control messages/s on the busiest router | Repair p50, p99 | Repair bytes per departed byte | Seek p99 | Packs short of a replica at the end |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | 0.2.0 | 14,459 | 11.6, 40.5 s | 1.006 | 593 ms | 0 |
+| | 0.3.0 | 14,493 | 10.5, 36.5 s | 1.006 | 572 ms | 0 |
+| 6 | 0.2.0 | 14,476 | 12.0, 43.1 s | 1.006 | 598 ms | 0 |
+| | 0.3.0 | 14,449 | 10.8, 38.0 s | 1.006 | 592 ms | 0 |
+| 7 | 0.2.0 | 13,958 | 11.2, 39.6 s | 1.004 | 575 ms | 4 |
+| | 0.3.0 | 14,043 | 10.3, 36.1 s | 1.005 | 562 ms | 1 |
+
+No run lost a chunk or had a seek over 2 s. The added challenges neither flood the routers nor slow repair. The one pack of seed 7 breaks P7, and was not traced.
