@@ -11,5 +11,4 @@ unpaid until the next start.
 
 **Cost.** Each hour, one request per 100 refunds of the last 30 days, and one for each of them that failed.
 
-**Test.** "reconciliation repeats an old refund whose failure was not reported" covers the shared code through a
-restart, so it also passes without the fix. No test waits for the hourly run.
+**Test.** `every_reconciliation_finds_the_failure_of_an_old_refund` reconciles twice in one process, against a mock.

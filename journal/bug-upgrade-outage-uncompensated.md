@@ -17,5 +17,5 @@ An operator who upgrades the storefront last still gets no compensation.
 **Test.** On real processes of 0.2.0 and this release, the new order extended a rental by 45 s for an outage of 43 s, and
 made the ended one due a refund. That run needs a build of 0.2.0 and is not in the suites.
 `outage_of_the_routers_extends_or_refunds_a_rental_sold_during_it` covers an outage without an earlier heartbeat.
-
-**Also.** `packaging/upgrade.sh` still upgrades the storefront last, and asserts no compensation.
+`upgrade_steps_compensate_the_outage_of_the_routers` starts this release on the fixture of 0.2.0, in the order that it reads
+from `packaging/upgrade.sh`, and fails with that script's earlier order.

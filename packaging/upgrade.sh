@@ -22,6 +22,8 @@ upgrade_deployment() {
     new/usr/bin/blindcast verify-store /srv/tab-0 >tab.json'
   run_on router0 'new/usr/bin/blindcast catalog verify catalog.backup --inventory tab.json \
     --store "$(sed -n s/^STORE=//p /etc/blindcast/archive.env)"'
+  # Only this release's storefront compensates rentals for the routers' outage.
+  run_on films 'sh -e install; systemctl restart blindcast-storefront'
   run_on films 'systemctl stop "blindcast-tab-*"'
   for name in "${routers[@]}"; do run_on "$name" 'systemctl stop blindcast-router blindcast-archive'; done
   for name in "${routers[@]}"; do run_on "$name" 'sh -e install'; done
@@ -29,7 +31,6 @@ upgrade_deployment() {
   start_other_routers
   run_on router0 'blindcast archives list'
   wait_for_packaged_holders
-  run_on films 'sh -e install; systemctl restart blindcast-storefront'
   start_tabs 7
 }
 

@@ -276,7 +276,8 @@ define_fixture_tests!(
     deleted_title_is_restored_from_the_archive,
     film_is_repaired_from_its_source,
     chapter_rental_follows_an_edit_and_a_remux,
-    storefront_backup_has_the_rentals_and_earnings
+    storefront_backup_has_the_rentals_and_earnings,
+    upgrade_steps_compensate_the_outage_of_the_routers
 );
 
 fn data_directories_serve_every_link(mut fixture: Fixture) {
@@ -388,6 +389,34 @@ fn storefront_honors_rentals_and_vouchers(mut fixture: Fixture) {
         assert_eq!(request.send().unwrap().status(), expected_status, "{field}");
     }
     fixture.assert_reads(get_string(&fetch_access(refunded)["link"]), voucher);
+}
+
+/// Starts the storefront and the routers in the order of `packaging/upgrade.sh`.
+fn upgrade_steps_compensate_the_outage_of_the_routers(mut fixture: Fixture) {
+    let (script, outage_s) = (include_str!("../../../../packaging/upgrade.sh"), 20);
+    let find_step = |command| script.find(command).expect(command);
+    let mut steps = ["restart blindcast-storefront", "stop blindcast-router"];
+    steps.sort_by_key(|command| find_step(*command));
+    for command in steps {
+        if command.ends_with("storefront") {
+            fixture.start_storefront();
+        } else {
+            std::thread::sleep(std::time::Duration::from_secs(outage_s));
+            fixture.resume_routers();
+            fixture.start_tabs();
+        }
+    }
+    let recorded = &fixture.expected["storefront"];
+    let command = format!("rentals {}", get_string(&recorded["title_id"]));
+    let get_expiry = |reply: &Value| {
+        let mut rentals = get_array(&reply["rentals"]).iter();
+        rentals.find(|rental| rental["is_revoked"] == false).unwrap()["expires_at"]
+            .as_u64()
+            .unwrap()
+    };
+    // The storefront's first check follows its start by a second.
+    let expected = get_expiry(recorded) + outage_s - 3;
+    wait_until("the rental is extended", || get_expiry(&fixture.run_command(&command)) >= expected);
 }
 
 fn stores_are_verified_against_the_backup_before_an_upgrade(fixture: Fixture) {

@@ -511,3 +511,36 @@ fn chapter_rental_stays_if_a_second_audio_track_changes() {
     cluster.run_command(&["publish", title_id, "--latest"]);
     assert_eq!(viewer.fetch_access()["revision"], 1);
 }
+
+#[test]
+fn revocation_after_a_restore_stops_the_links_of_the_lost_interval() {
+    let cluster = Cluster::start(1, 3);
+    let (_, upload) = cluster.upload_film();
+    let title_id = &*upload.title_id;
+    cluster.run_command(&["publish", title_id, "--offer=film=free", "--offer=subtitles=free"]);
+    let [viewer, other] = [(); 2].map(|()| Viewer::new(&cluster, title_id));
+    assert_eq!([&viewer, &other].map(|viewer| viewer.claim_offer("film", None)), [200; 2]);
+    let (directory, backup) = (&cluster.storefront.data_dir, cluster.get_path("backup.sqlite"));
+    let [data_dir, output] = [directory, &backup].map(|path| path.to_str().unwrap());
+    cluster.run_command(&["storefront-backup", "--data-dir", data_dir, "--output", output]);
+    assert_eq!(viewer.claim_offer("subtitle:fr", None), 200);
+    let (mut storefront, mut links) = (restart_storefront(&cluster, &viewer, &[]), Vec::new());
+    for _ in 0..2 {
+        links.push(viewer.fetch_link().unwrap());
+        drop(storefront);
+        std::fs::remove_dir_all(directory).unwrap();
+        std::fs::create_dir(directory).unwrap();
+        std::fs::copy(&backup, directory.join("storefront.sqlite")).unwrap();
+        storefront = ChildGuard(cluster.storefront.create_restart_command().spawn().unwrap());
+        let is_running = || viewer.client.get(viewer.base_url.clone()).send().is_ok();
+        wait_until("the storefront has started", is_running);
+    }
+    let seek_link = |link| cluster.run_command(&["seek", link, "--time", "9", "-o", "clip.mp4"]);
+    seek_link(&links[0]);
+    let other_link = other.fetch_link().unwrap();
+    cluster.run_command(&["rentals", title_id, "--revoke=1"]);
+    for (index, link) in links.iter().enumerate() {
+        assert!(is_seek_refused(&cluster, link, "revoked"), "link {index} plays");
+    }
+    seek_link(&other_link);
+}

@@ -7,7 +7,7 @@ use std::{
 
 use blindcast_client::send_request;
 use blindcast_client_core::reader::{Denial, EndpointConfig, ReadError, Reader, ReaderEvent};
-use blindcast_format::{SigningKey, TicketId, TitleId};
+use blindcast_format::{SigningKey, TicketId, TicketInterval, TitleId};
 use blindcast_native::get_time;
 use blindcast_protocol::{
     owner::{Request, RequestError, Response},
@@ -46,6 +46,12 @@ enum Answer {
     Unconfirmed(Option<String>),
 }
 
+#[derive(Clone, Copy)]
+enum Revocation {
+    Ticket(TicketId),
+    Interval(TicketInterval),
+}
+
 /// Returns `None` for a denial that says nothing about the title.
 fn convert_denial(denial: &Denial) -> Option<TitleDenial> {
     let reason = match denial {
@@ -64,7 +70,8 @@ impl Storefront {
         &self,
         revision: &Revision,
     ) -> ApiResult<Option<TitleDenial>> {
-        let link = revision.issuer.issue_link(&[], TicketId(rand::random()), None);
+        let link =
+            revision.issuer.issue_link(&[], TicketId::from_random_bits(rand::random()), None);
         let ticket = Box::new(link.map_err(ApiError::internal)?.ticket);
         let (key, request) =
             (revision.issuer.signing_key.clone(), Request::GetTicketStatus { ticket });
@@ -148,7 +155,8 @@ impl Storefront {
     ///
     /// Acceptance proves that an enrolled owner saved the revision and delegated it to this key.
     pub(crate) async fn find_denial(&self, revision: &Revision) -> ApiResult<Option<String>> {
-        let link = revision.issuer.issue_link(&[], TicketId(rand::random()), None);
+        let link =
+            revision.issuer.issue_link(&[], TicketId::from_random_bits(rand::random()), None);
         let identity = SigningKey::from_seed(&rand::random());
         let router_urls = self.client_config.list_router_urls();
         let config = EndpointConfig::new(router_urls, identity, Role::Client, rand::random());
@@ -307,22 +315,40 @@ impl Storefront {
     /// Sends the revocations that the end of one rental or of any has queued. Those that fail or
     /// are refused stay queued, because a suspended delegation can return.
     pub(crate) async fn send_revocations(&self, rental_id: Option<u64>) -> ApiResult<()> {
-        let queue = self.database.transact(move |store| store.list_pending_revocations(rental_id));
+        let queue = self.database.transact(move |store| {
+            let tickets = (store.list_pending_revocations(rental_id)?.into_iter())
+                .map(|(title, ticket)| (title, Revocation::Ticket(ticket)));
+            let intervals = (store.list_interval_revocations(rental_id)?.into_iter())
+                .map(|(title, interval)| (title, Revocation::Interval(interval)));
+            Ok(Vec::from_iter(tickets.chain(intervals)))
+        });
         let requests = stream::iter(queue.await?)
-            .map(|(title, ticket)| self.send_revocation(title, ticket))
+            .map(|(title, revocation)| self.send_revocation(title, revocation))
             .buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT);
         requests.collect::<Vec<_>>().await.into_iter().collect()
     }
 
-    async fn send_revocation(&self, title: TitleId, ticket: TicketId) -> ApiResult<()> {
+    async fn send_revocation(&self, title: TitleId, revocation: Revocation) -> ApiResult<()> {
         let (_, revision) = self.read_revision(title).await?;
-        let delegation = revision.issuer.delegation.clone().map(Box::new);
-        let request = Request::RevokeTicket { title, ticket, delegation };
+        let delegation =
+            Box::new(revision.issuer.delegation.clone().expect("a revision is delegated"));
+        let request = match revocation {
+            Revocation::Ticket(ticket) => {
+                Request::RevokeTicket { title, ticket, delegation: Some(delegation) }
+            }
+            Revocation::Interval(interval) => {
+                Request::RevokeTicketInterval { interval, delegation }
+            }
+        };
         if let Err(error) = self.send_delegate_request(&revision, request).await {
             // A final denial suspends the title's revocations.
             self.refresh_title(title, CHECK_VALIDITY).await?;
             return Err(error);
         }
-        self.database.transact(move |store| store.complete_revocation(ticket)).await
+        let complete = self.database.transact(move |store| match revocation {
+            Revocation::Ticket(ticket) => store.complete_revocation(ticket),
+            Revocation::Interval(interval) => store.complete_interval_revocation(title, interval),
+        });
+        complete.await
     }
 }

@@ -89,7 +89,9 @@ impl Metrics {
     async fn update_gauges(&self) {
         let database = &self.storefront.database;
         let counts = database.transact(|store| {
-            Ok([store.list_due_refunds(None)?.len(), store.list_pending_revocations(None)?.len()])
+            let revocation_count = store.list_pending_revocations(None)?.len()
+                + store.list_interval_revocations(None)?.len();
+            Ok([store.list_due_refunds(None)?.len(), revocation_count])
         });
         if let Ok([refund_count, revocation_count]) = counts.await {
             self.due_refund_count.set(refund_count as i64);

@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use blindcast_format::{
-    MerkleRoot, PackId, PackRef, PackSerial, PublicKey, Revision, SignedHeader, TicketId, TitleId,
+    MerkleRoot, PackId, PackRef, PackSerial, PublicKey, Revision, SignedHeader, TicketId,
+    TicketInterval, TitleId,
 };
 use blindcast_protocol::{RouterId, WallTime, invitation::Invitation, session::CredentialId};
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,8 @@ pub enum RevocationTarget {
     Delegate(PublicKey),
     /// The ticket with this ID, only if this delegate signed it.
     DelegatedTicket(PublicKey, TicketId),
+    /// The tickets with these IDs that this delegate signed.
+    DelegatedInterval(PublicKey, TicketInterval),
 }
 
 impl RevocationTarget {
@@ -50,8 +53,21 @@ impl RevocationTarget {
                 // Nobody can find a signing key that matches another in 192 bits.
                 key[9..].copy_from_slice(&delegate.0[..24]);
             }
+            Self::DelegatedInterval(delegate, TicketInterval { start_us, end_us }) => {
+                key[0] = 3;
+                // A match of 128 bits with a given key is infeasible too.
+                key[1..17].copy_from_slice(&delegate.0[..16]);
+                key[17..].copy_from_slice([end_us, start_us].map(u64::to_be_bytes).as_flattened());
+            }
         }
         key
+    }
+
+    /// Returns the interval in the key of a [`Self::DelegatedInterval`].
+    pub(crate) fn decode_interval(key: &[u8; 33]) -> TicketInterval {
+        let (fields, _) = key[17..].as_chunks();
+        let [end_us, start_us] = [fields[0], fields[1]].map(u64::from_be_bytes);
+        TicketInterval { start_us, end_us }
     }
 }
 

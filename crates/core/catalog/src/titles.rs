@@ -270,6 +270,9 @@ impl<T: WriteTables> Transaction<'_, T> {
                 RevocationTarget::DelegatedTicket(delegate, ticket) => {
                     AccessDenial::DelegatedTicket(title, delegate, ticket)
                 }
+                RevocationTarget::DelegatedInterval(delegate, interval) => {
+                    AccessDenial::DelegatedInterval(title, delegate, interval)
+                }
             })?;
         }
         Ok(())

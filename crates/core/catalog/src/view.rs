@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use blindcast_format::{
-    MerkleRoot, PackSerial, PublicKey, Revision, Stripe, Ticket, TicketError, TitleId,
-    VerifiedTicket,
+    MerkleRoot, PackSerial, PublicKey, Revision, Stripe, Ticket, TicketError, TicketInterval,
+    TitleId, VerifiedTicket,
 };
 use blindcast_protocol::{
     WallTime,
@@ -483,6 +483,20 @@ fn find_denial(
     for target in delegated.chain([RevocationTarget::Ticket(claims.id)]) {
         if tables.get::<Revocations>(&(title, target.to_key()))?.is_some() {
             return Ok(Some(AccessError::Revoked));
+        }
+    }
+    if let Some(delegate) = ticket.get_delegate() {
+        // A delegate's intervals are ordered by their ends.
+        let [first_key, last_key] = [claims.id.get_time_us(), u64::MAX].map(|end_us| {
+            let interval = TicketInterval { start_us: 0, end_us };
+            (title, RevocationTarget::DelegatedInterval(delegate, interval).to_key())
+        });
+        for ((_, key), ()) in
+            tables.list_while::<Revocations>(&first_key, |key| *key <= last_key)?
+        {
+            if RevocationTarget::decode_interval(&key).contains(claims.id) {
+                return Ok(Some(AccessError::Revoked));
+            }
         }
     }
     if read_credential_status(tables, CredentialId::from(ticket))? == CredentialStatus::Refused {

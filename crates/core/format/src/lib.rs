@@ -58,5 +58,5 @@ pub use slice::{
 pub use stripe::{Stripe, StripeGeometry, StripePlan, get_parity_pack_length, limit_pack_length};
 pub use ticket::{
     Delegation, MAX_TICKET_RANGE_COUNT, SegmentRange, Ticket, TicketClaims, TicketError, TicketId,
-    VerifiedTicket,
+    TicketInterval, VerifiedTicket,
 };

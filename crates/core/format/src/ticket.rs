@@ -12,9 +12,42 @@ use crate::{
 /// Ranges per ticket. Adjacent chapters of a track merge into one range.
 pub const MAX_TICKET_RANGE_COUNT: usize = 1024;
 
-/// Random value by which the issuer revokes a ticket.
+/// Unique value by which the issuer revokes a ticket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TicketId(pub u64);
+
+impl TicketId {
+    /// The low bits of an ID from [`Self::from_time`] that are random.
+    const RANDOM_BIT_COUNT: u32 = 10;
+
+    /// Returns an ID that is in each [`TicketInterval`] around the Unix time `time_us`.
+    pub fn from_time(time_us: u64, random_bits: u64) -> Self {
+        Self(time_us << Self::RANDOM_BIT_COUNT | random_bits >> (64 - Self::RANDOM_BIT_COUNT))
+    }
+
+    /// Returns an ID that is in no [`TicketInterval`] before the year 2255.
+    pub fn from_random_bits(random_bits: u64) -> Self {
+        Self(random_bits | 1 << 63)
+    }
+
+    pub fn get_time_us(self) -> u64 {
+        self.0 >> Self::RANDOM_BIT_COUNT
+    }
+}
+
+/// The ticket IDs of the Unix times `start_us..end_us`. An issuer that has lost its list of those
+/// IDs revokes the interval.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TicketInterval {
+    pub start_us: u64,
+    pub end_us: u64,
+}
+
+impl TicketInterval {
+    pub fn contains(self, id: TicketId) -> bool {
+        (self.start_us..self.end_us).contains(&id.get_time_us())
+    }
+}
 
 impl fmt::Display for TicketId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

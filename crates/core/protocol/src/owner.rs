@@ -7,8 +7,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use blindcast_format::{
     ClusterId, Delegation, Epoch, MerkleRoot, PackId, PackRef, PeerId, PublicKey, Revision,
-    SegmentRange, Signable, Signed, SignedHeader, StripeGeometry, Ticket, TicketId, TitleId,
-    deserialize_until_invalid,
+    SegmentRange, Signable, Signed, SignedHeader, StripeGeometry, Ticket, TicketId, TicketInterval,
+    TitleId, deserialize_until_invalid,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
@@ -179,6 +179,12 @@ pub enum Request {
     /// [`RequestError::Denied`]. Either reflects every command that was committed before the request.
     GetTicketStatus {
         ticket: Box<Ticket>,
+    },
+    /// From the delegate that `delegation` names, for its own tickets. Refused until `interval`
+    /// has ended, so that a wrong clock cannot revoke future tickets.
+    RevokeTicketInterval {
+        interval: TicketInterval,
+        delegation: Box<Signed<Delegation>>,
     },
 }
 

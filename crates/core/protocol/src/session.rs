@@ -9,7 +9,8 @@ use std::{
 };
 
 use blindcast_format::{
-    ClusterId, Delegation, PeerId, PublicKey, Signable, Signed, TicketId, TitleId, VerifiedTicket,
+    ClusterId, Delegation, PeerId, PublicKey, Signable, Signed, TicketId, TicketInterval, TitleId,
+    VerifiedTicket,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -175,6 +176,8 @@ pub enum AccessDenial {
     DelegatedTicket(TitleId, PublicKey, TicketId),
     /// The token of the operator's API with this digest.
     Token([u8; 32]),
+    /// The tickets with these IDs that this delegate signed.
+    DelegatedInterval(TitleId, PublicKey, TicketInterval),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

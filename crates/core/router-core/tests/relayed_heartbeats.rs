@@ -5,7 +5,7 @@ mod support;
 use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 
 use blindcast_catalog::{CatalogView, Command, MemoryCatalog, RevocationTarget, preload_revision};
-use blindcast_format::{Revision, SigningKey, TicketId};
+use blindcast_format::{Delegation, Revision, SigningKey, Ticket, TicketId, TicketInterval};
 use blindcast_protocol::{
     ConnectionId, Input, Message, Node, RequestId, Timestamp, WallTime,
     locate::{Denial, LocateMessage},
@@ -89,7 +89,10 @@ impl Split {
 
     /// Presents the ticket to router 1.
     fn open_ticket(&mut self, id: u64) -> Result<(), Denial> {
-        let ticket = create_ticket(&self.owner, &self.revision, TicketId(id)).into();
+        self.present_ticket(create_ticket(&self.owner, &self.revision, TicketId(id)).into())
+    }
+
+    fn present_ticket(&mut self, ticket: Box<Ticket>) -> Result<(), Denial> {
         self.send_message(
             1,
             VIEWER,
@@ -168,6 +171,25 @@ fn removal_of_a_member_reaches_a_router_without_a_leader() {
     assert!((1..=3).all(|id| split.open_ticket(id).is_ok()));
     split.run_for(3);
     assert_eq!([1, 2, 3].map(|id| split.open_ticket(id).is_ok()), [true, false, false]);
+}
+
+#[test]
+fn revocation_of_an_interval_reaches_a_router_without_a_leader() {
+    let (mut split, signer) = (Split::start(1), SigningKey::from_seed(&[3; 32]));
+    let (delegate, title) = (signer.get_public_key(), split.revision.get_header().get_title_id());
+    let interval = TicketInterval { start_us: 1, end_us: 2 };
+    let target = RevocationTarget::DelegatedInterval(delegate, interval);
+    let command = Command::Revoke { requester: split.owner.get_public_key(), title, target };
+    split.catalogs[0].apply(WallTime(0), &command).result.unwrap();
+    split.run_for(3);
+    let delegation = split.owner.sign(Delegation { delegate, title_id: title, expiry_s: None });
+    for (time_us, expected) in [(1, Err(Denial::Revoked)), (2, Ok(()))] {
+        let owned = create_ticket(&split.owner, &split.revision, TicketId::from_time(time_us, 0));
+        let claims = owned.get_unverified_claims().clone();
+        let delegated = Ticket::issue(&signer, Some(delegation.clone()), claims);
+        assert_eq!(split.present_ticket(delegated.into()), expected);
+        assert_eq!(split.present_ticket(owned.into()), Ok(()));
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Small files that other processes read.
 
-use std::{fs, io::Write, path::Path};
+use std::{fs, io::Write, os::unix::fs::PermissionsExt, path::Path};
 
 use anyhow::Context;
 use blindcast_native::get_wall_time;
@@ -45,7 +45,11 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
 
 /// Records in `data_directory` that a backup of it has just been completed.
 pub fn record_backup_time(data_directory: &Path) -> anyhow::Result<()> {
-    write_json(&data_directory.join(BACKUP_TIME_FILE_NAME), &get_wall_time().to_unix_seconds())
+    write_file_with(&data_directory.join(BACKUP_TIME_FILE_NAME), |file| {
+        // The service reads it, and another user, such as root, may have made the backup.
+        file.as_file().set_permissions(fs::Permissions::from_mode(0o644))?;
+        Ok(serde_json::to_writer(file, &get_wall_time().to_unix_seconds())?)
+    })
 }
 
 /// Returns the Unix time of the latest [`record_backup_time`], or 0.

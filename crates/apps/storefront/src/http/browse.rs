@@ -55,10 +55,13 @@ impl From<&StoredTitle> for TitleSummary {
     }
 }
 
-/// Returns the catalog entry of a listed `title`. Offers whose data is lost do not set its price.
+/// Returns the catalog entry of `title`. Offers whose data is lost do not set its price.
 pub(crate) fn summarize_title(store: &Store, mut title: StoredTitle) -> ApiResult<Value> {
     let lost_scopes = store.list_lost_scopes(title.revision_id)?;
-    title.listing.offers.retain(|offer| !lost_scopes.contains(&offer.scope));
+    // A hidden title may have lost all offers, and would then appear to be free.
+    if title.denial.is_none() {
+        title.listing.offers.retain(|offer| !lost_scopes.contains(&offer.scope));
+    }
     Ok(json!(TitleSummary::from(&title)))
 }
 

@@ -22,12 +22,12 @@ use axum::{
     routing::{get, post},
 };
 use blindcast_listing::MAX_POSTER_LENGTH;
-#[cfg(test)]
-pub(crate) use browse::summarize_title;
 use extract::SharedState;
 pub(crate) use listener::serve_connections;
 use serde_json::{Value, json};
 use tower_http::{services::ServeDir, timeout::TimeoutLayer};
+#[cfg(test)]
+pub(crate) use {browse::summarize_title, rent::describe_viewer_titles};
 
 use crate::state::Storefront;
 

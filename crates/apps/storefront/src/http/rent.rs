@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{
-    browse::TitleSummary,
+    browse::summarize_title,
     extract::{SharedState, parse_id},
     session::{identify_buyer, identify_viewer},
 };
@@ -163,32 +163,30 @@ fn describe_access(
 /// Lists the viewer's titles, each with the rental that says how long the viewer can watch it.
 pub(super) async fn list_rentals(State(storefront): SharedState, jar: CookieJar) -> ViewerResponse {
     let (viewer, jar) = identify_viewer(&storefront, jar);
-    let list_titles = storefront.database.transact(move |store| {
-        let mut rentals = Vec::new();
-        for rental in store.list_viewer_rentals(viewer, None)? {
-            rentals.push((store.is_scope_available(rental.revision_id, &rental.scope)?, rental));
-        }
-        rentals.sort_by_key(|(is_available, rental)| {
-            let is_active = rental.is_active(store.now_s);
-            (
-                rental.scope.is_playable(),
-                is_active.then_some((
-                    *is_available,
-                    rental.scope == Scope::Film,
-                    rental.expires_at,
-                )),
-                rental.id,
-            )
-        });
-        let (mut active, mut ended) = (Vec::new(), Vec::new());
-        for (title_id, rental) in
-            rentals.iter().map(|(_, rental)| (rental.title_id, rental)).collect::<BTreeMap<_, _>>()
-        {
-            let (title, mut entry) = (store.get_title(title_id)?, describe_rental(store, rental)?);
-            entry["title"] = json!(TitleSummary::from(&title));
-            if entry["state"] == "active" { &mut active } else { &mut ended }.push(entry);
-        }
-        Ok(json!({ "rentals": active, "ended_rentals": ended }))
+    let body = storefront.database.transact(move |store| describe_viewer_titles(store, viewer));
+    Ok((jar, Json(body.await?)))
+}
+
+pub(crate) fn describe_viewer_titles(store: &Store, viewer: ViewerId) -> ApiResult<Value> {
+    let mut rentals = Vec::new();
+    for rental in store.list_viewer_rentals(viewer, None)? {
+        rentals.push((store.is_scope_available(rental.revision_id, &rental.scope)?, rental));
+    }
+    rentals.sort_by_key(|(is_available, rental)| {
+        let is_active = rental.is_active(store.now_s);
+        (
+            rental.scope.is_playable(),
+            is_active.then_some((*is_available, rental.scope == Scope::Film, rental.expires_at)),
+            rental.id,
+        )
     });
-    Ok((jar, Json(list_titles.await?)))
+    let (mut active, mut ended) = (Vec::new(), Vec::new());
+    for (title_id, rental) in
+        rentals.iter().map(|(_, rental)| (rental.title_id, rental)).collect::<BTreeMap<_, _>>()
+    {
+        let (title, mut entry) = (store.get_title(title_id)?, describe_rental(store, rental)?);
+        entry["title"] = summarize_title(store, title)?;
+        if entry["state"] == "active" { &mut active } else { &mut ended }.push(entry);
+    }
+    Ok(json!({ "rentals": active, "ended_rentals": ended }))
 }

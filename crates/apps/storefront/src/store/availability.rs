@@ -120,7 +120,7 @@ impl Store<'_> {
         tracing::info!(title_id = %id, revision_id, lost_scope_count = scopes.len(), "a title's availability changed");
         for scope in scopes.difference(&previous).map(Scope::to_string) {
             let sql =
-                "INSERT INTO scope_losses SELECT id, ?2, coalesce(denied_at, min(available_at, ?3))
+                "INSERT INTO scope_losses SELECT id, ?2, min(coalesce(denied_at, ?3), available_at)
                 FROM revisions WHERE id = ?1 RETURNING denied_at";
             let parameters = (revision_id, &scope, self.now_s);
             let start_s = self.transaction.query_row(sql, parameters, |row| row.get(0))?;
@@ -153,8 +153,8 @@ impl Store<'_> {
 
     /// The routers do not say when a denial began, so it counts from the last successful check.
     pub(super) fn start_loss(&self, revision_id: RevisionId) -> ApiResult<()> {
-        let sql = "UPDATE revisions SET denied_at = min(available_at, ?)
-            WHERE id = ? AND denied_at IS NULL";
+        let sql = "UPDATE revisions SET denied_at = min(available_at, coalesce(denied_at, ?))
+            WHERE id = ? AND denial IS NULL";
         self.execute(sql, (self.now_s, revision_id)).map(drop)
     }
 
@@ -285,12 +285,19 @@ impl Store<'_> {
         if start_s.is_none() {
             return Ok(());
         }
-        let sql =
-            "SELECT title_id, id FROM revisions WHERE denial IS NULL AND denied_at IS NOT NULL";
-        let ids =
-            self.query_rows(sql, [], |row| Ok((parse_column(row, "title_id")?, row.get("id")?)))?;
-        ids.into_iter()
-            .try_for_each(|(id, revision_id)| self.end_loss(id, revision_id, self.now_s))?;
+        let sql = "SELECT title_id, id, coalesce(max(0, denied_at - max(available_at, (
+                SELECT min(starts_at) FROM rentals WHERE title_id = revisions.title_id
+                AND revision_id = revisions.id AND expires_at > available_at
+            ))), 0) FROM revisions WHERE denial IS NULL AND denied_at IS NOT NULL";
+        let revisions: Vec<(_, _, u64)> = self.query_rows(sql, [], |row| {
+            Ok((parse_column(row, "title_id")?, row.get(1)?, row.get(2)?))
+        })?;
+        for (id, revision_id, unchecked_s) in revisions {
+            self.end_loss(id, revision_id, self.now_s)?;
+            // A denial that the next check finds also includes the time from the last one to the outage.
+            let sql = "UPDATE revisions SET available_at = max(0, available_at - ?) WHERE id = ?";
+            self.execute(sql, (unchecked_s, revision_id))?;
+        }
         self.execute("UPDATE clock SET outage_at = NULL", []).map(drop)
     }
 

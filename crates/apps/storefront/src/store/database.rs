@@ -120,10 +120,9 @@ impl OpenFile {
                     store.index_title(&store.get_title(parse_column(row, "id")?)?)
                 })?;
                 store.transaction.pragma_update(None, "user_version", latest)?;
-                let is_backup = journal_mode != "wal" || heartbeat_file.exists();
-                store.mark_migrated_backup(version > 0 && is_backup)?;
+                store.mark_migrated_backup(version > 0 && journal_mode != "wal")?;
             }
-            store.complete_restoration(&heartbeat_file)
+            store.complete_restoration(&heartbeat_file, (1..latest).contains(&version))
         })?;
         connection.execute_batch("PRAGMA journal_mode = WAL")?;
         Ok(Self { connection, signing_key, file_id, has_failed: false, is_exclusive })

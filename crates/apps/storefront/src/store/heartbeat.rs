@@ -5,8 +5,8 @@
 //! rental's compensation up to that time, which a restored backup copies.
 //!
 //! The file is an array of records. The first is a [`Heartbeat`], and the one at a rental's
-//! `record_index` is its [`Compensation`]. A restore starts a new file and keeps the old one, which
-//! describes the backups that are newer than the restored one.
+//! `record_index` is its [`RentalRecord`]. A restore starts a new file and keeps the old ones, so
+//! each file describes one period of service. See [`super::compensation`] for their use.
 
 use std::{
     fs::{self, File, OpenOptions},
@@ -16,9 +16,9 @@ use std::{
 };
 
 use super::{
-    availability::LOSS_START_SQL,
+    compensation::{Compensation, RentalRecord},
     database::Database,
-    transaction::{Store, parse_column},
+    transaction::Store,
 };
 use crate::error::{ApiError, ApiResult};
 
@@ -27,18 +27,14 @@ const FILE_NAME: &str = "heartbeat";
 /// Divides the length of a sector, so that a record is written completely or not at all.
 const RECORD_LENGTH: u64 = 64;
 
-const FIELD_COUNT: usize = 5;
-
-type Record = [u64; FIELD_COUNT];
-
 /// Returns `None` if the record has not been written. Its first field is never 0.
-fn read_record(file: &File, index: u64) -> Option<Record> {
-    let mut fields = [[0; 8]; FIELD_COUNT];
+fn read_record<const N: usize>(file: &File, index: u64) -> Option<[u64; N]> {
+    let mut fields = [[0; 8]; N];
     file.read_exact_at(fields.as_flattened_mut(), index * RECORD_LENGTH).ok()?;
     Some(fields.map(u64::from_le_bytes)).filter(|record| record[0] != 0)
 }
 
-fn write_record(file: &File, index: u64, record: Record) -> io::Result<()> {
+fn write_record<const N: usize>(file: &File, index: u64, record: [u64; N]) -> io::Result<()> {
     file.write_all_at(record.map(u64::to_le_bytes).as_flattened(), index * RECORD_LENGTH)
 }
 
@@ -50,54 +46,82 @@ struct Heartbeat {
     saved_sequence: u64,
     time_s: u64,
     restoration_id: u64,
-    restored_heartbeat_s: u64,
 }
 
 impl Heartbeat {
     fn read_from(file: &File) -> Option<Self> {
-        let [loss_sequence, saved_sequence, time_s, restoration_id, restored_heartbeat_s] =
-            read_record(file, 0)?;
-        Some(Self { loss_sequence, saved_sequence, time_s, restoration_id, restored_heartbeat_s })
+        let [loss_sequence, saved_sequence, time_s, restoration_id] = read_record(file, 0)?;
+        Some(Self { loss_sequence, saved_sequence, time_s, restoration_id })
     }
 
     fn write_to(self, file: &File) -> io::Result<()> {
-        let Self { loss_sequence, saved_sequence, time_s, restoration_id, restored_heartbeat_s } =
-            self;
-        let record = [loss_sequence, saved_sequence, time_s, restoration_id, restored_heartbeat_s];
+        let Self { loss_sequence, saved_sequence, time_s, restoration_id } = self;
+        let record = [loss_sequence, saved_sequence, time_s, restoration_id];
         write_record(file, 0, record)
     }
 
-    /// Returns whether a file with this heartbeat has the whole history of `backup`, and its sequel.
+    /// Returns whether a file with this heartbeat is complete, and ends after `backup`.
     fn continues_backup(self, backup: Self) -> bool {
-        (self.restoration_id == backup.restoration_id || backup.time_s <= self.restored_heartbeat_s)
-            && self.loss_sequence >= backup.loss_sequence
-            && self.saved_sequence == self.loss_sequence
+        self.saved_sequence == self.loss_sequence
+            && match self.restoration_id == backup.restoration_id {
+                true => self.loss_sequence >= backup.loss_sequence,
+                false => self.time_s > backup.time_s,
+            }
     }
 }
 
-/// What a rental has got for the time that it lost. See the columns of `rentals`.
-struct Compensation {
-    /// Tells apart the rentals that get the same `record_index` before and after a restore.
-    created_at: u64,
-    extension_s: u64,
-    delay_s: u64,
-    is_interrupted: bool,
-    /// The start of the rental's loss, if that has not ended.
-    denied_at: Option<u64>,
-}
-
-impl Compensation {
+impl RentalRecord {
     fn read_from(file: &File, index: u64) -> Option<Self> {
-        let [state, created_at, extension_s, delay_s, denied_at] = read_record(file, index)?;
-        let (is_interrupted, denied_at) = (state & 2 != 0, (state & 4 != 0).then_some(denied_at));
-        Some(Self { created_at, extension_s, delay_s, is_interrupted, denied_at })
+        let [state, tag, extension_s, delay_s, denied_at, restored_at, restored @ ..] =
+            read_record::<8>(file, index)?;
+        Some(Self {
+            tag,
+            total: Compensation { extension_s, delay_s },
+            is_interrupted: state & 2 != 0,
+            denied_at: (state & 4 != 0).then_some(denied_at),
+            is_revoked: state & 8 != 0,
+            restored_at,
+            restored: Compensation { extension_s: restored[0], delay_s: restored[1] },
+        })
     }
 
     fn write_to(&self, file: &File, index: u64) -> io::Result<()> {
-        let Self { created_at, extension_s, delay_s, is_interrupted, denied_at } = *self;
-        let state = 1 | u64::from(is_interrupted) << 1 | u64::from(denied_at.is_some()) << 2;
-        let record = [state, created_at, extension_s, delay_s, denied_at.unwrap_or(0)];
+        let state = 1
+            | u64::from(self.is_interrupted) << 1
+            | u64::from(self.denied_at.is_some()) << 2
+            | u64::from(self.is_revoked) << 3;
+        let record = [
+            state,
+            self.tag,
+            self.total.extension_s,
+            self.total.delay_s,
+            self.denied_at.unwrap_or(0),
+            self.restored_at,
+            self.restored.extension_s,
+            self.restored.delay_s,
+        ];
         write_record(file, index, record)
+    }
+}
+
+/// The file of a period of service that ends after a backup.
+pub(super) struct ServicePeriod {
+    file: File,
+    pub(super) end_s: u64,
+    /// Whether the backup was made in this period.
+    pub(super) includes_backup: bool,
+}
+
+impl ServicePeriod {
+    /// Returns `None` if the period's database lacked the rental.
+    pub(super) fn find_record(&self, index: u64, tag: u64) -> Option<RentalRecord> {
+        RentalRecord::read_from(&self.file, index).filter(|record| record.tag == tag)
+    }
+
+    /// Returns the `record_index` and `record_tag` of the newest rental.
+    pub(super) fn find_newest_rental(&self) -> Option<(u64, u64)> {
+        let index = (self.file.metadata().ok()?.len() / RECORD_LENGTH).checked_sub(1)?;
+        Some((index, RentalRecord::read_from(&self.file, index)?.tag))
     }
 }
 
@@ -127,7 +151,7 @@ impl HeartbeatFile {
     fn write_heartbeat(
         &self,
         mut heartbeat: Heartbeat,
-        compensations: &[(u64, Compensation)],
+        compensations: &[(u64, RentalRecord)],
     ) -> io::Result<()> {
         let file = OpenOptions::new().write(true).create(true).truncate(false).open(&self.0)?;
         let result = (compensations.iter())
@@ -139,7 +163,7 @@ impl HeartbeatFile {
         heartbeat.write_to(&file).and(result)
     }
 
-    /// Renames the file to `heartbeat.N`. Returns the paths of all such files, newest first.
+    /// Renames the file to `heartbeat.N`. Returns the paths of all such files, oldest first.
     fn rotate_file(&self) -> io::Result<Vec<PathBuf>> {
         let get_path = |number: u64| self.0.with_extension(number.to_string());
         let mut numbers = Vec::<u64>::new();
@@ -155,7 +179,7 @@ impl HeartbeatFile {
             File::open(self.0.with_file_name("."))?.sync_all()?;
             numbers.push(number);
         }
-        Ok(numbers.into_iter().rev().map(get_path).collect())
+        Ok(numbers.into_iter().map(get_path).collect())
     }
 }
 
@@ -164,20 +188,8 @@ impl Store<'_> {
     /// time even if the transaction fails.
     pub(crate) fn record_heartbeat(&self, file: &HeartbeatFile, time_s: u64) -> ApiResult<()> {
         let saved_sequence = file.read_heartbeat().map_or(0, |previous| previous.saved_sequence);
-        let sql = format!(
-            "SELECT *, ({LOSS_START_SQL}) AS denied_at FROM rentals WHERE loss_sequence > ?"
-        );
-        let compensations = self.query_rows(&sql, [saved_sequence], |row| {
-            let expiry_s: u64 = row.get("expires_at")?;
-            let compensation = Compensation {
-                created_at: row.get("created_at")?,
-                extension_s: row.get("extension_s")?,
-                delay_s: row.get("delay_s")?,
-                is_interrupted: row.get("is_interrupted")?,
-                denied_at: row.get::<_, Option<u64>>("denied_at")?.filter(|at| *at < expiry_s),
-            };
-            Ok((row.get("record_index")?, compensation))
-        })?;
+        let rentals = self.list_rental_states(saved_sequence)?.into_iter();
+        let compensations = Vec::from_iter(rentals.map(|rental| (rental.index, rental.record)));
         let heartbeat = Heartbeat { time_s, saved_sequence, ..self.read_clock()? };
         if let Err(error) = file.write_heartbeat(heartbeat, &compensations) {
             tracing::debug!(%error, path = ?file.0, "cannot write the heartbeat");
@@ -186,18 +198,11 @@ impl Store<'_> {
     }
 
     fn read_clock(&self) -> ApiResult<Heartbeat> {
-        let sql = "SELECT loss_sequence, coalesce(heartbeat_at, 0), restoration_id,
-            restored_heartbeat_at FROM clock";
-        let (loss_sequence, time_s, restoration_id, restored_heartbeat_s) =
+        let sql = "SELECT loss_sequence, coalesce(heartbeat_at, 0), restoration_id FROM clock";
+        let (loss_sequence, time_s, restoration_id) =
             self.transaction.query_row(sql, [], |row| row.try_into())?;
         let saved_sequence = loss_sequence;
-        Ok(Heartbeat {
-            loss_sequence,
-            saved_sequence,
-            time_s,
-            restoration_id,
-            restored_heartbeat_s,
-        })
+        Ok(Heartbeat { loss_sequence, saved_sequence, time_s, restoration_id })
     }
 
     fn set_heartbeat(&self, time_s: u64) -> ApiResult<()> {
@@ -225,93 +230,24 @@ impl Store<'_> {
         }))
     }
 
-    /// Gives the rentals of a restored database the compensation that they have got since its
-    /// backup. Without a file that has it, the downtime starts at the backup's heartbeat.
-    pub(super) fn restore_compensations(&self, file: &HeartbeatFile) -> ApiResult<()> {
+    /// Starts a new file for a restored database. Returns the database's latest heartbeat, or 0,
+    /// and the periods of service since then, oldest first.
+    pub(super) fn start_service_period(
+        &self,
+        file: &HeartbeatFile,
+    ) -> ApiResult<(u64, Vec<ServicePeriod>)> {
         let backup = self.read_clock()?;
         let convert_error =
             |error| ApiError::Storage(format!("cannot rename {:?}: {error}", file.0));
-        for path in file.rotate_file().map_err(convert_error)? {
-            if let Ok(file) = File::open(path)
-                && self.copy_compensations(&file, backup)?
-            {
-                break;
-            }
-        }
-        let sql = "UPDATE clock SET restoration_id = ?, restored_heartbeat_at = ?";
-        self.execute(sql, (rand::random::<u64>() >> 1, backup.time_s)).map(drop)
-    }
-
-    /// Returns false, and changes nothing, unless `file` describes every running rental of `backup`.
-    fn copy_compensations(&self, file: &File, backup: Heartbeat) -> ApiResult<bool> {
-        let heartbeat = Heartbeat::read_from(file).filter(|last| last.continues_backup(backup));
-        let Some(Heartbeat { time_s, loss_sequence, .. }) = heartbeat else { return Ok(false) };
-        let sql =
-            "SELECT id, record_index, created_at, expires_at FROM rentals WHERE NOT is_revoked";
-        let rentals: Vec<(u64, u64, u64, u64)> =
-            self.query_rows(sql, [], |row| Ok(row.try_into()?))?;
-        let mut compensations = Vec::new();
-        for (id, index, created_at, expiry_s) in rentals {
-            match Compensation::read_from(file, index)
-                .filter(|saved| saved.created_at == created_at)
-            {
-                Some(compensation) => compensations.push((id, compensation)),
-                None if expiry_s > backup.time_s => return Ok(false),
-                None => {}
-            }
-        }
-        // The file has all that was lost before `time_s`, so the backup's denials count from then.
-        let time_s = time_s.max(backup.time_s);
-        for sql in [
-            "UPDATE revisions SET denied_at = iif(denial IS NULL, NULL, ?1), available_at = ?1",
-            "UPDATE scope_losses SET denied_at = ?1",
-            "UPDATE clock SET heartbeat_at = ?1, outage_at = NULL",
-        ] {
-            self.execute(sql, [time_s])?;
-        }
-        self.execute("UPDATE clock SET loss_sequence = ?", [loss_sequence])?;
-        for (id, compensation) in compensations {
-            self.set_compensation(id, &compensation)?;
-        }
-        let sql = format!(
-            "SELECT DISTINCT title_id, revision_id, scope, ({LOSS_START_SQL}) AS denied_at
-            FROM rentals WHERE expires_at > denied_at"
-        );
-        let losses = self.query_rows(&sql, [], |row| {
-            let scope: String = row.get("scope")?;
-            Ok((
-                parse_column(row, "title_id")?,
-                row.get("revision_id")?,
-                scope,
-                row.get("denied_at")?,
-            ))
-        })?;
-        for (title_id, revision_id, scope, start_s) in losses {
-            self.set_unavailability_refunds(title_id, revision_id, Some(&scope), start_s, true)?;
-        }
-        Ok(true)
-    }
-
-    fn set_compensation(&self, rental_id: u64, compensation: &Compensation) -> ApiResult<()> {
-        let Compensation { extension_s, delay_s, is_interrupted, denied_at, .. } = *compensation;
-        let sql = "UPDATE rentals SET expires_at = expires_at + ?2 - extension_s, extension_s = ?2,
-                starts_at = starts_at + ?3 - delay_s, delay_s = ?3, is_interrupted = ?4
-            WHERE id = ?1 AND (extension_s, delay_s, is_interrupted) != (?2, ?3, ?4)";
-        if self.execute(sql, (rental_id, extension_s, delay_s, is_interrupted))? > 0 {
-            for sql in [
-                "UPDATE orders SET refund_reason = iif(?, 'unavailable', NULL) WHERE rental_id = ?",
-                "UPDATE vouchers SET is_returned = ? WHERE rental_id = ?",
-            ] {
-                self.execute(sql, (is_interrupted, rental_id))?;
-            }
-        }
-        // The loss may be that of a revision which the backup lacks. Rentals move by scope, so it is
-        // that of the rental's scope, and the next check ends it if the backup's revision plays.
-        let Some(denied_at) = denied_at else { return Ok(()) };
-        let sql =
-            "INSERT INTO scope_losses SELECT revision_id, scope, ?2 FROM rentals WHERE id = ?1
-            ON CONFLICT DO UPDATE SET denied_at = min(denied_at, ?2)";
-        self.execute(sql, (rental_id, denied_at)).map(drop)
+        let open_period = |path| {
+            let file = File::open(path).ok()?;
+            let last = Heartbeat::read_from(&file).filter(|last| last.continues_backup(backup))?;
+            let includes_backup = last.restoration_id == backup.restoration_id;
+            Some(ServicePeriod { file, end_s: last.time_s, includes_backup })
+        };
+        let paths = file.rotate_file().map_err(convert_error)?;
+        self.execute("UPDATE clock SET restoration_id = ?", [rand::random::<u64>() >> 1])?;
+        Ok((backup.time_s, paths.into_iter().filter_map(open_period).collect()))
     }
 
     /// Starts an outage at the last heartbeat, if that is at least `min_duration_s` old.

@@ -1,6 +1,7 @@
 //! The SQLite database. Each request is one transaction, which is on disk before it is answered.
 
 mod availability;
+mod compensation;
 mod database;
 mod earnings;
 mod heartbeat;

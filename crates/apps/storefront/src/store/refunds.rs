@@ -137,7 +137,11 @@ impl Store<'_> {
 
     pub(crate) fn end_order_rental(&self, order_id: &str) -> ApiResult<()> {
         let Order { rental_id, offer, .. } = self.get_order(order_id)?;
-        rental_id.map_or(Ok(()), |rental_id| self.revoke_rental(offer.title_id, rental_id))
+        match rental_id {
+            Some(rental_id) => self.revoke_rental(offer.title_id, rental_id),
+            // A restore may have lost the order's rental.
+            None => self.revoke_lost_tickets(offer.title_id),
+        }
     }
 
     /// Books a credit for each recorded refund that is now among `failed`, because the month of its

@@ -154,12 +154,12 @@ impl Store<'_> {
         // The current second has partly passed, so the period counts from the next one.
         let start_s = previous.as_ref().map_or(self.now_s + 1, |rental| rental.expires_at);
         let (title_id, scope) = (offer.title_id.to_string(), offer.scope.to_string());
-        let ticket_id = TicketId(rand::random()).to_string();
+        let ticket_id = self.generate_ticket_id()?.to_string();
         self.execute(
             "INSERT INTO rentals
                 (viewer, title_id, scope, revision_id, source, created_at, expires_at, ticket_id,
-                    first_rental_id, starts_at, loss_sequence, record_index)
-                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                    first_rental_id, starts_at, loss_sequence, record_index, record_tag)
+                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
             (
                 self.resolve_viewer(viewer)?.0,
                 title_id,
@@ -173,6 +173,7 @@ impl Store<'_> {
                 start_s,
                 self.advance_loss_sequence()?,
                 self.allocate_record_index()?,
+                rand::random::<u64>() >> 1,
             ),
         )?;
         Ok(self.transaction.last_insert_rowid())
@@ -193,7 +194,8 @@ impl Store<'_> {
         lag_s: u64,
     ) -> ApiResult<()> {
         let sql = "UPDATE rentals SET created_at = created_at + ?3, starts_at = starts_at + ?3,
-            expires_at = expires_at + ?3, loss_sequence = ?4 WHERE id > ?1 AND created_at <= ?2";
+            expires_at = expires_at + ?3, delay_s = delay_s + ?3, extension_s = extension_s + ?3,
+            loss_sequence = ?4 WHERE id > ?1 AND created_at <= ?2";
         self.execute(sql, (previous_id, end_s, lag_s, self.advance_loss_sequence()?)).map(drop)
     }
 
@@ -216,7 +218,8 @@ impl Store<'_> {
         if rental.is_active(self.now_s) {
             self.shorten_extensions(viewer, &rental)?;
         }
-        self.execute("UPDATE rentals SET is_revoked = 1 WHERE id = ?", [rental.id])?;
+        let sql = "UPDATE rentals SET is_revoked = 1, loss_sequence = ? WHERE id = ?";
+        self.execute(sql, (self.advance_loss_sequence()?, rental.id))?;
         // A link that covers the rental has its ticket ID, or that of a newer rental.
         let sql = "WITH newer AS
                 (SELECT id, ticket_id FROM rentals WHERE viewer = ?3 AND title_id = ?2
@@ -225,10 +228,24 @@ impl Store<'_> {
             SELECT tickets.ticket_id, ?2, ?1 FROM tickets JOIN newer ON id = rental_id
             UNION SELECT ticket_id, ?2, ?1 FROM newer";
         self.execute(sql, (rental.id, title_id.to_string(), viewer.0))?;
-        let sql = "UPDATE rentals SET ticket_id = lower(hex(randomblob(8)))
-            WHERE viewer = ? AND title_id = ? AND NOT is_revoked
+        let is_revoked = "viewer = ? AND title_id = ?
             AND ticket_id IN (SELECT ticket_id FROM pending_revocations)";
-        self.execute(sql, (viewer.0, title_id.to_string())).map(drop)
+        self.renew_ticket_ids(is_revoked, (viewer.0, title_id.to_string()))?;
+        self.revoke_lost_tickets(title_id)
+    }
+
+    /// Replaces the ticket IDs of the rentals that are not revoked and meet the SQL `condition`.
+    pub(super) fn renew_ticket_ids(
+        &self,
+        condition: &str,
+        parameters: impl rusqlite::Params,
+    ) -> ApiResult<()> {
+        let sql = format!("SELECT id FROM rentals WHERE NOT is_revoked AND {condition}");
+        for id in self.query_rows(&sql, parameters, |row| Ok(row.get::<_, u64>(0)?))? {
+            let ticket_id = self.generate_ticket_id()?.to_string();
+            self.execute("UPDATE rentals SET ticket_id = ? WHERE id = ?", (ticket_id, id))?;
+        }
+        Ok(())
     }
 
     /// Like `revoke_rental`, but also queues again the confirmed revocations of the viewer's links
@@ -240,7 +257,9 @@ impl Store<'_> {
                 SELECT other.id FROM rentals JOIN rentals AS other USING (viewer, title_id)
                 WHERE rentals.id = ?1
             )";
-        self.execute(sql, [rental_id]).map(drop)
+        self.execute(sql, [rental_id])?;
+        let sql = "UPDATE interval_revocations SET is_confirmed = 0 WHERE title_id = ?";
+        self.execute(sql, [title_id.to_string()]).map(drop)
     }
 
     /// Returns the revocations that the end of one rental or of any has queued. Those of a title

@@ -1,8 +1,13 @@
 //! What a database needs after it has been restored from a backup.
 
+use blindcast_format::{TicketId, TicketInterval, TitleId};
+use blindcast_native::get_wall_time;
 use serde::Serialize;
 
-use super::{heartbeat::HeartbeatFile, transaction::Store};
+use super::{
+    heartbeat::HeartbeatFile,
+    transaction::{Store, parse_column},
+};
 use crate::error::ApiResult;
 
 /// Takes the place of `clock.backup_at` in a backup of a schema version before 4.
@@ -43,21 +48,38 @@ impl Store<'_> {
 
     /// Does nothing unless the database is a backup, or a copy that is older than `file`, and is
     /// opened for the first time.
-    pub(super) fn complete_restoration(&self, file: &HeartbeatFile) -> ApiResult<()> {
+    ///
+    /// `is_migrated` says that an earlier release wrote it. If it is no backup and `file` exists,
+    /// the operator has returned to that release after an upgrade.
+    pub(super) fn complete_restoration(
+        &self,
+        file: &HeartbeatFile,
+        is_migrated: bool,
+    ) -> ApiResult<()> {
         let read_time = |row: &rusqlite::Row| row.get::<_, Option<u64>>(0);
         let backup_at = self.transaction.query_row("SELECT backup_at FROM clock", [], read_time)?;
+        let is_live = is_migrated && backup_at.is_none() && file.exists();
         let start_s = match backup_at {
             Some(time_s) => time_s,
-            None if self.is_behind_file(file)? => self.get_latest_change_time()?,
+            None if is_live || self.is_behind_file(file)? => self.get_latest_change_time()?,
             None => return Ok(()),
         };
-        self.restore_compensations(file)?;
-        tracing::warn!(
-            start = crate::clock::format_time(start_s),
-            end = crate::clock::format_time(self.now_s),
-            "the database is a restored backup: reconcile the payments and refunds of this interval"
-        );
-        self.execute("INSERT INTO lost_intervals VALUES (?, ?)", (start_s, self.now_s))?;
+        let start_us = self.get_first_lost_ticket_time(start_s)?;
+        let common_s = self.restore_compensations(file, start_s, is_live)?;
+        // The earlier release has made changes after those that were lost.
+        let lost_start = match is_live {
+            true => common_s.map(|time_s| (time_s, time_s * 1_000_000)),
+            false => Some((start_s, start_us)),
+        };
+        if let Some((start_s, start_us)) = lost_start {
+            tracing::warn!(
+                start = crate::clock::format_time(start_s),
+                end = crate::clock::format_time(self.now_s),
+                "the database is a restored backup: reconcile the payments and refunds of this interval"
+            );
+            let sql = "INSERT INTO lost_intervals VALUES (NULL, ?, ?, ?, ?)";
+            self.execute(sql, (start_s, self.now_s, start_us, get_wall_time().0))?;
+        }
         self.execute("UPDATE clock SET backup_at = NULL", [])?;
         // Owners repeat revocations by ID, so the IDs of lost rentals must not be used again. Fewer
         // than one rental starts per millisecond, so all are below the Unix time in milliseconds.
@@ -65,22 +87,69 @@ impl Store<'_> {
             WHERE NOT EXISTS (SELECT 1 FROM sqlite_sequence WHERE name = 'rentals')";
         self.execute(sql, [])?;
         let sql = "UPDATE sqlite_sequence SET seq = max(seq, ?) WHERE name = 'rentals'";
-        self.execute(sql, [blindcast_native::get_wall_time().0 / 1000])?;
-        // A lost refund has revoked tickets, also those of the viewer's other rentals.
-        let is_running = "NOT is_revoked AND expires_at > ?";
-        for sql in [
-            format!(
-                "INSERT OR IGNORE INTO tickets SELECT id, ticket_id FROM rentals WHERE {is_running}"
-            ),
-            format!("UPDATE rentals SET ticket_id = lower(hex(randomblob(8))) WHERE {is_running}"),
-            format!(
-                "UPDATE orders SET has_unsettled_refunds = 1 WHERE payment_intent IS NOT NULL
-                AND rental_id IN (SELECT id FROM rentals WHERE {is_running})"
-            ),
-        ] {
-            self.execute(&sql, [self.now_s])?;
-        }
-        Ok(())
+        self.execute(sql, [get_wall_time().0 / 1000])?;
+        // Lost revocations may include the ticket ID of any rental, also in its grace period.
+        let sql =
+            "INSERT OR IGNORE INTO tickets SELECT id, ticket_id FROM rentals WHERE NOT is_revoked";
+        self.execute(sql, [])?;
+        self.renew_ticket_ids("TRUE", [])?;
+        let sql = "UPDATE orders SET has_unsettled_refunds = 1 WHERE payment_intent IS NOT NULL
+            AND rental_id IN (SELECT id FROM rentals WHERE NOT is_revoked AND expires_at > ?)";
+        self.execute(sql, [self.now_s]).map(drop)
+    }
+
+    /// Returns a lower bound, in microseconds, of the ticket IDs that a backup from `backup_s` lacks.
+    fn get_first_lost_ticket_time(&self, backup_s: u64) -> ApiResult<u64> {
+        // A transaction that was open during the backup has an earlier time than the backup.
+        let change_us = self.get_latest_change_time()?.min(backup_s) * 1_000_000;
+        let limit = TicketId::from_time((backup_s + 1) * 1_000_000, 0).to_string();
+        let sql = "SELECT ticket_id FROM rentals WHERE ticket_id < ? ORDER BY 1 DESC LIMIT 1";
+        let latest: Option<TicketId> =
+            self.query_rows(sql, [limit], |row| parse_column(row, "ticket_id"))?.pop();
+        Ok(change_us.max(latest.map_or(0, |id| id.get_time_us() + 1)))
+    }
+
+    /// Returns an ID that no revocation includes, and that a restore which loses it can revoke.
+    pub(super) fn generate_ticket_id(&self) -> ApiResult<TicketId> {
+        let time_us = get_wall_time().0;
+        let sql = "SELECT count(*) > 0 FROM lost_intervals WHERE start_us <= ?1 AND ?1 < end_us";
+        let is_clock_behind = self.query_rows(sql, [time_us], |row| Ok(row.get(0)?))?[0];
+        Ok(match is_clock_behind {
+            true => TicketId::from_random_bits(rand::random()),
+            false => TicketId::from_time(time_us, rand::random()),
+        })
+    }
+
+    /// Queues the revocation of the title's lost ticket IDs, whose links may cover any rental.
+    pub(super) fn revoke_lost_tickets(&self, title_id: TitleId) -> ApiResult<()> {
+        let sql = "INSERT OR IGNORE INTO interval_revocations SELECT ?, id, 0 FROM lost_intervals";
+        self.execute(sql, [title_id.to_string()]).map(drop)
+    }
+
+    /// Like `list_pending_revocations`, for the intervals of the title of one rental or of all titles.
+    pub(crate) fn list_interval_revocations(
+        &self,
+        rental_id: Option<u64>,
+    ) -> ApiResult<Vec<(TitleId, TicketInterval)>> {
+        let sql = "SELECT titles.id, start_us, end_us FROM interval_revocations AS pending
+            JOIN lost_intervals ON lost_intervals.id = interval_id
+            JOIN titles ON titles.id = pending.title_id JOIN revisions ON revisions.id = revision_id
+            WHERE NOT is_confirmed AND NOT is_denial_final
+            AND (?1 IS NULL OR titles.id = (SELECT title_id FROM rentals WHERE id = ?1))";
+        self.query_rows(sql, [rental_id], |row| {
+            let interval = TicketInterval { start_us: row.get(1)?, end_us: row.get(2)? };
+            Ok((parse_column(row, "id")?, interval))
+        })
+    }
+
+    pub(crate) fn complete_interval_revocation(
+        &self,
+        title_id: TitleId,
+        interval: TicketInterval,
+    ) -> ApiResult<()> {
+        let sql = "UPDATE interval_revocations SET is_confirmed = 1 WHERE title_id = ?
+            AND interval_id IN (SELECT id FROM lost_intervals WHERE (start_us, end_us) = (?, ?))";
+        self.execute(sql, (title_id.to_string(), interval.start_us, interval.end_us)).map(drop)
     }
 
     pub(crate) fn list_lost_intervals(&self) -> ApiResult<Vec<LostInterval>> {

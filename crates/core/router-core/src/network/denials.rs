@@ -58,7 +58,11 @@ impl RelayedDenials {
         let is_refused_credential =
             is_unapplied(AccessDenial::UnregisteredCredentials(credential.owner))
                 && catalog.get_credential_status(credential) != CredentialStatus::Registered;
-        if delegate.chain([AccessDenial::Ticket(title, id)]).any(is_unapplied) {
+        let intervals = self.numbers.keys().copied().filter(|denial| {
+            matches!(*denial, AccessDenial::DelegatedInterval(denied_title, key, interval)
+                if (denied_title, Some(key)) == (title, ticket.get_delegate()) && interval.contains(id))
+        });
+        if delegate.chain([AccessDenial::Ticket(title, id)]).chain(intervals).any(is_unapplied) {
             return Err(AccessError::Revoked);
         }
         let is_suspended = is_refused_credential

@@ -144,6 +144,18 @@ pub(super) fn plan_action(
             };
             Command::Revoke { requester, title, target }
         }
+        Request::RevokeTicketInterval { interval, ref delegation } => {
+            let title = delegation.get_unverified().title_id;
+            let requester = authorize_delegated_revocation(context, key, title, delegation)?;
+            if let lead_us @ 1.. = interval.end_us.saturating_sub(context.wall_time.0) {
+                return Err(RequestError::Refused(format!(
+                    "the interval of ticket IDs ends {} s ahead of the router's clock",
+                    lead_us.div_ceil(1_000_000)
+                )));
+            }
+            let target = RevocationTarget::DelegatedInterval(key, interval);
+            Command::Revoke { requester, title, target }
+        }
         Request::SaveTicketNote { title, ticket, ref ciphertext } => {
             authorize_title(context, key, title)?;
             check_note_length(ciphertext).map_err(convert_rejection)?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindcast_catalog::{CatalogView, Command};
 use blindcast_client_core::owner::{ClientEvent, OwnerClient, OwnerClientConfig};
 use blindcast_client_core::reader::ReaderEvent;
-use blindcast_format::{SigningKey, TicketId, TitleId, VerifiedHeader};
+use blindcast_format::{SigningKey, TicketId, TicketInterval, TitleId, VerifiedHeader};
 use blindcast_keys::{DelegatedTitle, Link, LinkIssuer, RootSecret};
 use blindcast_protocol::health::TitleState;
 use blindcast_protocol::owner::{Holders, NewPack, Request, RequestError, RequestResult, Response};
@@ -120,6 +120,32 @@ fn delegate_revokes_tickets_until_it_is_revoked() {
     cluster.send_request(&owner, Request::RevokeDelegate { title: TITLE, delegate }).unwrap();
     assert!(!cluster.is_delivered(&second));
     assert!(cluster.send_request(&issuer.signing_key, revoke_link(&second)).is_err());
+}
+
+#[test]
+fn delegate_revokes_its_own_tickets_of_a_past_interval() {
+    let mut cluster = Cluster::start(6);
+    let header = cluster.upload_film(&Film::default()).revision.get_header().clone();
+    let [issuer, other] = [5, 6].map(|seed| cluster.create_delegate(&header, seed));
+    for (signer, start_us, end_us, is_accepted) in [
+        (&issuer, 10, 20, true),
+        (&issuer, 12, 14, true),
+        (&other, 20, 30, false),
+        (&issuer, 20, u64::MAX, false),
+    ] {
+        let request = Request::RevokeTicketInterval {
+            interval: TicketInterval { start_us, end_us },
+            delegation: Box::new(issuer.delegation.clone().unwrap()),
+        };
+        assert_eq!(cluster.send_request(&signer.signing_key, request).is_ok(), is_accepted);
+    }
+    for (issuer, expected) in [(&issuer, [true, false, false, true]), (&other, [true; 4])] {
+        let is_delivered = |time_us| {
+            let id = TicketId::from_time(time_us, u64::MAX);
+            cluster.is_delivered(&issuer.issue_link(&[], id, None).unwrap())
+        };
+        assert_eq!([9, 10, 19, 20].map(is_delivered), expected);
+    }
 }
 
 #[test]

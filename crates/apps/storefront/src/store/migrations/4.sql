@@ -6,13 +6,26 @@ ALTER TABLE clock ADD reconciled_at INTEGER;
 ALTER TABLE clock ADD heartbeat_at INTEGER;
 -- Counts the changes that the heartbeat file copies.
 ALTER TABLE clock ADD loss_sequence INTEGER NOT NULL DEFAULT 1;
--- A random number that each restore replaces, and the `heartbeat_at` of the backup that it restored.
+-- A random number that each restore replaces.
 ALTER TABLE clock ADD restoration_id INTEGER NOT NULL DEFAULT 0;
-ALTER TABLE clock ADD restored_heartbeat_at INTEGER NOT NULL DEFAULT 0;
 -- The start of the outage that has not been compensated yet.
 ALTER TABLE clock ADD outage_at INTEGER;
 -- The intervals whose changes a restored backup lacks.
-CREATE TABLE lost_intervals (start_at INTEGER NOT NULL, end_at INTEGER NOT NULL) STRICT;
+CREATE TABLE lost_intervals (
+    id INTEGER PRIMARY KEY,
+    start_at INTEGER NOT NULL,
+    end_at INTEGER NOT NULL,
+    -- The `TicketInterval` of the lost ticket IDs.
+    start_us INTEGER NOT NULL,
+    end_us INTEGER NOT NULL
+) STRICT;
+-- Revocations of all of a title's ticket IDs from a lost interval.
+CREATE TABLE interval_revocations (
+    title_id TEXT NOT NULL,
+    interval_id INTEGER NOT NULL REFERENCES lost_intervals,
+    is_confirmed INTEGER NOT NULL DEFAULT 0,
+    PRIMARY KEY (title_id, interval_id)
+) STRICT;
 
 -- When the rental's own period begins, which for an extension is after its creation.
 ALTER TABLE rentals ADD starts_at INTEGER NOT NULL DEFAULT 0;
@@ -70,7 +83,7 @@ CREATE TABLE scope_losses (
     PRIMARY KEY (revision_id, scope)
 ) STRICT, WITHOUT ROWID;
 
--- The seconds that losses have added to `expires_at` and to `starts_at`.
+-- The seconds that losses and corrections of the clock have added to `expires_at` and to `starts_at`.
 ALTER TABLE rentals ADD extension_s INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE rentals ADD delay_s INTEGER NOT NULL DEFAULT 0;
 -- A loss has made the rental's payment due a refund, or has returned its voucher.
@@ -79,12 +92,19 @@ UPDATE rentals SET is_interrupted = 1 WHERE id IN (
     SELECT rental_id FROM orders WHERE refund_reason = 'unavailable'
     UNION SELECT rental_id FROM vouchers WHERE is_returned
 );
--- The `clock.loss_sequence` of the rental's creation, or of the latest change in its compensation.
+-- The `clock.loss_sequence` of the rental's creation, revocation or latest compensation.
 ALTER TABLE rentals ADD loss_sequence INTEGER NOT NULL DEFAULT 1;
 CREATE INDEX rentals_by_loss_sequence ON rentals (loss_sequence);
 -- The position of the rental's record in the heartbeat file. Unlike IDs, these skip no range at a restore.
 ALTER TABLE rentals ADD record_index INTEGER NOT NULL DEFAULT 0;
-UPDATE rentals SET record_index = id;
+-- Tells apart the rentals that get the same `record_index` before and after a restore.
+ALTER TABLE rentals ADD record_tag INTEGER NOT NULL DEFAULT 0;
+UPDATE rentals SET record_index = id, record_tag = created_at;
+-- The time from which the latest restore counted the rental's time as lost, and its `extension_s`
+-- and `delay_s` until then.
+ALTER TABLE rentals ADD restored_at INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE rentals ADD restored_extension_s INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE rentals ADD restored_delay_s INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE clock ADD latest_record_index INTEGER NOT NULL DEFAULT 0;
 UPDATE clock SET latest_record_index = (SELECT coalesce(max(id), 0) FROM rentals);
 

@@ -15,7 +15,7 @@ impl Fixture {
         self.database.transact_at(now_s, record).unwrap();
     }
 
-    fn list_expiries(&self) -> Vec<u64> {
+    pub(super) fn list_expiries(&self) -> Vec<u64> {
         let rentals = self.transact(|store| store.list_title_rentals(TITLE_ID));
         rentals.iter().rev().map(|rental| rental.expires_at).collect()
     }
@@ -214,7 +214,7 @@ impl Fixture {
     }
 
     /// Acts as the first check that the routers answer after a start.
-    fn resume_service(&self, now_s: u64) {
+    pub(super) fn resume_service(&self, now_s: u64) {
         let file = self.database.get_heartbeat_file();
         self.database.transact_at(now_s, |store| store.record_downtime(&file, 10)).unwrap();
         self.database.transact_at(now_s, |store| store.end_outage()).unwrap();
@@ -419,6 +419,151 @@ fn restore_of_a_newer_backup_ignores_the_restore_of_an_older_one() {
 }
 
 impl Fixture {
+    fn save_named_backup(&self, name: &str) {
+        self.save_backup();
+        std::fs::rename(self.get_path("backup"), self.get_path(name)).unwrap();
+    }
+
+    fn restore_named_backup(self, name: &str) -> Self {
+        std::fs::copy(self.get_path(name), self.get_path("backup")).unwrap();
+        self.restore_backup()
+    }
+
+    fn list_interruptions(&self) -> Vec<bool> {
+        let sql = "SELECT is_interrupted FROM rentals ORDER BY id";
+        self.transact(|store| store.query_rows(sql, [], |row| Ok(row.get(0)?)))
+    }
+}
+
+#[test]
+fn restore_of_a_newer_backup_counts_the_service_of_each_rental_since_an_older_one() {
+    // The first rental is in both backups, and the second only in the newer one.
+    for (is_directory_lost, end_s, expiries, interruptions) in [
+        (false, 80, [101 + 15, 120 + 65], [false; 2]),
+        (true, 80, [101 + 20, 120 + 70], [false; 2]),
+        (false, 200, [101 + 15, 120], [false, true]),
+        (true, 200, [101 + 20, 120], [false, true]),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.pay_offer("film");
+        fixture.record_heartbeat(10, Ok(()));
+        fixture.save_named_backup("older");
+        fixture.claim_offer(19, OTHER_VIEWER, "chapter:2", None).unwrap();
+        fixture.record_heartbeat(20, Ok(()));
+        fixture.save_named_backup("newer");
+        fixture.record_heartbeat(25, Ok(()));
+        if is_directory_lost {
+            std::fs::remove_dir_all(fixture.get_path("data")).unwrap();
+        }
+        for (name, start_s) in [("older", 40), ("newer", end_s + 10)] {
+            fixture = fixture.restore_named_backup(name);
+            fixture.resume_service(start_s);
+            fixture.record_heartbeat(end_s + 10, Ok(()));
+        }
+        assert_eq!(fixture.list_expiries(), expiries, "{is_directory_lost}, {end_s}");
+        assert_eq!(fixture.list_interruptions(), interruptions);
+        assert!(fixture.list_refund_reasons().is_empty());
+    }
+}
+
+/// While the data directory survives, exactly the rentals that did not play for their period are
+/// interrupted. Its loss may only add compensation.
+#[test]
+fn any_sequence_of_restores_gives_each_rental_its_period_or_a_refund() {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+    let seed_count = std::env::var("SEED_COUNT").map_or(10, |text| text.parse().unwrap());
+    // In seed 146, a denial starts while the restored database lacks a running rental.
+    for seed in (0..seed_count).chain([146]) {
+        let (mut rng, mut fixture) = (StdRng::seed_from_u64(seed), Fixture::new());
+        let (mut now_s, mut backup_count, mut is_exact) = (1, 0, true);
+        let mut played_s = std::collections::BTreeMap::<u64, u64>::new();
+        for step in 0..=24 {
+            if step % 3 == 0 {
+                fixture.claim_offer(now_s - 1, ViewerId([step; 32]), "chapter:2", None).unwrap();
+            }
+            let duration_s = if step == 24 { 100 * PERIOD_S } else { rng.random_range(1..20) };
+            for rental in fixture.transact(|store| store.list_title_rentals(TITLE_ID)) {
+                *played_s.entry(rental.id).or_default() +=
+                    duration_s.min(rental.expires_at.saturating_sub(now_s));
+            }
+            now_s += duration_s;
+            fixture.record_check(now_s, None);
+            fixture.record_heartbeat(now_s, Ok(()));
+            if rng.random_bool(0.2) {
+                now_s += rng.random_range(1..20);
+                fixture.record_check(now_s, Some(false));
+                fixture.record_heartbeat(now_s, Ok(()));
+            }
+            if backup_count == 0 || rng.random_bool(0.3) {
+                fixture.save_named_backup(&backup_count.to_string());
+                backup_count += 1;
+            }
+            if rng.random_bool(0.4) {
+                if seed % 2 == 1 && rng.random_bool(0.3) {
+                    std::fs::remove_dir_all(fixture.get_path("data")).unwrap();
+                    is_exact = false;
+                }
+                let name = rng.random_range(0..backup_count).to_string();
+                fixture = fixture.restore_named_backup(&name);
+                now_s += rng.random_range(10..20);
+                fixture.resume_service(now_s);
+            }
+            fixture.record_check(now_s, None);
+        }
+        let rentals = fixture.transact(|store| store.list_title_rentals(TITLE_ID));
+        for (rental, is_interrupted) in rentals.iter().rev().zip(fixture.list_interruptions()) {
+            let played_s = played_s[&rental.id];
+            let is_correct = match is_interrupted {
+                true => !is_exact || played_s < PERIOD_S,
+                false => played_s == PERIOD_S || (!is_exact && played_s > PERIOD_S),
+            };
+            assert!(is_correct, "seed {seed}: {rental:?} played {played_s} s, {is_interrupted}");
+        }
+    }
+}
+
+#[test]
+fn correction_of_the_clock_since_the_backup_survives_its_restore() {
+    let fixture = Fixture::new();
+    fixture.pay_offer("film");
+    fixture.record_heartbeat(10, Ok(()));
+    fixture.save_backup();
+    fixture.transact(|store| store.correct_rental_times(0, 20, 1000));
+    fixture.record_heartbeat(1030, Ok(()));
+    let fixture = fixture.restore_backup();
+    fixture.resume_service(1031);
+    assert_eq!(fixture.list_expiries(), [1000 + PERIOD_S + 1]);
+    assert!(fixture.list_refund_reasons().is_empty());
+}
+
+#[test]
+fn denial_that_is_found_after_a_restart_counts_from_the_last_successful_check() {
+    // The outage ends with the first title that is checked, which may be another one.
+    for (is_checked_first, is_partial) in
+        [(true, false), (false, false), (true, true), (false, true)]
+    {
+        let fixture = Fixture::new();
+        fixture.pay_offer("film");
+        fixture.record_check(10, None);
+        fixture.transact(|store| store.start_outage(30));
+        if !is_checked_first {
+            fixture.resume_service(50);
+        }
+        match is_partial {
+            true => fixture.record_lost_segments(50, &[(0, 0)]),
+            false => fixture.record_check(50, Some(false)),
+        }
+        fixture.resume_service(50);
+        fixture.record_check(60, None);
+        assert_eq!(
+            fixture.list_expiries(),
+            [PERIOD_S + 1 + 50],
+            "{is_checked_first}, {is_partial}"
+        );
+    }
+}
+
+impl Fixture {
     /// Each element of `lost_segments` is the index of a track and of an unreadable segment.
     fn record_lost_segments(&self, now_s: u64, lost_segments: &[(u16, u32)]) {
         let ranges = Vec::from_iter(lost_segments.iter().map(|&(track, start)| {
@@ -509,5 +654,19 @@ fn catalog_price_excludes_offers_whose_data_is_lost() {
         });
         let price = summary["lowest_price"].as_str().unwrap();
         assert!(price.contains(expected), "lowest_price is {price}, expected {expected}");
+    }
+}
+
+#[test]
+fn price_in_the_list_of_rentals_excludes_lost_offers_unless_all_are_lost() {
+    let fixture = Fixture::new();
+    fixture.change_listing(change_offers("film=3.50 chapter:1=2.00 chapter:2=1.00")).unwrap();
+    fixture.pay_offer("chapter:1");
+    for (lost_segments, expected) in [(&[(0, 1)][..], "2.00 EUR"), (&[(0, 0), (0, 1)], "1.00 EUR")]
+    {
+        fixture.record_lost_segments(0, lost_segments);
+        let lists = fixture.transact(|store| crate::http::describe_viewer_titles(store, VIEWER));
+        let entry = lists["rentals"].get(0).unwrap_or(&lists["ended_rentals"][0]);
+        assert_eq!(entry["title"]["lowest_price"], expected);
     }
 }

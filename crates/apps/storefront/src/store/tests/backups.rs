@@ -14,7 +14,7 @@ fn run_backup(data_dir: &Path, output: &Path) -> Result<(), String> {
 }
 
 impl Fixture {
-    fn get_path(&self, name: &str) -> std::path::PathBuf {
+    pub(super) fn get_path(&self, name: &str) -> std::path::PathBuf {
         self.directory.path().join(name)
     }
 
@@ -138,32 +138,87 @@ fn statement_neither_migrates_the_database_nor_waits_for_a_writer() {
     });
 }
 
-#[test]
-fn migration_repairs_orphaned_purchases_and_a_denial_without_a_start() {
-    let directory = tempfile::tempdir().unwrap();
-    let connection = rusqlite::Connection::open(directory.path().join(FILE_NAME)).unwrap();
+/// Creates a database of 0.2.0 with one title, and with the SQL `rows` of schema version 1.
+fn create_previous_database(path: &Path, denial: &str, rows: &str) -> rusqlite::Connection {
+    let connection = rusqlite::Connection::open(path).unwrap();
     let title =
         create_title(&SigningKey::from_seed(&[0; 32]), 0, ["", ""], "subtitle:fr").to_text();
     let listing =
         r#"{"name":"A","description":"","currency":"EUR","rental_period_s":100,"offers":[]}"#;
-    let [viewer, alias] = [VIEWER, OTHER_VIEWER].map(|viewer| hex::encode(viewer.0));
-    let rows = format!(
-        "INSERT INTO identity VALUES (zeroblob(32));
-        INSERT INTO titles VALUES ('{TITLE_ID}', '{title}', '{listing}', '', 1, 'deleted', 0, 0);
-        INSERT INTO rentals VALUES (1, x'{alias}', '{TITLE_ID}', 'film', 'payment', 0, 1 << 40, 0);
-        INSERT INTO orders VALUES ('a', x'{alias}', '{TITLE_ID}', 'film', 350, 'EUR', 100, 0, 1, 0);"
-    );
     for sql in [
         include_str!("../migrations/1.sql"),
-        &rows,
+        "INSERT INTO identity VALUES (zeroblob(32))",
+        &format!(
+            "INSERT INTO titles VALUES ('{TITLE_ID}', '{title}', '{listing}', '', 1, {denial}, 0, 0)"
+        ),
+        rows,
         include_str!("../migrations/2.sql"),
         include_str!("../migrations/3.sql"),
-        &format!(
-            "INSERT INTO viewer_aliases VALUES (x'{alias}', x'{viewer}'); PRAGMA user_version = 3"
-        ),
+        "PRAGMA user_version = 3",
     ] {
         connection.execute_batch(sql).unwrap();
     }
+    connection
+}
+
+impl Fixture {
+    /// Upgrades a live database of 0.2.0, whose two paid rentals of the film start at `start_s` and
+    /// last 100 s and 10,000 s. A copy of it remains as the backup.
+    fn upgrade_database(start_s: u64) -> Self {
+        let rows = [(1, 100), (2, 10_000)].map(|(id, period_s)| {
+            let key = format!("x'{}', '{TITLE_ID}', 'film'", hex::encode([id; 32]));
+            format!(
+                "INSERT INTO rentals VALUES ({id}, {key}, 'payment', {start_s}, {start_s} + {period_s}, 0);
+                INSERT INTO orders VALUES ({id}, {key}, 350, 'EUR', {period_s}, {start_s}, {id}, 0);"
+            )
+        });
+        let directory = tempfile::tempdir().unwrap();
+        let [backup, data] = ["backup", "data"].map(|name| directory.path().join(name));
+        let sql = "PRAGMA journal_mode = WAL";
+        create_previous_database(&backup, "NULL", &rows.concat()).execute_batch(sql).unwrap();
+        fs::create_dir(&data).unwrap();
+        fs::copy(backup, data.join(FILE_NAME)).unwrap();
+        Self { database: Database::open(&data).unwrap(), directory }
+    }
+}
+
+#[test]
+fn second_upgrade_counts_the_earlier_releases_time_as_service_and_names_only_lost_changes() {
+    for change in ["none", "outage", "rental", "refund"] {
+        let now_s = crate::clock::get_unix_seconds();
+        let start_s = now_s - 1000;
+        let fixture = Fixture::upgrade_database(start_s);
+        fixture.record_heartbeat(start_s + 10, Ok(()));
+        let apply_change = |store: &Store| match change {
+            "outage" => store.start_outage(start_s + 10).and_then(|()| store.end_outage()),
+            "rental" => store.add_rental(VIEWER, &parse_offer("film"), 1, "voucher", 1).map(drop),
+            "refund" => store.refund_order("2"),
+            _ => Ok(()),
+        };
+        fixture.database.transact_at(start_s + 30, apply_change).unwrap();
+        fixture.record_heartbeat(start_s + 30, Ok(()));
+        let fixture = fixture.restore_backup();
+        fixture.resume_service(now_s);
+        // 0.2.0 has ended the short rental without its extension.
+        let outage_count = u64::from(change == "outage");
+        assert_eq!(fixture.list_refund_reasons().len() as u64, outage_count, "{change}");
+        assert_eq!(fixture.list_expiries()[1], start_s + 10_000 + 20 * outage_count, "{change}");
+        let intervals = fixture.transact(|store| store.list_lost_intervals());
+        assert_eq!(intervals.len(), usize::from(matches!(change, "rental" | "refund")), "{change}");
+    }
+}
+
+#[test]
+fn migration_repairs_orphaned_purchases_and_a_denial_without_a_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let [viewer, alias] = [VIEWER, OTHER_VIEWER].map(|viewer| hex::encode(viewer.0));
+    let rows = format!(
+        "INSERT INTO rentals VALUES (1, x'{alias}', '{TITLE_ID}', 'film', 'payment', 0, 1 << 40, 0);
+        INSERT INTO orders VALUES ('a', x'{alias}', '{TITLE_ID}', 'film', 350, 'EUR', 100, 0, 1, 0);"
+    );
+    create_previous_database(&directory.path().join(FILE_NAME), "'deleted'", &rows)
+        .execute_batch(&format!("INSERT INTO viewer_aliases VALUES (x'{alias}', x'{viewer}')"))
+        .unwrap();
     let fixture = Fixture { database: Database::open(directory.path()).unwrap(), directory };
     assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
     let later_s = crate::clock::get_unix_seconds() + 50;
@@ -186,7 +241,7 @@ fn repeated_revocation_after_a_restore_ends_no_other_rental() {
         }
         lost_ids.push(fixture.transact(|store| store.get_latest_rental_id()));
         fixture.record_heartbeat(1, Ok(()));
-        assert_eq!(fs::metadata(fixture.get_path("data/heartbeat")).unwrap().len() / 64, 1);
+        assert_eq!(fs::metadata(fixture.get_path("data/heartbeat")).unwrap().len(), 2 * 64);
         fs::remove_dir_all(fixture.get_path("data")).unwrap();
         fixture = fixture.restore_backup();
     }
@@ -232,4 +287,40 @@ fn backup_of_an_earlier_release_names_its_lost_interval_and_its_live_database_do
             assert_eq!(actual, expected, "{path:?}");
         }
     }
+}
+
+#[test]
+fn refund_of_a_recovered_payment_revokes_the_link_from_before_the_restore() {
+    for is_refund_first in [false, true] {
+        let fixture = Fixture::new();
+        fixture.claim_offer(0, VIEWER, "chapter:2", None).unwrap();
+        let (saved_id, payment) = (fixture.get_claims(0).id, fixture.create_order("film").unwrap());
+        fixture.save_backup();
+        fixture.transact(|store| store.settle_order(&payment));
+        let lost_id = fixture.get_claims(0).id;
+        let fixture = fixture.restore_backup();
+        for is_refund in [is_refund_first, !is_refund_first] {
+            fixture.transact(|store| match is_refund {
+                true => store.refund_order(&payment.order_id),
+                false => store.settle_order(&payment),
+            });
+        }
+        let list_pending = || fixture.transact(|store| store.list_interval_revocations(None));
+        let [(_, interval)] = list_pending()[..] else { panic!("expected one revoked interval") };
+        let ids = [saved_id, lost_id, fixture.get_claims(0).id];
+        assert_eq!(ids.map(|id| interval.contains(id)), [false, true, false]);
+        fixture.transact(|store| store.complete_interval_revocation(TITLE_ID, interval));
+        fixture.transact(|store| store.revoke_rental(TITLE_ID, 1));
+        assert_eq!(list_pending(), []);
+        fixture.transact(|store| store.repeat_revocation(TITLE_ID, 1));
+        assert_eq!(list_pending(), [(TITLE_ID, interval)]);
+    }
+}
+
+#[test]
+fn backup_by_another_user_leaves_a_time_that_the_storefront_can_read() {
+    let fixture = Fixture::new();
+    fixture.save_backup();
+    let metadata = fs::metadata(fixture.get_path("data/backup-time-v1.json")).unwrap();
+    assert_eq!(metadata.mode() & 0o777, 0o644);
 }

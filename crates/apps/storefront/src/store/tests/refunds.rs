@@ -125,3 +125,57 @@ fn only_succeeded_refunds_count_and_no_change_of_state_alters_an_ended_month() {
         }
     }
 }
+
+#[tokio::test]
+async fn every_reconciliation_finds_the_failure_of_an_old_refund() {
+    use std::{
+        collections::BTreeMap,
+        sync::{Arc, Mutex},
+    };
+
+    use axum::{Json, extract::Query, routing::get};
+    use serde_json::json;
+
+    let fixture = Fixture::new();
+    let Payment { order_id, amount, .. } = fixture.pay_offer("film");
+    let created_at = crate::clock::get_unix_seconds() - 10 * 86_400;
+    fixture.transact(|store| {
+        store.set_provider_ids(&order_id, Some("cs"), Some("pi"))?;
+        store.set_stripe_refunds(&order_id, vec![Refund { created_at, amount }], false)
+    });
+    let refund_status = Arc::new(Mutex::new(""));
+    let listed_status = refund_status.clone();
+    let list_refunds = async move |Query(query): Query<BTreeMap<String, String>>| {
+        let refund = json!({
+            "id": "re", "payment_intent": "pi", "created": created_at, "amount": 350,
+            "currency": "eur", "status": *listed_status.lock().unwrap(),
+        });
+        let start_s: u64 = query.get("created[gte]").map_or(0, |text| text.parse().unwrap());
+        let data = Vec::from_iter((created_at >= start_s).then_some(refund));
+        Json(json!({ "data": data, "has_more": false }))
+    };
+    let routes = (axum::Router::new().route("/v1/refunds", get(list_refunds)))
+        .fallback(async || Json(json!({ "data": [], "has_more": false })));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url: reqwest::Url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    let stripe =
+        crate::stripe::Stripe::new(url.clone(), "sk_live_mock", &format!("whsec_{:032}", 0), url);
+    let storefront = crate::state::Storefront {
+        database: fixture.database.clone(),
+        client_config: Default::default(),
+        is_https: false,
+        grace: None,
+        checkout_url: None,
+        webhook_secret: None,
+        stripe: Some(stripe.unwrap()),
+        site_name: String::new(),
+        branding_directory: None,
+        status: Default::default(),
+    };
+    for (status, expected) in [("succeeded", &[][..]), ("failed", &["failed refund"])] {
+        *refund_status.lock().unwrap() = status;
+        storefront.reconcile_payments().await.unwrap();
+        assert_eq!(fixture.list_refund_reasons(), expected);
+    }
+}
