@@ -15,7 +15,7 @@ use super::{Delivery, lane::LaneRequest};
 use crate::context::Context;
 
 impl Delivery {
-    /// Fills `located.lanes` if a pack is hot. Without a cache, the holders serve the pack.
+    /// Fills `located.lanes` if a pack is hot. The holders serve it instead if they are faster.
     pub(super) fn assign_lanes(
         &mut self,
         context: &mut Context,
@@ -41,6 +41,10 @@ impl Delivery {
         let count_lane_bytes = |units: &Vec<BlockRange>| {
             units.iter().map(|unit| u64::from(unit.len() * BLOCK_LENGTH)).sum()
         };
+        let (holders, nat) = (&located.packs[hot_index].holders, context.network.get_nat(connection));
+        let reachable = holders.iter().filter(|holder| locate.can_connect(nat, holder));
+        let holder_bytes_per_s = reachable.map(Source::get_payload_bytes_per_s).sum::<u64>() as f64
+            / context.network.list_live_routers().count().max(1) as f64;
         let request = LaneRequest {
             title_id: revision.get_header().get_title_id(),
             root: locate.root,
@@ -48,10 +52,15 @@ impl Delivery {
             viewer,
             is_sharing: self.lanes.is_sharer(viewer),
             access: &self.access,
-            nat: context.network.get_nat(connection),
+            nat,
             current_lanes: &locate.lanes,
             failed_peers: &locate.failed_peers,
-            holders: &located.packs[hot_index].holders,
+            holders,
+            holder_bytes_per_s,
+            deadline: match locate.mode {
+                ReadMode::Seek => self.config.max_budget_deadline,
+                _ => Duration::from_millis(located.chunks[0].leaf.duration_ms.into()),
+            },
             lane_bytes: lane_units.each_ref().map(count_lane_bytes),
             is_seek: locate.mode == ReadMode::Seek,
             is_reading,

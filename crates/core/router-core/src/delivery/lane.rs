@@ -44,6 +44,10 @@ pub(super) struct LaneRequest<'a> {
     pub(super) failed_peers: &'a [PeerId],
     /// Holders of the hot pack. Their uplinks are needed to fill the caches.
     pub(super) holders: &'a [Source],
+    /// This router's share of the uplinks of the holders that the viewer can connect to.
+    pub(super) holder_bytes_per_s: f64,
+    /// Lanes that deliver within this time are used even if the holders are faster.
+    pub(super) deadline: Duration,
     /// Bytes that the viewer reads now from each lane. A short segment touches only some lanes.
     pub(super) lane_bytes: [u64; LANE_COUNT],
     pub(super) is_seek: bool,
@@ -96,11 +100,19 @@ impl Cache {
         }
     }
 
+    fn get_send_duration(&self, byte_count: f64) -> Duration {
+        Duration::from_secs_f64(byte_count / self.source.get_payload_bytes_per_s() as f64)
+    }
+
+    /// Returns the time to send the queued seeks and `byte_count` further bytes.
+    pub(super) fn predict_duration(&self, now: Timestamp, byte_count: f64) -> Duration {
+        (self.seeks_until - now) + self.get_send_duration(byte_count)
+    }
+
     pub(super) fn record_read(&mut self, now: Timestamp, request: &LaneRequest, byte_count: f64) {
         self.viewers.retain(|(connection, _)| *connection != request.connection);
         self.viewers.push((request.connection, now));
-        let duration =
-            Duration::from_secs_f64(byte_count / self.source.get_payload_bytes_per_s() as f64);
+        let duration = self.get_send_duration(byte_count);
         self.busy_until = self.busy_until.max(now) + duration.div_f64(UPLINK_SHARE);
         if request.is_seek {
             self.seeks_until = self.seeks_until.max(now) + duration;

@@ -55,6 +55,53 @@ struct TitleLanes {
     waiting_until: Timestamp,
     /// The latest scene that every cache was told to fill.
     scene: Option<(PackSerial, BlockRange)>,
+    /// When the holders would finish the reads that they got because the lanes would have been late.
+    holders_until: Timestamp,
+}
+
+/// The part of a viewer's read that one cache serves: its own lane, and the empty ones next to it.
+struct CacheShare {
+    lane: usize,
+    /// In the lane's caches, or `None` if another router assigned the cache.
+    cache_index: Option<usize>,
+    lane_count: usize,
+    byte_count: f64,
+}
+
+impl TitleLanes {
+    /// Returns whether the holders serve `request` instead of the caches of `shares`: if they sustain a
+    /// higher rate, or if the caches would be late, and later than the holders.
+    fn try_assign_holders(
+        &mut self,
+        now: Timestamp,
+        request: &LaneRequest,
+        shares: &[CacheShare],
+        fill_bytes_per_s: f64,
+    ) -> bool {
+        if !request.is_reading || request.holder_bytes_per_s == 0.0 {
+            return false;
+        }
+        let mut send_duration = Duration::ZERO;
+        for share in shares {
+            let Some(index) = share.cache_index else { continue };
+            let caches = &self.lanes[share.lane];
+            let rates = caches.iter().map(|cache| cache.source.get_payload_bytes_per_s() as f64);
+            let load_ratio = share.lane_count as f64 / LANE_COUNT as f64;
+            if rates.sum::<f64>() < load_ratio * request.holder_bytes_per_s {
+                return true;
+            }
+            send_duration = send_duration.max(caches[index].predict_duration(now, share.byte_count));
+        }
+        let byte_count = request.lane_bytes.iter().sum::<u64>() as f64;
+        let duration = Duration::from_secs_f64(byte_count / fill_bytes_per_s) + send_duration;
+        let holders_until = self.holders_until.max(now)
+            + Duration::from_secs_f64(byte_count / request.holder_bytes_per_s);
+        let is_assigned = duration > request.deadline.max(holders_until - now);
+        if is_assigned {
+            self.holders_until = holders_until;
+        }
+        is_assigned
+    }
 }
 
 pub(super) struct Lanes {
@@ -111,7 +158,7 @@ impl Lanes {
     }
 
     /// Returns each lane's cache if it is new to the viewer, or `None` if it gets no cache and needs
-    /// too many lanes.
+    /// too many lanes, or if the holders are faster.
     /// A lane that another router assigned stays as it is.
     pub(super) fn assign(
         &mut self,
@@ -125,6 +172,7 @@ impl Lanes {
             refresh_at: now,
             waiting_until: now,
             scene: None,
+            holders_until: now,
         });
 
         if !request.is_reading {
@@ -144,7 +192,7 @@ impl Lanes {
         let mut attempts: Vec<_> =
             strict.iter().chain([request]).map(|request| (request, None)).collect();
         let mut new_caches = [None; LANE_COUNT];
-        let (mut empty_lane_count, mut has_cache) = (0, false);
+        let (mut shares, mut empty_lanes) = (Vec::new(), Vec::new());
         // A new cache's fill competes with the fills in progress, so a busy cache may be the faster one.
         let slack = self.get_fill_backlog(now);
 
@@ -152,13 +200,14 @@ impl Lanes {
             let current = request.current_lanes.get(lane).copied().flatten();
             let current_index =
                 caches.iter().position(|cache| Some(cache.source.get_id()) == current);
+            let byte_count = request.lane_bytes[lane] as f64;
+            let share = CacheShare { lane, cache_index: None, lane_count: 1, byte_count };
             if current_index.is_none()
                 && current.is_some_and(|peer| !self.unavailable.contains_key(&peer))
             {
-                has_cache = true;
+                shares.push(share);
                 continue;
             }
-            let byte_count = request.lane_bytes[lane] as f64;
             // A seek does not pay for the handshakes of lanes that only later segments need.
             if request.is_seek && byte_count == 0.0 && current_index.is_none() {
                 continue;
@@ -179,16 +228,30 @@ impl Lanes {
                 .or_else(|| find_cache(now, caches, request, None))
                 .or_else(|| find_least_loaded_cache(caches, request))
             else {
-                empty_lane_count += 1;
+                empty_lanes.push(lane);
                 continue;
             };
-            has_cache = true;
-            let cache = &mut caches[index];
-            cache.record_read(now, request, byte_count);
-            new_caches[lane] = current_index.is_none().then_some(cache.source);
+            shares.push(CacheShare { cache_index: Some(index), ..share });
+            new_caches[lane] = current_index.is_none().then_some(caches[index].source);
+        }
+        for &lane in &empty_lanes {
+            let index = shares.partition_point(|share| share.lane < lane).saturating_sub(1);
+            if let Some(neighbor) = shares.get_mut(index) {
+                neighbor.lane_count += 1;
+                neighbor.byte_count += request.lane_bytes[lane] as f64;
+            }
+        }
+        let uses_lanes = (!shares.is_empty() || empty_lanes.len() <= MAX_EMPTY_LANE_COUNT)
+            && !title.try_assign_holders(now, request, &shares, self.uplink_bytes_per_s);
+        // The holders' viewers count too, so that the lanes grow until they are the faster source.
+        for CacheShare { lane, cache_index, byte_count, .. } in shares {
+            if let Some(index) = cache_index {
+                let byte_count = if uses_lanes { byte_count } else { 0.0 };
+                title.lanes[lane][index].record_read(now, request, byte_count);
+            }
         }
         self.titles.insert(request.root, title);
-        (has_cache || empty_lane_count <= MAX_EMPTY_LANE_COUNT).then_some(new_caches)
+        uses_lanes.then_some(new_caches)
     }
 
     pub(super) fn renew_parents(&mut self, context: &mut Context) {

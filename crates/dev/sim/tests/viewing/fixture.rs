@@ -47,13 +47,21 @@ impl Cluster {
     }
 
     pub(crate) fn start_world(config: WorldConfig, overrides: &[String]) -> Self {
+        Self::start_with_tab_links(config, overrides, 8, AccessLink::new(40.0, 20.0))
+    }
+
+    pub(crate) fn start_with_tab_links(
+        config: WorldConfig,
+        overrides: &[String],
+        tab_count: usize,
+        link: AccessLink,
+    ) -> Self {
         let scenario =
             Scenario::parse(include_str!("../../../../../scenarios/smoke.toml"), overrides)
                 .unwrap();
         let content = TitleContent::new(&scenario, 0, 16.0);
         let mut world = World::new(config);
-        let link = AccessLink::new(40.0, 20.0);
-        let tabs = world.start_tabs(8, link, 64 << 20);
+        let tabs = world.start_tabs(tab_count, link, 64 << 20);
         world.enroll_owner(content.get_owner().derive_signing_key().get_public_key());
         world.run_for(Duration::from_secs(15));
         let client = OwnerClientConfig {

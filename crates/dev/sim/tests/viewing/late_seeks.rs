@@ -49,6 +49,31 @@ fn slow_holders_do_not_hide_the_archive() {
     }
 }
 
+#[test]
+fn hot_seeks_read_fast_holders_instead_of_slow_lanes() {
+    let mut late_cases = Vec::new();
+    for case @ (router_mbit_s, cache_count, cache_mbit_s) in
+        [(10.0, 4, 1.0), (10.0, 12, 1.0), (5.0, 8, 100.0), (5.0, 12, 100.0)]
+    {
+        let router_link = AccessLink::for_router(router_mbit_s, 0.0);
+        let mut cluster = Cluster::start_with_tab_links(
+            WorldConfig { router_link, ..WorldConfig::new(1, 1) },
+            &["catalog.video_mbit_s=6".into(), "catalog.video_size_cv=0".into()],
+            3,
+            AccessLink::new(100.0, 20.0),
+        );
+        cluster.world.start_tabs(cache_count, AccessLink::new(cache_mbit_s, 20.0), 0);
+        let viewers = [(); 12].map(|_| cluster.start_reader(AccessLink::new(100.0, 20.0), false));
+        cluster.world.run_for(Duration::from_secs(30));
+        viewers.iter().for_each(|viewer| cluster.start_seek(*viewer));
+        let latencies = viewers.map(|viewer| cluster.finish_seek(viewer).unwrap());
+        if latencies.iter().any(|latency| *latency > Duration::from_secs(2)) {
+            late_cases.push((case, latencies));
+        }
+    }
+    assert_eq!(late_cases, []);
+}
+
 /// Starts twelve slow routers, and leaves one holder of the target.
 fn start_sole_holder(overrides: &[String]) -> Cluster {
     let router_link = AccessLink::for_router(200.0, 0.0);
