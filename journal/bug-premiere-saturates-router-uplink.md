@@ -32,9 +32,26 @@ not repeated.
 **Without effect on the late seeks.** Declining pushes only while a seek without a channel waits: 12 against 14 in seeds 1 to 18. Sending those seeks at
 the priority of fills gave 6, and more stalls.
 
-**Still open.** Five of seeds 1 to 12 stall for over 1%, the worst for 8%. A viewer without a channel needs about 57 kB/s, so the 5 to 15 of them without UDP
-take up to 850 kB/s of the 720 to 990 kB/s that blocks get, and fills took 200 to 380 kB/s in a traced run. The worst seeds are therefore near or beyond
-the uplink, but that was not shown for each. Starving viewers also request blocks twice on one session; sending those last gained under 0.1 points.
+**Undetected symmetric NATs.** A trace of the router's egress in seed 5 showed about 15 viewers that read everything through it, although only 8 of the
+premiere's lacked UDP. One router has one STUN server, so a symmetric NAT looks restricted. Such a viewer's reachability test usually had two restricted
+targets and failed, or it passed and the viewer got restricted caches. A sole router now includes an open tab in a viewer's test, and prefers open caches
+for a viewer that reports a failed peer.
+
+| Simulated, seeds 1 to 24 | Over 2 s, of 4,447 | Stalled | Routers' share |
+| --- | --- | --- | --- |
+| Before | 0 | 1.37% | 10.3% |
+| An open target in the test | 1 | 0.73% | 8.6% |
+| That, and open caches for every restricted viewer | 3 | 0.96% | 9.4% |
+| **That, and open caches after a failure** | 0 | 0.54% | 7.8% |
+
+All four rows include [the cancellation of duplicates](bug-duplicates-delay-sole-holder.md).
+
+**Still open.** About one seed in five stalls for over 1%. Of the 1,175 kB/s that the pacer allows, control messages took 240 to 360 during the burst, and
+one copy of the title for the lanes needs 57. A viewer without UDP needs about 65 kB/s in whole blocks, so 12 or 13 of them fit. Seed 1 has 13 in the premiere
+and up to 2 others, and is at that bound. Seed 8 has only 9, so it is not: tabs behind undetected symmetric NATs still become caches and parents, and their
+readers use the router until the handshakes time out after 4 s. Starving viewers also request blocks twice on one session; sending those last gained under
+0.1 points.
 
 **Tests.** `seeks_without_a_channel_do_not_wait_for_pushes_to_other_viewers` (simulated; 11 late seeks without the fix), and a unit test in `budget.rs`.
+`viewers_behind_symmetric_nats_use_channels_with_one_router` covers the reachability test.
 The script and `premiere_on_a_busy_router_plays_without_stalls` are expected to fail.

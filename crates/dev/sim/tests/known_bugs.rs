@@ -67,7 +67,7 @@ fn seeks_to_a_restarted_slow_archive_meet_their_deadline() {
     }
 }
 
-/// premiere-saturates-router-uplink. Each of these seeds stalls for several times the limit.
+/// premiere-saturates-router-uplink. Seed 8 stalls for about three times the limit.
 #[test]
 #[should_panic(expected = "playback stalls")]
 fn premiere_on_a_busy_router_plays_without_stalls() {

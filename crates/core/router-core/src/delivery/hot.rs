@@ -41,7 +41,8 @@ impl Delivery {
         let count_lane_bytes = |units: &Vec<BlockRange>| {
             units.iter().map(|unit| u64::from(unit.len() * BLOCK_LENGTH)).sum()
         };
-        let (holders, nat) = (&located.packs[hot_index].holders, context.network.get_nat(connection));
+        let (holders, nat) =
+            (&located.packs[hot_index].holders, context.network.get_nat(connection));
         let reachable = holders.iter().filter(|holder| locate.can_connect(nat, holder));
         let holder_bytes_per_s = reachable.map(Source::get_payload_bytes_per_s).sum::<u64>() as f64
             / context.network.list_live_routers().count().max(1) as f64;

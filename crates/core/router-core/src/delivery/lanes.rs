@@ -21,6 +21,7 @@ use super::{
     lane::{Cache, LaneRequest, assign_parents, find_cache, find_least_loaded_cache},
     lane_roots::RemoteRoots,
     locate::broadcast,
+    signaling::can_detect_symmetric_nat,
 };
 use crate::context::Context;
 
@@ -90,7 +91,8 @@ impl TitleLanes {
             if rates.sum::<f64>() < load_ratio * request.holder_bytes_per_s {
                 return true;
             }
-            send_duration = send_duration.max(caches[index].predict_duration(now, share.byte_count));
+            send_duration =
+                send_duration.max(caches[index].predict_duration(now, share.byte_count));
         }
         let byte_count = request.lane_bytes.iter().sum::<u64>() as f64;
         let duration = Duration::from_secs_f64(byte_count / fill_bytes_per_s) + send_duration;
@@ -185,10 +187,16 @@ impl Lanes {
                 assign_parents(context, caches, false);
             }
         }
-        // A viewer that has not measured its NAT yet prefers the caches that every viewer reaches.
+        // A viewer whose NAT may be symmetric prefers the caches that every viewer reaches.
         let nat = NatProfile { ipv4: NatBehavior::Symmetric, ..request.nat };
-        let strict =
-            (request.nat.ipv4 == NatBehavior::Unknown).then_some(LaneRequest { nat, ..*request });
+        let may_be_symmetric = match request.nat.ipv4 {
+            NatBehavior::Unknown => true,
+            NatBehavior::Restricted => {
+                !can_detect_symmetric_nat(context) && !request.failed_peers.is_empty()
+            }
+            NatBehavior::Open | NatBehavior::Symmetric => false,
+        };
+        let strict = may_be_symmetric.then_some(LaneRequest { nat, ..*request });
         let mut attempts: Vec<_> =
             strict.iter().chain([request]).map(|request| (request, None)).collect();
         let mut new_caches = [None; LANE_COUNT];

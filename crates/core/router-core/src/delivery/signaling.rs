@@ -61,6 +61,11 @@ impl Delivery {
     }
 }
 
+/// Each router has one STUN server, and a peer needs two to tell a symmetric NAT from a restricted one.
+pub(super) fn can_detect_symmetric_nat(context: &Context) -> bool {
+    context.network.list_live_routers().count() > 1
+}
+
 /// Chooses the tabs with which a peer tests its data channels.
 #[derive(Default)]
 pub(super) struct ProbeTargets {
@@ -92,6 +97,20 @@ impl ProbeTargets {
             targets.insert(index, source);
             targets.truncate(PROBE_TARGET_COUNT);
         }
+        // A viewer behind an undetected symmetric NAT reaches only open tabs. Without one among its
+        // targets, it would read everything through the router.
+        let is_tab = context
+            .network
+            .get_session(connection)
+            .is_some_and(|session| session.role == Role::Tab);
+        if !is_tab
+            && !can_detect_symmetric_nat(context)
+            && !targets.iter().any(|target| target.nat.is_open())
+            && let Some(last) = targets.last_mut()
+        {
+            let open_tabs = context.storage.list_cache_tabs().filter(|tab| tab.nat.is_open());
+            *last = open_tabs.min_by_key(|tab| get_distance(tab.get_id())).unwrap_or(*last);
+        }
         let gateway = context.network.get_router_id();
         self.unverified_tabs
             .retain(|id| *id != peer && context.network.get_peer_connection(*id).is_some());
@@ -106,8 +125,7 @@ impl ProbeTargets {
             })
         });
         targets.extend(unverified.filter(is_suitable).take(PROBE_TARGET_COUNT - targets.len()));
-        if context.network.get_session(connection).is_some_and(|session| session.role == Role::Tab)
-        {
+        if is_tab {
             self.unverified_tabs.push_front(peer);
             self.unverified_tabs.truncate(2 * PROBE_TARGET_COUNT);
         }

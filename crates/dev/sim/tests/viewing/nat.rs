@@ -63,6 +63,20 @@ fn measured_profiles_predict_which_pairs_connect() {
 }
 
 #[test]
+fn viewers_behind_symmetric_nats_use_channels_with_one_router() {
+    let mut world = World::new(WorldConfig::new(1, 1));
+    let create_link = |nat| AccessLink { nat, ..AccessLink::new(40.0, 20.0) };
+    world.start_tabs(36, create_link(Nat::PortRestricted), 64 << 20);
+    world.start_tabs(6, create_link(Nat::Open), 64 << 20);
+    world.run_for(SETTLING_TIME);
+    for index in 0..8 {
+        let viewer = start_viewer(&mut world, index, create_link(Nat::Symmetric));
+        world.run_for(Duration::from_secs(3));
+        assert!(world.call(viewer, |endpoint, _| endpoint.is_direct()), "viewer {index}");
+    }
+}
+
+#[test]
 fn prepared_offers_are_replaced_when_they_are_old_or_the_address_changes() {
     let mut world = start_world();
     let link = AccessLink { nat: Nat::PortRestricted, ..AccessLink::new(40.0, 20.0) };
