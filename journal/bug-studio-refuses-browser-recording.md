@@ -1,13 +1,16 @@
-# Studio refuses a complete WebM file from a browser's recorder (open)
+# Studio refused a complete WebM file from a browser's recorder
 
 **Found by** an independent model-run test of the media fixes.
 
 **Symptom.** A VP8 file that Chromium's `MediaRecorder` wrote with a timeslice was refused with "failed to fill whole
-buffer". `upload` saves it, and so does Studio after `ffmpeg -c copy`.
+buffer".
 
-**Cause.** By reading: without a `SeekHead`, `Matroska::open` walks the segment by its declared lengths, which are
-unknown in such a file. 0.2.0 has the same call.
+**Cause.** Without a `SeekHead`, the `matroska` crate walks the segment by its declared lengths, which are unknown in
+such a file.
 
-**Not attempted.** The project's own Matroska reader stops at the first cluster, and could replace that call.
+**Fix.** Studio reads chapters and subtitle tracks with the project's own reader, as `upload` does. The dependency is
+gone.
 
-**Test.** `tests/known-bugs/studio/studio-refuses-browser-recording.mjs`.
+**Cost.** None.
+
+**Test.** In `studio-ingest.test.js`, "a browser's recording, whose elements declare no length, is saved whole".

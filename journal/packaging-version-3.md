@@ -10,3 +10,6 @@ MOV, MKV, WebM, AVI, FLV, ASF, Ogg, MXF, MPEG-TS and MPEG-PS, including trimmed,
 intra-refresh ones, each with a rendition. With ffmpeg 5.1, all headers and segments were identical.
 
 Studio repairs a title with the version of its latest revision, and otherwise uses the current one.
+
+The edit lists and cue boundaries of embedded subtitles also depend on the version, although only wrong tracks change:
+those tracks share packs with the picture, and only `upload --revision-of`, which uses the current version, replaces them.

@@ -53,6 +53,7 @@ const SOURCES = [
     /gaps or overlaps/,
   ],
   ["program config.mp4", `${FILM} ${H264} -ac 2 -aac_pce 1`, /custom channel layout/],
+  ["SMPTE 240M primaries.mp4", `${FILM} ${H264} -color_primaries smpte240m`, /Video: copied/],
 ];
 
 const REFUSED_SOURCES = [
@@ -68,6 +69,8 @@ const REFUSED_SOURCES = [
   ["YCgCo.mp4", `${FILM} -colorspace ycgco`, /cannot convert its colors \(matrix ycgco\)/],
   ["DCI-P3.mkv", `${FILM} -color_primaries smpte431`, /its colors \(primaries smpte431\)/],
   ["center channel.mp4", `${FILM} -ac 4 -channel_layout 4.0`, /its audio has 4 channels/],
+  ["6.0 AAC.mp4", `${FILM} -af pan=6.0|BC=c0`, /6 channels in a layout other than 5\.1/],
+  ["SEI.mp4", `${FILM} -bsf:v h264_metadata=display_orientation=insert:rotate=90`, /SEI message/],
   ["MJPEG.avi", `${FILM} -c:v mjpeg`, /not an MP4/],
   ["truncated.mp4", `-f lavfi -i testsrc2=d=8 -movflags faststart`, /incomplete/],
   ["truncated.mkv", `-f lavfi -i testsrc2=d=8 -g 25`, /incomplete/],
@@ -105,12 +108,28 @@ function readCenterPixel() {
 }
 
 /** Returns ffmpeg's report on the downloaded title. */
-async function analyzeDownload({ link, title_id }) {
+async function analyzeDownload({ link, title_id }, filter = "silencedetect") {
   const path = join(cluster.directory, `${title_id}.mp4`);
   await cluster.runCommand("download", link, "--output", path);
   return (
-    await runProgram("ffmpeg", ["-xerror", "-i", path, ..."-af silencedetect -f null -".split(" ")])
+    await runProgram("ffmpeg", ["-xerror", "-i", path, ...`-af ${filter} -f null -`.split(" ")])
   ).stderr;
+}
+
+function assertToneStart(report, expectedS) {
+  const actualS = Number(/silence_end: ([\d.]+)/.exec(report)[1]);
+  assert.ok(Math.abs(actualS - expectedS) <= SYNC_TOLERANCE_S, `the tone starts at ${actualS} s`);
+}
+
+async function addGermanTrack(filmPath, kind, trackPath) {
+  await page.getByRole("heading", { name: parse(filmPath).name, level: 3 }).click();
+  await openTab(page, "Edit");
+  await page.getByLabel("Kind").selectOption(kind);
+  await fillFields(page, { Language: "de" });
+  await page.getByLabel("File", { exact: true }).setInputFiles(trackPath);
+  await clickButton(page, "Add track");
+  await page.getByLabel(`Remove ${kind}: German`).waitFor();
+  await page.getByRole("link", { name: "Films", exact: true }).click();
 }
 
 async function checkPlayback(title, expectedToneStartS) {
@@ -124,11 +143,7 @@ async function checkPlayback(title, expectedToneStartS) {
     `RGB ${rgb}`,
   );
   const report = await analyzeDownload(title);
-  const toneStartS = Number(/silence_end: ([\d.]+)/.exec(report)[1]);
-  assert.ok(
-    Math.abs(toneStartS - expectedToneStartS) <= SYNC_TOLERANCE_S,
-    `the tone starts at ${toneStartS} s`,
-  );
+  assertToneStart(report, expectedToneStartS);
   assert.deepEqual(page.context().pageErrors, []);
   return report;
 }
@@ -247,15 +262,8 @@ test("an audio file keeps its distance from its own picture", async () => {
   const path = await generateSource("dubbed.mp4", `${PICTURE} -t 8 ${H264}`);
   await uploadFilm(page, path);
   const dubPath = await generateSource("dub.mkv", `${FILM} -af atrim=start=0.6 -c:a flac`);
-  await page.getByRole("heading", { name: "dubbed", level: 3 }).click();
-  await openTab(page, "Edit");
-  await page.getByLabel("Kind").selectOption("Audio");
-  await fillFields(page, { Language: "de" });
-  await page.getByLabel("File", { exact: true }).setInputFiles(dubPath);
-  await clickButton(page, "Add track");
-  await page.getByLabel("Remove Audio: German").waitFor();
+  await addGermanTrack(path, "Audio", dubPath);
   await checkPlayback(await findTitle(path), TONE_START_S);
-  await page.getByRole("link", { name: "Films", exact: true }).click();
 });
 
 test("an MKV whose subtitles outlast its picture is saved, unless it is cut", async () => {
@@ -296,24 +304,123 @@ test("a file that lacks less than its last second is refused", async () => {
   }
 });
 
-test("sound that precedes the first frame is reported as left out", async () => {
+test("added files stay in sync with a picture that starts after the sound", async () => {
   const options = `${FILM} ${H264} -vf trim=start=0.2 -fps_mode passthrough`;
-  const message = await uploadFilm(page, await generateSource("late picture.mp4", options));
-  assert.match(message, /0\.200 s before the first frame were left out/);
+  const path = await generateSource("late picture.mp4", options);
+  assert.match(await uploadFilm(page, path), /0\.200 s before the first frame were left out/);
+  const [cuesPath, outputPath] = ["de.srt", "de.vtt"].map((name) => join(cluster.directory, name));
+  await writeFile(cuesPath, "1\n00:00:01,000 --> 00:00:02,000\nEins\n");
+  await addGermanTrack(path, "Subtitles", cuesPath);
+  await addGermanTrack(path, "Audio", await generateSource("de.wav", `${TONE} -t 8`));
+  const title = await findTitle(path);
+  const { link } = await cluster.runCommand("grant", title.title_id, "--track", "audio:de");
+  assertToneStart(await analyzeDownload({ ...title, link }), TONE_START_S - 0.2);
+  await cluster.runCommand("download", title.link, "--output", outputPath);
+  assert.match(await readFile(outputPath, "utf8"), /00:00:00\.800 --> 00:00:01\.800/);
 });
 
-test("expected failure: studio-takes-six-channels-for-5-1", async () => {
-  const keepsTone = async (channel) => {
-    const options = `${FILM} ${H264} -af pan=6.0|${channel}=c0 -c:a pcm_s16le`;
-    const path = await generateSource(`6.0 ${channel}.mov`, options);
-    assert.match(await uploadFilm(page, path), /mixed down to stereo/);
-    const report = await analyzeDownload(await findTitle(path));
-    const toneStartS = Number(/silence_end: ([\d.]+)/.exec(report)[1]);
-    return Math.abs(toneStartS - TONE_START_S) <= SYNC_TOLERANCE_S;
+for (const [extension, layout, speaker, codec, expected] of [
+  ["mov", "6.0", "BC", "pcm_s16le", [true, true]],
+  ["mov", "hexagonal", "BR", "pcm_s24le", [false, true]],
+  ["mkv", "hexagonal", "BL", "flac", [true, false]],
+  ["wav", "6.0(front)", "FLC", "pcm_s16le", [true, false]],
+  ["flac", "6.0", "BC", "flac", [true, true]],
+  ["mp4", "5.1(side)", "SR", "aac", [false, true]],
+]) {
+  test(`the downmix of ${layout} in .${extension} keeps ${speaker} on its side`, async () => {
+    const name = `${layout} ${speaker} ${extension}`;
+    const options = `-af pan=${layout}|${speaker}=0.5*c0 -c:a ${codec}`;
+    const isDub = ["wav", "flac"].includes(extension);
+    const path = isDub
+      ? await generateSource(`${name}.mkv`, `${PICTURE} -t 8 ${H264}`)
+      : await generateSource(`${name}.${extension}`, `${FILM} ${H264} ${options}`);
+    assert.match(await uploadFilm(page, path), /Saved/);
+    if (isDub) {
+      const dubPath = await generateSource(`${name}.${extension}`, `${TONE} -t 8 ${options}`);
+      await addGermanTrack(path, "Audio", dubPath);
+    }
+    const report = await analyzeDownload(await findTitle(path), "astats");
+    const levels = [...report.matchAll(/RMS level dB: (\S+)/g)].slice(0, 2);
+    assert.deepEqual(
+      levels.map(([, level]) => Number(level) > -30),
+      expected,
+    );
+  });
+}
+
+test("six channels without a layout are reported as taken for 5.1", async () => {
+  const path = await generateSource("unlabeled.mkv", `${FILM} ${H264} -ac 6 -c:a pcm_s16le`);
+  assert.match(await uploadFilm(page, path), /Saved.*6 unlabeled channels were taken for 5\.1/s);
+});
+
+/** Runs in the page. Returns the bytes of a WebM recording of a canvas, in at least six parts. */
+async function recordCanvas() {
+  const canvas = document.createElement("canvas");
+  const context = canvas.getContext("2d");
+  const timer = setInterval(() => {
+    context.fillStyle = `hsl(${performance.now() / 10} 80% 50%)`;
+    context.fillRect(0, 0, canvas.width, canvas.height);
+  }, 40);
+  const mimeType = "video/webm;codecs=vp8";
+  const [recorder, parts] = [new MediaRecorder(canvas.captureStream(25), { mimeType }), []];
+  recorder.ondataavailable = ({ data }) => {
+    if (data.size > 0 && parts.push(data) === 6) {
+      recorder.stop();
+    }
   };
-  assert.equal(await keepsTone("FC"), true);
-  // The back center has the index of 5.1's LFE channel. A fix keeps it, or refuses the source.
-  assert.equal(await keepsTone("BC"), false, "unexpected pass: remove the known issue");
+  recorder.start(300);
+  await new Promise((resolve) => (recorder.onstop = resolve));
+  clearInterval(timer);
+  return [...new Uint8Array(await new Blob(parts).arrayBuffer())];
+}
+
+test("a browser's recording, whose elements declare no length, is saved whole", async () => {
+  const path = join(cluster.directory, "recording.webm");
+  await writeFile(path, Buffer.from(await page.evaluate(recordCanvas)));
+  assert.match(await uploadFilm(page, path), /Saved/);
+  const options = "-v error -show_entries packet=pts_time -of default=nw=1:nk=1".split(" ");
+  const { stdout } = await runProgram("ffprobe", [...options, path]);
+  const title = await findTitle(path);
+  assert.ok(title.duration_s >= Number(stdout.trim().split("\n").at(-1)), `${title.duration_s} s`);
+  await analyzeDownload(title);
+});
+
+test("an MKV keeps the chapter titles in its tags, and reports nested chapters", async () => {
+  const [uid, start] = [
+    "<ChapterUID>7</ChapterUID>",
+    "<ChapterTimeStart>00:00:00</ChapterTimeStart>",
+  ];
+  const atom = `<ChapterAtom>${uid}${start}<ChapterAtom>${start}</ChapterAtom></ChapterAtom>`;
+  const field = "<Simple><Name>TITLE</Name><String>Overture</String></Simple>";
+  for (const [name, content] of [
+    ["chapters.xml", `<Chapters><EditionEntry>${atom}</EditionEntry></Chapters>`],
+    ["tags.xml", `<Tags><Tag><Targets>${uid}</Targets>${field}</Tag></Tags>`],
+  ]) {
+    await writeFile(join(cluster.directory, name), `<?xml version="1.0"?>${content}`);
+  }
+  await generateSource("tagged.mp4", `${FILM} ${H264}`);
+  const options = "--quiet -o tagged.mkv --chapters chapters.xml --global-tags tags.xml tagged.mp4";
+  await runProgram("mkvmerge", options.split(" "), { cwd: cluster.directory });
+  assert.match(
+    await uploadFilm(page, join(cluster.directory, "tagged.mkv")),
+    /Chapters: 1 left out/,
+  );
+  assert.deepEqual((await findTitle("tagged.mkv")).chapters, ["Overture"]);
+});
+
+test("an MKV is not refused for a disabled track", async () => {
+  const options = `${FILM} ${H264} -map 0 -map 1 -map 1`;
+  for (const [name, codec, index, expected] of [
+    ["disabled AC-3", "-c:a:0 ac3", 1, /Saved.*Audio stream 1: left out/s],
+    ["disabled 7.1", "-ac:a:0 8", 1, /Saved.*Audio stream 1: left out/s],
+    ["disabled video", "-c:a aac", 0, /Saved.*Video: copied/s],
+  ]) {
+    const source = await generateSource(`${name}.mp4`, `${options} ${codec}`);
+    const path = join(cluster.directory, `${name}.mkv`);
+    const flags = [`${index}:0`, "2:1"].flatMap((flag) => ["--track-enabled-flag", flag]);
+    await runProgram("mkvmerge", ["--quiet", "-o", path, ...flags, source]);
+    assert.match(await uploadFilm(page, path), expected);
+  }
 });
 
 test("an MKV keeps a disabled audio track, and reports what is left out", async () => {
@@ -341,12 +448,15 @@ test("an MKV keeps a disabled audio track, and reports what is left out", async 
 });
 
 test("an MP4 whose clean aperture hides a part of the picture is refused", async () => {
-  for (const [width, expected] of [
+  for (const [width, expected, entryWidth = 160] of [
     [160, /Video: copied/],
+    [0, /Video: copied/],
+    // The bitstream has the same crop.
+    [160, /Video: copied/, 176],
     [120, /crop that exists only in its container/],
   ]) {
     const options = `${FILM} ${H264} -color_range tv -movflags write_colr -colorspace bt470bg`;
-    const path = await generateSource(`aperture ${width}.mp4`, options);
+    const path = await generateSource(`aperture ${width} of ${entryWidth}.mp4`, options);
     const bytes = await readFile(path);
     // One box replaces the `colr`, `pasp` and `btrt` boxes that end the sample entry.
     const offset = bytes.lastIndexOf("colr") - 4;
@@ -356,6 +466,7 @@ test("an MP4 whose clean aperture hides a part of the picture is refused", async
       bytes.writeUInt32BE(value, offset + 4 * index),
     );
     bytes.write("clap", offset + 4);
+    bytes.writeUInt16BE(entryWidth, bytes.lastIndexOf("avc1") + 28);
     await writeFile(path, bytes);
     assert.match(await uploadFilm(page, path), expected);
   }

@@ -76,6 +76,26 @@ test("a chapter screener keeps its link after a recut, and a stale form creates 
   assert.equal(await copyLink(), expected);
 });
 
+test("a recut keeps the edited titles of moved chapters, and a stale form edits none", async () => {
+  const { titleId } = await uploadCut(["One", "Two"]);
+  const renameSecondChapter = async (title, expected) => {
+    await page.getByLabel("Chapter 2").fill(title);
+    await clickButton(page, "Save changes");
+    await page.getByText(expected).waitFor();
+  };
+  const assertTitles = async (expected) => {
+    const { titles } = await cluster.runCommand("list");
+    assert.deepEqual(titles.find(({ title_id }) => title_id === titleId).chapters, expected);
+  };
+  await openFilm(titleId, "edit");
+  await renameSecondChapter("Storm", "Changes saved");
+  await uploadCut(["Prologue", "One", "Two"], "--revision-of", titleId);
+  await assertTitles(["Prologue", "One", "Storm"]);
+  await renameSecondChapter("Calm", "The film has been changed meanwhile");
+  await uploadCut(["Overture", "One", "Two"], "--revision-of", titleId);
+  await assertTitles(["Overture", "One", "Storm"]);
+});
+
 test("an original is refused if another file has replaced it", async () => {
   const { titleId } = await uploadCut(["Replaced"]);
   const path = await writeInput("first.bin", "master 1");

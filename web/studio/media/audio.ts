@@ -14,8 +14,11 @@ import {
 
 import {
   type AudioDescription,
+  type ChannelLayoutView,
   checkAudioFormat,
+  type InputFile,
   type PacketTable,
+  readChannelLayout,
   type TrackSet,
 } from "../../generated/studio";
 import { describeCopyFailure } from "../failures";
@@ -37,6 +40,9 @@ const BIT_S_PER_CHANNEL = 64_000;
 /** Browsers' Opus encoders take no more. */
 const MAX_ENCODED_CHANNEL_COUNT = 2;
 
+/** Mono, stereo, and the count whose layouts Studio reads. */
+export const CHANNEL_COUNTS = [1, 2, 6];
+
 /** A larger gap is filled with silence, and a larger overlap is cut. */
 const ALIGNMENT_TOLERANCE_S = 0.02;
 
@@ -44,6 +50,7 @@ const ALIGNMENT_TOLERANCE_S = 0.02;
 const MAX_ENCODER_PADDING = SECOND / 15;
 
 export interface AudioInput {
+  file: InputFile;
   track: InputAudioTrack;
   labels: Pick<AudioDescription, "name" | "language" | "title">;
   /** Source time of the film's start. */
@@ -79,8 +86,11 @@ export async function addAudioTrack(
   } catch (error) {
     cause = describeCopyFailure(error);
   }
-  const { packets, decoderConfig } = await spool.runStep(`encode-${labels.name}`, () =>
-    encodeAudio(context, input, scan, duration),
+  const layout = await findLayout(context, input, scan);
+  const gains = typeof layout === "object" ? layout.Custom : undefined;
+  const step = `${gains ? "mix" : "encode"}-${labels.name}`;
+  const { packets, decoderConfig } = await spool.runStep(step, () =>
+    encodeAudio(context, input, scan, duration, gains),
   );
   const stream = await describeStream(spool, packets, {
     type: "audio",
@@ -92,9 +102,55 @@ export async function addAudioTrack(
     { ...labels, codec: ENCODED_CODEC, channel_count: channelCount, max_drift: 0 },
     stream,
   );
-  const layout = scan.channelCount === 6 ? "5.1" : "quadraphonic sound";
-  const downmix = channelCount < scan.channelCount ? ` and mixed down to stereo as ${layout}` : "";
+  const name = gains ? "its file declares" : scan.channelCount === 6 ? "5.1" : "quadraphonic sound";
+  const downmix = channelCount < scan.channelCount ? ` and mixed down to stereo as ${name}` : "";
   notes.push(`${subject}: re-encoded as Opus${downmix}, because ${cause}.`);
+  if (layout === "Unlabeled") {
+    notes.push(
+      `${subject}: its 6 unlabeled channels were taken for 5.1, so the fourth was left out as the low-frequency channel.`,
+    );
+  }
+}
+
+/** Throws for a stream that cannot be mixed down to stereo correctly. */
+async function findLayout(
+  { packagingVersion }: PackagingContext,
+  { file, track }: AudioInput,
+  { channelCount }: AudioScan,
+): Promise<ChannelLayoutView> {
+  // Before version 3, four channels counted as quadraphonic sound, and six as 5.1.
+  if (!CHANNEL_COUNTS.includes(channelCount) && !(packagingVersion < 3 && channelCount === 4)) {
+    throw new Error(`its audio has ${channelCount} channels: expected mono, stereo or 5.1`);
+  } else if (channelCount !== 6 || packagingVersion < 3) {
+    return "Standard";
+  }
+  const { codec = "", description = new Uint8Array() } = (await track.getDecoderConfig()) ?? {};
+  const layout = readChannelLayout(file, track.id, codec, description as Uint8Array);
+  if (layout === "Unsupported") {
+    throw new Error("its audio has 6 channels in a layout other than 5.1");
+  }
+  return layout;
+}
+
+/** `gains` has each channel's weights in the left and right channels. Closes `sample`. */
+function mixToStereo(sample: AudioSample, gains: [number, number][]): AudioSample {
+  const { numberOfFrames, sampleRate, timestamp } = sample;
+  const [plane, data] = [new Float32Array(numberOfFrames), new Float32Array(2 * numberOfFrames)];
+  for (const [planeIndex, channelGains] of gains.entries()) {
+    sample.copyTo(plane, { planeIndex, format: "f32-planar" });
+    for (const [side, gain] of channelGains.entries()) {
+      const output = data.subarray(side * numberOfFrames);
+      plane.forEach((value, index) => (output[index] = (output[index] ?? 0) + gain * value));
+    }
+  }
+  sample.close();
+  return new AudioSample({
+    data,
+    format: "f32-planar",
+    numberOfChannels: 2,
+    sampleRate,
+    timestamp,
+  });
 }
 
 /** Decodes the whole stream. */
@@ -171,16 +227,12 @@ async function copyAudio(
 }
 
 async function encodeAudio(
-  { spool, progress, packagingVersion }: PackagingContext,
+  { spool, progress }: PackagingContext,
   input: AudioInput,
   scan: AudioScan,
   duration: number,
+  gains?: [number, number][],
 ): Promise<{ packets: PacketTable; decoderConfig: AudioDecoderConfig }> {
-  // The library has a downmix for these counts, and drops channels of the others. It takes
-  // four channels for quadraphonic ones, but browsers do not report whether one is the center.
-  if (!(packagingVersion >= 3 ? [1, 2, 6] : [1, 2, 4, 6]).includes(scan.channelCount)) {
-    throw new Error(`its audio has ${scan.channelCount} channels: expected mono, stereo or 5.1`);
-  }
   const numberOfChannels = Math.min(scan.channelCount, MAX_ENCODED_CHANNEL_COUNT);
   const decoderConfig: AudioDecoderConfig = {
     codec: ENCODED_CODEC,
@@ -191,7 +243,7 @@ async function encodeAudio(
   const source = new AudioSampleSource({
     codec: ENCODED_CODEC,
     quality: new Quality({ bitrate: numberOfChannels * BIT_S_PER_CHANNEL }),
-    transform: numberOfChannels < scan.channelCount ? { numberOfChannels } : undefined,
+    transform: !gains && numberOfChannels < scan.channelCount ? { numberOfChannels } : undefined,
     onEncodedPacket: (packet, metadata) => {
       decoderConfig.description ??= metadata?.decoderConfig?.description;
       addPacket(packets, packet, spool.append(packet.data));
@@ -200,7 +252,8 @@ async function encodeAudio(
   const output = new Output({ format: new OggOutputFormat(), target: new NullTarget() });
   output.addAudioTrack(source);
   await output.start();
-  for await (const sample of alignSamples(input, scan, duration)) {
+  for await (const aligned of alignSamples(input, scan, duration)) {
+    const sample = gains ? mixToStereo(aligned, gains) : aligned;
     await source.add(sample);
     sample.close();
     await progress.report("Encoding the audio", toMicroseconds(sample.timestamp) / duration);

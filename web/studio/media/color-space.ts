@@ -47,6 +47,10 @@ export async function readColorSpace(
   packagingVersion: number,
 ): Promise<VideoColorSpaceInit> {
   const colorSpace = { ...(await track.getColorSpace()) };
+  // ITU-T H.273 gives these two code points the same primaries.
+  if (packagingVersion >= 3 && String(colorSpace.primaries) === "smpte240m") {
+    colorSpace.primaries = "smpte170m";
+  }
   for (const property of ["matrix", "primaries", "transfer"] as const) {
     const name = String(colorSpace[property]);
     if (name in UNSUPPORTED_CODES[property]) {

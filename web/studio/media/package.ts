@@ -24,16 +24,16 @@ import {
   declareH264Format,
   declareVp9Matrix,
   FilmPlanner,
-  findDisabledAudioFlags,
   getDefaultMatrix,
   type InputFile,
+  listDisabledTracks,
   needsConversion,
   readContainer,
   removeH264ParameterSet,
   TrackSet,
 } from "../../generated/studio";
 import { describeCopyFailure } from "../failures";
-import { addAudioTrack } from "./audio";
+import { addAudioTrack, CHANNEL_COUNTS } from "./audio";
 import {
   copyPackets,
   describeStream,
@@ -60,9 +60,6 @@ const MAX_SUBTITLE_FILE_LENGTH = 64 << 20;
 const MAX_AUDIO_LEAD = SECOND / 4;
 const MAX_AUDIO_TAIL = SECOND / 10;
 
-/** One AAC frame at 44.1 kHz, which precedes the picture in many files and has no sound. */
-const MAX_ENCODER_DELAY = 24_000;
-
 /** A file whose streams are this much shorter than it declares is truncated. */
 const MAX_MISSING_DURATION = SECOND;
 
@@ -81,7 +78,8 @@ function openInput(
   formats: InputFormat[],
 ): Input {
   // The demuxer omits a disabled track, and mkvmerge disables those that an MP4 does not start with.
-  const flagOffsets = packagingVersion >= 3 ? [...findDisabledAudioFlags(hashed)] : [];
+  const disabled = packagingVersion >= 3 ? listDisabledTracks(hashed) : [];
+  const flagOffsets = disabled.map((track) => track.flag_offset);
   const read = (start: number, end: number) => {
     const bytes = hashed.readRange(start, end);
     for (const offset of flagOffsets.filter((offset) => offset >= start && offset < end)) {
@@ -138,10 +136,15 @@ export async function packageFilm(
     throw new Error("it is longer than 24 hours");
   }
   const video = await VideoSource.open(videoTrack, packagingVersion);
-  const audioTracks = await listAudioTracks(input, notes);
+  const audioTracks = await listAudioTracks(input, hashed, notes);
   noteZeroFill(context, hashed);
-  const container = readContainer(hashed, MATROSKA_FORMATS.includes(await input.getFormat()));
-  if (container.is_cropped && packagingVersion >= 3) {
+  const isMatroska = MATROSKA_FORMATS.includes(await input.getFormat());
+  const container = readContainer(hashed, isMatroska, packagingVersion);
+  const aperture = container.tracks.find(({ id }) => id === videoTrack.id)?.aperture;
+  if (
+    packagingVersion >= 3 &&
+    (container.is_cropped || (aperture && !(await video.adoptFrameSize(aperture.visible_size))))
+  ) {
     throw new Error("it has a crop that exists only in its container");
   }
   await noteUnlistedAudio(context, input, hashed);
@@ -160,13 +163,6 @@ export async function packageFilm(
     end = audioEnd > end + MAX_AUDIO_TAIL ? audioEnd : end;
   }
   const starts = await Promise.all(audioTracks.map(getStart));
-  const lead = origin - Math.min(...starts);
-  if (lead > MAX_ENCODER_DELAY) {
-    notes.push(
-      `Audio: the ${(lead / SECOND).toFixed(3)} s before the first frame were left out. ` +
-        "Added audio and subtitle files must count their time from that frame.",
-    );
-  }
   // MP4 declares the duration of each stream, and Matroska that of the longest.
   const actualEnd = container.tracks.length > 0 ? scan.packets.end_time : end;
   const hasOtherStreams =
@@ -185,6 +181,7 @@ export async function packageFilm(
     {
       name,
       origin,
+      audio_start: Math.min(origin, ...starts),
       duration: end - origin,
       frame_times: scan.frameTimes,
       size: video.size,
@@ -222,12 +219,14 @@ export async function packageFilm(
       title: (await track.getName()) ?? undefined,
     };
     await addAudioTrack(context, tracks, {
+      file: hashed,
       track,
       labels,
       origin,
       endTime: getEditEnd(container, track),
     });
   }
+  noteAudioLead(context, "Audio", tracks.getAudioLead());
   await encoder.addTracks(tracks, planner.listTargets(tracks).renditions, "Encoding smaller sizes");
   const shownCount = scan.packets.times.filter((time) => time >= 0 && time < editEnd).length;
   if (shownCount > scan.frameTimes.length) {
@@ -245,8 +244,11 @@ export async function packageFilm(
   }
   if (container.omitted_chapter_count > 0) {
     notes.push(
-      `Chapters: ${container.omitted_chapter_count} left out as hidden or outside the default edition.`,
+      `Chapters: ${container.omitted_chapter_count} left out as hidden or outside the default edition's top level.`,
     );
+  }
+  if (container.is_ordered) {
+    notes.push("Chapters: the ordered edition's cuts and order were not applied.");
   }
   if (container.subtitle_count > 0) {
     notes.push("Subtitles inside the file were left out. Add them as files under Edit.");
@@ -303,22 +305,36 @@ async function planFormatDeclaration(
 }
 
 /** Returns the streams that the browser can decode, the default one first. */
-async function listAudioTracks(input: Input, notes: string[]) {
-  const primary = await input.getPrimaryAudioTrack();
+async function listAudioTracks(input: Input, hashed: InputFile, notes: string[]) {
+  const disabled = listDisabledTracks(hashed);
+  const isEnabled = (track: InputTrack) => disabled.every(({ id }) => id !== track.id);
+  const primary =
+    (await input.getPrimaryAudioTrack({ filter: isEnabled })) ??
+    (await input.getPrimaryAudioTrack());
   const tracks = [];
   for (const track of await input.getAudioTracks()) {
     const codec = (await track.getCodec()) ?? String(await track.getInternalCodecId());
-    if (await track.canDecode()) {
+    const channelCount = await track.getNumberOfChannels();
+    const noteOmission = (cause: string) =>
+      notes.push(`Audio stream ${track.number}: left out, because ${cause}.`);
+    if (track !== primary && !isEnabled(track) && !CHANNEL_COUNTS.includes(channelCount)) {
+      noteOmission(`it is disabled and has ${channelCount} channels`);
+    } else if (await track.canDecode()) {
       tracks.push(track);
     } else if (track === primary) {
       throw new Error(`this browser cannot decode its audio (${codec})`);
     } else {
-      notes.push(
-        `Audio stream ${track.number}: left out, because this browser cannot decode ${codec}.`,
-      );
+      noteOmission(`this browser cannot decode ${codec}`);
     }
   }
   return tracks.sort((first, second) => Number(second === primary) - Number(first === primary));
+}
+
+function noteAudioLead({ notes }: PackagingContext, subject: string, lead: number): void {
+  if (lead > 0) {
+    const leadS = (lead / SECOND).toFixed(3);
+    notes.push(`${subject}: the ${leadS} s before the first frame were left out.`);
+  }
 }
 
 /** Throws if the demuxer has omitted every audio stream. */
@@ -347,12 +363,13 @@ export async function addTrackFile(
   }
   if (kind === "subtitle") {
     context.notes.push(tracks.addSubtitles(language, readSubtitles(file, encoding)));
+    noteAudioLead(context, "Subtitles", tracks.getAudioLead());
     return;
   }
   const hashed = await hashFile();
   const input = openInput(context, file, hashed, AUDIO_FORMATS);
   const [track, ...others] = (await input.canRead())
-    ? await listAudioTracks(input, context.notes)
+    ? await listAudioTracks(input, hashed, context.notes)
     : [];
   if (track === undefined) {
     throw new Error("it is not a WAV, FLAC, MP3, AAC or Opus file");
@@ -361,21 +378,24 @@ export async function addTrackFile(
   await noteUnlistedAudio(context, input, hashed);
   const format = await input.getFormat();
   const start = await getStart(track);
-  let [origin, endTime] = [start, Infinity];
+  let [origin, endTime, lead] = [start, Infinity, tracks.getAudioLead()];
   if (FILM_FORMATS.includes(format)) {
     // The sound keeps its distance from the file's own picture, or else from its time 0.
     const videoTrack = await input.getPrimaryVideoTrack();
     const pictureStart = videoTrack ? await getStart(videoTrack) : 0;
+    lead = videoTrack ? 0 : lead;
     // A start after the film's end is a time of day or a timecode, not a delay.
     if (start >= pictureStart - MAX_AUDIO_LEAD && start - pictureStart < tracks.getDuration()) {
       origin = pictureStart;
     }
     if (!MATROSKA_FORMATS.includes(format)) {
-      endTime = getEditEnd(readContainer(hashed, false), track);
+      endTime = getEditEnd(readContainer(hashed, false, context.packagingVersion), track);
     }
   }
+  origin += lead;
   const labels = { name: `audio:${language}`, language, title: undefined };
-  await addAudioTrack(context, tracks, { track, labels, origin, endTime });
+  await addAudioTrack(context, tracks, { file: hashed, track, labels, origin, endTime });
+  noteAudioLead(context, "Audio", lead);
   for (const { number } of others) {
     context.notes.push(`Audio stream ${number}: left out, because a file provides one track.`);
   }

@@ -9,6 +9,7 @@ import {
 
 import {
   getDefaultMatrix,
+  hasBitstreamOrientation,
   isInterlacedH264,
   type PacketTable,
   type VideoFormat,
@@ -39,12 +40,29 @@ export interface VideoScan {
   thumbnail?: Blob;
 }
 
+/** Browsers apply only the container's orientation. */
+async function isOrientedByBitstream(track: InputVideoTrack, config: VideoDecoderConfig) {
+  const [codec, packet] = [
+    await track.getCodec(),
+    await new EncodedPacketSink(track).getFirstPacket(),
+  ];
+  const description = config.description as Uint8Array | undefined;
+  return (
+    (codec === "avc" || codec === "hevc") &&
+    (await track.getRotation()) === 0 &&
+    !(await track.getFlip()) &&
+    description !== undefined &&
+    packet !== null &&
+    hasBitstreamOrientation(description, codec === "hevc", packet.data)
+  );
+}
+
 export class VideoSource {
   private constructor(
     readonly track: InputVideoTrack,
     readonly config: VideoDecoderConfig,
     /** Upright, in square pixels. */
-    readonly size: [number, number],
+    public size: [number, number],
     readonly orientation: Pick<VideoSample, "rotation" | "flip">,
   ) {}
 
@@ -69,6 +87,9 @@ export class VideoSource {
     if ((await track.getCodec()) === "avc" && isInterlacedH264(config.description as Uint8Array)) {
       throw new Error("it is interlaced, and a browser cannot deinterlace");
     }
+    if (packagingVersion >= 3 && (await isOrientedByBitstream(track, config))) {
+      throw new Error("only an SEI message in its video rotates or mirrors it");
+    }
     const defaultMatrix = getDefaultMatrix(
       await track.getCodedWidth(),
       await track.getCodedHeight(),
@@ -85,6 +106,33 @@ export class VideoSource {
       [await track.getDisplayWidth(), await track.getDisplayHeight()],
       { rotation: await track.getRotation(), flip: await track.getFlip() },
     );
+  }
+
+  /** Returns whether the bitstream crops its frames to this size, which then replaces the declared one. */
+  async adoptFrameSize([width, height]: [number, number]): Promise<boolean> {
+    const frames = this.decodeFrames();
+    const { value: frame } = await frames.next();
+    const hasSize = frame?.visibleRect?.width === width && frame.visibleRect.height === height;
+    frame?.close();
+    await frames.return(undefined);
+    if (hasSize) {
+      const { num, den } = await this.track.getPixelAspectRatio();
+      this.size = [
+        Math.round(width * Math.max(num / den, 1)),
+        Math.round(height * Math.max(den / num, 1)),
+      ];
+      if (this.orientation.rotation % 180 !== 0) {
+        this.size.reverse();
+      }
+      Object.assign(this.config, { codedWidth: width, codedHeight: height });
+      if (this.config.displayAspectWidth !== undefined) {
+        Object.assign(this.config, {
+          displayAspectWidth: width * num,
+          displayAspectHeight: height * den,
+        });
+      }
+    }
+    return hasSize;
   }
 
   /** Decodes the whole stream. An edit list hides the frames before time 0 and from `endTime` on. */

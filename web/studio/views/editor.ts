@@ -102,7 +102,9 @@ function createNameEditor(film: OwnedTitle, saveEdit: SaveEdit): HTMLElement {
     const newName = listChanges([["name", name]])[0]?.[1];
     const isChanged =
       newName !== undefined || Object.values(changes).some((list) => list.length > 0);
-    return isChanged ? saveEdit({ ...changes, name: newName }, showStatus) : "Nothing has changed.";
+    return isChanged
+      ? saveEdit({ ...changes, name: newName, export_id: film.export_id }, showStatus)
+      : "Nothing has changed.";
   };
   const form = createForm(
     "Save changes",

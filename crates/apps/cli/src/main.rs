@@ -84,6 +84,7 @@ fn run_command(command: Command, global: &GlobalOptions) -> anyhow::Result<()> {
             config_path,
             is_json,
             blindcast_storefront::count_running_paid_rentals,
+            viewer::download_subtitles,
         ),
         Command::Holder(_) => execute_program("blindcast-tab"),
         Command::Storefront(command) => blindcast_storefront::run(command, config_path, is_json),

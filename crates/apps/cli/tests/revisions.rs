@@ -235,6 +235,108 @@ fn export_with_other_keyframes_is_no_recut() {
 }
 
 #[test]
+fn export_whose_keyframes_move_the_parts_keeps_added_subtitles() {
+    let cluster = Cluster::start(1, 3);
+    // The second part starts at 300 s in one export, and at 301 s in the other.
+    for (name, interval, duration_s) in [("a.mp4", 4, 310), ("b.mp4", 7, 310), ("c.mp4", 4, 311)] {
+        let options = format!(
+            "-f lavfi -i testsrc2=s=32x32:r=2:d={duration_s} -g {interval} -sc_threshold 0 {{}}"
+        );
+        run_program("ffmpeg", &options, &[&cluster.get_path(name)]);
+    }
+    let [first_cue, second_cue] =
+        ["00:04:59.000 --> 00:05:00.800\nOne", "00:05:00.900 --> 00:05:03.000\nTwo"];
+    let document = format!("WEBVTT\n\n{first_cue}\n\n{second_cue}\n");
+    fs::write(cluster.get_path("en.vtt"), &document).unwrap();
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mp4"), &[]).title_id;
+    let (edit, revise) = (
+        ["edit", title_id, "--subtitle=en=en.vtt"],
+        ["upload", "b.mp4", "--revision-of", title_id],
+    );
+    cluster.run_command(&edit);
+    cluster.run_command(&["publish", title_id, "--offer=chapter:1=1"]);
+    let root = cluster.run_command(&revise)["merkle_root"].clone();
+    assert_eq!(cluster.run_command(&revise)["merkle_root"], root);
+    assert_eq!(download_subtitles(&cluster, title_id), document);
+    // After a recut, the storefront asks for the chapter prices again.
+    cluster.run_command(&["publish", title_id, "--latest"]);
+    let part_link = cluster.grant_link(title_id, &["--chapter=2"]);
+    let recut = ["upload", "c.mp4", "--revision-of", title_id];
+    cluster.assert_failure(&recut, "cannot keep the tracks subtitle:en");
+
+    let cluster = lose_all_packs(cluster);
+    let repair = cluster.run_command(&[&revise[..], &["--subtitle=en=en.vtt"]].concat());
+    assert_eq!(repair["new_chunk_count"], 0);
+    let part = fs::read_to_string(cluster.download_link(&part_link, "part.vtt")).unwrap();
+    assert_eq!(part, "WEBVTT\n\n00:05:01.000 --> 00:05:03.000\nTwo\n");
+    cluster.download_link(&part_link, "part.mp4");
+}
+
+#[test]
+fn export_without_a_middle_audio_stream_keeps_every_language_under_its_name() {
+    let cluster = Cluster::start(1, 3);
+    let options = "-f lavfi -i testsrc2=s=32x32:d=2 -f lavfi -i sine=300:d=2 -f lavfi -i sine=500:d=2 \
+                   -f lavfi -i sine=700:d=2 -map 0 -map 1 -map 2 -map 3 -metadata:s:a:0 language=eng \
+                   -metadata:s:a:1 language=deu -metadata:s:a:2 language=fra {}";
+    run_program("ffmpeg", options, &[&cluster.get_path("film.mp4")]);
+    let paths = ["film.mp4", "export.mp4"].map(|name| cluster.get_path(name));
+    run_program("ffmpeg", "-i {} -map 0 -map -0:a:1 -c:v copy -t 2 {}", &[&paths[0], &paths[1]]);
+    let title_id = &*cluster.upload_file(&paths[0], &[]).title_id;
+    let revise = ["upload", "export.mp4", "--revision-of", title_id];
+    cluster.run_command(&revise);
+    let list_languages = |cluster: &Cluster, link: &str| {
+        let path = cluster.download_link(link, "download.mp4");
+        let options = "-select_streams a -show_entries stream_tags=language -of csv=p=0 {}";
+        run_program("ffprobe", options, &[&path]).trim().to_owned()
+    };
+    let assert_language = |cluster: &Cluster, track: &str, expected: &str| {
+        let link = cluster.grant_link(title_id, &["--track", track]);
+        assert_eq!(list_languages(cluster, &link), expected, "{track}");
+    };
+    assert_language(&cluster, "audio:2", "deu");
+
+    let cluster = lose_all_packs(cluster);
+    cluster.run_command(&["upload", "film.mp4"]);
+    let expected = cluster.run_command(&["grant", title_id])["link"].clone();
+    cluster.run_command(&revise);
+    cluster.download_link(expected.as_str().unwrap(), "download.mp4");
+    assert_language(&cluster, "audio:3", "fra");
+    cluster.run_command(&["edit", title_id, "--remove-track=audio:3"]);
+    cluster.run_command(&revise);
+    assert_eq!(get_title(&cluster)["tracks"], json!(["video", "audio", "audio:2"]));
+    assert_language(&cluster, "audio:2", "deu");
+
+    // No revision of this title has the French stream that its first upload removes.
+    let title_id = &*cluster.upload_file(&paths[1], &["--remove-track=audio:2"]).title_id;
+    let revision = cluster.upload_file(&paths[0], &["--revision-of", title_id]);
+    assert_eq!(list_languages(&cluster, &revision.link), "eng\ndeu");
+}
+
+#[test]
+fn repair_restores_a_default_rendition_that_no_option_can_name() {
+    let cluster = Cluster::start(1, 3);
+    let options = "-f lavfi -i testsrc2=s=320x54:d=1,noise=alls=90:allf=t -b:v 3M {}";
+    run_program("ffmpeg", options, &[&cluster.get_path("film.mp4")]);
+    let title_id = cluster.upload_file(&cluster.get_path("film.mp4"), &[]).title_id;
+    let link = cluster.grant_link(&title_id, &["--track=video:54p"]);
+    let cluster = lose_all_packs(cluster);
+    cluster.run_command(&["upload", "film.mp4"]);
+    cluster.download_link(&link, "download.mp4");
+}
+
+#[test]
+fn revision_that_repairs_a_title_also_renames_it() {
+    let cluster = Cluster::start(1, 3);
+    let path = cluster.get_path("film.mp4");
+    run_program("ffmpeg", "-f lavfi -i testsrc2=s=32x32:d=1 {}", &[&path]);
+    let upload = cluster.upload_file(&path, &[]);
+    let cluster = lose_all_packs(cluster);
+    cluster.upload_file(&path, &["--revision-of", &upload.title_id, "--name=Final"]);
+    assert_eq!(get_title(&cluster)["name"], "Final");
+    cluster.download_link(&upload.link, "download.mp4");
+}
+
+#[test]
 fn raw_revision_of_another_length_sends_only_its_new_chunks() {
     let cluster = Cluster::start(1, 3);
     let path = cluster.get_path("master.bin");

@@ -72,7 +72,12 @@ impl Revision {
         self.has_same_times(other) && !has_moved_chapter
     }
 
+    /// Returns whether the chapter times are equal, apart from the keyframes at which they start.
     pub(crate) fn has_same_times(&self, other: &Self) -> bool {
+        self.has_same_cut_fingerprint(other) || self.metadata.differs_by_keyframes(&other.metadata)
+    }
+
+    fn has_same_cut_fingerprint(&self, other: &Self) -> bool {
         let get_cut = |revision: &Self| revision.issuer.header.get_description().cut_fingerprint;
         get_cut(self) == get_cut(other)
     }
@@ -83,7 +88,7 @@ impl Revision {
             Scope::Film => self.has_same_times(rented),
             Scope::Chapter(number) => {
                 let index = number.wrapping_sub(1);
-                self.has_same_times(rented)
+                self.has_same_cut_fingerprint(rented)
                     && self.chapter_sources.get(index) == rented.chapter_sources.get(index)
             }
             Scope::Subtitle(track) => self.metadata.find_track(track).is_some(),

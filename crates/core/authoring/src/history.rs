@@ -6,16 +6,19 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use blindcast_client_core::owner::{FilmMatcher, Source};
 use blindcast_format::{Fingerprint, Revision, Segment, TrackIndex};
 use blindcast_keys::RootSecret;
 use blindcast_packaging::{PACKAGING_VERSION, language::is_language_tag};
-use blindcast_title::{FilmOrigin, Metadata, Track};
+use blindcast_title::{FilmOrigin, MAX_SEGMENT_DURATION_MS, Metadata, Track};
 
 use crate::{
+    audio_names::{choose_audio_names, get_audio_names, rename_audio_tracks},
     revision::merge_tracks,
-    source::{PackagedTracks, create_partial_source, create_source, list_cut_end_segments},
+    source::{
+        PackagedTracks, SubtitledFilm, create_partial_source, create_source, list_cut_end_segments,
+    },
     summary::read_saved_metadata,
 };
 
@@ -183,6 +186,39 @@ impl TitleHistory {
         edits.iter().any(|[before, _]| get_value(&before.metadata) == get_value(film))
     }
 
+    /// Returns what edits have made of the title of the chapter at `index` in `film`, which may have
+    /// had other indices. A video file that lacks the edited title has changed it.
+    fn trace_chapter_title(&self, film: &Metadata, index: usize) -> Option<String> {
+        let original = &film.chapters[index].title;
+        let list_indices = |metadata: &Metadata, title: &str| -> Vec<_> {
+            (0..metadata.chapters.len())
+                .filter(|index| metadata.chapters[*index].title == title)
+                .collect()
+        };
+        // A numbered or repeated title identifies a chapter only together with its time.
+        let is_distinct = list_indices(film, original).len() == 1
+            && original.rsplit(' ').next().and_then(|word| word.parse().ok()) != Some(index + 1);
+        let start_ms = film.get_chapter_times_ms(index).start;
+        let mut edited: Option<&String> = None;
+        for pair @ [before, after] in self.revisions.array_windows() {
+            if !is_edit(pair) || before.metadata.chapters.len() != after.metadata.chapters.len() {
+                edited = edited.filter(|title| !list_indices(&after.metadata, title).is_empty());
+                continue;
+            }
+            let mut indices = list_indices(&before.metadata, edited.unwrap_or(original));
+            if !is_distinct || indices.len() > 1 {
+                let get_start_ms = |index| before.metadata.get_chapter_times_ms(index).start;
+                indices.retain(|index| {
+                    get_start_ms(*index).abs_diff(start_ms) <= MAX_SEGMENT_DURATION_MS
+                });
+            }
+            if let [saved_index] = indices[..] {
+                edited = Some(&after.metadata.chapters[saved_index].title);
+            }
+        }
+        edited.cloned()
+    }
+
     /// Returns whether an option removed the track `name` since the title last had it.
     fn is_removed_by_option(&self, name: &str) -> bool {
         (self.revisions.iter().rev())
@@ -216,8 +252,16 @@ impl TitleHistory {
         let named =
             film.tracks.iter().filter(|track| !track.is_video() && changes.is_named(&track.name));
         overridden_tracks.extend(named.map(|track| track.name.clone()));
+        let is_removed_audio =
+            |track: &&Track| track.is_audio() && changes.removed_tracks.contains(&track.name);
         let cut = self.find_same_times(film).map_or(film, |saved| &saved.metadata);
-        FilmOrigin { file, overridden_tracks, cut_end_segments: list_cut_end_segments(cut) }
+        FilmOrigin {
+            file,
+            overridden_tracks,
+            cut_end_segments: list_cut_end_segments(cut),
+            removed_audio: film.tracks.iter().filter(is_removed_audio).cloned().collect(),
+            ..film.origin.clone().unwrap_or_default()
+        }
     }
 
     /// Returns the latest revision with the chapter times of `film`.
@@ -259,11 +303,13 @@ impl TitleHistory {
     }
 
     /// Returns the source of a revision with the tracks of `film` and the other tracks of the
-    /// latest revision, and notes on where it differs from `film`.
+    /// latest revision, and notes on where it differs from `film`. `download_subtitles` returns
+    /// the named track of a revision as one WebVTT document.
     pub fn merge_film(
         &self,
         film: Arc<impl PackagedTracks>,
         changes: &FilmChanges,
+        download_subtitles: impl Fn(&Revision, &str) -> anyhow::Result<String>,
     ) -> anyhow::Result<(Source, Vec<String>)> {
         let (packaged, mut notes) = (film.get_metadata(), Vec::new());
         let whole_film = create_source(packaged, Some(film.clone()))?;
@@ -280,19 +326,15 @@ impl TitleHistory {
         // With the same file and rules, every difference from the latest revision is the owner's.
         let is_same_file = self.is_latest_from_file(changes.file)
             && (!changes.is_replacement || latest.packaging_version == PACKAGING_VERSION);
-        for (index, (chapter, saved)) in
-            metadata.chapters.iter_mut().zip(&latest.chapters).enumerate()
-        {
+        for (index, chapter) in metadata.chapters.iter_mut().enumerate() {
             let get_title = |metadata: &Metadata| Some(metadata.chapters.get(index)?.title.clone());
             let is_kept = packaged.chapters.len() == latest.chapters.len()
                 && (is_same_file || self.is_superseded(packaged, get_title, is_edit));
-            if is_kept && chapter.title != saved.title {
-                notes.push(format!(
-                    "chapter {}: keeps its edited title {:?}",
-                    index + 1,
-                    saved.title
-                ));
-                chapter.title.clone_from(&saved.title);
+            let edited =
+                if is_kept { get_title(latest) } else { self.trace_chapter_title(packaged, index) };
+            if let Some(title) = edited.filter(|title| *title != chapter.title) {
+                notes.push(format!("chapter {}: keeps its edited title {title:?}", index + 1));
+                chapter.title = title;
             }
         }
 
@@ -304,6 +346,11 @@ impl TitleHistory {
                 |metadata: &Metadata| metadata.get_track(metadata.find_track(name)?).cloned();
             let is_named = changes.is_named(name);
             if let Some(saved) = tracks.iter_mut().find(|saved| saved.name == *name) {
+                if let (Some(old), Some(new)) = (&saved.language, &track.language)
+                    && old != new
+                {
+                    notes.push(format!("{name}: language {new} replaces language {old}"));
+                }
                 let get_label = |metadata: &Metadata| Some(find_track(metadata)?.label);
                 if !is_same_file && !self.is_superseded(packaged, get_label, is_edit) {
                     saved.label.clone_from(&track.label);
@@ -344,8 +391,48 @@ impl TitleHistory {
                 track.name
             );
         }
-        metadata.origin = Some(self.create_origin(packaged, changes, &kept_names));
-        Ok((create_partial_source(&metadata, Some(film), &kept_names)?, notes))
+        let is_inherited = |track: &&Track| {
+            packaged.find_track(&track.name).is_none() || kept_names.contains(&track.name)
+        };
+        let inherited: Vec<_> = metadata.tracks.iter().filter(is_inherited).collect();
+        if let (None, lead_ms @ 1..) = (&latest.origin, packaged.get_audio_lead_ms()) {
+            notes.extend(inherited.iter().map(|Track { name, .. }| {
+                format!("{name}: an earlier release may have saved it {lead_ms} ms late; add its file again")
+            }));
+        }
+        let mut origin = self.create_origin(packaged, changes, &kept_names);
+        let mut subtitled = SubtitledFilm::new(film.clone());
+        // A subtitle segment ends with its chapter, so the saved ones do not fit moved chapters.
+        let is_cut_again = latest.differs_by_keyframes(packaged);
+        for track @ Track { name, .. } in
+            inherited.into_iter().filter(|track| is_cut_again && track.is_subtitle())
+        {
+            let revision = &self.revisions[self.revisions.len() - 1].revision;
+            let document = download_subtitles(revision, name).with_context(|| {
+                format!("cannot read track {name} to keep it; add it again with --subtitle, or drop it with --remove-track")
+            })?;
+            subtitled.add_track(track, &document)?;
+            kept_names.retain(|kept| kept != name);
+            if self.has_unsaved_original(name) || !self.list_track_edits(name).is_empty() {
+                origin.overridden_tracks.insert(name.clone());
+            }
+        }
+        metadata.origin = Some(origin);
+        Ok((create_partial_source(&metadata, Some(Arc::new(subtitled)), &kept_names)?, notes))
+    }
+
+    fn list_track_edits(&self, name: &str) -> Vec<&RevisionPair> {
+        self.list_edits(|saved| saved.find_segments(name), |pair| is_track_edit(pair, name))
+    }
+
+    /// Gives each audio stream of `film` the name of the saved track with its language,
+    /// because an export can omit or reorder streams. Returns a note for each renamed one.
+    pub fn match_audio_tracks(&self, film: &mut Metadata, file: FilmFile) -> Vec<String> {
+        let names = match self.get_latest() {
+            Some(latest) if self.is_latest_from_file(file) => get_audio_names(latest).to_vec(),
+            _ => choose_audio_names(film, self.revisions.iter().map(|saved| &saved.metadata)),
+        };
+        rename_audio_tracks(film, &names)
     }
 
     /// Returns whether the latest revision has, in place of the embedded subtitles at `index` in
@@ -372,8 +459,7 @@ impl TitleHistory {
         // After a recut or under other rules, the same stream yields other chunks.
         let is_comparable = (film.packaging_version, &film.timeline)
             == (latest.metadata.packaging_version, &latest.metadata.timeline);
-        let edits =
-            self.list_edits(|saved| saved.find_segments(name), |pair| is_track_edit(pair, name));
+        let edits = self.list_track_edits(name);
         let may_be_edited =
             !edits.is_empty() || latest.has_override(name) || latest.get_file().is_none();
         let mut is_kept = (is_same_file && may_be_edited) || self.has_unsaved_original(name);

@@ -7,8 +7,11 @@ use blindcast_client_core::owner::{Source, SourceRequest, SourceSegment, SourceT
 use blindcast_format::{SegmentIndex, TrackIndex};
 use blindcast_keys::CIPHERTEXT_OVERHEAD;
 pub use blindcast_packaging::SegmentedTrack;
-use blindcast_packaging::layout::{MIN_PACKAGING_VERSION, SeekIndex, reorder_segment};
-use blindcast_title::Metadata;
+use blindcast_packaging::{
+    layout::{MIN_PACKAGING_VERSION, SeekIndex, reorder_segment},
+    subtitles::{create_segment, parse_segment},
+};
+use blindcast_title::{Metadata, Track};
 
 use crate::identity::HashedInput;
 
@@ -26,6 +29,56 @@ pub trait PackagedTracks: Send + Sync + 'static {
     fn get_segment_length(&self, track: TrackIndex, segment: SegmentIndex) -> usize;
     /// Returns a CMAF fragment or a WebVTT document.
     fn read_segment(&self, track: TrackIndex, segment: SegmentIndex) -> io::Result<Vec<u8>>;
+}
+
+/// A film with further subtitle tracks, which replace its own of the same names.
+pub(crate) struct SubtitledFilm<T> {
+    film: Arc<T>,
+    metadata: Metadata,
+    subtitles: BTreeMap<TrackIndex, Vec<Vec<u8>>>,
+}
+
+impl<T: PackagedTracks> SubtitledFilm<T> {
+    pub(crate) fn new(film: Arc<T>) -> Self {
+        Self { metadata: film.get_metadata().clone(), film, subtitles: BTreeMap::new() }
+    }
+
+    /// Cuts the WebVTT `document` at the film's chapters.
+    pub(crate) fn add_track(&mut self, track: &Track, document: &str) -> anyhow::Result<()> {
+        let cues = parse_segment(document.as_bytes())?;
+        let index = self.metadata.find_track(&track.name).unwrap_or_else(|| {
+            self.metadata.tracks.push(track.clone());
+            TrackIndex(self.metadata.tracks.len() as u16 - 1)
+        });
+        let segments = (0..self.metadata.chapters.len())
+            .map(|chapter| create_segment(&cues, self.metadata.get_chapter_times_ms(chapter)));
+        self.subtitles.insert(index, segments.collect::<Result<_, _>>()?);
+        Ok(())
+    }
+}
+
+impl<T: PackagedTracks> PackagedTracks for SubtitledFilm<T> {
+    fn get_metadata(&self) -> &Metadata {
+        &self.metadata
+    }
+
+    fn get_table(&self, track: TrackIndex) -> Option<&SegmentedTrack> {
+        if self.subtitles.contains_key(&track) { None } else { self.film.get_table(track) }
+    }
+
+    fn get_segment_length(&self, track: TrackIndex, segment: SegmentIndex) -> usize {
+        match self.subtitles.get(&track) {
+            Some(segments) => segments[segment.0 as usize].len(),
+            None => self.film.get_segment_length(track, segment),
+        }
+    }
+
+    fn read_segment(&self, track: TrackIndex, segment: SegmentIndex) -> io::Result<Vec<u8>> {
+        match self.subtitles.get(&track) {
+            Some(segments) => Ok(segments[segment.0 as usize].clone()),
+            None => self.film.read_segment(track, segment),
+        }
+    }
 }
 
 /// `read_block` fills a buffer with the block at an index, and checks it against `content`.
@@ -141,8 +194,8 @@ pub(crate) fn create_partial_source(
 pub(crate) fn list_cut_end_segments(metadata: &Metadata) -> Vec<u32> {
     let get_end = |index| metadata.get_chapter_segments(index).end;
     match &metadata.origin {
-        Some(origin) => origin.cut_end_segments.clone(),
-        None => (0..metadata.chapters.len()).map(get_end).collect(),
+        Some(origin) if !origin.cut_end_segments.is_empty() => origin.cut_end_segments.clone(),
+        _ => (0..metadata.chapters.len()).map(get_end).collect(),
     }
 }
 

@@ -5,6 +5,8 @@ use crate::mp4::split_unit;
 
 const HIGH_PROFILE: u32 = 100;
 
+const DISPLAY_ORIENTATION_MESSAGE_TYPE: usize = 47;
+
 /// The `aspect_ratio_idc` after which the ratio follows.
 const EXTENDED_ASPECT_RATIO: u32 = 255;
 
@@ -16,11 +18,7 @@ pub fn declare_picture_format(
     color_codes: [u8; 3],
 ) -> Option<Vec<u8>> {
     let [header, unit, rest] = split_configuration(configuration)?;
-    let is_payload = |index: &usize| !unit[..=*index].ends_with(&[0, 0, 3]);
-    let bits: Vec<_> = (0..unit.len())
-        .filter(is_payload)
-        .flat_map(|index| to_bits(unit[index].into(), 8))
-        .collect();
+    let bits: Vec<_> = iter_payload(unit).flat_map(|byte| to_bits(byte.into(), 8)).collect();
     let mut reader = BitReader(&bits);
     reader.skip_to_usability_information()?;
     let mut output = bits[..bits.len() - reader.0.len()].to_vec();
@@ -68,7 +66,45 @@ fn split_configuration(configuration: &[u8]) -> Option<[&[u8]; 3]> {
     Some([header, unit, rest])
 }
 
-fn to_bits(value: u32, count: u32) -> impl Iterator<Item = bool> {
+/// Returns whether an SEI message in the sample `data` rotates or mirrors the picture (D.1.27).
+/// `configuration` is an `avcC` body, or an `hvcC` body if `is_hevc`, which has the same message.
+pub fn has_display_orientation(configuration: &[u8], is_hevc: bool, mut data: &[u8]) -> bool {
+    // The size of a unit's length field is 17 bytes later in `hvcC`.
+    let configuration = configuration.get(if is_hevc { 17 } else { 0 }..).unwrap_or_default();
+    while let Some((unit, rest)) = split_unit(configuration, data) {
+        if let (false, [0x06, body @ ..]) | (true, [0x4e, _, body @ ..]) = (is_hevc, unit)
+            && let Some(1..) = find_orientation_fields(&Vec::from_iter(iter_payload(body)))
+        {
+            return true;
+        }
+        data = rest;
+    }
+    false
+}
+
+/// Returns the two flip flags and the 16-bit rotation in the SEI `messages`.
+fn find_orientation_fields(mut messages: &[u8]) -> Option<u32> {
+    let read_number = |bytes: &mut &[u8]| {
+        let field = bytes.split_off(..=bytes.iter().position(|byte| *byte != 0xff)?)?;
+        Some(field.iter().copied().map(usize::from).sum::<usize>())
+    };
+    loop {
+        let (message_type, length) = (read_number(&mut messages)?, read_number(&mut messages)?);
+        // The first bit cancels an earlier message.
+        if let (DISPLAY_ORIENTATION_MESSAGE_TYPE, &[first @ 0..0x80, second, third, ..]) =
+            (message_type, messages.split_off(..length)?)
+        {
+            return Some(u32::from_be_bytes([0, first, second, third]) >> 5);
+        }
+    }
+}
+
+/// Returns the bytes of a NAL unit without those that prevent the emulation of a start code.
+fn iter_payload(unit: &[u8]) -> impl Iterator<Item = u8> {
+    (0..unit.len()).filter(|index| !unit[..=*index].ends_with(&[0, 0, 3])).map(|index| unit[index])
+}
+
+pub(crate) fn to_bits(value: u32, count: u32) -> impl Iterator<Item = bool> {
     (0..count).rev().map(move |shift| value >> shift & 1 == 1)
 }
 
@@ -76,10 +112,10 @@ fn from_bits(bits: &[bool]) -> u32 {
     bits.iter().fold(0, |value, bit| value << 1 | u32::from(*bit))
 }
 
-struct BitReader<'a>(&'a [bool]);
+pub(crate) struct BitReader<'a>(pub(crate) &'a [bool]);
 
 impl<'a> BitReader<'a> {
-    fn read_bits(&mut self, count: usize) -> Option<u32> {
+    pub(crate) fn read_bits(&mut self, count: usize) -> Option<u32> {
         self.0.split_off(..count).map(from_bits)
     }
 

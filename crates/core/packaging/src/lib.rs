@@ -3,6 +3,7 @@
 //! This crate chooses the segment boundaries and writes the CMAF boxes itself, so that every track
 //! is cut at the same times. It runs no encoder and builds for `wasm32`.
 
+pub mod channels;
 pub mod checks;
 mod edit_list;
 mod error;

@@ -1,6 +1,7 @@
 //! The properties of a Matroska source that ffprobe 5 and Studio's demuxer do not report.
 
 use std::{
+    collections::BTreeMap,
     io::{self, Read, Seek, SeekFrom},
     ops::Range,
 };
@@ -16,18 +17,31 @@ const SEEK_POSITION_ID: u64 = 0x53ac;
 pub(crate) const CLUSTER_ID: u64 = 0x1f43_b675;
 const TRACKS_ID: u64 = 0x1654_ae6b;
 const TRACK_ENTRY_ID: u64 = 0xae;
+const TRACK_NUMBER_ID: u64 = 0xd7;
+const TRACK_TYPE_ID: u64 = 0x83;
 const FLAG_ENABLED_ID: u64 = 0xb9;
 const VIDEO_ID: u64 = 0xe0;
 const AUDIO_ID: u64 = 0xe1;
 const CHAPTERS_ID: u64 = 0x1043_a770;
 const EDITION_ENTRY_ID: u64 = 0x45b9;
 const EDITION_FLAG_DEFAULT_ID: u64 = 0x45db;
+const EDITION_FLAG_ORDERED_ID: u64 = 0x45dd;
 const CHAPTER_ATOM_ID: u64 = 0xb6;
 const CHAPTER_UID_ID: u64 = 0x73c4;
 const CHAPTER_FLAG_HIDDEN_ID: u64 = 0x98;
+const CHAPTER_FLAG_ENABLED_ID: u64 = 0x4598;
 const CHAPTER_TIME_START_ID: u64 = 0x91;
 const CHAPTER_DISPLAY_ID: u64 = 0x80;
 const CHAPTER_STRING_ID: u64 = 0x85;
+const TAGS_ID: u64 = 0x1254_c367;
+const TAG_ID: u64 = 0x7373;
+const TARGETS_ID: u64 = 0x63c0;
+const TAG_CHAPTER_UID_ID: u64 = 0x63c4;
+const SIMPLE_TAG_ID: u64 = 0x67c8;
+const TAG_NAME_ID: u64 = 0x45a3;
+const TAG_STRING_ID: u64 = 0x4487;
+
+const SUBTITLE_TRACK_TYPE: u64 = 17;
 
 /// Bytes that are read of a chapter's title. It bounds the memory for a corrupt length.
 const MAX_TITLE_LENGTH: u64 = 1 << 16;
@@ -86,62 +100,138 @@ pub fn count_tracks(reader: &mut (impl Read + Seek)) -> io::Result<[usize; 2]> {
     Ok([find_entries(VIDEO_ID)?.len(), find_entries(AUDIO_ID)?.len()])
 }
 
-/// Returns the offset of the zero byte that disables each disabled audio track. A file of another
-/// format has none.
-pub fn find_disabled_audio_flags(reader: &mut (impl Read + Seek)) -> io::Result<Vec<u64>> {
-    let Some(tracks) = find_segment_child(reader, TRACKS_ID)? else { return Ok(Vec::new()) };
-    let mut offsets = Vec::new();
-    for entry in find_children(reader, &tracks, TRACK_ENTRY_ID)? {
+pub fn count_subtitle_tracks(reader: &mut (impl Read + Seek)) -> io::Result<usize> {
+    let entries = find_track_entries(reader)?;
+    let types = entries.iter().map(|entry| read_integer_child(reader, entry, TRACK_TYPE_ID));
+    types.map(|track_type| Ok(usize::from(track_type? == SUBTITLE_TRACK_TYPE))).sum()
+}
+
+#[derive(serde::Serialize)]
+pub struct DisabledTrack {
+    /// The `TrackNumber`.
+    pub id: u64,
+    /// Of the zero byte that disables the track.
+    pub flag_offset: u64,
+}
+
+/// Returns the disabled audio tracks, and the video tracks if all of them are disabled. A file of
+/// another format has none.
+pub fn find_disabled_tracks(reader: &mut (impl Read + Seek)) -> io::Result<Vec<DisabledTrack>> {
+    let (mut audio, mut video) = (Vec::new(), Vec::new());
+    for entry in find_track_entries(reader)? {
         let flag = find_children(reader, &entry, FLAG_ENABLED_ID)?.pop();
         if let Some(flag) = flag.filter(|flag| !flag.is_empty())
             && read_integer_child(reader, &entry, FLAG_ENABLED_ID)? == 0
-            && !find_children(reader, &entry, AUDIO_ID)?.is_empty()
         {
-            offsets.push(flag.end - 1);
+            let id = read_integer_child(reader, &entry, TRACK_NUMBER_ID)?;
+            let track = DisabledTrack { id, flag_offset: flag.end - 1 };
+            if !find_children(reader, &entry, AUDIO_ID)?.is_empty() {
+                audio.push(track);
+            } else if !find_children(reader, &entry, VIDEO_ID)?.is_empty() {
+                video.push(track);
+            }
         }
     }
-    Ok(offsets)
+    if video.len() == count_tracks(reader)?[0] {
+        audio.append(&mut video);
+    }
+    Ok(audio)
 }
 
-/// Returns the visible chapters of the default edition, and the count of all other chapters.
+fn find_track_entries(reader: &mut (impl Read + Seek)) -> io::Result<Vec<Range<u64>>> {
+    let Some(tracks) = find_segment_child(reader, TRACKS_ID)? else { return Ok(Vec::new()) };
+    find_children(reader, &tracks, TRACK_ENTRY_ID)
+}
+
+#[derive(Default)]
+pub struct DefaultEdition {
+    /// The visible and enabled chapters of its top level.
+    pub chapters: Vec<SourceChapter>,
+    /// The number of all other chapters in the file.
+    pub other_count: usize,
+    /// Whether players are to play only its chapters, in their order.
+    pub is_ordered: bool,
+}
+
 /// ffprobe concatenates the editions, and omits a chapter that starts before the previous one.
-/// `get_tagged_title` maps a `ChapterUID` to a title that overrides the chapter's own string.
+/// A chapter's title is its `TITLE` tag, or else its first string.
 pub fn read_chapters(
     reader: &mut (impl Read + Seek),
-    get_tagged_title: impl Fn(u64) -> Option<String>,
-) -> io::Result<Option<(Vec<SourceChapter>, usize)>> {
+    packaging_version: u32,
+) -> io::Result<Option<DefaultEdition>> {
     let Some(body) = find_segment_child(reader, CHAPTERS_ID)? else { return Ok(None) };
     let mut editions = Vec::new();
     for edition in find_children(reader, &body, EDITION_ENTRY_ID)? {
         let is_default = read_integer_child(reader, &edition, EDITION_FLAG_DEFAULT_ID)? != 0;
-        editions.push((is_default, find_children(reader, &edition, CHAPTER_ATOM_ID)?));
+        let is_ordered = read_integer_child(reader, &edition, EDITION_FLAG_ORDERED_ID)? != 0;
+        editions.push((is_default, is_ordered, find_children(reader, &edition, CHAPTER_ATOM_ID)?));
     }
-    let edition = editions.iter().find(|(is_default, _)| *is_default).or(editions.first());
-    let mut chapters = Vec::new();
-    for atom in edition.into_iter().flat_map(|(_, atoms)| atoms) {
+    let edition = editions.iter().find(|(is_default, ..)| *is_default).or(editions.first());
+    let is_ordered = edition.is_some_and(|(_, is_ordered, _)| *is_ordered);
+    let (mut chapters, tagged_titles) = (Vec::new(), find_tagged_titles(reader)?);
+    for atom in edition.into_iter().flat_map(|(.., atoms)| atoms) {
+        let is_disabled = packaging_version >= 3
+            && find_children(reader, atom, CHAPTER_FLAG_ENABLED_ID)?
+                .iter()
+                .any(|flag| !flag.is_empty())
+            && read_integer_child(reader, atom, CHAPTER_FLAG_ENABLED_ID)? == 0;
         // One more than the limit suffices for the caller's check.
         if chapters.len() as u64 > MAX_CHAPTER_COUNT {
             break;
-        } else if read_integer_child(reader, atom, CHAPTER_FLAG_HIDDEN_ID)? != 0 {
+        } else if is_disabled || read_integer_child(reader, atom, CHAPTER_FLAG_HIDDEN_ID)? != 0 {
             continue;
         }
         let start = (read_integer_child(reader, atom, CHAPTER_TIME_START_ID)? / 1000) as i64;
-        let mut text = Vec::new();
         let strings = find_grandchildren(reader, atom, [CHAPTER_DISPLAY_ID, CHAPTER_STRING_ID])?;
-        if let Some(string) = strings.first() {
-            reader.seek(SeekFrom::Start(string.start))?;
-            reader
-                .take((string.end - string.start).min(MAX_TITLE_LENGTH))
-                .read_to_end(&mut text)?;
-        }
-        let text = String::from_utf8_lossy(&text);
-        let title = text.split('\0').next().map(str::trim).filter(|title| !title.is_empty());
         let uid = read_integer_child(reader, atom, CHAPTER_UID_ID)?;
-        let title = get_tagged_title(uid).or(title.map(Into::into));
+        let title =
+            read_text(reader, tagged_titles.get(&uid))?.or(read_text(reader, strings.first())?);
         chapters.push(SourceChapter { times: start..start, title });
     }
-    let other_count = editions.iter().map(|(_, atoms)| atoms.len()).sum::<usize>() - chapters.len();
-    Ok(Some((chapters, other_count)))
+    let mut uncounted: Vec<_> = editions.into_iter().flat_map(|(.., atoms)| atoms).collect();
+    let mut total_count = 0;
+    while let Some(atom) = uncounted.pop() {
+        uncounted.extend(find_children(reader, &atom, CHAPTER_ATOM_ID)?);
+        total_count += 1;
+    }
+    let other_count = total_count - chapters.len();
+    Ok(Some(DefaultEdition { chapters, other_count, is_ordered }))
+}
+
+/// Returns the body of the first `TITLE` tag of each `ChapterUID`.
+fn find_tagged_titles(reader: &mut (impl Read + Seek)) -> io::Result<BTreeMap<u64, Range<u64>>> {
+    let mut titles = BTreeMap::new();
+    let Some(tags) = find_segment_child(reader, TAGS_ID)? else { return Ok(titles) };
+    for tag in find_children(reader, &tags, TAG_ID)? {
+        let mut strings = Vec::new();
+        for field in find_children(reader, &tag, SIMPLE_TAG_ID)? {
+            let names = find_children(reader, &field, TAG_NAME_ID)?;
+            if read_text(reader, names.first())?
+                .is_some_and(|name| name.eq_ignore_ascii_case("TITLE"))
+            {
+                strings.extend(find_children(reader, &field, TAG_STRING_ID)?);
+            }
+        }
+        for uid in find_grandchildren(reader, &tag, [TARGETS_ID, TAG_CHAPTER_UID_ID])? {
+            // 0 means that the tag applies to the whole file.
+            if let (uid @ 1.., Some(string)) = (read_integer_body(reader, &uid)?, strings.first()) {
+                titles.entry(uid).or_insert(string.clone());
+            }
+        }
+    }
+    Ok(titles)
+}
+
+fn read_text(
+    reader: &mut (impl Read + Seek),
+    body: Option<&Range<u64>>,
+) -> io::Result<Option<String>> {
+    let Some(body) = body else { return Ok(None) };
+    let mut text = Vec::new();
+    reader.seek(SeekFrom::Start(body.start))?;
+    reader.take((body.end - body.start).min(MAX_TITLE_LENGTH)).read_to_end(&mut text)?;
+    let text = String::from_utf8_lossy(&text);
+    Ok(text.split('\0').next().map(str::trim).filter(|title| !title.is_empty()).map(Into::into))
 }
 
 /// Returns the body of the segment's child with `id`. If it follows the first cluster, a `SeekHead`
@@ -188,6 +278,10 @@ fn read_integer_child(
     id: u64,
 ) -> io::Result<u64> {
     let Some(body) = find_children(reader, parent, id)?.pop() else { return Ok(0) };
+    read_integer_body(reader, &body)
+}
+
+fn read_integer_body(reader: &mut (impl Read + Seek), body: &Range<u64>) -> io::Result<u64> {
     reader.seek(SeekFrom::Start(body.start))?;
     read_integer(reader, (body.end - body.start).min(8))
 }

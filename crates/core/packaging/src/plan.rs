@@ -12,18 +12,15 @@ const TARGET_SEGMENT_DURATION: i64 = 2 * SECOND;
 /// Longer than two frames at the lowest encoded frame rate, so no track has an empty segment.
 pub const MIN_SEGMENT_DURATION: i64 = SECOND / 4;
 
-/// A seek fetches and decodes a segment from its start, so its latency grows with this duration.
-/// It admits a keyframe interval of 3 s and a short remainder.
-const MAX_SEGMENT_DURATION: i64 = 7 * SECOND / 2;
-
-/// How far a chapter start may move to reach a keyframe.
-const CHAPTER_TOLERANCE: i64 = SECOND / 4;
+const MAX_SEGMENT_DURATION: i64 = blindcast_title::MAX_SEGMENT_DURATION_MS as i64 * 1000;
+const CHAPTER_TOLERANCE: i64 = blindcast_title::CHAPTER_TOLERANCE_MS as i64 * 1000;
+const PART_DURATION: i64 = blindcast_title::PART_DURATION_MS as i64 * 1000;
 
 /// A chapter remains at least one segment long after both of its ends have moved.
 const MIN_CHAPTER_DURATION: i64 = MIN_SEGMENT_DURATION + 2 * CHAPTER_TOLERANCE;
 
-/// Length of the parts that replace chapters in a film without any.
-const PART_DURATION: i64 = 300 * SECOND;
+/// One AAC frame at 44.1 kHz, which precedes the picture in many files and has no sound.
+const MAX_ENCODER_DELAY: i64 = 24_000;
 
 /// Upper bounds on the bytes that CMAF boxes add to each sample and to each segment.
 const SAMPLE_OVERHEAD: u64 = 16;
@@ -63,6 +60,12 @@ pub struct Plan {
     /// The start of every segment, then the end of the film.
     pub boundaries: Vec<i64>,
     pub chapters: Vec<Chapter>,
+}
+
+/// Returns how long sound that starts at source time `audio_start` precedes the film's `origin`.
+pub fn compute_audio_lead_ms(origin: i64, audio_start: i64) -> u32 {
+    let lead = origin.saturating_sub(audio_start);
+    if lead > MAX_ENCODER_DELAY { rescale(lead, 1, 1000) as u32 } else { 0 }
 }
 
 /// Orders the source's chapters and drops those too short to hold a segment.

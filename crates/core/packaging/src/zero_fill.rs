@@ -141,7 +141,11 @@ fn is_zero(bytes: &[u8]) -> bool {
     bytes.iter().all(|byte| *byte == 0)
 }
 
-fn read_range(reader: &mut (impl Read + Seek), offset: u64, length: u64) -> io::Result<Vec<u8>> {
+pub(crate) fn read_range(
+    reader: &mut (impl Read + Seek),
+    offset: u64,
+    length: u64,
+) -> io::Result<Vec<u8>> {
     reader.seek(SeekFrom::Start(offset))?;
     let mut bytes = Vec::with_capacity(length as usize);
     reader.take(length).read_to_end(&mut bytes)?;

@@ -11,6 +11,19 @@ use serde::{Deserialize, Serialize};
 /// Metadata without an origin and chapter sources is encoded as version 1, which lacks only those.
 pub const METADATA_VERSION: u8 = 2;
 
+/// A seek fetches and decodes a segment from its start, so its latency grows with this duration.
+/// It admits a keyframe interval of 3 s and a short remainder.
+pub const MAX_SEGMENT_DURATION_MS: u64 = 3500;
+
+/// How far a chapter start may move to reach a keyframe.
+pub const CHAPTER_TOLERANCE_MS: u64 = 250;
+
+/// Length of the parts that replace chapters in a film without any.
+pub const PART_DURATION_MS: u64 = 300_000;
+
+/// An encoding ends on a whole frame, and a copy with its sound. This is half a frame at 20 per second.
+const END_TOLERANCE_MS: u64 = 25;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Metadata {
     pub name: String,
@@ -39,6 +52,19 @@ pub struct FilmOrigin {
     pub overridden_tracks: BTreeSet<String>,
     /// Each chapter's end segment in the first revision with these chapter times.
     pub cut_end_segments: Vec<u32>,
+    /// See [`Metadata::get_audio_lead_ms`].
+    pub audio_lead_ms: u32,
+    /// The track names of the file's audio streams. Empty if they are numbered in order.
+    pub audio_names: Vec<String>,
+    /// The file's audio streams that this upload removed.
+    pub removed_audio: Vec<Track>,
+}
+
+impl FilmOrigin {
+    /// Returns the origin of a packaged film. The upload that saves it sets the other fields.
+    pub fn from_audio_lead(audio_lead_ms: u32) -> Self {
+        Self { audio_lead_ms, ..Self::default() }
+    }
 }
 
 /// The unit of rental: each track has one range key per chapter.
@@ -239,6 +265,12 @@ impl Metadata {
         self.tracks.iter().any(Track::is_raw)
     }
 
+    /// Returns how long the video file's sound starts before the film does. Added audio and
+    /// subtitle files count their time from that sound.
+    pub fn get_audio_lead_ms(&self) -> u32 {
+        self.origin.as_ref().map_or(0, |origin| origin.audio_lead_ms)
+    }
+
     pub fn get_track(&self, track: TrackIndex) -> Option<&Track> {
         self.tracks.get(usize::from(track.0))
     }
@@ -260,6 +292,30 @@ impl Metadata {
 
     pub fn get_chapter_times_ms(&self, chapter_index: usize) -> Range<u64> {
         self.timeline.get_times_ms(self.get_chapter_segments(chapter_index))
+    }
+
+    /// Returns whether the chapter times of `other` differ, but only as those of two exports of one
+    /// cut can: a chapter or part starts at a keyframe near its nominal time.
+    pub fn differs_by_keyframes(&self, other: &Self) -> bool {
+        let [own_starts, other_starts] = [self, other].map(|metadata| {
+            let chapters = metadata.chapters.iter();
+            Vec::from_iter(
+                chapters.map(|chapter| metadata.timeline.get_start_ms(chapter.first_segment)),
+            )
+        });
+        let has_parts = |starts: &[u64]| {
+            (0..).zip(starts).all(|(index, start_ms)| {
+                start_ms.abs_diff(index * PART_DURATION_MS) <= MAX_SEGMENT_DURATION_MS / 2
+            })
+        };
+        let has_same_marks = (own_starts.iter().zip(&other_starts))
+            .all(|(own_ms, other_ms)| own_ms.abs_diff(*other_ms) <= 2 * CHAPTER_TOLERANCE_MS);
+        let end_distance_ms =
+            self.timeline.get_duration_ms().abs_diff(other.timeline.get_duration_ms());
+        own_starts.len() == other_starts.len()
+            && end_distance_ms <= END_TOLERANCE_MS
+            && (own_starts != other_starts || end_distance_ms > 0)
+            && (has_same_marks || (has_parts(&own_starts) && has_parts(&other_starts)))
     }
 
     /// Identifies each chapter's picture and sound. A chapter that has equal sources and times in
@@ -351,6 +407,26 @@ pub(crate) mod tests {
         let chapters = [4001, 4002, 8500].map(|time_ms| metadata.find_chapter(time_ms));
         assert_eq!(chapters, [Some(0), Some(1), None]);
         assert_eq!(metadata.get_chapter_times_ms(1), 4002..8500);
+    }
+
+    #[test]
+    fn distinguishes_other_keyframes_from_a_recut() {
+        let create_film = |[start_ms, end_ms]: [u32; 2]| Metadata {
+            timeline: vec![1, start_ms - 1, end_ms - start_ms].into(),
+            ..create_metadata()
+        };
+        for (first, second, expected) in [
+            ([298_300, 310_000], [301_700, 310_000], true),
+            ([4000, 9000], [4500, 9000], true),
+            ([4000, 9000], [4000, 9020], true),
+            ([4000, 9000], [4000, 9000], false),
+            ([4000, 9000], [4600, 9000], false),
+            ([4000, 9000], [4000, 9040], false),
+            ([300_000, 310_000], [302_000, 310_000], false),
+        ] {
+            let actual = create_film(first).differs_by_keyframes(&create_film(second));
+            assert_eq!(actual, expected, "{first:?} and {second:?}");
+        }
     }
 
     #[test]

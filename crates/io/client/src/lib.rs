@@ -31,6 +31,7 @@ pub use crate::{
     runner::{RunnerConfig, run_upload},
     spool::FileSpool,
     state::DeviceState,
+    upload::SubtitleDownloader,
 };
 
 #[derive(clap::Subcommand)]
@@ -77,6 +78,7 @@ pub fn run(
     config_path: Option<&Path>,
     is_json: bool,
     count_rentals: RentalCounter,
+    download_subtitles: SubtitleDownloader,
 ) -> anyhow::Result<()> {
     let load_config = || ClientConfig::load(config_path);
     let report = match command {
@@ -84,7 +86,9 @@ pub fn run(
         Command::PublicKey => keygen::show_public_key(&load_config()?)?,
         Command::Join { invitation } => keygen::join_cluster(&invitation, config_path)?,
         Command::Passphrase => keygen::change_passphrase(config_path)?,
-        Command::Upload(options) => upload::upload_file(&load_config()?, options)?,
+        Command::Upload(options) => {
+            upload::upload_file(&load_config()?, options, download_subtitles)?
+        }
         Command::Grant(options) => access::grant_link(&load_config()?, options)?,
         Command::Screeners { title_id } => access::list_screeners(&load_config()?, title_id)?,
         Command::Revoke(options) => access::revoke_access(&load_config()?, options)?,

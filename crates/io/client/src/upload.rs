@@ -4,14 +4,15 @@ use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, anyhow, ensure};
 use blindcast_authoring::{
+    audio_names::{get_audio_names, rename_audio_tracks},
     history::{FilmChanges, FilmFile, TitleHistory, create_film_matcher},
     identity::{InputKind, UploadInputs},
     outcome::{NOT_SAVED, Unconfirmed, is_latest_unrestored},
-    summary::read_saved_metadata,
+    summary::{issue_link, read_saved_metadata},
 };
 use blindcast_client_core::owner::{Source, SourceRequest, UploadConfig, UploadError};
-use blindcast_format::{Fingerprint, TitleId};
-use blindcast_keys::RootSecret;
+use blindcast_format::{Fingerprint, Revision, TicketId, TitleId};
+use blindcast_keys::{Link, LinkIssuer, RootSecret};
 use blindcast_media::{PackageOptions, PackagedFilm, Rendition, WorkDirectory, package_film};
 use blindcast_packaging::PACKAGING_VERSION;
 use blindcast_title::Metadata;
@@ -45,6 +46,10 @@ pub struct UploadOptions {
     rotate_keys: bool,
 }
 
+/// Returns the subtitle track that a link grants, as one WebVTT document. It is called on a blocking
+/// thread of a runtime.
+pub type SubtitleDownloader = fn(&ClientConfig, Link) -> anyhow::Result<String>;
+
 /// A command whose files have been hashed.
 struct Upload {
     options: UploadOptions,
@@ -53,14 +58,20 @@ struct Upload {
     input: Arc<InputFile>,
     track_files: TrackFiles,
     display: ProgressDisplay,
+    config: ClientConfig,
+    download_subtitles: SubtitleDownloader,
 }
 
-pub(crate) fn upload_file(config: &ClientConfig, options: UploadOptions) -> anyhow::Result<Report> {
-    let upload = Arc::new(Upload::open(options, config.get_owner()?.clone())?);
+pub(crate) fn upload_file(
+    config: &ClientConfig,
+    options: UploadOptions,
+    download_subtitles: SubtitleDownloader,
+) -> anyhow::Result<Report> {
+    let upload = Arc::new(Upload::open(options, config, download_subtitles)?);
     let Upload { ref options, title_id, .. } = *upload;
     let work = upload.open_work_directory()?;
     let mut is_new_title = true;
-    let result = save_on_latest(config, title_id, |base, latest| {
+    let mut save_on_base = |base, latest: Option<Metadata>| {
         is_new_title = latest.is_none();
         latest.iter().try_for_each(|latest| upload.check_identity(latest)).context(NOT_SAVED)?;
         let upload_config = UploadConfig {
@@ -77,6 +88,16 @@ pub(crate) fn upload_file(config: &ClientConfig, options: UploadOptions) -> anyh
         let create_source = move |request| source_upload.create_source(request, &work);
         let length = upload.input.content.length;
         save_revision(config, upload_config, length, &upload.display, create_source)
+    };
+    let result = save_on_latest(config, title_id, &mut save_on_base).and_then(|saved| {
+        // The source fingerprint omits the name, so a run that repaired the title has not applied it.
+        let metadata = read_saved_metadata(&upload.owner, saved.revision.get_header())?;
+        if options.revision_of.is_none() || !upload.is_renaming(&metadata) {
+            return Ok(saved);
+        }
+        let mut renamed = save_on_latest(config, title_id, &mut save_on_base)?;
+        renamed.healed_pack_count += saved.healed_pack_count;
+        Ok(renamed)
     });
     let is_final = result.as_ref().err().is_none_or(|error| {
         matches!(
@@ -101,15 +122,29 @@ pub(crate) fn upload_file(config: &ClientConfig, options: UploadOptions) -> anyh
 }
 
 impl Upload {
-    fn open(options: UploadOptions, owner: RootSecret) -> anyhow::Result<Self> {
-        let display = ProgressDisplay::new();
+    fn open(
+        options: UploadOptions,
+        config: &ClientConfig,
+        download_subtitles: SubtitleDownloader,
+    ) -> anyhow::Result<Self> {
+        let (owner, display) = (config.get_owner()?.clone(), ProgressDisplay::new());
         let track_files = TrackFiles::open(&options.package, &owner, &display)?;
         let kind = if options.raw { InputKind::Raw } else { InputKind::Film };
         let input = Arc::new(InputFile::open(&options.file, &owner, kind, &display)?);
         // A write during the hashing would have made the digest that of a mixture.
         input.check_version()?;
         let title_id = options.revision_of.unwrap_or(input.content.digest.to_title_id());
-        Ok(Self { options, owner, title_id, input, track_files, display })
+        let config = config.clone();
+        Ok(Self {
+            options,
+            owner,
+            title_id,
+            input,
+            track_files,
+            display,
+            config,
+            download_subtitles,
+        })
     }
 
     fn get_inputs(&self) -> UploadInputs<'_> {
@@ -163,8 +198,9 @@ impl Upload {
         }
         let (title_id, raw) = (self.title_id, if self.options.raw { " --raw" } else { "" });
         anyhow!(
-            "{error:#}. If a track came from another file, repeat the command that added it, or drop \
-             it with `edit {title_id} --remove-track`. If this file yields other bytes than it did, \
+            "{error:#}. If a track came from another file, repeat the command that added it, or name \
+             that file in this one, or drop the track with `edit {title_id} --remove-track`. \
+             If this file yields other bytes than it did, \
              save them as a new revision with `upload FILE{raw} --revision-of {title_id}`, and then \
              run `grant` and `publish --latest`"
         )
@@ -241,9 +277,11 @@ impl Upload {
             no_renditions: renditions.is_empty(),
             renditions,
             packaging_version: Some(saved.packaging_version),
+            audio_lead_ms: Some(saved.get_audio_lead_ms()),
             ..self.options.package.clone()
         };
-        let film = self.package_film(&package, work)?;
+        let mut film = self.package_film(&package, work)?;
+        rename_audio_tracks(&mut film.metadata, get_audio_names(saved));
         for (tracks, other, note) in [
             (
                 &saved.tracks,
@@ -306,9 +344,16 @@ impl Upload {
             removed_tracks: removals.names.clone(),
             is_replacement: revision_of.is_some(),
         };
-        let film = Arc::new(FilmTracks(self.package_film(&options, work)?));
-        let (source, notes) = history.merge_film(film, &changes)?;
-        notes.iter().for_each(|note| self.display.print_note(note));
+        let mut film = self.package_film(&options, work)?;
+        let renamings = history.match_audio_tracks(&mut film.metadata, file);
+        let download_subtitles = |saved: &Revision, name: &str| {
+            let issuer = LinkIssuer::for_owner(&self.owner, saved.get_header().clone());
+            let link = issue_link(&issuer, &[name.into()], &[], TicketId(rand::random()), None)?;
+            (self.download_subtitles)(&self.config, link)
+        };
+        let (source, notes) =
+            history.merge_film(Arc::new(FilmTracks(film)), &changes, download_subtitles)?;
+        renamings.iter().chain(&notes).for_each(|note| self.display.print_note(note));
         Ok(source)
     }
 
@@ -333,6 +378,9 @@ fn list_renditions(metadata: &Metadata) -> impl Iterator<Item = Rendition> {
     metadata.tracks.iter().filter_map(|track| parse_rendition(&track.name))
 }
 
+/// A default rendition can have the source's own size, which `--rendition` may not accept.
 fn parse_rendition(track_name: &str) -> Option<Rendition> {
-    track_name.strip_prefix("video:")?.parse().ok()
+    Some(Rendition {
+        short_side: track_name.strip_prefix("video:")?.strip_suffix('p')?.parse().ok()?,
+    })
 }

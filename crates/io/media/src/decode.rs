@@ -14,7 +14,7 @@ use crate::{
     MediaError,
     ffmpeg::{Invocation, strip_log_prefix},
     input::Input,
-    picture::{Color, PictureFormat},
+    picture::{Color, Orientation, PictureFormat},
     probe::Stream,
 };
 
@@ -129,6 +129,28 @@ pub(crate) fn find_first_frame_time(
         Some(line) => Ok(FrameRow::parse(&line).get_time(stream)),
         None => process.wait().map(|_| None),
     }
+}
+
+/// Returns the orientation in the SEI messages of `stream` up to its first keyframe.
+pub(crate) fn read_bitstream_orientation(
+    input: &Input,
+    stream: &Stream,
+) -> Result<Orientation, MediaError> {
+    let mut process = (input.add_to(Invocation::new_ffprobe()))
+        .add_options(&format!("-select_streams {} -of flat", stream.index))
+        .add_options("-show_entries frame=key_frame:frame_side_data=displaymatrix")
+        .spawn("reading the orientation")?;
+    let mut has_keyframe = false;
+    for line in (&mut process.stdout).lines() {
+        let line = line?;
+        if let Some((_, matrix)) = line.split_once(".displaymatrix=") {
+            return Ok(Orientation::parse_matrix(&matrix.replace(r"\n", " ")));
+        } else if has_keyframe && line.contains(".key_frame=") {
+            return Ok(Orientation::default());
+        }
+        has_keyframe |= line.ends_with(".key_frame=1");
+    }
+    process.wait().map(|_| Orientation::default())
 }
 
 fn repair_timestamps(timestamps: &[Option<i64>]) -> Vec<i64> {

@@ -24,7 +24,7 @@ pub(crate) fn extract_text(
     packaging_version: u32,
     path: &Path,
 ) -> Result<Option<Vec<Edit>>, MediaError> {
-    let edits = read_edits(input, stream)?;
+    let edits = if packaging_version >= 3 { read_edits(input, stream)? } else { None };
     let options = if edits.is_some() { "-ignore_editlist 1" } else { "" };
     let map_stream = || {
         let invocation =

@@ -39,6 +39,9 @@ pub struct PackageOptions {
     /// The packaging version of a saved revision whose chunks are to be reproduced
     #[arg(skip)]
     pub packaging_version: Option<u32>,
+    /// The audio lead of a saved revision whose chunks are to be reproduced
+    #[arg(skip)]
+    pub audio_lead_ms: Option<u32>,
 }
 
 impl PackageOptions {

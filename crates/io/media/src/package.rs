@@ -9,10 +9,10 @@ use blindcast_packaging::{
     language::describe_track,
     number_duplicate_labels,
     plan::{Plan, list_chapter_marks},
-    subtitles::create_segment,
+    subtitles::{create_segment, shift_cues},
     to_seconds,
 };
-use blindcast_title::{Metadata, Track, TrackKind};
+use blindcast_title::{FilmOrigin, Metadata, Track, TrackKind};
 
 use crate::{
     MediaError, PackageOptions, PackagingProgress, TrackFile, WorkDirectory,
@@ -122,6 +122,9 @@ fn package_source(
     let mut notes = Vec::new();
     let source = Source::scan(input, "video", options.get_packaging_version(), &mut notes)?;
     let film = source.decode_film(options.get_packaging_version(), &mut notes, report_progress)?;
+    let audio_lead_ms =
+        options.audio_lead_ms.unwrap_or_else(|| source.measure_audio_lead_ms(&film));
+    notes.extend(describe_audio_lead("audio", audio_lead_ms));
     add_embedded_tracks(&mut files.subtitles, &source, film.origin, options, &mut notes)?;
     notes.extend(source.list_other_streams());
     let chapters = source.list_chapters(film.packaging_version, &mut notes)?;
@@ -184,7 +187,7 @@ fn package_source(
     let metadata = Metadata {
         name: name.unwrap_or(&file_stem).into(),
         packaging_version: options.get_packaging_version(),
-        origin: None,
+        origin: Some(FilmOrigin::from_audio_lead(audio_lead_ms)),
         chapter_sources: Vec::new(),
         timeline: plan.to_timeline(),
         chapters: plan.chapters,
@@ -203,6 +206,12 @@ fn package_source(
     }
     output.notes.extend(describe_separate_channels(&output.metadata));
     Ok(output)
+}
+
+fn describe_audio_lead(track_name: &str, lead_ms: u32) -> Option<String> {
+    let lead_s = f64::from(lead_ms) / 1000.0;
+    (lead_ms > 0)
+        .then(|| format!("{track_name}: the {lead_s:.3} s before the first frame are left out"))
 }
 
 fn get_audio_name(index: usize) -> String {
@@ -306,10 +315,14 @@ impl PackagedFilm {
                 notes
                     .push(format!("starts at {:.3} s, as in its file", to_seconds(start - origin)));
             }
+            // A file with a picture is aligned by its first frame.
+            let lead_ms = source.find_video().map_or(self.metadata.get_audio_lead_ms(), |_| 0);
+            origin += i64::from(lead_ms) * 1000;
             let audio =
                 AudioPackager::copy_streams(&source.input, &streams[..1], origin, &plan, version)?;
             notes.insert(0, audio.describe_stream(0));
             self.notes.extend(notes.iter().map(|note| format!("{name}: {note}")));
+            self.notes.extend(describe_audio_lead(&name, lead_ms));
             let [actual_s, expected_s] =
                 [streams[0].scan.end_time - origin, plan.get_duration()].map(to_seconds);
             if (actual_s - expected_s).abs() > 1.0 {
@@ -326,7 +339,12 @@ impl PackagedFilm {
     }
 
     fn add_subtitle_tracks(&mut self, subtitles: SubtitleTracks) -> Result<(), MediaError> {
-        for (name, track) in subtitles {
+        for (name, mut track) in subtitles {
+            if track.is_file {
+                let lead_ms = self.metadata.get_audio_lead_ms();
+                track.cues = shift_cues(track.cues, -i64::from(lead_ms));
+                self.notes.extend(describe_audio_lead(&name, lead_ms));
+            }
             let segments = (0..self.metadata.chapters.len())
                 .map(|index| create_segment(&track.cues, self.metadata.get_chapter_times_ms(index)))
                 .collect::<Result<_, _>>()?;

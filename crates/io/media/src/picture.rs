@@ -40,6 +40,20 @@ pub(crate) struct Orientation {
     pub(crate) degrees: i32,
 }
 
+impl Orientation {
+    /// `matrix` is ffprobe's text of three rows, each a label and three numbers.
+    pub(crate) fn parse_matrix(matrix: &str) -> Self {
+        let numbers = matrix.split_whitespace().filter_map(|word| word.parse().ok());
+        match numbers.collect::<Vec<f64>>()[..] {
+            [a, b, _, c, d, ..] => Self {
+                is_mirrored: a * d < b * c,
+                degrees: (b.atan2(a).to_degrees().round() as i32).rem_euclid(360),
+            },
+            _ => Self::default(),
+        }
+    }
+}
+
 fn is_known(value: &str) -> bool {
     !matches!(value, "" | "unknown" | "unspecified" | "reserved")
 }

@@ -33,9 +33,6 @@ pub(crate) struct Format {
 
 #[derive(Deserialize)]
 pub(crate) struct Chapter {
-    /// In Matroska, the `ChapterUID` as a signed integer.
-    #[serde(default)]
-    id: i64,
     start_time: Seconds,
     end_time: Option<Seconds>,
     #[serde(default)]
@@ -161,14 +158,7 @@ impl Stream {
 
     pub(crate) fn get_orientation(&self) -> Orientation {
         let matrix = self.side_data_list.iter().find_map(|data| data.displaymatrix.as_deref());
-        let words = matrix.unwrap_or_default().split_whitespace();
-        match words.filter_map(|word| word.parse().ok()).collect::<Vec<f64>>()[..] {
-            [a, b, _, c, d, ..] => Orientation {
-                is_mirrored: a * d < b * c,
-                degrees: (b.atan2(a).to_degrees().round() as i32).rem_euclid(360),
-            },
-            _ => Orientation::default(),
-        }
+        Orientation::parse_matrix(matrix.unwrap_or_default())
     }
 
     /// Returns whether this is Dolby Vision whose frames are neither SDR, HDR10 nor HLG.
@@ -265,11 +255,6 @@ impl Probe {
                 title: tags.get_text("title").map(Into::into),
             };
         self.chapters.iter().map(convert_chapter).collect()
-    }
-
-    pub(crate) fn get_chapter_title(&self, uid: u64) -> Option<String> {
-        let chapter = self.chapters.iter().find(|chapter| chapter.id.cast_unsigned() == uid)?;
-        chapter.tags.get_text("title").map(Into::into)
     }
 
     /// Returns the streams of `codec_type`, the default one first. Cover images are left out.

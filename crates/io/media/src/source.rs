@@ -9,9 +9,9 @@ use blindcast_format::MAX_TRACK_COUNT;
 use blindcast_packaging::{
     PackagingError, SECOND, check_limit,
     checks::MAX_CHAPTER_COUNT,
-    matroska::{read_chapters, read_picture_crop},
+    matroska::{DefaultEdition, read_chapters, read_picture_crop},
     mp4::{CleanAperture, read_movie_tracks},
-    plan::SourceChapter,
+    plan::{SourceChapter, compute_audio_lead_ms},
     to_seconds,
     zero_fill::{Interruption, find_interruption},
 };
@@ -19,12 +19,16 @@ use tempfile::TempDir;
 
 use crate::{
     MediaError,
-    decode::{DecodedAudio, DecodedVideo, decode_audio, decode_video, find_first_frame_time},
+    decode::{
+        DecodedAudio, DecodedVideo, decode_audio, decode_video, find_first_frame_time,
+        read_bitstream_orientation,
+    },
     input::Input,
     join::{
         check_codec_changes, check_stream_changes, describe_late_stream, join_recordings,
         list_unlisted_streams,
     },
+    picture::Orientation,
     probe::{Probe, Stream},
     progress::{ProgressCallback, ProgressTracker},
     scan::{FileScan, StreamScan, check_duration, scan_packets},
@@ -32,9 +36,6 @@ use crate::{
 
 /// Audio that starts earlier than this before the video is part of the film, not encoder delay.
 const MAX_AUDIO_LEAD: i64 = SECOND / 4;
-
-/// One AAC frame at 44.1 kHz, which precedes the picture in many files and has no sound.
-const MAX_ENCODER_DELAY: i64 = 24_000;
 
 /// A damaged stream is incomplete if it has packets this much after its last decodable frame.
 const MAX_UNDECODED_TAIL: i64 = 2 * SECOND;
@@ -167,7 +168,7 @@ impl Source {
     }
 
     /// Returns the default video stream, if it has packets and a known size.
-    fn find_video(&self) -> Option<&Stream> {
+    pub(crate) fn find_video(&self) -> Option<&Stream> {
         let stream = *self.probe.list_streams("video").first()?;
         (self.scans[stream.index].packet_count > 0 && stream.width > 0).then_some(stream)
     }
@@ -264,10 +265,10 @@ impl Source {
         let (mut video, audio) = (video?, audio?);
         if packaging_version >= 3 {
             self.apply_container_properties(&mut video, notes)?;
+            self.check_orientation(video.stream)?;
         }
         let times = &video.decoded.times;
         let origin = choose_origin(times[0], &audio);
-        notes.extend(self.describe_cut_lead(origin, &audio));
         let video_end = match times[..] {
             [.., previous, last] if video.scan.end_time <= last => 2 * last - previous,
             _ => video.scan.end_time,
@@ -278,19 +279,24 @@ impl Source {
         Ok(Film { input: &self.input, video, audio, origin, duration, packaging_version })
     }
 
-    /// Returns a note if sound precedes the film's start, which is at source time `origin`.
-    fn describe_cut_lead(&self, origin: i64, audio: &[AudioStream]) -> Option<String> {
-        let mut start = audio.iter().map(AudioStream::get_start).min()?;
-        if self.probe.format.is_matroska() || self.probe.format.is_mp4() {
-            start = start.max(0);
+    /// Refuses an orientation that only the bitstream declares. Browsers ignore it in a copy, and
+    /// ffmpeg 5 resets its filters at each frame that has it, so an encoding loses frames.
+    fn check_orientation(&self, stream: &Stream) -> Result<(), MediaError> {
+        if matches!(&*stream.codec_name, "h264" | "hevc")
+            && stream.get_orientation() == Orientation::default()
+            && read_bitstream_orientation(&self.input, stream)? != Orientation::default()
+        {
+            let cause = "only an SEI message in its video rotates or mirrors it; export it upright";
+            return Err(self.create_unsupported_error(cause.into()));
         }
-        let lead = origin.saturating_sub(start);
-        (lead > MAX_ENCODER_DELAY).then(|| {
-            format!(
-                "audio: the {:.3} s before the first frame are left out; added audio and subtitle \
-                 files must count their time from that frame",
-                to_seconds(lead)
-            )
+        Ok(())
+    }
+
+    /// Returns how long the sound precedes the start of `film`.
+    pub(crate) fn measure_audio_lead_ms(&self, film: &Film) -> u32 {
+        let starts_at_zero = self.probe.format.is_matroska() || self.probe.format.is_mp4();
+        film.audio.iter().map(AudioStream::get_start).min().map_or(0, |start| {
+            compute_audio_lead_ms(film.origin, if starts_at_zero { start.max(0) } else { start })
         })
     }
 
@@ -350,19 +356,22 @@ impl Source {
     ) -> Result<Vec<SourceChapter>, MediaError> {
         if packaging_version >= 3
             && self.probe.format.is_matroska()
-            && let Some((chapters, other_count)) = File::open(&self.input.path)
-                .and_then(|file| {
-                    read_chapters(&mut BufReader::new(file), |uid| {
-                        self.probe.get_chapter_title(uid)
-                    })
-                })
-                .map_err(|cause| MediaError::Unreadable { path: self.input.path.clone(), cause })?
+            && let Some(DefaultEdition { chapters, other_count, is_ordered }) =
+                File::open(&self.input.path)
+                    .and_then(|file| read_chapters(&mut BufReader::new(file), packaging_version))
+                    .map_err(|cause| MediaError::Unreadable {
+                        path: self.input.path.clone(),
+                        cause,
+                    })?
         {
             check_limit("the chapter count", chapters.len() as u64, MAX_CHAPTER_COUNT)?;
             if other_count > 0 {
                 notes.push(format!(
-                    "chapters: {other_count} left out as hidden or outside the default edition"
+                    "chapters: {other_count} left out as hidden or outside the default edition's top level"
                 ));
+            }
+            if is_ordered {
+                notes.push("chapters: the ordered edition's cuts and order are not applied".into());
             }
             return Ok(chapters);
         }

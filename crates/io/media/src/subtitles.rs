@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, fs::File, io::Read, path::Path};
 
 use blindcast_packaging::{
     PackagingError, SECOND, rescale,
-    subtitles::{Cue, ParsedSubtitles, parse_subtitles, shift_cues},
+    subtitles::{
+        Cue, ParsedSubtitles, ShiftedExtraction, parse_extracted_subtitles, parse_subtitles,
+        shift_cues,
+    },
 };
 
 use crate::{
@@ -18,7 +21,12 @@ use crate::{
 /// Bytes. Styled ASS files with embedded fonts reach tens of megabytes.
 const MAX_FILE_LENGTH: u64 = 64 << 20;
 
+/// The time between the two extractions of a stream. See [`ShiftedExtraction`].
+const EXTRACTION_SHIFT: i64 = 24 * 3600 * SECOND;
+
 pub(crate) struct SubtitleTrack {
+    /// Whether the cues are from an added file, and so count from the start of the source's sound.
+    pub(crate) is_file: bool,
     pub(crate) language: Option<String>,
     pub(crate) title: Option<String>,
     pub(crate) cues: Vec<Cue>,
@@ -30,27 +38,40 @@ pub(crate) struct SubtitleTrack {
 pub(crate) type SubtitleTracks = BTreeMap<String, SubtitleTrack>;
 
 /// Reads the text at `path`. Bytes do not reveal a legacy encoding, so none is guessed.
+/// An embedded stream has `shifted`: the path and the `first_offset_ms` of a [`ShiftedExtraction`].
 fn read_track(
     path: &Path,
+    shifted: Option<(&Path, i64)>,
     origin: String,
     language: Option<&str>,
     options: &PackageOptions,
 ) -> Result<SubtitleTrack, MediaError> {
-    let mut bytes = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(MAX_FILE_LENGTH + 1).read_to_end(&mut bytes))
-        .map_err(|cause| MediaError::Unreadable { path: path.into(), cause })?;
     let invalid = |cause| PackagingError::InvalidSubtitles { origin: origin.clone(), cause };
-    if bytes.len() as u64 > MAX_FILE_LENGTH {
-        return Err(invalid(format!("the file is larger than {MAX_FILE_LENGTH} bytes")).into());
-    }
     let tag = language.unwrap_or("und");
     let named_encoding = options.find_subtitle_encoding(tag);
-    let (text, encoding, has_invalid_bytes) =
-        named_encoding.unwrap_or(encoding_rs::UTF_8).decode(&bytes);
+    let read_text = |path: &Path| -> Result<_, MediaError> {
+        let mut bytes = Vec::new();
+        File::open(path)
+            .and_then(|file| file.take(MAX_FILE_LENGTH + 1).read_to_end(&mut bytes))
+            .map_err(|cause| MediaError::Unreadable { path: path.into(), cause })?;
+        if bytes.len() as u64 > MAX_FILE_LENGTH {
+            return Err(invalid(format!("the file is larger than {MAX_FILE_LENGTH} bytes")).into());
+        }
+        let (text, encoding, has_invalid_bytes) =
+            named_encoding.unwrap_or(encoding_rs::UTF_8).decode(&bytes);
+        Ok((text.into_owned(), encoding, has_invalid_bytes))
+    };
+    let (text, encoding, has_invalid_bytes) = read_text(path)?;
     let mut description = format!("{origin} ({})", encoding.name());
-    let ParsedSubtitles { cues, inverted_line_numbers } =
-        parse_subtitles(&text).map_err(invalid)?;
+    let parsed = match shifted.filter(|_| options.get_packaging_version() >= 3) {
+        Some((path, first_offset_ms)) => {
+            let document = &read_text(path)?.0;
+            parse_extracted_subtitles(&text, Some(ShiftedExtraction { document, first_offset_ms }))
+        }
+        None => parse_subtitles(&text),
+    };
+    let ParsedSubtitles { cues, inverted_line_numbers, separated_count } =
+        parsed.map_err(invalid)?;
     if has_invalid_bytes && !cues.is_empty() {
         let line_number = text.lines().take_while(|line| !line.contains('\u{fffd}')).count() + 1;
         if named_encoding.is_none() {
@@ -71,14 +92,23 @@ fn read_track(
             inverted_line_numbers.len()
         );
     }
-    Ok(SubtitleTrack { language: language.map(Into::into), title: None, cues, origin: description })
+    if separated_count > 0 {
+        description += &format!("; {separated_count} separated from the text of other cues");
+    }
+    Ok(SubtitleTrack {
+        is_file: shifted.is_none(),
+        language: language.map(Into::into),
+        title: None,
+        cues,
+        origin: description,
+    })
 }
 
 pub(crate) fn read_files(options: &PackageOptions) -> Result<SubtitleTracks, MediaError> {
     let mut tracks = SubtitleTracks::new();
     for TrackFile { language, path } in &options.subtitles {
         let name = format!("subtitle:{language}");
-        let track = read_track(path, format!("{path:?}"), Some(language), options)?;
+        let track = read_track(path, None, format!("{path:?}"), Some(language), options)?;
         if track.cues.is_empty() {
             let cause = "no cue was found; expected SRT, WebVTT or ASS text";
             let origin = format!("{path:?}");
@@ -148,30 +178,30 @@ pub(crate) fn add_embedded_tracks(
             notes.push(stream.describe_omission(&format!("a file provides {name}")));
             continue;
         }
-        let path = directory.path().join(index.to_string());
+        let offsets = [offset, offset + EXTRACTION_SHIFT];
+        let paths = offsets.map(|offset| directory.path().join(format!("{index}-{offset}")));
         let mut edits = None;
-        if let Some(copy_options) = copy_options {
-            invocation = invocation
-                .add_options(&format!("-map 0:{index} {copy_options} -output_ts_offset {offset}us"))
-                .add_output(&path);
-        } else {
-            edits = extract_text(
-                &source.input,
-                stream,
-                offset,
-                options.get_packaging_version(),
-                &path,
-            )?;
+        for (offset, path) in offsets.into_iter().zip(&paths) {
+            if let Some(copy_options) = copy_options {
+                invocation = invocation
+                    .add_options(&format!("-map 0:{index} {copy_options}"))
+                    .add_options(&format!("-output_ts_offset {offset}us"))
+                    .add_output(path);
+            } else {
+                let version = options.get_packaging_version();
+                edits = extract_text(&source.input, stream, offset, version, path)?;
+            }
         }
-        outputs.push((name, stream, path, edits));
+        outputs.push((name, stream, paths, edits));
     }
     if outputs.iter().any(|(_, stream, ..)| get_extraction_options(stream).is_some()) {
         invocation.add_options("-xerror").run("extracting subtitles")?;
     }
-    for (name, stream, path, edits) in outputs {
+    for (name, stream, [path, shifted_path], edits) in outputs {
         let description = format!("{} stream {}", stream.codec_name, stream.index);
-        let mut track = read_track(&path, description, stream.get_language(), options)?;
         let to_ms = |time| rescale(time, 1, 1000);
+        let shifted = Some((&*shifted_path, to_ms(offset)));
+        let mut track = read_track(&path, shifted, description, stream.get_language(), options)?;
         track.cues = match edits {
             Some(edits) => {
                 let cues = apply_edits(&shift_cues(track.cues, -to_ms(offset)), &edits);

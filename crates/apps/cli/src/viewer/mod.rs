@@ -11,3 +11,4 @@ mod session;
 pub(crate) use download::{DownloadOptions, run_download};
 pub(crate) use play::{PlayOptions, run_play};
 pub(crate) use seek::{SeekOptions, run_seek};
+pub(crate) use session::download_subtitles;

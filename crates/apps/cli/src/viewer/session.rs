@@ -32,6 +32,9 @@ use tokio::sync::oneshot;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How long an upload waits for a saved subtitle track. It covers a router's failover.
+const SUBTITLE_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// Limits of a link on standard input, which may be wrapped.
 const MAX_LINK_INPUT_LENGTH: u64 = 256 << 10;
 const MAX_LINK_LINE_COUNT: usize = 4096;
@@ -244,6 +247,31 @@ impl Session {
         let root = self.title.get_header().get_root();
         self.handle.call(|reader, now| reader.prepare(now, root, &[position]));
     }
+}
+
+/// Implements [`blindcast_client::SubtitleDownloader`].
+pub(crate) fn download_subtitles(client: &ClientConfig, link: Link) -> anyhow::Result<String> {
+    let config = SessionConfig {
+        link,
+        router_urls: client.list_router_urls(),
+        is_relay_only: client.relay_only,
+        driver: client.create_driver_config()?,
+        client: None,
+    };
+    let download = async {
+        let session = Session::open_for_download(&config).await?;
+        let (track, _) =
+            session.title.iter_granted_tracks().next().context("the link grants no track")?;
+        let segments = session.title.iter_granted_segments(track);
+        let positions: Vec<_> = segments.map(|segment| (track, segment)).collect();
+        let mut chunks = Vec::new();
+        for batch in positions.chunks(MAX_LOCATE_CHUNK_COUNT) {
+            chunks.extend(session.download_chunks(batch).await?);
+        }
+        Ok(join_subtitle_segments(&chunks)?)
+    };
+    (tokio::runtime::Handle::current().block_on(tokio::time::timeout(SUBTITLE_TIMEOUT, download)))
+        .with_context(|| format!("no result within {SUBTITLE_TIMEOUT:?}"))?
 }
 
 /// Repeats `operation` while it fails with an error for which `is_transient` is true.

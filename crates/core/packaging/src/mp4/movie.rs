@@ -25,14 +25,19 @@ pub struct MovieTrack {
     /// The edits that present media.
     #[serde(skip)]
     pub edits: Vec<Edit>,
-    #[serde(skip)]
     pub aperture: Option<CleanAperture>,
+    /// The body of the first sample entry.
+    #[serde(skip)]
+    pub(crate) sample_entry: Vec<u8>,
 }
 
 /// The part of a video track's picture that is displayed, if it is not the whole picture.
+#[derive(Serialize)]
 pub struct CleanAperture {
     /// The picture that `crop` refers to. A bitstream's own crop makes the frames smaller.
     pub picture_size: [u32; 2],
+    pub visible_size: [u32; 2],
+    #[serde(skip)]
     pub crop: Crop,
 }
 
@@ -68,12 +73,14 @@ pub fn read_movie_tracks(file: &mut (impl Read + Seek)) -> Result<Vec<MovieTrack
             }
         }
         let handler = find_box(body, "mdia/hdlr")?.get(8..12);
+        let sample_entry = find_sample_entry(body).unwrap_or_default();
         tracks.push(MovieTrack {
             id: get_field_after_dates(find_box(body, "tkhd")?)?,
             is_subtitle: matches!(handler, Some(b"sbtl" | b"subt" | b"clcp")),
             edit_count: edits.len() as u32,
             edits,
-            aperture: read_clean_aperture(body).filter(|_| handler == Some(b"vide")),
+            aperture: read_clean_aperture(sample_entry).filter(|_| handler == Some(b"vide")),
+            sample_entry: sample_entry.into(),
             end_time: (ticks > 0).then(|| rescale(ticks, SECOND, timescale.into())),
         });
     }
@@ -84,11 +91,14 @@ pub fn read_movie_tracks(file: &mut (impl Read + Seek)) -> Result<Vec<MovieTrack
     Ok(tracks)
 }
 
-/// Reads the `clap` box of a track's first sample entry (ISO/IEC 14496-12, 12.1.4).
-fn read_clean_aperture(track: &[u8]) -> Option<CleanAperture> {
+fn find_sample_entry(track: &[u8]) -> Option<&[u8]> {
     let mut entries = find_box(track, "mdia/minf/stbl/stsd").ok()?.get(8..)?;
     let entry_length = entries.try_get_u32().ok()? as usize;
-    let entry = entries.get(4..entry_length.checked_sub(4)?)?;
+    entries.get(4..entry_length.checked_sub(4)?)
+}
+
+/// Reads the `clap` box of a video sample entry (ISO/IEC 14496-12, 12.1.4).
+fn read_clean_aperture(entry: &[u8]) -> Option<CleanAperture> {
     let (mut size_fields, mut fields) =
         (entry.get(24..)?, find_box(entry.get(78..)?, "clap").ok()?);
     let picture_size = [size_fields.get_u16(), size_fields.get_u16()].map(u32::from);
@@ -104,7 +114,13 @@ fn read_clean_aperture(track: &[u8]) -> Option<CleanAperture> {
         [first, hidden as u32 - first]
     });
     let crop = Crop { margins, display_size: None };
-    (margins != [[0; 2]; 2]).then_some(CleanAperture { picture_size, crop })
+    let visible_size = size.map(|side| side.round() as u32);
+    // An aperture without pixels is a placeholder.
+    (margins != [[0; 2]; 2] && !visible_size.contains(&0)).then_some(CleanAperture {
+        picture_size,
+        visible_size,
+        crop,
+    })
 }
 
 fn read_movie_box(file: &mut (impl Read + Seek)) -> Result<Vec<u8>, PackagingError> {

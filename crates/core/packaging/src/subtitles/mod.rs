@@ -11,7 +11,7 @@ use std::ops::Range;
 pub use cue::Cue;
 use cue::write_document;
 use parse::parse_decoded_text;
-pub use parse::{ParsedSubtitles, parse_subtitles};
+pub use parse::{ParsedSubtitles, ShiftedExtraction, parse_extracted_subtitles, parse_subtitles};
 
 use crate::{PackagingError, check_limit};
 
@@ -48,9 +48,12 @@ pub fn create_segment(cues: &[Cue], times_ms: Range<u64>) -> Result<Vec<u8>, Pac
 
 /// Returns the cues of a stored segment, or of a document that joins segments.
 pub fn parse_segment(segment: &[u8]) -> Result<Vec<Cue>, PackagingError> {
-    parse_decoded_text(&String::from_utf8_lossy(segment)).map(|subtitles| subtitles.cues).map_err(
-        |cause| PackagingError::InvalidSubtitles { origin: "a stored segment".into(), cause },
-    )
+    parse_decoded_text(&String::from_utf8_lossy(segment), None)
+        .map(|subtitles| subtitles.cues)
+        .map_err(|cause| PackagingError::InvalidSubtitles {
+            origin: "a stored segment".into(),
+            cause,
+        })
 }
 
 /// Returns `segment` with its cues `skipped_ms` earlier.

@@ -21,26 +21,57 @@ pub struct ParsedSubtitles {
     pub cues: Vec<Cue>,
     /// Line numbers of the cues whose end time was replaced, because it preceded the start time.
     pub inverted_line_numbers: Vec<usize>,
+    /// The number of cues that a muxer had appended to the text of another cue.
+    pub separated_count: usize,
+}
+
+/// A second extraction of an embedded stream, at a later time offset. SRT has no escapes, but only
+/// the timing lines that the extraction itself wrote differ between the two documents.
+#[derive(Clone, Copy)]
+pub struct ShiftedExtraction<'a> {
+    pub document: &'a str,
+    /// What the first extraction added to the times of the stream's packets.
+    pub first_offset_ms: i64,
 }
 
 /// Parses SRT, WebVTT or ASS. The error names the line of an invalid time.
 pub fn parse_subtitles(document: &str) -> Result<ParsedSubtitles, String> {
+    parse_extracted_subtitles(document, None)
+}
+
+/// Like `parse_subtitles`. With `shifted`, a timing line in the text of a packet remains text.
+pub fn parse_extracted_subtitles(
+    document: &str,
+    shifted: Option<ShiftedExtraction>,
+) -> Result<ParsedSubtitles, String> {
     if document.contains(":\0") {
         return Err("it is UTF-32, or UTF-16 without a byte order mark; save it as UTF-8".into());
     }
-    parse_decoded_text(document)
+    parse_decoded_text(document, shifted)
 }
 
-/// Like `parse_subtitles`, for a `document` whose encoding is known to be UTF-8.
-pub(super) fn parse_decoded_text(document: &str) -> Result<ParsedSubtitles, String> {
-    let document = document.replace("\r\n", "\n");
+fn split_lines(document: &str) -> Vec<&str> {
     // Byte order marks remain inside concatenated files, and DOS editors append 0x1A.
     let is_padding = |letter: char| letter.is_whitespace() || "\u{feff}\u{1a}\0".contains(letter);
-    let lines: Vec<_> =
-        document.split(['\n', '\r']).map(|line| line.trim_matches(is_padding)).collect();
+    let lines = document.split("\r\n").flat_map(|part| part.split(['\n', '\r']));
+    lines.map(|line| line.trim_matches(is_padding)).collect()
+}
+
+/// Like `parse_extracted_subtitles`, for a `document` whose encoding is known to be UTF-8.
+pub(super) fn parse_decoded_text(
+    document: &str,
+    shifted: Option<ShiftedExtraction>,
+) -> Result<ParsedSubtitles, String> {
+    let lines = split_lines(document);
     let mut preamble = lines.iter().take_while(|line| !line.contains("-->"));
-    let is_ass = preamble.any(|line| ass::is_section_header(line));
-    let mut entries = if is_ass { ass::parse_events(&lines)? } else { parse_blocks(&lines)? };
+    let (mut entries, separated_count) = if preamble.any(|line| ass::is_section_header(line)) {
+        (ass::parse_events(&lines)?, 0)
+    } else if let Some(shifted) = shifted {
+        parse_packets(&lines, shifted)?
+    } else {
+        let is_webvtt = lines.iter().any(|line| line.starts_with("WEBVTT"));
+        (parse_blocks(&lines, &find_timing_lines(&lines, is_webvtt), is_webvtt)?, 0)
+    };
     entries.retain(|(_, cue)| cue.start_ms != cue.end_ms && !cue.text.is_empty());
     entries.sort_by_key(|(_, cue)| cue.start_ms);
     let (line_indices, mut cues): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
@@ -54,13 +85,45 @@ pub(super) fn parse_decoded_text(document: &str) -> Result<ParsedSubtitles, Stri
             inverted_line_numbers.push(line_index + 1);
         }
     }
-    Ok(ParsedSubtitles { cues, inverted_line_numbers })
+    Ok(ParsedSubtitles { cues, inverted_line_numbers, separated_count })
+}
+
+/// Returns the cues of an extracted stream, and how many of them were in another cue's packet.
+///
+/// Muxers join the cues of a file that lacks the blank lines between them. In SRT, such a cue has
+/// its number after the previous text. WebVTT allows no arrow in text.
+fn parse_packets(
+    lines: &[&str],
+    shifted: ShiftedExtraction,
+) -> Result<(Vec<(usize, Cue)>, usize), String> {
+    let (shifted_lines, is_webvtt) = (split_lines(shifted.document), lines[0] == "WEBVTT");
+    if shifted_lines.len() != lines.len() {
+        let [first, second] = [lines.len(), shifted_lines.len()];
+        return Err(format!("two extractions have {first} and {second} lines"));
+    }
+    let starts_packet = |index: usize| lines[index] != shifted_lines[index];
+    let follows_number =
+        |index: usize| index >= 2 && is_cue_number(lines[index - 1]) && !starts_packet(index - 2);
+    let starts_cue = |&index: &usize| {
+        starts_packet(index)
+            || ((is_webvtt || follows_number(index)) && parse_timing(lines[index]).is_ok())
+    };
+    let timing_indices: Vec<_> = (0..lines.len()).filter(starts_cue).collect();
+    let (mut entries, mut separated_count) = (parse_blocks(lines, &timing_indices, is_webvtt)?, 0);
+    for (_, cue) in entries.iter_mut().filter(|(index, _)| !starts_packet(*index)) {
+        cue.start_ms += shifted.first_offset_ms;
+        cue.end_ms += shifted.first_offset_ms;
+        separated_count += 1;
+    }
+    Ok((entries, separated_count))
 }
 
 /// Returns each cue of SRT or WebVTT with the index of its timing line.
-fn parse_blocks(lines: &[&str]) -> Result<Vec<(usize, Cue)>, String> {
-    let is_webvtt = lines.iter().any(|line| line.starts_with("WEBVTT"));
-    let timing_indices = find_timing_lines(lines, is_webvtt);
+fn parse_blocks(
+    lines: &[&str],
+    timing_indices: &[usize],
+    is_webvtt: bool,
+) -> Result<Vec<(usize, Cue)>, String> {
     let regions = if is_webvtt { parse_regions(lines) } else { Regions::new() };
     let mut cues = Vec::new();
     for (position, &index) in timing_indices.iter().enumerate() {

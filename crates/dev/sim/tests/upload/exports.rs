@@ -215,7 +215,8 @@ impl Model {
                 return create_source(&saved, Some(film.clone())).unwrap();
             }
             let history = TitleHistory::open(&owner, &request.revisions).unwrap();
-            let (source, notes) = history.merge_film(film.clone(), &changes).unwrap();
+            let (source, notes) =
+                history.merge_film(film.clone(), &changes, |_, _| unreachable!()).unwrap();
             *latest_notes.lock().unwrap() = notes;
             let mut metadata = Metadata::decode(&source.metadata).unwrap();
             metadata.origin.take_if(|_| is_legacy);

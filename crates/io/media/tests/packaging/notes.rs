@@ -64,11 +64,7 @@ fn takes_matroska_chapter_titles_from_tags() {
     let chapters = format!("{header}<Chapters><EditionEntry>{atoms}</EditionEntry></Chapters>");
     workspace.write_file("chapters.xml", chapters);
     workspace.write_file("tags.xml", format!("{header}<Tags>{tags}</Tags>"));
-    let status = std::process::Command::new("mkvmerge")
-        .args("--quiet -o a.mkv --chapters chapters.xml --global-tags tags.xml a.mp4".split(' '))
-        .current_dir(workspace.get_path(""))
-        .status();
-    assert!(status.unwrap().success());
+    workspace.run_mkvmerge("-o a.mkv --chapters chapters.xml --global-tags tags.xml a.mp4");
     let film = package_once(&workspace.get_path("a.mkv"), &PackageOptions::default()).unwrap();
     let titles = film.metadata.chapters.iter().map(|chapter| &*chapter.title);
     assert_eq!(Vec::from_iter(titles), ["Overture", "Finale"]);
@@ -93,11 +89,7 @@ fn takes_the_visible_chapters_of_the_default_matroska_edition() {
         + &create_edition(1, &[(0, "One", 0), (4, "Three", 0), (2, "Two", 0), (1, "Hidden", 1)]);
     workspace
         .write_file("a.xml", format!("<?xml version=\"1.0\"?><Chapters>{editions}</Chapters>"));
-    let status = std::process::Command::new("mkvmerge")
-        .args("--quiet -o a.mkv --chapters a.xml a.mp4".split(' '))
-        .current_dir(workspace.get_path(""))
-        .status();
-    assert!(status.unwrap().success());
+    workspace.run_mkvmerge("-o a.mkv --chapters a.xml a.mp4");
     for (packaging_version, expected) in
         [(Some(2), ["Reel 1", "Reel 2", "Three"]), (None, ["One", "Two", "Three"])]
     {
@@ -109,4 +101,45 @@ fn takes_the_visible_chapters_of_the_default_matroska_edition() {
             assert_note(&film, "chapters: 3 left out as hidden or outside the default edition");
         }
     }
+}
+
+#[test]
+fn notes_nested_matroska_chapters() {
+    let workspace = Workspace::new();
+    let atoms = [4, 2, 0].iter().fold(String::new(), |child, start_s| {
+        let start = format!("<ChapterTimeStart>00:00:0{start_s}</ChapterTimeStart>");
+        format!("<ChapterAtom>{start}{child}</ChapterAtom>")
+    });
+    let film = package_edition(&workspace, &atoms);
+    assert_note(&film, "chapters: 2 left out");
+}
+
+#[test]
+fn takes_the_first_title_of_each_enabled_matroska_chapter() {
+    let workspace = Workspace::new();
+    let titles = ["Opening", "Anfang"].map(|title| {
+        format!("<ChapterDisplay><ChapterString>{title}</ChapterString></ChapterDisplay>")
+    });
+    let atoms = [(0, 1), (4, 0)].map(|(start_s, is_enabled)| {
+        format!(
+            "<ChapterAtom><ChapterTimeStart>00:00:0{start_s}</ChapterTimeStart>\
+             <ChapterFlagEnabled>{is_enabled}</ChapterFlagEnabled>{}</ChapterAtom>",
+            titles.concat()
+        )
+    });
+    let flag = "<EditionFlagOrdered>1</EditionFlagOrdered>";
+    let film = package_edition(&workspace, &format!("{flag}{}", atoms.concat()));
+    let titles = film.metadata.chapters.iter().map(|chapter| &*chapter.title);
+    assert_eq!(Vec::from_iter(titles), ["Opening"]);
+    assert_note(&film, "chapters: 1 left out");
+    assert_note(&film, "ordered edition");
+}
+
+/// Packages a Matroska file whose only edition has the XML `content`.
+fn package_edition(workspace: &Workspace, content: &str) -> blindcast_media::PackagedFilm {
+    workspace.generate_source("a.mp4", &format!("{VIDEO} -g 25"));
+    let chapters = format!("<Chapters><EditionEntry>{content}</EditionEntry></Chapters>");
+    workspace.write_file("a.xml", format!("<?xml version=\"1.0\"?>{chapters}"));
+    workspace.run_mkvmerge("-o a.mkv --chapters a.xml a.mp4");
+    package_once(&workspace.get_path("a.mkv"), &PackageOptions::default()).unwrap()
 }

@@ -221,3 +221,19 @@ fn notes_an_ambiguous_display_size_of_a_cropped_matroska_file() {
         workspace.probe_entries(&workspace.export_film(&film), "-show_entries stream=width,height");
     assert_eq!(size, ["86,32"]);
 }
+
+#[test]
+fn refuses_an_orientation_that_only_the_bitstream_declares() {
+    let workspace = Workspace::new();
+    for (change, is_refused) in
+        [("rotate=90", true), ("flip=horizontal", true), ("rotate=0", false)]
+    {
+        let filter = format!("-bsf:v h264_metadata=display_orientation=insert:{change}");
+        let source = workspace.generate_source("a.mp4", &format!("-f lavfi -i color=d=1 {filter}"));
+        let error = package_once(&source, &PackageOptions::default()).err();
+        let actual = error.map(|error| error.to_string().contains("SEI message"));
+        assert_eq!(actual, is_refused.then_some(true), "{change}");
+        let options = PackageOptions { packaging_version: Some(2), ..Default::default() };
+        assert_note(&package_once(&source, &options).unwrap(), "video: copied");
+    }
+}

@@ -4,7 +4,11 @@ use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
 
 use blindcast_format::SegmentIndex;
 use blindcast_media::{PackageOptions, PackagedFilm, TrackFile, package_tracks};
-use blindcast_packaging::join_subtitle_segments;
+use blindcast_packaging::{
+    join_subtitle_segments,
+    subtitles::{create_segment, parse_segment},
+};
+use blindcast_title::Metadata;
 use clap::builder::TypedValueParser;
 
 use crate::support::{
@@ -231,11 +235,34 @@ fn notes_sound_that_precedes_the_first_frame() {
 }
 
 #[test]
-#[should_panic(expected = "late-picture-shifts-added-tracks")]
 fn keeps_a_subtitle_file_in_sync_with_a_picture_that_starts_late() {
     let cues =
         String::from_utf8(read_segments(&package_late_picture(), "subtitle:en").concat()).unwrap();
-    assert!(cues.contains("00:00:00.800 -->"), "late-picture-shifts-added-tracks: {cues}");
+    assert!(cues.contains("00:00:00.800 -->"), "{cues}");
+}
+
+#[test]
+fn edit_keeps_added_files_in_sync_with_a_picture_that_starts_late() {
+    let workspace = Workspace::new();
+    let metadata = Metadata::decode(&package_late_picture().metadata.encode()).unwrap();
+    let path = workspace.write_file("a.srt", "1\n00:00:01,000 --> 00:00:02,000\nOne\n");
+    let subtitles = vec![TrackFile { language: "fr".into(), path }];
+    let tone = r"-f lavfi -i aevalsrc=sin(3000*t)*gte(t\,1):d=7";
+    // A file with its own picture is aligned by that picture.
+    for (name, video, expected_ms) in
+        [("a.wav", "", 800), ("a.m4a", "", 800), ("a.mp4", VIDEO, 1000)]
+    {
+        let path = workspace.generate_source(name, &format!("{video} {tone}"));
+        let audio = vec![TrackFile { language: "fr".into(), path }];
+        let options = PackageOptions { subtitles: subtitles.clone(), audio, ..Default::default() };
+        let tracks = package_tracks(&metadata, &options).unwrap();
+        let arguments = "-copyts -i {} -af aresample=async=1:first_pts=0 -ar 8000 -f u8 -";
+        let samples = workspace.run_program("ffmpeg", arguments, &workspace.export_film(&tracks));
+        let actual_ms = samples.iter().position(|sample| *sample > 160).unwrap() / 8;
+        assert!(actual_ms.abs_diff(expected_ms) <= 5, "{name}: the tone starts at {actual_ms} ms");
+        let cues = join_subtitle_segments(&read_segments(&tracks, "subtitle:fr")).unwrap();
+        assert_eq!(cues, "WEBVTT\n\n00:00:00.800 --> 00:00:01.800\nOne\n");
+    }
 }
 
 /// Checks the track of a source `name` whose only cue has a valid timing line in its text.
@@ -257,18 +284,51 @@ fn check_quoted_timing_line(name: &str, codec: &str) {
     let offset = bytes.windows(11).position(|window| window == b"PLACEHOLDER").unwrap();
     bytes[offset..][..line.len()].copy_from_slice(line);
     std::fs::write(&source, bytes).unwrap();
-    let cues = read_cues();
-    assert_eq!(cues.matches(" --> ").count(), 1, "upload-splits-cue-at-timing-line: {cues}");
+    let text = "One\n00:00:05,000 --&gt; 00:00:06,000\nTwo";
+    assert_eq!(read_cues(), format!("WEBVTT\n\n00:00:01.000 --> 00:00:02.000\n{text}\n"));
+    let options = PackageOptions { packaging_version: Some(2), ..Default::default() };
+    let segments = read_segments(&package_once(&source, &options).unwrap(), "subtitle:und");
+    assert_eq!(join_subtitle_segments(&segments).unwrap().matches(" --> ").count(), 2);
 }
 
 #[test]
-#[should_panic(expected = "upload-splits-cue-at-timing-line")]
 fn keeps_a_timing_line_in_the_text_of_an_mp4_cue() {
     check_quoted_timing_line("a.mp4", "mov_text");
 }
 
 #[test]
-#[should_panic(expected = "upload-splits-cue-at-timing-line")]
 fn keeps_a_timing_line_in_the_text_of_a_matroska_cue() {
     check_quoted_timing_line("a.mkv", "copy -write_crc32 0");
+}
+
+#[test]
+fn separates_the_cues_that_a_muxer_joined_for_lack_of_a_blank_line() {
+    let workspace = Workspace::new();
+    workspace.generate_source("a.mp4", &format!("{VIDEO} {H264}"));
+    workspace.write_file("a.srt", SRT.replace("\n\n", "\n"));
+    workspace.write_file("a.vtt", WEBVTT.replace("</i>\n\n", "</i>\n"));
+    workspace.run_mkvmerge("-o a.mkv --sync 0:100 a.mp4 --sub-charset 0:UTF-8 a.srt");
+    workspace.generate_source("b.mkv", "-itsoffset 0.1 -i a.mp4 -i a.vtt -c copy");
+    let expected = "WEBVTT\n\n00:00:00.900 --> 00:00:01.900\nL’été à <i>Sète</i>\n\n\
+        00:00:04.900 --> 00:00:05.900\nÇa coûte 5 € de trop\n";
+    for name in ["a.mkv", "b.mkv"] {
+        let film = package_once(&workspace.get_path(name), &PackageOptions::default()).unwrap();
+        let actual = join_subtitle_segments(&read_segments(&film, "subtitle:und")).unwrap();
+        assert_eq!(actual, expected, "{name}");
+        assert_note(&film, "1 separated from the text of other cues");
+    }
+}
+
+#[test]
+fn packaging_version_2_leaves_the_edit_list_of_a_text_track_to_ffmpeg() {
+    let workspace = Workspace::new();
+    workspace.write_file("a.srt", SRT);
+    let arguments = format!("{VIDEO} -i a.srt -c:v mpeg4 -g 1 -c:s mov_text");
+    let source = workspace.generate_source("a.mp4", &arguments);
+    replace_edit_lists(&source, &[&[(4000, 38_400)], &[(4000, 3_000_000)]]);
+    let document = workspace.run_program("ffmpeg", "-copyts -i {} -map 0:s -f srt -", &source);
+    let options = PackageOptions { packaging_version: Some(2), ..Default::default() };
+    let segments = read_segments(&package_once(&source, &options).unwrap(), "subtitle:und");
+    let cues = parse_segment(&document).unwrap();
+    assert_eq!(segments, [create_segment(&cues, 0..4000).unwrap()]);
 }

@@ -48,6 +48,12 @@ impl Workspace {
         output.stdout
     }
 
+    pub(crate) fn run_mkvmerge(&self, arguments: &str) {
+        let mut command = Command::new("mkvmerge");
+        command.current_dir(self.0.path()).arg("--quiet").args(arguments.split(' '));
+        assert!(command.status().unwrap().success(), "{arguments}");
+    }
+
     pub(crate) fn generate_source(&self, name: &str, arguments: &str) -> PathBuf {
         self.run_program("ffmpeg", &format!("{arguments} -y {{}}"), &self.get_path(name));
         self.get_path(name)

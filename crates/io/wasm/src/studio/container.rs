@@ -7,12 +7,15 @@ use std::{
 
 use anyhow::anyhow;
 use blindcast_packaging::{
-    matroska::{count_tracks, find_disabled_audio_flags, is_complete, read_picture_crop},
+    channels::{ChannelLayout, read_channel_layout},
+    matroska::{
+        DisabledTrack, count_subtitle_tracks, count_tracks, find_disabled_tracks, is_complete,
+        read_chapters, read_picture_crop,
+    },
     mp4::{MovieTrack, read_movie_tracks},
     zero_fill::{Interruption, find_interruption},
 };
 use h264_reader::{avcc::AvcDecoderConfigurationRecord, nal::sps::FrameMbsFlags};
-use matroska::Matroska;
 use mp4ameta::{ReadConfig, Tag};
 use serde::{Deserialize, Serialize};
 use tsify::{Ts, Tsify};
@@ -23,14 +26,17 @@ use super::{error::StudioResult, input::InputFile};
 #[derive(Serialize, Tsify)]
 pub struct ContainerView {
     chapters: Vec<ChapterStart>,
-    /// Hidden chapters, and those of other editions.
+    /// Hidden and nested chapters, and those of other editions.
     omitted_chapter_count: usize,
+    /// Whether the chapters are those of an ordered Matroska edition.
+    is_ordered: bool,
     subtitle_count: usize,
     /// Whether it is a Matroska file that has all the bytes which it declares.
     is_complete_matroska: bool,
-    /// Whether the container crops the video.
+    /// Whether it is a Matroska file that crops the video.
     is_cropped: bool,
-    #[tsify(type = "{ id: number; edit_count: number; end_time: number | undefined }[]")]
+    #[tsify(type = "{ id: number; edit_count: number; end_time: number | undefined; \
+        aperture: { visible_size: [number, number] } | undefined }[]")]
     tracks: Vec<MovieTrack>,
 }
 
@@ -61,11 +67,35 @@ pub fn check_zero_fill(file: &InputFile, packaging_version: u32) -> StudioResult
     Ok(Some(format!("The file is damaged, so frames may be missing: {cause}.")))
 }
 
-/// Returns the offset of the zero byte that disables each disabled audio track of a Matroska file.
-#[wasm_bindgen(js_name = findDisabledAudioFlags)]
-pub fn list_disabled_audio_flags(file: &InputFile) -> StudioResult<Vec<f64>> {
-    let offsets = find_disabled_audio_flags(&mut InputCursor { file, position: 0 })?;
-    Ok(offsets.into_iter().map(|offset| offset as f64).collect())
+#[derive(Serialize, Tsify)]
+pub struct DisabledTracks(
+    #[tsify(type = "{ id: number; flag_offset: number }[]")] Vec<DisabledTrack>,
+);
+
+/// Returns the disabled tracks of a Matroska file that the page's demuxer has to list.
+#[wasm_bindgen(js_name = listDisabledTracks)]
+pub fn list_disabled_tracks(file: &InputFile) -> StudioResult<Ts<DisabledTracks>> {
+    Ok(DisabledTracks(find_disabled_tracks(&mut InputCursor { file, position: 0 })?).into_ts()?)
+}
+
+#[derive(Serialize, Tsify)]
+pub struct ChannelLayoutView(
+    #[tsify(type = r#""Standard" | "Unlabeled" | "Unsupported" | { Custom: [number, number][] }"#)]
+    ChannelLayout,
+);
+
+/// Returns the layout of a track of six channels. `codec` and `description` are those of its
+/// WebCodecs configuration.
+#[wasm_bindgen(js_name = readChannelLayout)]
+pub fn read_track_layout(
+    file: &InputFile,
+    track_id: u32,
+    codec: &str,
+    description: &[u8],
+) -> StudioResult<Ts<ChannelLayoutView>> {
+    let mut cursor = InputCursor { file, position: 0 };
+    Ok(ChannelLayoutView(read_channel_layout(&mut cursor, track_id, codec, description)?)
+        .into_ts()?)
 }
 
 /// Returns the numbers of video and of audio tracks of a Matroska file, including the disabled and
@@ -76,7 +106,11 @@ pub fn count_matroska_tracks(file: &InputFile) -> StudioResult<Vec<usize>> {
 }
 
 #[wasm_bindgen(js_name = readContainer)]
-pub fn read_container(file: &InputFile, is_matroska: bool) -> StudioResult<Ts<ContainerView>> {
+pub fn read_container(
+    file: &InputFile,
+    is_matroska: bool,
+    packaging_version: u32,
+) -> StudioResult<Ts<ContainerView>> {
     let mut cursor = InputCursor { file, position: 0 };
     let create_start = |time: Duration, title: Option<&String>| ChapterStart {
         time: time.as_micros() as i64,
@@ -85,21 +119,15 @@ pub fn read_container(file: &InputFile, is_matroska: bool) -> StudioResult<Ts<Co
     let tracks = if is_matroska { Vec::new() } else { read_movie_tracks(&mut cursor)? };
     let mut subtitle_count = tracks.iter().filter(|track| track.is_subtitle).count();
     let is_complete_matroska = is_matroska && is_complete(&mut cursor)?;
-    let is_cropped = read_picture_crop(&mut cursor, 0)?.is_some()
-        || tracks.iter().any(|track| track.aperture.is_some());
+    let is_cropped = read_picture_crop(&mut cursor, 0)?.is_some();
     cursor.rewind()?;
-    let mut chapter_count = 0_usize;
+    let (mut omitted_chapter_count, mut is_ordered) = (0, false);
     let chapters: Vec<_> = if is_matroska {
-        let container = Matroska::open(cursor)?;
-        subtitle_count = container.subtitle_tracks().count();
-        let editions = container.chapters;
-        chapter_count = editions.iter().map(|edition| edition.chapters.len()).sum();
-        let edition = editions.iter().find(|edition| edition.default).or(editions.first());
-        let chapters = edition.into_iter().flat_map(|edition| &edition.chapters);
-        (chapters.filter(|chapter| !chapter.hidden))
-            .map(|chapter| {
-                create_start(chapter.time_start, chapter.display.first().map(|name| &name.string))
-            })
+        subtitle_count = count_subtitle_tracks(&mut cursor)?;
+        let edition = read_chapters(&mut cursor, packaging_version)?.unwrap_or_default();
+        (omitted_chapter_count, is_ordered) = (edition.other_count, edition.is_ordered);
+        (edition.chapters.into_iter())
+            .map(|chapter| ChapterStart { time: chapter.times.start, title: chapter.title })
             .collect()
     } else {
         let config =
@@ -111,7 +139,8 @@ pub fn read_container(file: &InputFile, is_matroska: bool) -> StudioResult<Ts<Co
         chapters.iter().map(|chapter| create_start(chapter.start, Some(&chapter.title))).collect()
     };
     Ok(ContainerView {
-        omitted_chapter_count: chapter_count.saturating_sub(chapters.len()),
+        omitted_chapter_count,
+        is_ordered,
         chapters,
         subtitle_count,
         is_complete_matroska,

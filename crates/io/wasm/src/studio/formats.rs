@@ -2,7 +2,7 @@
 
 use blindcast_packaging::{
     formats,
-    h264::{declare_picture_format, remove_parameter_set},
+    h264::{declare_picture_format, has_display_orientation, remove_parameter_set},
     vp9::declare_color_matrix,
 };
 use serde::Deserialize;
@@ -67,6 +67,12 @@ pub fn declare_h264_format(
 #[wasm_bindgen(js_name = removeH264ParameterSet)]
 pub fn remove_h264_parameter_set(configuration: &[u8], data: Vec<u8>) -> Vec<u8> {
     remove_parameter_set(configuration, &data).unwrap_or(data)
+}
+
+/// Returns whether the H.264 or HEVC sample `data` declares a rotation or a mirroring.
+#[wasm_bindgen(js_name = hasBitstreamOrientation)]
+pub fn has_bitstream_orientation(configuration: &[u8], is_hevc: bool, data: &[u8]) -> bool {
+    has_display_orientation(configuration, is_hevc, data)
 }
 
 /// Returns `frame` with `matrix` in its header, if it is a keyframe.

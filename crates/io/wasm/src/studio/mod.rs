@@ -16,12 +16,12 @@ mod views;
 
 pub use self::{
     container::{
-        check_zero_fill, count_matroska_tracks, is_interlaced_h264, list_disabled_audio_flags,
-        read_container,
+        check_zero_fill, count_matroska_tracks, is_interlaced_h264, list_disabled_tracks,
+        read_container, read_track_layout,
     },
     formats::{
         check_audio_format, check_video_format, declare_h264_format, declare_vp9_matrix,
-        get_default_matrix, needs_conversion, remove_h264_parameter_set,
+        get_default_matrix, has_bitstream_orientation, needs_conversion, remove_h264_parameter_set,
     },
     input::{InputFile, InputReader},
     keys::{generate_recovery_code, protect_key, read_invitation, unlock_key},

@@ -6,12 +6,13 @@ use blindcast_packaging::{
     checks::{MAX_CHAPTER_COUNT, check_video_timing},
     ladder::{EncodingTarget, Ladder},
     plan::{
-        ChapterMark, Packet, Plan, SourceChapter, find_nearest, list_chapter_marks, list_keyframes,
+        ChapterMark, Packet, Plan, SourceChapter, compute_audio_lead_ms, find_nearest,
+        list_chapter_marks, list_keyframes,
     },
     schedule::{FrameSchedule, Rational},
     to_seconds,
 };
-use blindcast_title::{Metadata, TrackKind};
+use blindcast_title::{FilmOrigin, Metadata, TrackKind};
 use serde::{Deserialize, Serialize};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
@@ -31,6 +32,8 @@ pub struct FilmDescription {
     name: String,
     /// Source time of the film's start.
     origin: i64,
+    /// Source time of the first sound, or `origin` if that is earlier.
+    audio_start: i64,
     duration: i64,
     /// The sorted source times of the decoded frames.
     frame_times: Vec<i64>,
@@ -207,10 +210,11 @@ impl FilmPlanner {
 impl FilmPlanner {
     fn create_track_set(&self, plan: Result<Plan, String>) -> StudioResult<TrackSet> {
         let plan = plan.map_err(anyhow::Error::msg)?;
+        let lead_ms = compute_audio_lead_ms(self.film.origin, self.film.audio_start);
         let metadata = Metadata {
             name: self.film.name.clone(),
             packaging_version: self.film.packaging_version,
-            origin: None,
+            origin: Some(FilmOrigin::from_audio_lead(lead_ms)),
             chapter_sources: Vec::new(),
             timeline: plan.to_timeline(),
             chapters: plan.chapters.clone(),

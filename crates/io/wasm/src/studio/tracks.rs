@@ -12,7 +12,7 @@ use blindcast_packaging::{
     mp4::Sample,
     parse_initialization,
     plan::Plan,
-    subtitles::{ParsedSubtitles, create_segment, parse_subtitles},
+    subtitles::{ParsedSubtitles, create_segment, parse_subtitles, shift_cues},
     to_seconds,
 };
 use blindcast_title::{Metadata, TrackKind};
@@ -91,6 +91,12 @@ impl TrackSet {
         self.plan.get_duration() as f64
     }
 
+    /// Returns the microseconds by which the video file's sound precedes the film.
+    #[wasm_bindgen(js_name = getAudioLead)]
+    pub fn get_audio_lead(&self) -> f64 {
+        f64::from(self.metadata.get_audio_lead_ms()) * 1000.0
+    }
+
     /// Fails unless browsers can play the stream as it is.
     #[wasm_bindgen(js_name = addAudio)]
     pub fn add_audio(
@@ -123,8 +129,9 @@ impl TrackSet {
     #[wasm_bindgen(js_name = addSubtitles)]
     pub fn add_subtitles(&mut self, language: &str, text: &str) -> StudioResult<String> {
         let name = format!("subtitle:{language}");
-        let ParsedSubtitles { cues, inverted_line_numbers } =
+        let ParsedSubtitles { cues, inverted_line_numbers, .. } =
             parse_subtitles(text).map_err(anyhow::Error::msg)?;
+        let cues = shift_cues(cues, -i64::from(self.metadata.get_audio_lead_ms()));
         let duration_ms = self.metadata.timeline.get_duration_ms() as i64;
         let cue_count = cues.partition_point(|cue| cue.start_ms < duration_ms);
         if cue_count == 0 {

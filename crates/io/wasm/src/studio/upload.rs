@@ -32,6 +32,7 @@ use super::{
     pack_spool::PackSpool,
     session::{Studio, accept_missing_title},
     tracks::TrackSet,
+    views::identify_export,
 };
 use crate::{
     driver::Driver,
@@ -43,6 +44,8 @@ use crate::{
 #[serde(default)]
 pub struct TitleEdit {
     name: Option<String>,
+    /// Of the revision whose chapter indices and track names the edit uses.
+    export_id: Option<Vec<u8>>,
     /// By chapter index.
     chapter_titles: Vec<(usize, String)>,
     /// By track name.
@@ -196,8 +199,12 @@ impl Upload {
 
     #[wasm_bindgen(js_name = setEdit)]
     pub fn set_edit(&self, edit: Ts<TitleEdit>, added: TrackSet) -> StudioResult {
-        let TitleEdit { name, chapter_titles, track_labels, removed_tracks } = edit.to_rust()?;
+        let TitleEdit { name, export_id, chapter_titles, track_labels, removed_tracks } =
+            edit.to_rust()?;
         let mut metadata = self.get_latest()?.clone();
+        if export_id.is_some_and(|id| id != identify_export(&metadata)) {
+            return Err(anyhow!("The film has been changed meanwhile. Open this tab again.").into());
+        }
         metadata.name = name.unwrap_or(metadata.name);
         for (index, title) in chapter_titles {
             let chapter = metadata.chapters.get_mut(index);
@@ -322,7 +329,9 @@ impl Upload {
         self.notes.borrow_mut().extend(removed_tracks.iter().map(describe_removal));
         let changes =
             FilmChanges { file, named_tracks: Vec::new(), removed_tracks, is_replacement: false };
-        let (source, notes) = history.merge_film(film.clone(), &changes)?;
+        let (source, notes) = history.merge_film(film.clone(), &changes, |_, _| {
+            bail!("the new version has other chapter times")
+        })?;
         self.notes.borrow_mut().extend(notes);
         Ok(source)
     }

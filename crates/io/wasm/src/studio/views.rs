@@ -24,6 +24,8 @@ pub struct OwnedTitles {
 pub(super) struct OwnedTitle {
     id: String,
     root: String,
+    /// See [`identify_export`].
+    export_id: Vec<u8>,
     revision_count: usize,
     name: String,
     duration_s: f64,
@@ -51,6 +53,11 @@ struct OwnedTrack {
     length: u64,
 }
 
+/// Identifies the video file of a revision. Another one can reorder the chapters and audio tracks.
+pub(super) fn identify_export(metadata: &Metadata) -> Vec<u8> {
+    metadata.origin.iter().flat_map(|origin| origin.file.0).collect()
+}
+
 impl OwnedTitle {
     pub(super) fn new(summary: &TitleSummary, header: &VerifiedHeader, metadata: Metadata) -> Self {
         let chapters = metadata.chapters.iter().map(|chapter| OwnedChapter {
@@ -69,6 +76,7 @@ impl OwnedTitle {
         Self {
             id: header.get_title_id().to_string(),
             root: header.get_root().to_string(),
+            export_id: identify_export(&metadata),
             revision_count: summary.roots.len(),
             duration_s: metadata.timeline.get_duration_ms() as f64 / 1000.0,
             stored_bytes: summary.stored_bytes,

@@ -1,0 +1,232 @@
+//! The speakers of an audio stream of six channels, which WebCodecs does not report.
+
+use std::{
+    f32::consts::FRAC_1_SQRT_2,
+    io::{self, Cursor, Read, Seek},
+};
+
+use bytes::Buf;
+use serde::Serialize;
+
+use self::Speaker::{Center, Left, LeftSurround, LowFrequency, Right, RightSurround};
+use crate::{
+    PackagingError,
+    h264::{BitReader, to_bits},
+    mp4::{find_box, read_movie_tracks},
+    zero_fill::read_range,
+};
+
+const FLAC_COMMENT_BLOCK_TYPE: u8 = 4;
+const FLAC_MASK_PREFIX: &str = "WAVEFORMATEXTENSIBLE_CHANNEL_MASK=0X";
+
+#[derive(Debug, PartialEq, Serialize)]
+pub enum ChannelLayout {
+    /// 5.1 in the order left, right, center, low frequency, left and right surround.
+    Standard,
+    Unlabeled,
+    /// Another layout, in which the speakers of the decoded channels are unknown.
+    Unsupported,
+    /// Another layout, with each channel's gains in the left and right channels of a downmix.
+    Custom(Vec<[f32; 2]>),
+}
+
+/// The positions that a stereo downmix distinguishes.
+#[derive(Clone, Copy)]
+enum Speaker {
+    Left,
+    Right,
+    Center,
+    LowFrequency,
+    LeftSurround,
+    RightSurround,
+}
+
+impl Speaker {
+    /// `label` is Core Audio's `AudioChannelLabel`. Labels 1 to 18 are the bits of a WAVE mask.
+    fn from_label(label: u32) -> Option<Self> {
+        Some(match label {
+            1 | 7 | 35 | 38 => Left,
+            2 | 8 | 36 | 39 => Right,
+            3 | 9 | 12 | 14 | 17 => Center,
+            4 | 37 => LowFrequency,
+            5 | 10 | 13 | 16 | 33 => LeftSurround,
+            6 | 11 | 15 | 18 | 34 => RightSurround,
+            _ => return None,
+        })
+    }
+
+    /// `position` is an `OutputChannelPosition` of ISO/IEC 23091-3.
+    fn from_position(position: u8) -> Option<Self> {
+        let labels = [1, 2, 3, 4, 5, 6, 7, 8, 33, 34, 9, 10, 11, 10, 11];
+        Self::from_label(*labels.get(usize::from(position))?)
+    }
+
+    /// Returns the coefficients of ITU-R BS.775.
+    fn get_gains(self) -> [f32; 2] {
+        match self {
+            Left => [1.0, 0.0],
+            Right => [0.0, 1.0],
+            Center => [FRAC_1_SQRT_2; 2],
+            LowFrequency => [0.0; 2],
+            LeftSurround => [FRAC_1_SQRT_2, 0.0],
+            RightSurround => [0.0, FRAC_1_SQRT_2],
+        }
+    }
+}
+
+impl ChannelLayout {
+    fn from_speakers(speakers: impl IntoIterator<Item = Option<Speaker>>) -> Self {
+        match speakers.into_iter().collect::<Option<Vec<_>>>().as_deref() {
+            Some([Left, Right, Center, LowFrequency, LeftSurround, RightSurround]) => {
+                Self::Standard
+            }
+            Some(speakers) if speakers.len() == 6 => {
+                Self::Custom(speakers.iter().map(|speaker| speaker.get_gains()).collect())
+            }
+            Some(_) => Self::Unlabeled,
+            None => Self::Unsupported,
+        }
+    }
+
+    fn from_labels(labels: impl IntoIterator<Item = u32>) -> Self {
+        let speakers: Vec<_> = labels.into_iter().map(Speaker::from_label).collect();
+        // Editors label the channels that have no speaker as unused, mono or discrete.
+        if speakers.iter().all(Option::is_none) {
+            Self::Unlabeled
+        } else {
+            Self::from_speakers(speakers)
+        }
+    }
+
+    fn from_mask(mask: u32) -> Self {
+        Self::from_labels((1..=18).filter(|label| mask >> (label - 1) & 1 == 1))
+    }
+}
+
+/// `codec` and `description` are those of the track's WebCodecs configuration.
+pub fn read_channel_layout(
+    file: &mut (impl Read + Seek),
+    track_id: u32,
+    codec: &str,
+    description: &[u8],
+) -> Result<ChannelLayout, PackagingError> {
+    let layout = match codec.split(['.', '-']).next().unwrap_or_default() {
+        "mp4a" => read_aac_layout(description),
+        // The byte is the channel mapping family (RFC 7845, 5.1.1).
+        "opus" => match description.get(18) {
+            Some(1) => Some(ChannelLayout::Standard),
+            Some(255) | None => None,
+            Some(_) => Some(ChannelLayout::Unsupported),
+        },
+        "flac" => {
+            let mask = read_flac_mask(&mut Cursor::new(description))?.or(read_flac_mask(file)?);
+            Some(mask.map_or(ChannelLayout::Standard, ChannelLayout::from_mask))
+        }
+        "pcm" | "ulaw" | "alaw" => match &read_range(file, 0, 12)?[..] {
+            [.., b'W', b'A', b'V', b'E'] => read_wave_mask(file)?.map(ChannelLayout::from_mask),
+            // Matroska has no field for it.
+            [0x1a, 0x45, 0xdf, 0xa3, ..] => None,
+            _ => (read_movie_tracks(file)?.iter().find(|track| track.id == track_id))
+                .and_then(|track| read_sample_entry_layout(&track.sample_entry)),
+        },
+        // Vorbis and AC-3 have one layout of six channels.
+        _ => Some(ChannelLayout::Standard),
+    };
+    Ok(layout.unwrap_or(ChannelLayout::Unlabeled))
+}
+
+/// Reads an `AudioSpecificConfig` and its program config element (ISO/IEC 14496-3, 4.4.1.1).
+fn read_aac_layout(configuration: &[u8]) -> Option<ChannelLayout> {
+    let bits: Vec<_> = configuration.iter().flat_map(|byte| to_bits((*byte).into(), 8)).collect();
+    let mut reader = BitReader(&bits);
+    // A field whose bits are all set is followed by `extension_length` more.
+    let mut read_field = |length: usize, extension_length: usize| {
+        let value = reader.read_bits(length)?;
+        reader.read_bits(if value + 1 == 1 << length { extension_length } else { 0 })?;
+        Some(value)
+    };
+    let (object_type, _frequency) = (read_field(5, 6)?, read_field(4, 24)?);
+    if read_field(4, 0)? != 0 {
+        return Some(ChannelLayout::Standard);
+    }
+    if matches!(object_type, 5 | 29) {
+        let (_output_frequency, _core_type) = (read_field(4, 24)?, read_field(5, 6)?);
+    }
+    let (_frame_length, _core_delay) = (read_field(1, 0)?, read_field(1, 14)?);
+    let _extension_flag_and_element_header = read_field(11, 0)?;
+    let element_counts = [read_field(4, 0)?, read_field(4, 0)?, read_field(4, 0)?];
+    let (lfe_count, _other_counts) = (read_field(2, 0)?, read_field(7, 0)?);
+    let _mixdowns = [read_field(1, 4)?, read_field(1, 4)?, read_field(1, 3)?];
+    // An element's first bit says whether it is a pair.
+    let [front, side, back] = element_counts
+        .map(|count| (0..count).map(|_| Some(1 + (read_field(5, 0)? >> 4))).sum::<Option<u32>>());
+    Some(match [front?, side?, back?, lfe_count] {
+        // ffmpeg declares the low-frequency channel as a single side channel.
+        [3, 2, 0, 1] | [3, 0, 2, 1] | [3, 1, 2, 0] => ChannelLayout::Standard,
+        _ => ChannelLayout::Unsupported,
+    })
+}
+
+/// Reads the channel mask in a FLAC stream's comments (RFC 9639, 8.6.2).
+fn read_flac_mask(reader: &mut (impl Read + Seek)) -> io::Result<Option<u32>> {
+    let (mut offset, mut has_block) = (4, read_range(reader, 0, 4)? == b"fLaC");
+    while has_block && let [flags, high, middle, low] = read_range(reader, offset, 4)?[..] {
+        let length = u32::from_be_bytes([0, high, middle, low]).into();
+        if flags & 0x7f == FLAC_COMMENT_BLOCK_TYPE {
+            return Ok(find_comment_mask(&read_range(reader, offset + 4, length)?));
+        }
+        (offset, has_block) = (offset + 4 + length, flags & 0x80 == 0);
+    }
+    Ok(None)
+}
+
+fn find_comment_mask(mut block: &[u8]) -> Option<u32> {
+    let read_string = |bytes: &mut &[u8]| {
+        let length = bytes.try_get_u32_le().ok()? as usize;
+        Some(String::from_utf8_lossy(bytes.split_off(..length)?).to_ascii_uppercase())
+    };
+    let (_vendor, _comment_count) = (read_string(&mut block)?, block.try_get_u32_le().ok()?);
+    std::iter::from_fn(|| read_string(&mut block))
+        .find_map(|comment| u32::from_str_radix(comment.strip_prefix(FLAC_MASK_PREFIX)?, 16).ok())
+}
+
+/// Reads the channel mask of a `WAVEFORMATEXTENSIBLE` chunk.
+fn read_wave_mask(reader: &mut (impl Read + Seek)) -> io::Result<Option<u32>> {
+    let mut offset = 12;
+    while let Ok(chunk) = <[u8; 32]>::try_from(read_range(reader, offset, 32)?) {
+        if chunk.starts_with(b"fmt ") {
+            return Ok((chunk[8..10] == [0xfe, 0xff]).then(|| (&chunk[28..]).get_u32_le()));
+        }
+        offset += 8 + u64::from((&chunk[4..]).get_u32_le()).next_multiple_of(2);
+    }
+    Ok(None)
+}
+
+/// Reads MP4's `chnl` box or QuickTime's `chan` box of an audio sample entry.
+fn read_sample_entry_layout(entry: &[u8]) -> Option<ChannelLayout> {
+    // The boxes follow the fields of version 0, 1 or 2 of the entry.
+    let find_child = |name| {
+        [28, 44, 64].into_iter().find_map(|offset| find_box(entry.get(offset..)?, name).ok())
+    };
+    if let Some([0, _, _, _, 1, 0, positions @ ..]) = find_child("chnl") {
+        let speakers = positions.iter().copied().map(Speaker::from_position);
+        return Some(ChannelLayout::from_speakers(speakers));
+    }
+    let (words, _) = find_child("chan")?.as_chunks();
+    let words: Vec<_> = words.iter().copied().map(u32::from_be_bytes).collect();
+    let [_version, tag, mask, _count, descriptions @ ..] = &words[..] else { return None };
+    // The upper half of Core Audio's `AudioChannelLayoutTag` identifies the layout.
+    Some(match tag >> 16 {
+        0 => ChannelLayout::from_labels(descriptions.iter().copied().step_by(5)),
+        1 => ChannelLayout::from_mask(*mask),
+        110 | 139 => ChannelLayout::from_labels([1, 2, 5, 6, 3, 9]),
+        121 => ChannelLayout::Standard,
+        122 => ChannelLayout::from_labels([1, 2, 5, 6, 3, 4]),
+        123 => ChannelLayout::from_labels([1, 3, 2, 5, 6, 4]),
+        124 => ChannelLayout::from_labels([3, 1, 2, 5, 6, 4]),
+        141 => ChannelLayout::from_labels([3, 1, 2, 5, 6, 9]),
+        147 | 0xffff => ChannelLayout::Unlabeled,
+        _ if tag & 0xffff != 6 => ChannelLayout::Unlabeled,
+        _ => ChannelLayout::Unsupported,
+    })
+}
