@@ -1,4 +1,9 @@
-# The steps with which packaging/test upgrades a deployment of wire version 1.
+# The steps with which packaging/test upgrades a deployment of an earlier release.
+
+# 0.1.0 has no packaged tab, and does not record its links in the catalog.
+is_first_release() {
+  [[ $(dpkg-deb --field "$previous_package" Version) == 0.1.0 ]]
+}
 
 start_previous_release() {
   cp "$previous_package" previous.deb
@@ -6,7 +11,7 @@ start_previous_release() {
   start_first_router
   for name in router1 router2; do run_on $name 'systemctl enable --quiet --now blindcast-router'; done
   run_on router0 'blindcast routers wait --count 3; blindcast dashboard | cut -d "#" -f 2 >token'
-  start_tabs
+  if is_first_release; then start_tabs; else start_tabs 5; fi
 }
 
 grant_links() {
@@ -25,7 +30,7 @@ upgrade_deployment() {
   # Only this release's storefront compensates rentals for the routers' outage.
   run_on films 'sh -e install; systemctl restart blindcast-storefront'
   run_on films 'systemctl stop "blindcast-tab-*"'
-  for name in "${routers[@]}"; do run_on "$name" 'systemctl stop blindcast-router blindcast-archive'; done
+  for name in "${routers[@]}"; do run_on "$name" 'systemctl stop blindcast-router blindcast-archive "blindcast-tab*"'; done
   for name in "${routers[@]}"; do run_on "$name" 'sh -e install'; done
   run_on router0 'systemctl start blindcast.target'
   start_other_routers
@@ -50,7 +55,9 @@ check_member_removal() {
   run_on router0 "blindcast member remove $(<key)"
   check_download screener-link
   check_rental
-  is_link_revoked unopened-link
-  run_on router0 "blindcast member remove $(<key) --trust-key"
+  if is_first_release; then
+    is_link_revoked unopened-link
+    run_on router0 "blindcast member remove $(<key) --trust-key"
+  fi
   check_download unopened-link
 }
