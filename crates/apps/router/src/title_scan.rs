@@ -54,7 +54,7 @@ pub(crate) fn scan_titles(catalog: &dyn CatalogView, core: &Handle<Router>) -> V
     {
         start = PackSerial(last.pack.serial.0 + 1);
         let healths: Vec<_> = core.call(|router, _| {
-            page.iter().map(|live| router.get_pack_health(live.pack.serial)).collect()
+            page.iter().map(|live| router.get_readable_health(live.pack.serial)).collect()
         });
         for (live, health) in page.iter().zip(healths).filter(|(live, _)| live.is_saved) {
             let title = titles.entry(live.title).or_insert(TitleHealth {
@@ -71,7 +71,7 @@ pub(crate) fn scan_titles(catalog: &dyn CatalogView, core: &Handle<Router>) -> V
             {
                 state = core.call(|router, _| {
                     classify_stripe(&stripe, live.pack.serial, |serial| {
-                        router.get_pack_health(serial)
+                        router.get_readable_health(serial)
                     })
                 });
             }

@@ -343,6 +343,8 @@ pub enum PlacementOutcome {
     /// Every tab of the gateway is full or already holds the pack.
     NoSpace,
     Failed,
+    /// The gateway ended an urgent copy that was far slower than its sources.
+    TooSlow,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -260,6 +260,8 @@ pub struct UploadContext {
     pub parent: Option<MerkleRoot>,
     /// Above every epoch that the title has used, before a deletion too.
     pub next_epoch: Epoch,
+    /// The headers of the title's retained deletions, if an undeletion has restored an earlier epoch.
+    pub deleted_headers: Vec<SignedHeader>,
     /// The enrolled archives.
     pub archives: Vec<PublicKey>,
     /// One of `archives` that is offline, and so may have the packs that no online node has.

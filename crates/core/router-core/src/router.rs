@@ -199,6 +199,12 @@ impl Router {
         self.shared.storage.get_pack_health(serial)
     }
 
+    /// Returns the health from which a title's state is derived: it includes an intact replica
+    /// that does not count, if the pack has no other.
+    pub fn get_readable_health(&self, serial: blindcast_format::PackSerial) -> crate::PackHealth {
+        self.shared.storage.get_readable_health(serial)
+    }
+
     /// Returns whether `get_pack_health` reflects every replica that a gateway counted before
     /// `time`. The caller repeats the call with the same `time` while the result is `Pending`.
     pub fn poll_directory_barrier(&mut self, now: Timestamp, time: Timestamp) -> Poll<bool> {

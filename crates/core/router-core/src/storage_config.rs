@@ -60,6 +60,8 @@ pub struct CopyConfig {
     pub max_relayed_count: usize,
     /// A tab whose downlink needs longer for its copies gets one only if no faster tab takes it.
     pub max_backlog_duration: Duration,
+    /// A tab that needs this many times longer than its sources loses an urgent copy or a decoding.
+    pub max_slowdown_factor: u32,
     /// Tabs whose free slots are advertised. They suffice for one tick.
     pub advertised_tab_count: usize,
 }
@@ -238,6 +240,7 @@ impl Default for StorageConfig {
                 max_backoff_exponent: 6,
                 max_relayed_count: 2,
                 max_backlog_duration: Duration::from_secs(10),
+                max_slowdown_factor: 4,
                 advertised_tab_count: 256,
             },
             placement: PlacementConfig {

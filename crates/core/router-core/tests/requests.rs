@@ -146,13 +146,8 @@ impl Fixture {
     }
 }
 
-#[test]
-fn viewer_requests_wait_in_order_for_the_job_that_loads_their_revision() {
-    let mut fixture = Fixture::start();
+fn create_locate(fixture: &Fixture) -> LocateMessage {
     let (root, track) = (fixture.revision.get_root(), TrackIndex(0));
-    let ticket = Box::new(create_ticket(&fixture.owner, &fixture.revision, TicketId(1)));
-    fixture
-        .send(SESSION, LocateMessage::Open { request: RequestId(1), ticket, needs_header: false });
     let (offers, connected_peers, failed_peers, lanes) = Default::default();
     let (request, chunks) = (RequestId(2), vec![(track, SegmentIndex(0))]);
     let locate = Locate {
@@ -169,7 +164,16 @@ fn viewer_requests_wait_in_order_for_the_job_that_loads_their_revision() {
         failed_peers,
         lanes,
     };
-    fixture.send(SESSION, LocateMessage::Locate(Box::new(locate)));
+    LocateMessage::Locate(Box::new(locate))
+}
+
+#[test]
+fn viewer_requests_wait_in_order_for_the_job_that_loads_their_revision() {
+    let mut fixture = Fixture::start();
+    let ticket = Box::new(create_ticket(&fixture.owner, &fixture.revision, TicketId(1)));
+    fixture
+        .send(SESSION, LocateMessage::Open { request: RequestId(1), ticket, needs_header: false });
+    fixture.send(SESSION, create_locate(&fixture));
     fixture.run_job();
     assert!(matches!(
         take_messages(&mut fixture.router)[..],
@@ -225,6 +229,31 @@ fn suspended_link_is_refused_only_after_a_read_barrier() {
                 message => panic!("{message:?}"),
             };
             assert_eq!(actual, expected);
+        }
+    }
+}
+
+/// The viewer then opens the title again, which passes a read barrier.
+#[test]
+fn read_of_an_open_title_gets_no_final_denial_for_a_suspension() {
+    let (key, title) = (Fixture::start().owner.get_public_key(), TitleId([1; 16]));
+    for suspension in [
+        Command::RemoveAndRestrictMember { key, revoked_period: None },
+        Command::SetTakedown { title, is_taken_down: true },
+    ] {
+        let mut fixture = Fixture::start();
+        fixture.catalog.is_loaded.store(true, Ordering::Relaxed);
+        fixture.router.handle_timeout(START);
+        let ticket = Box::new(create_ticket(&fixture.owner, &fixture.revision, TicketId(1)));
+        let request = RequestId(1);
+        fixture.send(SESSION, LocateMessage::Open { request, ticket, needs_header: false });
+        fixture.catalog.tables.apply(WallTime(START.0), &suspension).result.unwrap();
+        fixture.send(SESSION, create_locate(&fixture));
+        match take_messages(&mut fixture.router).pop() {
+            Some((_, Message::Locate(LocateMessage::LocateRefused { denial, .. }))) => {
+                assert_eq!(denial, Denial::Unavailable, "{suspension:?}");
+            }
+            message => panic!("{message:?}"),
         }
     }
 }

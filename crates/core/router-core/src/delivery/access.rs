@@ -38,7 +38,12 @@ impl OpenTitle {
             .and_then(|()| {
                 context.catalog.check_access(context.wall_time, self.title, &self.ticket)
             })
-            .map_err(|error| convert_access_error(context, error))
+            .map_err(|error| match error {
+                // A later command may have ended these. The viewer opens the title again, which
+                // passes a read barrier.
+                AccessError::Suspended | AccessError::TakenDown { .. } => Denial::Unavailable,
+                error => error.into(),
+            })
     }
 }
 

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use blindcast_catalog::{AccessError, CatalogView, CredentialStatus, Rejection, Title};
 use blindcast_format::{
-    MerkleRoot, PackRef, PackSerial, PublicKey, Revision, SegmentRange, StripeGeometry, Ticket,
-    TitleId,
+    MerkleRoot, PackRef, PackSerial, PublicKey, Revision, SegmentRange, SignedHeader,
+    StripeGeometry, Ticket, TitleId,
 };
 use blindcast_protocol::{
     WallTime,
@@ -107,10 +107,18 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
         }
         let archives = catalog.list_archives().into_iter();
         let revisions = roots.into_iter().map(|root| load_revision(catalog, root));
+        let revisions: Vec<_> = revisions.collect::<Result<_, _>>()?;
+        let next_epoch = head.map(|head| head.next_epoch).unwrap_or_default();
+        let has_earlier_epoch = (revisions.last()).is_some_and(|latest| {
+            latest.get_header().get_description().epoch.get_next() < next_epoch
+        });
+        let deleted_headers =
+            if has_earlier_epoch { list_deleted_headers(catalog, key, title) } else { Vec::new() };
         Ok(Response::UploadContext(UploadContext {
-            revisions: revisions.collect::<Result<_, _>>()?,
+            revisions,
             parent,
-            next_epoch: head.map(|head| head.next_epoch).unwrap_or_default(),
+            next_epoch,
+            deleted_headers,
             archives: archives
                 .filter(|(_, archive)| !archive.is_retired)
                 .map(|(key, _)| key)
@@ -123,6 +131,19 @@ pub(super) fn prepare_upload(context: &Context, key: PublicKey, title: TitleId) 
             free_quota_bytes,
         }))
     })
+}
+
+fn list_deleted_headers(
+    catalog: &dyn CatalogView,
+    key: PublicKey,
+    title: TitleId,
+) -> Vec<SignedHeader> {
+    (catalog.list_deleted_titles(Some(key)).into_iter())
+        .filter(|(other, _)| *other == title)
+        .flat_map(|(_, deleted)| deleted.revision_numbers)
+        .filter_map(|number| catalog.get_deleted_revision(number))
+        .map(|revision| revision.get_header().get_signed().clone())
+        .collect()
 }
 
 pub(super) fn list_titles(context: &Context, key: PublicKey) -> Plan {
@@ -353,7 +374,7 @@ fn classify_packs<'a>(
     title: &'a TitlePacks,
     is_included: impl Fn(&PackRef) -> bool,
 ) -> BTreeMap<&'a PackRef, TitleState> {
-    let get_health = |serial| context.storage.get_pack_health(serial);
+    let get_health = |serial| context.storage.get_readable_health(serial);
     let mut states: BTreeMap<_, _> = (title.packs.iter())
         .filter(|(pack, _)| is_included(pack))
         .map(|(pack, is_parity)| (pack, classify_pack(get_health(pack.serial), *is_parity)))

@@ -228,6 +228,11 @@ impl Coordinator {
                     if is_fallback { config.max_fallback_delay } else { config.max_retry_delay };
                 back_off(&mut task.failure_count, config.min_retry_delay..max_delay)
             }
+            PlacementOutcome::TooSlow => {
+                task.failure_count = task.failure_count.saturating_add(1);
+                task.rejection_count = 0;
+                config.min_retry_delay
+            }
             PlacementOutcome::Busy | PlacementOutcome::NoSpace => back_off(
                 &mut task.rejection_count,
                 config.min_retry_delay..config.max_rejection_delay,
@@ -514,7 +519,7 @@ impl Coordinator {
             Some(_) => None,
             None => Some(self.choose_destination(scope, id, pack, task)?),
         };
-        let transfers = self.select_transfers(scope, task, destination, &mut sources)?;
+        let transfers = self.select_transfers(scope, id.serial, task, destination, &mut sources)?;
         let (gateway, request) = match (&task.attempt, destination) {
             (Some(attempt), _) => (Some(attempt.gateway), attempt.request),
             (None, Some(Destination::AnyTab(filter))) => {
@@ -570,6 +575,16 @@ impl Coordinator {
     ) -> Result<Destination, Obstacle> {
         if let Some(archive) = id.archive {
             return Ok(Destination::Node(archive));
+        }
+        // One challenge makes a surplus replica count. Beside counted ones, that would let tabs
+        // choose their packs.
+        if task.rank.risk == Risk::Lost
+            && task.failure_count == 0
+            && task.rejection_count == 0
+            && let Some((holder, _)) = (scope.directory.list_excluded(pack.serial))
+                .find(|(holder, reason)| holder.is_counted() && *reason == Exclusion::Surplus)
+        {
+            return Ok(Destination::Node(holder.address.id));
         }
         let reused = find_reusable_holder(scope, pack.serial).map(Destination::Node);
         if self.last_eviction.is_some_and(|(time, value)| {
@@ -631,6 +646,7 @@ impl Coordinator {
     fn select_transfers(
         &mut self,
         scope: &mut Scope,
+        serial: PackSerial,
         task: &Task,
         destination: Option<Destination>,
         sources: &mut CopySources,
@@ -654,7 +670,9 @@ impl Coordinator {
                 // Replicas that do not count may each lack other blocks, so a copy needs all of them.
                 is_selected || holder.is_fallback
             });
-            if transfers.iter().all(|key| key.is_inbound) {
+            let has_surplus_replica = matches!(destination, Some(Destination::Node(node))
+                if scope.directory.get_exclusion(node, serial) == Some(Exclusion::Surplus));
+            if transfers.iter().all(|key| key.is_inbound) && !has_surplus_replica {
                 return Err(Obstacle::Busy(busy));
             }
         }

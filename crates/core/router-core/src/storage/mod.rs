@@ -33,7 +33,9 @@ use blindcast_catalog::{CatalogView, Change, PackStatus};
 use blindcast_format::{PackRef, PackSerial, PeerId, PublicKey};
 use blindcast_protocol::{
     ConnectionId, PeerAddress, RouterId, Timestamp,
-    mesh::{Batch, DirectoryUpdate, GatewayLoad, GatewayRequest, RouterRequest, TabRecord},
+    mesh::{
+        Batch, DirectoryUpdate, Exclusion, GatewayLoad, GatewayRequest, RouterRequest, TabRecord,
+    },
     owner::{Holders, RequestError},
     signal::Source,
     storage::{REPLICA_COUNT, TabMessage},
@@ -160,6 +162,17 @@ impl Storage {
     /// Records that a viewer requested `byte_count` bytes of a pack.
     pub(crate) fn record_demand(&mut self, serial: PackSerial, byte_count: u64) {
         self.shared.directory.popularity.record_request(serial, byte_count);
+    }
+
+    /// Like [`Self::get_pack_health`], but a pack without a counted replica has one if a counted
+    /// tab's replica is excluded for a reason other than damage.
+    pub(crate) fn get_readable_health(&self, serial: PackSerial) -> PackHealth {
+        let health = self.get_pack_health(serial);
+        let is_readable = health.replica_count == 0
+            && self.shared.directory.list_excluded(serial).any(|(holder, reason)| {
+                holder.is_counted() && matches!(reason, Exclusion::Surplus | Exclusion::OverQuota)
+            });
+        PackHealth { replica_count: health.replica_count + u8::from(is_readable), ..health }
     }
 
     pub(crate) fn get_pack_health(&self, serial: PackSerial) -> PackHealth {

@@ -4,6 +4,7 @@ use blindcast_format::PeerId;
 use blindcast_protocol::{
     RouterId,
     mesh::{DirectoryUpdate, TabRecord, TransferKey},
+    signal::{BYTES_PER_KBIT, Source},
 };
 use rustc_hash::FxHashMap;
 
@@ -37,6 +38,13 @@ impl Transfers {
 
     pub(super) fn is_sending_expedited(&self, node: PeerId) -> bool {
         self.totals.contains_key(&TransferKey { node, is_inbound: false, is_expedited: true })
+    }
+
+    /// Returns the bytes per second that each expedited copy from `source` can expect.
+    pub(super) fn estimate_expedited_rate(&self, source: &Source) -> u64 {
+        let key = TransferKey { node: source.get_id(), is_inbound: false, is_expedited: true };
+        let count = self.totals.get(&key).copied().unwrap_or(0).max(1);
+        u64::from(source.uplink_kbit_s) * BYTES_PER_KBIT / count as u64
     }
 
     /// Returns how many further transfers of the kind `key` the node `record` allows.

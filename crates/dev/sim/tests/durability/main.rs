@@ -16,4 +16,5 @@ mod reconstruction;
 mod relay_only;
 mod repair;
 mod retention;
+mod slow_tabs;
 mod volunteers;

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use blindcast_catalog::{CatalogView, Command};
-use blindcast_client_core::owner::{CommitState, Source, SourceTrack, UploadConfig, UploadError};
-use blindcast_format::{PublicKey, TicketId, VerifiedHeader};
+use blindcast_client_core::owner::{
+    CommitState, SavedUpload, Source, SourceTrack, UploadConfig, UploadError, UploadEvent,
+};
+use blindcast_format::{PublicKey, Revision, TicketId, VerifiedHeader};
 use blindcast_protocol::owner::{Request, RequestError, Response};
 use blindcast_sim::{AccessLink, ActorId, Control, TabSpecification};
 use blindcast_testkit::{plan::Behavior, workload::derive_identity};
 
-use crate::{Cluster, Film, TITLE};
+use crate::{Cluster, Film, TIMEOUT, TITLE};
 
 const ARCHIVE_SEED: [u8; 32] = [9; 32];
 
@@ -145,6 +147,36 @@ fn deleted_title_is_listed_only_while_a_node_may_have_it() {
     assert_eq!(count_listed(&mut cluster), 1, "the readmitted archive has the title");
 }
 
+fn undelete_film(
+    cluster: &mut Cluster,
+    film: &Film,
+    deleted: &Revision,
+) -> Result<SavedUpload, UploadError> {
+    let owner = cluster.owner.derive_signing_key();
+    let mut header = deleted.get_header().get_signed().get_unverified().clone();
+    header.description.parent = cluster
+        .world
+        .get_catalog()
+        .get_head(owner.get_public_key(), TITLE)
+        .unwrap()
+        .map(|head| head.root);
+    let header = VerifiedHeader::verify_signature(owner.sign(header)).unwrap();
+    let headers = vec![header.get_signed().clone()];
+    let request = Request::Undelete { title: TITLE, root: deleted.get_root(), headers };
+    cluster.send_request(&owner, request).unwrap();
+    let restored_root = Some(header.get_root());
+    let config = UploadConfig { restored_root, ..cluster.create_upload_config(film) };
+    let source = film.create_source();
+    let source = Source { tracks: vec![SourceTrack::inherit("video".into())], ..source };
+    let uploader = cluster.spawn_uploader(source, config, AccessLink::new(2.0, 30.0));
+    let result =
+        cluster.world.run_until(TIMEOUT, |world| match world.take_events(uploader).pop()? {
+            (_, UploadEvent::Finished(result)) => Some(result),
+            _ => None,
+        });
+    result.expect("the undeletion ends")
+}
+
 #[test]
 fn undeletion_names_a_paused_archive_instead_of_reporting_lost_packs() {
     let (mut cluster, film) = (Cluster::start(6), Film::default());
@@ -159,21 +191,42 @@ fn undeletion_names_a_paused_archive_instead_of_reporting_lost_packs() {
     assert!(cluster.count_replicas().is_empty());
 
     cluster.world.control(archive, Control::Pause);
-    let mut header = deleted.get_header().get_signed().get_unverified().clone();
-    header.description.parent = Some(deleted.get_root());
-    let header = VerifiedHeader::verify_signature(owner.sign(header)).unwrap();
-    let headers = vec![header.get_signed().clone()];
-    let request = Request::Undelete { title: TITLE, root: deleted.get_root(), headers };
-    cluster.send_request(&owner, request).unwrap();
-    let restored_root = Some(header.get_root());
-    let config = UploadConfig { restored_root, ..cluster.create_upload_config(&film) };
-    let source = film.create_source();
-    let source = Source { tracks: vec![SourceTrack::inherit("video".into())], ..source };
-    let uploader = cluster.spawn_uploader(source, config, AccessLink::new(2.0, 30.0));
-    let error = cluster.finish_upload(uploader).result.unwrap_err().to_string();
+    let error = undelete_film(&mut cluster, &film, &deleted).unwrap_err().to_string();
     assert!(error.contains(&format!("archive {} is offline", get_archive_key())), "{error}");
 
     cluster.world.control(archive, Control::Resume);
     cluster.world.run_for(Duration::from_secs(30));
     assert_eq!(cluster.count_replicas().len(), deleted.list_all_packs().count());
+}
+
+#[test]
+fn undeletion_waits_for_a_pack_that_parity_restores() {
+    let (mut cluster, film) = (Cluster::start(6), Film::default());
+    let archive = enroll_archive(&mut cluster);
+    cluster.world.control(archive, Control::Start);
+    let deleted = cluster.upload_film(&film).revision;
+    cluster.delete_title();
+    cluster.world.run_for(Duration::from_secs(30));
+    assert!(cluster.count_replicas().is_empty());
+    cluster.world.damage_blocks(archive, deleted.packs[0].serial, &[0]);
+
+    undelete_film(&mut cluster, &film, &deleted).unwrap();
+}
+
+#[test]
+fn device_that_missed_the_last_deleted_revision_keeps_the_restored_keys() {
+    let (mut cluster, film) = (Cluster::start(6), Film::default());
+    let archive = enroll_archive_with(&mut cluster, ARCHIVE_SEED, 100.0);
+    cluster.world.control(archive, Control::Start);
+    let first = cluster.upload_film(&film).revision;
+    cluster.delete_title();
+    let known_epochs = cluster.upload_with(&film, |_| {}).known_epochs;
+    cluster.upload_film(&Film::change_segments(&[0]));
+    cluster.delete_title();
+    undelete_film(&mut cluster, &film, &first).unwrap();
+    let outcome = cluster
+        .upload_with(&Film::change_segments(&[1]), |config| config.known_epochs = known_epochs);
+    let [expected, actual] = [first, outcome.result.unwrap().revision]
+        .map(|revision| revision.get_header().get_description().epoch);
+    assert_eq!(actual, expected);
 }

@@ -174,6 +174,12 @@ pub enum UploadError {
     )]
     RetiredTracks(Vec<String>),
     #[error(
+        "this device has seen newer keys than those of the title's latest revision, and routers \
+         cannot prove that an `undelete` followed them: edit on the device that restored the title, \
+         or upload its file with --revision-of and --rotate-keys"
+    )]
+    RetiredKeys,
+    #[error(
         "the tracks {}, which the revision keeps, have lost packs: upload their files to heal \
          them, or remove them",
         .0.join(", ")

@@ -7,6 +7,7 @@ use std::{
 
 use blindcast_format::{
     Epoch, Fingerprint, MerkleRoot, PackRef, PublicKey, Revision, TitleId, TrackHeader, TrackIndex,
+    VerifiedHeader,
 };
 use blindcast_protocol::owner::UploadContext;
 
@@ -47,6 +48,17 @@ impl History {
     pub(super) fn get_origin(&self) -> Option<MerkleRoot> {
         let first = self.0.revisions.first();
         first.map_or(self.0.parent, |first| first.get_header().get_description().parent)
+    }
+
+    /// Returns whether signed headers lead from the origin back to `root`. Each root is the hash of
+    /// a header that names its parent, so routers cannot forge the chain.
+    pub(super) fn has_deleted_ancestor(&self, root: MerkleRoot) -> bool {
+        let parents: BTreeMap<_, _> = (self.0.deleted_headers.iter())
+            .filter_map(|header| VerifiedHeader::verify_signature(header.clone()).ok())
+            .map(|header| (header.get_root(), header.get_description().parent))
+            .collect();
+        std::iter::successors(self.get_origin(), |child| *parents.get(child)?)
+            .any(|ancestor| ancestor == root)
     }
 
     /// Returns the indices of the configured source's revisions from `min_epoch` on.

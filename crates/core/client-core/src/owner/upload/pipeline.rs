@@ -301,6 +301,7 @@ mod tests {
         let geometry =
             StripeGeometry { max_data_count: 200, parity_per_mille: 0, min_parity_count: 7 };
         let context = UploadContext {
+            deleted_headers: Vec::new(),
             revisions: Vec::new(),
             parent: None,
             next_epoch: Epoch(0),

@@ -114,12 +114,17 @@ impl Repair {
         None
     }
 
-    /// Returns `shared_packs`, and the parity that routers can compute again.
+    /// Returns `shared_packs`, and the packs that routers can compute from the rest of their stripes.
     pub(super) fn list_awaited_packs(&self, losses: &Losses) -> BTreeSet<PackSerial> {
-        let stripes = (self.iter_revisions().flat_map(|revision| &revision.stripes))
-            .filter(|stripe| stripe.data.iter().all(|pack| !losses.is_lost(pack.serial)));
-        let parity = stripes.flat_map(|stripe| &stripe.parity).map(|pack| pack.serial);
-        parity.chain(self.shared_packs.iter().copied()).collect()
+        let mut awaited = self.shared_packs.clone();
+        for stripe in self.iter_revisions().flat_map(|revision| &revision.stripes) {
+            let serials = Vec::from_iter(stripe.list_packs().map(|pack| pack.serial));
+            let is_known = |row: usize| !losses.is_lost(serials[row]);
+            let rows = (0..serials.len())
+                .filter(|row| !is_known(*row) && stripe.get_code().is_recoverable(*row, is_known));
+            awaited.extend(rows.map(|row| serials[row]));
+        }
+        awaited
     }
 
     pub(super) fn list_lost_tracks(&self, losses: &Losses) -> Vec<LostTracks> {

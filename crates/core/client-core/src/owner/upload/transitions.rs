@@ -39,10 +39,10 @@ impl Uploader {
             false => Epoch::default(),
         });
         if let Some(latest) = revisions.last() {
-            // Only the owner can sign a first revision whose parent is a known one.
+            // Only the owner can sign a first revision that descends from a known one.
             let known_root = self.known_epochs.latest_root;
             let is_restored = self.config.restored_root == Some(latest.get_root())
-                || (known_root.is_some() && history.get_origin() == known_root);
+                || known_root.is_some_and(|root| history.has_deleted_ancestor(root));
             self.known_epochs.record_latest(latest.get_header(), is_restored);
         }
         self.archives.clone_from(&history.0.archives);
@@ -172,13 +172,22 @@ impl Uploader {
             known.current = history.get_unused_epoch().max(known.unused);
         }
         let cut = owner.compute_fingerprint(title_id, &source.cut);
-        let keys = history.choose_keys(fingerprint, history.can_keep_keys(source, cut), known);
+        let can_keep_keys = history.can_keep_keys(source, cut);
+        let keys = history.choose_keys(fingerprint, can_keep_keys, known);
+        let is_new_epoch = history.list_revisions(keys.epoch).next().is_none();
+        if is_new_epoch
+            && can_keep_keys
+            && !self.config.is_rotating_keys
+            && source.tracks[0].is_inherited()
+        {
+            return Err(UploadError::RetiredKeys);
+        }
         let inherited = history.find_inherited_tracks(&self.config, source, keys.epoch)?;
         let parent = history.get_parent();
         let source =
             EncryptedSource::new(source, &inherited, owner, title_id, parent, keys, fingerprint);
         let pass = HashPass::new(source.into());
-        if history.list_revisions(keys.epoch).next().is_none() {
+        if is_new_epoch {
             return self.start_sending(now, target, pass);
         }
         self.stage = Stage::Hashing { target, pass };

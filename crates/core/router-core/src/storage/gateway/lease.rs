@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use blindcast_protocol::{Timestamp, capability::RENEWAL_INTERVAL};
 
+use crate::storage_config::CopyConfig;
+
 pub(super) struct Lease {
     next_renewal: Timestamp,
     expiry: Timestamp,
@@ -12,6 +14,12 @@ pub(super) struct Lease {
     step_bytes: u64,
     /// The report that last extended the lease.
     reported_bytes: u64,
+    /// The time and byte count at the start of the rate's measurement, and at the latest report.
+    reports: Option<[(Timestamp, u64); 2]>,
+    /// Renewals since the latest report. A tab answers none while its store writes the pack.
+    unanswered_count: u8,
+    /// The highest `expected_s` of the measurement.
+    max_expected_s: f64,
 }
 
 impl Lease {
@@ -29,14 +37,49 @@ impl Lease {
             total_bytes,
             step_bytes: total_bytes.div_ceil(step_count).max(1),
             reported_bytes: 0,
+            reports: Some([(now, 0); 2]),
+            unanswered_count: 0,
+            max_expected_s: 0.0,
         }
     }
 
     pub(super) fn record_progress(&mut self, now: Timestamp, byte_count: u64) {
         let byte_count = byte_count.min(self.total_bytes);
+        self.reports.get_or_insert([(now, byte_count); 2])[1] = (now, byte_count);
+        self.unanswered_count = 0;
         if byte_count >= self.reported_bytes + self.step_bytes {
             (self.reported_bytes, self.expiry) = (byte_count, now + self.step_timeout);
         }
+    }
+
+    /// Measures the rate from the next report on.
+    pub(super) fn restart_measurement(&mut self) {
+        (self.reports, self.max_expected_s) = (None, 0.0);
+    }
+
+    /// Returns whether the remaining bytes take far longer at the measured rate than `expected_s`,
+    /// in which the sources could send all bytes. A source may be slower than its record, so each of
+    /// `failure_count` doubles the limit.
+    pub(super) fn check_slowdown(
+        &mut self,
+        config: &CopyConfig,
+        expected_s: f64,
+        failure_count: u8,
+    ) -> bool {
+        self.max_expected_s = self.max_expected_s.max(expected_s);
+        let exceeds_limit = |[(start, start_bytes), (end, end_bytes)]: [(Timestamp, u64); 2]| {
+            let elapsed_s = (end - start).as_secs_f64();
+            let remaining_s = elapsed_s * (self.total_bytes - end_bytes) as f64
+                / end_bytes.saturating_sub(start_bytes).max(1) as f64;
+            let limit_s = (self.max_expected_s * f64::from(config.max_slowdown_factor))
+                .max(config.max_backlog_duration.as_secs_f64());
+            // A source sends its copies in turn, so one may get nothing for `max_expected_s`.
+            end - start >= RENEWAL_INTERVAL / 2
+                && elapsed_s >= 2.0 * self.max_expected_s
+                && remaining_s > limit_s * f64::from(1 << failure_count)
+        };
+        failure_count < config.max_backoff_exponent
+            && (self.unanswered_count > 1 || self.reports.is_some_and(exceeds_limit))
     }
 
     /// Restarts the current step, because its sources were reserved for other copies.
@@ -55,6 +98,7 @@ impl Lease {
     /// Returns false if the lease has expired instead.
     pub(super) fn try_renew(&mut self, now: Timestamp) -> bool {
         self.next_renewal = now + RENEWAL_INTERVAL;
+        self.unanswered_count = self.unanswered_count.saturating_add(1);
         !self.is_expired(now)
     }
 }

@@ -14,7 +14,8 @@ use blindcast_protocol::{
 use super::lease::Lease;
 use crate::storage::{
     pack_table::PackState,
-    scope::{Scope, TabSession},
+    scheduler::has_fast_tab,
+    scope::{SCAN_INTERVAL, Scope, TabSession},
     sources::{is_lost, list_recoverable},
 };
 
@@ -85,6 +86,29 @@ impl Order {
             })
     }
 
+    /// Returns whether the copy is urgent, and far slower than its sources.
+    fn check_slowdown(&mut self, scope: &Scope) -> bool {
+        let (Some((_, placement)), Stage::Copying) = (&self.placement, self.stage) else {
+            return false;
+        };
+        let estimate_duration_s = |source: &Source| {
+            let bytes_per_s = scope.directory.transfers.estimate_expedited_rate(source);
+            let is_known = source.is_direct && !source.is_fallback;
+            if is_known { f64::from(self.pack.length) / bytes_per_s as f64 } else { f64::INFINITY }
+        };
+        let expected_s = match &placement.sources {
+            _ if !placement.is_urgent || placement.task.archive.is_some() => return false,
+            CopySources::Holders(holders) => {
+                holders.iter().map(estimate_duration_s).fold(0.0, f64::max)
+            }
+            CopySources::Parts(parts) => {
+                parts.iter().map(|(_, helper)| estimate_duration_s(helper)).fold(0.0, f64::max)
+            }
+            CopySources::Uploaders(_) => f64::INFINITY,
+        };
+        self.lease.check_slowdown(&scope.config.copy, expected_s, placement.failure_count)
+    }
+
     fn send_to_tab(&self, scope: &mut Scope, session: TabSession) {
         let (Some((_, placement)), Stage::Copying) = (&self.placement, self.stage) else { return };
         let priority = if placement.is_urgent { Priority::UrgentRepair } else { Priority::Bulk };
@@ -105,12 +129,21 @@ pub(super) struct Orders {
     /// The tab gets no order before this time.
     suspension_end: Option<Timestamp>,
     consecutive_failure_count: u8,
+    /// The period in which the tab counts as slow, because a copy was far slower than its sources.
+    slow_period: Option<std::ops::Range<Timestamp>>,
 }
 
 impl Orders {
     pub(super) fn new(session: TabSession) -> Self {
         let (orders, finished_tasks) = Default::default();
-        Self { session, orders, finished_tasks, suspension_end: None, consecutive_failure_count: 0 }
+        Self {
+            session,
+            orders,
+            finished_tasks,
+            suspension_end: None,
+            consecutive_failure_count: 0,
+            slow_period: None,
+        }
     }
 
     pub(super) fn get_count(&self) -> usize {
@@ -147,12 +180,17 @@ impl Orders {
         order.is_some_and(|(_, placement)| placement.is_urgent)
     }
 
+    pub(super) fn is_slow(&self) -> bool {
+        self.slow_period.is_some()
+    }
+
     pub(super) fn is_suspended(&self) -> bool {
         self.suspension_end.is_some()
     }
 
     pub(super) fn is_due(&self, now: Timestamp) -> bool {
-        self.is_suspended() || self.orders.iter().any(|order| order.lease.is_due(now))
+        let is_due = |order: &Order| now - order.started >= RENEWAL_INTERVAL;
+        self.is_suspended() || self.is_slow() || self.orders.iter().any(is_due)
     }
 
     pub(super) fn suspend_until(&mut self, time: Timestamp) {
@@ -184,6 +222,7 @@ impl Orders {
             send_outcome(scope, previous_coordinator, &previous, PlacementOutcome::Busy);
         }
         if (previous.sources, previous.is_urgent) != (placement.sources, placement.is_urgent) {
+            order.lease.restart_measurement();
             order.send_to_tab(scope, self.session);
         }
     }
@@ -255,6 +294,29 @@ impl Orders {
             }
         }
         expired.into_iter().for_each(|serial| self.expire_order(scope, serial));
+        self.end_slow_orders(scope);
+    }
+
+    /// Ends the orders that are too slow and that a fast tab can take. The gateway's load may name
+    /// this tab as fast until two scans after it began to count as slow.
+    fn end_slow_orders(&mut self, scope: &mut Scope) {
+        let now = scope.now;
+        self.slow_period.take_if(|period| period.end <= now);
+        let slow_packs = self
+            .orders
+            .iter_mut()
+            .filter_map(|order| order.check_slowdown(scope).then_some(order.pack));
+        for pack in Vec::from_iter(slow_packs) {
+            let period = self.slow_period.get_or_insert(now..now);
+            period.end = now + scope.config.copy.lease_step_timeout;
+            if now - period.start >= 2 * SCAN_INTERVAL
+                && scope.list_loads().any(|load| has_fast_tab(scope, load, pack))
+            {
+                scope.statistics.canceled_copy_count += 1;
+                scope.send_to_tab(self.session, GatewayMessage::CancelCopy { serial: pack.serial });
+                self.finish_order(scope, pack.serial, PlacementOutcome::TooSlow);
+            }
+        }
     }
 
     /// Records that the tab stored `pack`. Returns false if the report is to be ignored.

@@ -10,7 +10,7 @@ use blindcast_protocol::{
     capability::RENEWAL_INTERVAL,
     mesh::{Offer, RouterRequest, TabRecord},
     nat::NatBehavior,
-    signal::Source,
+    signal::{BYTES_PER_KBIT, Source},
     storage::{DecodingOrder, DecodingStatus, GatewayMessage, REPLICA_COUNT},
 };
 use rand::RngExt;
@@ -30,6 +30,9 @@ struct Share {
     request: RequestId,
     lease: Lease,
     status: DecodingStatus,
+    started: Timestamp,
+    /// The share has left a slow helper. It moves only once, because the sources may be the cause.
+    has_moved: bool,
 }
 
 /// The replicas that a decoding reads. Each kind includes the previous one.
@@ -232,7 +235,8 @@ impl Reconstruction {
         );
         let (request, status) =
             (scope.network.allocate_request(), DecodingStatus::Reading { byte_count: 0 });
-        let share = Share { blocks, helper, request, lease, status };
+        let share =
+            Share { blocks, helper, request, lease, status, started: scope.now, has_moved: false };
         self.send_order(scope, &share);
         share
     }
@@ -278,6 +282,43 @@ impl Reconstruction {
         scope.send_to_tab(share.helper, GatewayMessage::Decode(Box::new(order)));
     }
 
+    /// Returns a tab other than `busy` that could read `share` many times faster than its helper.
+    /// Call it when the order is due, so that the latest report answered the previous renewal.
+    fn find_faster_helper(
+        &self,
+        scope: &mut Scope,
+        tabs: &Tabs,
+        share: &Share,
+        busy: impl Iterator<Item = PeerId>,
+    ) -> Option<TabSession> {
+        let DecodingStatus::Reading { byte_count } = share.status else { return None };
+        let elapsed = (scope.now - share.started).saturating_sub(RENEWAL_INTERVAL);
+        let row_bytes = share.blocks.to_byte_range(self.stripe.get_shard_length()).len() as u64;
+        let min_bytes = byte_count.saturating_mul(scope.config.copy.max_slowdown_factor.into());
+        if share.has_moved
+            || self.inputs != Inputs::Trusted
+            || elapsed < RENEWAL_INTERVAL
+            || min_bytes >= row_bytes * self.stripe.data.len() as u64
+        {
+            return None;
+        }
+        let (min_bytes_per_s, directory) = (min_bytes / elapsed.as_secs(), &*scope.directory);
+        let is_fast = |holder: &TabRecord| {
+            let bytes_per_s = directory.transfers.estimate_expedited_rate(&create_source(holder));
+            holder.is_reliable() && bytes_per_s / self.shares.len() as u64 > min_bytes_per_s
+        };
+        let is_slow_row = |row: &PackRef| {
+            !is_lost(directory, row.serial) && !directory.list_holders(row.serial).any(is_fast)
+        };
+        if self.stripe.list_packs().any(is_slow_row) {
+            return None;
+        }
+        rank_helpers(scope, tabs, busy.collect()).first().copied().filter(|helper| {
+            u64::from(tabs[&helper.peer].estimate_downlink_kbit_s()) * BYTES_PER_KBIT
+                > min_bytes_per_s
+        })
+    }
+
     /// Repeats the orders that are due or name a departed source, and replaces failed helpers. Returns false if it cannot.
     fn supervise_helpers(
         &mut self,
@@ -302,16 +343,22 @@ impl Reconstruction {
                 DecodingStatus::Finished(_) => false,
                 DecodingStatus::Failed => true,
             };
+            let share = &self.shares[index];
+            let busy =
+                others.list_helpers().chain(self.shares.iter().map(|share| share.helper.peer));
             if is_failed || !is_present {
                 scope.send_to_tab(share.helper, GatewayMessage::CancelDecoding);
-                let busy =
-                    others.list_helpers().chain(self.shares.iter().map(|share| share.helper.peer));
                 let successor = rank_helpers(scope, tabs, busy.collect()).first().copied();
                 let Some(helper) = successor.filter(|_| self.replacement_count > 0) else {
                     return false;
                 };
                 (self.replacement_count, self.finished_at) = (self.replacement_count - 1, None);
                 self.shares[index] = self.start_share(scope, blocks, helper);
+            } else if is_due && let Some(helper) = self.find_faster_helper(scope, tabs, share, busy)
+            {
+                scope.send_to_tab(share.helper, GatewayMessage::CancelDecoding);
+                self.shares[index] =
+                    Share { has_moved: true, ..self.start_share(scope, blocks, helper) };
             } else if is_due || has_lost_source {
                 self.send_order(scope, &self.shares[index]);
             }
@@ -358,11 +405,12 @@ fn rank_helpers(scope: &mut Scope, tabs: &Tabs, busy: FxHashSet<PeerId>) -> Vec<
                 && (tab.record.is_direct || !has_direct_tab)
         })
         .collect();
-    // The uplink stands for the downlink. The random factor spreads the work over similar tabs.
+    // The random factor spreads the work over similar tabs.
     candidates.sort_by_cached_key(|(_, tab)| {
-        let rate = u64::from(tab.record.uplink_kbit_s) / (4 + tab.orders.get_count() as u64);
+        let rate = u64::from(tab.estimate_downlink_kbit_s()) / (4 + tab.orders.get_count() as u64);
         std::cmp::Reverse((
             tab.auditor.is_clean(),
+            !tab.orders.is_slow(),
             tab.record.nat.ipv4 != NatBehavior::Symmetric,
             rate * scope.random.random_range(64..128),
         ))

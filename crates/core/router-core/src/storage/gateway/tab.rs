@@ -165,9 +165,17 @@ impl LocalTab {
 
     /// Returns whether the downlink needs long for the copies in progress and `added_bytes`.
     pub(super) fn is_downlink_slow(&self, config: &CopyConfig, added_bytes: u32) -> bool {
-        [self.status.max_downlink_kbit_s, self.status.saturated_downlink_kbit_s]
-            .into_iter()
-            .any(|kbit_s| self.exceeds_backlog(config, kbit_s, added_bytes))
+        self.orders.is_slow()
+            || [self.status.max_downlink_kbit_s, self.status.saturated_downlink_kbit_s]
+                .into_iter()
+                .any(|kbit_s| self.exceeds_backlog(config, kbit_s, added_bytes))
+    }
+
+    /// Returns the uplink, which stands for the downlink, unless the tab reports a lower rate.
+    pub(super) fn estimate_downlink_kbit_s(&self) -> u32 {
+        let TabStatus { max_downlink_kbit_s, saturated_downlink_kbit_s, .. } = self.status;
+        let rates = max_downlink_kbit_s.into_iter().chain(saturated_downlink_kbit_s);
+        rates.fold(self.record.uplink_kbit_s, u32::min)
     }
 
     pub(super) fn exceeds_backlog(
