@@ -43,6 +43,7 @@ const titleId = parameters.get("title");
 /** What the page passes to itself when it reloads for a new wire version. */
 interface ReloadState {
   ticket: string | null;
+  revision: string | null;
   positionS: number | undefined;
   isPlaying: boolean;
 }
@@ -78,6 +79,8 @@ export class Player {
   #link?: string | null;
   /** The ticket of the link that has played, with which its rentals get their grace period. */
   #playedTicket = reloadState?.ticket ?? null;
+  /** The version to request, if the viewer has several. */
+  #revision = reloadState?.revision ?? parameters.get("revision");
   #session?: Session;
   /** The session's viewer, once its title is open. */
   #viewer?: Remote<Viewer>;
@@ -233,12 +236,27 @@ export class Player {
     }
   }
 
+  /** Keeps the open version while it plays, unless the viewer has rented another in this page. */
+  async #fetchState(titleId: string): Promise<TitleState> {
+    const [previous, ticket] = [this.#state, this.#playedTicket];
+    const isPlayable = ({ access }: TitleState) =>
+      access.versions.some(({ revision }) => revision === access.revision);
+    let state = await fetchTitleState(titleId, { revision: this.#revision, ticket });
+    const isRented =
+      this.#dialog.hasPlayableRental(state) && !this.#dialog.hasPlayableRental(previous ?? state);
+    const newest = state.access.versions[0]?.revision ?? state.access.revision;
+    if (newest !== state.access.revision && (isRented || !isPlayable(state))) {
+      state = await fetchTitleState(titleId, { ticket });
+    }
+    this.#revision = isPlayable(state) ? String(state.access.revision) : null;
+    return state;
+  }
+
   /** During a storefront outage, returns the previous link. */
   async #fetchLink(titleId: string): Promise<string | null> {
     const previous = this.#state;
-    const query = { revision: parameters.get("revision"), ticket: this.#playedTicket };
     this.#storefrontError = undefined;
-    this.#state = await fetchTitleState(titleId, query).catch((error: unknown) => {
+    this.#state = await this.#fetchState(titleId).catch((error: unknown) => {
       if (previous === undefined) {
         throw error;
       }
@@ -257,6 +275,7 @@ export class Player {
   #reloadIfOutdated(error: unknown): void {
     const getState = (): ReloadState => ({
       ticket: this.#playedTicket,
+      revision: this.#revision,
       positionS: this.#playback?.getTime() ?? reloadState?.positionS,
       isPlaying: this.#playback?.isPlayRequested() ?? reloadState?.isPlaying ?? false,
     });

@@ -55,6 +55,13 @@ export class OfferDialog {
     }
   }
 
+  /** Returns whether the viewer has a film or chapter that the dialog has last offered. */
+  hasPlayableRental(state: TitleState): boolean {
+    return state.listing.offers
+      .filter(({ id, scope }) => this.#offerIds.includes(id) && scope.kind !== "subtitle")
+      .some((offer) => findExpiry(state, offer) !== undefined);
+  }
+
   showOffers(heading: string, isRelevant: (offer: Offer) => boolean): void {
     const state = this.#state;
     if (state === undefined) {

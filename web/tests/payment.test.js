@@ -220,6 +220,47 @@ test("a viewer keeps the chapter that they paid for after a recut", async () => 
   assert.match(await page.locator("#chapters [aria-current]").textContent(), /Act 2/);
 });
 
+test("a player changes its version only for an offer from its own dialog", async () => {
+  const createCut = (chapterDurationS) =>
+    generateFilm(cluster.directory, { chapterTitles: ["A", "B", "C"], chapterDurationS });
+  const { title_id: id } = await cluster.runCommand("upload", await createCut(10));
+  await cluster.runCommand("publish", id, "--offer=chapters=free");
+  const page = await openTitlePage();
+  const claimChapter = async (number) => {
+    const url = `${cluster.urls.storefront}api/offers/${id}:chapter:${number}/claim`;
+    assert.ok((await page.request.post(url, { data: {} })).ok());
+  };
+  const getDuration = async () => (await page.locator("#time").textContent()).split(" / ")[1];
+  await page.getByRole("button", { name: "Rent Whole film" }).waitFor();
+  await claimChapter(1);
+  await cluster.runCommand("upload", await createCut(6), "--revision-of", id);
+  await cluster.runCommand("publish", id, "--latest", "--offer=chapters=free");
+  // The player shows offers only while the rented chapters equal those on sale.
+  await page.route(/\/access/, async (route) => {
+    const json = await (await route.fetch()).json();
+    json.versions.forEach((version) => (version.is_on_sale = true));
+    await route.fulfill({ json });
+  });
+  await page.goto(`${cluster.urls.storefront}player/?title=${id}`);
+  await page.getByRole("button", { name: "Start watching" }).click();
+  await waitForPlayback(page);
+
+  await claimChapter(2);
+  // Refreshes run one at a time, so the last request follows a complete one after the claim.
+  for (let count = 0; count < 3; count++) {
+    const response = page.waitForResponse(/\/access/);
+    await page.evaluate(() => dispatchEvent(new Event("focus")));
+    await response;
+  }
+  assert.equal(await getDuration(), "0:30");
+
+  await page.locator("#chapters button").last().click();
+  await page.getByRole("button", { name: "See offers" }).click();
+  await page.getByRole("dialog").getByRole("button", { name: "Unlock" }).click();
+  await waitUntil("the new cut is open", async () => (await getDuration()) === "0:18");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("a payment for a deleted title starts no rental and is due for a refund", async () => {
   const page = await openTitlePage();
   await page.getByRole("button", { name: "Rent Whole film" }).click();
