@@ -13,3 +13,8 @@ Studio repairs a title with the version of its latest revision, and otherwise us
 
 The edit lists and cue boundaries of embedded subtitles also depend on the version, although only wrong tracks change:
 those tracks share packs with the picture, and only `upload --revision-of`, which uses the current version, replaces them.
+
+So do Studio's channel layouts, disabled Matroska chapters and the refusal of an SEI rotation. To check this, we saved
+generated sources with these properties, a late picture or a small rendition: 10 revisions with the command line of
+0.1.0, 11 with that of 0.2.0, and 6 with Studio 0.2.0. After an upgrade and the deletion of every pack, repeating the
+commands made all 21 old links download, and Studio reported the lost parts of all 6 films as restored.
