@@ -11,7 +11,5 @@ simpler, but ordinary churn then loses their blocks far sooner.
 
 **Cost.** One set of sources per partial copy on its gateway.
 
-**Limit.** The gateway forgets them when the tab registers again. That copy then stays, like an original damaged replica, until one of the
-three tabs leaves; see [the open bug](bug-restarted-tab-keeps-partial-copies.md).
-
-**Tests.** `third_partial_copies_give_way_to_second_replicas` and `damaged_replicas_that_may_have_unique_blocks_never_give_way`.
+**Replaced.** The gateway forgot the sources when the tab registered again. [The present fix](bug-restarted-tab-keeps-partial-copies.md)
+compares the blocks instead, and lists the tests.

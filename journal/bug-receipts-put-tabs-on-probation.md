@@ -23,4 +23,4 @@ message per second and holder.
 
 **Also.** In a later independent model-run test on a loaded machine, no tab went on probation, but the script's upload exceeded its 400 s in 2 of 4
 runs; the others took 121 and 136 s. a385bc8 was as slow in 1 of 5. Once a pack has a replica, routers copy it from replicas only, so the packs whose
-first replica is on the 3 Mbit/s tab fill the uploader's spool. Keeping the uploader as a source would avoid that, and was not built.
+first replica is on the 3 Mbit/s tab fill the uploader's spool. [A later fix](bug-slow-tab-fails-challenges.md) ended that.

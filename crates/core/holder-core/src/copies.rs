@@ -93,8 +93,9 @@ impl Tab {
             .filter(|_| status.is_saturated)
             .map(|rate| rate.max(status.bytes_per_s));
         let is_rate_changed = self.receive_limit.record_rate(rate);
-        if self.receive_limit.update_count(now, self.copies.len(), status.is_saturated)
-            || is_rate_changed
+        // At a low limit, replies are so rare that the measured rate is often below it.
+        let is_saturated = status.is_saturated || self.endpoint.is_repair_rate_limited(now);
+        if self.receive_limit.update_count(now, self.copies.len(), is_saturated) || is_rate_changed
         {
             self.report_status();
         }
@@ -141,6 +142,9 @@ impl Tab {
         });
         let Some((serial, index, download)) = found else {
             self.statistics.repair_received_bytes += received_bytes;
+            if self.evictions.has_fetch(fetch) {
+                return self.complete_eviction_fetch(now, fetch, result);
+            }
             return self.complete_row(now, fetch, result);
         };
         let is_failed = !download.record_result(index, result);

@@ -29,6 +29,8 @@ struct Range {
 pub(crate) struct Download {
     sources: CopySources,
     priority: Priority,
+    /// Blocks of earlier fetches, which other sources may have served, are reused.
+    pub(crate) uses_cache: bool,
     ranges: Vec<Range>,
     /// The fetched blocks with their proofs, if the download continues after a missing block.
     slices: Option<Vec<VerifiedSlice>>,
@@ -58,6 +60,7 @@ impl Download {
         Self {
             sources,
             priority,
+            uses_cache: true,
             ranges,
             slices: allows_missing_blocks.then(Vec::new),
             fetched_bytes: 0,
@@ -120,7 +123,10 @@ impl Download {
                     sources,
                     priority: self.priority,
                 };
-                range.state = State::Fetching(endpoint.start_fetch(now, request));
+                range.state = State::Fetching(match self.uses_cache {
+                    true => endpoint.start_fetch(now, request),
+                    false => endpoint.start_uncached_fetch(now, request),
+                });
             }
         }
         is_complete
@@ -202,6 +208,10 @@ impl Download {
                 endpoint.cancel_fetch(fetch);
             }
         }
+    }
+
+    pub(crate) fn has_failed_range(&self) -> bool {
+        self.ranges.iter().any(|range| matches!(range.state, State::Failed))
     }
 
     pub(crate) fn list_missing_blocks(&self) -> impl Iterator<Item = BlockRange> {

@@ -19,6 +19,8 @@ pub(crate) enum ReadPurpose {
     Scrub,
     /// Tests whether an unavailable pack is readable again.
     Retry,
+    /// Tests whether a damaged replica has a block that the others lack.
+    Eviction,
 }
 
 #[derive(Debug)]

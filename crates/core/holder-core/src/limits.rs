@@ -82,9 +82,13 @@ impl Tab {
         }
     }
 
-    pub(crate) fn apply_rates(&mut self) {
+    pub(crate) fn get_rate_limits(&self) -> RateLimits {
         let TabLimits { upload_bytes_per_s, download_bytes_per_s, .. } = self.limits;
-        self.endpoint.set_rate_limits(RateLimits { upload_bytes_per_s, download_bytes_per_s });
+        RateLimits { upload_bytes_per_s, download_bytes_per_s }
+    }
+
+    pub(crate) fn apply_rates(&mut self) {
+        self.endpoint.set_rate_limits(self.get_rate_limits());
     }
 
     pub(crate) fn send_padding(&mut self, now: Timestamp, length: u32) {

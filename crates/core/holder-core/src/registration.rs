@@ -128,7 +128,10 @@ impl Tab {
             capacity: self.get_capacity(),
             quota_bytes: self.estimate_capacity(),
             max_uplink_kbit_s: self.limits.upload_bytes_per_s.map(to_kbit_s),
-            max_downlink_kbit_s: self.limits.download_bytes_per_s.map(to_kbit_s),
+            max_downlink_kbit_s: self
+                .get_rate_limits()
+                .get_repair_download_bytes_per_s()
+                .map(to_kbit_s),
             saturated_downlink_kbit_s: self.receive_limit.saturated_bytes_per_s.map(to_kbit_s),
             connectivity: match self.endpoint.get_reachability() {
                 None => Connectivity::Untested,

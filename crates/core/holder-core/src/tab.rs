@@ -18,9 +18,11 @@ use crate::{
     ArchiveConfig, StoreToken, TabConfig, TabEvent, TabLimits, TabStatistics, WriteError,
     concurrency::{ReceiveLimit, SendLimit},
     copies::PendingCopy,
+    damaged_eviction::Evictions,
     decoding::Decoding,
     deletion_nonces::DeletionNonces,
     event::ReadPurpose,
+    failed_deletions::FailedDeletions,
     inventory::{Fault, Inventory},
     limits::VolumeMeter,
     read_faults::Retries,
@@ -44,6 +46,7 @@ pub struct Tab {
     pub(crate) inventory: Inventory,
     pub(crate) copies: BTreeMap<PackSerial, PendingCopy>,
     pub(crate) verifications: Verifications,
+    pub(crate) evictions: Evictions,
     scrub: Scrub,
     pub(crate) decoding: Option<Decoding>,
     pub(crate) receive_limit: ReceiveLimit,
@@ -58,6 +61,7 @@ pub struct Tab {
     pub(crate) registration: RegistrationState,
     pub(crate) retries: Retries,
     pub(crate) deletion_nonces: DeletionNonces,
+    pub(crate) failed_deletions: FailedDeletions,
     pub(crate) statistics: TabStatistics,
     last_replicas_counted_at: Option<Timestamp>,
     pub(crate) events: VecDeque<TabEvent>,
@@ -91,6 +95,7 @@ impl Tab {
             inventory,
             copies: BTreeMap::new(),
             verifications: Verifications::default(),
+            evictions: Evictions::default(),
             decoding: None,
             receive_limit: ReceiveLimit::new(now),
             send_limit: SendLimit::new(config.archive.as_ref()),
@@ -102,6 +107,7 @@ impl Tab {
             gateway: None,
             registration: RegistrationState::default(),
             retries: Retries::default(),
+            failed_deletions: FailedDeletions::default(),
             deletion_nonces: DeletionNonces::new(config.seed),
             statistics: TabStatistics { uplink_kbit_s: config.uplink_kbit_s, ..Default::default() },
             last_replicas_counted_at: None,
@@ -155,7 +161,7 @@ impl Tab {
         if let Err(error) = result {
             self.record_fault(now, serial, Fault { error, blocks });
         }
-        self.finish_read(now, token, result.ok());
+        self.finish_read(now, token, Some(result));
     }
 
     /// Answers [`TabEvent::ReadSlice`] without bytes, and without a fault of the pack.
@@ -163,9 +169,17 @@ impl Tab {
         self.finish_read(now, token, None);
     }
 
-    fn finish_read(&mut self, now: Timestamp, token: StoreToken, slice: Option<Slice>) {
+    fn finish_read(
+        &mut self,
+        now: Timestamp,
+        token: StoreToken,
+        result: Option<Result<Slice, ReadError>>,
+    ) {
         let StoreToken { purpose, serial, blocks } = token;
+        let error = result.as_ref().and_then(|result| result.as_ref().err().copied());
+        let slice = result.and_then(Result::ok);
         match purpose {
+            ReadPurpose::Eviction => self.complete_eviction_read(now, blocks.end, error),
             ReadPurpose::Retry => self.complete_retry(now, serial, blocks, slice.is_some()),
             ReadPurpose::Peer(token) => {
                 self.endpoint.complete_read(token, slice.filter(|_| self.is_serving()));
@@ -243,7 +257,7 @@ impl Tab {
     }
 
     /// Reports that the store could not carry out a `DeletePack`. An intact replica that gave way
-    /// to others counts again. Any other record is in the inventory of the next start.
+    /// to others counts again. Any other deletion is repeated later.
     pub fn fail_deletion(&mut self, now: Timestamp, pack: PackRef) {
         let serial = pack.serial;
         if self.deletion_nonces.record_failure(now, serial) && self.inventory.get(serial).is_none()
@@ -251,10 +265,12 @@ impl Tab {
             self.inventory.insert(pack);
             self.send_to_gateway(TabMessage::DeletionRefused { serial });
             self.report_status();
+        } else {
+            self.failed_deletions.add_pack(now, pack);
         }
     }
 
-    fn delete_pack(&mut self, serial: PackSerial) {
+    pub(crate) fn delete_pack(&mut self, serial: PackSerial) {
         self.events.extend(self.inventory.remove(serial).map(|pack| TabEvent::DeletePack { pack }));
         self.send_to_gateway(TabMessage::Dropped { serial, capacity: self.get_capacity() });
     }
@@ -263,7 +279,7 @@ impl Tab {
         while let Some(event) = self.endpoint.poll_event() {
             match event {
                 EndpointEvent::ReadRequested { token, pack, blocks }
-                    if self.inventory.contains(&pack) =>
+                    if self.inventory.contains(&pack) && !self.evictions.is_withheld(&pack) =>
                 {
                     let byte_count = blocks.to_byte_range(pack.length).len() as u64;
                     if token.get_priority().is_repair()
@@ -364,6 +380,7 @@ impl Tab {
                 self.statistics.last_replica_count = count;
                 self.last_replicas_counted_at = Some(now);
             }
+            GatewayMessage::EvictDamaged(order) => self.handle_eviction_order(now, *order),
             GatewayMessage::Discard { serial } => self.delete_pack(serial),
         }
     }
@@ -386,6 +403,7 @@ impl Node for Tab {
         }
         self.retry_registration(now);
         self.start_due_retry(now);
+        self.retry_deletions(now);
         self.expire_write_failure(now);
         self.check_volume(now);
         if self.is_serving() {
@@ -419,6 +437,7 @@ impl Node for Tab {
             self.poll_order_timeout(),
             self.send_limit.poll_timeout(),
             self.retries.poll_timeout(),
+            self.failed_deletions.retry_at,
             self.scrub.poll_timeout().filter(|_| self.is_serving()),
         ];
         timeouts.into_iter().flatten().min()

@@ -271,6 +271,13 @@ pub enum GatewayRequest {
         /// The freed space is kept for packs that no archive has.
         is_reserved: bool,
     },
+    /// The gateway sends the tab an `EvictionOrder` if that makes space for `waiting_pack`.
+    EvictDamaged {
+        tab: PeerId,
+        pack: PackRef,
+        sources: Box<[Source; 2]>,
+        waiting_pack: PackRef,
+    },
 }
 
 impl From<GatewayRequest> for RouterRequest {

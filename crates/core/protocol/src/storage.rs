@@ -154,6 +154,16 @@ pub enum GatewayMessage {
     LastReplicaCount {
         count: u32,
     },
+    EvictDamaged(Box<EvictionOrder>),
+}
+
+/// Has a tab delete its damaged replica, if `sources` serve every block of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EvictionOrder {
+    pub pack: PackRef,
+    /// The replicas that remain.
+    pub sources: [Source; 2],
+    pub capability: SignedCapability,
 }
 
 /// Why a store returned no bytes, from the less to the more severe.
@@ -199,7 +209,7 @@ pub struct TabStatus {
     pub quota_bytes: u64,
     /// The volunteer's limit on the upload rate.
     pub max_uplink_kbit_s: Option<u32>,
-    /// The volunteer's limit on the download rate.
+    /// The download rate that the volunteer's limits allow.
     pub max_downlink_kbit_s: Option<u32>,
     /// The download rate, if the latest copies appeared to saturate the link. Slow sources can too.
     pub saturated_downlink_kbit_s: Option<u32>,

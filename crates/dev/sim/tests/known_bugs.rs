@@ -78,16 +78,3 @@ fn premiere_on_a_busy_router_plays_without_stalls() {
         assert!(report.playback.stall_ratio <= MAX_STALL_RATIO, "playback stalls: {report}");
     }
 }
-
-/// long-pack-blocks-short-copies
-#[test]
-#[should_panic(expected = "packs that fit lack a replica")]
-fn short_archived_packs_fill_the_space_that_a_long_one_cannot_use() {
-    let options = Options { has_large_units: true, ..Options::default() };
-    for seed in 1..=3 {
-        let text = include_str!("long-pack-blocks-short-copies.toml");
-        let report = run_scenario(text, &[format!("seed={seed}")], options);
-        let count = report.durability.placeable_pack_count;
-        assert_eq!(count, 0, "packs that fit lack a replica: {report}");
-    }
-}

@@ -232,3 +232,15 @@ fn premiere_plays_without_stalls_at_routers_with_fewer_tabs_than_lanes() {
         assert!(report.playback.stall_ratio <= MAX_STALL_RATIO, "{tab_count}: {report}");
     }
 }
+
+#[test]
+fn short_archived_packs_fill_the_space_that_a_long_one_cannot_use() {
+    let options = Options { has_large_units: true, thread_count: Some(1), ..Options::default() };
+    for seed in 1..=3 {
+        let text = include_str!("long-pack-blocks-short-copies.toml");
+        let report =
+            simulate(&Scenario::parse(text, &[format!("seed={seed}")]).unwrap(), options).unwrap();
+        let count = report.durability.placeable_pack_count;
+        assert_eq!(count, 0, "packs that fit lack a replica: {report}");
+    }
+}

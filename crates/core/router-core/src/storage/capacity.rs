@@ -5,6 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use blindcast_protocol::{Timestamp, storage::REPLICA_COUNT};
 
 use super::{
+    lost_packs::LostPacks,
     pack_table::{LengthTotals, PackState},
     scope::Scope,
 };
@@ -45,6 +46,8 @@ pub(super) struct Capacity {
     pub(super) has_single_archive: bool,
     /// An enrolled archive is online and stores its packs in a bucket.
     pub(super) has_bucket: bool,
+    /// `None` while a router or an enrolled archive is missing, which may have any pack.
+    pub(super) lost_packs: Option<LostPacks>,
     samples: VecDeque<(Timestamp, f64)>,
 }
 
@@ -60,13 +63,14 @@ impl Default for Capacity {
             has_evictable_replica: false,
             has_single_archive: false,
             has_bucket: false,
+            lost_packs: None,
             samples: VecDeque::new(),
         }
     }
 }
 
 impl Capacity {
-    pub(super) fn update(&mut self, scope: &Scope) {
+    pub(super) fn update(&mut self, scope: &Scope, is_view_complete: bool) {
         let spaces = scope.list_loads().flat_map(|load| [load.direct, load.relay_only]);
         let quota_bytes: u64 = spaces.clone().map(|space| space.quota_bytes).sum();
         let free_bytes: u64 = spaces.map(|space| space.free_bytes).sum();
@@ -74,7 +78,8 @@ impl Capacity {
         let required_bytes = totals.pack_bytes * REPLICA_COUNT as u64;
         let usable_bytes = quota_bytes / 100 * (100 - scope.config.space.repair_reserve_percent);
         let saved = scope.directory.get_packs().get_totals(PackState::Saved);
-        let archives = Vec::from_iter(scope.list_enrolled_archives().into_iter().flatten());
+        let enrolled = scope.list_enrolled_archives();
+        let archives = Vec::from_iter(enrolled.iter().flatten());
         self.has_bucket = archives.iter().any(|archive| scope.is_bucket(archive.id));
         // Such packs keep their last replica, and those without one need space for it.
         let (last_count, held_last_count) = match self.has_bucket {
@@ -93,8 +98,17 @@ impl Capacity {
             true => 0,
             false => archived_bytes - estimate_archived_bytes(scope, 2),
         };
-        let kept_bytes =
-            totals.pack_bytes.saturating_sub(archived_bytes) * REPLICA_COUNT as u64 + last_bytes;
+        let lost_bytes = if is_view_complete && enrolled.len() == archives.len() {
+            let packs = self.lost_packs.get_or_insert_with(|| LostPacks::new(scope.directory));
+            packs.examine_stripes(scope);
+            packs.get_byte_count()
+        } else {
+            self.lost_packs = None;
+            0
+        };
+        let kept_bytes = totals.pack_bytes.saturating_sub(archived_bytes + lost_bytes)
+            * REPLICA_COUNT as u64
+            + last_bytes;
         let headroom_bytes = usable_bytes as i64 - kept_bytes as i64;
         self.is_catalog_too_large = required_bytes > usable_bytes;
         let recommended_pack_length =

@@ -47,7 +47,7 @@ use crate::config::ReplicationMode;
 const MAX_FAILED_START_COUNT: u32 = 512;
 
 /// The same for packs without a source, whose stripes are read from the catalog.
-const MAX_STRIPE_LOOKUP_COUNT: u32 = 32;
+pub(super) const MAX_STRIPE_LOOKUP_COUNT: u32 = 32;
 
 /// Packs of a scan per tick. With an empty directory every pack needs a task, and creating
 /// millions in one step outlasts the router timeout, which starts another scan on every router.
@@ -56,10 +56,15 @@ const EVALUATIONS_PER_TICK: usize = 16_384;
 /// Time after an eviction in which its space is not refilled with packs of about the same value.
 const EVICTION_MEMORY: Duration = Duration::from_secs(30);
 
+/// Time in which a pack is not evicted for the longer one that could not use its space.
+const BACKFILL_LIFETIME: Duration = Duration::from_secs(3600);
+
 /// Why a task did not start.
 enum Obstacle {
     /// No task of its class can start in this tick.
     Saturated,
+    /// No tab has space for this archived pack. It stays first, so that evictions serve it.
+    NoSpace,
     /// Nothing can restore the pack, or take it, until the cluster changes.
     Infeasible,
     NoCredit,
@@ -89,6 +94,11 @@ pub(super) struct Coordinator {
     space_requests: BTreeMap<PackSerial, i16>,
     /// The time of the latest evictions of archived packs, and the highest value among them.
     last_eviction: Option<(Timestamp, i16)>,
+    /// When `start_shorter_packs` runs next, and the task after which it continues.
+    next_backfill: Timestamp,
+    backfill_cursor: Option<(Rank, TaskId)>,
+    /// The packs that it has started, each with an expiry and the value of the pack that did not fit.
+    backfills: BTreeMap<PackSerial, (Timestamp, i16)>,
     mean_pack_length: u32,
     /// The free space is kept for packs with under two replicas.
     is_space_reserved: bool,
@@ -136,6 +146,14 @@ impl Coordinator {
     /// Keeps copies of at most `value` from taking the space that an eviction frees.
     pub(super) fn record_eviction(&mut self, now: Timestamp, value: i16) {
         self.last_eviction = Some((now, value));
+    }
+
+    /// Returns the value of an archived pack's last counted replica.
+    pub(super) fn get_replica_value(&self, scope: &Scope, serial: PackSerial) -> i16 {
+        let replica_count = scope.directory.get_pack(serial).get_replica_count();
+        let value = scope.directory.popularity.get_value(serial, replica_count);
+        let backfill = self.backfills.get(&serial).filter(|(expiry, _)| *expiry > scope.now);
+        backfill.map_or(value, |(_, min_value)| value.max(*min_value))
     }
 
     pub(super) fn get_task_count(&self) -> u64 {
@@ -475,18 +493,51 @@ impl Coordinator {
             if class.risk == Risk::Lost { MAX_STRIPE_LOOKUP_COUNT } else { MAX_FAILED_START_COUNT };
         while let Some((rank, id)) = self.queue.find_ready(previous).filter(|_| budget > 0)
             && (rank.risk, rank.is_for_tab) == (class.risk, class.is_for_tab)
-            && let Some(mut task) = self.queue.remove_task(id)
         {
-            task.wait = match self.start_task(scope, id, &mut task) {
-                Ok(()) => Wait::Until(scope.now + RENEWAL_INTERVAL),
-                Err(obstacle) => {
-                    self.cancel_attempt(scope, id, &mut task);
-                    budget = if matches!(obstacle, Obstacle::Saturated) { 0 } else { budget - 1 };
-                    postpone_task(scope, &mut task, obstacle)
-                }
-            };
-            self.queue.insert_task(id, task);
+            match self.try_start_task(scope, id) {
+                Ok(()) => {}
+                Err(Obstacle::Saturated) => return,
+                Err(Obstacle::NoSpace) => return self.start_shorter_packs(scope, (rank, id)),
+                Err(_) => budget -= 1,
+            }
         }
+    }
+
+    /// Gives the space that `first` cannot use to the tasks after it, of which each scan examines a
+    /// part. The space of a recent eviction is kept for `first`.
+    fn start_shorter_packs(&mut self, scope: &mut Scope, first: (Rank, TaskId)) {
+        if scope.now < self.next_backfill
+            || self.last_eviction.is_some_and(|(time, _)| scope.now - time < EVICTION_MEMORY)
+        {
+            return;
+        }
+        self.next_backfill = scope.now + SCAN_INTERVAL;
+        let start = self.backfill_cursor.take().map_or(first, |cursor| cursor.max(first));
+        self.backfills.retain(|_, (expiry, _)| *expiry > scope.now);
+        let tasks = Vec::from_iter(
+            self.queue.list_ready_after(start).take(MAX_FAILED_START_COUNT as usize),
+        );
+        self.backfill_cursor = tasks.get(MAX_FAILED_START_COUNT as usize - 1).copied();
+        for (_, id) in tasks {
+            if self.try_start_task(scope, id).is_ok() {
+                self.backfills.insert(id.serial, (scope.now + BACKFILL_LIFETIME, first.0.value.0));
+            }
+        }
+    }
+
+    /// Starts a queued task, or postpones it.
+    fn try_start_task(&mut self, scope: &mut Scope, id: TaskId) -> Result<(), Obstacle> {
+        let mut task = self.queue.remove_task(id).ok_or(Obstacle::Saturated)?;
+        let result = self.start_task(scope, id, &mut task);
+        task.wait = match &result {
+            Ok(()) => Wait::Until(scope.now + RENEWAL_INTERVAL),
+            Err(obstacle) => {
+                self.cancel_attempt(scope, id, &mut task);
+                postpone_task(scope, &mut task, obstacle)
+            }
+        };
+        self.queue.insert_task(id, task);
+        result
     }
 
     /// Starts an attempt, or gives the one in progress the current sources.
@@ -598,7 +649,7 @@ impl Coordinator {
         {
             // Relayed copies would spend the routers' egress on packs that may soon be evicted.
             if reused.is_some() || !self.scheduler.has_any_space(pack) {
-                return reused.ok_or(Obstacle::Saturated);
+                return reused.ok_or(Obstacle::NoSpace);
             }
             filter = None;
         }
@@ -734,11 +785,11 @@ fn find_reusable_holder(scope: &Scope, serial: PackSerial) -> Option<PeerId> {
     Some(holders[index as usize])
 }
 
-fn postpone_task(scope: &Scope, task: &mut Task, obstacle: Obstacle) -> Wait {
+fn postpone_task(scope: &Scope, task: &mut Task, obstacle: &Obstacle) -> Wait {
     let (now, config) = (scope.now, &scope.config.queue);
     match obstacle {
-        Obstacle::Saturated => Wait::Ready,
-        Obstacle::Busy(keys) => Wait::Transfer(keys),
+        Obstacle::Saturated | Obstacle::NoSpace => Wait::Ready,
+        Obstacle::Busy(keys) => Wait::Transfer(keys.clone()),
         Obstacle::NoCredit => Wait::Until(
             now + back_off(
                 &mut task.rejection_count,

@@ -12,7 +12,7 @@
 //! catalog may lack an undeletion or the retirement of an archive.
 //!
 //! An unsaved pack may lose every replica, and its last one after the same barrier. Damaged replicas
-//! cannot pass a challenge, so a partial copy is evicted while two or more sources of it are online.
+//! cannot pass a challenge, so a tab that evicts one collects the evidence itself.
 
 use std::{collections::BTreeSet, ops::Bound, time::Duration};
 
@@ -291,20 +291,6 @@ impl Deletions {
             is_unsaved,
             ..self.plan_deletion(scope.directory, serial, Some(holders[index]), retained_count)?
         })
-    }
-
-    /// Plans to evict those corrupt replicas that their gateways know to be copies of two others.
-    pub(super) fn plan_partial_eviction(
-        &self,
-        directory: &Directory,
-        serial: PackSerial,
-    ) -> Option<Plan> {
-        let corrupt = (directory.list_excluded(serial))
-            .filter(|(holder, reason)| holder.is_counted() && *reason == Exclusion::Corrupt);
-        let targets = Vec::from_iter(corrupt.map(|(holder, _)| *holder));
-        let is_new = !self.pending.contains_key(&(serial, Some(targets.first()?.address.id)));
-        let (tabs, archives) = Default::default();
-        is_new.then_some(Plan { serial, targets, tabs, archives, is_unsaved: false })
     }
 
     /// Plans the deletion of a pack's excluded replicas, and of one surplus replica.

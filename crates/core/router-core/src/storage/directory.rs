@@ -135,6 +135,10 @@ impl Directory {
         tabs.filter_map(move |tab| Some((&tab.record, *tab.excluded_packs.get(&serial)?)))
     }
 
+    pub(super) fn has_copy(&self, serial: PackSerial) -> bool {
+        self.list_holders(serial).next().is_some() || self.list_excluded(serial).next().is_some()
+    }
+
     pub(super) fn list_counted(&self, serial: PackSerial) -> impl Iterator<Item = &TabRecord> {
         self.list_holders(serial).filter(|record| record.is_counted())
     }

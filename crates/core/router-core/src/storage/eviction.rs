@@ -1,21 +1,25 @@
 //! Chooses the replicas that give way to more valuable copies.
 //!
 //! Surplus replicas go first, and then those of archived packs. Only a saved, unarchived pack with
-//! under two replicas evicts those of unsaved packs, or an unarchived pack's third, which may be a
-//! partial copy. Only a decoded
-//! pack evicts an unarchived pack's second. See `journal/archive-tier.md`.
+//! under two replicas evicts those of unsaved packs, or an unarchived pack's third, which may be
+//! damaged. Only a decoded pack evicts an unarchived pack's second. See `journal/archive-tier.md`.
 
 use std::{cell::OnceCell, cmp::Reverse, collections::VecDeque};
 
 use blindcast_catalog::PackStatus;
 use blindcast_format::PackSerial;
-use blindcast_protocol::{Timestamp, mesh::TabRecord, storage::REPLICA_COUNT};
+use blindcast_protocol::{
+    Timestamp,
+    mesh::{Exclusion, GatewayRequest, TabRecord},
+    storage::REPLICA_COUNT,
+};
 use rand::seq::SliceRandom;
 
 use super::{
     capacity::Capacity,
     coordinator::Coordinator,
     deletion::{Cause, Deletions, Plan},
+    directory::create_source,
     pack_table::PackState,
     partitions::PARTITION_COUNT,
     popularity::LEVELS_PER_DOUBLING,
@@ -74,7 +78,7 @@ impl Evictor {
                 (1, 1) if !capacity.has_bucket => return None,
                 (2, 0) => compute_second_replica_value(scope, serial, decoded_length?),
                 (_, 0) => ESSENTIAL_VALUE,
-                _ => scope.directory.popularity.get_value(serial, replica_count),
+                _ => coordinator.get_replica_value(scope, serial),
             };
             // An uploader collects receipts again after its commit unless they are recent, and a
             // gateway refuses to evict a replica whose receipt is.
@@ -116,7 +120,7 @@ impl Evictor {
         let mut further = select_from_all_replicas(scope, deletions, unserved.clone(), is_spared);
         if evicts_unarchived {
             unserved.retain(|request| further.iter().all(|(served, ..)| served != request));
-            further.extend(select_partial_copies(scope, deletions, unserved));
+            evict_damaged_replicas(scope, unserved);
         }
         selected.append(&mut further);
         let mut last_count = 0;
@@ -168,23 +172,36 @@ fn select_from_all_replicas(
     pairs.into_iter().filter_map(add_plan).collect()
 }
 
-/// Selects a pack with three corrupt replicas and no other for each endangered one of `requests`.
-/// Only a gateway knows whether its tab's replica is a partial copy that may give way.
-fn select_partial_copies(
-    scope: &mut Scope,
-    deletions: &Deletions,
-    requests: Vec<Valued<PackSerial>>,
-) -> Vec<(Valued<PackSerial>, i16, Plan)> {
+/// Orders the eviction of one of a lost pack's three corrupt replicas for each endangered one of
+/// `requests`. Its tab refuses if the other two lack one of its blocks.
+fn evict_damaged_replicas(scope: &mut Scope, requests: Vec<Valued<PackSerial>>) {
     let directory = &*scope.directory;
     let mut serials = Vec::from_iter(directory.list_excluded_serials().filter(|serial| {
         is_lost(directory, *serial)
             && usize::from(count_corrupt_replicas(directory, *serial)) >= REPLICA_COUNT
     }));
     serials.shuffle(scope.random);
-    let plans =
-        serials.into_iter().filter_map(|serial| deletions.plan_partial_eviction(directory, serial));
     let requests = requests.into_iter().filter(|(value, _)| *value >= ENDANGERED_VALUE);
-    requests.zip(plans).map(|(request, plan)| (request, ESSENTIAL_VALUE, plan)).collect()
+    for (request, serial) in requests.zip(serials) {
+        let corrupt = (scope.directory.list_excluded(serial))
+            .filter(|(holder, reason)| holder.is_reliable() && *reason == Exclusion::Corrupt);
+        let mut holders = Vec::from_iter(corrupt.map(|(holder, _)| *holder));
+        holders.shuffle(scope.random);
+        let is_target =
+            |holder: &mut TabRecord| holder.is_counted() && is_useful(scope, &request, holder);
+        let target = holders.extract_if(.., is_target).next();
+        let packs = [serial, request.1].map(|serial| scope.catalog.get_pack(serial).to_pack_ref());
+        if let (
+            Some(TabRecord { address, .. }),
+            [first, second, ..],
+            [Some(pack), Some(waiting_pack)],
+        ) = (target, &holders[..], packs)
+        {
+            let (tab, sources) = (address.id, Box::new([first, second].map(create_source)));
+            let request = GatewayRequest::EvictDamaged { tab, pack, sources, waiting_pack };
+            scope.send_request(address.gateway, request);
+        }
+    }
 }
 
 /// Returns the value of an unarchived pack's second replica. It is lowest for a parity pack that frees

@@ -12,6 +12,7 @@ mod deletion;
 mod directory;
 mod eviction;
 mod gateway;
+mod lost_packs;
 mod pack_table;
 mod partitions;
 mod placement;
@@ -181,9 +182,7 @@ impl Storage {
 
     /// Returns whether any node claims a copy of the pack, counted or not.
     pub(crate) fn has_copy(&self, serial: PackSerial) -> bool {
-        let directory = &self.shared.directory;
-        directory.list_holders(serial).next().is_some()
-            || directory.list_excluded(serial).next().is_some()
+        self.shared.directory.has_copy(serial)
     }
 
     /// Returns the counted holders.
@@ -307,6 +306,10 @@ impl Storage {
 
     /// Returns the error for an upload that does not fit, which names what prevents an eviction.
     pub(crate) fn explain_shortage(&self, catalog: &dyn CatalogView) -> RequestError {
+        let online_count = self.get_tab_counts().counted_count;
+        if online_count < REPLICA_COUNT as u64 {
+            return RequestError::TooFewTabs { online_count };
+        }
         match self.find_offline_archive(catalog) {
             Some(key) => RequestError::NotArchived(format!(
                 "the tabs are full, and evict too little while archive {key} is offline; start it, \
@@ -486,6 +489,7 @@ impl Storage {
             Change::Reset => {
                 scope.directory.load_pack_states(list_pack_states(scope.catalog));
                 load_leased_lengths(scope.directory, scope.catalog);
+                self.capacity.lost_packs = None;
                 self.coordinator.request_scan();
             }
             Change::ArchivesChanged => self.coordinator.request_scan(),
@@ -506,7 +510,7 @@ impl Storage {
         let load = self.gateway.compute_load(scope);
         let is_established = self.synchronization.is_established();
         scope.replication.set_own_load(GatewayLoad { is_established, ..load });
-        self.capacity.update(scope);
+        self.capacity.update(scope, self.synchronization.is_view_complete(scope.now));
         let allows_repair = self.synchronization.allows_repair();
         if let Some(value) = self.deletions.take_evicted_value() {
             self.coordinator.record_eviction(scope.now, value);
@@ -550,6 +554,9 @@ impl Storage {
             while let Some(serial) = scope.directory.changed_packs.pop() {
                 self.coordinator.evaluate_pack(scope, serial);
                 self.confirmations.handle_pack_changed(scope, serial);
+                if let Some(lost_packs) = &mut self.capacity.lost_packs {
+                    lost_packs.handle_pack_changed(scope.directory, serial);
+                }
             }
             if !scope.replication.has_local_request() {
                 if scope.replication.poll_timeout().is_some_and(|deadline| deadline <= scope.now) {

@@ -1,6 +1,6 @@
 //! A coordinator's tasks, indexed by what each one waits for.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{cmp::Reverse, collections::BTreeSet, ops::Bound};
 
 use blindcast_format::PackSerial;
 use blindcast_protocol::{
@@ -154,6 +154,13 @@ impl TaskQueue {
             .filter(|(_, id)| !self.tasks[id].precedes_class())
             .map(|(rank, id)| (rank.value.0, id.serial))
             .collect()
+    }
+
+    pub(super) fn list_ready_after(
+        &self,
+        start: (Rank, TaskId),
+    ) -> impl Iterator<Item = (Rank, TaskId)> {
+        self.ready.range((Bound::Excluded(start), Bound::Unbounded)).copied()
     }
 
     /// Returns the first ready task whose class follows that of `skipped`.

@@ -248,7 +248,7 @@ pub(super) fn list_recoverable(
 }
 
 /// Like `list_recoverable`, but the rows that `has_other_source` accepts are readable too.
-fn list_determined(
+pub(super) fn list_determined(
     directory: &Directory,
     stripe: &Stripe,
     is_target: impl Fn(PackSerial) -> bool,

@@ -40,7 +40,7 @@ const PACED_UPLINK_SHARE: f64 = 0.92;
 const SEEK_LEAD: Duration = Duration::from_millis(25);
 
 /// Share of repair's uplink rate that the acknowledgements of its downloads may take while it
-/// yields.
+/// yields, and their share of a volunteer's upload limit.
 const MAX_ACKNOWLEDGEMENT_SHARE: f64 = 0.5;
 
 /// Time after which an unanswered echo is followed by the next.
@@ -57,6 +57,21 @@ pub(crate) const CONGESTED_QUEUE_S: f64 = 0.02;
 pub struct RateLimits {
     pub upload_bytes_per_s: Option<u64>,
     pub download_bytes_per_s: Option<u64>,
+}
+
+impl RateLimits {
+    /// Returns the limit on repair's downloads. Their acknowledgements are charged to
+    /// `upload_bytes_per_s` and cannot wait, so a faster download would leave none of it to reads.
+    pub fn get_repair_download_bytes_per_s(&self) -> Option<u64> {
+        let acknowledged = self.upload_bytes_per_s.map(|rate| compute_download_rate(rate as f64));
+        acknowledged.into_iter().chain(self.download_bytes_per_s).min()
+    }
+}
+
+/// Returns the bytes per second whose acknowledgements take their share of `uplink_bytes_per_s`.
+fn compute_download_rate(uplink_bytes_per_s: f64) -> u64 {
+    let ratio = EgressRate::BYTES_PER_ACKNOWLEDGEMENT_BYTE as f64;
+    (MAX_ACKNOWLEDGEMENT_SHARE * uplink_bytes_per_s * ratio) as u64
 }
 
 /// Totals since the node started.
@@ -164,11 +179,10 @@ impl AccessLink {
             ..RequestLimits::default()
         };
         let Some([uplink, downlink]) = &self.controllers else { return limits };
-        let acknowledged = MAX_ACKNOWLEDGEMENT_SHARE
-            * uplink.limit
-            * EgressRate::BYTES_PER_ACKNOWLEDGEMENT_BYTE as f64;
+        let limit = self.limits.upload_bytes_per_s.map(|limit| limit as f64);
+        let uplink_rates = uplink.is_yielding().then_some(uplink.limit).into_iter().chain(limit);
         RequestLimits {
-            repair_bytes_per_s: uplink.is_yielding().then_some(acknowledged as u64),
+            repair_bytes_per_s: uplink_rates.map(compute_download_rate).min(),
             repair_window_bytes: Some((downlink.limit * WINDOW_DURATION_S) as u64),
             ..limits
         }

@@ -93,6 +93,15 @@ impl Endpoint {
         )
     }
 
+    /// Like [`Self::start_fetch`], but reuses no block, so that its result proves what the sources have.
+    pub fn start_uncached_fetch(&mut self, now: Timestamp, request: FetchRequest) -> FetchId {
+        let caches =
+            (std::mem::take(&mut self.retained_blocks), std::mem::take(&mut self.last_blocks));
+        let fetch = self.start_fetch(now, request);
+        (self.retained_blocks, self.last_blocks) = caches;
+        fetch
+    }
+
     /// Starts a fetch that also relays the bytes which would otherwise arrive after `deadline`.
     pub fn start_fetch_with_deadline(
         &mut self,

@@ -45,6 +45,11 @@ impl Endpoint {
         self.access_link.get_download_status()
     }
 
+    /// Returns whether a request for repair would now wait for a limit on the download rate.
+    pub fn is_repair_rate_limited(&self, now: Timestamp) -> bool {
+        self.fetcher.is_repair_rate_limited(now)
+    }
+
     pub(super) fn record_transfer(&mut self, now: Timestamp) {
         self.access_link.record_transfer(now, self.get_counters(now));
     }

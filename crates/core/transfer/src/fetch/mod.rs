@@ -218,6 +218,10 @@ impl Fetcher {
         self.pacer.get_occupancy(now)
     }
 
+    pub(crate) fn is_repair_rate_limited(&self, now: Timestamp) -> bool {
+        self.pacer.get_repair_ready_time() > now
+    }
+
     pub(crate) fn record_rtt(&mut self, connection: ConnectionId, rtt: Duration) {
         self.jobs.values_mut().for_each(|job| job.record_rtt(connection, rtt));
     }

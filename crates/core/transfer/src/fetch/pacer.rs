@@ -74,8 +74,12 @@ impl RequestPacer {
         if !priority.is_repair() {
             return Some(self.total.busy_until);
         }
-        (self.get_window_room(priority) > 0)
-            .then(|| self.total.busy_until.max(self.repair.busy_until))
+        (self.get_window_room(priority) > 0).then(|| self.get_repair_ready_time())
+    }
+
+    /// Returns the time from which the rates allow a request for repair.
+    pub(super) fn get_repair_ready_time(&self) -> Timestamp {
+        self.total.busy_until.max(self.repair.busy_until)
     }
 
     /// Returns the bytes that the window still allows for requests of `priority`.

@@ -99,6 +99,9 @@ fn departures_forecast_exhaustion_only_if_the_packs_fill_much_of_the_quota() {
     for (quota_bytes, is_expected) in [(5 << 30, false), (15 << 20, true)] {
         let mut cluster = Cluster::preload(1, 1, 10, 512 << 10);
         let tabs = cluster.add_tabs(8, quota_bytes);
+        let source = cluster.start_holder(get_link(), 0, |_| true);
+        cluster.wait_for_three_replicas(seconds(60));
+        cluster.close_tabs(&[source]);
         cluster.world.run_for(seconds(900));
         for tab in &tabs[..3] {
             cluster.close_tabs(&[*tab]);

@@ -1,6 +1,6 @@
 //! Tabs that corrupt, stall, discard or lie.
 
-use std::sync::mpsc;
+use std::{collections::BTreeMap, sync::mpsc, time::Duration};
 
 use blindcast_format::PackSerial;
 use blindcast_holder_core::TabLimits;
@@ -8,6 +8,7 @@ use blindcast_protocol::{
     Message,
     mesh::{DirectoryUpdate, MeshMessage},
     storage::{ReadError, Registration, StorageMessage, TabMessage},
+    transfer::TransferMessage,
 };
 use blindcast_sim::{AccessLink, ActorId, Control};
 use blindcast_testkit::plan::Behavior;
@@ -268,4 +269,42 @@ fn surplus_replicas_restore_a_pack_whose_counted_holders_have_left() {
     cluster.wait_for_three_replicas(seconds(30));
     cluster.world.run_for(seconds(10));
     cluster.assert_directories_complete();
+}
+
+/// Returns the longest time from a router's read to its answer, until every pack has three replicas.
+fn measure_challenge_delay(cluster: &mut Cluster) -> Duration {
+    let (sender, receiver) = mpsc::channel();
+    for router in cluster.routers.clone() {
+        let sender = sender.clone();
+        let record_time = move |now, message: &mut Message| {
+            let request = match message {
+                Message::Transfer(TransferMessage::Read(read)) => read.request,
+                Message::Transfer(TransferMessage::Data { request, .. }) => *request,
+                _ => return true,
+            };
+            sender.send(((router, request), now)).is_ok()
+        };
+        cluster.world.intercept_sent(router, record_time.clone());
+        cluster.world.intercept_received(router, record_time);
+    }
+    cluster.wait_for_three_replicas(seconds(300));
+    let mut start_times = BTreeMap::new();
+    let delays = receiver.try_iter().map(|(key, now)| now - *start_times.entry(key).or_insert(now));
+    delays.max().unwrap()
+}
+
+#[test]
+fn fast_download_delays_no_challenge_of_a_tab_with_a_slow_uplink() {
+    let link = AccessLink { downlink_bytes_per_s: 50e6, ..AccessLink::new(400.0, 30.0) };
+    let mut cluster = Cluster::preload(3, 1, 600, 2 << 20);
+    _ = [0, 1].map(|_| cluster.start_holder(link, 0, |_| true));
+    cluster.world.run_for(seconds(20));
+    let (quota_bytes, upload_bytes_per_s) = (1 << 30, Some(250_000));
+    let tab = cluster.start_holder(link, quota_bytes, |_| false);
+    cluster.world.run_for(seconds(1) / 1000);
+    let limits = TabLimits { quota_bytes, upload_bytes_per_s, ..Default::default() };
+    cluster.world.call_tab(tab, |tab, now| tab.set_limits(now, limits)).unwrap();
+    let delay = measure_challenge_delay(&mut cluster);
+    assert!(delay < seconds(1) / 2, "delay={delay:?}");
+    assert_eq!(cluster.sum_statistic(|repair| repair.failed_challenge_count), 0);
 }

@@ -2,6 +2,10 @@
 
 use blindcast_client_core::owner::{UploadConfig, UploadError};
 use blindcast_holder_core::TabLimits;
+use blindcast_protocol::{
+    Message,
+    storage::{StorageMessage, TabMessage},
+};
 use blindcast_sim::{ActorId, Control};
 
 use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, seconds};
@@ -74,4 +78,19 @@ fn upload_stalls_once_the_archive_stores_nothing() {
     let error = cluster.finish_upload(uploader).unwrap_err();
     assert!(matches!(error, UploadError::Stalled { .. }), "{error}");
     assert_eq!(cluster.world.list_stored_packs(archive).len(), 5);
+}
+
+#[test]
+fn archive_at_its_download_limit_adds_no_copy_slots() {
+    let mut cluster = Cluster::start(3, 6, LARGE_QUOTA_BYTES);
+    let download_bytes_per_s = Some(PACK_LENGTH);
+    let limits = TabLimits { quota_bytes: u64::MAX, download_bytes_per_s, ..Default::default() };
+    let archive = start_limited_archive(&mut cluster, limits);
+    cluster.world.intercept_sent(archive, |_, message| {
+        if let Message::Storage(StorageMessage::FromTab(TabMessage::Status(status))) = message {
+            assert!(status.capacity.slot_count <= 9, "{status:?}");
+        }
+        true
+    });
+    cluster.save_title(1, 80);
 }

@@ -245,16 +245,17 @@ fn parity_restores_bad_sectors_beyond_the_first_read_of_long_last_replicas() {
 }
 
 /// Returns the tabs with three damaged replicas of each of six packs, the original ones first. Every
-/// replica lacks block 0. Another title then falls to one replica, and no tab has space.
+/// entry of `originals` lists the blocks that one lacks. Another title then falls to one replica, and
+/// no tab has space.
 fn start_shortage_beside_damaged_replicas(
-    original_count: usize,
+    originals: &[&[u32]],
     prepare_tabs: impl FnOnce(&mut Cluster),
 ) -> (Cluster, Vec<ActorId>) {
     let (mut cluster, revision) = start_cluster(3);
-    let tabs = cluster.tabs.clone();
-    for (tab, block) in tabs.iter().zip(1..) {
+    let (tabs, original_count) = (cluster.tabs.clone(), originals.len());
+    for (tab, blocks) in tabs.iter().zip(originals) {
         for pack in revision.list_all_packs() {
-            cluster.world.damage_blocks(*tab, pack.serial, &[0, block]);
+            cluster.world.damage_blocks(*tab, pack.serial, blocks);
         }
     }
     cluster.close_tabs(&tabs);
@@ -272,35 +273,49 @@ fn start_shortage_beside_damaged_replicas(
     remove_free_space(&mut cluster);
     cluster.close_tabs(&intact_tabs[1..]);
     cluster.world.run_for(seconds(120));
+    let damaged = list_damaged_replicas(&mut cluster);
+    for pack in revision.list_all_packs() {
+        let replica_count = damaged.iter().filter(|(_, serial)| *serial == pack.serial).count();
+        assert!(replica_count >= 2, "{damaged:?}");
+    }
     (cluster, damaged_tabs)
 }
 
 #[test]
 fn third_partial_copies_give_way_to_second_replicas() {
-    let (mut cluster, tabs) = start_shortage_beside_damaged_replicas(1, |_| {});
-    let holders = cluster.list_holders();
-    assert!(holders.values().all(|tabs| tabs.len() >= 2), "{holders:?}");
-    assert_eq!(cluster.world.list_damaged_packs(tabs[0]).len(), 6);
-}
-
-/// restarted-tab-keeps-partial-copies
-#[test]
-#[should_panic(expected = "a pack has one replica")]
-fn third_partial_copies_give_way_after_their_tabs_restart() {
-    let (mut cluster, _) = start_shortage_beside_damaged_replicas(1, |cluster| {
-        for tab in cluster.tabs.clone() {
-            cluster.close_tabs(&[tab]);
-            cluster.restore_tabs(&[tab], Control::Start);
-            cluster.world.run_for(seconds(30));
+    let redundant_third: &[&[u32]] = &[&[0, 1], &[0, 2], &[0, 1, 2]];
+    for (originals, unique_count) in [(&redundant_third[..1], 0), (redundant_third, 2)] {
+        let (mut cluster, tabs) = start_shortage_beside_damaged_replicas(originals, |_| {});
+        let holders = cluster.list_holders();
+        assert!(holders.values().all(|tabs| tabs.len() >= 2), "{holders:?}");
+        for tab in &tabs[..unique_count] {
+            assert_eq!(cluster.world.list_damaged_packs(*tab).len(), 6);
         }
-    });
-    let holders = cluster.list_holders();
-    assert!(holders.values().all(|tabs| tabs.len() >= 2), "a pack has one replica: {holders:?}");
+    }
 }
 
 #[test]
-fn damaged_replicas_that_may_have_unique_blocks_never_give_way() {
-    let (mut cluster, _) = start_shortage_beside_damaged_replicas(3, |_| {});
+fn third_partial_copies_give_way_after_their_tabs_restart() {
+    for originals in [&[&[0, 1][..]][..], &[&[0, 1], &[0, 2]]] {
+        let (mut cluster, _) = start_shortage_beside_damaged_replicas(originals, |cluster| {
+            for tab in cluster.tabs.clone() {
+                cluster.close_tabs(&[tab]);
+                cluster.restore_tabs(&[tab], Control::Start);
+                cluster.world.run_for(seconds(30));
+            }
+        });
+        let holders = cluster.list_holders();
+        assert!(
+            holders.values().all(|tabs| tabs.len() >= 2),
+            "a pack has one replica: {holders:?}"
+        );
+    }
+}
+
+#[test]
+fn damaged_replicas_that_have_unique_blocks_never_give_way() {
+    let originals: [&[u32]; 3] = [&[0, 1, 2], &[0, 2, 3], &[0, 1, 3]];
+    let (mut cluster, _) = start_shortage_beside_damaged_replicas(&originals, |_| {});
     assert_eq!(list_damaged_replicas(&mut cluster).len(), 18);
 }
 

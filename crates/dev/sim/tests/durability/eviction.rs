@@ -388,9 +388,7 @@ fn excess_of_archived_packs_waits_for_space_and_then_moves() {
     cluster.assert_directories_complete();
 }
 
-/// lost-title-counts-as-used
 #[test]
-#[should_panic(expected = "no space")]
 fn upload_fits_into_the_empty_tabs_that_replace_those_of_a_lost_title() {
     let mut cluster = Cluster::start(3, 3, 40 * PACK_LENGTH);
     cluster.save_title(1, 20);
@@ -399,4 +397,54 @@ fn upload_fits_into_the_empty_tabs_that_replace_those_of_a_lost_title() {
     cluster.world.run_for(seconds(600));
     let uploader = cluster.start_upload(2, 20);
     cluster.finish_upload(uploader).unwrap_or_else(|error| panic!("{error}"));
+}
+
+/// Returns the bytes that the headroom leaves for the saved packs.
+fn get_kept_bytes(cluster: &mut Cluster) -> u64 {
+    let capacity = cluster.get_statistics(0).capacity;
+    (capacity.quota_bytes / 100 * 94).saturating_sub_signed(capacity.headroom_bytes)
+}
+
+#[test]
+fn lost_packs_need_no_space_after_a_router_restart_and_until_a_holder_returns() {
+    let mut cluster = Cluster::start_with_title(3, 3);
+    let tabs = cluster.tabs.clone();
+    cluster.close_tabs(&tabs);
+    cluster.add_tabs(3, LARGE_QUOTA_BYTES);
+    cluster.world.control(cluster.routers[0], Control::Stop { is_silent: false });
+    cluster.world.run_for(seconds(5));
+    cluster.world.control(cluster.routers[0], Control::Start);
+    cluster.world.run_for(seconds(90));
+    assert_eq!(get_kept_bytes(&mut cluster), 0);
+    cluster.restore_tabs(&tabs[..1], Control::Start);
+    cluster.world.run_for(seconds(2));
+    assert_eq!(get_kept_bytes(&mut cluster), cluster.get_statistics(0).capacity.required_bytes);
+}
+
+#[test]
+fn absent_pack_keeps_its_space_while_parity_can_restore_it() {
+    let mut cluster = Cluster::preload(3, 1, 10, 512 << 10);
+    let slow_link = AccessLink::new(2.0, 30.0);
+    cluster.start_holder(slow_link, 0, |pack| pack >= 10);
+    cluster.world.run_for(seconds(90));
+    let required_bytes = cluster.get_statistics(0).capacity.required_bytes;
+    assert!(get_kept_bytes(&mut cluster) < required_bytes);
+    cluster.start_holder(slow_link, 0, |pack| (1..10).contains(&pack));
+    cluster.world.run_for(seconds(3));
+    assert_eq!(cluster.get_statistics(0).health.unavailable_pack_count, 1);
+    assert_eq!(get_kept_bytes(&mut cluster), required_bytes);
+}
+
+#[test]
+fn upload_reports_too_few_tabs_when_their_stores_hang() {
+    for delay_ms in [0, 150, 300, 1000] {
+        let mut cluster = Cluster::start(3, 3, LARGE_QUOTA_BYTES);
+        let uploader = cluster.start_upload(1, 600);
+        cluster.world.run_for(Duration::from_millis(delay_ms));
+        for tab in cluster.tabs.clone() {
+            cluster.world.call_tab(tab, |tab, now| tab.set_store_status(now, Err("hung".into())));
+        }
+        let error = cluster.finish_upload(uploader).unwrap_err().to_string();
+        assert!(error.contains("too few tabs"), "delay_ms={delay_ms}: {error}");
+    }
 }

@@ -241,3 +241,21 @@ fn copy_of_a_last_replica_leaves_a_slow_tab_for_a_fast_one() {
     cluster.close_tabs(&holders[1..2]);
     cluster.wait_until(seconds(25), |counts| counts.iter().all(|count| *count >= 2));
 }
+
+#[test]
+fn slow_tab_gets_only_the_first_replicas_that_it_can_forward() {
+    for router_count in [1, 3] {
+        let (quota_bytes, upload_bytes_per_s) = (1 << 30, Some(375_000));
+        let mut cluster = Cluster::start(router_count, 3, quota_bytes);
+        let limits = TabLimits { quota_bytes, upload_bytes_per_s, ..TabLimits::default() };
+        cluster.world.call_tab(cluster.tabs[0], |tab, now| tab.set_limits(now, limits));
+        cluster.world.run_for(seconds(5));
+        let start = cluster.world.get_time();
+        let uploader = cluster
+            .start_configured_upload(1, 1000, |config| config.target_pack_length = Some(1 << 20));
+        cluster.finish_upload(uploader).unwrap();
+        // The slow tab needs 90 s to send a third of the title.
+        let elapsed = cluster.world.get_time() - start;
+        assert!(elapsed < seconds(60), "router_count={router_count}, elapsed={elapsed:?}");
+    }
+}

@@ -3,13 +3,14 @@
 use blindcast_format::{MAX_PACK_LENGTH, PackSerial, PeerId};
 use blindcast_protocol::{
     Timestamp,
-    mesh::{Destination, GatewayLoad, Placement, PlacementOutcome, TabFilter, TaskId},
-    storage::REPLICA_COUNT,
+    mesh::{Destination, GatewayLoad, Placement, PlacementOutcome, TabFilter, TaskId, TransferKey},
+    storage::{CopySources, REPLICA_COUNT},
 };
 use rustc_hash::FxHashMap;
 
 use super::tab::{LocalTab, Tabs};
 use crate::storage::{
+    directory::Directory,
     pack_table::PackState,
     placement::{Candidate, HolderSet, UplinkProfile},
     pool::{Pool, SAMPLE_COUNT},
@@ -176,6 +177,7 @@ impl Destinations {
             // Floats that are not negative have the order of their bits.
             (overlap, is_slow(tab), cost.to_bits())
         };
+        let is_first_replica = matches!(placement.sources, CopySources::Uploaders(_));
         let is_open =
             !filter.is_relay_only || self.relayed_tasks.len() < scope.config.copy.max_relayed_count;
         // Most of a sample is ineligible only where one household has most of the tabs.
@@ -186,6 +188,7 @@ impl Destinations {
                 .filter(|tab| {
                     filter.allows_unconnectable || placement.sources.can_connect(tab.record.nat)
                 })
+                .filter(|tab| !is_first_replica || can_forward_replica(directory, tab))
                 .min_by_key(|tab| compute_cost(tab));
             if let Some(tab) = best {
                 let is_accepted = (filter.allows_slow_downlink || !is_slow(tab))
@@ -215,6 +218,13 @@ pub(super) fn has_faster_destination(scope: &Scope, tab: &LocalTab, placement: &
         && tab.orders.list_unwritten().any(|pack| pack == placement.pack)
         && is_slow
         && scope.list_loads().any(|load| has_fast_tab(scope, load, placement.pack))
+}
+
+/// Returns whether `tab` has a free transfer for one more pack from an uploader. It becomes that
+/// pack's only source, so it must not receive such packs faster than it sends them.
+fn can_forward_replica(directory: &Directory, tab: &LocalTab) -> bool {
+    let key = TransferKey { node: tab.session.peer, is_inbound: false, is_expedited: true };
+    directory.count_free_transfers(key) > tab.orders.count_copies_from_uploaders()
 }
 
 fn create_candidate(tab: &LocalTab) -> Candidate {

@@ -16,13 +16,13 @@ mod tab;
 use blindcast_catalog::Change;
 use blindcast_format::{PackSerial, PeerId};
 use blindcast_protocol::{
-    ConnectionId, PeerAddress, RouterId,
+    ConnectionId, PeerAddress, Priority, RouterId,
     mesh::{
         Destination, DirectoryUpdate, Evidence, GatewayLoad, GatewayRequest, Placement,
         PlacementOutcome, TabRecord, TaskId,
     },
     session::Role,
-    storage::{GatewayMessage, MAX_INVENTORY_LENGTH, Registration, TabMessage},
+    storage::{EvictionOrder, GatewayMessage, MAX_INVENTORY_LENGTH, Registration, TabMessage},
 };
 use rustc_hash::FxHashMap;
 
@@ -170,6 +170,21 @@ impl Gateway {
                     Some(tab) => tab.request_evidence(scope, (from, request), pack, kind),
                     None => send_evidence(scope, (from, request), Evidence::Failed),
                 }
+            }
+            GatewayRequest::EvictDamaged { tab: peer, pack, sources, waiting_pack } => {
+                let tab = self.tabs.get(&peer);
+                let Some(tab) = tab.filter(|tab| tab.needs_space(scope, waiting_pack)) else {
+                    return;
+                };
+                let capability = scope.network.issue_copy_capability(
+                    scope.now,
+                    peer,
+                    Priority::UrgentRepair,
+                    [pack.serial],
+                );
+                let order = EvictionOrder { pack, sources: *sources, capability };
+                scope.send_to_tab(tab.session, GatewayMessage::EvictDamaged(Box::new(order)));
+                self.destinations.reserve_space(scope, peer, waiting_pack.serial);
             }
             GatewayRequest::Delete { tab, serial, nonce, condition, is_reserved } => {
                 let tab = self.tabs.get(&tab);

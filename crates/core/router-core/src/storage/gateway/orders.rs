@@ -1,8 +1,6 @@
 //! The copy orders of one tab, from their start to the outcome that their coordinators receive.
 
-use std::collections::BTreeSet;
-
-use blindcast_format::{PackRef, PackSerial, PeerId};
+use blindcast_format::{PackRef, PackSerial};
 use blindcast_protocol::{
     Priority, RequestId, RouterId, Timestamp,
     capability::RENEWAL_INTERVAL,
@@ -35,8 +33,6 @@ struct Order {
     started: Timestamp,
     lease: Lease,
     stage: Stage,
-    /// The holders that its placements have named.
-    source_ids: BTreeSet<PeerId>,
 }
 
 impl Order {
@@ -46,17 +42,7 @@ impl Order {
         let step_count = config.lease_step_count << failure_count.min(config.max_backoff_exponent);
         let lease =
             Lease::new(scope.now, config.lease_step_timeout, pack.length.into(), step_count);
-        let (started, stage, source_ids) = (scope.now, Stage::Copying, BTreeSet::new());
-        let mut order = Self { pack, placement, started, lease, stage, source_ids };
-        order.record_sources();
-        order
-    }
-
-    fn record_sources(&mut self) {
-        if let Some((_, Placement { sources: CopySources::Holders(holders), .. })) = &self.placement
-        {
-            self.source_ids.extend(holders.iter().map(Source::get_id));
-        }
+        Self { pack, placement, started: scope.now, lease, stage: Stage::Copying }
     }
 
     /// Returns the placement if all of its sources are holders that `is_selected` accepts.
@@ -158,6 +144,13 @@ impl Orders {
         self.orders.iter().filter(|order| order.stage == Stage::Copying).map(|order| order.pack)
     }
 
+    pub(super) fn count_copies_from_uploaders(&self) -> usize {
+        let placements = self.orders.iter().flat_map(|order| &order.placement);
+        placements
+            .filter(|(_, placement)| matches!(placement.sources, CopySources::Uploaders(_)))
+            .count()
+    }
+
     pub(super) fn is_withdrawn(&self, serial: PackSerial) -> bool {
         self.find_index(serial).is_some_and(|index| self.orders[index].stage == Stage::Withdrawn)
     }
@@ -165,14 +158,6 @@ impl Orders {
     /// Returns whether a coordinator chose this tab for the pack.
     pub(super) fn is_placed(&self, serial: PackSerial) -> bool {
         self.find_index(serial).is_some_and(|index| self.orders[index].placement.is_some())
-    }
-
-    /// Returns every source of the copy in progress, if it may be a partial one.
-    pub(super) fn find_partial_sources(&self, serial: PackSerial) -> Option<BTreeSet<PeerId>> {
-        let order = &self.orders[self.find_index(serial)?];
-        let (_, placement) = order.placement.as_ref()?;
-        (placement.allows_missing_blocks && order.stage == Stage::Copying)
-            .then(|| order.source_ids.clone())
     }
 
     pub(super) fn is_urgent(&self, serial: PackSerial) -> bool {
@@ -215,7 +200,6 @@ impl Orders {
         };
         let order = &mut self.orders[index];
         let replaced = order.placement.replace((coordinator, placement.clone()));
-        order.record_sources();
         let Some((previous_coordinator, previous)) = replaced else { return };
         // Two routers may coordinate a pack while their views differ. Each needs an outcome.
         if (previous_coordinator, previous.request) != (coordinator, placement.request) {

@@ -1,7 +1,7 @@
 //! One registered tab or archive node. It connects its components, which do not know each other.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
 };
 
@@ -53,8 +53,6 @@ pub(in crate::storage) struct LocalTab {
     is_inventory_new: bool,
     /// Replicas that counted until a read failed. They count again once they pass a challenge.
     unreadable_serials: BTreeSet<PackSerial>,
-    /// The sources of the partial copies that the tab has stored in this session.
-    partial_sources: BTreeMap<PackSerial, BTreeSet<PeerId>>,
     is_silent: bool,
     /// An archive node takes no copy until it has listed its packs.
     is_inventory_complete: bool,
@@ -129,7 +127,6 @@ impl LocalTab {
             evidence: EvidenceRequests::new(session, previous.map(|_| scope.now)),
             is_inventory_new: !is_trusted,
             unreadable_serials: BTreeSet::new(),
-            partial_sources: BTreeMap::new(),
             is_silent: false,
             is_inventory_complete: false,
             move_deadline: scope.now,
@@ -312,10 +309,7 @@ impl LocalTab {
                 self.exclude_replica(scope, serial, Exclusion::Unavailable);
             }
             TabMessage::Unreadable { serial, error: ReadError::Corrupt } => {
-                let is_new = !self.inventory.is_listed(scope, serial);
-                let sources = self.orders.find_partial_sources(serial).filter(|_| is_new);
                 self.exclude_replica(scope, serial, Exclusion::Corrupt);
-                self.partial_sources.extend(sources.map(|sources| (serial, sources)));
             }
             TabMessage::Available { serial } => {
                 if self.inventory.is_unavailable(scope, serial) {
@@ -357,21 +351,13 @@ impl LocalTab {
         scope.directory.get_exclusion(self.session.peer, serial) == exclusion
             && !(exclusion.is_some() && self.evidence.may_be_witness(scope.now, serial))
             && !(waiting_pack.is_some() && self.evidence.has_recent_receipt(scope.now, serial))
-            && (waiting_pack.is_none()
-                || exclusion.is_none()
-                || self.is_third_partial_copy(scope, serial))
     }
 
-    /// Returns whether the replica was copied from two or more tabs that all still have theirs.
-    fn is_third_partial_copy(&self, scope: &Scope, serial: PackSerial) -> bool {
-        let has_replica = |source: &PeerId| {
-            let mut holders = scope.directory.list_excluded(serial);
-            holders.any(|(holder, reason)| {
-                holder.address.id == *source && holder.is_reliable() && reason == Exclusion::Corrupt
-            })
-        };
-        (self.partial_sources.get(&serial))
-            .is_some_and(|sources| sources.len() >= 2 && sources.iter().all(has_replica))
+    /// Returns whether only a lack of space keeps the tab from copying `pack`.
+    pub(super) fn needs_space(&self, scope: &Scope, pack: PackRef) -> bool {
+        self.get_free_bytes() < pack.length.into()
+            && self.orders.find_pack(pack.serial).is_none()
+            && !scope.directory.is_holder(self.session.peer, pack.serial)
     }
 
     pub(super) fn request_evidence(
@@ -385,11 +371,8 @@ impl LocalTab {
             return;
         }
         if let EvidenceKind::DeletionNonce(condition) = kind {
-            let is_useful = condition.waiting_pack.is_none_or(|waiting| {
-                self.get_free_bytes() < waiting.length.into()
-                    && self.orders.find_pack(waiting.serial).is_none()
-                    && !scope.directory.is_holder(self.session.peer, waiting.serial)
-            });
+            let is_useful =
+                condition.waiting_pack.is_none_or(|waiting| self.needs_space(scope, waiting));
             match is_useful && self.allows_deletion(scope, pack.serial, condition) {
                 true => self.evidence.request_evidence(scope, requester, pack, kind),
                 false => send_evidence(scope, requester, Evidence::Failed),
@@ -480,7 +463,6 @@ impl LocalTab {
     }
 
     fn withdraw_replica(&mut self, serial: PackSerial) {
-        self.partial_sources.remove(&serial);
         self.orders.withdraw_replica(serial);
         self.inventory.withdraw_claim(serial);
         self.auditor.withdraw_claim(serial);
