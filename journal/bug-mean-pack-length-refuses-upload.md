@@ -14,5 +14,4 @@ Admission, placement and the reported headroom all use them.
 
 **Test.** `upload_of_short_packs_fits_beside_an_archived_catalog_of_long_packs` in `crates/dev/sim/tests/durability/eviction.rs`.
 
-**Remaining.** Packs that were saved before a router started count at their own mean, because reading every row would delay the
-start. That is exact unless archives have only some of them.
+[A later fix](bug-restart-misjudges-pack-lengths.md) covers the packs that were saved before a router started.

@@ -31,6 +31,9 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_SAMPLE_COUNT: usize = 6;
 const MAX_SAMPLE_COUNT: usize = 90;
 
+/// Entries of the pack table whose lengths one tick may read from the catalog.
+const LENGTH_LOOKUP_COUNT: usize = 128;
+
 pub(super) struct Capacity {
     pub(super) statistics: CapacityStatistics,
     pub(super) mean_pack_length: u32,
@@ -48,6 +51,7 @@ pub(super) struct Capacity {
     pub(super) has_bucket: bool,
     /// `None` while a router or an enrolled archive is missing, which may have any pack.
     pub(super) lost_packs: Option<LostPacks>,
+    length_cursor: usize,
     samples: VecDeque<(Timestamp, f64)>,
 }
 
@@ -64,6 +68,7 @@ impl Default for Capacity {
             has_single_archive: false,
             has_bucket: false,
             lost_packs: None,
+            length_cursor: 0,
             samples: VecDeque::new(),
         }
     }
@@ -136,6 +141,29 @@ impl Capacity {
         self.is_space_reserved = free_pack_count < 4 * endangered_count;
         self.is_space_low = free_bytes < quota_bytes / 100 * scope.config.space.low_space_percent
             || free_pack_count < 3 * counts[0] + 2 * counts[1] + counts[2];
+    }
+
+    /// Reads further pack lengths while `estimate_archived_bytes` is inexact: the packs of unknown
+    /// length differ in their numbers of archives.
+    pub(super) fn load_pack_lengths(&mut self, scope: &mut Scope) {
+        let saved = scope.directory.get_packs().get_totals(PackState::Saved);
+        let [unknown_count, archived_counts @ ..] = [0, 1, 2].map(|archive_count| {
+            let known = saved.known_lengths[archive_count..].iter();
+            saved.count_archived(archive_count) - known.map(|part| part.pack_count).sum::<u64>()
+        });
+        if archived_counts.iter().all(|count| [0, unknown_count].contains(count)) {
+            return;
+        }
+        for serial in scope
+            .directory
+            .get_packs()
+            .list_unknown_lengths(self.length_cursor, LENGTH_LOOKUP_COUNT)
+        {
+            if let Some(pack) = scope.catalog.get_pack(serial).to_pack_ref() {
+                scope.directory.set_pack_length(serial, pack.length);
+            }
+        }
+        self.length_cursor = self.length_cursor.wrapping_add(LENGTH_LOOKUP_COUNT);
     }
 
     /// Extrapolates the headroom's share of `usable_bytes`, which departures lower only as far as

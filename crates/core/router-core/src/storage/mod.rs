@@ -510,6 +510,7 @@ impl Storage {
         let load = self.gateway.compute_load(scope);
         let is_established = self.synchronization.is_established();
         scope.replication.set_own_load(GatewayLoad { is_established, ..load });
+        self.capacity.load_pack_lengths(scope);
         self.capacity.update(scope, self.synchronization.is_view_complete(scope.now));
         let allows_repair = self.synchronization.allows_repair();
         if let Some(value) = self.deletions.take_evicted_value() {

@@ -179,6 +179,20 @@ impl PackTable {
         })
     }
 
+    /// Returns the saved packs of unknown length among `count` entries from `start`, in an order that
+    /// repeats. `count` must divide both `start` and `PAGE_LENGTH`.
+    pub(super) fn list_unknown_lengths(&self, start: usize, count: usize) -> Vec<PackSerial> {
+        let mut pages = self.page_indices.iter();
+        let Some((page, index)) = pages.nth(start / PAGE_LENGTH % self.pages.len().max(1)) else {
+            return Vec::new();
+        };
+        let entries = (page * PAGE_LENGTH as u64..).map(PackSerial).zip(&self.pages[*index]);
+        (entries.skip(start % PAGE_LENGTH).take(count))
+            .filter(|(_, entry)| entry.state == PackState::Saved && entry.length == 0)
+            .map(|(serial, _)| serial)
+            .collect()
+    }
+
     pub(super) fn get_totals(&self, state: PackState) -> PackTotals {
         self.totals[state as usize]
     }

@@ -448,3 +448,19 @@ fn upload_reports_too_few_tabs_when_their_stores_hang() {
         assert!(error.contains("too few tabs"), "delay_ms={delay_ms}: {error}");
     }
 }
+
+#[test]
+fn router_restart_keeps_the_headroom_of_a_partly_archived_catalog() {
+    let mut cluster = Cluster::preload(3, 1, 100, 8 << 20);
+    let archive = cluster.start_archive(get_link());
+    _ = [0, 1, 2].map(|_| cluster.start_holder(get_link(), LARGE_QUOTA_BYTES, |_| true));
+    cluster.world.run_for(seconds(10));
+    cluster.world.make_read_only(archive);
+    cluster.save_title(1, 40);
+    let expected = get_kept_bytes(&mut cluster);
+    cluster.world.control(cluster.routers[0], Control::Stop { is_silent: false });
+    cluster.world.run_for(seconds(5));
+    cluster.world.control(cluster.routers[0], Control::Start);
+    cluster.world.run_for(seconds(30));
+    assert_eq!(get_kept_bytes(&mut cluster), expected);
+}
