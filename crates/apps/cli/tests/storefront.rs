@@ -283,6 +283,14 @@ fn removed_member_changes_nothing_and_rentals_continue_until_refunded() {
     send_event("payment.refunded");
     assert_eq!(viewer.fetch_link(), None);
     wait_until("the refunded link is refused", || is_seek_refused(&cluster, &link, "revoked"));
+
+    // `member add` undoes this denial, so refunds must wait for that.
+    cluster.run_command(&["member", "remove", &key, "--revoke-since=3d"]);
+    wait_until("the title is hidden", || viewer.count_titles("") == 0);
+    let path = cluster.storefront.data_dir.join("storefront.sqlite");
+    let sql = "SELECT is_denial_final FROM revisions";
+    let is_final = rusqlite::Connection::open(path).unwrap().query_row(sql, [], |row| row.get(0));
+    assert_eq!(is_final, Ok(false));
 }
 
 #[test]

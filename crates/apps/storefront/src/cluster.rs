@@ -58,10 +58,13 @@ fn convert_denial(denial: &Denial) -> Option<TitleDenial> {
         Denial::Revoked | Denial::Expired { .. } => {
             "its owner has ended the storefront's delegation".into()
         }
-        Denial::NotFound | Denial::TakenDown | Denial::InvalidTicket(_) => denial.to_string(),
+        Denial::NotFound | Denial::TakenDown | Denial::Suspended | Denial::InvalidTicket(_) => {
+            denial.to_string()
+        }
         _ => return None,
     };
-    Some(TitleDenial { reason, is_final: !matches!(denial, Denial::TakenDown), scopes: None })
+    let is_final = !matches!(denial, Denial::TakenDown | Denial::Suspended);
+    Some(TitleDenial { reason, is_final, scopes: None })
 }
 
 impl Storefront {

@@ -289,4 +289,7 @@ pub enum Denial {
     /// The session has not opened the revision.
     #[error("the title is not open on this router")]
     NotOpen,
+    /// Only in the answer to `GetTicketStatus`. Unlike `Revoked`, it ends with `member add`.
+    #[error("the operator has suspended its owner's membership")]
+    Suspended,
 }

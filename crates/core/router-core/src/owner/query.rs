@@ -10,6 +10,7 @@ use blindcast_format::{
 use blindcast_protocol::{
     WallTime,
     health::TitleState,
+    locate::Denial,
     owner::{
         DeletedTitleSummary, PackHolders, Request, RequestError, Response, Status, TitleSummary,
         UploadContext,
@@ -234,6 +235,7 @@ pub(super) fn get_ticket_status(context: &Context, key: PublicKey, ticket: &Tick
         let (revision, ticket) =
             catalog.check_ticket(time, &ticket).map_err(|error| match error {
                 AccessError::Unavailable => RequestError::Unavailable(error.to_string()),
+                AccessError::Suspended => RequestError::Denied(Denial::Suspended),
                 error => RequestError::Denied(error.into()),
             })?;
         if ticket.get_delegate() != Some(key) {
