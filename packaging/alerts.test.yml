@@ -102,3 +102,17 @@ tests:
         eval_time: 20m
         exp_samples:
           - { labels: '{}', value: 1 }
+
+  - name: a backup counts for 25 hours although the router that served it is down
+    interval: 1m
+    input_series:
+      - { series: 'blindcast_backup_time_s{instance="a"}', values: 0+0x1559 93600+0x9 stale }
+      - { series: 'blindcast_backup_time_s{instance="b"}', values: 0+0x3180 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="BlindcastCatalogBackupOld"})
+        eval_time: 50h
+        exp_samples: []
+      - expr: count(ALERTS{alertname="BlindcastCatalogBackupOld", alertstate="firing"})
+        eval_time: 53h
+        exp_samples:
+          - { labels: '{}', value: 1 }

@@ -124,7 +124,7 @@ groups:
           summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.
 
       - alert: BlindcastCatalogBackupOld
-        expr: time() - max(blindcast_backup_time_s) > 25 * 3600
+        expr: time() - max(max_over_time(blindcast_backup_time_s[25h])) > 25 * 3600
         for: 1h
         labels: { severity: warning }
         annotations:
