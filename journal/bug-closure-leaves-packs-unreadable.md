@@ -32,7 +32,7 @@ by about 20 packs. A pack-level model replayed the traced run's initial placemen
 | Half as many copies from a saturated source | 735 | not run |
 | One copy per source, and one more per 40 Mbit/s | 695 | 909 |
 | That limit for last replicas only | 677 | 892 |
-| A source sends its last replicas in the order of their first reads, for up to 30 s | 669 | 895 |
+| A source sends its last replicas in the order of their first reads, for up to 30 s | 669 | 898 |
 | That order for all copies, for up to 600 s | 701 | 942 |
 | Eight times the queue advance for packs with a slow holder | 717 | 972 |
 | Eight times the weight of filling by uplink | 709 | not run |
