@@ -7,7 +7,7 @@ use blindcast_protocol::{
     Message,
     storage::{GatewayMessage, StorageMessage},
 };
-use blindcast_sim::{AccessLink, Control, TabSpecification};
+use blindcast_sim::{AccessLink, Control, TabSpecification, WorldConfig};
 use blindcast_testkit::plan::Behavior;
 
 use crate::fixture::Cluster;
@@ -43,8 +43,26 @@ fn seek_exceeds_a_low_measurement_of_its_only_holder() {
 
 #[test]
 fn archive_that_restarts_while_viewers_wait_measures_its_uplink() {
-    let mut cluster = Cluster::start_with_overrides(
-        3,
+    let share = measure_restarted_archive(1, Duration::from_secs(1));
+    assert!((0.75..1.05).contains(&share), "the archive measured {share} of its uplink");
+}
+
+/// The downtime decides how many blocks precede the first burst in the archive's sockets.
+#[test]
+fn blocks_that_precede_a_burst_do_not_distort_its_measurement() {
+    for seed in 2..=20 {
+        let share = measure_restarted_archive(seed, Duration::from_millis(1000 + 37 * (seed - 1)));
+        assert!(
+            (0.8..1.2).contains(&share),
+            "seed {seed}: the archive measured {share} of its uplink"
+        );
+    }
+}
+
+/// Returns the share of its uplink that an archive measures when it restarts while viewers wait.
+fn measure_restarted_archive(seed: u64, downtime: Duration) -> f64 {
+    let mut cluster = Cluster::start_world(
+        WorldConfig::new(seed, 3),
         &["catalog.video_mbit_s=1".into(), "catalog.video_size_cv=0".into()],
     );
     let uplink_mbit_s = 4.0;
@@ -80,9 +98,8 @@ fn archive_that_restarts_while_viewers_wait_measures_its_uplink() {
             .world
             .call(viewer, |reader, now| reader.read(now, root, &[position], ReadMode::Seek));
     }
-    cluster.world.run_for(Duration::from_secs(1));
+    cluster.world.run_for(downtime);
     cluster.world.control(archive, Control::Start);
     cluster.world.run_for(Duration::from_secs(20));
-    let share = f64::from(results.try_recv().unwrap()) / (1000.0 * uplink_mbit_s);
-    assert!((0.75..1.05).contains(&share), "the archive measured {share} of its uplink");
+    f64::from(results.try_recv().unwrap()) / (1000.0 * uplink_mbit_s)
 }

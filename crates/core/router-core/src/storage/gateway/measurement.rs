@@ -21,6 +21,9 @@ use crate::storage::scope::{Scope, TabSession};
 /// Messages that arrive closer together were probably read from the socket at once.
 const MIN_GAP_DURATION: Duration = Duration::from_millis(1);
 
+/// Bursts that are repeated because they waited in a queue. A standing queue delays every burst.
+const MAX_QUEUED_BURST_COUNT: u32 = 2;
+
 #[derive(Clone, Copy, Default)]
 struct Burst {
     length: u32,
@@ -30,9 +33,20 @@ struct Burst {
     /// Results of this burst and the earlier ones.
     max_kbit_s: u32,
     long_burst_count: u32,
+    queued_burst_count: u32,
 }
 
 impl Burst {
+    /// Returns the rate since the first message. Those that arrived together with it were sent earlier,
+    /// so they count only if there is no other.
+    fn compute_arrival_kbit_s(&self) -> u32 {
+        let times = &self.received_at[..self.received_count as usize];
+        let later_index = times.iter().position(|time| *time - times[0] >= MIN_GAP_DURATION);
+        let (first_index, last_index) = (later_index.unwrap_or(1) - 1, times.len() - 1);
+        let byte_count = self.length / PADDING_MESSAGE_COUNT * (last_index - first_index) as u32;
+        compute_rate(byte_count, times[last_index] - times[first_index])
+    }
+
     /// Returns the rate that the median gap between messages shows, if a third of the gaps agree.
     fn compute_spacing_kbit_s(&self) -> Option<u32> {
         let mut gaps: Vec<_> = self.received_at.windows(2).map(|pair| pair[1] - pair[0]).collect();
@@ -152,9 +166,7 @@ impl Measurement {
         let duration = elapsed.saturating_sub(rtt).max(elapsed / 3);
         if burst.received_count >= PADDING_MESSAGE_COUNT / 2 {
             let byte_count = message_length * burst.received_count;
-            let arrival_kbit_s =
-                compute_rate(byte_count - message_length, scope.now - burst.received_at[0]);
-            let kbit_s = compute_rate(byte_count, duration).min(arrival_kbit_s);
+            let kbit_s = compute_rate(byte_count, duration).min(burst.compute_arrival_kbit_s());
             burst.max_kbit_s = burst.max_kbit_s.max(kbit_s);
         }
         if burst.received_count < PADDING_MESSAGE_COUNT {
@@ -162,8 +174,16 @@ impl Measurement {
         }
         burst.max_kbit_s = burst.max_kbit_s.max(burst.compute_spacing_kbit_s().unwrap_or(0));
         let min_duration = config.min_burst_duration.max(2 * rtt);
-        burst.long_burst_count +=
-            u32::from(duration >= min_duration || burst.length == MAX_PADDING_LENGTH);
+        // A burst that mostly waited behind earlier traffic has measured that queue, and not the uplink.
+        let is_queued = 2 * (burst.received_at[0] - burst.requested_at) > elapsed;
+        if duration >= min_duration
+            && is_queued
+            && burst.queued_burst_count < MAX_QUEUED_BURST_COUNT
+        {
+            burst.queued_burst_count += 1;
+        } else if duration >= min_duration || burst.length == MAX_PADDING_LENGTH {
+            burst.long_burst_count += 1;
+        }
         let burst = *burst;
         if burst.long_burst_count >= config.long_burst_count {
             return self.finish_measurement(scope, burst.max_kbit_s);
