@@ -28,6 +28,16 @@ A router's failure during a split made 1 of 187 fresh seeds of the `wide-area-ne
 viewer replaced both routers during a hot seek, 230 ms away. Its last unit waited 1.2 s for a cache, and the new router, which answered another unit in 560 ms,
 was asked for it only at the end. So that seek could have been in time.
 
+At 5.5 Mbit/s, seeds 1 to 12 had 67 late seeks of 12,255, and 60 with [the cancellation of duplicates](bug-duplicates-delay-sole-holder.md). In one traced
+seek, a router's fill requested a unit through the paused router, again through it from another holder after 400 ms, and from its own tab only after 825 ms.
+That tab answered in 220 ms. Delaying the forecasts of all paths of a silent connection left 53 against 59, and 47 with the viewer's rule for late units in
+fills. Both are within the variation, and were not adopted.
+
+Sweep seed 92000797 had three late seeks of one viewer, of 2,029 to 2,400 ms. One router was wiped and refused sessions, and another was cut off. In the
+two traced seeks the viewer had no channel to a holder, so its only working path was one session of 223 ms with about 0.3% loss. All units were pushed on it
+from the start, and five or six of 32 KB arrived about 400 ms apart, at 70 to 90 kB/s. No available path could have been in time. The seed now has other
+timings and passes, which is no fix.
+
 **Tests.** `seek_after_its_deadline_leaves_no_unit_to_overdue_handshakes` covers the second cause; the first has no test of its own.
 `seeks_meet_their_deadline_under_repeated_router_pauses` is expected to fail. It has a bitrate of 5.5 Mbit/s, at which seeds 1 to 6 have 4 to 15 late
 seeks each, and seeds 1 to 3 none without the pauses.

@@ -24,6 +24,10 @@ plan both, and still read through another router only what their own tabs would 
 | 1% loss, seeds 12 to 23 | 45, 12 of 4,784 | 1,077, 949 | 1,933, 1,696 | 4.5, 3.7% | 43, 50% |
 | 200 ms, seeds 12 to 17 | 265, 145 of 761 | 1,867, 1,709 | 2,785, 2,554 | 27, 27% | 62, 68% |
 
+**Canceled duplicates.** [Their cancellation](bug-duplicates-delay-sole-holder.md) frees the sessions that loss limits. With 40 tabs for 60 s, and together
+with [the change to the measurement](bug-queued-bursts-distort-uplink.md), the late seeks fell from 95 to 76 of 509 at 200 ms (seeds 12 to 15), and from 51
+to 39 of 761 with 1% loss on every link class (seeds 12 to 17). The remaining ones were not traced.
+
 **Still open.** At 200 ms the holders' sessions in a traced seek carried one to five units of 32 KB per round trip, and channels delivered from 1.7 s on.
 After two round trips, six sessions of one unit each carry 1.5 MB by 2 s, so only the largest segments are near a bound. A router still plans by the holders'
 advertised uplinks. Planning at most 64 KB per round trip and holder left 105 instead of 133 late seeks at 200 ms, and 7 instead of 6 at 1% loss. That

@@ -46,7 +46,7 @@ for a viewer that reports a failed peer.
 
 All four rows include [the cancellation of duplicates](bug-duplicates-delay-sole-holder.md).
 
-**Still open.** About one seed in five stalls for over 1%. Of the 1,175 kB/s that the pacer allows, control messages took 240 to 360 during the burst, and
+**Still open.** Two to four of the 24 seeds stall for over 1%, the worst for 3.2%. Of the 1,175 kB/s that the pacer allows, control messages took 240 to 360 during the burst, and
 one copy of the title for the lanes needs 57. A viewer without UDP needs about 65 kB/s in whole blocks, so 12 or 13 of them fit. Seed 1 has 13 in the premiere
 and up to 2 others, and is at that bound. Seed 8 has only 9, so it is not: tabs behind undetected symmetric NATs still become caches and parents, and their
 readers use the router until the handshakes time out after 4 s. Starving viewers also request blocks twice on one session; sending those last gained under

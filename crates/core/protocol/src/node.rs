@@ -3,7 +3,7 @@
 //! A connection carries messages reliably: a WebSocket or a WebRTC data channel. Messages of one
 //! priority arrive in order; a message may overtake those of a lower priority.
 
-use std::{collections::VecDeque, net::IpAddr, time::Duration};
+use std::{collections::VecDeque, net::IpAddr, ops::Range, time::Duration};
 
 use crate::{Message, Priority, RequestId, Timestamp, signal::SessionDescription, time::WallTime};
 
@@ -113,6 +113,8 @@ pub enum Output {
     Discard {
         connection: ConnectionId,
         request: RequestId,
+        /// Only the slices within this range of block indices, or all if `None`.
+        blocks: Option<Range<u32>>,
     },
     /// Closes the connection after its queued `Priority::Control` messages.
     Close {

@@ -40,6 +40,11 @@ pub enum TransferMessage {
         sent_at: Timestamp,
     },
     EchoReply(EchoReply),
+    /// The requester no longer needs the unsent slices of `request` that are within `blocks`.
+    CancelBlocks {
+        request: RequestId,
+        blocks: BlockRange,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

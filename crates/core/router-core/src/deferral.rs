@@ -35,7 +35,11 @@ impl Deferral {
             Message::Locate(LocateMessage::Open { ticket, .. }) => Some(ticket.get_root()),
             Message::Locate(LocateMessage::Locate(locate)) => Some(locate.root),
             // A read needs the ticket of an earlier `Open`.
-            Message::Transfer(TransferMessage::Read(_) | TransferMessage::Cancel { .. }) => None,
+            Message::Transfer(
+                TransferMessage::Read(_)
+                | TransferMessage::Cancel { .. }
+                | TransferMessage::CancelBlocks { .. },
+            ) => None,
             _ => return Some(message),
         };
         let unloaded_root = || {

@@ -13,7 +13,7 @@ use blindcast_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::{FetchId, FetchSpec, cache::SliceCache};
+use crate::{FetchId, FetchSpec, Fetcher, cache::SliceCache};
 
 /// Reads of one pack from one origin share fetches. A hedge to another origin must not wait for them.
 type FlightKey = (PackRef, ReadOrigin);
@@ -340,7 +340,7 @@ impl Proxy {
         outbox: &mut Outbox,
     ) -> Vec<FetchId> {
         if let Some(request) = request {
-            outbox.push(Output::Discard { connection, request });
+            outbox.push(Output::Discard { connection, request, blocks: None });
         }
         if self.waiter_counts.get_count(connection) == 0 {
             return Vec::new();
@@ -359,6 +359,52 @@ impl Proxy {
                 keys.push(*key);
             }
         }
+        keys.into_iter().flat_map(|key| self.remove_fills(key, is_unneeded)).collect()
+    }
+
+    /// Removes `blocks` from one request, and from the fills in `fetcher` unless another reader waits
+    /// for them. Returns the fills to cancel.
+    pub fn cancel_blocks(
+        &mut self,
+        connection: ConnectionId,
+        request: RequestId,
+        blocks: BlockRange,
+        fetcher: &mut Fetcher,
+        outbox: &mut Outbox,
+    ) -> Vec<FetchId> {
+        let mut keys = Vec::new();
+        let has_waiters = self.waiter_counts.get_count(connection) > 0;
+        for (key, flight) in self.flights.iter_mut().take_while(|_| has_waiters) {
+            let mut removed = Vec::new();
+            for waiter in &mut flight.waiters {
+                if (waiter.connection, waiter.request) == (Some(connection), request) {
+                    subtract_blocks(&mut waiter.missing, blocks, |part| removed.push(part));
+                    waiter.release_slices(outbox);
+                }
+            }
+            if removed.is_empty() {
+                continue;
+            }
+            for waiter in flight.waiters.extract_if(.., |waiter| waiter.missing.is_empty()) {
+                self.waiter_counts.remove_waiter(&waiter);
+            }
+            for &needed in flight.waiters.iter().flat_map(|waiter| &waiter.missing) {
+                subtract_blocks(&mut removed, needed, |_| {});
+            }
+            for fill in &mut flight.fills {
+                for &unneeded in &removed {
+                    subtract_blocks(&mut fill.missing, unneeded, |part| {
+                        fetcher.remove_blocks(fill.fetch, part, outbox)
+                    });
+                }
+            }
+            keys.push(*key);
+        }
+        outbox.push(Output::Discard {
+            connection,
+            request,
+            blocks: Some(blocks.start..blocks.end),
+        });
         keys.into_iter().flat_map(|key| self.remove_fills(key, is_unneeded)).collect()
     }
 

@@ -1,13 +1,14 @@
-//! The requests that a fetch sends before any reply.
+//! The requests and cancellations that a fetch sends.
 
 use std::time::Duration;
 
-use blindcast_format::{PackId, PackRef, PackSerial, PeerId};
+use blindcast_format::{BlockRange, PackId, PackRef, PackSerial, PeerId};
 use blindcast_protocol::{
-    ConnectionId, Message, Outbox, Output, Priority, Timestamp,
+    ConnectionId, Message, Outbox, Output, Priority, RequestId, Timestamp,
     transfer::{Read, ReadOrigin, TransferMessage},
 };
-use blindcast_transfer::{FetchId, FetchSpec, Fetcher, Path, PathRole};
+use blindcast_testkit::modeled::model_slice;
+use blindcast_transfer::{FetchId, FetchSpec, Fetcher, Path, PathRole, Proxy};
 
 const NOW: Timestamp = Timestamp(1_000_000_000);
 const ROUTER_CONNECTION: ConnectionId = ConnectionId(100);
@@ -147,4 +148,55 @@ fn seek_after_its_deadline_leaves_no_unit_to_overdue_handshakes() {
     Fetcher::new(true).start(NOW + Duration::from_millis(100), spec, paths, &mut outbox);
     let requests = drain_requests(&mut outbox).into_iter();
     assert_eq!(Vec::from_iter(requests.flat_map(|(_, read)| read.unwrap().slices)), expected);
+}
+
+fn drain_canceled_blocks(outbox: &mut Outbox) -> Vec<(ConnectionId, BlockRange)> {
+    let convert = |output| match output {
+        Output::Send {
+            connection,
+            message: Message::Transfer(TransferMessage::CancelBlocks { blocks, .. }),
+            ..
+        } => Some((connection, blocks)),
+        _ => None,
+    };
+    std::iter::from_fn(|| outbox.pop()).filter_map(convert).collect()
+}
+
+#[test]
+fn delivered_units_are_canceled_on_a_silent_path_except_its_last() {
+    let (mut fetcher, fetch, mut outbox) = start_fetch(Priority::Seek, vec![create_channel(1)]);
+    let units = drain_requests(&mut outbox).remove(0).1.unwrap().slices;
+    let now = NOW + Duration::from_secs(1);
+    fetcher.add_paths(now, fetch, vec![create_channel(2)], &mut outbox);
+    let Read { request, pack, .. } = drain_requests(&mut outbox).remove(0).1.unwrap();
+    for &blocks in &units {
+        let reply = TransferMessage::Data { request, slice: model_slice(&pack, blocks) };
+        fetcher.handle_reply(now, ConnectionId(2), reply, &mut outbox);
+        let expected = (Some(&blocks) != units.last()).then_some((ConnectionId(1), blocks));
+        assert_eq!(drain_canceled_blocks(&mut outbox), Vec::from_iter(expected));
+    }
+}
+
+#[test]
+fn proxy_cancels_blocks_upstream_when_no_reader_waits_for_them() {
+    let (mut proxy, mut fetcher) = (Proxy::new(1 << 20), Fetcher::default());
+    let (FetchSpec { pack, units, priority, .. }, mut outbox) =
+        (create_spec(Priority::Seek), Outbox::default());
+    let (request, readers) = (RequestId(1), [ConnectionId(11), ConnectionId(12)]);
+    let (slices, origin) = (units[..2].to_vec(), ReadOrigin::Holders);
+    let read = Read { request, pack, slices, priority, deadline: None, origin, capability: None };
+    let upstream = proxy.handle_read(NOW, Some(readers[0]), read.clone(), &mut outbox).unwrap();
+    let fill = fetcher.start(NOW, upstream.to_fetch_spec(), vec![create_channel(1)], &mut outbox);
+    proxy.register_fill(fill, upstream);
+    assert!(proxy.handle_read(NOW, Some(readers[1]), read, &mut outbox).is_none());
+    for (reader, blocks, expected) in [
+        (readers[0], units[1], (vec![], vec![])),
+        (readers[0], units[0], (vec![], vec![])),
+        (readers[1], units[1], (vec![], vec![(ConnectionId(1), units[1])])),
+        (readers[1], units[0], (vec![fill], vec![])),
+    ] {
+        let fills = proxy.cancel_blocks(reader, request, blocks, &mut fetcher, &mut outbox);
+        assert_eq!((fills, drain_canceled_blocks(&mut outbox)), expected);
+    }
+    assert_eq!((proxy.get_waiter_count(), proxy.get_fill_count()), (0, 0));
 }

@@ -178,10 +178,16 @@ impl<F: Frame> Fragmenter<F> {
         self.queue.insert(self.queue.len() - overtaken_count, queued);
     }
 
-    pub(crate) fn discard(&mut self, discarded: RequestId) {
+    pub(crate) fn discard(&mut self, discarded: RequestId, blocks: Option<&Range<u32>>) {
+        let is_within_blocks = |message: &Message| match (message, blocks) {
+            (Message::Transfer(TransferMessage::Data { slice, .. }), Some(blocks)) => {
+                blocks.start <= slice.blocks.start && slice.blocks.end <= blocks.end
+            }
+            _ => true,
+        };
         self.queue.retain(|queued| {
-            let is_match =
-                matches!(queued, QueuedMessage::Data { request, .. } if *request == discarded);
+            let is_match = matches!(queued, QueuedMessage::Data { request, message, .. }
+                if *request == discarded && is_within_blocks(message));
             if is_match {
                 self.queued_lengths[queued.get_class_index()] -= queued.get_length();
             }

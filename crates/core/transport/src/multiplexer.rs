@@ -9,7 +9,7 @@
 //! that becomes full, then [`Multiplexer::poll_failure`], then set a timer from
 //! [`Multiplexer::poll_timeout`].
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use blindcast_protocol::{
     ConnectionId, EgressRate, Message, Priority, RequestId, Timestamp,
@@ -262,12 +262,18 @@ impl<F: Frame> Multiplexer<F> {
         }
     }
 
-    pub fn discard(&mut self, connection: ConnectionId, request: RequestId) {
+    /// See `Output::Discard`.
+    pub fn discard(
+        &mut self,
+        connection: ConnectionId,
+        request: RequestId,
+        blocks: Option<Range<u32>>,
+    ) {
         if let Some(state) = self.connections.get_mut(&connection).filter(|state| !state.is_closing)
         {
             for priority in Priority::ALL {
                 state.update_queue(priority, &mut self.untrusted_queued_length, |fragmenter| {
-                    fragmenter.discard(request)
+                    fragmenter.discard(request, blocks.as_ref())
                 });
             }
             schedule_connection(

@@ -103,11 +103,21 @@ fn discard_spares_started_messages_and_other_requests() {
         sender.send(CONNECTIONS[0], Priority::Seek, create_data(request, 20_000));
     }
     let mut frames = vec![poll_frame(&mut sender)];
-    sender.discard(CONNECTIONS[0], RequestId(1));
+    sender.discard(CONNECTIONS[0], RequestId(1), None);
     frames.extend(drain_frames(&mut sender, START));
     let expected = [1, 2].map(|request| (CONNECTIONS[0], create_data(request, 20_000).encode()));
     assert!(receive_all(&frames) == expected);
     assert_eq!(sender.get_traffic().channel_sent.payload_bytes[Priority::Seek as usize], 40_000);
+}
+
+#[test]
+fn discard_spares_slices_outside_its_blocks() {
+    for (blocks, expected_count) in [(0..1, 0), (1..2, 1)] {
+        let mut sender = create_multiplexer(Limits::default());
+        sender.send(CONNECTIONS[0], Priority::Seek, create_data(1, 100));
+        sender.discard(CONNECTIONS[0], RequestId(1), Some(blocks));
+        assert_eq!(drain_frames(&mut sender, START).len(), expected_count);
+    }
 }
 
 #[test]

@@ -173,7 +173,11 @@ fn higher_priority_overtakes_and_discard_spares_only_the_started_message() {
     pair.world.call(pair.server, |probe, _| {
         probe.send_blocks(Priority::Bulk, 2, 2);
         probe.send_blocks(Priority::Seek, 3, 2);
-        probe.outbox.push(Output::Discard { connection: CONNECTION, request: RequestId(1) });
+        probe.outbox.push(Output::Discard {
+            connection: CONNECTION,
+            request: RequestId(1),
+            blocks: None,
+        });
     });
     pair.world.run_for(TIMEOUT);
     let requests: Vec<_> = list_arrivals(pair.world.take_events(pair.client))

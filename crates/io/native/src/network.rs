@@ -124,8 +124,8 @@ impl Network {
                     .multiplexer
                     .send_with_deadline(connection, priority, deadline, message);
             }
-            Output::Discard { connection, request } => {
-                self.context.multiplexer.discard(connection, request)
+            Output::Discard { connection, request, blocks } => {
+                self.context.multiplexer.discard(connection, request, blocks)
             }
             Output::Close { connection } => {
                 self.known_connections.remove(&connection);

@@ -69,7 +69,7 @@ async fn urgent_message_overtakes_bulk_data_and_discard_drops_the_rest() {
         assert_eq!(remote.expect_data().await.0, 1);
         local.send(connection, Priority::Seek, create_data(2, Bytes::new()));
         while remote.expect_data().await.0 != 2 {}
-        local.push(Output::Discard { connection, request: RequestId(1) });
+        local.push(Output::Discard { connection, request: RequestId(1), blocks: None });
         local.send(connection, Priority::Bulk, create_data(3, Bytes::new()));
         while remote.expect_data().await.0 != 3 {}
         let traffic = local.handle.get_traffic();

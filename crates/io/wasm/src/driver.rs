@@ -108,8 +108,8 @@ impl<N: Node> State<N> {
             Output::Send { connection, priority, deadline, message } => {
                 self.multiplexer.send_with_deadline(connection, priority, deadline, message);
             }
-            Output::Discard { connection, request } => {
-                self.multiplexer.discard(connection, request)
+            Output::Discard { connection, request, blocks } => {
+                self.multiplexer.discard(connection, request, blocks)
             }
             Output::Close { connection } => self.multiplexer.close_connection(connection),
             Output::SetStunServers { addresses } => self.host.set_stun_servers(addresses),

@@ -111,6 +111,16 @@ impl Relay {
                 let fills = self.proxy.cancel_reads(connection, Some(request), &mut self.outbox);
                 self.cancel_fills(fills);
             }
+            TransferMessage::CancelBlocks { request, blocks } => {
+                let fills = self.proxy.cancel_blocks(
+                    connection,
+                    request,
+                    blocks,
+                    &mut self.fetcher,
+                    &mut self.outbox,
+                );
+                self.cancel_fills(fills);
+            }
             reply => self.fetcher.handle_reply(context.now, connection, reply, &mut self.outbox),
         }
     }

@@ -425,6 +425,9 @@ impl Endpoint {
                     TransferMessage::Cancel { request } => {
                         self.cancel_reads(connection, Some(request))
                     }
+                    TransferMessage::CancelBlocks { request, blocks } => {
+                        self.cancel_blocks(connection, request, blocks)
+                    }
                     TransferMessage::Echo { sent_at } => self.answer_echo(now, connection, sent_at),
                     TransferMessage::EchoReply(reply) => {
                         self.handle_echo_reply(now, connection, reply)

@@ -188,6 +188,22 @@ impl Endpoint {
         fills.into_iter().for_each(|fill| self.cancel_fetch(fill));
     }
 
+    pub(super) fn cancel_blocks(
+        &mut self,
+        connection: ConnectionId,
+        request: RequestId,
+        blocks: BlockRange,
+    ) {
+        let fills = self.proxy.cancel_blocks(
+            connection,
+            request,
+            blocks,
+            &mut self.fetcher,
+            &mut self.outbox,
+        );
+        fills.into_iter().for_each(|fill| self.cancel_fetch(fill));
+    }
+
     fn refuse_read(&mut self, connection: ConnectionId, request: RequestId, reason: RefusalReason) {
         self.outbox.send_control(connection, TransferMessage::Refuse { request, reason });
     }

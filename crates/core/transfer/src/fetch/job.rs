@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use blindcast_format::{PackRef, PeerId, Slice};
+use blindcast_format::{BlockRange, PackRef, PeerId, Slice};
 use blindcast_protocol::{
     ConnectionId, Outbox, Priority, Timestamp,
     capability::SignedCapability,
@@ -259,7 +259,8 @@ impl Job {
         } else {
             self.report.relayed_bytes += byte_count as u64;
         }
-        if self.units.record_blocks(unit_index, blocks) {
+        let is_new = self.units.record_blocks(unit_index, blocks);
+        if is_new {
             self.progress_at = now;
             events.push_back(FetchEvent::Slice { fetch: self.id, slice });
         }
@@ -268,6 +269,34 @@ impl Job {
             let is_pushed = state.is_pushed && sent_at == self.started_at;
             let rtts = self.paths.iter().map(|state| state.path.rtt).filter(|_| !is_pushed);
             window.record_delivery(now, sent_at, rtts.min().unwrap_or_default(), byte_count as u32);
+        }
+        if is_new {
+            self.cancel_complete_unit(unit_index, outbox);
+        }
+    }
+
+    pub(super) fn remove_blocks(&mut self, blocks: BlockRange, outbox: &mut Outbox) {
+        for unit_index in 0..self.units.len() {
+            let part = self.units[unit_index].blocks.intersect(blocks);
+            if !part.is_empty() && self.units.record_blocks(unit_index, part) {
+                self.cancel_complete_unit(unit_index, outbox);
+            }
+        }
+    }
+
+    /// Cancels the remaining requests for a unit if it is complete. They may share one holder's uplink
+    /// with the missing units.
+    fn cancel_complete_unit(&mut self, unit_index: usize, outbox: &mut Outbox) {
+        let unit = &self.units[unit_index];
+        if unit.is_missing() || unit.request_count == 0 || !self.is_interactive {
+            return;
+        }
+        let blocks = unit.blocks;
+        for state in &mut self.paths {
+            if state.remove_request(&mut self.units, unit_index) {
+                let cancel = TransferMessage::CancelBlocks { request: state.request, blocks };
+                outbox.send_control(state.path.connection, cancel);
+            }
         }
     }
 

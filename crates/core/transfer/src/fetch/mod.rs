@@ -209,6 +209,18 @@ impl Fetcher {
         }
     }
 
+    /// Stops fetching `blocks`. The owner cancels a fetch that has no other missing block.
+    pub(crate) fn remove_blocks(
+        &mut self,
+        fetch: FetchId,
+        blocks: BlockRange,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(job) = self.jobs.get_mut(&fetch) {
+            job.remove_blocks(blocks, outbox);
+        }
+    }
+
     pub(crate) fn set_request_limits(&mut self, limits: RequestLimits) {
         self.pacer.set_limits(limits);
     }

@@ -105,6 +105,8 @@ pub(super) struct PathState {
     pub(super) queue: VecDeque<UnitRequest>,
     pub(super) queued_bytes: u64,
     pub(super) delivered_bytes: u64,
+    /// Bytes of canceled requests that the server may have sent already. They count as progress.
+    canceled_bytes: u64,
     added_at: Timestamp,
     /// Time of the latest delivery, or of the request that ended an idle period.
     pub(super) progress_at: Timestamp,
@@ -147,6 +149,7 @@ impl PathState {
             queue: VecDeque::new(),
             queued_bytes: 0,
             delivered_bytes: 0,
+            canceled_bytes: 0,
             added_at: now,
             progress_at: now,
             expected_at: now,
@@ -201,7 +204,13 @@ impl PathState {
     ) -> Option<Timestamp> {
         self.delivered_bytes += byte_count as u64;
         self.is_suspect = false;
-        let position = self.queue.iter().position(|request| request.unit_index == unit_index)?;
+        let Some(position) = self.find_request(unit_index) else {
+            if let Some(remaining_bytes) = self.canceled_bytes.checked_sub(byte_count as u64) {
+                self.canceled_bytes = remaining_bytes;
+                self.record_progress(now);
+            }
+            return None;
+        };
         let request = self.queue[position];
         // A push starts a round trip before its fetch.
         let lead = if self.is_pushed && request.sent_at == self.added_at {
@@ -220,6 +229,25 @@ impl PathState {
         }
         self.record_progress(now);
         Some(request.sent_at)
+    }
+
+    fn find_request(&self, unit_index: usize) -> Option<usize> {
+        self.queue.iter().position(|request| request.unit_index == unit_index)
+    }
+
+    /// Returns whether it removed a request for the unit. A silent path keeps its last request, without
+    /// which it would count as idle, and its peer would not be reported.
+    pub(super) fn remove_request(&mut self, units: &mut Units, unit_index: usize) -> bool {
+        let is_silent =
+            self.is_timed_out || (self.path.peer.is_some() && self.delivered_bytes == 0);
+        let position = self.find_request(unit_index).filter(|_| !is_silent || self.queue.len() > 1);
+        let Some(request) = position.and_then(|position| self.queue.remove(position)) else {
+            return false;
+        };
+        self.queued_bytes -= u64::from(request.byte_count);
+        self.canceled_bytes += u64::from(request.byte_count);
+        units.remove_request(unit_index);
+        true
     }
 
     pub(super) fn clear_queue(&mut self, units: &mut Units) {

@@ -141,8 +141,8 @@ impl Interface {
             Output::Send { connection, priority, deadline, message } => {
                 self.multiplexer.send_with_deadline(connection, priority, deadline, message)
             }
-            Output::Discard { connection, request } => {
-                self.multiplexer.discard(connection, request)
+            Output::Discard { connection, request, blocks } => {
+                self.multiplexer.discard(connection, request, blocks)
             }
             Output::Close { connection } => self.close(context, connection),
             Output::SetStunServers { addresses } => self.stun_server_count = addresses.len(),
