@@ -89,6 +89,17 @@ fn tab_with_a_slow_downlink_does_not_delay_a_reconstruction() {
 }
 
 #[test]
+fn decoding_that_began_during_the_probation_of_its_sources_leaves_a_slow_tab() {
+    let mut cluster = Cluster::preload(1, 1, 30, 3 << 20);
+    cluster.world.start_tabs(1, get_asymmetric_link(), 0);
+    cluster.world.run_for(seconds(60));
+    for _ in 0..3 {
+        cluster.start_holder(AccessLink::new(25.0, 200.0), QUOTA_BYTES, |index| index > 0);
+    }
+    cluster.wait_until(seconds(60), |counts| counts[0] > 0);
+}
+
+#[test]
 fn surplus_replicas_count_again_once_they_are_the_only_ones() {
     let mut cluster = Cluster::preload(1, 1, 30, 3 << 20);
     let survivor = cluster.start_holder(AccessLink::new(5.0, 30.0), 0, |_| true);

@@ -296,7 +296,7 @@ impl Reconstruction {
         let row_bytes = share.blocks.to_byte_range(self.stripe.get_shard_length()).len() as u64;
         let min_bytes = byte_count.saturating_mul(scope.config.copy.max_slowdown_factor.into());
         if share.has_moved
-            || self.inputs != Inputs::Trusted
+            || self.inputs == Inputs::Damaged
             || elapsed < RENEWAL_INTERVAL
             || min_bytes >= row_bytes * self.stripe.data.len() as u64
         {
