@@ -179,6 +179,22 @@ impl Cluster {
     }
 }
 
+/// The titles' metrics pass the same directory barrier.
+#[test]
+fn title_is_reported_as_lost_while_all_tabs_are_on_probation() {
+    let mut cluster = Cluster::start(3);
+    cluster.upload_film(&Film::default());
+    for tab in cluster.tabs.clone() {
+        cluster.world.set_behavior(tab, blindcast_testkit::plan::Behavior::Stall);
+    }
+    cluster.world.run_for(Duration::from_secs(300));
+    for router in cluster.world.list_routers() {
+        let tabs = cluster.world.call_router(router, |router, _| router.get_statistics().tabs);
+        assert_eq!(tabs.unwrap().probation_count, 3);
+    }
+    assert_eq!(cluster.list_title_states(), [Some(TitleState::Lost); 3]);
+}
+
 #[test]
 fn router_whose_directory_is_behind_reports_no_loss() {
     let mut cluster = Cluster::start(3);
