@@ -304,6 +304,12 @@ impl Command {
         )
     }
 
+    /// Returns whether the catalog rejects the command after a withdrawal that its sender had not seen.
+    pub fn can_be_superseded(&self) -> bool {
+        // A retirement relies on the copies of the other archives.
+        self.is_restoration() || matches!(self, Self::RetireArchive { .. })
+    }
+
     /// Returns 1 if only version 1 logs can have the command, and 2 if it needs a migrated catalog.
     pub(crate) fn get_schema_version(&self) -> Option<u32> {
         match self {

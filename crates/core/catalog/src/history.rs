@@ -37,7 +37,7 @@ pub fn apply_entry(
     let Some(term_id) = tables.get::<CurrentTerm>(&())? else {
         return apply(tables, wall_time, command);
     };
-    if command.is_restoration() && Some(base_index) < tables.get::<LastWithdrawal>(&())? {
+    if command.can_be_superseded() && Some(base_index) < tables.get::<LastWithdrawal>(&())? {
         return Ok(Applied { result: Err(Rejection::Superseded), changes: Vec::new() });
     }
     let applied = apply(tables, wall_time, command)?;

@@ -213,8 +213,13 @@ impl Router {
 
     /// Visits every pack of every online archive node.
     pub fn list_archive_packs(&self) -> Vec<crate::ArchivePacks> {
-        let archives = self.shared.catalog.list_archives().into_iter();
-        archives.filter_map(|(key, _)| self.shared.storage.count_archive_packs(key)).collect()
+        let (archives, storage) = (self.shared.catalog.list_archives(), &self.shared.storage);
+        let enrolled = archives.iter().filter(|(_, archive)| !archive.is_retired);
+        let enrolled = Vec::from_iter(enrolled.map(|(key, _)| key.to_peer_id()));
+        archives
+            .iter()
+            .filter_map(|(key, _)| storage.count_archive_packs(*key, &enrolled))
+            .collect()
     }
 
     pub fn get_statistics(&self) -> RouterStatistics {

@@ -87,14 +87,10 @@ async fn check_sole_copies(client: &OperatorClient, key: PublicKey) -> anyhow::R
 impl ArchivesCommand {
     pub(super) async fn execute(self, operator_path: &Path) -> anyhow::Result<Report> {
         let client = &load_client(operator_path)?;
+        let needs_check = matches!(self, Self::Retire { force: false, .. });
         let (command, action, key) = match self {
             Self::Add { key } => (Command::AllowArchive { key }, "Readmitted", key),
-            Self::Retire { key, force } => {
-                if !force {
-                    check_sole_copies(client, key).await?;
-                }
-                (Command::RetireArchive { key }, "Retired", key)
-            }
+            Self::Retire { key, .. } => (Command::RetireArchive { key }, "Retired", key),
             Self::List => {
                 let archives = client.list_archives().await?;
                 let packs = client.list_archive_packs().await?;
@@ -105,7 +101,9 @@ impl ArchivesCommand {
         };
         let report =
             Report { text: format!("{action} archive {key}."), json: json!({ "key": key }) };
-        let mut report = report.add_receipt(client.execute(&command).await?);
+        let check =
+            || async { if needs_check { check_sole_copies(client, key).await } else { Ok(()) } };
+        let mut report = report.add_receipt(client.execute_checked(&command, check).await?);
         let is_retired = matches!(command, Command::RetireArchive { .. });
         record_retirement(operator_path, key, is_retired, &mut report);
         Ok(report)

@@ -24,6 +24,12 @@ pub(super) fn read_retired_archives(operator_path: &Path) -> anyhow::Result<BTre
     if fs::exists(&path)? { read_json(&path) } else { Ok(BTreeSet::new()) }
 }
 
+/// Excludes concurrent commands, unless the file system cannot lock a directory.
+fn lock_directory(operator_path: &Path) -> Option<fs::File> {
+    let directory = fs::File::open(std::path::absolute(operator_path).ok()?.parent()?).ok()?;
+    directory.lock().ok().map(|()| directory)
+}
+
 /// The change has already taken effect, so a failure is added to `report`.
 pub(super) fn record_retirement(
     operator_path: &Path,
@@ -31,6 +37,7 @@ pub(super) fn record_retirement(
     is_retired: bool,
     report: &mut Report,
 ) {
+    let _lock = lock_directory(operator_path);
     let result = read_retired_archives(operator_path).and_then(|mut keys| {
         let is_changed = if is_retired { keys.insert(key) } else { keys.remove(&key) };
         if is_changed { write_json(&get_list_path(operator_path)?, &keys) } else { Ok(()) }

@@ -169,11 +169,12 @@ async fn list_archives(Observer(server, _): Observer) -> ApiResult<Json<Vec<Arch
     Ok(Json(replica.archives.list_statuses(&*replica.store.catalog)))
 }
 
-async fn list_archive_packs(Observer(server, _): Observer) -> Json<Vec<ArchivePacks>> {
+async fn list_archive_packs(Observer(server, _): Observer) -> ApiResult<Json<Vec<ArchivePacks>>> {
+    server.replica.wait_for_barrier().await.map_err(to_api_error)?;
     let query = |server: &Server| {
         server.core.get().map(|core| core.call(|router, _| router.list_archive_packs()))
     };
-    Json(server.run_query(query).await.unwrap_or_default())
+    Ok(Json(server.run_query(query).await.unwrap_or_default()))
 }
 
 async fn list_titles(Observer(server, _): Observer) -> ApiResult<Json<Vec<TitleHealth>>> {

@@ -187,14 +187,25 @@ impl OperatorClient {
     /// Commits `command` to the catalog. If it fails and is executed later, it undoes no withdrawal
     /// that was issued after this call.
     pub async fn execute(&self, command: &Command) -> anyhow::Result<CommandReceipt> {
+        self.execute_checked(command, || std::future::ready(Ok(()))).await
+    }
+
+    /// Like [`Self::execute`] if `check` succeeds. For a command that can be superseded, no
+    /// withdrawal is committed between the start of the last `check` and the command.
+    pub(crate) async fn execute_checked<F: Future<Output = anyhow::Result<()>>>(
+        &self,
+        command: &Command,
+        check: impl Fn() -> F,
+    ) -> anyhow::Result<CommandReceipt> {
         let url = self.find_router().await?;
         let started = Instant::now();
         loop {
             let mut path = "/api/v1/commands".to_owned();
-            if command.is_restoration() {
+            if command.can_be_superseded() {
                 let status: RouterStatus = self.get_json(url, "/api/v1/status").await?;
                 path += &format!("?base_index={}", status.catalog.applied_index.unwrap_or(0));
             }
+            check().await?;
             match send_request(self.create_request(Method::POST, url, &path)?.json(command)).await {
                 Err(error) if error.is::<Rejection>() && started.elapsed() < RESPONSE_TIMEOUT => {}
                 result => return Ok(result?.json().await?),

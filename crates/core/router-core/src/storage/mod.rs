@@ -224,16 +224,29 @@ impl Storage {
     }
 
     /// Visits every pack of the archive. Returns `None` unless it is online and has listed them.
-    pub(crate) fn count_archive_packs(&self, key: PublicKey) -> Option<ArchivePacks> {
+    /// Only the copies of `enrolled` archives count, because a retired one leaves the directory later.
+    pub(crate) fn count_archive_packs(
+        &self,
+        key: PublicKey,
+        enrolled: &[PeerId],
+    ) -> Option<ArchivePacks> {
         let directory = &self.shared.directory;
         let node = directory.get_tab(key.to_peer_id())?;
         let is_kept =
             |entry: &PackEntry| matches!(entry.state, PackState::Saved | PackState::Retained);
         let packs = node.packs.iter().map(|serial| directory.get_pack(*serial));
+        let is_other_copy = |holder: &TabRecord| {
+            holder.is_reliable()
+                && holder.address.id != node.record.address.id
+                && (!holder.is_archive || enrolled.contains(&holder.address.id))
+        };
+        let sole_copies = (node.packs.iter().chain(node.excluded_packs.keys()))
+            .filter(|serial| !directory.list_holders(**serial).any(is_other_copy))
+            .map(|serial| directory.get_pack(*serial));
         (node.record.is_responsive && node.record.receive_limit > 0).then(|| ArchivePacks {
             key,
             pack_count: packs.filter(is_kept).count() as u64,
-            sole_copy_count: directory.list_sole_copies(node).filter(is_kept).count() as u64,
+            sole_copy_count: sole_copies.filter(is_kept).count() as u64,
         })
     }
 
