@@ -1,20 +1,25 @@
 //! Keeps an archive node's copy of the catalog current, and returns it to a restored cluster.
 
-use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, bail};
 use blindcast_format::{ClusterId, SigningKey};
 use blindcast_holder_core::TabConfig;
-use blindcast_native::DriverConfig;
+use blindcast_native::{DriverConfig, get_wall_time};
 use blindcast_process::http::{configure_client, to_http_url};
 use blindcast_protocol::archive::{
-    ArchivePoll, FORMER_KEYS_HEADER, FileLabel, LABEL_HEADER, POLL_HEADER, POLL_PATH,
-    PolledPosition, REPLAY_PATH, decode_text, encode_text,
+    ArchivePoll, FORMER_KEYS_HEADER, FileLabel, LABEL_HEADER, OTHER_POLL_HEADER, POLL_HEADER,
+    POLL_PATH, PollId, PolledPosition, REPLAY_PATH, decode_text, encode_text,
 };
 use object_store::ObjectStore;
 use reqwest::{Body, Client, Response, StatusCode};
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
@@ -38,6 +43,31 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Duration of errors from which the health check reports them. It covers a leader election.
 const FAULT_DELAY: Duration = Duration::from_secs(5);
+
+/// Distinct polls of another process that show that it runs. Routers also report the last poll of a
+/// process that has ended, and one more may have been in flight.
+const DUPLICATE_POLL_COUNT: usize = 3;
+
+/// Finds an earlier process that still runs with this node's key.
+#[derive(Default)]
+struct DuplicateDetector {
+    /// The sequence numbers of the reported polls, by their senders' start times.
+    sequences: BTreeMap<u64, BTreeSet<u64>>,
+    has_detected: bool,
+}
+
+impl DuplicateDetector {
+    /// Returns true once, when `other` shows that its sender runs. Only the later process reacts.
+    fn record_poll(&mut self, own: PollId, other: PollId) -> bool {
+        if other.start_time_us >= own.start_time_us || self.has_detected {
+            return false;
+        }
+        let sequences = self.sequences.entry(other.start_time_us).or_default();
+        sequences.insert(other.sequence);
+        self.has_detected = sequences.len() == DUPLICATE_POLL_COUNT;
+        self.has_detected
+    }
+}
 
 /// Since when a follower has failed, and its latest error.
 #[derive(Clone, Default)]
@@ -75,6 +105,10 @@ pub struct CatalogFollower {
     is_damaged: bool,
     pub(crate) fault: FollowerFault,
     pub(crate) keys: KeyHistory,
+    poll_id: PollId,
+    duplicate_detector: DuplicateDetector,
+    /// Notified if an earlier process runs with the same key.
+    pub(crate) duplicate_signal: Arc<Notify>,
 }
 
 impl CatalogFollower {
@@ -99,6 +133,9 @@ impl CatalogFollower {
             is_damaged: false,
             fault: FollowerFault::default(),
             keys: KeyHistory::default(),
+            poll_id: PollId { start_time_us: get_wall_time().0, sequence: 0 },
+            duplicate_detector: DuplicateDetector::default(),
+            duplicate_signal: Arc::default(),
         })
     }
 
@@ -190,7 +227,8 @@ impl CatalogFollower {
     }
 
     /// Returns the response whose body is the next file, if the router has one.
-    async fn poll_router(&self, files: &mut CatalogFiles) -> anyhow::Result<Option<Response>> {
+    async fn poll_router(&mut self, files: &mut CatalogFiles) -> anyhow::Result<Option<Response>> {
+        self.poll_id.sequence += 1;
         self.keys.record_position(self.identity.sign(PolledPosition(files.get_position()))).await;
         let poll = encode_text(&self.identity.sign(ArchivePoll {
             name: self.name.clone(),
@@ -200,6 +238,8 @@ impl CatalogFollower {
             has_conflicted: files.has_conflicted(),
             was_retired: files.was_retired(),
             former_keys: self.keys.list_former_keys(),
+            is_successor: self.keys.is_successor(),
+            id: self.poll_id,
         }));
         let create_request = |client: &Client, path| {
             let url = to_http_url(&self.router_urls[0], path)?;
@@ -216,6 +256,12 @@ impl CatalogFollower {
         }
         if response.headers().contains_key(FORMER_KEYS_HEADER) {
             self.keys.forget_former_keys().await;
+        }
+        if let Some(value) = response.headers().get(OTHER_POLL_HEADER)
+            && let Some(other) = decode_text(value.to_str()?)
+            && self.duplicate_detector.record_poll(self.poll_id, other)
+        {
+            self.duplicate_signal.notify_one();
         }
         let status = response.status();
         if status == StatusCode::CONFLICT {

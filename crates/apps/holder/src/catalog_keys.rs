@@ -13,9 +13,10 @@ use std::{
     },
 };
 
-use blindcast_format::{PublicKey, Signed};
+use blindcast_format::{PublicKey, Signed, SigningKey};
 use blindcast_process::files::{read_json, write_json};
 use blindcast_protocol::archive::PolledPosition;
+use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use crate::volume::get_state_directory;
@@ -23,12 +24,20 @@ use crate::volume::get_state_directory;
 /// Former keys that are kept, which bounds the length of a poll.
 const MAX_FORMER_KEY_COUNT: usize = 16;
 
+#[derive(Default, Serialize, Deserialize)]
+struct KeyRecord {
+    /// The current key is the first.
+    keys: Vec<Signed<PolledPosition>>,
+    /// The current key was created at this location. A store that arrives with its key shows
+    /// nothing about the fate of the former ones.
+    is_successor: bool,
+}
+
 /// Clones share their content.
 #[derive(Clone, Default)]
 pub(crate) struct KeyHistory {
     path: Option<PathBuf>,
-    /// The current key is the first.
-    keys: Arc<Mutex<Vec<Signed<PolledPosition>>>>,
+    record: Arc<Mutex<KeyRecord>>,
     has_write_failed: Arc<AtomicBool>,
 }
 
@@ -44,25 +53,22 @@ impl KeyHistory {
     }
 
     fn read_file(path: PathBuf) -> Self {
-        let mut keys: Vec<Signed<PolledPosition>> = read_json(&path).unwrap_or_default();
+        let mut record: KeyRecord = read_json(&path).unwrap_or_default();
         // The current key of another location belongs to a store that was moved, not erased.
-        for (_, other_keys) in read_other_histories(&path) {
-            if let Some(moved) = other_keys.first() {
-                keys.retain(|key| key.get_signer() != moved.get_signer());
+        for (_, other) in read_other_histories(&path) {
+            if let Some(moved) = other.keys.first() {
+                record.keys.retain(|key| key.get_signer() != moved.get_signer());
             }
         }
-        let keys = Arc::new(Mutex::new(keys));
-        Self { path: Some(path), keys, has_write_failed: Arc::default() }
+        let record = Arc::new(Mutex::new(record));
+        Self { path: Some(path), record, has_write_failed: Arc::default() }
     }
 
-    fn lock_keys(&self) -> MutexGuard<'_, Vec<Signed<PolledPosition>>> {
-        self.keys.lock().expect("no holder of the lock panics")
+    fn lock_keys(&self) -> MutexGuard<'_, KeyRecord> {
+        self.record.lock().expect("no holder of the lock panics")
     }
 
-    async fn update_keys(
-        &self,
-        update: impl FnOnce(&mut Vec<Signed<PolledPosition>>) + Send + 'static,
-    ) {
+    async fn update_keys(&self, update: impl FnOnce(&mut KeyRecord) + Send + 'static) {
         let history = self.clone();
         let write = move || {
             let mut keys = history.lock_keys();
@@ -82,10 +88,21 @@ impl KeyHistory {
 
     /// Makes the signer the current key. Call it before the poll that confirms `position`.
     pub(crate) async fn record_position(&self, position: Signed<PolledPosition>) {
-        let current = self.lock_keys().first().cloned();
+        self.set_current_key(position, false).await;
+    }
+
+    /// Records that the store had no identity, and has taken `key`.
+    pub(crate) async fn record_new_key(&self, key: &SigningKey) {
+        self.set_current_key(key.sign(PolledPosition(None)), true).await;
+    }
+
+    async fn set_current_key(&self, position: Signed<PolledPosition>, is_new: bool) {
+        let current = self.lock_keys().keys.first().cloned();
         let key = position.get_signer();
         if current.as_ref() != Some(&position) {
-            self.update_keys(move |keys| {
+            self.update_keys(move |KeyRecord { keys, is_successor }| {
+                let is_known = keys.iter().any(|other| other.get_signer() == key);
+                *is_successor = is_new || (*is_successor && is_known);
                 keys.retain(|other| other.get_signer() != position.get_signer());
                 keys.truncate(MAX_FORMER_KEY_COUNT);
                 keys.insert(0, position);
@@ -100,15 +117,19 @@ impl KeyHistory {
     }
 
     pub(crate) fn list_former_keys(&self) -> Vec<Signed<PolledPosition>> {
-        self.lock_keys().iter().skip(1).cloned().collect()
+        self.lock_keys().keys.iter().skip(1).cloned().collect()
+    }
+
+    pub(crate) fn is_successor(&self) -> bool {
+        self.lock_keys().is_successor
     }
 
     pub(crate) async fn forget_former_keys(&self) {
-        self.update_keys(|keys| keys.truncate(1)).await;
+        self.update_keys(|record| record.keys.truncate(1)).await;
     }
 }
 
-fn read_other_histories(path: &Path) -> Vec<(PathBuf, Vec<Signed<PolledPosition>>)> {
+fn read_other_histories(path: &Path) -> Vec<(PathBuf, KeyRecord)> {
     let entries = fs::read_dir(path.with_file_name("")).into_iter().flatten().flatten();
     let paths = entries.map(|entry| entry.path()).filter(|other| other != path);
     paths.filter_map(|other| read_json(&other).ok().map(|keys| (other, keys))).collect()
@@ -116,10 +137,11 @@ fn read_other_histories(path: &Path) -> Vec<(PathBuf, Vec<Signed<PolledPosition>
 
 /// Leaves `path` as the only location whose current key is `key`.
 fn remove_key_from_other_histories(path: &Path, key: PublicKey) {
-    for (other_path, keys) in read_other_histories(path) {
+    for (other_path, KeyRecord { keys, .. }) in read_other_histories(path) {
         if let [current, former_keys @ ..] = &keys[..]
             && current.get_signer() == key
-            && let Err(error) = write_json(&other_path, &former_keys)
+            && let record = (KeyRecord { keys: former_keys.to_vec(), is_successor: false })
+            && let Err(error) = write_json(&other_path, &record)
         {
             tracing::info!(?other_path, %error, "a restart will not detect an erased store");
         }
@@ -128,8 +150,6 @@ fn remove_key_from_other_histories(path: &Path, key: PublicKey) {
 
 #[cfg(test)]
 mod tests {
-    use blindcast_format::SigningKey;
-
     use super::*;
 
     #[tokio::test]

@@ -4,13 +4,15 @@ use std::{
     fs,
     net::SocketAddr,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::Context;
-use blindcast_holder_core::{ArchiveConfig, TabConfig, TabLimits};
+use blindcast_format::SigningKey;
+use blindcast_holder_core::{ArchiveConfig, TabConfig, TabLimits, store::IDENTITY_NAME};
 use blindcast_native::{DriverConfig, parse_router_url};
-use tokio::task::JoinSet;
+use tokio::{sync::Notify, task::JoinSet};
 
 use crate::{
     CatalogFollower, Inventory, InventoryCheck, Location, PackStore,
@@ -133,14 +135,17 @@ async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
     })?;
     let directory = (!arguments.store.contains("://")).then(|| Path::new(&arguments.store));
     let keys = KeyHistory::load(&arguments.store, directory);
+    let duplicate_signal = Arc::<Notify>::default();
     let open_node = async || {
         let location = match directory {
             Some(directory) => Location::open_directory(directory)?,
             None => Location::open_bucket(&arguments.store)?,
         };
-        let objects = location.objects.clone();
-        let (store, inventory) =
-            PackStore::open(location, InventoryCheck::Length, rand::random()).await?;
+        let (objects, seed) = (location.objects.clone(), rand::random());
+        let (store, inventory) = PackStore::open(location, InventoryCheck::Length, seed).await?;
+        if inventory.identity.get_public_key() == SigningKey::from_seed(&seed).get_public_key() {
+            keys.record_new_key(&inventory.identity).await;
+        }
         let quota_bytes = u64::from(arguments.quota_gib.unwrap_or(u32::MAX)) << 30;
         let mut config = arguments.network.create_tab_config(inventory, quota_bytes);
         config.scrub_sample_interval = directory
@@ -154,11 +159,32 @@ async fn serve_archive(arguments: ArchiveArguments) -> anyhow::Result<()> {
         let mut follower =
             CatalogFollower::new(objects, arguments.store.clone(), &config, &driver_config)?;
         follower.keys = keys.clone();
+        follower.duplicate_signal = duplicate_signal.clone();
         let follower_fault = follower.fault.clone();
         let tasks = JoinSet::from_iter([follower.follow_catalog()]);
         Ok(OpenNode { config, store, tasks, follower_fault })
     };
-    run_node(directory, arguments.network.health_address, &driver_config, open_node).await
+    let node = run_node(directory, arguments.network.health_address, &driver_config, open_node);
+    tokio::select! {
+        result = node => result,
+        () = replace_duplicate_identity(directory, &duplicate_signal) => anyhow::bail!(
+            "another running archive node has the identity of store {}; give each node its own \
+             store, and delete the file `{IDENTITY_NAME}` from a copied one",
+            arguments.store
+        ),
+    }
+}
+
+/// Makes a copied `directory` an archive of its own. Returns if the other process may have the same
+/// store: a bucket has no lock, and a directory's has failed if the new identity is duplicated too.
+async fn replace_duplicate_identity(directory: Option<&Path>, duplicate_signal: &Notify) {
+    duplicate_signal.notified().await;
+    if let Some(path) = directory.map(|directory| directory.join(IDENTITY_NAME))
+        && let Ok(Ok(())) = tokio::task::spawn_blocking(|| fs::remove_file(path)).await
+    {
+        tracing::warn!("taking a new identity, because another running archive node has this one");
+        duplicate_signal.notified().await;
+    }
 }
 
 impl NetworkArguments {

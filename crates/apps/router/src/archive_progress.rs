@@ -1,9 +1,10 @@
 //! How much of the log each archive node has stored. The router that it polls tells the others.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 
 use blindcast_catalog::{CatalogView, Outcome, Rejection};
 use blindcast_format::PublicKey;
+use blindcast_protocol::archive::PollId;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::watch,
@@ -24,6 +25,7 @@ pub(crate) struct ProgressReport {
     /// The index in the poll itself, which does not include deferred entries.
     pub(crate) polled_index: Option<u64>,
     pub(crate) is_conflicting: bool,
+    pub(crate) poll_id: PollId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,12 +42,18 @@ pub struct ArchiveStatus {
 
 pub(crate) struct ArchiveProgress {
     reports: watch::Sender<BTreeMap<PublicKey, (Instant, ProgressReport)>>,
+    /// The last poll of each key whose report another process replaced.
+    replaced_polls: Mutex<BTreeMap<PublicKey, PollId>>,
     started: Instant,
 }
 
 impl Default for ArchiveProgress {
     fn default() -> Self {
-        Self { reports: watch::Sender::default(), started: Instant::now() }
+        Self {
+            reports: watch::Sender::default(),
+            replaced_polls: Mutex::default(),
+            started: Instant::now(),
+        }
     }
 }
 
@@ -61,8 +69,25 @@ impl ArchiveProgress {
     }
 
     pub(crate) fn record_report(&self, report: ProgressReport) {
+        let mut previous = None;
         self.reports
-            .send_modify(|reports| _ = reports.insert(report.key, (Instant::now(), report)));
+            .send_modify(|reports| previous = reports.insert(report.key, (Instant::now(), report)));
+        if let Some((_, ProgressReport { key, poll_id, .. })) = previous
+            && poll_id.start_time_us != report.poll_id.start_time_us
+        {
+            self.replaced_polls
+                .lock()
+                .expect("no thread panics with the lock")
+                .insert(key, poll_id);
+        }
+    }
+
+    /// Returns the latest poll with `key` from another process than the sender of `own`.
+    pub(crate) fn find_other_poll(&self, key: PublicKey, own: PollId) -> Option<PollId> {
+        let latest = self.reports.borrow().get(&key).map(|(_, report)| report.poll_id);
+        let replaced_polls = self.replaced_polls.lock().expect("no thread panics with the lock");
+        let mut ids = latest.into_iter().chain(replaced_polls.get(&key).copied());
+        ids.find(|id| id.start_time_us != own.start_time_us)
     }
 
     pub(crate) fn list_statuses(&self, catalog: &dyn CatalogView) -> Vec<ArchiveStatus> {

@@ -28,6 +28,9 @@ pub const LABEL_HEADER: &str = "blindcast-label";
 /// retired by a command that the archive has stored.
 pub const FORMER_KEYS_HEADER: &str = "blindcast-former-keys-retired";
 
+/// The response header with the latest [`PollId`] of another process that has polled with this key.
+pub const OTHER_POLL_HEADER: &str = "blindcast-other-poll";
+
 /// Bytes of the hash at the end of a file.
 pub const CHECKSUM_LENGTH: usize = 32;
 
@@ -46,6 +49,17 @@ pub struct ArchivePoll {
     pub was_retired: bool,
     /// The last position of each key that the node's store had before it lost its identity.
     pub former_keys: Vec<Signed<PolledPosition>>,
+    /// False if the store came to its location with its key, so the former stores may still exist.
+    pub is_successor: bool,
+    pub id: PollId,
+}
+
+/// Tells apart the polls of processes whose stores are copies of each other.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PollId {
+    /// Unix time at which the process opened its store.
+    pub start_time_us: u64,
+    pub sequence: u64,
 }
 
 /// The `position` in the signer's latest poll.

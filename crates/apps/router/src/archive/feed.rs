@@ -71,7 +71,8 @@ pub(crate) async fn answer_poll(
         _ => None,
     };
     let polled_index = poll.position.map(|position| position.index);
-    let report = ProgressReport { key, stored_index, polled_index, is_conflicting };
+    let report =
+        ProgressReport { key, stored_index, polled_index, is_conflicting, poll_id: poll.id };
     // The report acts even if no disk can take the command, which outlasts restarts.
     broadcast_report(replica, report);
     if record.is_some_and(|archive| archive.is_conflicting) != is_conflicting {
@@ -120,7 +121,8 @@ pub(crate) async fn retire_former_keys(
     // A rollback can undo a retirement that the sender has not stored.
     let mut is_retirement_stored =
         poll.position.is_some_and(|position| position.last_command == own.last_command);
-    let is_replaced = poll.position.is_some()
+    let is_replaced = poll.is_successor
+        && poll.position.is_some()
         && catalog.get_archive(sender).is_some_and(|archive| !archive.is_retired);
     for former in &poll.former_keys {
         let key = former.get_signer();
@@ -309,6 +311,8 @@ mod tests {
             has_conflicted: false,
             was_retired: false,
             former_keys: Vec::new(),
+            is_successor: false,
+            id: Default::default(),
         }
     }
 

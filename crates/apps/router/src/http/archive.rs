@@ -16,8 +16,8 @@ use axum::{
 };
 use blindcast_format::{PublicKey, Signed};
 use blindcast_protocol::archive::{
-    ArchivePoll, FORMER_KEYS_HEADER, LABEL_HEADER, POLL_HEADER, POLL_PATH, REPLAY_PATH,
-    decode_text, encode_text,
+    ArchivePoll, FORMER_KEYS_HEADER, LABEL_HEADER, OTHER_POLL_HEADER, POLL_HEADER, POLL_PATH,
+    REPLAY_PATH, decode_text, encode_text,
 };
 use blindcast_router_core::derive_archive_token;
 use futures_util::TryStreamExt;
@@ -116,6 +116,10 @@ async fn feed_archive(
     };
     if are_former_keys_retired {
         response.headers_mut().insert(FORMER_KEYS_HEADER, 1.into());
+    }
+    if let Some(id) = replica.archives.find_other_poll(key, poll.id) {
+        let value = encode_text(&id).parse().map_err(to_failure)?;
+        response.headers_mut().insert(OTHER_POLL_HEADER, value);
     }
     Ok(response)
 }

@@ -238,6 +238,7 @@ mod tests {
             key: KEY,
             stored_index: Some(u64::MAX),
             polled_index: None,
+            poll_id: Default::default(),
             is_conflicting: false,
         };
         leader.archives.record_report(report);
