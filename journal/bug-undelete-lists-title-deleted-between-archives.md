@@ -15,6 +15,6 @@ would free space for 30 days.
 **Cost.** One round trip between routers for a list that omits a title. After a restart of the routers, such a list
 waits until the tabs have registered.
 
-**Limit.** A title of which only some packs remain is listed, because its source can repair it.
+**Limit.** A title of which only some packs remain was listed until [a later fix](bug-undelete-lists-partly-erased-title.md).
 
 **Test** (simulated). `archives::deleted_title_is_listed_only_while_a_node_may_have_it`.

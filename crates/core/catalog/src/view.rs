@@ -21,10 +21,10 @@ use crate::{
     notes::list_ticket_notes,
     scan_live_serials,
     schema::{
-        Archives, Clock, Clusters, Counters, DeletedTitles, DenialCount, Denials, LeasePacks,
-        Leases, Members, OperatorDeletions, OwnerTitles, Packs, Reservations, RetainedPacks,
-        RetentionHolds, RevisionNumber, RevisionNumbers, Revisions, Revocations, RevokedTokens,
-        Routers, Takedowns, Titles, Tombstones, UncomparedArchives,
+        Archives, Clock, Clusters, Counters, DeletedTitles, DenialCount, Denials, FormerOwners,
+        LeasePacks, Leases, Members, OperatorDeletions, OwnerTitles, Packs, Reservations,
+        RetainedPacks, RetentionHolds, RevisionNumber, RevisionNumbers, Revisions, Revocations,
+        RevokedTokens, Routers, Takedowns, Titles, Tombstones, UncomparedArchives,
     },
     serials::find_removal,
     table::{ReadTables, StorageResult, TableKey},
@@ -130,6 +130,9 @@ pub trait CatalogView: Send + Sync {
     fn list_deleted_titles(&self, owner: Option<PublicKey>) -> Vec<(TitleId, DeletedTitle)>;
     /// Returns whether `owner` has a retained `title` whose latest root was `root`.
     fn has_deleted_title(&self, owner: PublicKey, title: TitleId, root: MerkleRoot) -> bool;
+    /// Returns whether a deletion of `title`, which is not live, by `requester` is already in effect.
+    /// That of the operator also bars every undeletion.
+    fn is_deleted_for(&self, requester: PublicKey, title: TitleId) -> bool;
     /// Returns whether a takedown or the operator's deletion bars the undeletion of `root`.
     fn is_undeletion_blocked(&self, title: TitleId, root: MerkleRoot) -> bool;
     /// Returns a revision of a [`DeletedTitle`].
@@ -407,6 +410,26 @@ impl<S: TableSource> CatalogView for S {
 
     fn has_deleted_title(&self, owner: PublicKey, title: TitleId, root: MerkleRoot) -> bool {
         self.read(|tables| tables.get::<DeletedTitles>(&((owner, title), root))).flatten().is_some()
+    }
+
+    fn is_deleted_for(&self, requester: PublicKey, title: TitleId) -> bool {
+        let is_operator = self.get_cluster().is_some_and(|cluster| cluster.operator == requester);
+        let result = self.read(|tables| {
+            let is_owner = tables.get::<Tombstones>(&(requester, title))?.is_some();
+            if is_owner || !is_operator {
+                return Ok(is_owner);
+            }
+            let owners = tables.list_prefix::<FormerOwners, _, _>(title)?;
+            for (owner, ()) in &owners {
+                for (root, _) in tables.list_prefix::<DeletedTitles, _, _>((*owner, title))? {
+                    if tables.get::<OperatorDeletions>(&(title, root))?.is_none() {
+                        return Ok(false);
+                    }
+                }
+            }
+            Ok(!owners.is_empty())
+        });
+        result.unwrap_or(false)
     }
 
     fn is_undeletion_blocked(&self, title: TitleId, root: MerkleRoot) -> bool {

@@ -300,6 +300,8 @@ pub struct DeletedTitleSummary {
     pub remaining_retention: Duration,
     /// The operator has deleted the title or taken it down, so it cannot be restored before a lift.
     pub is_blocked: bool,
+    /// The latest revision needs a pack that no node has, and that parity cannot restore.
+    pub is_lost: bool,
 }
 
 /// Replica health of the cluster or of one title, as one router sees it.

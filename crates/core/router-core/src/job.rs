@@ -7,7 +7,7 @@ use std::{
 };
 
 use blindcast_catalog::CatalogView;
-use blindcast_format::{MerkleRoot, PackRef, PackSerial, PublicKey, Revision, Stripe};
+use blindcast_format::{MerkleRoot, PackRef, PublicKey, Revision, Stripe};
 use blindcast_protocol::{
     ConnectionId, RequestId,
     owner::{DeletedTitleSummary, Part, Request},
@@ -50,7 +50,7 @@ pub(crate) enum JobOutput {
 pub(crate) enum DirectoryQuery {
     Status(TitlePacks),
     /// Each title with the packs of its revisions.
-    DeletedTitles(Vec<(DeletedTitleSummary, Vec<PackSerial>)>),
+    DeletedTitles(Vec<(DeletedTitleSummary, TitlePacks)>),
 }
 
 #[derive(Default)]
@@ -62,6 +62,16 @@ pub(crate) struct TitlePacks {
     pub(crate) latest_packs: BTreeSet<PackRef>,
     /// The revision whose unreadable ranges are requested instead of a status.
     pub(crate) ticket_revision: Option<Arc<Revision>>,
+}
+
+impl TitlePacks {
+    /// Call it for the oldest revision first.
+    pub(crate) fn add_revision(&mut self, revision: &Revision) {
+        let packs = revision.list_used_packs();
+        self.latest_packs = packs.iter().map(|(pack, _)| *pack).collect();
+        self.packs.extend(packs);
+        self.stripes.extend_from_slice(&revision.stripes);
+    }
 }
 
 impl Job {

@@ -262,16 +262,18 @@ fn read_of_an_open_title_gets_no_final_denial_for_a_suspension() {
 #[test]
 fn repeated_deletion_is_proposed_again() {
     let mut fixture = Fixture::start();
-    for _ in 0..2 {
-        fixture.send_request(&Request::DeleteTitleVersion {
-            title: TitleId([1; 16]),
-            updated: Default::default(),
-        });
+    let title = fixture.revision.get_header().get_title_id();
+    let updated = fixture.catalog.get_title(title).unwrap().updated;
+    for updated in [updated, updated, Default::default()] {
+        fixture.send_request(&Request::DeleteTitleVersion { title, updated });
         let Some(RouterEvent::Propose { token, command }) = fixture.router.poll_event() else {
             panic!("no proposal")
         };
         let result = fixture.catalog.tables.apply(WallTime(START.0), &command).result;
         fixture.router.handle_catalog_result(START, token, result);
+        if let Some(RouterEvent::ArchiveBarrier { token, .. }) = fixture.router.poll_event() {
+            fixture.router.handle_catalog_result(START, token, Ok(Outcome::Done));
+        }
     }
 }
 

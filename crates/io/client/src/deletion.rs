@@ -48,6 +48,9 @@ pub struct UndeleteOptions {
     /// Which deletion of the title to undo, as the list shows it [default: the latest]
     #[arg(long, value_name = "MERKLE_ROOT", requires = "title_id")]
     root: Option<MerkleRoot>,
+    /// Return a title that has lost packs to the catalog, for a repair by `upload`
+    #[arg(long, requires = "title_id")]
+    force: bool,
 }
 
 pub(crate) fn delete_title(
@@ -56,7 +59,12 @@ pub(crate) fn delete_title(
     count_rentals: RentalCounter,
 ) -> anyhow::Result<Report> {
     let title = options.title_id;
-    let summary = fetch_summary(config, title)?;
+    let summary = match fetch_summary(config, title) {
+        Err(error) if error.downcast_ref() == Some(&RequestError::TitleNotFound(title)) => {
+            return repeat_deletion(config, title);
+        }
+        summary => summary?,
+    };
     let issuer = open_title(config.get_owner()?, &summary)?;
     if !options.force {
         let check_rentals = || {
@@ -90,6 +98,19 @@ pub(crate) fn delete_title(
         text: format!(
             "Deleted title {title}. If the cluster has an archive, `undelete` restores it for 30 days."
         ),
+    }))
+}
+
+/// Waits until the routers enforce an earlier deletion. They refuse a title that the owner never had.
+fn repeat_deletion(config: &ClientConfig, title: TitleId) -> anyhow::Result<Report> {
+    let mut state = config.state.open_title(title)?;
+    // No later upload has this version.
+    let request = Request::DeleteTitleVersion { title, updated: Default::default() };
+    let receipt = execute_withdrawal(config, request)?;
+    state.update_value(|state| state.epochs.current_source = None);
+    Ok(receipt.extend_report(Report {
+        json: json!({ "title_id": title }),
+        text: format!("Title {title} was already deleted."),
     }))
 }
 
@@ -149,6 +170,9 @@ pub(crate) fn undelete_title(
     });
     let restored = match (live, deleted) {
         (Some(live), _) if Some(live.get_root()) == pending_root => live,
+        (None, Some(deleted)) if deleted.summary.is_lost && !options.force => bail!(
+            "title {title} is not among those that `undelete` lists, and stays deleted, because no node has some of its packs; upload the file again, or pass --force to return the rest to the catalog"
+        ),
         (_, Some(deleted)) => request_undeletion(config, deleted)?,
         (Some(_), None) => bail!(
             "title {title} is not deleted, and so not among those that `undelete` lists; `grant` issues a link to it"
@@ -207,7 +231,7 @@ fn list_deleted_titles(config: &ClientConfig, titles: Vec<DeletedTitle>) -> anyh
     let mut text = format!("{:32}  DAYS LEFT  {:64}  NAME", "TITLE ID", "MERKLE ROOT");
     let mut entries = Vec::new();
     for DeletedTitle { summary, latest } in
-        titles.into_iter().filter(|title| !title.summary.is_blocked)
+        titles.into_iter().filter(|title| !title.summary.is_blocked && !title.summary.is_lost)
     {
         let (title_id, root) = (latest.get_title_id(), latest.get_root());
         let metadata = read_metadata(&LinkIssuer::for_owner(config.get_owner()?, latest))?;

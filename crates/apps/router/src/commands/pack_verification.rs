@@ -11,7 +11,9 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use blindcast_catalog::schema::{Counters, PackRow, Packs};
+use blindcast_catalog::schema::{
+    Archives, Counters, PackRow, Packs, RetainedPacks, RetentionHolds,
+};
 use blindcast_format::{PackRef, PackSerial, TitleId};
 use rustc_hash::FxHashSet;
 use serde_json::json;
@@ -29,6 +31,9 @@ pub struct VerificationArguments {
     /// The output of `blindcast verify-store` on another machine; repeat it for several
     #[arg(long = "inventory", value_name = "FILE")]
     inventories: Vec<PathBuf>,
+    /// Do not require the packs of deleted titles, which `undelete` needs
+    #[arg(long)]
+    skip_deleted: bool,
 }
 
 #[derive(serde::Deserialize)]
@@ -37,8 +42,9 @@ struct Inventory {
 }
 
 pub(super) fn verify_packs(arguments: &VerificationArguments) -> anyhow::Result<Report> {
-    let packs = read_saved_packs(&arguments.backup)
+    let mut packs = read_saved_packs(&arguments.backup)
         .with_context(|| format!("cannot read {}", arguments.backup.display()))?;
+    packs.retain(|(.., is_deleted)| !(arguments.skip_deleted && *is_deleted));
     let mut intact_packs = FxHashSet::default();
     let files =
         arguments.inventories.iter().map(|path| (path.display().to_string(), read_file(path)));
@@ -49,13 +55,16 @@ pub(super) fn verify_packs(arguments: &VerificationArguments) -> anyhow::Result<
             .with_context(|| format!("{name} is not the output of `blindcast verify-store`"))?;
         intact_packs.extend(inventory.intact_packs);
     }
-    let mut missing_counts = BTreeMap::<TitleId, u64>::new();
-    for &(serial, PackRow { id, length, title, .. }) in &packs {
+    let mut missing_counts = BTreeMap::<(bool, TitleId), u64>::new();
+    for &(serial, PackRow { id, length, title, .. }, is_deleted) in &packs {
         if !intact_packs.contains(&PackRef { serial, id, length }) {
-            *missing_counts.entry(title).or_default() += 1;
+            *missing_counts.entry((is_deleted, title)).or_default() += 1;
         }
     }
-    let lines = missing_counts.iter().map(|(title, count)| format!("\n  title {title}: {count}"));
+    let lines = missing_counts.iter().map(|((is_deleted, title), count)| match is_deleted {
+        true => format!("\n  deleted title {title}: {count} (--skip-deleted omits it)"),
+        false => format!("\n  title {title}: {count}"),
+    });
     ensure!(
         missing_counts.is_empty(),
         "{} of {} saved packs have no intact copy in these stores:{}",
@@ -67,18 +76,28 @@ pub(super) fn verify_packs(arguments: &VerificationArguments) -> anyhow::Result<
     Ok(Report { text, json: json!({ "pack_count": packs.len() }) })
 }
 
-fn read_saved_packs(backup_path: &Path) -> anyhow::Result<Vec<(PackSerial, PackRow)>> {
+/// Returns each pack that the cluster must keep, and whether its title is deleted.
+fn read_saved_packs(backup_path: &Path) -> anyhow::Result<Vec<(PackSerial, PackRow, bool)>> {
     let (mut packs, mut counters) = (Vec::new(), Vec::new());
+    let (mut retained_packs, mut holds, mut has_archive) = (Vec::new(), BTreeMap::new(), false);
     read_backup(BufReader::new(File::open(backup_path)?), |batch| {
         packs.extend(batch.decode_rows::<Packs>()?);
         counters.extend(batch.decode_rows::<Counters>()?);
+        retained_packs.extend(batch.decode_rows::<RetainedPacks>()?);
+        holds.extend(batch.decode_rows::<RetentionHolds>()?);
+        has_archive |= batch.decode_rows::<Archives>()?.iter().any(|(_, row)| !row.is_retired);
         Ok(())
     })?;
     let expected = counters.pop().unwrap_or_default().1.totals.pack_count;
     let actual = packs.len() as u64;
     ensure!(actual == expected, "the catalog is damaged: it has {actual} of {expected} packs");
     packs.retain(|(_, row)| row.revision.is_some());
-    Ok(packs)
+    // Without an archive or a hold, tabs erase a deleted title.
+    retained_packs.retain(|(_, row)| {
+        has_archive || row.revision.is_some_and(|number| holds.contains_key(&number))
+    });
+    let live = packs.into_iter().map(|(serial, row)| (serial, row, false));
+    Ok(live.chain(retained_packs.into_iter().map(|(serial, row)| (serial, row, true))).collect())
 }
 
 /// Runs the program that has the stores' formats and the S3 client.

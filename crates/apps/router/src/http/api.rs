@@ -197,8 +197,12 @@ async fn get_title_version(
     Path(title): Path<TitleId>,
 ) -> ApiResult<Json<WallTime>> {
     server.replica.wait_for_barrier().await.map_err(to_api_error)?;
-    let row = server.replica.store.catalog.get_title(title);
-    Ok(Json(row.ok_or(Rejection::TitleNotFound { title }).map_err(to_api_error)?.updated))
+    let catalog = &server.replica.store.catalog;
+    // A repeated deletion waits for the routers again, with a version that no later upload has.
+    let updated = catalog.get_title(title).map(|row| row.updated).or_else(|| {
+        catalog.is_deleted_for(catalog.get_cluster()?.operator, title).then(WallTime::default)
+    });
+    Ok(Json(updated.ok_or(Rejection::TitleNotFound { title }).map_err(to_api_error)?))
 }
 
 #[derive(serde::Deserialize)]

@@ -216,7 +216,7 @@ fn verify_invitation(
     Err(RequestError::Refused(format!("the invitation {cause}")))
 }
 
-/// Accepts a missing title, because the request may repeat a deletion that other routers have yet
+/// Accepts a deleted title, because the request may repeat a deletion that other routers have yet
 /// to apply. The catalog's own rejection arrives after they have.
 fn authorize_deletion(
     context: &Context,
@@ -224,7 +224,12 @@ fn authorize_deletion(
     title: TitleId,
 ) -> Result<(), RequestError> {
     match authorize_title(context, key, title) {
-        Err(RequestError::TitleNotFound(_)) if authorize_reader(context, key).is_ok() => Ok(()),
+        Err(RequestError::TitleNotFound(_))
+            if authorize_reader(context, key).is_ok()
+                && context.catalog.is_deleted_for(key, title) =>
+        {
+            Ok(())
+        }
         result => result.map(drop),
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use blindcast_catalog::{AccessError, CatalogView, CredentialStatus, Rejection, Title};
 use blindcast_format::{
-    MerkleRoot, PackRef, PackSerial, PublicKey, Revision, SegmentRange, SignedHeader,
+    MerkleRoot, PackRef, PackSerial, PublicKey, Revision, SegmentRange, SignedHeader, Stripe,
     StripeGeometry, Ticket, TitleId,
 };
 use blindcast_protocol::{
@@ -26,6 +26,7 @@ use super::{
     },
 };
 use crate::{
+    PackHealth,
     context::Context,
     job::{DirectoryQuery, TitlePacks},
     title_health::{classify_pack, classify_stripe},
@@ -174,10 +175,10 @@ pub(super) fn list_deleted_titles(context: &Context, key: PublicKey) -> Plan {
     Ok(Action::Query(Box::new(move |catalog| {
         let summaries =
             catalog.list_deleted_titles(Some(key)).into_iter().map(|(title, deleted)| {
-                let mut serials = Vec::new();
+                let mut packs = TitlePacks::default();
                 let headers = deleted.revision_numbers.iter().map(|number| {
                     let revision = catalog.get_deleted_revision(*number)?;
-                    serials.extend(revision.list_all_packs().map(|pack| pack.serial));
+                    packs.add_revision(&revision);
                     Some(revision.get_header().get_signed().clone())
                 });
                 let remaining_us = deleted.purge_time.0.saturating_sub(catalog.get_time()?.0);
@@ -188,8 +189,9 @@ pub(super) fn list_deleted_titles(context: &Context, key: PublicKey) -> Plan {
                     remaining_retention: Duration::from_micros(remaining_us),
                     is_blocked: catalog
                         .is_undeletion_blocked(title, *deleted.record.revisions.last()?),
+                    is_lost: false,
                 };
-                Some((summary, serials))
+                Some((summary, packs))
             });
         let create_error =
             || RequestError::Unavailable("the router cannot read a deleted title".into());
@@ -217,11 +219,7 @@ pub(super) fn get_status(context: &Context, key: PublicKey, title: Option<TitleI
     Ok(Action::Query(Box::new(|catalog| {
         let mut title = TitlePacks::default();
         for root in roots {
-            let revision = load_revision(catalog, root)?;
-            let packs = revision.list_used_packs();
-            title.latest_packs = packs.iter().map(|(pack, _)| *pack).collect();
-            title.packs.extend(packs);
-            title.stripes.extend_from_slice(&revision.stripes);
+            title.add_revision(&*load_revision(catalog, root)?);
         }
         Ok(Answer::DirectoryQuery(DirectoryQuery::Status(title)))
     })))
@@ -267,7 +265,7 @@ pub(super) fn needs_directory_barrier(context: &Context, query: &DirectoryQuery)
             classify_title(context, title, |_| true).is_some_and(TitleState::is_unreadable)
         }
         DirectoryQuery::DeletedTitles(titles) => {
-            titles.iter().any(|(_, serials)| is_erased(context, serials))
+            titles.iter().any(|(_, packs)| is_erased(context, packs) || is_lost(context, packs))
         }
     }
 }
@@ -284,8 +282,13 @@ pub(super) fn answer_directory_query(
         }
         DirectoryQuery::DeletedTitles(mut titles) => {
             let title_count = titles.len();
-            titles.retain(|(_, serials)| !is_erased(context, serials));
-            if titles.len() < title_count && !is_directory_current {
+            titles.retain(|(_, packs)| !is_erased(context, packs));
+            let mut has_loss = titles.len() < title_count;
+            for (summary, packs) in &mut titles {
+                summary.is_lost = is_lost(context, packs);
+                has_loss |= summary.is_lost;
+            }
+            if has_loss && !is_directory_current {
                 return Err(create_incomplete_view_error());
             }
             let summaries = titles.into_iter().map(|(summary, _)| summary).collect();
@@ -296,9 +299,22 @@ pub(super) fn answer_directory_query(
 }
 
 /// Returns whether no node has any of the packs, although every enrolled archive is online.
-fn is_erased(context: &Context, serials: &[PackSerial]) -> bool {
-    !serials.is_empty()
-        && !serials.iter().any(|serial| context.storage.has_copy(*serial))
+fn is_erased(context: &Context, title: &TitlePacks) -> bool {
+    let mut packs = title.packs.keys().chain(title.stripes.iter().flat_map(Stripe::list_packs));
+    !title.packs.is_empty()
+        && !packs.any(|pack| context.storage.has_copy(pack.serial))
+        && context.storage.find_offline_archive(context.catalog).is_none()
+}
+
+/// Returns whether all copies, counted or not, are too few to restore the latest revision, although
+/// every enrolled archive is online.
+fn is_lost(context: &Context, title: &TitlePacks) -> bool {
+    let get_health = |serial| PackHealth {
+        replica_count: context.storage.has_copy(serial).into(),
+        ..PackHealth::default()
+    };
+    let states = classify_packs(get_health, title, |pack| title.latest_packs.contains(pack));
+    states.into_values().any(|state| state == TitleState::Lost)
         && context.storage.find_offline_archive(context.catalog).is_none()
 }
 
@@ -307,7 +323,8 @@ fn list_unreadable_ranges(
     title: &TitlePacks,
     revision: &Revision,
 ) -> Vec<SegmentRange> {
-    let mut lost_packs = classify_packs(context, title, |_| true);
+    let get_health = |serial| context.storage.get_readable_health(serial);
+    let mut lost_packs = classify_packs(get_health, title, |_| true);
     lost_packs.retain(|_, state| *state == TitleState::Lost);
     let mut ranges: Vec<SegmentRange> = Vec::new();
     if lost_packs.is_empty() {
@@ -365,18 +382,18 @@ fn classify_title(
     title: &TitlePacks,
     is_included: impl Fn(&PackRef) -> bool,
 ) -> Option<TitleState> {
-    let state = classify_packs(context, title, is_included).into_values().max()?;
+    let get_health = |serial| context.storage.get_readable_health(serial);
+    let state = classify_packs(get_health, title, is_included).into_values().max()?;
     let is_archive_offline = context.storage.get_tab_counts().is_archive_offline(context.catalog);
     Some(state.account_for_archives(is_archive_offline))
 }
 
-/// Returns the state, by the online nodes alone, of each pack for which `is_included` is true.
+/// Returns the state, by `get_health` alone, of each pack for which `is_included` is true.
 fn classify_packs<'a>(
-    context: &Context,
+    get_health: impl Fn(PackSerial) -> PackHealth + Copy,
     title: &'a TitlePacks,
     is_included: impl Fn(&PackRef) -> bool,
 ) -> BTreeMap<&'a PackRef, TitleState> {
-    let get_health = |serial| context.storage.get_readable_health(serial);
     let mut states: BTreeMap<_, _> = (title.packs.iter())
         .filter(|(pack, _)| is_included(pack))
         .map(|(pack, is_parity)| (pack, classify_pack(get_health(pack.serial), *is_parity)))

@@ -229,7 +229,14 @@ impl Studio {
     #[wasm_bindgen(js_name = deleteTitle)]
     pub async fn delete_title(&self, title_id: &str) -> StudioResult {
         let title = title_id.parse()?;
-        let summary = self.fetch_summary(title).await?;
+        let Some(summary) = accept_missing_title(self.fetch_summary(title).await)? else {
+            // Waits until the routers enforce an earlier deletion. No later upload has this version.
+            let request = Request::DeleteTitleVersion { title, updated: Default::default() };
+            self.send_request(request).await?;
+            return Ok(self
+                .update_title_state(title, |state| state.epochs.current_source = None)
+                .await?);
+        };
         let header = open_title(&self.owner, &summary)?.header;
         let request = Request::DeleteTitleVersion { title, updated: summary.updated };
         self.send_request(request).await?;
