@@ -9,6 +9,6 @@ restore ended on that archive's catalog: a revoked link played, and a saved titl
 
 **Fix.** It is undone, so every retirement applies to every restore.
 
-**Cost.** The rehearsal's bug is open again.
+**Cost.** The rehearsal's bug needed another fix.
 
-**Test.** The finder's script on real processes. The suites cover a retirement only under an unchanged secret.
+**Test.** `retirement::archive_that_a_restore_skipped_stays_retired_under_a_new_cluster_secret`.

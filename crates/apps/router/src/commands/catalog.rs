@@ -15,7 +15,9 @@ use super::{
     options::{RouterOptions, SYSTEM_OPERATOR_FILE, load_client},
     pack_verification::{VerificationArguments, verify_packs},
     report::{Report, join_lines},
-    retired_archives::{read_retired_archives, record_retirement},
+    retired_archives::{
+        is_rehearsal, read_retired_archives, record_rehearsed_retirement, record_retirement,
+    },
 };
 use crate::{
     OperatorConfig, RouterConfig, Secret, TitleHealth,
@@ -194,9 +196,16 @@ impl CatalogCommand {
                     report.json["is_operator_key_new"] = is_operator_key_new.into();
                     report.text += &describe_operator_file(operator_path, is_operator_key_new);
                 }
+                let is_rehearsal = !choices.skipped_archives.is_empty()
+                    && is_rehearsal(operator_path, &config).await;
                 for key in &choices.skipped_archives {
                     report.text += &format!("\nArchive node {key} is retired.");
-                    record_retirement(operator_path, *key, true, &mut report);
+                    if is_rehearsal {
+                        report.text += " That does not affect the cluster that is running.";
+                        record_rehearsed_retirement(operator_path, *key, &mut report);
+                    } else {
+                        record_retirement(operator_path, *key, true, &mut report);
+                    }
                 }
                 Ok(report)
             }

@@ -9,7 +9,12 @@ mod report;
 mod retired_archives;
 mod routers;
 
-use std::{env, os::unix::process::CommandExt, path::Path, time::Duration};
+use std::{
+    env,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Context;
 use blindcast_native::{DriverConfig, listen_for_termination};
@@ -21,6 +26,7 @@ use self::{
     members::MemberCommand,
     options::{OperatorOptions, RouterOptions, load_client},
     report::Report,
+    retired_archives::confirm_rehearsed_retirements,
     routers::RoutersCommand,
 };
 use crate::{
@@ -94,17 +100,18 @@ pub fn run(
 }
 
 async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow::Result<Report> {
-    let connect = |options: OperatorOptions| load_client(&options.resolve_path(client_config_path));
-    match command {
-        Command::Router(options) => run_router(&options.config_file).await,
+    let mut operator_path = PathBuf::new();
+    let mut resolve_path = |options: OperatorOptions| {
+        operator_path = options.resolve_path(client_config_path);
+        operator_path.clone()
+    };
+    let mut connect = |options| load_client(&resolve_path(options));
+    let mut report = match command {
+        Command::Router(options) => return run_router(&options.config_file).await,
         Command::Member { operator, command } => command.execute(&connect(operator)?).await,
         Command::Routers { operator, command } => command.execute(&connect(operator)?).await,
-        Command::Archives { operator, command } => {
-            command.execute(&operator.resolve_path(client_config_path)).await
-        }
-        Command::Catalog { operator, command } => {
-            command.execute(&operator.resolve_path(client_config_path)).await
-        }
+        Command::Archives { operator, command } => command.execute(&resolve_path(operator)).await,
+        Command::Catalog { operator, command } => command.execute(&resolve_path(operator)).await,
         Command::Dashboard { operator, revoke: Some(token), .. } => {
             let receipt = connect(operator)?.revoke_token(&token).await?;
             Ok(Report { text: "Revoked the token.".to_owned(), json: json!({}) }
@@ -115,7 +122,9 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
             let token = url.rsplit('#').next();
             Ok(Report { json: json!({ "url": url, "token": token }), text: url })
         }
-    }
+    }?;
+    confirm_rehearsed_retirements(&operator_path, &mut report).await;
+    Ok(report)
 }
 
 async fn run_router(config_path: &Path) -> anyhow::Result<Report> {

@@ -3,25 +3,27 @@
 //! A node that is retired while it is stopped still has a catalog that lists it as enrolled. Once
 //! the routers' disks are lost, only this file keeps a restore from ending on that catalog.
 
-use std::{
-    collections::BTreeSet,
-    fs,
-    path::{Path, PathBuf},
-};
+use std::{collections::BTreeSet, fs, path::Path, time::Duration};
 
 use blindcast_format::PublicKey;
 use blindcast_process::files::{read_json, write_json};
 
-use super::report::Report;
-use crate::restore::RETIRED_ARCHIVES_FILE_NAME;
+use super::{options::load_client, report::Report};
+use crate::{RouterConfig, restore::RETIRED_ARCHIVES_FILE_NAME};
 
-fn get_list_path(operator_path: &Path) -> anyhow::Result<PathBuf> {
-    Ok(std::path::absolute(operator_path)?.with_file_name(RETIRED_ARCHIVES_FILE_NAME))
+/// The archives that only rehearsals have skipped. Such a cluster may yet replace the running one.
+const REHEARSED_RETIREMENTS_FILE_NAME: &str = "rehearsed-retirements-v1.json";
+
+/// Bounds the delay of a command that needs no router.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
+
+fn read_keys(operator_path: &Path, file_name: &str) -> anyhow::Result<BTreeSet<PublicKey>> {
+    let path = std::path::absolute(operator_path)?.with_file_name(file_name);
+    if fs::exists(&path)? { read_json(&path) } else { Ok(BTreeSet::new()) }
 }
 
 pub(super) fn read_retired_archives(operator_path: &Path) -> anyhow::Result<BTreeSet<PublicKey>> {
-    let path = get_list_path(operator_path)?;
-    if fs::exists(&path)? { read_json(&path) } else { Ok(BTreeSet::new()) }
+    read_keys(operator_path, RETIRED_ARCHIVES_FILE_NAME)
 }
 
 /// Excludes concurrent commands, unless the file system cannot lock a directory.
@@ -30,18 +32,70 @@ fn lock_directory(operator_path: &Path) -> Option<fs::File> {
     directory.lock().ok().map(|()| directory)
 }
 
-/// The change has already taken effect, so a failure is added to `report`.
+fn update_list(
+    operator_path: &Path,
+    file_name: &str,
+    key: PublicKey,
+    is_listed: bool,
+) -> anyhow::Result<()> {
+    let _lock = lock_directory(operator_path);
+    let mut keys = read_keys(operator_path, file_name)?;
+    let is_changed = if is_listed { keys.insert(key) } else { keys.remove(&key) };
+    let path = std::path::absolute(operator_path)?.with_file_name(file_name);
+    if is_changed { write_json(&path, &keys) } else { Ok(()) }
+}
+
 pub(super) fn record_retirement(
     operator_path: &Path,
     key: PublicKey,
     is_retired: bool,
     report: &mut Report,
 ) {
-    let _lock = lock_directory(operator_path);
-    let result = read_retired_archives(operator_path).and_then(|mut keys| {
-        let is_changed = if is_retired { keys.insert(key) } else { keys.remove(&key) };
-        if is_changed { write_json(&get_list_path(operator_path)?, &keys) } else { Ok(()) }
-    });
+    let result = update_list(operator_path, RETIRED_ARCHIVES_FILE_NAME, key, is_retired)
+        .and_then(|()| update_list(operator_path, REHEARSED_RETIREMENTS_FILE_NAME, key, false));
+    report_failure(result, key, report);
+}
+
+/// Returns whether the operator's file leads to a running cluster that a restore with `config` neither
+/// stops nor replaces. A cluster that does not answer may be lost, so the restore is then real.
+pub(super) async fn is_rehearsal(operator_path: &Path, config: &RouterConfig) -> bool {
+    let compare_clusters = async {
+        let (client, url) = (load_client(operator_path)?, config.to_record()?.url);
+        let routers = client.list_committed_routers().await?;
+        anyhow::Ok(
+            routers.iter().all(|router| router.url != url)
+                && !client.has_cluster_secret(&config.cluster_secret).await?,
+        )
+    };
+    compare_clusters.await.unwrap_or(false)
+}
+
+pub(super) fn record_rehearsed_retirement(
+    operator_path: &Path,
+    key: PublicKey,
+    report: &mut Report,
+) {
+    let result = update_list(operator_path, REHEARSED_RETIREMENTS_FILE_NAME, key, true);
+    report_failure(result, key, report);
+}
+
+/// Records the rehearsed retirements that are in effect in the cluster of the operator's file.
+pub(super) async fn confirm_rehearsed_retirements(operator_path: &Path, report: &mut Report) {
+    let keys = read_keys(operator_path, REHEARSED_RETIREMENTS_FILE_NAME).unwrap_or_default();
+    let listing = async { load_client(operator_path)?.list_archives().await };
+    if !keys.is_empty()
+        && let Ok(Ok(archives)) = tokio::time::timeout(LISTING_TIMEOUT, listing).await
+    {
+        for archive in archives {
+            if archive.is_retired && keys.contains(&archive.key) {
+                record_retirement(operator_path, archive.key, true, report);
+            }
+        }
+    }
+}
+
+/// The change has already taken effect, so a failure is added to `report`.
+fn report_failure(result: anyhow::Result<()>, key: PublicKey, report: &mut Report) {
     if let Err(error) = result {
         report.text += &format!(
             "\nA later restore may not know of this change to archive {key}, because it is not \

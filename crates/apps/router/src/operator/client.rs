@@ -23,9 +23,12 @@ use super::{
     token::{create_token, verify_token},
 };
 use crate::{
-    ArchiveStatus, MAX_VOTER_COUNT, RouterStatus, TitleHealth,
+    ArchiveStatus, MAX_VOTER_COUNT, RouterStatus, Secret, TitleHealth,
     http_client::create_client,
-    store::backup::{read_backup, write_atomically},
+    store::{
+        backup::{read_backup, write_atomically},
+        lineage::compute_secret_digest,
+    },
 };
 
 /// Validity of a command's token. It also covers the error of the operator's clock.
@@ -250,6 +253,12 @@ impl OperatorClient {
         let command =
             Command::DeleteTitleVersion { requester: self.get_public_key(), title, updated };
         self.execute(&command).await
+    }
+
+    pub(crate) async fn has_cluster_secret(&self, secret: &Secret) -> anyhow::Result<bool> {
+        let digest: [u8; 32] =
+            self.get_json(self.find_router().await?, "/api/v1/secret-digest").await?;
+        Ok(digest == compute_secret_digest(secret))
     }
 
     pub async fn list_archives(&self) -> anyhow::Result<Vec<ArchiveStatus>> {

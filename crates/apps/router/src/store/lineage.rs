@@ -31,7 +31,7 @@ pub(crate) struct RestoreOrigin {
     pub(crate) backup_position: Option<LogPosition>,
 }
 
-fn compute_secret_digest(secret: &Secret) -> [u8; 32] {
+pub(crate) fn compute_secret_digest(secret: &Secret) -> [u8; 32] {
     blake3::derive_key("blindcast v3 cluster secret digest", secret.as_bytes())
 }
 
