@@ -13,7 +13,6 @@ use crate::{
     monitor::RouterEntry,
     raft::messages::{Request, Response},
     server::Server,
-    store::catalog::PinnedCatalog,
     title_scan::scan_titles,
 };
 
@@ -56,7 +55,7 @@ impl Server {
         let has_passed = self.wait_for_directory_barrier().await;
         self.run_query(move |server| {
             let (catalog, scan_started) = (&*server.replica.store.catalog, Instant::now());
-            let mut titles = scan_titles(&PinnedCatalog { catalog, version }, &core);
+            let mut titles = scan_titles(&*version, catalog, &core);
             // Tabs may already have discarded the packs of a title that was deleted meanwhile.
             titles.retain(|title| catalog.get_title(title.title_id).is_some());
             let is_known = has_passed || !titles.iter().any(|title| title.state.is_unreadable());

@@ -46,10 +46,14 @@ pub(crate) fn count_titles(titles: &[TitleHealth]) -> TitleCounts {
     }
 }
 
-/// Returns the titles, worst first. Blocks.
-pub(crate) fn scan_titles(catalog: &dyn CatalogView, core: &Handle<Router>) -> Vec<TitleHealth> {
+/// Returns the titles of `version`, worst first. `catalog` is current and caches the stripes. Blocks.
+pub(crate) fn scan_titles(
+    version: &dyn CatalogView,
+    catalog: &dyn CatalogView,
+    core: &Handle<Router>,
+) -> Vec<TitleHealth> {
     let (mut titles, mut start) = (BTreeMap::new(), PackSerial(0));
-    while let page = catalog.list_packs(start, PAGE_LENGTH)
+    while let page = version.list_packs(start, PAGE_LENGTH)
         && let Some(last) = page.last()
     {
         start = PackSerial(last.pack.serial.0 + 1);

@@ -160,27 +160,13 @@ impl DiskCatalog {
     }
 }
 
-/// A catalog as it was at one time.
-pub(crate) struct PinnedCatalog<'a> {
-    pub(crate) catalog: &'a DiskCatalog,
-    pub(crate) version: Arc<CatalogVersion>,
-}
-
-impl TableSource for PinnedCatalog<'_> {
+/// Uses no cache.
+impl TableSource for CatalogVersion {
     type Tables = ReadOnlyTables;
 
     fn read<R>(&self, query: impl FnOnce(&ReadOnlyTables) -> StorageResult<R>) -> Option<R> {
-        let result = query(&self.version.tables);
+        let result = query(&self.tables);
         result.inspect_err(|error| tracing::error!(%error, "catalog read failed")).ok()
-    }
-
-    fn read_stripes<R>(
-        &self,
-        tables: &ReadOnlyTables,
-        number: RevisionNumber,
-        query: impl FnOnce(&[Stripe]) -> Option<R>,
-    ) -> StorageResult<Option<R>> {
-        self.catalog.read_stripes(tables, number, query)
     }
 }
 
@@ -188,8 +174,7 @@ impl TableSource for DiskCatalog {
     type Tables = ReadOnlyTables;
 
     fn read<R>(&self, query: impl FnOnce(&ReadOnlyTables) -> StorageResult<R>) -> Option<R> {
-        let result = query(&self.get_version().tables);
-        result.inspect_err(|error| tracing::error!(%error, "catalog read failed")).ok()
+        self.get_version().read(query)
     }
 
     fn load_revision(
