@@ -18,3 +18,28 @@ secret; see [new-secret-hides-archive-conflict](bug-new-secret-hides-archive-con
 
 **Also:** The token still enrolls a node, which routers await after most voters reboot. A label of a log that the
 operator has discarded stays valid until the secret is replaced.
+
+## Why the remainder has no fix
+
+Routers with a catalog C, from 0.2.0 or from an earlier secret, get a poll from a key that C does not list. Two histories
+lead to that poll:
+
+1. The cluster went on from C, under 0.2.0 or under a secret that has been replaced since. An archive enrolled, and stored a
+   revocation. The routers were then rolled back or restored to C. They must stop, or a revoked link plays.
+2. A holder of the token downloaded C, as every archive does. It ran its own routers on C, with 0.2.0 or a secret of its own,
+   and gave them the same commands, which are not signed in the log. The real routers should keep serving.
+
+In the first history the routers have lost everything that depends on what followed C. Their state, the poll and the archive's
+files therefore have the same distribution in both, and any rule gives both the same answer. Routers stop, because a right
+answer comes before availability. `archives retire KEY` ends the stop, and a new secret ends the token.
+
+| Design | Result |
+| --- | --- |
+| Always require the MAC | Built first. It served a revoked link and deleted a saved title, 5 of 5: [new-secret-hides-archive-conflict](bug-new-secret-hides-archive-conflict.md). |
+| Demand the archive's log as proof | Not built. The second history has such a log. |
+| Sign positions, and keep each secret's public key in the catalog | Not built. It verifies only the secrets that C knows, and nothing from 0.2.0, so the second history still has to be believed. |
+| Keep the earlier MAC keys in the routers' data directories | Not built. The rollback or restore loses them too. |
+| Believe such a position only if the catalog records a restore or a reboot of most voters | Not built. It protects a cluster only until its first reboot, 0.2.0 recorded none, and it would hide the rollback of a snapshot that includes memory. |
+
+The argument also applies to a cluster that has returned to its first secret, with a catalog from before the change. By the
+code, routers there require the MAC. They refuse an archive that enrolled under the other secret, and keep serving.
