@@ -1,7 +1,13 @@
 //! A local cluster, and the checks that the tests share.
 
-use std::{fs, path::PathBuf, process::Stdio, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Stdio,
+    time::Duration,
+};
 
+use blindcast_holder_core::store::parse_record_name;
 use blindcast_router::RouterConfig;
 use rustix::process::{Pid, Signal};
 use serde_json::Value;
@@ -126,6 +132,22 @@ impl Fixture {
         });
     }
 
+    /// Waits until every router reports the `expected` values in its tab statistics.
+    #[track_caller]
+    pub(crate) fn wait_for_tab_counts(&self, expected: &[(&str, u64)]) {
+        wait_until(&format!("every router reports {expected:?}"), || {
+            let is_expected = |status: &&Value| {
+                expected.iter().all(|(name, count)| status["statistics"]["tabs"][name] == *count)
+            };
+            self.list_statuses().iter().filter(is_expected).count() == self.routers.len()
+        });
+    }
+
+    #[track_caller]
+    pub(crate) fn wait_for_complete_archives(&self, archive_count: u64) {
+        self.wait_for_tab_counts(&[("archive_count", archive_count), ("unarchived_pack_count", 0)]);
+    }
+
     /// Kills a holder of the first file, and waits for its repair.
     pub(crate) fn assert_holder_is_replaced(&self) {
         let title_id = &self.files[0].0.title_id;
@@ -140,4 +162,13 @@ impl Fixture {
     pub(crate) fn get_config_argument(&self, router: usize) -> String {
         format!("--config-file={}", self.routers[router].config_path.display())
     }
+}
+
+/// Returns the pack files of the store in `directory`, by ascending serial.
+pub(crate) fn list_pack_paths(directory: &Path) -> Vec<PathBuf> {
+    let parse_path = |path: &PathBuf| parse_record_name(path.file_name()?.to_str()?);
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let mut paths = Vec::from_iter(paths.filter(|path| parse_path(path).is_some()));
+    paths.sort_by_key(|path| parse_path(path).map(|pack| pack.serial));
+    paths
 }

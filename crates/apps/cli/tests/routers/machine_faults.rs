@@ -142,3 +142,16 @@ fn router_that_starts_on_a_full_disk_waits_for_space() {
     set_limit(&fixture.routers[0], Resource::Fsize, None);
     fixture.assert_recovery(1);
 }
+
+#[test]
+fn router_that_waits_for_space_at_its_start_exits_on_sigterm() {
+    let mut fixture = Fixture::start(1);
+    let router = &mut fixture.routers[0];
+    router.stop(Signal::KILL);
+    router.start_after("trap '' XFSZ; ulimit -S -f 0", Stdio::null());
+    router.wait_for_response("/ready", "File too large");
+    router.stop(Signal::TERM);
+    assert!(router.child.as_mut().unwrap().0.wait().unwrap().success());
+    router.start();
+    fixture.assert_recovery(1);
+}

@@ -1,0 +1,99 @@
+//! What the commands report of a deleted title.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::{
+    fixture::{Fixture, list_pack_paths},
+    rollbacks::Archive,
+    support::{Cluster, wait_until},
+};
+
+#[test]
+fn repeated_deletion_reports_which_routers_enforce_it() {
+    let mut fixture = Fixture::start(3);
+    fixture.save_file();
+    let [first, second] = [0, 1].map(|index| fixture.files[index].0.title_id.clone());
+    let commands = [&["delete", &first][..], &["catalog", "delete", &second]];
+    let assert_skipped_routers = |fixture: &Fixture, expected: &[usize]| {
+        for command in commands {
+            assert_eq!(fixture.cluster.run_command(command)["skipped_routers"], json!(expected));
+        }
+    };
+    let [_, follower, _] = fixture.list_roles();
+    fixture.routers[follower].stop(Signal::KILL);
+    assert_skipped_routers(&fixture, &[follower]);
+    assert_skipped_routers(&fixture, &[follower]);
+    fixture.routers[follower].start();
+    fixture.wait_for_routers();
+    assert_skipped_routers(&fixture, &[]);
+
+    // The operator's deletion would bar `undelete`, which the owner's does not.
+    let unknown = "1".repeat(32);
+    for command in [
+        &["delete", &unknown][..],
+        &["catalog", "delete", &unknown],
+        &["catalog", "delete", &first],
+    ] {
+        fixture.cluster.assert_failure(command, "not in the catalog");
+    }
+}
+
+#[test]
+fn verification_covers_the_deleted_titles_that_an_archive_must_keep() {
+    let mut fixture = Fixture::start(1);
+    let delete_last_title = |fixture: &Fixture| {
+        fixture.cluster.run_command(&["delete", &fixture.files.last().unwrap().0.title_id]);
+        fixture.cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
+    };
+    let verify = ["catalog", "verify", "catalog.backup", "--store=first"];
+    let store = fixture.cluster.get_path("first");
+    fs::create_dir(&store).unwrap();
+    // Without an archive, a deletion is final.
+    delete_last_title(&fixture);
+    fixture.cluster.run_command(&verify);
+
+    let archive = Archive::enroll(&fixture, "first");
+    fixture.save_file();
+    delete_last_title(&fixture);
+    fixture.cluster.run_command(&verify);
+    drop(archive);
+    fs::remove_file(list_pack_paths(&store).last().unwrap()).unwrap();
+    let expected = format!("deleted title {}: 1", fixture.files[1].0.title_id);
+    fixture.cluster.assert_failure(&verify, &expected);
+    fixture.cluster.run_command(&[&verify[..], &["--skip-deleted"]].concat());
+}
+
+#[test]
+fn deleted_title_is_restorable_only_while_parity_covers_its_lost_packs() {
+    let cluster = Cluster::start_with(&["--routers=1", "--tabs=6", "--tab-quota-mib=64"], &[]);
+    let fixture = Fixture::with_cluster(cluster);
+    let (cluster, mut archive) = (&fixture.cluster, Archive::enroll(&fixture, "first"));
+    let mut content = vec![0; 24 << 20];
+    blake3::Hasher::new().finalize_xof().fill(&mut content);
+    fs::write(cluster.get_path("master.bin"), &content).unwrap();
+    let title_id = &cluster.upload_file(&cluster.get_path("master.bin"), &["--raw"]).title_id;
+    let pack_count = cluster.run_command(&["status", title_id])["pack_count"].as_u64().unwrap();
+    cluster.run_command(&["delete", &fixture.files[0].0.title_id]);
+    cluster.run_command(&["delete", title_id]);
+    wait_until("the tabs have deleted the packs", || {
+        cluster.tabs.iter().all(|tab| list_pack_paths(&tab.data_dir).is_empty())
+    });
+    let paths = list_pack_paths(&cluster.get_path("first"));
+    let paths = &paths[paths.len() - pack_count as usize..];
+    let is_listed = |command| cluster.run_command(&[command]).to_string().contains(title_id);
+    for (lost_paths, expected) in [(&paths[..1], true), (&paths[2..], false)] {
+        archive.process = None;
+        fixture.wait_for_tab_counts(&[("archive_count", 0)]);
+        lost_paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+        archive.start(&fixture);
+        fixture.wait_for_complete_archives(1);
+        assert_eq!(is_listed("undelete"), expected);
+    }
+    cluster.assert_failure(&["undelete", title_id], "stays deleted");
+    assert!(!is_listed("list"));
+    cluster.assert_failure(&["undelete", title_id, "--force"], "in the catalog again");
+    assert!(is_listed("list"));
+}
