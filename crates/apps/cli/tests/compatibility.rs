@@ -421,12 +421,14 @@ fn upgrade_steps_compensate_the_outage_of_the_routers(mut fixture: Fixture) {
 
 fn stores_are_verified_against_the_backup_before_an_upgrade(fixture: Fixture) {
     let pack_count = &fixture.expected["saved_pack_count"];
+    // Only the archive has the deleted title.
+    fixture.run_command("catalog verify catalog.backup --store=archive");
+    let verify = "catalog verify catalog.backup --skip-deleted";
     for stores in ["--store=archive", "--store=tabs/0 --store=tabs/1 --store=tabs/2"] {
-        let reply = fixture.run_command(&format!("catalog verify catalog.backup {stores}"));
+        let reply = fixture.run_command(&format!("{verify} {stores}"));
         assert_eq!(reply["pack_count"], *pack_count);
     }
-    let error =
-        fixture.try_command("catalog verify catalog.backup --store=storefront").unwrap_err();
+    let error = fixture.try_command(&format!("{verify} --store=storefront")).unwrap_err();
     let expected = format!("{pack_count} of {pack_count} saved packs have no intact copy");
     assert!(error.contains(&expected), "{error}");
 }

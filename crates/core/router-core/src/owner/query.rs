@@ -389,11 +389,11 @@ fn classify_title(
 }
 
 /// Returns the state, by `get_health` alone, of each pack for which `is_included` is true.
-fn classify_packs<'a>(
+fn classify_packs(
     get_health: impl Fn(PackSerial) -> PackHealth + Copy,
-    title: &'a TitlePacks,
+    title: &TitlePacks,
     is_included: impl Fn(&PackRef) -> bool,
-) -> BTreeMap<&'a PackRef, TitleState> {
+) -> BTreeMap<&PackRef, TitleState> {
     let mut states: BTreeMap<_, _> = (title.packs.iter())
         .filter(|(pack, _)| is_included(pack))
         .map(|(pack, is_parity)| (pack, classify_pack(get_health(pack.serial), *is_parity)))
