@@ -9,7 +9,7 @@ copies until that node had left its directory.
 
 **Fix.** The catalog rejects a retirement if a withdrawal, such as another retirement, was committed since the command
 began its check. The command then checks again. The count passes a read barrier, and ignores archives that are not
-enrolled. Concurrent commands also lock the list of retired archives, of which each could have overwritten the other's entry.
+enrolled.
 
 **Cost.** Two more round trips per retirement, and another check after each concurrent withdrawal.
 

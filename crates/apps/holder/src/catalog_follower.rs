@@ -16,6 +16,7 @@ use blindcast_protocol::archive::{
     ArchivePoll, FORMER_KEYS_HEADER, FileLabel, LABEL_HEADER, OTHER_POLL_HEADER, POLL_HEADER,
     POLL_PATH, PollId, PolledPosition, REPLAY_PATH, decode_text, encode_text,
 };
+use futures_util::future::OptionFuture;
 use object_store::ObjectStore;
 use reqwest::{Body, Client, Response, StatusCode};
 use tokio::{
@@ -183,15 +184,26 @@ impl CatalogFollower {
         &mut self,
         slot: &mut Option<CatalogFiles>,
     ) -> anyhow::Result<Infallible> {
-        // A router that is being restored has no list.
-        timeout(RETRY_CYCLE_DURATION, self.discover_routers()).await.ok();
+        let mut needs_discovery = true;
         loop {
             let files = match slot {
                 Some(files) => files,
                 None => slot.insert(CatalogFiles::open(self.objects.clone()).await?),
             };
             self.verify_when_due(files).await;
-            let Some(response) = self.poll_router(files).await? else {
+            let (client, url) = (self.poll_client.clone(), self.router_urls[0].clone());
+            let discovery = OptionFuture::from(
+                needs_discovery
+                    .then(|| timeout(RETRY_CYCLE_DURATION, fetch_router_urls(&client, &url))),
+            );
+            let (discovery, response) = tokio::join!(discovery, self.poll_router(files));
+            // A router that is being restored has no list.
+            if let Some(Ok(Ok(mut urls))) = discovery {
+                urls.retain(|url| !self.router_urls.contains(url));
+                self.router_urls.extend(urls);
+                needs_discovery = false;
+            }
+            let Some(response) = response? else {
                 self.fault.clear();
                 continue;
             };
@@ -200,20 +212,10 @@ impl CatalogFollower {
             let result = files.append_file(label, response.bytes_stream()).await;
             result.inspect_err(|_| *slot = None)?;
             self.is_damaged &= !label.is_snapshot;
+            // The file may have changed the routers.
+            needs_discovery = true;
             self.fault.clear();
         }
-    }
-
-    async fn discover_routers(&mut self) -> anyhow::Result<()> {
-        #[derive(serde::Deserialize)]
-        struct PageConfig {
-            router_urls: Vec<String>,
-        }
-        let request = self.poll_client.get(to_http_url(&self.router_urls[0], "/config.json")?);
-        let PageConfig { mut router_urls } = request.send().await?.json().await?;
-        router_urls.retain(|url| !self.router_urls.contains(url));
-        self.router_urls.extend(router_urls);
-        Ok(())
     }
 
     async fn verify_when_due(&mut self, files: &CatalogFiles) {
@@ -281,4 +283,13 @@ async fn probe_router(client: &Client, url: &str) -> anyhow::Result<()> {
     let request = client.get(to_http_url(url, "/health")?);
     timeout(POLL_TIMEOUT, request.send()).await.context("no response")??;
     Ok(())
+}
+
+async fn fetch_router_urls(client: &Client, url: &str) -> anyhow::Result<Vec<String>> {
+    #[derive(serde::Deserialize)]
+    struct PageConfig {
+        router_urls: Vec<String>,
+    }
+    let response = client.get(to_http_url(url, "/config.json")?).send().await?;
+    Ok(response.json::<PageConfig>().await?.router_urls)
 }

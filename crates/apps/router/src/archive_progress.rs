@@ -34,6 +34,9 @@ pub struct ArchiveStatus {
     pub name: String,
     pub is_retired: bool,
     pub is_online: bool,
+    /// False also while a router that has just started waits for the archive's first poll.
+    #[serde(default)]
+    pub is_known_offline: bool,
     /// The archive has stored every command up to this log entry, steps of the clock aside.
     pub stored_index: Option<u64>,
     /// The archive has confirmed commands that this cluster lacks, and follows it no further.
@@ -99,6 +102,7 @@ impl ArchiveProgress {
                 name: archive.name,
                 is_retired: archive.is_retired,
                 is_online: time.is_some_and(|time| time.elapsed() < OFFLINE_TIMEOUT),
+                is_known_offline: self.is_known_offline(key),
                 stored_index: report.and_then(|report| report.stored_index),
                 is_conflicting: archive.is_conflicting
                     || report.is_some_and(|report| report.is_conflicting),

@@ -9,6 +9,7 @@ use rustix::process::Signal;
 
 use crate::{
     fixture::{FILE_LENGTH, Fixture},
+    rollbacks::Archive,
     router::Router,
     support::wait_until,
 };
@@ -54,16 +55,20 @@ fn deletion_of_an_earlier_version_keeps_the_title() {
 }
 
 fn start_fourth_router(fixture: &Fixture) -> Router {
+    start_added_router(fixture, 3)
+}
+
+fn start_added_router(fixture: &Fixture, id: u16) -> Router {
+    let directory = fixture.cluster.get_path(&format!("added-{id}"));
     let config = RouterConfig {
-        id: RouterId(3),
-        data_directory: fixture.cluster.get_path("added"),
+        id: RouterId(id),
+        data_directory: directory.clone(),
         listen_address: ([127, 0, 0, 1], blindcast_process::ports::find_free_ports(1).unwrap()[0])
             .into(),
         public_url: None,
         ..fixture.routers[0].config.clone()
     };
-    let (config_path, log) =
-        (fixture.cluster.get_path("added.toml"), fixture.cluster.get_path("added.log"));
+    let (config_path, log) = (directory.with_extension("toml"), directory.with_extension("log"));
     fs::write(&config_path, toml::to_string(&config).unwrap()).unwrap();
     let mut added = Router { config_path, config, log, pid: fixture.routers[0].pid, child: None };
     added.start();
@@ -156,4 +161,24 @@ fn removal_of_a_running_router_is_refused_if_it_would_end_the_quorum() {
     fixture.cluster.assert_failure(&["routers", "remove", &running.to_string()], "no quorum");
     fixture.cluster.run_command(&["routers", "remove", &dead.to_string()]);
     fixture.assert_recovery(2);
+}
+
+#[test]
+fn removal_is_refused_just_after_another_voter_has_stopped() {
+    let mut fixture = Fixture::start(3);
+    let [_, running, dead] = fixture.list_roles();
+    fixture.routers[dead].stop(Signal::KILL);
+    fixture.cluster.assert_failure(&["routers", "remove", &running.to_string()], "no quorum");
+    fixture.save_file();
+}
+
+#[test]
+fn archive_follows_routers_that_joined_after_it() {
+    let mut fixture = Fixture::start(1);
+    let _archive = Archive::enroll(&fixture, "first");
+    let _added = [1, 2].map(|id| start_added_router(&fixture, id));
+    fixture.assert_recovery(3);
+    fixture.save_file();
+    fixture.routers[0].stop(Signal::KILL);
+    fixture.save_file();
 }

@@ -143,7 +143,7 @@ fn cluster_serves_nothing_while_an_enrolled_archive_has_commands_that_it_lacks()
     cluster.assert_failure(&["catalog", "collect-unknown"], CONFLICT_REASON);
 
     let status = get_archive_status(&fixture);
-    cluster.run_command(&["archives", "retire", status["key"].as_str().unwrap()]);
+    cluster.run_command(&["archives", "retire", "--force", status["key"].as_str().unwrap()]);
     fixture.assert_recovery(1);
 }
 

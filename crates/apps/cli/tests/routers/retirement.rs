@@ -1,14 +1,20 @@
 //! The retirement of archive nodes, and what later restores know of it.
 
-use std::{fs, process::Stdio, thread::sleep};
+use std::{
+    fs,
+    process::Stdio,
+    thread::{self, sleep},
+    time::Duration,
+};
 
 use blindcast_router::Secret;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
-    archived_catalog::lose_routers,
+    archived_catalog::{CONFLICT_REASON, lose_routers},
     fixture::{Fixture, OBSERVATION_TIME},
     rollbacks::Archive,
+    support::wait_until,
 };
 
 #[test]
@@ -118,4 +124,77 @@ fn archive_that_a_rehearsal_skipped_is_retired_once_that_cluster_replaces_the_ru
     fixture.routers[0].start();
     fixture.assert_recovery(1);
     assert_restore_ignores_archive(fixture, archive);
+}
+
+#[test]
+fn restarted_router_does_not_take_an_archive_for_offline() {
+    let (mut fixture, archive) = start_with_backup();
+    fixture.wait_for_complete_archives(1);
+    fixture.cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::KILL));
+    let pid = Pid::from_child(&archive.process.as_ref().unwrap().0);
+    kill_process(pid, Signal::STOP).unwrap();
+    fixture.routers[0].stop(Signal::KILL);
+    fixture.routers[0].start();
+    fixture.wait_for_routers();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            fixture.cluster.assert_failure(&["archives", "retire", &archive.key], "the only copy");
+        });
+        sleep(Duration::from_secs(2));
+        kill_process(pid, Signal::CONT).unwrap();
+    });
+}
+
+/// Rolls the router back past the revocation of the first file's link, which the archive has.
+fn start_with_conflict() -> (Fixture, Archive) {
+    let (mut fixture, archive) = start_with_backup();
+    let disks = fixture.snapshot_routers();
+    let upload = &fixture.files[0].0;
+    wait_until("the revocation is archived", || {
+        let reply =
+            fixture.cluster.run_command(&["revoke", &upload.title_id, "--link", &upload.link]);
+        reply["is_archive_pending"] == false
+    });
+    fixture.reboot_routers(&disks);
+    fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
+    (fixture, archive)
+}
+
+#[test]
+fn routers_that_refuse_all_nodes_conclude_nothing_about_their_copies() {
+    let (mut fixture, mut archive) = start_with_backup();
+    let disks = fixture.snapshot_routers();
+    fixture.save_file();
+    archive.process = None;
+    fixture.reboot_routers(&disks);
+    wait_until("the router repairs", || {
+        let is_coordinating =
+            |status: &serde_json::Value| status["statistics"]["repair"]["is_coordinating"] == true;
+        fixture.list_statuses().iter().any(is_coordinating)
+    });
+    archive.start(&fixture);
+    fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
+    fixture.wait_for_tab_counts(&[("counted_count", 0), ("archive_count", 0)]);
+    sleep(OBSERVATION_TIME / 2);
+    fixture.cluster.assert_failure(&["catalog", "titles"], "waiting for tabs");
+}
+
+#[test]
+fn running_archive_that_is_ahead_of_the_routers_is_retired_only_by_force() {
+    let (fixture, archive) = start_with_conflict();
+    fixture.wait_for_tab_counts(&[("archive_count", 0)]);
+    fixture.cluster.assert_failure(&["archives", "retire", &archive.key], "--force");
+}
+
+#[test]
+fn restore_of_only_a_backup_does_not_end_on_the_log_of_a_retired_archive() {
+    let (mut fixture, archive) = start_with_conflict();
+    fixture.cluster.run_command(&["archives", "retire", "--force", &archive.key]);
+    lose_routers(&mut fixture);
+    fixture.restore_catalog(&["catalog.backup", "--backup-only"]);
+    sleep(OBSERVATION_TIME);
+    fixture.routers[0].wait_for_response("/ready", &format!("{}, which was retired", archive.key));
+    fixture.routers[0].stop(Signal::TERM);
+    fixture.restore_catalog(&["catalog.backup", "--without-archive", &archive.key]);
+    fixture.assert_recovery(1);
 }

@@ -239,7 +239,7 @@ fn discarded_log_shares_no_serial_and_no_restore_adopts_it() {
     let discarded_serial = fixture.get_serial(&discarded.title_id);
     fixture.reboot_routers(&disks);
     fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
-    fixture.cluster.run_command(&["archives", "retire", &retired.key]);
+    fixture.cluster.run_command(&["archives", "retire", "--force", &retired.key]);
     fixture.wait_for_routers();
     let _second = Archive::enroll(&fixture, "second");
     fixture.save_file();

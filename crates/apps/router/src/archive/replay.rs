@@ -263,6 +263,19 @@ impl Replay {
             "the restore waits for an archive node's catalog; start the enrolled archive nodes or, \
              if the cluster has none, repeat `blindcast catalog restore BACKUP` with `--backup-only`"
         );
+        let origin = catalog.get_version().tables.read_origin()?;
+        if let Some(key) = origin.and_then(|origin| origin.archive) {
+            let was_retired = self.restore.retired_archives.contains(&key)
+                || state.polls.get(&key).is_some_and(|poll| poll.was_retired);
+            ensure!(
+                has_archived_catalog || !was_retired,
+                "the restore has found commands after the backup on archive node {key}, which was \
+                 retired; to discard them, repeat `blindcast catalog restore BACKUP` with \
+                 `--without-archive {key}`; to keep them, remove that key from \
+                 {RETIRED_ARCHIVES_FILE_NAME}, restart the node without its file catalog-retired, \
+                 and repeat the command"
+            );
+        }
         let has_waited = state.discovery_start.elapsed() >= DISCOVERY_DURATION;
         ensure!(
             has_waited && catalog.get_cluster().is_some(),

@@ -48,7 +48,7 @@ fn format_archive(archive: &ArchiveStatus, packs: &[ArchivePacks]) -> String {
     format!("{}  {:?}  {state}{}", archive.key, archive.name, counts.unwrap_or_default())
 }
 
-/// Returns `None` for an archive that is offline, or that the routers refuse. One that has just
+/// Returns `None` for an archive that is offline or retired. One that has just
 /// stopped still appears online, and one that has just started has yet to list its packs.
 async fn wait_for_pack_counts(
     client: &OperatorClient,
@@ -58,9 +58,7 @@ async fn wait_for_pack_counts(
     loop {
         let packs = client.list_archive_packs().await?.into_iter().find(|packs| packs.key == key);
         let is_expected = |archive: &ArchiveStatus| {
-            archive.key == key
-                && archive.is_online
-                && !(archive.is_retired || archive.is_conflicting)
+            archive.key == key && !(archive.is_known_offline || archive.is_retired)
         };
         if packs.is_some() || !client.list_archives().await?.iter().any(is_expected) {
             return Ok(packs);
@@ -68,7 +66,8 @@ async fn wait_for_pack_counts(
         anyhow::ensure!(
             Instant::now() < deadline,
             "archive {key} is online but has not listed its packs, so it may have the only copy \
-             of some; check its log, or pass --force"
+             of some; check its log, or pass --force; to discard only the commands of an archive that \
+             is ahead of the routers, stop it, move its catalog-* files away and start it"
         );
         tokio::time::sleep(POLL_INTERVAL).await;
     }

@@ -104,3 +104,25 @@ fn report_failure(result: anyhow::Result<()>, key: PublicKey, report: &mut Repor
         report.json["record_error"] = format!("{error:#}").into();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn concurrent_retirements_are_all_listed() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, barrier) =
+            (&directory.path().join("operator.toml"), &std::sync::Barrier::new(16));
+        std::thread::scope(|scope| {
+            for index in 0..16 {
+                scope.spawn(move || {
+                    let mut report = Report { text: String::new(), json: serde_json::json!({}) };
+                    barrier.wait();
+                    record_retirement(path, PublicKey([index; 32]), true, &mut report);
+                });
+            }
+        });
+        assert_eq!(read_retired_archives(path).unwrap().len(), 16);
+    }
+}

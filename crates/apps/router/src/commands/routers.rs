@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use serde_json::json;
 
 use super::report::Report;
-use crate::{OperatorClient, RouterStatus};
+use crate::{OperatorClient, RouterStatus, retry_until_success};
 
 #[derive(clap::Subcommand)]
 pub enum RoutersCommand {
@@ -64,6 +64,24 @@ fn find_router(routers: Vec<RouterRecord>, id: u16) -> anyhow::Result<RouterReco
     router.with_context(|| format!("router {id} is not in the cluster: expected one of {ids:?}"))
 }
 
+/// Time for a connected router to hear from a new leader.
+const LEADER_CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A router learns of its removal only from the leader. One that is cut off would keep serving, and
+/// no withdrawal would count or name it. One that does not answer is taken for stopped.
+async fn check_leader_contact(
+    client: &OperatorClient,
+    router: &RouterRecord,
+) -> anyhow::Result<()> {
+    let status = client.get_status(&router.url).await;
+    anyhow::ensure!(
+        !status.is_ok_and(|status| status.id == router.id && !status.has_leader),
+        "router {} is running without a leader, and would not learn of its removal; stop it first",
+        router.id.0
+    );
+    Ok(())
+}
+
 impl RoutersCommand {
     pub(super) async fn execute(self, client: &OperatorClient) -> anyhow::Result<Report> {
         match self {
@@ -90,7 +108,11 @@ impl RoutersCommand {
                     .add_receipt(receipt))
             }
             Self::Remove { id } => {
-                find_router(client.list_committed_routers().await?, id)?;
+                let router = find_router(client.list_committed_routers().await?, id)?;
+                retry_until_success(LEADER_CONTACT_TIMEOUT, || {
+                    check_leader_contact(client, &router)
+                })
+                .await?;
                 let receipt = client.execute(&Command::RemoveRouter { id: RouterId(id) }).await?;
                 Ok(Report { text: format!("Removed router {id}."), json: json!({ "id": id }) }
                     .add_receipt(receipt))
@@ -105,5 +127,24 @@ impl RoutersCommand {
                 Ok(Report { text, json: json!({ "router_count": count }) })
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_cluster::TestCluster;
+
+    #[test]
+    fn running_router_that_is_cut_off_is_not_removed() {
+        let TestCluster { routers, client, runtime, .. } = &TestCluster::<3>::start();
+        let router = routers.iter().find(|router| !router.get_status().is_leader).unwrap();
+        router.set_blocked(true, true);
+        while router.get_status().has_leader {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        let command = RoutersCommand::Remove { id: router.get_status().id.0 };
+        let error = runtime.block_on(command.execute(client)).err().expect("the removal succeeded");
+        assert!(format!("{error:#}").contains("stop it first"), "{error:#}");
     }
 }

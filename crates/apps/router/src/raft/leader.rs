@@ -41,7 +41,11 @@ fn choose_voters(
     let learners = responsive.intersection(routers).filter(|id| !current.contains(id)).copied();
     let voters: BTreeSet<_> =
         kept.into_iter().chain(learners).chain(failed_voters).take(MAX_VOTER_COUNT).collect();
-    (2 * voters.intersection(responsive).count() > voters.len()).then_some(voters)
+    has_quorum(&voters, responsive).then_some(voters)
+}
+
+fn has_quorum(voters: &BTreeSet<NodeId>, responsive: &BTreeSet<NodeId>) -> bool {
+    2 * voters.intersection(responsive).count() > voters.len()
 }
 
 /// Returns the time since each other node's last acknowledgement, if it has sent one.
@@ -132,7 +136,12 @@ impl Replica {
             // An earlier leader stopped in the middle of a change.
             ([_, next], _) => ChangeMembers::ReplaceAllVoters(next.clone()),
             _ if !added.is_empty() => ChangeMembers::AddNodes(added),
-            (_, Some(voters)) if voters != current => ChangeMembers::ReplaceAllVoters(voters),
+            (_, Some(voters)) if voters != current => {
+                if !has_quorum(&voters, &self.confirm_responsive().await) {
+                    return Ok(());
+                }
+                ChangeMembers::ReplaceAllVoters(voters)
+            }
             _ if !removed.is_empty() && !routers.is_empty() => ChangeMembers::RemoveNodes(removed),
             _ => return Ok(()),
         };
@@ -141,13 +150,27 @@ impl Replica {
         Ok(())
     }
 
+    /// Like [`list_responsive`], but each node has acknowledged a message that was sent after the call.
+    async fn confirm_responsive(&self) -> BTreeSet<NodeId> {
+        let started = Instant::now();
+        loop {
+            let (elapsed, metrics) = (started.elapsed(), self.get_metrics());
+            let responsive = list_responsive(&metrics);
+            let mut ages = list_acknowledgement_ages(&metrics).into_iter();
+            if ages.all(|(id, age)| !responsive.contains(&id) || age < Some(elapsed)) {
+                return responsive;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     /// Fails if the routers that remain without `id` have no responsive quorum.
-    pub(super) fn check_removal(&self, id: NodeId) -> Result<(), Rejection> {
+    pub(super) async fn check_removal(&self, id: NodeId) -> Result<(), Rejection> {
+        let responsive = self.confirm_responsive().await;
         let metrics = self.get_metrics();
         let current: BTreeSet<_> = metrics.membership_config.voter_ids().collect();
         let routers = self.store.catalog.list_routers().into_iter().map(|router| router.id.0);
         let routers: BTreeSet<_> = routers.filter(|other| *other != id).collect();
-        let responsive = list_responsive(&metrics);
         let silent: BTreeSet<_> = routers.difference(&responsive).copied().collect();
         if routers.is_empty()
             || !current.contains(&id)

@@ -52,7 +52,7 @@ impl Replica {
         if has_late_router || !is_majority(&listed, |id| !skipped_routers.contains(id)) {
             let reason = format!(
                 "the command is committed, not yet enforced: routers {:?} have not applied it; \
-                 repeat it once they are connected or removed",
+                 repeat it once they are connected, or stopped and removed",
                 Vec::from_iter(lagging.keys())
             );
             return Ok(Err(Rejection::Unavailable { reason }));

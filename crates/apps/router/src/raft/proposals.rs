@@ -161,7 +161,7 @@ impl Replica {
             _ => return self.confirm_leadership().await,
         };
         if let Command::RemoveRouter { id } = command
-            && let Err(rejection) = self.check_removal(id.0)
+            && let Err(rejection) = self.check_removal(id.0).await
         {
             return Ok(Response::Committed { index: 0, result: Err(rejection) });
         }

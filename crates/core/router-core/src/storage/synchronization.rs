@@ -3,12 +3,12 @@
 use blindcast_protocol::{PeerAddress, Timestamp};
 
 use super::{pack_table::PackState, scope::Scope};
-use crate::storage_config::FailoverConfig;
+use crate::{CatalogFreshness, storage_config::FailoverConfig};
 
 pub(super) struct Synchronization {
     started: Timestamp,
     last_view_change: Timestamp,
-    /// The end of the grace period that follows the latest lack of a majority.
+    /// The end of the grace period that follows the latest lack of a majority, or refusal of all tabs.
     minority_grace_end: Timestamp,
     /// When inventories may last have been on their way, and the counted replicas at that time.
     last_growth: (Timestamp, u64),
@@ -60,6 +60,10 @@ impl Synchronization {
     /// A router that loses its majority is degraded until it has the snapshot of every router that
     /// is live for it or for another. Its connections open one at a time.
     pub(super) fn update_readiness(&mut self, scope: &mut Scope) {
+        // The router refuses all tabs meanwhile.
+        if scope.network.get_catalog_freshness() == CatalogFreshness::RolledBack {
+            self.minority_grace_end = scope.now + scope.config.failover.grace_period;
+        }
         if !scope.network.has_majority() {
             self.minority_grace_end = scope.now + scope.config.failover.grace_period;
             scope.network.set_synchronized(scope.now, false);
