@@ -21,4 +21,6 @@ fix exposed small clusters to this. With a tab for every lane, it happened befor
 0.11% with 15 tabs, and rose from 0.05 to 0.37% with 9.
 
 **Test** (simulated). `hot_seeks_read_fast_holders_instead_of_slow_lanes` has partial and complete lanes, with slow caches and
-with only a slow router.
+with only a slow router. On real processes, eight runs of the script had no late seek, with medians of 0.30 to 0.56 s. Three runs
+beside the simulator's whole test suite had 5 to 33 late seeks. The two of those with a log had sent every seek to the holders, so
+they very probably lacked CPU time.

@@ -54,4 +54,4 @@ readers use the router until the handshakes time out after 4 s. Starving viewers
 
 **Tests.** `seeks_without_a_channel_do_not_wait_for_pushes_to_other_viewers` (simulated; 11 late seeks without the fix), and a unit test in `budget.rs`.
 `viewers_behind_symmetric_nats_use_channels_with_one_router` covers the reachability test.
-The script and `premiere_on_a_busy_router_plays_without_stalls` are expected to fail.
+`premiere_on_a_busy_router_plays_without_stalls` is expected to fail. The script passed in both runs on real processes, with 0.3 and 0.8% stalled.
