@@ -11,10 +11,13 @@ use blindcast_client_core::owner::{FilmMatcher, Source};
 use blindcast_format::{Fingerprint, Revision, Segment, TrackIndex};
 use blindcast_keys::RootSecret;
 use blindcast_packaging::{PACKAGING_VERSION, language::is_language_tag};
-use blindcast_title::{FilmOrigin, MAX_SEGMENT_DURATION_MS, Metadata, Track};
+use blindcast_title::{FilmOrigin, Metadata, Track};
 
 use crate::{
-    audio_names::{choose_audio_names, get_audio_names, rename_audio_tracks},
+    audio_names::{
+        choose_audio_names, get_audio_names, is_embedded, move_default_audio, rename_audio_tracks,
+    },
+    chapter_titles::{TracedChapter, apply_edits, list_chapters, trace_revision},
     revision::merge_tracks,
     source::{
         PackagedTracks, SubtitledFilm, create_partial_source, create_source, list_cut_end_segments,
@@ -186,37 +189,12 @@ impl TitleHistory {
         edits.iter().any(|[before, _]| get_value(&before.metadata) == get_value(film))
     }
 
-    /// Returns what edits have made of the title of the chapter at `index` in `film`, which may have
-    /// had other indices. A video file that lacks the edited title has changed it.
-    fn trace_chapter_title(&self, film: &Metadata, index: usize) -> Option<String> {
-        let original = &film.chapters[index].title;
-        let list_indices = |metadata: &Metadata, title: &str| -> Vec<_> {
-            (0..metadata.chapters.len())
-                .filter(|index| metadata.chapters[*index].title == title)
-                .collect()
-        };
-        // A numbered or repeated title identifies a chapter only together with its time.
-        let is_distinct = list_indices(film, original).len() == 1
-            && original.rsplit(' ').next().and_then(|word| word.parse().ok()) != Some(index + 1);
-        let start_ms = film.get_chapter_times_ms(index).start;
-        let mut edited: Option<&String> = None;
-        for pair @ [before, after] in self.revisions.array_windows() {
-            if !is_edit(pair) || before.metadata.chapters.len() != after.metadata.chapters.len() {
-                edited = edited.filter(|title| !list_indices(&after.metadata, title).is_empty());
-                continue;
-            }
-            let mut indices = list_indices(&before.metadata, edited.unwrap_or(original));
-            if !is_distinct || indices.len() > 1 {
-                let get_start_ms = |index| before.metadata.get_chapter_times_ms(index).start;
-                indices.retain(|index| {
-                    get_start_ms(*index).abs_diff(start_ms) <= MAX_SEGMENT_DURATION_MS
-                });
-            }
-            if let [saved_index] = indices[..] {
-                edited = Some(&after.metadata.chapters[saved_index].title);
-            }
-        }
-        edited.cloned()
+    /// Returns the chapters of the latest revision, with the titles that edits have replaced.
+    fn trace_chapters(&self) -> Vec<TracedChapter<'_>> {
+        let first = self.revisions.first().map(|saved| list_chapters(&saved.metadata));
+        self.revisions.array_windows().fold(first.unwrap_or_default(), |saved, pair| {
+            trace_revision(&saved, list_chapters(&pair[1].metadata), is_edit(pair))
+        })
     }
 
     /// Returns whether an option removed the track `name` since the title last had it.
@@ -326,15 +304,16 @@ impl TitleHistory {
         // With the same file and rules, every difference from the latest revision is the owner's.
         let is_same_file = self.is_latest_from_file(changes.file)
             && (!changes.is_replacement || latest.packaging_version == PACKAGING_VERSION);
+        let edited = if is_same_file && packaged.chapters.len() == latest.chapters.len() {
+            list_chapters(latest)
+        } else {
+            apply_edits(&self.trace_chapters(), list_chapters(packaged))
+        };
         for (index, chapter) in metadata.chapters.iter_mut().enumerate() {
-            let get_title = |metadata: &Metadata| Some(metadata.chapters.get(index)?.title.clone());
-            let is_kept = packaged.chapters.len() == latest.chapters.len()
-                && (is_same_file || self.is_superseded(packaged, get_title, is_edit));
-            let edited =
-                if is_kept { get_title(latest) } else { self.trace_chapter_title(packaged, index) };
-            if let Some(title) = edited.filter(|title| *title != chapter.title) {
+            let title = edited[index].title;
+            if title != chapter.title {
                 notes.push(format!("chapter {}: keeps its edited title {title:?}", index + 1));
-                chapter.title = title;
+                chapter.title = title.into();
             }
         }
 
@@ -369,7 +348,10 @@ impl TitleHistory {
                     continue;
                 }
             } else {
-                let get_language = |metadata: &Metadata| Some(find_track(metadata)?.language);
+                // Its name identifies an audio stream, even if its tag was added or omitted.
+                let get_language = |metadata: &Metadata| {
+                    Some(find_track(metadata)?.language.filter(|_| !is_embedded(track)))
+                };
                 let is_by_owner = |pair: &RevisionPair| is_track_edit(pair, name);
                 if !is_named
                     && (is_same_file
@@ -384,6 +366,7 @@ impl TitleHistory {
         }
         let removals = self.list_pending_removals(&changes.removed_tracks, &[&tracks, &added]);
         metadata.tracks = merge_tracks(tracks, &added, &removals)?;
+        move_default_audio(&mut metadata.tracks, packaged);
         for track in metadata.tracks.iter().filter(|track| track.is_audio()) {
             ensure!(
                 packaged.find_track(&track.name).is_some() || latest.timeline == packaged.timeline,

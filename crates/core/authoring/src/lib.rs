@@ -3,6 +3,7 @@
 //! Both derive a title's identity and its sources here, so one file is one title from either.
 
 pub mod audio_names;
+mod chapter_titles;
 pub mod history;
 pub mod identity;
 pub mod outcome;
