@@ -22,8 +22,8 @@ would interrupt every recent viewer.
 **Cost.** One more request in wire version 3, one more kind of denylist entry, and one range read per check of a delegated
 ticket (not timed). The first revocation also stops other viewers' links with lost IDs: a player fetches a new one if the
 database has its rental. Routers learn when each ID was created. A restore adds one row per rental. If the storefront's
-clock was ahead at the restore, `rentals --revoke` fails until that time. An ID that a wrong clock put outside the interval,
-or that 0.2.0 created after the backup, is still missed.
+clock was ahead at the restore, `rentals --revoke` fails until that time. An ID that a wrong clock put outside the interval
+is still missed. Those of 0.2.0 have [their own fix](bug-revocation-misses-link-of-previous-release.md).
 
 **Test.** `revocation_after_a_restore_stops_the_links_of_the_lost_interval` (processes, with the data directory deleted),
 `refund_of_a_recovered_payment_revokes_the_link_from_before_the_restore`,

@@ -150,14 +150,13 @@ impl Store<'_> {
     /// any file. Without a file, the downtime starts at the backup's heartbeat.
     ///
     /// `is_live` says that an earlier release, which writes no heartbeats, has served the database
-    /// until now. If a file has a rental or a revocation that the database lacks, this returns the
-    /// creation time of the newest rental that both have, or 0.
+    /// until now. Returns the creation time of the newest rental that a file also has, or 0.
     pub(super) fn restore_compensations(
         &self,
         file: &HeartbeatFile,
         backup_s: u64,
         is_live: bool,
-    ) -> ApiResult<Option<u64>> {
+    ) -> ApiResult<u64> {
         let (heartbeat_s, periods) = self.start_service_period(file)?;
         let known_at = if heartbeat_s == 0 { backup_s } else { heartbeat_s };
         let Some(last_s) = periods.iter().map(|period| period.end_s).max() else {
@@ -166,14 +165,10 @@ impl Store<'_> {
                     restored_extension_s = extension_s, restored_delay_s = delay_s"
             );
             let start_s = if heartbeat_s == 0 { self.now_s } else { heartbeat_s };
-            return self.execute(&sql, [start_s]).map(|_| None);
+            return self.execute(&sql, [start_s]).map(|_| 0);
         };
         let end_s = if is_live { self.now_s } else { last_s.max(known_at) };
         let mut rentals = self.list_rental_states(0)?;
-        let mut has_lost_changes = (periods.iter().filter_map(ServicePeriod::find_newest_rental))
-            .any(|newest| {
-                !rentals.iter().any(|rental| (rental.index, rental.record.tag) == newest)
-            });
         rentals.retain(|rental| !rental.record.is_revoked);
         let (mut denials, mut common_s) = (BTreeMap::new(), 0);
         for rental in &mut rentals {
@@ -181,7 +176,6 @@ impl Store<'_> {
             rental.known_at = known_at;
             for period in &periods {
                 if let Some(record) = period.find_record(rental.index, rental.record.tag) {
-                    has_lost_changes |= record.is_revoked;
                     common_s = rental.created_at;
                     rental.apply_period(period, record);
                 }
@@ -207,7 +201,7 @@ impl Store<'_> {
             *previous_expiry_s = rental.get_expiry_s();
             self.set_compensation(rental.id, &rental.record)?;
         }
-        self.restart_losses(end_s, &denials).map(|()| has_lost_changes.then_some(common_s))
+        self.restart_losses(end_s, &denials).map(|()| common_s)
     }
 
     fn set_compensation(&self, rental_id: u64, record: &RentalRecord) -> ApiResult<()> {

@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use super::{
     heartbeat::HeartbeatFile,
     transaction::{Store, parse_column},
+    upgrade::{ChangeMarker, Upgrade},
 };
 use crate::{
     clock::get_unix_seconds,
@@ -50,6 +51,8 @@ struct OpenFile {
     has_failed: bool,
     /// Whether the connection locks out other processes, and so serves only one transaction.
     is_exclusive: bool,
+    /// `None` once its file exists.
+    change_marker: Option<ChangeMarker>,
 }
 
 #[derive(Clone)]
@@ -109,6 +112,9 @@ impl OpenFile {
         let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let (version, latest) = (read_version(&transaction)?, MIGRATIONS.len());
         ensure!(is_new || version > 0, "the file has no tables; restore a backup");
+        let mut upgrade = ((1..latest).contains(&version))
+            .then(|| Upgrade::inspect_database(&transaction, path, journal_mode == "wal"))
+            .transpose()?;
         MIGRATIONS[version..].iter().try_for_each(|sql| transaction.execute_batch(sql))?;
         if version == 0 {
             transaction.execute("INSERT INTO identity VALUES (?)", [rand::random::<[u8; 32]>()])?;
@@ -122,10 +128,24 @@ impl OpenFile {
                 store.transaction.pragma_update(None, "user_version", latest)?;
                 store.mark_migrated_backup(version > 0 && journal_mode != "wal")?;
             }
-            store.complete_restoration(&heartbeat_file, (1..latest).contains(&version))
+            if let Some(upgrade) = &mut upgrade {
+                upgrade.update_record(store)?;
+            }
+            store.complete_restoration(&heartbeat_file, upgrade.as_ref())
         })?;
+        if let Some(Err(error)) = upgrade.map(|upgrade| upgrade.save_record()) {
+            tracing::warn!(%error, "cannot record the upgrade");
+        }
         connection.execute_batch("PRAGMA journal_mode = WAL")?;
-        Ok(Self { connection, signing_key, file_id, has_failed: false, is_exclusive })
+        let change_marker = ChangeMarker::track_changes(&connection, path)?;
+        Ok(Self {
+            connection,
+            signing_key,
+            file_id,
+            has_failed: false,
+            is_exclusive,
+            change_marker,
+        })
     }
 }
 
@@ -210,7 +230,15 @@ impl Database {
             has_failed: file.has_failed,
             ..Store::new(file.connection.transaction()?, &file.signing_key, now_s)
         };
-        let result = store.run_operation(operation);
+        let result = store.run_operation(|store| {
+            let value = operation(store)?;
+            if let Some(marker) = &file.change_marker
+                && marker.record_change(store)?
+            {
+                file.change_marker = None;
+            }
+            Ok(value)
+        });
         match &result {
             Err(ApiError::Storage(_)) => file.has_failed = true,
             Ok(_) if file.connection.total_changes() != change_count => file.has_failed = false,

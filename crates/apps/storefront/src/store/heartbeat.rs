@@ -117,12 +117,6 @@ impl ServicePeriod {
     pub(super) fn find_record(&self, index: u64, tag: u64) -> Option<RentalRecord> {
         RentalRecord::read_from(&self.file, index).filter(|record| record.tag == tag)
     }
-
-    /// Returns the `record_index` and `record_tag` of the newest rental.
-    pub(super) fn find_newest_rental(&self) -> Option<(u64, u64)> {
-        let index = (self.file.metadata().ok()?.len() / RECORD_LENGTH).checked_sub(1)?;
-        Some((index, RentalRecord::read_from(&self.file, index)?.tag))
-    }
 }
 
 #[derive(Clone)]

@@ -15,6 +15,7 @@ mod search;
 mod tests;
 mod titles;
 mod transaction;
+mod upgrade;
 mod versions;
 mod viewers;
 mod vouchers;

@@ -256,8 +256,8 @@ impl Store<'_> {
             SELECT ticket_id, title_id, ?1 FROM confirmed_revocations WHERE rental_id IN (
                 SELECT other.id FROM rentals JOIN rentals AS other USING (viewer, title_id)
                 WHERE rentals.id = ?1
-            )";
-        self.execute(sql, [rental_id])?;
+            ) OR ticket_id IN (SELECT ticket_id FROM lost_tickets WHERE title_id = ?2)";
+        self.execute(sql, (rental_id, title_id.to_string()))?;
         let sql = "UPDATE interval_revocations SET is_confirmed = 0 WHERE title_id = ?";
         self.execute(sql, [title_id.to_string()]).map(drop)
     }
@@ -270,7 +270,10 @@ impl Store<'_> {
     ) -> ApiResult<Vec<(TitleId, TicketId)>> {
         let sql = "SELECT pending.title_id, ticket_id FROM pending_revocations AS pending
             JOIN titles ON titles.id = pending.title_id JOIN revisions ON revisions.id = revision_id
-            WHERE NOT is_denial_final AND (?1 IS NULL OR rental_id = ?1)";
+            WHERE NOT is_denial_final AND (?1 IS NULL OR rental_id = ?1 OR ticket_id IN (
+                SELECT lost_tickets.ticket_id FROM lost_tickets JOIN rentals USING (title_id)
+                WHERE rentals.id = ?1
+            ))";
         self.query_rows(sql, [rental_id], |row| {
             Ok((parse_column(row, "title_id")?, parse_column(row, "ticket_id")?))
         })

@@ -7,6 +7,7 @@ use serde::Serialize;
 use super::{
     heartbeat::HeartbeatFile,
     transaction::{Store, parse_column},
+    upgrade::Upgrade,
 };
 use crate::error::ApiResult;
 
@@ -38,7 +39,7 @@ impl Store<'_> {
     }
 
     /// Returns a time up to which the database is known to have all changes.
-    fn get_latest_change_time(&self) -> ApiResult<u64> {
+    pub(super) fn get_latest_change_time(&self) -> ApiResult<u64> {
         let sql = "SELECT coalesce(max(time_s), 0) FROM (
             SELECT heartbeat_at AS time_s FROM clock UNION ALL SELECT published_at FROM titles
             UNION ALL SELECT created_at FROM rentals UNION ALL SELECT created_at FROM orders
@@ -46,32 +47,34 @@ impl Store<'_> {
         Ok(self.transaction.query_row(sql, [], |row| row.get(0))?)
     }
 
-    /// Does nothing unless the database is a backup, or a copy that is older than `file`, and is
-    /// opened for the first time.
-    ///
-    /// `is_migrated` says that an earlier release wrote it. If it is no backup and `file` exists,
-    /// the operator has returned to that release after an upgrade.
+    /// Does nothing unless the database is a backup, a copy that is older than `file`, or that of
+    /// an `upgrade`, and is opened for the first time.
     pub(super) fn complete_restoration(
         &self,
         file: &HeartbeatFile,
-        is_migrated: bool,
+        upgrade: Option<&Upgrade>,
     ) -> ApiResult<()> {
         let read_time = |row: &rusqlite::Row| row.get::<_, Option<u64>>(0);
         let backup_at = self.transaction.query_row("SELECT backup_at FROM clock", [], read_time)?;
-        let is_live = is_migrated && backup_at.is_none() && file.exists();
-        let start_s = match backup_at {
+        let is_repeated = upgrade.is_some_and(|upgrade| upgrade.is_repeated || file.exists());
+        let is_live = upgrade.is_some_and(|upgrade| upgrade.is_after_rollback);
+        let mut start_s = match backup_at {
             Some(time_s) => time_s,
-            None if is_live || self.is_behind_file(file)? => self.get_latest_change_time()?,
+            None if is_repeated || self.is_behind_file(file)? => self.get_latest_change_time()?,
+            // No interval of a later restore would include the earlier release's random IDs.
+            None if upgrade.is_some() => return self.renew_all_ticket_ids(),
             None => return Ok(()),
         };
-        let start_us = self.get_first_lost_ticket_time(start_s)?;
+        let mut start_us = self.get_first_lost_ticket_time(start_s)?;
         let common_s = self.restore_compensations(file, start_s, is_live)?;
-        // The earlier release has made changes after those that were lost.
-        let lost_start = match is_live {
-            true => common_s.map(|time_s| (time_s, time_s * 1_000_000)),
-            false => Some((start_s, start_us)),
-        };
-        if let Some((start_s, start_us)) = lost_start {
+        if is_repeated && backup_at.is_none() {
+            // The earlier release may have made changes after those that were lost.
+            (start_s, start_us) = (common_s, common_s * 1_000_000);
+        }
+        if let Some(upgrade) = upgrade {
+            upgrade.insert_lost_tickets(self, start_s)?;
+        }
+        if !is_live || upgrade.is_some_and(|upgrade| upgrade.has_lost_changes) {
             tracing::warn!(
                 start = crate::clock::format_time(start_s),
                 end = crate::clock::format_time(self.now_s),
@@ -89,13 +92,18 @@ impl Store<'_> {
         let sql = "UPDATE sqlite_sequence SET seq = max(seq, ?) WHERE name = 'rentals'";
         self.execute(sql, [get_wall_time().0 / 1000])?;
         // Lost revocations may include the ticket ID of any rental, also in its grace period.
-        let sql =
-            "INSERT OR IGNORE INTO tickets SELECT id, ticket_id FROM rentals WHERE NOT is_revoked";
-        self.execute(sql, [])?;
-        self.renew_ticket_ids("TRUE", [])?;
+        self.renew_all_ticket_ids()?;
         let sql = "UPDATE orders SET has_unsettled_refunds = 1 WHERE payment_intent IS NOT NULL
             AND rental_id IN (SELECT id FROM rentals WHERE NOT is_revoked AND expires_at > ?)";
         self.execute(sql, [self.now_s]).map(drop)
+    }
+
+    /// Keeps the previous IDs in `tickets`, so that revocations still include them.
+    fn renew_all_ticket_ids(&self) -> ApiResult<()> {
+        let sql =
+            "INSERT OR IGNORE INTO tickets SELECT id, ticket_id FROM rentals WHERE NOT is_revoked";
+        self.execute(sql, [])?;
+        self.renew_ticket_ids("TRUE", [])
     }
 
     /// Returns a lower bound, in microseconds, of the ticket IDs that a backup from `backup_s` lacks.
@@ -122,6 +130,10 @@ impl Store<'_> {
 
     /// Queues the revocation of the title's lost ticket IDs, whose links may cover any rental.
     pub(super) fn revoke_lost_tickets(&self, title_id: TitleId) -> ApiResult<()> {
+        let sql = "INSERT OR IGNORE INTO pending_revocations
+            SELECT ticket_id, title_id, NULL FROM lost_tickets
+            WHERE title_id = ? AND ticket_id NOT IN (SELECT ticket_id FROM confirmed_revocations)";
+        self.execute(sql, [title_id.to_string()])?;
         let sql = "INSERT OR IGNORE INTO interval_revocations SELECT ?, id, 0 FROM lost_intervals";
         self.execute(sql, [title_id.to_string()]).map(drop)
     }

@@ -26,6 +26,12 @@ CREATE TABLE interval_revocations (
     is_confirmed INTEGER NOT NULL DEFAULT 0,
     PRIMARY KEY (title_id, interval_id)
 ) STRICT;
+-- The random ticket IDs that an earlier release used in a lost interval.
+CREATE TABLE lost_tickets (
+    title_id TEXT NOT NULL,
+    ticket_id TEXT NOT NULL,
+    PRIMARY KEY (title_id, ticket_id)
+) STRICT, WITHOUT ROWID;
 
 -- When the rental's own period begins, which for an extension is after its creation.
 ALTER TABLE rentals ADD starts_at INTEGER NOT NULL DEFAULT 0;

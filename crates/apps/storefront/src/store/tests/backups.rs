@@ -180,6 +180,21 @@ impl Fixture {
         fs::copy(backup, data.join(FILE_NAME)).unwrap();
         Self { database: Database::open(&data).unwrap(), directory }
     }
+
+    /// Replaces the copy from `upgrade_database` by its backup, on which it runs `sql`.
+    fn convert_copy_to_backup(&self, sql: &str) {
+        let [backup, copy] = ["backup", "copy"].map(|name| self.get_path(name));
+        fs::rename(&backup, &copy).unwrap();
+        let open_database = |path| rusqlite::Connection::open(path).unwrap();
+        open_database(&copy).execute("VACUUM INTO ?", [backup.to_str()]).unwrap();
+        open_database(&backup).execute_batch(sql).unwrap();
+    }
+
+    /// Returns to 0.2.0 with a backup from before `upgrade_database`, and upgrades again.
+    fn repeat_upgrade(self) -> Self {
+        self.convert_copy_to_backup("PRAGMA journal_mode = WAL");
+        self.restore_backup()
+    }
 }
 
 #[test]
@@ -197,7 +212,7 @@ fn second_upgrade_counts_the_earlier_releases_time_as_service_and_names_only_los
         };
         fixture.database.transact_at(start_s + 30, apply_change).unwrap();
         fixture.record_heartbeat(start_s + 30, Ok(()));
-        let fixture = fixture.restore_backup();
+        let fixture = fixture.repeat_upgrade();
         fixture.resume_service(now_s);
         // 0.2.0 has ended the short rental without its extension.
         let outage_count = u64::from(change == "outage");
@@ -206,6 +221,67 @@ fn second_upgrade_counts_the_earlier_releases_time_as_service_and_names_only_los
         let intervals = fixture.transact(|store| store.list_lost_intervals());
         assert_eq!(intervals.len(), usize::from(matches!(change, "rental" | "refund")), "{change}");
     }
+}
+
+#[test]
+fn second_upgrade_names_lost_changes_that_affect_no_rental_and_follow_the_last_heartbeat() {
+    for change in ["payment", "listing"] {
+        let start_s = crate::clock::get_unix_seconds() - 1000;
+        let fixture = Fixture::upgrade_database(start_s);
+        fixture.record_heartbeat(start_s + 10, Ok(()));
+        if change == "payment" {
+            let payment = Fixture::new().create_order("film").unwrap();
+            let currency = "JPY".parse().unwrap();
+            let payment = Payment { order_id: "2".into(), currency, ..payment };
+            fixture.transact(|store| store.settle_order(&payment));
+            assert_eq!(fixture.list_refund_reasons(), ["wrong amount"]);
+        } else {
+            fixture.change_listing(change_offers("film=1")).unwrap();
+        }
+        let intervals = fixture.repeat_upgrade().transact(|store| store.list_lost_intervals());
+        assert_eq!(Vec::from_iter(intervals.iter().map(|lost| lost.start_at)), [start_s]);
+    }
+}
+
+#[test]
+fn file_copy_from_before_the_upgrade_is_compensated_like_a_backup() {
+    let now_s = crate::clock::get_unix_seconds();
+    let start_s = now_s - 1000;
+    let mut fixture = Fixture::upgrade_database(start_s);
+    fixture.record_heartbeat(start_s + 10, Ok(()));
+    for _ in 0..2 {
+        fixture = fixture.restore_backup();
+        assert_eq!(fixture.transact(|store| store.list_lost_intervals()).len(), 1);
+    }
+    fixture.resume_service(now_s);
+    assert_eq!(fixture.list_refund_reasons(), ["unavailable"]);
+    assert_eq!(fixture.list_expiries()[1], start_s + 10_000 + 990);
+}
+
+#[test]
+fn revocation_includes_the_ticket_ids_that_the_earlier_release_created_after_the_backup() {
+    let start_s = crate::clock::get_unix_seconds() - 10;
+    let fixture = Fixture::upgrade_database(start_s);
+    let sql = "SELECT ticket_id FROM rentals WHERE id = 2";
+    let previous_id: String = (rusqlite::Connection::open(fixture.get_path("backup")).unwrap())
+        .query_row(sql, [], |row| row.get(0))
+        .unwrap();
+    let upgraded_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].ticket_id;
+    fixture.convert_copy_to_backup(
+        "DELETE FROM orders WHERE rental_id = 2; DELETE FROM rentals WHERE id = 2",
+    );
+    let fixture = fixture.restore_backup();
+    assert_eq!(fixture.transact(|store| store.list_pending_revocations(None)), []);
+    for _ in 0..2 {
+        fixture.transact(|store| store.repeat_revocation(TITLE_ID, 1));
+        let pending = fixture.transact(|store| store.list_pending_revocations(Some(1)));
+        assert!(pending.contains(&(TITLE_ID, previous_id.parse().unwrap())));
+        for (_, ticket_id) in pending {
+            fixture.transact(|store| store.complete_revocation(ticket_id));
+        }
+    }
+    let intervals = fixture.transact(|store| store.list_interval_revocations(Some(1)));
+    assert!(intervals[0].1.contains(upgraded_id));
 }
 
 #[test]
