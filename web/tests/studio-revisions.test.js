@@ -96,6 +96,20 @@ test("a recut keeps the edited titles of moved chapters, and a stale form edits 
   await assertTitles(["Overture", "One", "Storm"]);
 });
 
+test("an export that has the edited chapter titles keeps them", async () => {
+  const { titleId } = await uploadCut(["Dawn", "Noon", "Dusk"]);
+  const expected = ["Night", "Dawn", "Noon"];
+  await openFilm(titleId, "edit");
+  for (const [index, title] of expected.entries()) {
+    await page.getByLabel(`Chapter ${index + 1}`).fill(title);
+  }
+  await clickButton(page, "Save changes");
+  await page.getByText("Changes saved").waitFor();
+  await uploadCut(expected, "--revision-of", titleId);
+  const { titles } = await cluster.runCommand("list");
+  assert.deepEqual(titles.find(({ title_id }) => title_id === titleId).chapters, expected);
+});
+
 test("an original is refused if another file has replaced it", async () => {
   const { titleId } = await uploadCut(["Replaced"]);
   const path = await writeInput("first.bin", "master 1");

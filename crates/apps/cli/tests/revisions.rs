@@ -313,6 +313,60 @@ fn export_without_a_middle_audio_stream_keeps_every_language_under_its_name() {
 }
 
 #[test]
+fn reordered_export_sets_the_default_audio_and_restores_no_removed_track() {
+    let cluster = Cluster::start(1, 3);
+    let upload_export = |languages: [&str; 3], arguments: &[&str]| {
+        let path = cluster.get_path("film.mp4");
+        let streams = [0, 1, 2]
+            .map(|index| format!("-map 1 -metadata:s:a:{index} language={}", languages[index]));
+        let inputs = "-f lavfi -i testsrc2=s=32x32:d=1 -f lavfi -i sine=d=1";
+        run_program("ffmpeg", &format!("-y {inputs} -map 0 {} {{}}", streams.join(" ")), &[&path]);
+        let upload = cluster.upload_file(&path, arguments);
+        let path = cluster.download_link(&upload.link, "download.mp4");
+        let options = "-select_streams a -show_entries stream_tags=language -of csv=p=0 {}";
+        (upload.title_id, run_program("ffprobe", options, &[&path]).trim().replace('\n', " "))
+    };
+    let (title_id, _) = upload_export(["eng", "fra", "deu"], &["--remove-track=audio:2"]);
+    let revise = ["--revision-of", &title_id];
+    assert_eq!(upload_export(["fra", "eng", "deu"], &revise).1, "eng deu");
+    assert_eq!(upload_export(["deu", "fra", "eng"], &revise).1, "deu eng");
+    cluster.run_command(&["edit", &title_id, "--remove-track=audio:3"]);
+    assert_eq!(upload_export(["deu", "eng", "fra"], &revise).1, "eng");
+    assert_eq!(upload_export(["und", "eng", "und"], &revise).1, "eng");
+}
+
+#[test]
+fn repair_reproduces_subtitles_that_an_export_with_another_audio_lead_copied() {
+    let cluster = Cluster::start(1, 3);
+    let chapters = cluster.get_path("chapters.txt");
+    let text =
+        [0, 4].map(|start| format!("[CHAPTER]\nTIMEBASE=1/1\nSTART={start}\nEND={}\n", start + 4));
+    fs::write(&chapters, format!(";FFMETADATA1\n{}", text.concat())).unwrap();
+    // In Matroska, the AAC delay of 32 ms counts as an audio lead.
+    for (name, interval) in [("a.mp4", 50), ("b.mkv", 51)] {
+        let options = format!(
+            "-f lavfi -i testsrc2=s=32x32:r=25 -f lavfi -i sine=r=32000 -i {{}} -map_chapters 2 -t 8 \
+             -c:a aac -g {interval} -sc_threshold 0 {{}}"
+        );
+        run_program("ffmpeg", &options, &[&chapters, &cluster.get_path(name)]);
+    }
+    fs::write(cluster.get_path("en.vtt"), create_subtitles("Cue", &[1, 2])).unwrap();
+    let subtitle = "--subtitle=en=en.vtt";
+    let first = cluster.run_command(&["upload", "a.mp4", subtitle]);
+    let title_id = first["title_id"].as_str().unwrap();
+    let revise = ["upload", "b.mkv", "--revision-of", title_id, subtitle];
+    cluster.run_command(&revise[..4]);
+    let link = cluster.grant_link(title_id, &["--track=subtitle:en"]);
+    let expected = download_subtitles(&cluster, title_id);
+
+    let cluster = lose_all_packs(cluster);
+    assert_ne!(cluster.run_command(&revise)["healed_pack_count"], 0);
+    assert_eq!(fs::read_to_string(cluster.download_link(&link, "copy.vtt")).unwrap(), expected);
+    // The latest revision has the named file, shifted by the export's lead.
+    assert_ne!(download_subtitles(&cluster, title_id), expected);
+}
+
+#[test]
 fn repair_restores_a_default_rendition_that_no_option_can_name() {
     let cluster = Cluster::start(1, 3);
     let options = "-f lavfi -i testsrc2=s=320x54:d=1,noise=alls=90:allf=t -b:v 3M {}";

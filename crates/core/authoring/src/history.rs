@@ -384,6 +384,10 @@ impl TitleHistory {
             }));
         }
         let mut origin = self.create_origin(packaged, changes, &kept_names);
+        origin.subtitle_leads_ms = (inherited.iter().filter(|track| track.is_subtitle()))
+            .map(|track| (track.name.clone(), latest.get_subtitle_lead_ms(&track.name)))
+            .filter(|(_, lead_ms)| *lead_ms != origin.audio_lead_ms)
+            .collect();
         let mut subtitled = SubtitledFilm::new(film.clone());
         // A subtitle segment ends with its chapter, so the saved ones do not fit moved chapters.
         let is_cut_again = latest.differs_by_keyframes(packaged);

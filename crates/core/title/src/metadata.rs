@@ -3,7 +3,10 @@
 //! All video and audio tracks share one timeline, so audio segment `n` covers the start of video
 //! segment `n`. A subtitle track has one segment per chapter.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use blindcast_format::{Fingerprint, SegmentIndex, TrackIndex, VerifiedHeader};
 use serde::{Deserialize, Serialize};
@@ -58,6 +61,8 @@ pub struct FilmOrigin {
     pub audio_names: Vec<String>,
     /// The file's audio streams that this upload removed.
     pub removed_audio: Vec<Track>,
+    /// By track name, the audio lead with which kept subtitles were added, if it was another.
+    pub subtitle_leads_ms: BTreeMap<String, u32>,
 }
 
 impl FilmOrigin {
@@ -269,6 +274,21 @@ impl Metadata {
     /// subtitle files count their time from that sound.
     pub fn get_audio_lead_ms(&self) -> u32 {
         self.origin.as_ref().map_or(0, |origin| origin.audio_lead_ms)
+    }
+
+    /// Returns the audio lead by which the cues of the subtitle file of track `name` were shifted.
+    pub fn get_subtitle_lead_ms(&self, name: &str) -> u32 {
+        let lead_ms = self.origin.as_ref().and_then(|origin| origin.subtitle_leads_ms.get(name));
+        lead_ms.copied().unwrap_or(self.get_audio_lead_ms())
+    }
+
+    /// Records that an edit has packaged `added` with this revision's own audio lead.
+    pub fn reset_subtitle_leads(&mut self, added: &[Track]) {
+        if let Some(origin) = &mut self.origin {
+            origin
+                .subtitle_leads_ms
+                .retain(|name, _| added.iter().all(|track| track.name != *name));
+        }
     }
 
     pub fn get_track(&self, track: TrackIndex) -> Option<&Track> {

@@ -96,6 +96,7 @@ fn apply_edit(
     let added = film.as_ref().map_or(&[][..], |film| &film.metadata.tracks);
     let history = TitleHistory::open(owner, &request.revisions)?;
     let removals = history.list_pending_removals(&options.removals.names, &[&latest.tracks, added]);
+    latest.reset_subtitle_leads(added);
     let tracks = merge_tracks(latest.tracks, added, &removals)?;
     let name = options.package.name.clone().unwrap_or(latest.name);
     create_source(&Metadata { name, tracks, ..latest }, film)

@@ -75,7 +75,14 @@ pub(crate) fn upload_file(
         is_new_title = latest.is_none();
         latest.iter().try_for_each(|latest| upload.check_identity(latest)).context(NOT_SAVED)?;
         let upload_config = UploadConfig {
-            equivalent_fingerprints: upload.list_version_1_fingerprints(latest.as_ref()),
+            equivalent_fingerprints: (upload
+                .list_version_1_fingerprints(latest.as_ref())
+                .into_iter())
+            .chain(
+                latest
+                    .and_then(|latest| upload.compute_fingerprint_without_kept_subtitles(&latest)),
+            )
+            .collect(),
             film_matcher: (!options.raw)
                 .then(|| create_film_matcher(&upload.owner, upload.compute_plain_fingerprint())),
             base: Some(base),
@@ -91,8 +98,10 @@ pub(crate) fn upload_file(
     };
     let result = save_on_latest(config, title_id, &mut save_on_base).and_then(|saved| {
         // The source fingerprint omits the name, so a run that repaired the title has not applied it.
+        // Nor has it replaced kept subtitles.
         let metadata = read_saved_metadata(&upload.owner, saved.revision.get_header())?;
-        if options.revision_of.is_none() || !upload.is_renaming(&metadata) {
+        let is_renaming = options.revision_of.is_some() && upload.is_renaming(&metadata);
+        if !is_renaming && upload.compute_fingerprint_without_kept_subtitles(&metadata).is_none() {
             return Ok(saved);
         }
         let mut renamed = save_on_latest(config, title_id, &mut save_on_base)?;
@@ -159,6 +168,27 @@ impl Upload {
     fn compute_source_fingerprint(&self) -> Fingerprint {
         let UploadOptions { package, removals, .. } = &self.options;
         self.get_inputs().compute_source_fingerprint(&package.describe_settings(), &removals.names)
+    }
+
+    /// If the command names subtitles that `saved` kept from a file with another audio lead, returns
+    /// its fingerprint without them. A new revision would have other chunks, so only a repair of
+    /// that command's revision can restore them.
+    fn compute_fingerprint_without_kept_subtitles(&self, saved: &Metadata) -> Option<Fingerprint> {
+        let UploadOptions { package, removals, revision_of, rotate_keys, .. } = &self.options;
+        let origin = saved.origin.as_ref().filter(|origin| {
+            revision_of.is_some() && !rotate_keys && origin.file == self.compute_plain_fingerprint()
+        })?;
+        let other_files = self.track_files.0.iter().filter(|(language, file)| {
+            !origin.subtitle_leads_ms.contains_key(&format!("subtitle:{language}"))
+                || package.subtitles.iter().all(|subtitle| subtitle.path != file.path)
+        });
+        let track_digests: Vec<_> =
+            other_files.map(|(language, file)| (&**language, file.content.digest.0)).collect();
+        let package = PackageOptions { subtitle_encodings: Vec::new(), ..package.clone() };
+        (track_digests.len() < self.track_files.0.len()).then(|| {
+            UploadInputs { track_digests, ..self.get_inputs() }
+                .compute_source_fingerprint(&package.describe_settings(), &removals.names)
+        })
     }
 
     /// Version 1 fingerprints covered the renditions and `--name`, and no other option existed.
@@ -278,6 +308,7 @@ impl Upload {
             renditions,
             packaging_version: Some(saved.packaging_version),
             audio_lead_ms: Some(saved.get_audio_lead_ms()),
+            subtitle_leads_ms: saved.origin.clone().unwrap_or_default().subtitle_leads_ms,
             ..self.options.package.clone()
         };
         let mut film = self.package_film(&package, work)?;

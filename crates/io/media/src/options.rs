@@ -1,7 +1,7 @@
 //! What an uploader can add to a film.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     ffi::{OsStr, OsString},
     os::unix::ffi::OsStrExt,
     path::PathBuf,
@@ -42,6 +42,9 @@ pub struct PackageOptions {
     /// The audio lead of a saved revision whose chunks are to be reproduced
     #[arg(skip)]
     pub audio_lead_ms: Option<u32>,
+    /// By track name, the other audio leads of that revision's subtitle files
+    #[arg(skip)]
+    pub subtitle_leads_ms: BTreeMap<String, u32>,
 }
 
 impl PackageOptions {

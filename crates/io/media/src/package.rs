@@ -62,15 +62,17 @@ pub fn package_film(
     let input = Input::open("film", path, work)?;
     let mut files = TrackFiles::read(options, work)?;
     let film = pool.install(|| package_source(input, options, &mut files, report_progress));
-    film.and_then(|film| film.add_track_files(files, report_progress)).inspect_err(|error| {
-        // A later run must not resume from the step that was refused.
-        if matches!(
-            error,
-            MediaError::Mismatch(_) | MediaError::Packaging(PackagingError::MalformedMp4(_))
-        ) {
-            work.remove();
-        }
-    })
+    film.and_then(|film| film.add_track_files(files, options, report_progress)).inspect_err(
+        |error| {
+            // A later run must not resume from the step that was refused.
+            if matches!(
+                error,
+                MediaError::Mismatch(_) | MediaError::Packaging(PackagingError::MalformedMp4(_))
+            ) {
+                work.remove();
+            }
+        },
+    )
 }
 
 /// Packages the subtitle and audio files of `options` for the existing title that `metadata`
@@ -82,8 +84,11 @@ pub fn package_tracks(
     let work = WorkDirectory::create_temporary()?;
     let files = TrackFiles::read(options, &work)?;
     let metadata = Metadata { tracks: Vec::new(), ..metadata.clone() };
-    PackagedFilm { metadata, notes: Vec::new(), tracks: Vec::new(), _work: work }
-        .add_track_files(files, &|_| ())
+    PackagedFilm { metadata, notes: Vec::new(), tracks: Vec::new(), _work: work }.add_track_files(
+        files,
+        options,
+        &|_| (),
+    )
 }
 
 /// The owner's additional tracks. They are read first, so that a bad one wastes no encoding.
@@ -291,6 +296,7 @@ impl PackagedFilm {
     fn add_track_files(
         mut self,
         files: TrackFiles,
+        options: &PackageOptions,
         report_progress: ProgressCallback,
     ) -> Result<Self, MediaError> {
         let plan = Plan::from_metadata(&self.metadata);
@@ -333,15 +339,20 @@ impl PackagedFilm {
             let tracker = ProgressTracker::new("Encoding", audio.estimate_cost(), report_progress);
             self.add_audio_track(name, Some(language), None, audio.finish(&tracker)?.remove(0))?;
         }
-        self.add_subtitle_tracks(files.subtitles)?;
+        self.add_subtitle_tracks(files.subtitles, options)?;
         number_duplicate_labels(&mut self.metadata.tracks);
         Ok(self)
     }
 
-    fn add_subtitle_tracks(&mut self, subtitles: SubtitleTracks) -> Result<(), MediaError> {
+    fn add_subtitle_tracks(
+        &mut self,
+        subtitles: SubtitleTracks,
+        options: &PackageOptions,
+    ) -> Result<(), MediaError> {
         for (name, mut track) in subtitles {
             if track.is_file {
-                let lead_ms = self.metadata.get_audio_lead_ms();
+                let lead_ms = options.subtitle_leads_ms.get(&name).copied();
+                let lead_ms = lead_ms.unwrap_or(self.metadata.get_audio_lead_ms());
                 track.cues = shift_cues(track.cues, -i64::from(lead_ms));
                 self.notes.extend(describe_audio_lead(&name, lead_ms));
             }

@@ -215,6 +215,7 @@ impl Upload {
             let track = metadata.tracks.iter_mut().find(|track| track.name == name);
             track.ok_or_else(|| anyhow!("the title has no track {name:?}"))?.label = label;
         }
+        metadata.reset_subtitle_leads(&added.metadata.tracks);
         metadata.tracks = merge_tracks(metadata.tracks, &added.metadata.tracks, &removed_tracks)?;
         self.set_source(create_source(&metadata, Some(Arc::new(added)))?);
         Ok(())
