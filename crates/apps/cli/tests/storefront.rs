@@ -278,6 +278,7 @@ fn removed_member_changes_nothing_and_rentals_continue_until_refunded() {
     for command in [&["publish"][..], &["voucher"], &["unpublish"], &["rentals", "--revoke=1"]] {
         cluster.assert_failure(&[command, &[title_id, as_member]].concat(), "member");
     }
+    cluster.assert_failure(&["rentals", title_id, as_member], "not an enrolled member");
     let link = viewer.fetch_link().unwrap();
     cluster.run_command(&["seek", &link, "--time", "9", "-o", "clip.mp4"]);
     send_event("payment.refunded");

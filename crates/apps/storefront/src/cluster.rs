@@ -39,6 +39,9 @@ pub(crate) const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(10);
 /// Requests to the routers that one job has open at a time.
 pub(crate) const MAX_CONCURRENT_REQUEST_COUNT: usize = 16;
 
+/// Identifies the routers' refusal of a removed member, which has no error variant of its own.
+const NOT_ENROLLED_MESSAGE: &str = "is not an enrolled member";
+
 enum Answer {
     /// Reflects every command that was committed before the question.
     Current(Option<TitleDenial>),
@@ -189,6 +192,17 @@ impl Storefront {
             Request::CheckOwner { delegation: Box::new(delegation) },
         )
         .await
+    }
+
+    /// Refuses reads by an owner that has been removed. They continue during a takedown and while
+    /// no router answers, when owners need the list of due refunds.
+    pub(crate) async fn check_membership(&self, revision: &Revision) -> ApiResult<()> {
+        match timeout(CHECK_TIMEOUT, self.check_owner(revision)).await {
+            Ok(Err(ApiError::Withdrawn(cause))) if cause.contains(NOT_ENROLLED_MESSAGE) => {
+                Err(ApiError::Forbidden(cause))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// A refusal is [`ApiError::Withdrawn`].

@@ -63,7 +63,7 @@ pub(super) async fn handle_request(
             denial = storefront.refresh_title(title_id, CHECK_VALIDITY).await?.denial;
         }
         (_, None) => return Err(ApiError::NotFound("title")),
-        (action, Some(_)) if action.is_read_only() => {}
+        (Action::ListRentals, Some(current)) => storefront.check_membership(current).await?,
         (_, Some(current)) => storefront.check_owner(current).await?,
     }
     let revoked_id = match action {
