@@ -15,6 +15,7 @@ tests:
       - { series: 'blindcast_titles_unprotected_pack_count', values: 0+0x1620 }
       - { series: 'blindcast_health_pack_count', values: 1000+0x1620 }
       - { series: 'blindcast_health_backlog_replica_count', values: 2000+0x1620 }
+      - { series: 'blindcast_tabs_counted_count', values: 3+0x1620 }
       - { series: 'blindcast_capacity_required_bytes', values: 3000+0x1620 }
       - { series: 'blindcast_capacity_quota_bytes', values: 1100+0x1620 }
       - { series: 'blindcast_capacity_headroom_bytes', values: 1000+0x1620 }
@@ -50,6 +51,7 @@ tests:
       - { series: 'blindcast_titles_unprotected_pack_count', values: 1+0x1620 }
       - { series: 'blindcast_health_pack_count', values: 1000+0x1620 }
       - { series: 'blindcast_health_backlog_replica_count', values: 200+0x1620 }
+      - { series: 'blindcast_tabs_counted_count', values: 3+0x1620 }
       - { series: 'blindcast_capacity_required_bytes', values: 3000+0x1620 }
       - { series: 'blindcast_capacity_quota_bytes', values: 3300+0x1620 }
       - { series: 'blindcast_capacity_headroom_bytes', values: 10+0x1620 }
@@ -116,3 +118,37 @@ tests:
         eval_time: 53h
         exp_samples:
           - { labels: '{}', value: 1 }
+
+  - name: a leader without a majority of ready routers is critical
+    interval: 1m
+    input_series:
+      - { series: 'up{job="blindcast",instance="a"}', values: 1+0x60 }
+      - { series: 'blindcast_is_ready{instance="a"}', values: 1+0x60 }
+      - { series: 'up{job="blindcast",instance="b"}', values: 1+0x60 }
+      - { series: 'blindcast_is_ready{instance="b"}', values: 1+0x29 0+0x30 }
+      - { series: 'up{job="blindcast",instance="c"}', values: 1+0x60 }
+      - { series: 'blindcast_is_ready{instance="c"}', values: 0+0x60 }
+      - { series: 'blindcast_is_leader{instance="a"}', values: 1+0x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{severity="critical"})
+        eval_time: 25m
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 45m
+        exp_samples:
+          - { labels: '{}', value: 1 }
+
+  - name: two tabs with ample space are no repair backlog
+    interval: 1m
+    input_series:
+      - { series: 'blindcast_network_is_degraded', values: 0+0x60 }
+      - { series: 'blindcast_is_replication_full', values: 1+0x60 }
+      - { series: 'blindcast_tabs_counted_count', values: 2+0x60 }
+      - { series: 'blindcast_health_pack_count', values: 1000+0x60 }
+      - { series: 'blindcast_health_backlog_replica_count', values: 1000+0x60 }
+      - { series: 'blindcast_capacity_required_bytes', values: 3000+0x60 }
+      - { series: 'blindcast_capacity_quota_bytes', values: 9000+0x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="BlindcastRepairBacklog"})
+        eval_time: 45m
+        exp_samples: []

@@ -18,6 +18,14 @@ groups:
         annotations:
           summary: A majority of the voters is down. Uploads fail, and a router that restarts refuses viewers.
 
+      # Followers with full disks answer heartbeats, so the leader remains but commits nothing.
+      - alert: BlindcastNoReadyMajority
+        expr: sum(blindcast_is_ready) <= count(up{job="blindcast"}) / 2
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: No majority of the routers is ready, so uploads and deletions may fail. See their /ready endpoints.
+
       - alert: BlindcastTitlesLost
         expr: min(blindcast_titles_lost_count and blindcast_network_is_degraded == 0) > 0
         for: 5m
@@ -55,6 +63,7 @@ groups:
           max(blindcast_health_backlog_replica_count / blindcast_health_pack_count
             and blindcast_health_backlog_replica_count >= blindcast_health_backlog_replica_count offset 10m
             and blindcast_capacity_required_bytes < blindcast_capacity_quota_bytes
+            and blindcast_tabs_counted_count >= 3
             and blindcast_is_replication_full == 1
             and blindcast_network_is_degraded == 0) > 0.1
         for: 10m

@@ -25,12 +25,25 @@ export function listAlerts({ routers, gauges, archives, title_counts: titles }: 
   const hasLeader = routers.some(({ status }) => status?.is_leader);
   addAlert(!hasLeader, "danger", "The catalog has no leader, so uploads and deletions wait.");
   addAlert(failedIds.length > 0, "warning", `Routers that are not ready: ${failedIds.join(", ")}.`);
+  const leader = routers.find(({ status }) => status?.is_leader)?.status;
+  // Followers with full disks answer heartbeats, so the leader remains but commits nothing.
+  const voters = leader?.voters ?? [];
+  addAlert(
+    hasLeader && 2 * voters.filter((id) => failedIds.includes(id)).length >= voters.length,
+    "danger",
+    "No majority of the voters is ready, so uploads and deletions may fail.",
+  );
   for (const archive of archives.filter((archive) => !archive.is_retired)) {
     // An archive node reports its progress to the leader.
     addAlert(
       hasLeader && !archive.is_online,
       "warning",
       `Archive node ${archive.name} is offline.`,
+    );
+    addAlert(
+      archive.is_online && (archive.stored_index ?? 0) < (leader?.catalog.applied_index ?? 0),
+      "warning",
+      `Archive node ${archive.name} has not stored the latest commands.`,
     );
     addAlert(
       archive.is_conflicting,

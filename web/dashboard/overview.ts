@@ -40,7 +40,7 @@ export interface RouterStatus {
   is_leader: boolean;
   voters: number[];
   connection_count: number;
-  catalog: { totals: { title_count: number } };
+  catalog: { applied_index: number | null; totals: { title_count: number } };
   statistics: { tabs: { local_count: number }; delivery: { viewer_count: number } } | null;
 }
 
@@ -69,6 +69,7 @@ export interface ArchiveStatus {
   name: string;
   is_retired: boolean;
   is_online: boolean;
+  stored_index: number | null;
   is_conflicting: boolean;
 }
 

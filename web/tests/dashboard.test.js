@@ -61,6 +61,19 @@ test("the dashboard reports only what its router can know", async (context) => {
   const page = await openPage(browser, cluster.urls.dashboard);
   await page.getByText(/Packs that are archived: 0 of/).waitFor();
 
+  overview.archives[0].stored_index = 0;
+  await page.getByText("has not stored the latest commands").waitFor();
+
+  // A leader whose followers answer heartbeats, but cannot append entries.
+  const [leader] = overview.routers;
+  leader.status.voters = [0, 1, 2];
+  for (const id of [1, 2]) {
+    const status = { ...leader.status, is_leader: false, reason: "the disk is full" };
+    overview.routers.push({ ...leader, id, status });
+  }
+  await page.getByText("No majority of the voters is ready").waitFor();
+  assert.equal(await page.locator("#summary").innerText(), "Needs action");
+
   // The view of a router that is cut off from the others.
   overview.gauges = null;
   overview.routers[0].status.is_leader = false;
