@@ -6,7 +6,9 @@
 
 use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
-use blindcast_catalog::{ClockTicker, Command, MAX_SERIAL_GAP, MemoryCatalog, Outcome, Rejection};
+use blindcast_catalog::{
+    CatalogView, ClockTicker, Command, MAX_SERIAL_GAP, MemoryCatalog, Outcome, Rejection,
+};
 use blindcast_protocol::{Timestamp, WallTime};
 use blindcast_testkit::plan::RouterFaultKind;
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
@@ -389,7 +391,11 @@ impl Actor<Signal> for Consensus {
             ConsensusSignal::Propose(proposal) => self.add_proposal(now, proposal),
             ConsensusSignal::Poll(poll) => self.archived_log.record_poll(poll),
             ConsensusSignal::Join { router, applied_count } => {
-                self.joins.push((router, applied_count))
+                self.joins.push((router, applied_count));
+                if let denial_count @ 1.. = self.catalog.count_denials() {
+                    let signal = ConsensusSignal::RequireDenials(denial_count);
+                    context.send(self.replicas[router].host, now + self.latency, signal.into());
+                }
             }
             ConsensusSignal::StartFault { fault, plan } => {
                 let routers =
@@ -421,6 +427,7 @@ impl Actor<Signal> for Consensus {
             }
             ConsensusSignal::Wake => self.wake_at = self.wake_at.filter(|time| *time > now),
             ConsensusSignal::Append { .. }
+            | ConsensusSignal::RequireDenials(_)
             | ConsensusSignal::Snapshot { .. }
             | ConsensusSignal::Result { .. } => {
                 unreachable!("only routers receive these signals")

@@ -187,6 +187,14 @@ fn saved_sweep_scenarios_break_no_promise() {
 }
 
 #[test]
+fn restarted_router_serves_no_link_whose_withdrawal_it_lacks() {
+    let scenario = parse_scenario(include_str!("sweep-47110268.toml"), &[]);
+    let options = Options { has_real_bytes: true, ..Options::default() };
+    let report = simulate(&scenario, options).unwrap();
+    assert!(report.violations.is_empty(), "{report}");
+}
+
+#[test]
 fn gateway_collects_deleted_packs_that_a_stale_router_had_copied() {
     let report = run_sweep([932860]);
     assert!(report.failures.is_empty(), "{report}");

@@ -2,9 +2,11 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use blindcast_catalog::{Change, MemoryCatalog, Rejection};
+use blindcast_catalog::{CatalogView, Change, MemoryCatalog, Rejection};
 use blindcast_protocol::{Timestamp, mesh::CatalogProgress};
-use blindcast_router_core::{CatalogToken, Router, RouterConfig, RouterEvent, RouterStatistics};
+use blindcast_router_core::{
+    CatalogFreshness, CatalogToken, Router, RouterConfig, RouterEvent, RouterStatistics,
+};
 use blindcast_testkit::{EventKind, history::RouterTraffic};
 
 use crate::{
@@ -24,6 +26,9 @@ pub(crate) struct RouterApplication {
     catalog: Arc<MemoryCatalog>,
     /// Log entries in `catalog`, or `None` if the disk is empty.
     applied_count: Option<usize>,
+    /// The router refuses clients until `catalog` has this many denials. A real router also does
+    /// so while it lacks any other command from before its start, or cannot tell.
+    required_denial_count: Option<u64>,
     /// Oldest first, each with its deadline.
     proposals: VecDeque<(Timestamp, ProposalId, CatalogToken)>,
     proposal_count: u64,
@@ -43,6 +48,7 @@ impl RouterApplication {
             consensus_latency,
             catalog: Arc::new(catalog),
             applied_count: Some(0),
+            required_denial_count: None,
             proposals: VecDeque::new(),
             proposal_count: 0,
             last_sample: Default::default(),
@@ -158,6 +164,12 @@ impl Application for RouterApplication {
                 self.catalog.copy_from(&catalog);
                 router.handle_catalog_changes(now, &[Change::Reset]);
             }
+            ConsensusSignal::RequireDenials(denial_count) => {
+                if self.catalog.count_denials() < denial_count {
+                    self.required_denial_count = Some(denial_count);
+                    router.set_catalog_freshness(now, CatalogFreshness::Unconfirmed);
+                }
+            }
             ConsensusSignal::Result { id, result } => {
                 let index = self.proposals.iter().position(|(_, pending, _)| *pending == id);
                 if let Some((_, _, token)) = index.and_then(|index| self.proposals.remove(index)) {
@@ -165,6 +177,10 @@ impl Application for RouterApplication {
                 }
             }
             _ => unreachable!("only the consensus actor receives other signals"),
+        }
+        let catalog = &self.catalog;
+        if self.required_denial_count.take_if(|count| *count <= catalog.count_denials()).is_some() {
+            router.set_catalog_freshness(now, CatalogFreshness::Current);
         }
         router.set_catalog_progress(self.get_progress());
     }

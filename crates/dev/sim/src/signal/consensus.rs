@@ -41,6 +41,8 @@ pub(crate) enum ConsensusSignal {
         router: usize,
         applied_count: Option<usize>,
     },
+    /// To a router that has joined: the number of denials that were committed before its start.
+    RequireDenials(u64),
     StartFault {
         fault: usize,
         plan: RouterFaultPlan,
