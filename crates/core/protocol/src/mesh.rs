@@ -109,6 +109,8 @@ pub struct TransferKey {
     pub is_inbound: bool,
     /// Such a transfer does not wait for those that are not expedited.
     pub is_expedited: bool,
+    /// The node is a source of a copy to an archive. Such transfers leave one free for copies to tabs.
+    pub is_for_archive: bool,
 }
 
 /// Why a stored replica does not count.

@@ -706,7 +706,12 @@ impl Coordinator {
         let current = task.attempt.iter().flat_map(|attempt| &attempt.transfers);
         let mut transfers: Vec<_> = current.clone().filter(|key| key.is_inbound).copied().collect();
         if let Some(Destination::Node(node)) = destination {
-            transfers.push(TransferKey { node, is_inbound: true, is_expedited });
+            transfers.push(TransferKey {
+                node,
+                is_inbound: true,
+                is_expedited,
+                is_for_archive: false,
+            });
             if !self.sources.is_transfer_free(scope, transfers[0]) {
                 return Err(Obstacle::Busy(transfers));
             }
@@ -714,7 +719,12 @@ impl Coordinator {
         if let CopySources::Holders(holders) = sources {
             let mut busy = Vec::new();
             holders.retain(|holder| {
-                let key = TransferKey { node: holder.get_id(), is_inbound: false, is_expedited };
+                let key = TransferKey {
+                    node: holder.get_id(),
+                    is_inbound: false,
+                    is_expedited,
+                    is_for_archive: !task.rank.is_for_tab,
+                };
                 let is_selected = current.clone().any(|used| used.node == key.node)
                     || self.sources.is_transfer_free(scope, key);
                 if is_selected { &mut transfers } else { &mut busy }.push(key);

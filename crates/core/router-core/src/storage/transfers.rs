@@ -36,25 +36,38 @@ impl Transfers {
         counts.map(|(&key, &change)| DirectoryUpdate::AddTransfers { key, change })
     }
 
+    fn get_count(&self, key: TransferKey) -> i16 {
+        self.totals.get(&key).copied().unwrap_or(0)
+    }
+
+    fn count_expedited_sends(&self, node: PeerId) -> i16 {
+        let key =
+            TransferKey { node, is_inbound: false, is_expedited: true, is_for_archive: false };
+        self.get_count(key) + self.get_count(TransferKey { is_for_archive: true, ..key })
+    }
+
     pub(super) fn is_sending_expedited(&self, node: PeerId) -> bool {
-        self.totals.contains_key(&TransferKey { node, is_inbound: false, is_expedited: true })
+        self.count_expedited_sends(node) != 0
     }
 
     /// Returns the bytes per second that each expedited copy from `source` can expect.
     pub(super) fn estimate_expedited_rate(&self, source: &Source) -> u64 {
-        let key = TransferKey { node: source.get_id(), is_inbound: false, is_expedited: true };
-        let count = self.totals.get(&key).copied().unwrap_or(0).max(1);
+        let count = self.count_expedited_sends(source.get_id()).max(1);
         u64::from(source.uplink_kbit_s) * BYTES_PER_KBIT / count as u64
     }
 
     /// Returns how many further transfers of the kind `key` the node `record` allows.
     pub(super) fn count_free(&self, record: &TabRecord, key: TransferKey) -> usize {
-        let get_count = |is_expedited| {
-            self.totals.get(&TransferKey { is_expedited, ..key }).copied().unwrap_or(0)
-        };
-        let active_count = get_count(true) + if key.is_expedited { 0 } else { get_count(false) };
-        let limit = if key.is_inbound { record.receive_limit } else { record.send_limit };
-        (i16::from(limit) - active_count).max(0) as usize
+        let [other_count, archive_count] = [false, true].map(|is_for_archive| {
+            let get_count =
+                |is_expedited| self.get_count(TransferKey { is_expedited, is_for_archive, ..key });
+            get_count(true) + if key.is_expedited { 0 } else { get_count(false) }
+        });
+        let limit =
+            i16::from(if key.is_inbound { record.receive_limit } else { record.send_limit });
+        // A copy can move away from a slow tab, but not from a slow archive.
+        let reserved_count = i16::from(key.is_for_archive && limit > 1);
+        (limit - archive_count - other_count.max(reserved_count)).max(0) as usize
     }
 }
 

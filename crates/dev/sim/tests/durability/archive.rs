@@ -1,7 +1,8 @@
 //! Archive nodes.
 
 use blindcast_catalog::{CatalogView, Command, RETENTION_PERIOD};
-use blindcast_sim::Control;
+use blindcast_holder_core::TabLimits;
+use blindcast_sim::{AccessLink, Control};
 
 use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, get_link, seconds};
 
@@ -125,4 +126,30 @@ fn archive_whose_reads_fail_still_has_the_only_copies() {
         cluster.world.call_router(cluster.routers[0], |router, _| router.list_archive_packs());
     let counts = archives.unwrap().into_iter().map(|packs| packs.sole_copy_count);
     assert_eq!(Vec::from_iter(counts), [22]);
+}
+
+/// The two remaining uplinks need about 9 s for the title.
+#[test]
+fn copies_to_a_slow_archive_do_not_stall_repair() {
+    for router_count in [1, 3] {
+        let mut cluster = Cluster::preload(router_count, 1, 32, 3 << 20);
+        let holders =
+            [(); 3].map(|()| cluster.start_holder(AccessLink::new(16.0, 30.0), 0, |_| true));
+        cluster.world.run_for(seconds(30));
+        cluster.add_tabs(3, 1 << 30);
+        cluster.world.run_for(seconds(30));
+        // The archive starts empty.
+        cluster.preloaded_packs.clear();
+        let archive = cluster.start_archive(get_link());
+        cluster.world.run_for(seconds(1) / 1000);
+        let download_bytes_per_s = Some(125_000);
+        let limits =
+            TabLimits { quota_bytes: u64::MAX, download_bytes_per_s, ..TabLimits::default() };
+        cluster.world.call_tab(archive, |tab, now| tab.set_limits(now, limits)).unwrap();
+        cluster.world.run_for(seconds(8));
+        cluster.close_tabs(&holders[..1]);
+        cluster.wait_until(seconds(20), |counts| counts.iter().all(|count| *count >= 3));
+        cluster.world.run_for(seconds(400));
+        assert_eq!(cluster.world.list_stored_packs(archive).len(), cluster.serials.len());
+    }
 }

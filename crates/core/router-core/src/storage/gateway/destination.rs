@@ -223,7 +223,12 @@ pub(super) fn has_faster_destination(scope: &Scope, tab: &LocalTab, placement: &
 /// Returns whether `tab` has a free transfer for one more pack from an uploader. It becomes that
 /// pack's only source, so it must not receive such packs faster than it sends them.
 fn can_forward_replica(directory: &Directory, tab: &LocalTab) -> bool {
-    let key = TransferKey { node: tab.session.peer, is_inbound: false, is_expedited: true };
+    let key = TransferKey {
+        node: tab.session.peer,
+        is_inbound: false,
+        is_expedited: true,
+        is_for_archive: false,
+    };
     directory.count_free_transfers(key) > tab.orders.count_copies_from_uploaders()
 }
 
