@@ -8,7 +8,7 @@
 replica, which may have the only copy of a block.
 
 **Fix.** Gateways remember nothing. A tab that is to evict a damaged replica downloads the two others, and checks that each block that
-neither serves is corrupt in its own store too. It then stops serving the replica, reads one more block from each of the two, and deletes.
+either lacks is corrupt in its own store too. It then stops serving the replica, reads one more block from each of the two, and deletes.
 Two tabs that rely on each other cannot both pass that last read. The downloads bypass the blocks that the tab retains from failed
 fetches, which may have come from its own replica.
 

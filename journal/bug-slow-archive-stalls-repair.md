@@ -17,4 +17,4 @@ count, but was not built: continuous repair would then take each transfer that e
 per source. The transfer counts between routers have one more field.
 
 **Test:** `archive::copies_to_a_slow_archive_do_not_stall_repair`. In that simulation, repair took 24 s with one router
-and 36 s with three, and now takes 13 s with either.
+and 36 s with three, and now takes 13 s with either. On real processes and a heavily loaded machine it took 37 s, in one run.

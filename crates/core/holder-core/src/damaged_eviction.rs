@@ -1,4 +1,4 @@
-//! Deletes a damaged replica after two other holders have served all of its blocks.
+//! Deletes a damaged replica after each of two other holders has served all of its blocks.
 //!
 //! The tab then stops serving the replica, and reads one more block from each of those holders. Of two
 //! tabs that rely on each other, at least one therefore keeps its replica.
@@ -40,7 +40,7 @@ struct Eviction {
 
 enum Stage {
     Downloading(Download),
-    /// The store is reading a block that no source has served.
+    /// The store is reading a block that one of the sources has not served.
     Comparing,
     /// The tab no longer serves the replica, and awaits these fetches.
     Probing(Vec<FetchId>),
@@ -115,7 +115,7 @@ impl Tab {
                     return fetches.iter().for_each(|fetch| self.endpoint.cancel_fetch(*fetch));
                 }
                 if fetches.is_empty() {
-                    return self.delete_pack(eviction.pack.serial);
+                    return self.delete_redundant_replica(now, eviction.pack.serial);
                 }
             }
         }
@@ -156,11 +156,13 @@ impl Tab {
         Stage::Downloading(download)
     }
 
-    /// Reads the first block from `start` that no source has served, or else starts the probes.
+    /// Reads the first block from `start` that either source lacks, or else starts the probes.
     fn compare_blocks(&mut self, now: Timestamp, eviction: Eviction, start: u32) {
         let Eviction { pack, sources, ref served_blocks, .. } = eviction;
         let mut blocks = (start..pack.get_all_blocks().end).map(select_block);
-        let is_served = |block| served_blocks.iter().flatten().any(|range| range.contains(block));
+        let is_served = |block| {
+            served_blocks.iter().all(|ranges| ranges.iter().any(|range| range.contains(block)))
+        };
         let stage = if let Some(block) = blocks.find(|block| !is_served(*block)) {
             self.events.push_back(TabEvent::read_slice(ReadPurpose::Eviction, pack, block));
             Stage::Comparing

@@ -5,6 +5,8 @@ use std::{collections::VecDeque, time::Duration};
 use blindcast_format::PackSerial;
 use blindcast_protocol::{Timestamp, storage::DeletionNonce};
 
+use crate::inventory::Fault;
+
 /// Age up to which a nonce is honored.
 const NONCE_LIFETIME: Duration = Duration::from_secs(5);
 
@@ -17,8 +19,8 @@ pub(crate) struct DeletionNonces {
     offset: u64,
     /// Packs that became intact within a nonce's lifetime, oldest first.
     new_replicas: VecDeque<(Timestamp, PackSerial)>,
-    /// The intact replicas that were recently deleted with a nonce, oldest first.
-    deletions: VecDeque<(Timestamp, PackSerial)>,
+    /// The replicas that were recently deleted on evidence of others, oldest first.
+    deletions: VecDeque<(Timestamp, PackSerial, Option<Fault>)>,
     suspended_until: Timestamp,
 }
 
@@ -36,19 +38,25 @@ impl DeletionNonces {
         now < self.suspended_until
     }
 
-    pub(crate) fn record_deletion(&mut self, now: Timestamp, serial: PackSerial) {
-        while self.deletions.pop_front_if(|(time, _)| now - *time > FAILURE_DELAY).is_some() {}
-        self.deletions.push_back((now, serial));
+    pub(crate) fn record_deletion(
+        &mut self,
+        now: Timestamp,
+        serial: PackSerial,
+        fault: Option<Fault>,
+    ) {
+        while self.deletions.pop_front_if(|(time, ..)| now - *time > FAILURE_DELAY).is_some() {}
+        self.deletions.push_back((now, serial, fault));
     }
 
-    /// Returns whether the failed deletion of `serial` is one of `record_deletion`.
-    pub(crate) fn record_failure(&mut self, now: Timestamp, serial: PackSerial) -> bool {
-        let Some(index) = self.deletions.iter().position(|(_, other)| *other == serial) else {
-            return false;
-        };
-        self.deletions.remove(index);
+    /// Returns the `fault` of `record_deletion`, or `None` if it has not recorded `serial`.
+    pub(crate) fn record_failure(
+        &mut self,
+        now: Timestamp,
+        serial: PackSerial,
+    ) -> Option<Option<Fault>> {
+        let index = self.deletions.iter().rposition(|(_, other, _)| *other == serial)?;
         self.suspended_until = now + FAILURE_DELAY;
-        true
+        self.deletions.remove(index).map(|(.., fault)| fault)
     }
 
     pub(crate) fn issue_nonce(&self, now: Timestamp) -> DeletionNonce {

@@ -1,4 +1,4 @@
-//! Repeats the deletions that the store refused, because no router knows those records any more.
+//! Repeats the discards that the store refused, because no router knows those records any more.
 
 use std::{collections::VecDeque, time::Duration};
 

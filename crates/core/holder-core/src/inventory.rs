@@ -99,6 +99,10 @@ impl Inventory {
         self.packs.len()
     }
 
+    pub(crate) fn get_fault(&self, serial: PackSerial) -> Option<Fault> {
+        self.faults.get(&serial).copied()
+    }
+
     pub(crate) fn get_fault_count(&self) -> usize {
         self.faults.len()
     }

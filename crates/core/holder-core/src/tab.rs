@@ -256,18 +256,29 @@ impl Tab {
         is_admitted
     }
 
-    /// Reports that the store could not carry out a `DeletePack`. An intact replica that gave way
-    /// to others counts again. Any other deletion is repeated later.
+    /// Reports that the store could not carry out a `DeletePack`. A replica that gave way to others
+    /// returns to the inventory, because the evidence expires. A discard is repeated later.
     pub fn fail_deletion(&mut self, now: Timestamp, pack: PackRef) {
         let serial = pack.serial;
-        if self.deletion_nonces.record_failure(now, serial) && self.inventory.get(serial).is_none()
+        if let Some(fault) = self.deletion_nonces.record_failure(now, serial)
+            && self.inventory.get(serial).is_none()
         {
             self.inventory.insert(pack);
-            self.send_to_gateway(TabMessage::DeletionRefused { serial });
+            match fault {
+                Some(fault) => self.record_fault(now, serial, fault),
+                None => self.send_to_gateway(TabMessage::DeletionRefused { serial }),
+            }
             self.report_status();
-        } else {
+        } else if self.inventory.get(serial).is_none() {
             self.failed_deletions.add_pack(now, pack);
         }
+    }
+
+    pub(crate) fn delete_redundant_replica(&mut self, now: Timestamp, serial: PackSerial) {
+        if self.inventory.get(serial).is_some() {
+            self.deletion_nonces.record_deletion(now, serial, self.inventory.get_fault(serial));
+        }
+        self.delete_pack(serial);
     }
 
     pub(crate) fn delete_pack(&mut self, serial: PackSerial) {
@@ -364,14 +375,7 @@ impl Tab {
             }
             GatewayMessage::Delete { serial, nonce } => {
                 if self.deletion_nonces.is_valid(now, serial, nonce) {
-                    if self
-                        .inventory
-                        .get(serial)
-                        .is_some_and(|pack| self.inventory.is_intact(&pack))
-                    {
-                        self.deletion_nonces.record_deletion(now, serial);
-                    }
-                    self.delete_pack(serial);
+                    self.delete_redundant_replica(now, serial);
                 } else if self.inventory.get(serial).is_some() {
                     self.send_to_gateway(TabMessage::DeletionRefused { serial });
                 }

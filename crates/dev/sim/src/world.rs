@@ -299,6 +299,11 @@ impl World {
         self.inspect(host, |application: &mut TabApplication| application.is_read_only = true);
     }
 
+    /// Undoes `make_read_only`.
+    pub fn make_writable(&mut self, host: ActorId) {
+        self.inspect(host, |application: &mut TabApplication| application.is_read_only = false);
+    }
+
     /// Changes how the store of a running tab behaves.
     pub fn set_behavior(&mut self, host: ActorId, behavior: Behavior) {
         self.call_host(host, |application: &mut TabApplication, _, environment| {

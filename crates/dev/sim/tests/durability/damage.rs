@@ -296,7 +296,7 @@ fn third_partial_copies_give_way_to_second_replicas() {
 
 #[test]
 fn third_partial_copies_give_way_after_their_tabs_restart() {
-    for originals in [&[&[0, 1][..]][..], &[&[0, 1], &[0, 2]]] {
+    for originals in [&[&[0, 1][..]][..], &[&[0, 1], &[0, 1, 2]]] {
         let (mut cluster, _) = start_shortage_beside_damaged_replicas(originals, |cluster| {
             for tab in cluster.tabs.clone() {
                 cluster.close_tabs(&[tab]);
@@ -317,6 +317,38 @@ fn damaged_replicas_that_have_unique_blocks_never_give_way() {
     let originals: [&[u32]; 3] = [&[0, 1, 2], &[0, 2, 3], &[0, 1, 3]];
     let (mut cluster, _) = start_shortage_beside_damaged_replicas(&originals, |_| {});
     assert_eq!(list_damaged_replicas(&mut cluster).len(), 18);
+}
+
+#[test]
+fn damaged_replica_never_gives_way_if_a_block_would_have_one_copy() {
+    for originals in [&[&[0, 1][..], &[0, 2], &[0, 3]][..], &[&[0, 1], &[0, 2]]] {
+        let (mut cluster, _) = start_shortage_beside_damaged_replicas(originals, |_| {});
+        assert_eq!(list_damaged_replicas(&mut cluster).len(), 18);
+    }
+}
+
+#[test]
+fn failed_deletion_of_a_damaged_replica_is_not_repeated_on_old_evidence() {
+    let (mut cluster, revision) = start_cluster(3);
+    let survivor = cluster.tabs[0];
+    for (pack, block) in revision.list_all_packs().zip(0..) {
+        cluster.world.damage_blocks(survivor, pack.serial, &[block]);
+    }
+    cluster.world.make_read_only(survivor);
+    cluster.close_tabs(&[survivor]);
+    cluster.restore_tabs(&[survivor], Control::Start);
+    cluster.add_tabs(1, LARGE_QUOTA_BYTES);
+    cluster.world.run_for(seconds(30));
+    assert!(cluster.sum_statistic(|repair| repair.deleted_replica_count) > 0);
+    let others = Vec::from_iter(cluster.tabs.iter().copied().filter(|tab| *tab != survivor));
+    cluster.close_tabs(&others);
+    cluster.world.make_writable(survivor);
+    cluster.world.run_for(seconds(120));
+    assert_eq!(cluster.world.list_stored_packs(survivor).len(), 6);
+    cluster.add_tabs(3, LARGE_QUOTA_BYTES);
+    cluster.world.run_for(seconds(700));
+    assert_eq!(list_damaged_replicas(&mut cluster), []);
+    assert_eq!(cluster.list_replica_counts(), [3; 6]);
 }
 
 #[test]
