@@ -165,9 +165,11 @@ pub(crate) fn undelete_title(
     let pending = config.state.open_title(title)?.value.pending_undeletion;
     let pending_root = (pending.filter(|pending| is_requested(pending.deleted_root)))
         .map(|pending| pending.restored_root);
-    let deleted = titles.into_iter().rfind(|DeletedTitle { latest, .. }| {
+    let deletions = titles.into_iter().filter(|DeletedTitle { latest, .. }| {
         latest.get_title_id() == title && is_requested(latest.get_root())
     });
+    // The latest deletion that is not lost, or else the latest.
+    let deleted = deletions.max_by_key(|deleted| !deleted.summary.is_lost);
     let restored = match (live, deleted) {
         (Some(live), _) if Some(live.get_root()) == pending_root => live,
         (None, Some(deleted)) if deleted.summary.is_lost && !options.force => bail!(

@@ -182,3 +182,32 @@ fn archive_follows_routers_that_joined_after_it() {
     fixture.routers[0].stop(Signal::KILL);
     fixture.save_file();
 }
+
+#[test]
+fn removed_router_is_no_voter_when_the_command_succeeds() {
+    let mut fixture = Fixture::start(2);
+    for _ in 0..3 {
+        let follower = 1 - fixture.find_leader().unwrap();
+        fixture.cluster.run_command(&["routers", "remove", &follower.to_string()]);
+        assert_eq!(fixture.list_statuses()[0]["voters"], serde_json::json!([1 - follower]));
+        fixture.routers[follower].wait_for_exit();
+        fixture.cluster.run_command(&["routers", "add", &follower.to_string()]);
+        fixture.routers[follower].start();
+        fixture.assert_recovery(2);
+    }
+}
+
+#[test]
+fn concurrent_removals_leave_a_quorum() {
+    let mut fixture = Fixture::start(4);
+    let leader = fixture.find_leader().unwrap();
+    let [dead, running @ ..] = [1, 2, 3].map(|offset| (leader + offset) % 4);
+    fixture.routers[dead].stop(Signal::KILL);
+    // Both quorum checks wait until the leader counts the dead router as silent.
+    let children = running.map(|router| {
+        let arguments = ["routers", "remove", &router.to_string()];
+        fixture.cluster.create_command(&arguments).spawn().unwrap()
+    });
+    let [first, second] = children.map(|mut child| child.wait().unwrap().success());
+    assert_ne!(first, second);
+}

@@ -97,3 +97,30 @@ fn deleted_title_is_restorable_only_while_parity_covers_its_lost_packs() {
     cluster.assert_failure(&["undelete", title_id, "--force"], "in the catalog again");
     assert!(is_listed("list"));
 }
+
+#[test]
+fn undeletion_restores_the_listed_deletion_instead_of_a_later_lost_one() {
+    let cluster = Cluster::start_with(&["--routers=1", "--tabs=6", "--tab-quota-mib=64"], &[]);
+    let fixture = Fixture::with_cluster(cluster);
+    let (cluster, mut archive) = (&fixture.cluster, Archive::enroll(&fixture, "first"));
+    cluster.run_command(&["delete", &fixture.files[0].0.title_id]);
+    let mut content = vec![0; 16 << 20];
+    blake3::Hasher::new().finalize_xof().fill(&mut content);
+    let path = cluster.get_path("master.bin");
+    fs::write(&path, &content).unwrap();
+    let [(title_id, first_paths), (_, all_paths)] = [(); 2].map(|()| {
+        let title_id = cluster.upload_file(&path, &["--raw"]).title_id;
+        cluster.run_command(&["delete", &title_id]);
+        (title_id, list_pack_paths(&cluster.get_path("first")))
+    });
+    wait_until("the tabs are empty", || {
+        cluster.tabs.iter().all(|tab| list_pack_paths(&tab.data_dir).is_empty())
+    });
+    archive.process = None;
+    fixture.wait_for_tab_counts(&[("archive_count", 0)]);
+    let later_paths = all_paths.iter().filter(|path| !first_paths.contains(path));
+    later_paths.skip(1).for_each(|path| fs::remove_file(path).unwrap());
+    archive.start(&fixture);
+    fixture.wait_for_complete_archives(1);
+    cluster.run_command(&["undelete", &title_id]);
+}

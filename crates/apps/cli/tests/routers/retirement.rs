@@ -198,3 +198,18 @@ fn restore_of_only_a_backup_does_not_end_on_the_log_of_a_retired_archive() {
     fixture.restore_catalog(&["catalog.backup", "--without-archive", &archive.key]);
     fixture.assert_recovery(1);
 }
+
+#[test]
+fn lagging_archive_does_not_let_a_restore_end_on_the_log_of_a_retired_one() {
+    let (mut fixture, retired) = start_with_backup();
+    let mut lagging = Archive::enroll(&fixture, "second");
+    fixture.wait_for_complete_archives(2);
+    lagging.process = None;
+    fixture.save_file();
+    fixture.cluster.run_command(&["archives", "retire", "--force", &retired.key]);
+    lose_routers(&mut fixture);
+    lagging.start(&fixture);
+    fixture.restore_catalog(&["catalog.backup"]);
+    sleep(OBSERVATION_TIME);
+    fixture.routers[0].wait_for_response("/ready", &format!("{}, which was retired", retired.key));
+}

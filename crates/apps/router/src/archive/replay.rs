@@ -230,13 +230,13 @@ impl Replay {
                  is lost, repeat `blindcast catalog restore` with `--without-archive {key}`"
             ),
         };
-        let mut has_archived_catalog = false;
+        let mut enrolled_positions = Vec::new();
         for (&key, poll) in &state.polls {
             if state.includes_archive(key, poll)? {
-                has_archived_catalog |= poll.position.is_some()
-                    && !poll.was_retired
+                let is_enrolled = !poll.was_retired
                     && !self.restore.retired_archives.contains(&key)
                     && catalog.get_archive(key).is_none_or(|archive| !archive.is_retired);
+                enrolled_positions.extend(poll.position.filter(|_| is_enrolled));
             } else {
                 let fork = state.find_fork(key).with_context(|| describe_wait(key))?;
                 ensure!(fork.is_discarded, fork.describe_choice(key));
@@ -245,7 +245,7 @@ impl Replay {
         for (key, archive) in catalog.list_archives() {
             ensure!(archive.is_retired || state.polls.contains_key(&key), describe_wait(key));
         }
-        let is_sufficient = self.restore.is_backup_sufficient || has_archived_catalog;
+        let is_sufficient = self.restore.is_backup_sufficient || !enrolled_positions.is_empty();
         if let Some(key) =
             state.polls.keys().find(|key| self.restore.retired_archives.contains(key))
         {
@@ -264,11 +264,16 @@ impl Replay {
              if the cluster has none, repeat `blindcast catalog restore BACKUP` with `--backup-only`"
         );
         let origin = catalog.get_version().tables.read_origin()?;
-        if let Some(key) = origin.and_then(|origin| origin.archive) {
+        if let Some(RestoreOrigin { archive: Some(key), position, .. }) = origin {
+            // An enrolled archive that lags does not show that the cluster kept the later commands.
+            let is_confirmed = enrolled_positions.iter().any(|enrolled| {
+                enrolled.last_command == position.last_command
+                    && (position.last_command.is_some() || enrolled.index >= position.index)
+            });
             let was_retired = self.restore.retired_archives.contains(&key)
                 || state.polls.get(&key).is_some_and(|poll| poll.was_retired);
             ensure!(
-                has_archived_catalog || !was_retired,
+                is_confirmed || !was_retired,
                 "the restore has found commands after the backup on archive node {key}, which was \
                  retired; to discard them, repeat `blindcast catalog restore BACKUP` with \
                  `--without-archive {key}`; to keep them, remove that key from \

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use blindcast_catalog::{Command, RouterRecord};
 use blindcast_protocol::RouterId;
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use serde_json::json;
 
 use super::report::Report;
@@ -64,6 +64,34 @@ fn find_router(routers: Vec<RouterRecord>, id: u16) -> anyhow::Result<RouterReco
     router.with_context(|| format!("router {id} is not in the cluster: expected one of {ids:?}"))
 }
 
+/// Time for the leader to change the voters, and for an election if it has removed itself.
+const VOTER_CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Fails unless a majority of the new voters knows that router `id` is not among them. The change
+/// of the voters follows the command, and may need the vote of that router.
+async fn check_voter_removal(
+    client: &OperatorClient,
+    routers: &[RouterRecord],
+    id: u16,
+) -> anyhow::Result<()> {
+    let mut statuses: FuturesUnordered<_> =
+        routers.iter().map(|router| client.get_status(&router.url)).collect();
+    let mut informed_count = 0;
+    while let Some(status) = statuses.next().await {
+        if let Ok(status) = status
+            && !status.is_changing_voters
+            && !status.voters.contains(&RouterId(id))
+            && status.voters.contains(&status.id)
+        {
+            informed_count += 1;
+            if 2 * informed_count > status.voters.len() {
+                return Ok(());
+            }
+        }
+    }
+    bail!("only {informed_count} of the other voters report the change")
+}
+
 /// Time for a connected router to hear from a new leader.
 const LEADER_CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -108,12 +136,16 @@ impl RoutersCommand {
                     .add_receipt(receipt))
             }
             Self::Remove { id } => {
-                let router = find_router(client.list_committed_routers().await?, id)?;
+                let routers = client.list_committed_routers().await?;
+                let router = find_router(routers.clone(), id)?;
                 retry_until_success(LEADER_CONTACT_TIMEOUT, || {
                     check_leader_contact(client, &router)
                 })
                 .await?;
                 let receipt = client.execute(&Command::RemoveRouter { id: RouterId(id) }).await?;
+                retry_until_success(VOTER_CHANGE_TIMEOUT, || check_voter_removal(client, &routers, id))
+                    .await
+                    .with_context(|| format!("router {id} is removed, but may still be a voter; keep it running until it exits"))?;
                 Ok(Report { text: format!("Removed router {id}."), json: json!({ "id": id }) }
                     .add_receipt(receipt))
             }

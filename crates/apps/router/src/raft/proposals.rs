@@ -160,6 +160,10 @@ impl Replica {
             }
             _ => return self.confirm_leadership().await,
         };
+        let removal_guard = match command {
+            Command::RemoveRouter { .. } => Some(self.removal_lock.lock().await),
+            _ => None,
+        };
         if let Command::RemoveRouter { id } = command
             && let Err(rejection) = self.check_removal(id.0).await
         {
@@ -168,6 +172,7 @@ impl Replica {
         let needs_propagation = command.changes_access();
         let is_deletion = matches!(command, Command::DeleteTitleVersion { .. });
         let (index, mut result) = self.append_command(id, command).await?;
+        drop(removal_guard);
         // A repeated deletion finds no title, and must still report the skipped routers.
         if is_deletion && matches!(result, Err(Rejection::TitleNotFound { .. })) {
             result = Ok(Outcome::Done);

@@ -67,6 +67,8 @@ pub(crate) struct Replica {
     pub(super) stamp: tokio::sync::OnceCell<()>,
     /// The vote under which this process last committed `Command::BeginTerm`.
     pub(super) begun_vote: tokio::sync::Mutex<Option<Vote>>,
+    /// Held from the quorum check of a router's removal until its command is applied.
+    pub(super) removal_lock: tokio::sync::Mutex<()>,
     /// The URL of a router whose catalog was restored after this one was created.
     pub(super) successor_url: watch::Sender<Option<String>>,
     /// False until the first [`Self::assess_catalog`], before which the router serves nothing.
@@ -134,6 +136,7 @@ impl Replica {
             admission: watch::Sender::new(Admission::Closed { reason: "starting".to_owned() }),
             stamp: tokio::sync::OnceCell::new(),
             begun_vote: tokio::sync::Mutex::default(),
+            removal_lock: tokio::sync::Mutex::default(),
             successor_url: watch::Sender::new(None),
             has_started_assessment: AtomicBool::default(),
             leadership_start: Mutex::default(),
