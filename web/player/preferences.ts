@@ -6,6 +6,8 @@ const STORAGE_KEY = "blindcast.player.connection.v1";
 
 export type ConnectionMode = "direct" | "sharing" | "relay";
 
+const MODES_BY_EXPOSURE = ["relay", "direct", "sharing"];
+
 const form = getElement("connection", HTMLFormElement);
 const choices = form.elements.namedItem("mode") as RadioNodeList;
 
@@ -24,4 +26,14 @@ export function initializePreferences(handleChange: () => void): void {
   form.addEventListener("change", () => {
     localStorage.setItem(STORAGE_KEY, choices.value);
   });
+  // A choice on another page may restrict this page's connections, but never extend them.
+  const applySavedMode = () => {
+    const savedMode = localStorage.getItem(STORAGE_KEY) ?? choices.value;
+    if (MODES_BY_EXPOSURE.indexOf(savedMode) < MODES_BY_EXPOSURE.indexOf(choices.value)) {
+      choices.value = savedMode;
+      handleChange();
+    }
+  };
+  addEventListener("storage", applySavedMode);
+  addEventListener("pageshow", applySavedMode);
 }

@@ -276,6 +276,27 @@ test("relay-only mode creates no peer connection", async () => {
   assert.ok((await getTime(page)) > 90, "playback continues from its position");
 });
 
+test("relay-only mode applies to earlier pages and to other open tabs", async () => {
+  const otherPage = await openPage(context, url);
+  await otherPage.getByRole("button", { name: "Start watching" }).waitFor();
+  const page = await openPage(context, url);
+  await page.getByRole("button", { name: "Start watching" }).waitFor();
+  await page.locator("input[value=sharing]").check();
+  await page.goto(url.replace("#", "?later#"));
+  await page.getByRole("button", { name: "Start watching" }).waitFor();
+  await page.getByLabel("Relay only").check();
+  await page.goBack();
+  for (const player of [page, otherPage]) {
+    await player.bringToFront();
+    await player.getByRole("button", { name: "Start watching" }).click();
+    await waitForPlayback(player);
+    await seekTo(player, 90);
+    assert.equal(await player.evaluate(() => window.connections.length), 0);
+    assert.ok(await player.getByLabel("Relay only").isChecked());
+  }
+  await page.evaluate(() => localStorage.clear());
+});
+
 test("a link plays in a browser that blocks site data", async () => {
   const page = await context.newPage();
   await page.addInitScript(() =>
