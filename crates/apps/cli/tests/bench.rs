@@ -4,6 +4,7 @@ mod support;
 
 use std::{
     fs,
+    net::{TcpListener, UdpSocket},
     path::Path,
     process::{Command, Stdio},
 };
@@ -177,6 +178,13 @@ fn merges_machines_of_which_one_resumes_and_one_is_lost() {
         processes[machine].0.kill().unwrap();
     }
     wait_until("the routers have ended", || count_processes(&directory.path().join("0")) == 0);
+    // An exiting process loses its command line before it closes its sockets.
+    wait_until("the routers' ports are free", || {
+        (first_port..first_port + 10).all(|port| {
+            let address = format!("127.0.0.10:{port}");
+            TcpListener::bind(&address).is_ok() && UdpSocket::bind(&address).is_ok()
+        })
+    });
     processes[0] = start_machine(0, &["--resume"]);
     processes.remove(LOST_MACHINE);
     assert!(processes.iter_mut().all(|process| process.0.wait().unwrap().success()));
