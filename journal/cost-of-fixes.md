@@ -39,3 +39,23 @@ No seek failed or took over 2 s, and no chunk was lost or wrong. The p99 is 19% 
 premiere's new viewers. The simulator shows the same (806 to 961), so the busier host does not explain it. The likely
 cause is that a busy router no longer pushes to viewers whose data channels are in time; that change was not measured
 alone. The checker reported a load's stalls above 1% in two runs of 0.2.0, and nothing in 7bb6668.
+
+## After the cancellation of duplicates
+
+The same comparison of 0.2.0 with b1bf216.
+
+| | 0.2.0 | b1bf216 |
+| --- | --- | --- |
+| All seeks, p50 | 384, 387, 353 | 356, 358, 344 |
+| All seeks, p99 | 778, 878, 801 | 982, 1,055, 936 |
+| Cold seeks, p99 | 770, 783, 801 | 781, 800, 801 |
+| Premiere, connected viewers, p99 | 556, 651, 449 | 522, 545, 469 |
+| Premiere, new viewers, p50 | 582, 713, 534 | 747, 771, 685 |
+| Premiere, new viewers, p99 | 819, 1,173, 1,028 | 1,116, 1,226, 1,073 |
+| Slowest | 1,130, 1,194, 1,314 | 1,502, 1,230, 1,253 |
+| Stalled share of all playback | 0.66%, 1.21%, 0.43% | 0.01%, 0.04%, 0.02% |
+| CPU seconds of the machine | 2,186, 2,192, 2,206 | 2,278, 2,253, 2,232 |
+| Seconds that its CPUs waited for their host | 106, 43, 50 | 80, 37, 12 |
+
+No seek failed or took over 2 s, and no chunk was lost or wrong. The median p99 is 23% above 0.2.0's, and no higher than that of
+7bb6668. The checker reported stalls above 1% in one run of 0.2.0, and nothing in b1bf216.
