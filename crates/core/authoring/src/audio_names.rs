@@ -221,12 +221,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "dub-only-export-replaces-untagged-mix")]
+    fn export_with_only_a_dub_keeps_an_untagged_default_track() {
+        let names = choose_audio_names(&create_film("fr"), [create_film("- fr")].iter());
+        assert_eq!(names, ["audio:2"], "dub-only-export-replaces-untagged-mix");
+    }
+
+    #[test]
     fn stream_replaces_the_track_of_its_language() {
         for (saved, export, expected) in [
             ("", "en fr", "audio audio:2"),
             ("en fr", "", ""),
             ("en fr", "fr", "audio:2"),
-            ("- fr", "fr", "audio"),
             ("en fr", "fr en", "audio:2 audio"),
             ("en de fr", "en fr", "audio audio:3"),
             ("en de fr", "fr en", "audio:3 audio"),
