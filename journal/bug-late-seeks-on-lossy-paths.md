@@ -41,3 +41,5 @@ That seed had 0.80% at e344238.
 
 **Tests.** `slow_routers_read_both_sessions_of_a_holder_before_a_seek_is_late` covers the second sessions.
 `seeks_on_long_lossy_paths_meet_their_deadline` is expected to fail.
+
+Of the 1,000 sweep seeds from 77100000 at d22ef7e, 77100189 (wide-area network) fails with one seek of 2,114 ms. It was not traced.

@@ -276,10 +276,14 @@ test("relay-only mode creates no peer connection", async () => {
   assert.ok((await getTime(page)) > 90, "playback continues from its position");
 });
 
-test("relay-only mode applies to earlier pages and to other open tabs", async () => {
-  const otherPage = await openPage(context, url);
+test("relay-only mode applies to earlier pages and to other open tabs", async (testContext) => {
+  // The shared profile clears its storage at every page load.
+  const profile = await launchProfile(cluster, "preferences");
+  testContext.after(() => profile.close());
+  await profile.addInitScript(recordConnections);
+  const otherPage = await openPage(profile, url);
   await otherPage.getByRole("button", { name: "Start watching" }).waitFor();
-  const page = await openPage(context, url);
+  const page = await openPage(profile, url);
   await page.getByRole("button", { name: "Start watching" }).waitFor();
   await page.locator("input[value=sharing]").check();
   await page.goto(url.replace("#", "?later#"));
@@ -294,7 +298,6 @@ test("relay-only mode applies to earlier pages and to other open tabs", async ()
     assert.equal(await player.evaluate(() => window.connections.length), 0);
     assert.ok(await player.getByLabel("Relay only").isChecked());
   }
-  await page.evaluate(() => localStorage.clear());
 });
 
 test("a link plays in a browser that blocks site data", async () => {
