@@ -58,7 +58,7 @@ before(async () => {
 
 after(() => cluster?.stop());
 
-test("a sharing viewer serves a hot scene to viewers that share, and never meets the others", async (testContext) => {
+test("a sharing viewer serves a hot scene to viewers that share, and never meets the others", async () => {
   const sharers = [];
   for (const name of ["first", "second", "third"]) {
     sharers.push(await startViewer(name, "Direct, and share"));
@@ -77,9 +77,6 @@ test("a sharing viewer serves a hot scene to viewers that share, and never meets
     const byteCounts = await Promise.all(pairs.map((pair) => getServedBytes(...pair)));
     sharer = pairs[byteCounts.findIndex((byteCount) => byteCount >= MIN_SERVED_BYTES)]?.[0];
     return sharer !== undefined;
-  }).catch((error) => {
-    testContext.todo("expected failure: fast-holders-bypass-sharers");
-    throw error;
   });
   await Promise.all(pages.map((page) => waitForPlayback(page)));
 

@@ -16,7 +16,7 @@ use super::DeliveryConfig;
 const MAX_BACKLOG: Duration = Duration::from_secs(1);
 
 /// Share of the uplink that is left for payload by the pacer's margin and by the packets' headers.
-const PAYLOAD_SHARE: f64 = 0.9;
+pub(super) const PAYLOAD_SHARE: f64 = 0.9;
 
 /// Growth of the backlog after which the other routers are told.
 const LOAD_REPORT_STEP: Duration = Duration::from_millis(25);

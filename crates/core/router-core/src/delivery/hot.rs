@@ -15,7 +15,7 @@ use super::{Delivery, lane::LaneRequest};
 use crate::context::Context;
 
 impl Delivery {
-    /// Fills `located.lanes` if a pack is hot. The holders serve it instead if they are faster.
+    /// Fills `located.lanes` if a pack is hot. The holders serve it instead if the lanes would be late.
     pub(super) fn assign_lanes(
         &mut self,
         context: &mut Context,
@@ -59,7 +59,7 @@ impl Delivery {
             holders,
             holder_bytes_per_s,
             deadline: match locate.mode {
-                ReadMode::Seek => self.config.max_budget_deadline,
+                ReadMode::Seek => self.config.max_peer_duration,
                 _ => Duration::from_millis(located.chunks[0].leaf.duration_ms.into()),
             },
             lane_bytes: lane_units.each_ref().map(count_lane_bytes),

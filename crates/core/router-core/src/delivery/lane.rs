@@ -104,9 +104,14 @@ impl Cache {
         Duration::from_secs_f64(byte_count / self.source.get_payload_bytes_per_s() as f64)
     }
 
-    /// Returns the time to send the queued seeks and `byte_count` further bytes.
-    pub(super) fn predict_duration(&self, now: Timestamp, byte_count: f64) -> Duration {
-        (self.seeks_until - now) + self.get_send_duration(byte_count)
+    /// Returns the time to send `byte_count` bytes after the fill and the queued seeks, which overlap.
+    pub(super) fn predict_duration(
+        &self,
+        now: Timestamp,
+        fill_duration: Duration,
+        byte_count: f64,
+    ) -> Duration {
+        (self.seeks_until - now).max(fill_duration) + self.get_send_duration(byte_count)
     }
 
     pub(super) fn record_read(&mut self, now: Timestamp, request: &LaneRequest, byte_count: f64) {

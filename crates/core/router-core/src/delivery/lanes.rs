@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     DeliveryConfig,
+    budget::PAYLOAD_SHARE,
     lane::{Cache, LaneRequest, assign_parents, find_cache, find_least_loaded_cache},
     lane_roots::RemoteRoots,
     locate::broadcast,
@@ -70,8 +71,9 @@ struct CacheShare {
 }
 
 impl TitleLanes {
-    /// Returns whether the holders serve `request` instead of the caches of `shares`: if they sustain a
-    /// higher rate, or if the caches would be late, and later than the holders.
+    /// Returns whether the holders serve `request` instead of the caches of `shares`: if the caches would be
+    /// late or cannot sustain their viewers' playback, and the holders are faster. Speed alone does not
+    /// suffice, because one outdated measurement of a holder's uplink would then make every viewer late.
     fn try_assign_holders(
         &mut self,
         now: Timestamp,
@@ -82,20 +84,25 @@ impl TitleLanes {
         if !request.is_reading || request.holder_bytes_per_s == 0.0 {
             return false;
         }
-        let mut send_duration = Duration::ZERO;
+        let byte_count = request.lane_bytes.iter().sum::<u64>() as f64;
+        let fill_duration = Duration::from_secs_f64(byte_count / fill_bytes_per_s);
+        let mut duration = fill_duration;
         for share in shares {
             let Some(index) = share.cache_index else { continue };
             let caches = &self.lanes[share.lane];
             let rates = caches.iter().map(|cache| cache.source.get_payload_bytes_per_s() as f64);
             let load_ratio = share.lane_count as f64 / LANE_COUNT as f64;
-            if rates.sum::<f64>() < load_ratio * request.holder_bytes_per_s {
+            let viewer_count: usize = caches.iter().map(|cache| cache.viewers.len()).sum();
+            let playback_bytes_per_s = viewer_count as f64 * request.playback_bytes_per_s as f64;
+            if !request.is_seek
+                && rates.sum::<f64>()
+                    < load_ratio * request.holder_bytes_per_s.min(playback_bytes_per_s)
+            {
                 return true;
             }
-            send_duration =
-                send_duration.max(caches[index].predict_duration(now, share.byte_count));
+            duration =
+                duration.max(caches[index].predict_duration(now, fill_duration, share.byte_count));
         }
-        let byte_count = request.lane_bytes.iter().sum::<u64>() as f64;
-        let duration = Duration::from_secs_f64(byte_count / fill_bytes_per_s) + send_duration;
         let holders_until = self.holders_until.max(now)
             + Duration::from_secs_f64(byte_count / request.holder_bytes_per_s);
         let is_assigned = duration > request.deadline.max(holders_until - now);
@@ -160,7 +167,7 @@ impl Lanes {
     }
 
     /// Returns each lane's cache if it is new to the viewer, or `None` if it gets no cache and needs
-    /// too many lanes, or if the holders are faster.
+    /// too many lanes, or if the holders serve it instead.
     /// A lane that another router assigned stays as it is.
     pub(super) fn assign(
         &mut self,
@@ -250,7 +257,12 @@ impl Lanes {
             }
         }
         let uses_lanes = (!shares.is_empty() || empty_lanes.len() <= MAX_EMPTY_LANE_COUNT)
-            && !title.try_assign_holders(now, request, &shares, self.uplink_bytes_per_s);
+            && !title.try_assign_holders(
+                now,
+                request,
+                &shares,
+                PAYLOAD_SHARE * self.uplink_bytes_per_s,
+            );
         // The holders' viewers count too, so that the lanes grow until they are the faster source.
         for CacheShare { lane, cache_index, byte_count, .. } in shares {
             if let Some(index) = cache_index {

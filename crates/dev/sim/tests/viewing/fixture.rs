@@ -127,6 +127,14 @@ impl Cluster {
         is_relay_only: bool,
     ) -> NodeHandle<Reader> {
         let config = self.create_endpoint_config(Role::Client, is_relay_only);
+        self.start_reader_with_config(link, config)
+    }
+
+    pub(crate) fn start_reader_with_config(
+        &mut self,
+        link: AccessLink,
+        config: EndpointConfig,
+    ) -> NodeHandle<Reader> {
         let reader = self.world.spawn(
             link,
             move |now| Reader::new(config.clone(), now),

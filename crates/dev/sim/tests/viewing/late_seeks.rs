@@ -12,6 +12,7 @@ use blindcast_protocol::{
     ConnectionId, Input, Message, Node, Output, Timestamp,
     locate::LocateMessage,
     session::Role,
+    storage::{StorageMessage, TabMessage},
     transfer::{ReadOrigin, RefusalReason, TransferMessage},
 };
 use blindcast_sim::{AccessLink, Control, TabSpecification, WorldConfig};
@@ -49,29 +50,87 @@ fn slow_holders_do_not_hide_the_archive() {
     }
 }
 
+/// Starts one router, and three tabs that hold a title of 6 Mbit/s.
+fn start_three_holders(router_mbit_s: f64, holder_mbit_s: f64) -> Cluster {
+    let router_link = AccessLink::for_router(router_mbit_s, 0.0);
+    Cluster::start_with_tab_links(
+        WorldConfig { router_link, ..WorldConfig::new(1, 1) },
+        &["catalog.video_mbit_s=6".into(), "catalog.video_size_cv=0".into()],
+        3,
+        AccessLink::new(holder_mbit_s, 20.0),
+    )
+}
+
+fn measure_concurrent_seeks(cluster: &mut Cluster) -> [Duration; 12] {
+    let viewers = [(); 12].map(|_| cluster.start_reader(AccessLink::new(100.0, 20.0), false));
+    cluster.world.run_for(Duration::from_secs(30));
+    viewers.iter().for_each(|viewer| cluster.start_seek(*viewer));
+    viewers.map(|viewer| cluster.finish_seek(viewer).unwrap())
+}
+
 #[test]
 fn hot_seeks_read_fast_holders_instead_of_slow_lanes() {
     let mut late_cases = Vec::new();
     for case @ (router_mbit_s, cache_count, cache_mbit_s) in
-        [(10.0, 4, 1.0), (10.0, 12, 1.0), (5.0, 8, 100.0), (5.0, 12, 100.0)]
+        [(10.0, 4, 1.0), (10.0, 12, 1.0), (5.0, 8, 100.0), (5.0, 12, 100.0), (10.0, 4, 10.0)]
     {
-        let router_link = AccessLink::for_router(router_mbit_s, 0.0);
-        let mut cluster = Cluster::start_with_tab_links(
-            WorldConfig { router_link, ..WorldConfig::new(1, 1) },
-            &["catalog.video_mbit_s=6".into(), "catalog.video_size_cv=0".into()],
-            3,
-            AccessLink::new(100.0, 20.0),
-        );
+        let mut cluster = start_three_holders(router_mbit_s, 100.0);
         cluster.world.start_tabs(cache_count, AccessLink::new(cache_mbit_s, 20.0), 0);
-        let viewers = [(); 12].map(|_| cluster.start_reader(AccessLink::new(100.0, 20.0), false));
-        cluster.world.run_for(Duration::from_secs(30));
-        viewers.iter().for_each(|viewer| cluster.start_seek(*viewer));
-        let latencies = viewers.map(|viewer| cluster.finish_seek(viewer).unwrap());
+        let latencies = measure_concurrent_seeks(&mut cluster);
         if latencies.iter().any(|latency| *latency > Duration::from_secs(2)) {
             late_cases.push((case, latencies));
         }
     }
     assert_eq!(late_cases, []);
+}
+
+#[test]
+fn hot_seeks_use_idle_caches_although_the_holders_were_measured_faster() {
+    for router_mbit_s in [14.0, 50.0] {
+        let mut cluster = start_three_holders(router_mbit_s, 10.0);
+        for &holder in &cluster.holders {
+            cluster.world.control(holder, Control::Stop { is_silent: false });
+            cluster.world.intercept_sent(holder, |_, message| {
+                if let Message::Storage(StorageMessage::FromTab(TabMessage::Register(
+                    registration,
+                ))) = message
+                {
+                    registration.uplink_kbit_s = Some(1_000_000);
+                }
+                true
+            });
+            cluster.world.control(holder, Control::Start);
+        }
+        cluster.world.start_tabs(12, AccessLink::new(50.0, 20.0), 0);
+        let latencies = measure_concurrent_seeks(&mut cluster);
+        assert!(
+            latencies.iter().all(|latency| *latency < Duration::from_secs(2)),
+            "router_mbit_s {router_mbit_s}: {latencies:?}"
+        );
+    }
+}
+
+#[test]
+fn sharing_viewer_caches_a_hot_scene_beside_fast_holders() {
+    let mut cluster = start_three_holders(1000.0, 1000.0);
+    cluster.world.start_tabs(8, AccessLink::new(1000.0, 20.0), 0);
+    let viewers = [(); 3].map(|_| {
+        let config = cluster.create_endpoint_config(Role::Client, false);
+        let config = EndpointConfig { is_caching: true, ..config };
+        cluster.start_reader_with_config(AccessLink::new(100.0, 20.0), config)
+    });
+    cluster.world.run_for(Duration::from_secs(30));
+    let (sender, prefetches) = mpsc::channel();
+    for viewer in viewers {
+        let sender = sender.clone();
+        cluster.world.intercept_received(viewer.host, move |_, message| {
+            !matches!(message, Message::Transfer(TransferMessage::Prefetch(_)))
+                || sender.send(()).is_ok()
+        });
+        cluster.start_seek(viewer);
+    }
+    viewers.iter().for_each(|viewer| assert!(cluster.finish_seek(*viewer).is_ok()));
+    assert!(prefetches.try_recv().is_ok(), "no viewer was assigned a lane");
 }
 
 /// Starts twelve slow routers, and leaves one holder of the target.
