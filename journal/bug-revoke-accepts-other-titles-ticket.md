@@ -1,4 +1,4 @@
-# `revoke --ticket` succeeds for another title's ticket (open)
+# `revoke --ticket` succeeded for another title's ticket
 
 **Found by** an independent model-run test of access control.
 
@@ -8,6 +8,12 @@ still downloaded 31 s later.
 **Cause.** A revocation applies to one title, and the catalog records any ticket ID for it. `--link` checks the title, but an ID
 does not name one.
 
-**Not attempted.** The command could refuse an ID that another title of the owner lists.
+**Fix.** Unless the named title lists the ID as a screener, the command revokes it for all of the owner's titles. IDs are 64 random
+bits in every release, so this stops one link. Titles that are taken down are omitted, because their owner cannot change them.
 
-**Test.** `tests/known-bugs/history/revoke-accepts-other-titles-ticket.py`.
+**Rejected by reasoning.** Refusing an ID that another title lists misses links without a label. Logging each ID with its title misses
+the links of earlier releases.
+
+**Cost.** One withdrawal and one denylist entry for each title of the owner, if the ID has no label.
+
+**Test.** `revoked_ticket_id_stops_its_link_whichever_title_is_named`, which fails without the fix.

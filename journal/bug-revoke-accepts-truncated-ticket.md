@@ -6,8 +6,7 @@
 
 **Cause.** Any number of hexadecimal digits parsed, and routers record the revocation of any ID.
 
-**Fix.** `--ticket` requires all 16 digits. A whole ID with another title's ID is still accepted: the catalog logs a
-link by its digest, so it cannot tell which title an unlabeled ID belongs to. `--link` checks that.
+**Fix.** `--ticket` requires all 16 digits. A whole ID of another title has [its own fix](bug-revoke-accepts-other-titles-ticket.md).
 
 **Cost.** None.
 

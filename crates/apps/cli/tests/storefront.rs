@@ -217,8 +217,14 @@ fn ends_access_by_expiry_revocation_and_takedown() {
     cluster.run_command(&["unpublish", title_id]);
     assert_eq!((lasting.count_titles(""), revoked.claim_offer("film", None)), (0, 404));
     cluster.run_command(&["seek", &lasting.fetch_link().unwrap(), "--time", "9", "-o", "clip.mp4"]);
+    let key: blindcast_format::PublicKey = delegate.parse().unwrap();
+    let checked_key = key.to_checked_text();
+    let mistyped_key =
+        checked_key.replace(&delegate, &format!("{}{}", &delegate[1..], &delegate[..1]));
+    cluster.assert_failure(&["revoke", title_id, "--delegate", &mistyped_key], "is mistyped");
     cluster.run_command(&["revoke", title_id, "--delegate", &delegate]);
     assert!(is_seek_refused(&cluster, &lasting_link, "revoked"));
+    cluster.run_command(&["revoke", title_id, "--delegate", &checked_key]);
 }
 
 #[test]

@@ -196,3 +196,22 @@ fn recovery_code_restores_the_owner_and_keygen_never_replaces_a_secret() {
     let link = cluster.grant_link(&upload.title_id, &["--config=restored.toml"]);
     assert_downloads(&cluster, &Upload { link, ..upload }, &bytes);
 }
+
+#[test]
+fn revoked_ticket_id_stops_its_link_whichever_title_is_named() {
+    let cluster = Cluster::start(1, 3);
+    let [named_id, other_id, frozen_id] = ["named", "other", "frozen"].map(|name| {
+        fs::write(cluster.get_path(name), name).unwrap();
+        cluster.upload_file(&cluster.get_path(name), &["--raw"]).title_id
+    });
+    cluster.run_command(&["catalog", "takedown", &frozen_id]);
+    let kept = cluster.run_command(&["grant", &other_id]);
+    for options in [&[][..], &["--label=Festival"]] {
+        let grant = cluster.run_command(&[&["grant", &other_id], options].concat());
+        let [link, ticket_id] = ["link", "ticket_id"].map(|key| grant[key].as_str().unwrap());
+        cluster.run_command(&["revoke", &named_id, "--ticket", ticket_id]);
+        cluster.assert_failure(&["download", link, "-o", "output.bin"], "revoked");
+    }
+    assert_eq!(cluster.run_command(&["screeners", &other_id])["screeners"][0]["is_revoked"], true);
+    cluster.run_command(&["download", kept["link"].as_str().unwrap(), "-o", "kept.bin"]);
+}

@@ -1,4 +1,4 @@
-//! The text in which an owner gives its public key to the operator.
+//! The text in which people pass on the public key of an owner or a storefront.
 
 use crate::{ParseIdError, PublicKey};
 
@@ -6,7 +6,7 @@ use crate::{ParseIdError, PublicKey};
 pub enum MemberKeyError {
     #[error(transparent)]
     Malformed(#[from] ParseIdError),
-    #[error("no owner has this public key: a character is mistyped")]
+    #[error("the public key does not match its checksum: a character is mistyped")]
     Mistyped,
 }
 

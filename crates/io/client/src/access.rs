@@ -5,16 +5,21 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::ensure;
 use blindcast_authoring::{
     screener::{Screener, encode_chapter_link, extract_screeners},
-    summary::{REQUEST_TIMEOUT, compute_expiry_s, issue_link, open_deliverable_title},
+    summary::{
+        REQUEST_TIMEOUT, compute_expiry_s, create_mismatch_error, issue_link,
+        open_deliverable_title,
+    },
 };
 use blindcast_format::{PublicKey, TicketId, TitleId};
 use blindcast_keys::Link;
-use blindcast_protocol::owner::Request;
+use blindcast_protocol::owner::{Request, Response};
 use serde_json::json;
 
 use crate::{
     ClientConfig, Report,
-    request::{confirm_catalog, execute_request, execute_withdrawal, fetch_summary, register_link},
+    request::{
+        confirm_catalog, execute_request, execute_withdrawals, fetch_summary, register_link,
+    },
 };
 
 /// Bytes of one command-line argument on Linux, which is how `download` and `play` take a link.
@@ -56,8 +61,8 @@ struct RevocationTarget {
     /// The ticket_id that `grant --json` printed
     #[arg(long, value_name = "ID", value_parser = parse_ticket_id)]
     ticket: Option<TicketId>,
-    /// Public key of a storefront
-    #[arg(long, value_name = "KEY")]
+    /// The delegate key that `publish` printed
+    #[arg(long, value_name = "KEY", value_parser = PublicKey::from_checked_text)]
     delegate: Option<PublicKey>,
 }
 
@@ -129,27 +134,55 @@ pub(crate) fn revoke_access(
     options: RevokeOptions,
 ) -> anyhow::Result<Report> {
     let RevokeOptions { title_id: title, target } = options;
-    let revoke_ticket = |ticket: TicketId| {
-        (format!("ticket {ticket}"), Request::RevokeTicket { title, ticket, delegation: None })
+    let revoke_ticket = |ticket: TicketId, titles: Vec<TitleId>| {
+        let create_request = |title| Request::RevokeTicket { title, ticket, delegation: None };
+        (format!("ticket {ticket}"), titles.into_iter().map(create_request).collect())
     };
-    let (subject, request) = match (target.link, target.ticket, target.delegate) {
+    let (subject, requests) = match (target.link, target.ticket, target.delegate) {
         (Some(link), _, _) => {
             let link: Link = link.parse()?;
             check_link_title(config, &link, title)?;
-            revoke_ticket(link.ticket.get_unverified_claims().id)
+            revoke_ticket(link.ticket.get_unverified_claims().id, vec![title])
         }
-        (_, Some(ticket), _) => revoke_ticket(ticket),
+        (_, Some(ticket), _) => revoke_ticket(ticket, list_ticket_titles(config, title, ticket)?),
         (_, _, delegate) => {
             let delegate = delegate.expect("the argument group requires one target");
-            (format!("delegate {delegate}"), Request::RevokeDelegate { title, delegate })
+            (format!("delegate {delegate}"), vec![Request::RevokeDelegate { title, delegate }])
         }
     };
-    Ok(execute_withdrawal(config, request)?.extend_report(Report {
+    Ok(execute_withdrawals(config, requests)?.extend_report(Report {
         json: json!({ "title_id": title, "revoked": subject }),
         text: format!(
             "Revoked {subject}. Routers stop delivery; keys already given out still decrypt."
         ),
     }))
+}
+
+/// Returns `title` and the other titles that `ticket` may be for. A revocation applies to one title,
+/// and only a label tells a ticket ID's. IDs are random, so no other link has the same one.
+fn list_ticket_titles(
+    config: &ClientConfig,
+    title: TitleId,
+    ticket: TicketId,
+) -> anyhow::Result<Vec<TitleId>> {
+    let mut titles = vec![title];
+    let Response::TicketNotes(notes) = execute_request(config, Request::ListTicketNotes { title })?
+    else {
+        return Err(create_mismatch_error());
+    };
+    if notes.iter().any(|note| note.ticket == ticket) {
+        return Ok(titles);
+    }
+    let Response::Titles(summaries) = execute_request(config, Request::ListTitles)? else {
+        return Err(create_mismatch_error());
+    };
+    // An owner cannot change a title that is taken down, and the operator's list has all owners'.
+    let owner = config.get_owner()?.derive_signing_key().get_public_key();
+    let own_titles = (summaries.iter())
+        .filter(|summary| !summary.is_taken_down && summary.header.get_signer() == owner)
+        .map(|summary| summary.header.get_unverified().description.title_id);
+    titles.extend(own_titles.filter(|other| *other != title));
+    Ok(titles)
 }
 
 /// A revocation applies to one title, so it would have no effect on a link to another.

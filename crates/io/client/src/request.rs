@@ -160,6 +160,22 @@ pub(crate) fn execute_withdrawal(
     }
 }
 
+/// Sends `requests` in order, and returns a receipt with the gaps of all.
+pub(crate) fn execute_withdrawals(
+    config: &ClientConfig,
+    requests: Vec<Request>,
+) -> anyhow::Result<Receipt> {
+    let mut total = Receipt { is_archived: true, skipped_routers: Vec::new() };
+    for request in requests {
+        let receipt = execute_withdrawal(config, request)?;
+        total.is_archived &= receipt.is_archived;
+        total.skipped_routers.extend(receipt.skipped_routers);
+    }
+    total.skipped_routers.sort();
+    total.skipped_routers.dedup();
+    Ok(total)
+}
+
 /// Waits until an archive has stored every earlier command, if one is enrolled and answers.
 pub(crate) fn confirm_catalog(config: &ClientConfig) -> Receipt {
     let request = Request::ConfirmCatalog { archive: None };

@@ -111,8 +111,10 @@ pub(crate) fn publish_title(
     json["url"] = json!(url);
     json["delegate"] = json!(client.public_key);
     let offer_count = list_items(&json, "offers").count();
-    let mut text =
-        format!("Published at {url}\nOffers: {offer_count}\nDelegate key: {}", client.public_key);
+    let mut text = format!(
+        "Published at {url}\nOffers: {offer_count}\nDelegate key: {}",
+        client.public_key.to_checked_text()
+    );
     if !is_latest_published && !is_released {
         text += "\nThe title has a later revision, which stays private. --latest puts it on sale.";
     }
