@@ -14,8 +14,7 @@ next refund or revocation includes them.
 
 **Rejected by reasoning.** Revoking all IDs that encode no plausible time misses the random ones that happen to encode one.
 
-**Cost.** An upgrade adds one row and one file entry for each rental. A link that 0.2.0 itself issued after the backup is
-still missed if no upgrade saw its rental or the data directory is lost too, because nothing then has its ID. It plays
-until it expires.
+**Cost.** An upgrade adds one row and one file entry for each rental. IDs that nothing has recorded are
+[still missed](bug-revocation-misses-unrecorded-link.md).
 
 **Test.** `revocation_includes_the_ticket_ids_that_the_earlier_release_created_after_the_backup`.

@@ -13,6 +13,9 @@ fn run_backup(data_dir: &Path, output: &Path) -> Result<(), String> {
     create_backup(options).map(drop).map_err(|error| format!("{error:#}"))
 }
 
+const DELETE_SECOND_RENTAL_SQL: &str =
+    "DELETE FROM orders WHERE rental_id = 2; DELETE FROM rentals WHERE id = 2";
+
 impl Fixture {
     pub(super) fn get_path(&self, name: &str) -> std::path::PathBuf {
         self.directory.path().join(name)
@@ -190,6 +193,12 @@ impl Fixture {
         open_database(&backup).execute_batch(sql).unwrap();
     }
 
+    fn read_second_ticket_id_of_backup(&self) -> blindcast_format::TicketId {
+        let connection = rusqlite::Connection::open(self.get_path("backup")).unwrap();
+        let sql = "SELECT ticket_id FROM rentals WHERE id = 2";
+        connection.query_row(sql, [], |row| row.get::<_, String>(0)).unwrap().parse().unwrap()
+    }
+
     /// Returns to 0.2.0 with a backup from before `upgrade_database`, and upgrades again.
     fn repeat_upgrade(self) -> Self {
         self.convert_copy_to_backup("PRAGMA journal_mode = WAL");
@@ -262,26 +271,39 @@ fn file_copy_from_before_the_upgrade_is_compensated_like_a_backup() {
 fn revocation_includes_the_ticket_ids_that_the_earlier_release_created_after_the_backup() {
     let start_s = crate::clock::get_unix_seconds() - 10;
     let fixture = Fixture::upgrade_database(start_s);
-    let sql = "SELECT ticket_id FROM rentals WHERE id = 2";
-    let previous_id: String = (rusqlite::Connection::open(fixture.get_path("backup")).unwrap())
-        .query_row(sql, [], |row| row.get(0))
-        .unwrap();
+    let previous_id = fixture.read_second_ticket_id_of_backup();
     let upgraded_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].ticket_id;
-    fixture.convert_copy_to_backup(
-        "DELETE FROM orders WHERE rental_id = 2; DELETE FROM rentals WHERE id = 2",
-    );
+    fixture.convert_copy_to_backup(DELETE_SECOND_RENTAL_SQL);
     let fixture = fixture.restore_backup();
     assert_eq!(fixture.transact(|store| store.list_pending_revocations(None)), []);
     for _ in 0..2 {
         fixture.transact(|store| store.repeat_revocation(TITLE_ID, 1));
         let pending = fixture.transact(|store| store.list_pending_revocations(Some(1)));
-        assert!(pending.contains(&(TITLE_ID, previous_id.parse().unwrap())));
+        assert!(pending.contains(&(TITLE_ID, previous_id)));
         for (_, ticket_id) in pending {
             fixture.transact(|store| store.complete_revocation(ticket_id));
         }
     }
     let intervals = fixture.transact(|store| store.list_interval_revocations(Some(1)));
     assert!(intervals[0].1.contains(upgraded_id));
+}
+
+#[test]
+#[should_panic = "revocation-misses-unrecorded-link"]
+fn revocation_includes_a_ticket_id_of_the_earlier_release_without_the_data_directory() {
+    let fixture = Fixture::upgrade_database(crate::clock::get_unix_seconds() - 10);
+    let lost_id = fixture.read_second_ticket_id_of_backup();
+    fixture.convert_copy_to_backup(DELETE_SECOND_RENTAL_SQL);
+    fs::remove_dir_all(fixture.get_path("data")).unwrap();
+    let fixture = fixture.restore_backup();
+    fixture.transact(|store| store.repeat_revocation(TITLE_ID, 1));
+    let pending = fixture.transact(|store| store.list_pending_revocations(Some(1)));
+    let intervals = fixture.transact(|store| store.list_interval_revocations(Some(1)));
+    assert!(
+        pending.contains(&(TITLE_ID, lost_id))
+            || intervals.iter().any(|(_, interval)| interval.contains(lost_id)),
+        "revocation-misses-unrecorded-link"
+    );
 }
 
 #[test]
