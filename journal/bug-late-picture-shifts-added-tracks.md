@@ -12,7 +12,7 @@ that start, but an added file's time 0 was the film's.
 with a picture is still aligned by that picture. A repair uses the saved lead, which is 0 in earlier releases. Starting
 the film at the sound instead would encode every such video, including MP4 files with B-frames and no edit list.
 
-**Cost.** A file that counts from the first frame, such as a downloaded `.vtt`, is early by the lead, which a note
+**Cost.** A file that counts from the first frame, other than [a downloaded `.vtt`](bug-downloaded-subtitles-shift-again.md), is early by the lead, which a note
 names. A title from an earlier release learns its lead only from `upload --revision-of`, after which its added files
 must be added again.
 

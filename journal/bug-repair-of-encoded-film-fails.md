@@ -13,5 +13,13 @@ latest revision, and says if an earlier one lacks a part.
 
 **Cost.** Old links never get the lost sizes back. Relocated chunks use quota a second time.
 
+**Limit.** The script that showed the bug still fails, because it requires "Saved" and a healthy badge. That needs the
+lost bytes, or a new latest revision, which a repair must not add. Chromium gives OpenH264 one slice for each thread,
+with two or more from 640x480, and WebCodecs has no thread count. In Chromium 156, five encodings of the same 75 frames
+at 854x480 gave five results, also with the baseline profile, a constant bit rate, real-time latency, a content hint,
+temporal layers or `prefer-software`. A fixed quantizer is unsupported. H.264 at 640x360 and VP9 at 854x480 each gave
+one result. VP9 might therefore pass on one machine with one browser version, but it would change the codec that every
+viewer of these sizes needs, and repair no saved film, so H.264 stays.
+
 **Test.** `repair::source_that_yields_other_bytes_restores_the_rest_and_names_what_stays_lost`, and
 `studio-repair.test.js`.

@@ -13,4 +13,5 @@ side data changes.
 **Cost.** Video that only an SEI message rotates or mirrors must be exported upright.
 
 **Test.** `picture::refuses_an_orientation_that_only_the_bitstream_declares`. In `studio-ingest.test.js`, "SEI.mp4 is
-refused". No test has HEVC.
+refused". No test has HEVC. With the refusal disabled, the Rust test fails at its first case, `rotate=90`, which is
+accepted.

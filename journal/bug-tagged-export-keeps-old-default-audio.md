@@ -10,7 +10,7 @@ commentary, and the old mix stayed the default.
 **Fix.** A stream that gained or lost its tag is matched by position. An untagged default track that no stream matches is
 replaced by the default stream, unless that has another track's language and title.
 
-**Cost.** An export with only an untitled dub has the same tags as a newly tagged mix, so it replaces an untagged default
-track, as in 0.2.0.
+**Cost.** An export with only an untitled dub has the same tags as a newly tagged mix, which
+[a later fix](bug-dub-only-export-replaces-untagged-mix.md) resolves.
 
 **Test.** The rows with `- en` in `audio_names::tests::stream_replaces_the_track_of_its_language`.

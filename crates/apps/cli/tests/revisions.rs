@@ -336,6 +336,183 @@ fn reordered_export_sets_the_default_audio_and_restores_no_removed_track() {
 }
 
 #[test]
+fn export_with_only_a_dub_is_identified_by_its_sound_or_refused() {
+    let cluster = Cluster::start(1, 3);
+    let options = "-f lavfi -i testsrc2=s=32x32:d=2 -f lavfi -i sine=300:d=2 -f lavfi -i sine=500:d=2 \
+                   -map 0 -map 1 -map 2 -metadata:s:a:1 language=fra {}";
+    run_program("ffmpeg", options, &[&cluster.get_path("film.mp4")]);
+    let first = cluster.upload_file(&cluster.get_path("film.mp4"), &[]);
+    let hash_audio = |link: &str| {
+        let path = cluster.download_link(link, "download.mp4");
+        run_program("ffmpeg", "-i {} -map 0:a -f streamhash -", &[&path])
+    };
+    let (expected, revise) = (hash_audio(&first.link), ["--revision-of", &first.title_id]);
+    let upload_export =
+        |name| hash_audio(&cluster.upload_file(&cluster.get_path(name), &revise).link);
+    remux_film(&cluster, "-map 0:v -map 0:a:1", "dub.mp4");
+    assert_eq!(upload_export("dub.mp4"), expected);
+
+    let paths = ["dub.mp4", "quiet.mp4"].map(|name| cluster.get_path(name));
+    run_program("ffmpeg", "-i {} -c:v copy -af volume=0.5 -t 2 {}", &[&paths[0], &paths[1]]);
+    cluster.assert_failure(
+        &["upload", "quiet.mp4", "--revision-of", &first.title_id],
+        "may be a new version of track audio or of track audio:2",
+    );
+    remux_film(&cluster, "-map 0:v -map 0:a:0 -metadata:s:a:0 language=fra", "tagged.mp4");
+    assert_eq!(upload_export("tagged.mp4"), expected);
+}
+
+/// Writes a film of 2 s with the further inputs and output `options` to `name`.
+fn generate_export(cluster: &Cluster, name: &str, options: &str) {
+    let options = options.replace("DIRECTORY/", cluster.get_path("").to_str().unwrap());
+    let options = format!("-f lavfi -i testsrc2=s=32x32:d=2 {options} {{}}");
+    run_program("ffmpeg", &options, &[&cluster.get_path(name)]);
+}
+
+/// Writes a file `TEXT.srt` with one cue, and returns the option that reads it.
+fn write_cue(cluster: &Cluster, text: &str) -> String {
+    let document = format!("1\n00:00:01,000 --> 00:00:01,500\n{text}\n");
+    fs::write(cluster.get_path(&format!("{text}.srt")), document).unwrap();
+    format!("-i DIRECTORY/{text}.srt ")
+}
+
+/// Writes an export with one subtitle stream for each of `texts`.
+fn generate_subtitled_export(cluster: &Cluster, name: &str, texts: &[&str], options: &str) {
+    let inputs: String = texts.iter().map(|text| write_cue(cluster, text)).collect();
+    let maps: String = (0..=texts.len()).map(|index| format!("-map {index} ")).collect();
+    generate_export(cluster, name, &format!("{inputs} {maps} {options}"));
+}
+
+/// Returns the last line of each subtitle track of the latest revision.
+fn list_cue_texts(cluster: &Cluster, title_id: &str) -> Vec<String> {
+    let names: Vec<String> = serde_json::from_value(get_title(cluster)["tracks"].clone()).unwrap();
+    let read_text = |name: &String| {
+        let link = cluster.grant_link(title_id, &["--track", name]);
+        let document = fs::read_to_string(cluster.download_link(&link, "download.vtt")).unwrap();
+        document.lines().last().unwrap().to_owned()
+    };
+    names.iter().filter(|name| name.starts_with("subtitle:")).map(read_text).collect()
+}
+
+#[test]
+fn forced_subtitles_do_not_replace_the_complete_ones() {
+    let cluster = Cluster::start(1, 3);
+    generate_subtitled_export(&cluster, "a.mkv", &["Complete", "Sign"], "-disposition:s:1 forced");
+    generate_subtitled_export(&cluster, "b.mkv", &["Signs"], "-disposition:s:0 forced");
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    cluster.run_command(&["upload", "b.mkv", "--revision-of", title_id]);
+    assert_eq!(list_cue_texts(&cluster, title_id), ["Complete", "Signs"]);
+}
+
+#[test]
+fn reordered_subtitle_streams_replace_their_own_tracks_and_are_repaired() {
+    let cluster = Cluster::start(1, 3);
+    for (name, texts) in [("a.mkv", ["A1", "B1"]), ("b.mkv", ["B2", "A2"])] {
+        let titles =
+            [0, 1].map(|index| format!("-metadata:s:s:{index} title={}", &texts[index][..1]));
+        generate_subtitled_export(&cluster, name, &texts, &titles.join(" "));
+    }
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    let revise = ["upload", "b.mkv", "--revision-of", title_id, "--rotate-keys"];
+    let root = cluster.run_command(&revise)["merkle_root"].clone();
+    let cluster = lose_all_packs(cluster);
+    for _ in 0..2 {
+        assert_eq!(cluster.run_command(&revise[..4])["merkle_root"], root);
+    }
+    assert_eq!(list_cue_texts(&cluster, title_id), ["A2", "B2"]);
+}
+
+#[test]
+fn subtitles_keep_their_track_under_every_code_of_their_language() {
+    for is_edit in [false, true] {
+        let cluster = Cluster::start(1, 3);
+        let options = "-c:s mov_text -metadata:s:s language=fra";
+        generate_subtitled_export(&cluster, "a.mp4", &["Faulty"], options);
+        generate_subtitled_export(&cluster, "b.mkv", &["Faulty"], "-metadata:s:s language=fre");
+        write_cue(&cluster, "Corrected");
+        let subtitle = "--subtitle=fr=Corrected.srt";
+        let upload = &["upload", "a.mp4", subtitle][..if is_edit { 2 } else { 3 }];
+        let first = cluster.run_command(upload);
+        let title_id = first["title_id"].as_str().unwrap();
+        let cluster = lose_all_packs(cluster);
+        cluster.run_command(upload);
+        if is_edit {
+            cluster.run_command(&["edit", title_id, subtitle]);
+        }
+        assert_eq!(list_cue_texts(&cluster, title_id), ["Corrected"]);
+        cluster.run_command(&["upload", "b.mkv", "--revision-of", title_id]);
+        assert_eq!(list_cue_texts(&cluster, title_id), ["Corrected"]);
+    }
+}
+
+#[test]
+fn downloaded_subtitles_keep_their_times_when_they_are_added_again() {
+    let cluster = Cluster::start(1, 3);
+    generate_export(
+        &cluster,
+        "a.mp4",
+        "-f lavfi -i sine=d=2 -vf trim=start=0.2 -fps_mode passthrough",
+    );
+    write_cue(&cluster, "One");
+    let first = cluster.run_command(&["upload", "a.mp4", "--subtitle=en=One.srt"]);
+    let title_id = first["title_id"].as_str().unwrap();
+    let expected = download_subtitles(&cluster, title_id);
+    assert!(expected.contains("00:00:00.800 -->"), "{expected}");
+    cluster.run_command(&["edit", title_id, "--subtitle=en=download.vtt"]);
+    assert_eq!(download_subtitles(&cluster, title_id), expected);
+}
+
+#[test]
+fn stream_replaces_an_added_dub_but_not_its_later_correction() {
+    let cluster = Cluster::start(1, 3);
+    let options = "-f lavfi -i sine=d=2 -map 0 -map 1 -metadata:s:a:0 language=eng";
+    generate_export(&cluster, "a.mp4", options);
+    let options = format!("{options} -map 1 -metadata:s:a:1 language=fra");
+    generate_export(&cluster, "b.mp4", &options);
+    generate_export(&cluster, "c.mp4", &format!("{options} -metadata comment=copy"));
+    run_program("ffmpeg", "-f lavfi -i sine=d=2 -ac 2 {}", &[&cluster.get_path("fr.wav")]);
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mp4"), &[]).title_id;
+    let dub = "--audio=fr=fr.wav";
+    for (command, expected_channels) in [
+        (&["edit", title_id, dub][..], "1\n2\n"),
+        (&["upload", "b.mp4", "--revision-of", title_id], "1\n1\n"),
+        (&["edit", title_id, dub], "1\n2\n"),
+        (&["upload", "c.mp4", "--revision-of", title_id], "1\n2\n"),
+        (&["upload", "c.mp4", "--revision-of", title_id, "--rotate-keys", dub], "1\n2\n"),
+        (&["edit", title_id, "--remove-track=audio:fr"], "1\n"),
+        (&["upload", "b.mp4", "--revision-of", title_id], "1\n"),
+    ] {
+        let link = cluster.run_command(command)["link"].clone();
+        let path = cluster.download_link(link.as_str().unwrap(), "download.mp4");
+        let options = "-select_streams a -show_entries stream=channels -of csv=p=0 {}";
+        assert_eq!(run_program("ffprobe", options, &[&path]), expected_channels, "{command:?}");
+    }
+}
+
+#[test]
+fn repair_that_names_an_inherited_file_keeps_the_latest_revision() {
+    let cluster = Cluster::start(1, 3);
+    for (name, options) in [("a.mp4", ""), ("b.mp4", "-vf hflip"), ("c.mp4", "-t 1.6")] {
+        generate_export(&cluster, name, options);
+    }
+    write_cue(&cluster, "One");
+    let subtitle = "--subtitle=en=One.srt";
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mp4"), &[]).title_id;
+    let root = cluster.run_command(&["edit", title_id, subtitle])["merkle_root"].clone();
+    let cluster = lose_all_packs(cluster);
+    let repaired_root = cluster.run_command(&["upload", "a.mp4", subtitle])["merkle_root"].clone();
+
+    let revise = ["upload", "b.mp4", "--revision-of", title_id, subtitle];
+    let link = cluster.run_command(&revise[..4])["link"].clone();
+    let recut = cluster.run_command(&["upload", "c.mp4", "--revision-of", title_id, subtitle]);
+    let cluster = lose_all_packs(cluster);
+    cluster.assert_failure(&revise, "a repair never changes the latest revision");
+    assert_eq!(get_title(&cluster)["merkle_root"], recut["merkle_root"]);
+    cluster.download_link(link.as_str().unwrap(), "download.mp4");
+    assert_eq!(repaired_root, root);
+}
+
+#[test]
 fn repair_reproduces_subtitles_that_an_export_with_another_audio_lead_copied() {
     let cluster = Cluster::start(1, 3);
     let chapters = cluster.get_path("chapters.txt");

@@ -2,7 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use blindcast_packaging::{language::describe_track, number_duplicate_labels};
+use anyhow::ensure;
+use blindcast_packaging::{
+    language::{convert_to_container_code, describe_track},
+    number_duplicate_labels,
+};
 use blindcast_title::{Metadata, Track};
 
 pub(crate) fn is_embedded(track: &Track) -> bool {
@@ -22,19 +26,27 @@ fn iter_numbered_names() -> impl Iterator<Item = String> {
 
 /// Returns a distinct name for each audio stream of `film`: that of the track, saved or removed, of
 /// which it is a new version, or else an unused one. A track never changes its name, because
-/// removals, labels and rentals refer to it. `revisions` are oldest first.
+/// removals, labels and rentals refer to it. `revisions` are oldest first. `has_same_content` compares
+/// a stream with a saved track. Fails if neither tags nor content identify a stream.
+/// `named_tracks` are those that the command adds or removes.
 pub(crate) fn choose_audio_names<'a>(
     film: &Metadata,
     revisions: impl Iterator<Item = &'a Metadata> + Clone,
-) -> Vec<String> {
+    named_tracks: &[String],
+    has_same_content: impl Fn(&Track, &Track) -> bool,
+) -> anyhow::Result<Vec<String>> {
     let streams: Vec<_> = film.tracks.iter().filter(|track| is_embedded(track)).collect();
     let Some(latest) = revisions.clone().last().filter(|_| !streams.is_empty()) else {
-        return Vec::new();
+        return Ok(Vec::new());
     };
-    let versions = revisions.flat_map(|saved| {
-        saved.origin.iter().flat_map(|origin| &origin.removed_audio).chain(&saved.tracks)
+    let is_stream = |track: &Track| {
+        is_embedded(track)
+            || revisions.clone().any(|saved| get_audio_names(saved).contains(&track.name))
+    };
+    let versions = revisions.clone().flat_map(|saved| {
+        saved.origin.iter().flat_map(|origin| &origin.removed_streams).chain(&saved.tracks)
     });
-    let versions: Vec<_> = versions.filter(|track| is_embedded(track)).collect();
+    let versions: Vec<_> = versions.filter(|track| is_stream(track)).collect();
     let by_number: BTreeMap<_, _> =
         versions.iter().map(|track| ((track.name.len(), &track.name), *track)).collect();
     let saved: Vec<_> = by_number.into_values().collect();
@@ -42,6 +54,10 @@ pub(crate) fn choose_audio_names<'a>(
         let is_unmatched =
             |track: &&Track| track.language == *language && !names.contains(&track.name);
         saved.iter().copied().filter(is_unmatched).collect()
+    };
+    let count_unnamed = |names: &[String], language: &Option<String>| {
+        let pairs = streams.iter().zip(names);
+        pairs.filter(|(stream, name)| stream.language == *language && name.is_empty()).count()
     };
     let mut names = vec![String::new(); streams.len()];
 
@@ -62,7 +78,7 @@ pub(crate) fn choose_audio_names<'a>(
             names[index].clone_from(&track.name);
         }
     }
-    let is_first_identified = !names[0].is_empty();
+    let mut is_identified: Vec<_> = names.iter().map(|name| !name.is_empty()).collect();
 
     // 2. The same position, with a tag added or omitted, if neither has a match of its own language.
     let previous_names = match get_audio_names(latest) {
@@ -71,11 +87,7 @@ pub(crate) fn choose_audio_names<'a>(
     };
     for (index, stream) in streams.iter().enumerate() {
         let compare_counts = |language: &Option<String>| {
-            let unnamed = streams
-                .iter()
-                .zip(&names)
-                .filter(|(stream, name)| stream.language == *language && name.is_empty());
-            unnamed.count().cmp(&list_unmatched(&names, language).len())
+            count_unnamed(&names, language).cmp(&list_unmatched(&names, language).len())
         };
         if let Some(track) = saved.iter().find(|track| track.name == previous_names[index])
             && names[index].is_empty()
@@ -88,10 +100,25 @@ pub(crate) fn choose_audio_names<'a>(
         }
     }
 
-    // 3. The same language, or no tag on both, in order.
+    // 3. The same language, or no tag on both: by content, and then in order. An export may omit
+    // the streams that were removed from the title.
     for (index, stream) in streams.iter().enumerate() {
+        let tracks = list_unmatched(&names, &stream.language);
         if names[index].is_empty()
-            && let Some(track) = list_unmatched(&names, &stream.language).first()
+            && count_unnamed(&names, &stream.language) != tracks.len()
+            && let Some(track) = tracks.iter().find(|track| has_same_content(stream, track))
+        {
+            is_identified[index] = true;
+            names[index].clone_from(&track.name);
+        }
+    }
+    for (index, stream) in streams.iter().enumerate() {
+        let tracks = list_unmatched(&names, &stream.language);
+        let mut live = tracks.clone();
+        live.retain(|track| latest.find_track(&track.name).is_some());
+        let has_surplus = count_unnamed(&names, &stream.language) > live.len();
+        if names[index].is_empty()
+            && let Some(track) = if has_surplus { tracks.first() } else { live.first() }
         {
             names[index].clone_from(&track.name);
         }
@@ -110,8 +137,53 @@ pub(crate) fn choose_audio_names<'a>(
         };
         let unnamed = (0..names.len())
             .find(|&index| names[index].is_empty() && (index == 0 || is_compatible(index)));
-        if let Some(index) = unnamed.or((!is_first_identified && is_compatible(0)).then_some(0)) {
+        if let Some(index) = unnamed.or((!is_identified[0] && is_compatible(0)).then_some(0)) {
             names[index].clone_from(&default.name);
+        }
+    }
+
+    // 5. A stream whose tag seems changed may instead be an unmatched track that has this tag.
+    let dubs = latest.tracks.iter().filter(|track| track.is_audio() && !is_stream(track));
+    for (index, stream) in streams.iter().enumerate().filter(|(index, _)| !is_identified[*index]) {
+        let is_retagged =
+            |track: &&Track| track.name == names[index] && track.language != stream.language;
+        let Some(replaced) = latest.tracks.iter().find(is_retagged) else { continue };
+        let mut candidates = list_unmatched(&names, &stream.language);
+        let has_new_stream = (streams.iter().zip(&names))
+            .any(|(other, name)| other.language == stream.language && name.is_empty());
+        candidates
+            .extend(dubs.clone().filter(|dub| dub.language == stream.language && !has_new_stream));
+        let Some(first) = candidates.first() else { continue };
+        let are_tagged = stream.language.is_some() && replaced.language.is_some();
+        let same = candidates.iter().find(|track| has_same_content(stream, track));
+        if same.is_none() && has_same_content(stream, replaced) {
+            continue;
+        }
+        ensure!(
+            same.is_some() || are_tagged,
+            "audio stream {number} may be a new version of track {name} or of track {other}. To \
+             replace {name}, give the stream that track's language tag, as with `ffmpeg -i FILE \
+             -map 0 -dn -c copy -metadata:s:a:{index} language={tag} OUTPUT`. Otherwise, export the \
+             streams of both tracks",
+            number = index + 1,
+            name = replaced.name,
+            other = first.name,
+            tag = convert_to_container_code(replaced.language.as_deref()),
+        );
+        let embedded = same.filter(|track| is_stream(track));
+        names[index] = embedded.map(|track| track.name.clone()).unwrap_or_default();
+    }
+
+    // 6. A track from `--audio`, if no stream has had its language and the command does not name it.
+    for (index, stream) in streams.iter().enumerate() {
+        if let Some(dub) = dubs.clone().find(|dub| dub.language == stream.language)
+            && names[index].is_empty()
+            && !names.contains(&dub.name)
+            && !named_tracks.contains(&dub.name)
+            && saved.iter().all(|track| track.language != stream.language)
+            && streams.iter().filter(|other| other.language == stream.language).count() == 1
+        {
+            names[index].clone_from(&dub.name);
         }
     }
 
@@ -119,7 +191,7 @@ pub(crate) fn choose_audio_names<'a>(
     for (name, unused) in names.iter_mut().filter(|name| name.is_empty()).zip(unused) {
         *name = unused;
     }
-    names
+    Ok(names)
 }
 
 /// Players select the first audio track. If `film` replaces that one, moves the track of its first
@@ -160,27 +232,31 @@ mod tests {
     use super::*;
 
     /// `streams` has one word for each stream: its language or `-`, and optionally `/` and its title.
-    /// With the prefix `!`, the upload removes the stream.
+    /// With the prefix `!`, the upload removes the stream. With `+`, it is from `--audio`.
     fn create_film(streams: &str) -> Metadata {
         let create_track = |(number, word): (u32, &str)| {
-            let name = if number == 1 { "audio".into() } else { format!("audio:{number}") };
+            let name = match word.strip_prefix('+') {
+                Some(language) => format!("audio:{language}"),
+                None if number == 1 => "audio".into(),
+                None => format!("audio:{number}"),
+            };
             let kind = TrackKind::Audio { codec: String::new(), peak_bit_s: 1, channel_count: 2 };
-            let mut tags = word.trim_start_matches('!').split('/');
+            let mut tags = word.trim_start_matches(['!', '+']).split('/');
             describe_track(name, tags.next().filter(|tag| *tag != "-"), tags.next(), kind)
         };
         let mut words = streams.split_whitespace();
         let mut tracks: Vec<_> = (1..).zip(words.clone()).map(create_track).collect();
         number_duplicate_labels(&mut tracks);
-        let removed_audio =
+        let removed_streams =
             tracks.extract_if(.., |_| words.next().unwrap().starts_with('!')).collect();
-        let origin = Some(FilmOrigin { removed_audio, ..FilmOrigin::default() });
+        let origin = Some(FilmOrigin { removed_streams, ..FilmOrigin::default() });
         Metadata { tracks, origin, ..Metadata::describe_raw_file(String::new(), 0) }
     }
 
     /// A stream that keeps its name replaces only its own track, and stays removed if that was.
     #[test]
     fn stream_keeps_its_name_through_random_exports_and_removals() {
-        for seed in 0..500 {
+        for seed in 0..2000 {
             let mut rng = StdRng::seed_from_u64(seed);
             let mut streams = ["-", "de", "fr", "en/Mix", "en/Commentary"];
             let mut expected_names = BTreeMap::new();
@@ -197,8 +273,21 @@ mod tests {
                         || expected_names.get(stream).is_some_and(|name| Some(name) == default_name)
                         || rng.random()
                 });
+                let is_subset = revisions.len() > 1 && seed >= 500 && rng.random();
+                if is_subset {
+                    export.retain(|stream| expected_names.contains_key(stream) && rng.random());
+                }
                 let mut film = create_film(&export.join(" "));
-                let names = choose_audio_names(&film, revisions.iter());
+                let is_unchanged = is_subset && rng.random();
+                let has_same_content = |stream: &Track, track: &Track| {
+                    let index = usize::from(film.find_track(&stream.name).unwrap().0);
+                    is_unchanged && expected_names[export[index]] == track.name
+                };
+                let Ok(names) = choose_audio_names(&film, revisions.iter(), &[], has_same_content)
+                else {
+                    assert!(is_subset && !is_unchanged, "seed {seed}: {export:?} is refused");
+                    continue;
+                };
                 for (stream, name) in export.iter().zip(&names) {
                     let expected = expected_names.entry(*stream).or_insert(name.clone());
                     assert_eq!(name, expected, "seed {seed}, stream {stream}");
@@ -221,10 +310,31 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "dub-only-export-replaces-untagged-mix")]
     fn export_with_only_a_dub_keeps_an_untagged_default_track() {
-        let names = choose_audio_names(&create_film("fr"), [create_film("- fr")].iter());
-        assert_eq!(names, ["audio:2"], "dub-only-export-replaces-untagged-mix");
+        for (saved, export, same_track, expected) in [
+            ("- fr", "fr", "audio:2", Some("audio:2")),
+            ("- fr", "fr", "audio", Some("audio")),
+            ("- fr", "fr", "", None),
+            ("- fr", "-", "", Some("audio")),
+            ("- fr de", "fr de", "", None),
+            ("- !en", "en", "audio", Some("audio")),
+            ("- !en", "en", "", None),
+            ("en -", "-", "audio", Some("audio")),
+            ("en -", "-", "", None),
+            ("- +fr", "fr", "", None),
+            ("- +fr", "fr", "audio:fr", Some("audio:fr")),
+            ("- +fr", "fr fr", "", Some("audio audio:2")),
+            ("en +fr", "fr", "", Some("audio:fr")),
+            ("en en", "en", "audio:2", Some("audio:2")),
+            ("en !fr fr", "en fr", "audio:2", Some("audio audio:2")),
+        ] {
+            let (film, revisions) = (create_film(export), [create_film(saved)]);
+            let names = choose_audio_names(&film, revisions.iter(), &[], |_, track| {
+                track.name == same_track
+            });
+            let actual = names.ok().map(|names| names.join(" "));
+            assert_eq!(actual.as_deref(), expected, "{saved:?}, {export:?}, {same_track:?}");
+        }
     }
 
     #[test]
@@ -248,15 +358,24 @@ mod tests {
             ("en", "fr", "audio"),
             ("- en", "en en", "audio audio:2"),
             ("- en/Commentary", "en/Commentary", "audio:2"),
-            ("- !en", "en", "audio"),
             ("!- en", "en", "audio:2"),
-            ("en -", "-", "audio"),
             ("en !fr", "fr en", "audio:2 audio"),
             ("- !fr", "fr en", "audio:2 audio"),
             ("!en fr", "de fr", "audio:3 audio:2"),
             ("fr en en", "en en", "audio:2 audio:3"),
+            ("en !fr fr", "en fr", "audio audio:3"),
+            ("en !fr fr", "en fr fr", "audio audio:2 audio:3"),
+            ("!- - -", "- -", "audio:2 audio:3"),
+            ("en +fr", "en fr", "audio audio:fr"),
+            ("en +en", "en en", "audio audio:2"),
         ] {
-            let names = choose_audio_names(&create_film(export), [create_film(saved)].iter());
+            let names = choose_audio_names(
+                &create_film(export),
+                [create_film(saved)].iter(),
+                &[],
+                |_, _| false,
+            )
+            .unwrap();
             assert_eq!(names.join(" "), expected, "saved {saved:?}, export {export:?}");
         }
     }

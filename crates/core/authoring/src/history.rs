@@ -4,7 +4,10 @@
 //! does not return with a file that still has it, unless the command names it or another video
 //! file has changed it since.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use anyhow::{Context, ensure};
 use blindcast_client_core::owner::{FilmMatcher, Source};
@@ -14,14 +17,13 @@ use blindcast_packaging::{PACKAGING_VERSION, language::is_language_tag};
 use blindcast_title::{FilmOrigin, Metadata, Track};
 
 use crate::{
-    audio_names::{
-        choose_audio_names, get_audio_names, is_embedded, move_default_audio, rename_audio_tracks,
-    },
+    audio_names::{choose_audio_names, get_audio_names, is_embedded, move_default_audio},
     chapter_titles::{TracedChapter, apply_edits, list_chapters, trace_revision},
     revision::merge_tracks,
     source::{
         PackagedTracks, SubtitledFilm, create_partial_source, create_source, list_cut_end_segments,
     },
+    subtitle_names::choose_subtitle_names,
     summary::read_saved_metadata,
 };
 
@@ -230,14 +232,14 @@ impl TitleHistory {
         let named =
             film.tracks.iter().filter(|track| !track.is_video() && changes.is_named(&track.name));
         overridden_tracks.extend(named.map(|track| track.name.clone()));
-        let is_removed_audio =
-            |track: &&Track| track.is_audio() && changes.removed_tracks.contains(&track.name);
+        let is_removed_stream =
+            |track: &&Track| !track.is_video() && changes.removed_tracks.contains(&track.name);
         let cut = self.find_same_times(film).map_or(film, |saved| &saved.metadata);
         FilmOrigin {
             file,
             overridden_tracks,
             cut_end_segments: list_cut_end_segments(cut),
-            removed_audio: film.tracks.iter().filter(is_removed_audio).cloned().collect(),
+            removed_streams: film.tracks.iter().filter(is_removed_stream).cloned().collect(),
             ..film.origin.clone().unwrap_or_default()
         }
     }
@@ -325,7 +327,8 @@ impl TitleHistory {
                 |metadata: &Metadata| metadata.get_track(metadata.find_track(name)?).cloned();
             let is_named = changes.is_named(name);
             if let Some(saved) = tracks.iter_mut().find(|saved| saved.name == *name) {
-                if let (Some(old), Some(new)) = (&saved.language, &track.language)
+                let old = saved.language.as_deref().unwrap_or("und");
+                if let Some(new) = &track.language
                     && old != new
                 {
                     notes.push(format!("{name}: language {new} replaces language {old}"));
@@ -334,7 +337,11 @@ impl TitleHistory {
                 if !is_same_file && !self.is_superseded(packaged, get_label, is_edit) {
                     saved.label.clone_from(&track.label);
                 }
-                if track.is_subtitle()
+                // An edit can also replace a stream that has taken the name of an added dub.
+                let is_editable_audio = !is_embedded(track)
+                    && (self.revisions.iter())
+                        .any(|saved| get_audio_names(&saved.metadata).contains(name));
+                if (track.is_subtitle() || is_editable_audio)
                     && !is_named
                     && self.has_other_subtitles(
                         packaged,
@@ -412,14 +419,57 @@ impl TitleHistory {
         self.list_edits(|saved| saved.find_segments(name), |pair| is_track_edit(pair, name))
     }
 
-    /// Gives each audio stream of `film` the name of the saved track with its language,
-    /// because an export can omit or reorder streams. Returns a note for each renamed one.
-    pub fn match_audio_tracks(&self, film: &mut Metadata, file: FilmFile) -> Vec<String> {
-        let names = match self.get_latest() {
-            Some(latest) if self.is_latest_from_file(file) => get_audio_names(latest).to_vec(),
-            _ => choose_audio_names(film, self.revisions.iter().map(|saved| &saved.metadata)),
-        };
-        rename_audio_tracks(film, &names)
+    /// Returns for each audio stream of `film` the name of the saved track with its language,
+    /// because an export can omit or reorder streams.
+    pub fn match_audio_tracks(
+        &self,
+        film: &Arc<impl PackagedTracks>,
+        changes: &FilmChanges,
+    ) -> anyhow::Result<Vec<String>> {
+        match self.get_latest() {
+            Some(latest) if self.is_latest_from_file(changes.file) => {
+                Ok(get_audio_names(latest).to_vec())
+            }
+            _ => choose_audio_names(
+                film.get_metadata(),
+                self.revisions.iter().map(|saved| &saved.metadata),
+                &[&changes.named_tracks[..], &changes.removed_tracks].concat(),
+                |stream, track| self.has_same_content(film, stream, track),
+            ),
+        }
+    }
+
+    /// Returns by packaged name the other names that subtitle tracks of `film` have in the title.
+    pub fn match_subtitle_tracks(
+        &self,
+        film: &Arc<impl PackagedTracks>,
+        changes: &FilmChanges,
+    ) -> BTreeMap<String, String> {
+        choose_subtitle_names(
+            film.get_metadata(),
+            changes,
+            &Vec::from_iter(self.revisions.iter().map(|saved| &saved.metadata)),
+            self.is_latest_from_file(changes.file),
+            |stream, track| self.has_same_content(film, stream, track),
+        )
+    }
+
+    /// Returns whether `stream` of `film` is known to yield the chunks that `track` last had.
+    fn has_same_content(
+        &self,
+        film: &Arc<impl PackagedTracks>,
+        stream: &Track,
+        track: &Track,
+    ) -> bool {
+        let last_version = (self.revisions.iter().rev())
+            .find_map(|saved| Some((&saved.revision, saved.metadata.find_track(&track.name)?)));
+        let Some((revision, saved_track)) = last_version else { return false };
+        let metadata = Metadata { tracks: vec![stream.clone()], ..film.get_metadata().clone() };
+        create_source(&metadata, Some(film.clone())).is_ok_and(|mut source| {
+            // A chunk's key depends on its track's name.
+            source.tracks[0].name.clone_from(&track.name);
+            source.has_saved_track(0, &self.owner, revision, saved_track).unwrap_or(false)
+        })
     }
 
     /// Returns whether the latest revision has, in place of the embedded subtitles at `index` in
@@ -456,6 +506,10 @@ impl TitleHistory {
                 || (!is_comparable && after.find_segments(name) == latest.find_segments(name));
         }
         notes.push(match is_kept {
+            true if film.tracks[index].is_audio() => {
+                format!("{name}: left out, because the title has this track from another file")
+            }
+            false if film.tracks[index].is_audio() => format!("{name}: replaces the saved track"),
             true => {
                 format!("{name}: left out, because the title has these subtitles from another file")
             }

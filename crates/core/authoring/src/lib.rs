@@ -10,4 +10,5 @@ pub mod outcome;
 pub mod revision;
 pub mod screener;
 pub mod source;
+pub mod subtitle_names;
 pub mod summary;

@@ -59,8 +59,10 @@ pub struct FilmOrigin {
     pub audio_lead_ms: u32,
     /// The track names of the file's audio streams. Empty if they are numbered in order.
     pub audio_names: Vec<String>,
-    /// The file's audio streams that this upload removed.
-    pub removed_audio: Vec<Track>,
+    /// By packaged name, the track name of each subtitle stream of the file that has another.
+    pub subtitle_names: BTreeMap<String, String>,
+    /// The file's audio and subtitle streams that this upload removed.
+    pub removed_streams: Vec<Track>,
     /// By track name, the audio lead with which kept subtitles were added, if it was another.
     pub subtitle_leads_ms: BTreeMap<String, u32>,
 }

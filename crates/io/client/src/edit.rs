@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, ensure};
 use blindcast_authoring::{
-    history::TitleHistory, outcome::NOT_SAVED, revision::merge_tracks, summary::read_saved_metadata,
+    history::TitleHistory, outcome::NOT_SAVED, revision::merge_tracks,
+    subtitle_names::rename_added_tracks, summary::read_saved_metadata,
 };
 use blindcast_client_core::owner::{Source, SourceRequest, UploadConfig};
 use blindcast_format::{Fingerprint, TitleId};
@@ -83,6 +84,8 @@ fn apply_edit(
         );
         let film = film.insert(package_tracks(&latest, &options.package)?);
         files.check_unchanged()?;
+        let (added, removed_names) = (&mut film.metadata.tracks, &options.removals.names);
+        film.notes.extend(rename_added_tracks(added, &latest.tracks, removed_names));
         film.notes.iter().for_each(|note| display.print_note(note));
     }
     if request.healed.is_some() {

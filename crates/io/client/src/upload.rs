@@ -1,6 +1,10 @@
 //! The `upload` command.
 
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    sync::Arc,
+};
 
 use anyhow::{Context, anyhow, ensure};
 use blindcast_authoring::{
@@ -8,12 +12,15 @@ use blindcast_authoring::{
     history::{FilmChanges, FilmFile, TitleHistory, create_film_matcher},
     identity::{InputKind, UploadInputs},
     outcome::{NOT_SAVED, Unconfirmed, is_latest_unrestored},
+    subtitle_names::{rename_subtitle_tracks, resolve_file_name},
     summary::{issue_link, read_saved_metadata},
 };
 use blindcast_client_core::owner::{Source, SourceRequest, UploadConfig, UploadError};
 use blindcast_format::{Fingerprint, Revision, TicketId, TitleId};
 use blindcast_keys::{Link, LinkIssuer, RootSecret};
-use blindcast_media::{PackageOptions, PackagedFilm, Rendition, WorkDirectory, package_film};
+use blindcast_media::{
+    PackageOptions, PackagedFilm, Rendition, TrackFile, WorkDirectory, package_film,
+};
 use blindcast_packaging::PACKAGING_VERSION;
 use blindcast_title::Metadata;
 
@@ -179,7 +186,7 @@ impl Upload {
             revision_of.is_some() && !rotate_keys && origin.file == self.compute_plain_fingerprint()
         })?;
         let other_files = self.track_files.0.iter().filter(|(language, file)| {
-            !origin.subtitle_leads_ms.contains_key(&format!("subtitle:{language}"))
+            !origin.subtitle_leads_ms.contains_key(&self.resolve_subtitle_name(language, saved))
                 || package.subtitles.iter().all(|subtitle| subtitle.path != file.path)
         });
         let track_digests: Vec<_> =
@@ -303,16 +310,30 @@ impl Upload {
                 self.options.removals.names.iter().filter_map(|name| parse_rendition(name)),
             );
         }
+        let mut origin = saved.origin.clone().unwrap_or_default();
+        let mut file_names = Vec::new();
+        for TrackFile { language, .. } in &self.options.package.subtitles {
+            let (name, saved_name) =
+                (format!("subtitle:{language}"), self.resolve_subtitle_name(language, saved));
+            origin.subtitle_leads_ms.insert(name.clone(), saved.get_subtitle_lead_ms(&saved_name));
+            origin.subtitle_names.remove(&name);
+            file_names.push((name, saved_name));
+        }
         let package = PackageOptions {
             no_renditions: renditions.is_empty(),
             renditions,
             packaging_version: Some(saved.packaging_version),
             audio_lead_ms: Some(saved.get_audio_lead_ms()),
-            subtitle_leads_ms: saved.origin.clone().unwrap_or_default().subtitle_leads_ms,
+            subtitle_leads_ms: origin.subtitle_leads_ms,
             ..self.options.package.clone()
         };
         let mut film = self.package_film(&package, work)?;
-        rename_audio_tracks(&mut film.metadata, get_audio_names(saved));
+        // A file with another code for its language replaces a stream only if it did in `saved`.
+        file_names.retain(|(_, name)| {
+            origin.overridden_tracks.contains(name) || film.metadata.find_track(name).is_none()
+        });
+        origin.subtitle_names.extend(file_names);
+        self.rename_tracks(&mut film, get_audio_names(saved), origin.subtitle_names);
         for (tracks, other, note) in [
             (
                 &saved.tracks,
@@ -366,17 +387,22 @@ impl Upload {
             options.packaging_version =
                 (revision_of.is_none() && !rotate_keys).then_some(latest.packaging_version);
         }
-        let subtitles = package.subtitles.iter().map(|file| format!("subtitle:{}", file.language));
-        let audio = package.audio.iter().map(|file| format!("audio:{}", file.language));
         let videos = package.renditions.iter().map(|size| format!("video:{}p", size.short_side));
-        let changes = FilmChanges {
+        let mut changes = FilmChanges {
             file,
-            named_tracks: subtitles.chain(audio).chain(videos).collect(),
+            named_tracks: self.iter_file_names().chain(videos).collect(),
             removed_tracks: removals.names.clone(),
             is_replacement: revision_of.is_some(),
         };
-        let mut film = self.package_film(&options, work)?;
-        let renamings = history.match_audio_tracks(&mut film.metadata, file);
+        let film = Arc::new(FilmTracks(self.package_film(&options, work)?));
+        let audio_names =
+            history.match_audio_tracks(&film, &changes).inspect_err(|_| work.remove())?;
+        let subtitle_names = history.match_subtitle_tracks(&film, &changes);
+        for name in &mut changes.named_tracks {
+            *name = subtitle_names.get(name).unwrap_or(name).clone();
+        }
+        let FilmTracks(mut film) = Arc::into_inner(film).expect("no source refers to the film");
+        let renamings = self.rename_tracks(&mut film, &audio_names, subtitle_names);
         let download_subtitles = |saved: &Revision, name: &str| {
             let issuer = LinkIssuer::for_owner(&self.owner, saved.get_header().clone());
             let link = issue_link(&issuer, &[name.into()], &[], TicketId(rand::random()), None)?;
@@ -386,6 +412,37 @@ impl Upload {
             history.merge_film(Arc::new(FilmTracks(film)), &changes, download_subtitles)?;
         renamings.iter().chain(&notes).for_each(|note| self.display.print_note(note));
         Ok(source)
+    }
+
+    /// Returns the packaged names of the tracks from `--subtitle` and `--audio`.
+    fn iter_file_names(&self) -> impl Iterator<Item = String> {
+        let PackageOptions { subtitles, audio, .. } = &self.options.package;
+        let subtitles = subtitles.iter().map(|file| format!("subtitle:{}", file.language));
+        subtitles.chain(audio.iter().map(|file| format!("audio:{}", file.language)))
+    }
+
+    /// Returns the name that the subtitle file of `language` has in `saved`.
+    fn resolve_subtitle_name(&self, language: &str, saved: &Metadata) -> String {
+        let file_names: Vec<_> = self.iter_file_names().collect();
+        resolve_file_name(&format!("subtitle:{language}"), &saved.tracks, &file_names)
+    }
+
+    /// Gives the tracks of `film` their names in the title, and returns a note for each change.
+    fn rename_tracks(
+        &self,
+        film: &mut PackagedFilm,
+        audio_names: &[String],
+        mut subtitle_names: BTreeMap<String, String>,
+    ) -> Vec<String> {
+        let file_names: Vec<_> = self.iter_file_names().collect();
+        let is_file: Vec<_> =
+            film.metadata.tracks.iter().map(|track| file_names.contains(&track.name)).collect();
+        let mut notes = rename_audio_tracks(&mut film.metadata, audio_names);
+        notes.extend(rename_subtitle_tracks(&mut film.metadata, &subtitle_names));
+        notes.extend(film.remove_replaced_streams(&is_file));
+        subtitle_names.retain(|name, _| !file_names.contains(name));
+        film.metadata.origin.get_or_insert_default().subtitle_names = subtitle_names;
+        notes
     }
 
     fn package_film(

@@ -130,11 +130,12 @@ fn package_source(
     let audio_lead_ms =
         options.audio_lead_ms.unwrap_or_else(|| source.measure_audio_lead_ms(&film));
     notes.extend(describe_audio_lead("audio", audio_lead_ms));
-    add_embedded_tracks(&mut files.subtitles, &source, film.origin, options, &mut notes)?;
+    add_embedded_tracks(&mut files.subtitles, &source, film.container_origin, options, &mut notes)?;
     notes.extend(source.list_other_streams());
     let chapters = source.list_chapters(film.packaging_version, &mut notes)?;
     let chapter_count = chapters.len();
-    let marks = list_chapter_marks(chapters, film.origin, film.duration, film.packaging_version);
+    let marks =
+        list_chapter_marks(chapters, film.container_origin, film.duration, film.packaging_version);
     if let dropped_count @ 1.. = chapter_count - marks.len() {
         notes.push(format!("chapters: {dropped_count} left out as too short or past the end"));
     }
@@ -150,7 +151,7 @@ fn package_source(
     let audio = AudioPackager::copy_streams(
         film.input,
         &film.audio,
-        film.origin,
+        film.container_origin,
         &plan,
         film.packaging_version,
     )?;
@@ -310,7 +311,8 @@ impl PackagedFilm {
                     .describe_omission("a file provides one track; merge mono channels first")
             });
             notes.extend(omissions);
-            let (start, mut origin) = (streams[0].get_start(), source.find_dub_origin(&streams)?);
+            let (start, mut origin) =
+                (streams[0].get_start(), source.find_dub_origin(&streams, version)?);
             // A start after the film's end is a time of day or a timecode, not a delay.
             if start - origin >= plan.get_duration()
                 || (version < 3 && (start - origin).abs() <= VERSION_2_DUB_TOLERANCE)
@@ -350,7 +352,7 @@ impl PackagedFilm {
         options: &PackageOptions,
     ) -> Result<(), MediaError> {
         for (name, mut track) in subtitles {
-            if track.is_file {
+            if track.has_audio_lead {
                 let lead_ms = options.subtitle_leads_ms.get(&name).copied();
                 let lead_ms = lead_ms.unwrap_or(self.metadata.get_audio_lead_ms());
                 track.cues = shift_cues(track.cues, -i64::from(lead_ms));
@@ -371,6 +373,20 @@ impl PackagedFilm {
             self.metadata.tracks.push(describe_track(name, language, title, TrackKind::Subtitle));
         }
         Ok(())
+    }
+
+    /// Removes each stream that has the name of an added file. `is_file` is by track index.
+    pub fn remove_replaced_streams(&mut self, is_file: &[bool]) -> Vec<String> {
+        let (tracks, mut notes) = (self.metadata.tracks.clone(), Vec::new());
+        for (index, Track { name, .. }) in tracks.iter().enumerate().rev() {
+            let mut others = tracks.iter().zip(is_file);
+            if !is_file[index] && others.any(|(other, is_file)| *is_file && other.name == *name) {
+                self.metadata.tracks.remove(index);
+                self.tracks.remove(index);
+                notes.push(format!("{name}: the stream is left out, because a file provides it"));
+            }
+        }
+        notes
     }
 
     /// Returns the sample table of a video or audio track.

@@ -10,7 +10,7 @@ use blindcast_packaging::{
     PackagingError, SECOND, check_limit,
     checks::MAX_CHAPTER_COUNT,
     matroska::{DefaultEdition, read_chapters, read_picture_crop},
-    mp4::{CleanAperture, read_movie_tracks},
+    mp4::{MovieTrack, read_first_fragment_time, read_movie_tracks},
     plan::{SourceChapter, compute_audio_lead_ms},
     to_seconds,
     zero_fill::{Interruption, find_interruption},
@@ -39,6 +39,9 @@ const MAX_AUDIO_LEAD: i64 = SECOND / 4;
 
 /// A damaged stream is incomplete if it has packets this much after its last decodable frame.
 const MAX_UNDECODED_TAIL: i64 = 2 * SECOND;
+
+/// The delays that frame reordering explains. A shorter one is a rounding error.
+const REORDERING_DELAYS: std::ops::RangeInclusive<i64> = SECOND / 500..=2 * SECOND;
 
 /// Approximate CPU time to decode an audio packet, relative to a video frame.
 const AUDIO_PACKET_COST: f64 = 0.02;
@@ -72,8 +75,10 @@ pub(crate) struct Film<'a> {
     pub(crate) video: VideoStream<'a>,
     /// The default stream first.
     pub(crate) audio: Vec<AudioStream<'a>>,
-    /// Source time of the film's start.
+    /// Source time of the film's start, as ffmpeg reports the times of the video.
     pub(crate) origin: i64,
+    /// The same instant in the times of the other streams and the chapters.
+    pub(crate) container_origin: i64,
     pub(crate) duration: i64,
     pub(crate) packaging_version: u32,
 }
@@ -195,10 +200,18 @@ impl Source {
     }
 
     /// Returns the source time of a dub that belongs at the film's start. `audio` is not empty.
-    pub(crate) fn find_dub_origin(&self, audio: &[AudioStream]) -> Result<i64, MediaError> {
+    pub(crate) fn find_dub_origin(
+        &self,
+        audio: &[AudioStream],
+        packaging_version: u32,
+    ) -> Result<i64, MediaError> {
         if let Some(video) = self.find_video() {
             let time = find_first_frame_time(&self.input, video)?;
-            return Ok(choose_origin(time.unwrap_or(self.scans[video.index].first_time), audio));
+            let time = time.unwrap_or(self.scans[video.index].first_time);
+            return Ok(choose_origin(
+                time - self.measure_video_delay(video, packaging_version)?,
+                audio,
+            ));
         }
         // In the other formats, the first timestamp is an encoder's delay or an arbitrary clock.
         let starts_at_zero = self.probe.format.is_matroska() || self.probe.format.is_mp4();
@@ -268,15 +281,28 @@ impl Source {
             self.check_orientation(video.stream)?;
         }
         let times = &video.decoded.times;
-        let origin = choose_origin(times[0], &audio);
+        let video_delay = self.measure_video_delay(video.stream, packaging_version)?;
+        let container_origin = choose_origin(times[0] - video_delay, &audio);
+        let origin = container_origin + video_delay;
         let video_end = match times[..] {
             [.., previous, last] if video.scan.end_time <= last => 2 * last - previous,
             _ => video.scan.end_time,
         };
-        let end = audio.iter().map(|audio| audio.scan.end_time).fold(video_end, i64::max);
+        let end = audio
+            .iter()
+            .map(|audio| audio.scan.end_time.saturating_add(video_delay))
+            .fold(video_end, i64::max);
         let duration = end.saturating_sub(origin).max(1000);
         check_duration(duration)?;
-        Ok(Film { input: &self.input, video, audio, origin, duration, packaging_version })
+        Ok(Film {
+            input: &self.input,
+            video,
+            audio,
+            origin,
+            container_origin,
+            duration,
+            packaging_version,
+        })
     }
 
     /// Refuses an orientation that only the bitstream declares. Browsers ignore it in a copy, and
@@ -296,7 +322,10 @@ impl Source {
     pub(crate) fn measure_audio_lead_ms(&self, film: &Film) -> u32 {
         let starts_at_zero = self.probe.format.is_matroska() || self.probe.format.is_mp4();
         film.audio.iter().map(AudioStream::get_start).min().map_or(0, |start| {
-            compute_audio_lead_ms(film.origin, if starts_at_zero { start.max(0) } else { start })
+            compute_audio_lead_ms(
+                film.container_origin,
+                if starts_at_zero { start.max(0) } else { start },
+            )
         })
     }
 
@@ -318,7 +347,7 @@ impl Source {
             crop = read_picture_crop(&mut reader, video_index).map_err(unreadable)?.or(crop);
         } else if self.probe.format.is_mp4() && crop.is_none() {
             let has_size = |size| video.decoded.runs.iter().all(|(_, format)| format.size == size);
-            let aperture = self.read_clean_aperture(video.stream)?;
+            let aperture = self.read_movie_track(video.stream, |_, track| Ok(track.aperture))?;
             crop = aperture
                 .filter(|aperture| has_size(aperture.picture_size))
                 .map(|aperture| aperture.crop);
@@ -335,18 +364,44 @@ impl Source {
         Ok(())
     }
 
-    /// A movie box that only ffmpeg can parse, such as a compressed one, has none.
-    fn read_clean_aperture(&self, stream: &Stream) -> Result<Option<CleanAperture>, MediaError> {
+    /// Returns how much later ffmpeg presents the frames of `stream` than the file does. In MP4
+    /// fragments, it adds the magnitude of the most negative composition offset to each time.
+    fn measure_video_delay(
+        &self,
+        stream: &Stream,
+        packaging_version: u32,
+    ) -> Result<i64, MediaError> {
+        if packaging_version < 3 || !self.probe.format.is_mp4() {
+            return Ok(0);
+        }
+        let scan = &self.scans[stream.index];
+        let sample =
+            self.read_movie_track(stream, |file, track| read_first_fragment_time(file, &track))?;
+        let delay = sample.and_then(|(index, expected_time)| {
+            let time = scan.packets.get(index).map(|packet| packet.time);
+            time.or((index == 0).then_some(scan.first_time))?.checked_sub(expected_time)
+        });
+        Ok(delay.filter(|delay| REORDERING_DELAYS.contains(delay)).unwrap_or(0))
+    }
+
+    /// Returns `None` for a file that only ffmpeg can parse, such as one with a compressed movie box.
+    fn read_movie_track<T>(
+        &self,
+        stream: &Stream,
+        read_value: impl FnOnce(&mut File, MovieTrack) -> Result<Option<T>, PackagingError>,
+    ) -> Result<Option<T>, MediaError> {
         let unreadable = |cause| MediaError::Unreadable { path: self.input.path.clone(), cause };
-        let tracks = match read_movie_tracks(&mut File::open(&self.input.path).map_err(unreadable)?)
-        {
+        let mut file = File::open(&self.input.path).map_err(unreadable)?;
+        let result = read_movie_tracks(&mut file).and_then(|tracks| {
+            let track = tracks.into_iter().find(|track| Some(track.id) == stream.get_track_id());
+            track.map_or(Ok(None), |track| read_value(&mut file, track))
+        });
+        match result {
             Err(PackagingError::Io(cause)) if cause.kind() != ErrorKind::UnexpectedEof => {
-                return Err(unreadable(cause));
+                Err(unreadable(cause))
             }
-            tracks => tracks.unwrap_or_default(),
-        };
-        let track = tracks.into_iter().find(|track| Some(track.id) == stream.get_track_id());
-        Ok(track.and_then(|track| track.aperture))
+            result => Ok(result.unwrap_or_default()),
+        }
     }
 
     pub(crate) fn list_chapters(

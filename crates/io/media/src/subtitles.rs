@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fs::File, io::Read, path::Path};
 use blindcast_packaging::{
     PackagingError, SECOND, rescale,
     subtitles::{
-        Cue, ParsedSubtitles, ShiftedExtraction, parse_extracted_subtitles, parse_subtitles,
-        shift_cues,
+        Cue, ParsedSubtitles, ShiftedExtraction, has_film_times, parse_extracted_subtitles,
+        parse_subtitles, shift_cues,
     },
 };
 
@@ -25,8 +25,8 @@ const MAX_FILE_LENGTH: u64 = 64 << 20;
 const EXTRACTION_SHIFT: i64 = 24 * 3600 * SECOND;
 
 pub(crate) struct SubtitleTrack {
-    /// Whether the cues are from an added file, and so count from the start of the source's sound.
-    pub(crate) is_file: bool,
+    /// Whether the cues count from the start of the source's sound, as in most added files.
+    pub(crate) has_audio_lead: bool,
     pub(crate) language: Option<String>,
     pub(crate) title: Option<String>,
     pub(crate) cues: Vec<Cue>,
@@ -96,7 +96,7 @@ fn read_track(
         description += &format!("; {separated_count} separated from the text of other cues");
     }
     Ok(SubtitleTrack {
-        is_file: shifted.is_none(),
+        has_audio_lead: shifted.is_none() && !has_film_times(&text),
         language: language.map(Into::into),
         title: None,
         cues,
@@ -157,6 +157,8 @@ pub(crate) fn add_embedded_tracks(
     let mut streams = source.probe.list_streams("subtitle");
     // The plain name goes to a complete track rather than one with only the forced cues.
     streams.sort_by_key(|stream| stream.has_disposition("forced"));
+    let is_marked_forced =
+        |stream: &Stream| stream.has_disposition("forced") && options.get_packaging_version() >= 3;
     let directory = source.input.work.create_scratch()?;
     let mut invocation = source.input.add_to(Invocation::new_ffmpeg().add_options("-copyts"));
     // ASS has centiseconds, so the film's start is moved onto a whole second.
@@ -170,7 +172,10 @@ pub(crate) fn add_embedded_tracks(
             continue;
         }
         let mut name = format!("subtitle:{}", language.unwrap_or("und"));
-        let count = counts.entry(language).and_modify(|count| *count += 1).or_insert(1);
+        if is_marked_forced(stream) {
+            name += ":forced";
+        }
+        let count = counts.entry(name.clone()).and_modify(|count| *count += 1).or_insert(1);
         if *count > 1 {
             name = format!("{name}:{count}");
         }
@@ -209,7 +214,8 @@ pub(crate) fn add_embedded_tracks(
             }
             None => shift_cues(track.cues, -to_ms(origin + offset)),
         };
-        track.title = stream.tags.get_text("title").map(Into::into);
+        let default_title = is_marked_forced(stream).then_some("Forced");
+        track.title = stream.tags.get_text("title").or(default_title).map(Into::into);
         tracks.insert(name, track);
     }
     Ok(())

@@ -10,7 +10,9 @@ use anyhow::{Context, bail, ensure};
 use blindcast_client_core::reader::ChunkPosition;
 use blindcast_format::TrackIndex;
 use blindcast_media::{Container, Export, ExportChapter, ExportRequest, ExportSubtitle};
-use blindcast_packaging::{MuxTrack, join_subtitle_segments, shift_media_segment};
+use blindcast_packaging::{
+    MuxTrack, join_subtitle_segments, shift_media_segment, subtitles::mark_film_times,
+};
 use blindcast_title::{OpenTitle, Track};
 use serde::Serialize;
 
@@ -174,9 +176,15 @@ impl Download<'_> {
 
     async fn write_subtitles(&self, tracks: &[IndexedTrack<'_>]) -> anyhow::Result<u64> {
         match tracks {
-            [_] => {
+            [(_, track)] => {
                 let segments = self.collect_chunks(&self.list_positions(tracks)).await?;
-                self.output.commit_bytes(join_subtitle_segments(&segments)?.as_bytes())
+                let mut document = join_subtitle_segments(&segments)?;
+                let metadata = self.session.title.get_metadata();
+                if metadata.get_audio_lead_ms().max(metadata.get_subtitle_lead_ms(&track.name)) > 0
+                {
+                    document = mark_film_times(&document);
+                }
+                self.output.commit_bytes(document.as_bytes())
             }
             [] => bail!("the link grants no subtitle track to write as .vtt"),
             _ => bail!(

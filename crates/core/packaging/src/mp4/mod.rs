@@ -6,7 +6,7 @@ mod read;
 mod write;
 
 pub(crate) use codec::split_unit;
-pub use movie::{CleanAperture, Edit, MovieTrack, read_movie_tracks};
+pub use movie::{CleanAperture, Edit, MovieTrack, read_first_fragment_time, read_movie_tracks};
 pub(crate) use read::{find_base_decode_time, find_box, parse_samples};
 pub use read::{parse_fragment, parse_initialization, read_box};
 pub use write::{

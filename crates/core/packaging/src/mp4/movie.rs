@@ -8,7 +8,7 @@ use std::{
 use bytes::Buf;
 use serde::Serialize;
 
-use super::read::{create_malformed_error, find_box, get_versioned_field};
+use super::read::{create_malformed_error, find_box, get_versioned_field, parse_first_run};
 use crate::{PackagingError, SECOND, check_limit, matroska::Crop, rescale};
 
 /// Bytes. The index of a film of 24 hours fits.
@@ -50,11 +50,10 @@ pub struct Edit {
 }
 
 pub fn read_movie_tracks(file: &mut (impl Read + Seek)) -> Result<Vec<MovieTrack>, PackagingError> {
-    let movie = read_movie_box(file)?;
+    let movie = read_next_box(file, 0, "moov")?;
     let timescale = get_field_after_dates(find_box(&movie, "mvhd")?)?;
-    let (mut remainder, mut tracks) = (&movie[..], Vec::new());
-    while let Ok(body) = find_box(remainder, "trak") {
-        remainder = &remainder[body.as_ptr_range().end.addr() - remainder.as_ptr().addr()..];
+    let mut tracks = Vec::new();
+    for body in iter_boxes(&movie, "trak") {
         let (mut edits, mut ticks) = (Vec::new(), 0_i64);
         let media_timescale = get_field_after_dates(find_box(body, "mdia/mdhd")?)?;
         if let Ok(mut list) = find_box(body, "edts/elst") {
@@ -91,6 +90,52 @@ pub fn read_movie_tracks(file: &mut (impl Read + Seek)) -> Result<Vec<MovieTrack
     Ok(tracks)
 }
 
+/// Returns the body of each box in `bytes` that has the type `name`.
+fn iter_boxes<'a>(mut bytes: &'a [u8], name: &str) -> impl Iterator<Item = &'a [u8]> {
+    std::iter::from_fn(move || {
+        let body = find_box(bytes, name).ok()?;
+        bytes = &bytes[body.as_ptr_range().end.addr() - bytes.as_ptr().addr()..];
+        Some(body)
+    })
+}
+
+/// Returns the index and the presentation time of a track's first sample in a fragment. Returns
+/// `None` unless the composition offsets are signed and the edit list only moves the samples.
+pub fn read_first_fragment_time(
+    file: &mut (impl Read + Seek),
+    track: &MovieTrack,
+) -> Result<Option<(usize, i64)>, PackagingError> {
+    let movie = read_next_box(file, 0, "moov")?;
+    let body = iter_boxes(&movie, "trak").find(|body| {
+        find_box(body, "tkhd").and_then(get_field_after_dates).is_ok_and(|id| id == track.id)
+    });
+    let Some(body) = body.filter(|_| find_box(&movie, "mvex").is_ok()) else { return Ok(None) };
+    let timescale = get_field_after_dates(find_box(body, "mdia/mdhd")?)?;
+    let index =
+        find_box(body, "mdia/minf/stbl/stsz")?.get(8..).unwrap_or_default().try_get_u32()?;
+    let offset = match &track.edits[..] {
+        [] => 0,
+        [edit] if index == 0 || edit.media_time == 0 => {
+            edit.times.start.saturating_sub(edit.media_time)
+        }
+        _ => return Ok(None),
+    };
+    let is_of_track = |fragment: &&[u8]| {
+        find_box(fragment, "tfhd").is_ok_and(|tfhd| tfhd.get(4..8) == Some(&track.id.to_be_bytes()))
+    };
+    loop {
+        let position = file.stream_position()?;
+        let fragments = read_next_box(file, position, "moof")?;
+        if let Some(fragment) = iter_boxes(&fragments, "traf").find(is_of_track) {
+            let ticks = parse_first_run(0, fragment)?[0].get_presentation_time();
+            let time = rescale(ticks, SECOND, timescale.into()).saturating_add(offset);
+            return Ok(find_box(fragment, "trun")?
+                .starts_with(&[1])
+                .then_some((index as usize, time)));
+        }
+    }
+}
+
 fn find_sample_entry(track: &[u8]) -> Option<&[u8]> {
     let mut entries = find_box(track, "mdia/minf/stbl/stsd").ok()?.get(8..)?;
     let entry_length = entries.try_get_u32().ok()? as usize;
@@ -123,8 +168,13 @@ fn read_clean_aperture(entry: &[u8]) -> Option<CleanAperture> {
     })
 }
 
-fn read_movie_box(file: &mut (impl Read + Seek)) -> Result<Vec<u8>, PackagingError> {
-    let mut end = 0_u64;
+/// Returns the body of the first top-level box of type `name` from `position` on.
+fn read_next_box(
+    file: &mut (impl Read + Seek),
+    position: u64,
+    name: &str,
+) -> Result<Vec<u8>, PackagingError> {
+    let mut end = position;
     loop {
         let (start, mut header) = (file.seek(SeekFrom::Start(end))?, [[0; 4]; 2]);
         file.read_exact(header.as_flattened_mut())?;
@@ -136,8 +186,8 @@ fn read_movie_box(file: &mut (impl Read + Seek)) -> Result<Vec<u8>, PackagingErr
         }
         end = start.saturating_add(length);
         let body_length = (end.checked_sub(file.stream_position()?))
-            .ok_or_else(|| create_malformed_error("no moov box"))?;
-        if &header[1] == b"moov" {
+            .ok_or_else(|| create_malformed_error(format!("no {name} box")))?;
+        if header[1] == name.as_bytes() {
             check_limit("the size in bytes of the moov box", body_length, MAX_MOVIE_BOX_LENGTH)?;
             let mut body = Vec::new();
             file.take(body_length).read_to_end(&mut body)?;

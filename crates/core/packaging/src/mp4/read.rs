@@ -103,11 +103,20 @@ pub fn parse_initialization(bytes: &[u8]) -> Result<TrackHeader, PackagingError>
 
 pub(crate) fn parse_samples(media_time: i64, bytes: &[u8]) -> Result<Vec<Sample>, PackagingError> {
     let fragment = find_box(bytes, "moof/traf")?;
-    let mut tfhd = find_box(fragment, "tfhd")?;
-    let (flags, _track_id) = (tfhd.try_get_u32()?, tfhd.try_get_u32()?);
-    if flags & 0x01 != 0 {
+    if find_box(fragment, "tfhd")?.try_get_u32()? & 0x01 != 0 {
         return Err(create_malformed_error("a fragment has an absolute data offset"));
     }
+    parse_first_run(media_time, fragment)
+}
+
+/// Returns the samples of the first `trun` box in `fragment`, which is the body of a `traf` box.
+pub(super) fn parse_first_run(
+    media_time: i64,
+    fragment: &[u8],
+) -> Result<Vec<Sample>, PackagingError> {
+    let mut tfhd = find_box(fragment, "tfhd")?;
+    let (flags, _track_id) = (tfhd.try_get_u32()?, tfhd.try_get_u32()?);
+    let _base_data_offset = (flags & 0x01 != 0).then(|| tfhd.try_get_u64()).transpose()?;
     let _description_index = get_optional_field(&mut tfhd, flags, 0x02)?;
     let default_duration = get_optional_field(&mut tfhd, flags, 0x08)?.unwrap_or(0);
     let default_length = get_optional_field(&mut tfhd, flags, 0x10)?.unwrap_or(0);

@@ -18,6 +18,18 @@ use crate::{PackagingError, check_limit};
 /// Bytes. Segments are padded to a power of two, so their length reveals little about the dialogue.
 const MIN_SEGMENT_LENGTH: usize = 4096;
 
+const FILM_TIMES_NOTE: &str = "NOTE Blindcast: times count from the film's first frame";
+
+/// Adds a comment to the WebVTT `document` that says that its times have no audio lead.
+pub fn mark_film_times(document: &str) -> String {
+    document.replacen('\n', &format!("\n\n{FILM_TIMES_NOTE}\n"), 1)
+}
+
+/// Returns whether `document` has the comment of [`mark_film_times`].
+pub fn has_film_times(document: &str) -> bool {
+    document.contains(FILM_TIMES_NOTE)
+}
+
 /// Adds `shift_ms` to all times, and clips the cues at time 0.
 pub fn shift_cues(mut cues: Vec<Cue>, shift_ms: i64) -> Vec<Cue> {
     for cue in &mut cues {

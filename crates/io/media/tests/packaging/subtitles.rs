@@ -199,6 +199,33 @@ fn keeps_the_cues_of_a_fragmented_mp4() {
 }
 
 #[test]
+fn keeps_cues_and_sound_in_sync_with_fragments_that_have_negative_offsets() {
+    let workspace = Workspace::new();
+    workspace.write_file("a.srt", "1\n00:00:03,000 --> 00:00:04,500\nOne\n");
+    let tone = r"-f lavfi -i aevalsrc=sin(3000*t)*gte(t\,3):d=7 -c:a alac";
+    // Without `empty_moov`, the first 25 frames are in the movie box, and a gap follows them.
+    for flags in ["cmaf", "cmaf+delay_moov", "negative_cts_offsets", "empty_moov"] {
+        let options =
+            format!("{VIDEO} -i a.srt {tone} -g 25 -c:s mov_text -movflags frag_keyframe+{flags}");
+        let source = workspace.generate_source("a.mp4", &options);
+        let film = package_once(&source, &PackageOptions::default()).unwrap();
+        let export = workspace.export_film(&film);
+        let frames =
+            workspace.probe_entries(&export, "-select_streams v -show_entries frame=pts_time");
+        let frame_ms = (frames[75].parse::<f64>().unwrap() * 1000.0).round() as i64;
+        let cues = parse_segment(&read_segments(&film, "subtitle:und")[0]).unwrap();
+        assert_eq!(cues[0].start_ms, frame_ms, "{flags}");
+        let arguments = "-copyts -i {} -af aresample=async=1:first_pts=0 -ar 8000 -f u8 -";
+        let samples = workspace.run_program("ffmpeg", arguments, &export);
+        let tone_ms = samples.iter().position(|sample| *sample > 160).unwrap() as i64 / 8;
+        assert!(
+            tone_ms.abs_diff(frame_ms) <= 5,
+            "{flags}: tone at {tone_ms}, frame at {frame_ms} ms"
+        );
+    }
+}
+
+#[test]
 fn packaging_version_2_omits_the_cues_of_a_fragmented_mp4_if_ffmpeg_does() {
     let workspace = Workspace::new();
     workspace.write_file("a.srt", "1\n00:00:03,000 --> 00:00:04,500\nTwo\n");

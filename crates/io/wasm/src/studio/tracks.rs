@@ -12,7 +12,7 @@ use blindcast_packaging::{
     mp4::Sample,
     parse_initialization,
     plan::Plan,
-    subtitles::{ParsedSubtitles, create_segment, parse_subtitles, shift_cues},
+    subtitles::{ParsedSubtitles, create_segment, has_film_times, parse_subtitles, shift_cues},
     to_seconds,
 };
 use blindcast_title::{Metadata, TrackKind};
@@ -131,7 +131,8 @@ impl TrackSet {
         let name = format!("subtitle:{language}");
         let ParsedSubtitles { cues, inverted_line_numbers, .. } =
             parse_subtitles(text).map_err(anyhow::Error::msg)?;
-        let cues = shift_cues(cues, -i64::from(self.metadata.get_audio_lead_ms()));
+        let lead_ms = if has_film_times(text) { 0 } else { self.metadata.get_audio_lead_ms() };
+        let cues = shift_cues(cues, -i64::from(lead_ms));
         let duration_ms = self.metadata.timeline.get_duration_ms() as i64;
         let cue_count = cues.partition_point(|cue| cue.start_ms < duration_ms);
         if cue_count == 0 {

@@ -9,6 +9,7 @@ use blindcast_authoring::{
     outcome::{describe_lost_tracks, explain_failure, list_lost_names},
     revision::{merge_tracks, open_latest},
     source::{create_raw_source, create_source},
+    subtitle_names::rename_added_tracks,
     summary::read_saved_metadata,
 };
 use blindcast_client_core::owner::{
@@ -198,7 +199,7 @@ impl Upload {
     }
 
     #[wasm_bindgen(js_name = setEdit)]
-    pub fn set_edit(&self, edit: Ts<TitleEdit>, added: TrackSet) -> StudioResult {
+    pub fn set_edit(&self, edit: Ts<TitleEdit>, mut added: TrackSet) -> StudioResult {
         let TitleEdit { name, export_id, chapter_titles, track_labels, removed_tracks } =
             edit.to_rust()?;
         let mut metadata = self.get_latest()?.clone();
@@ -215,6 +216,9 @@ impl Upload {
             let track = metadata.tracks.iter_mut().find(|track| track.name == name);
             track.ok_or_else(|| anyhow!("the title has no track {name:?}"))?.label = label;
         }
+        let notes =
+            rename_added_tracks(&mut added.metadata.tracks, &metadata.tracks, &removed_tracks);
+        self.notes.borrow_mut().extend(notes);
         metadata.reset_subtitle_leads(&added.metadata.tracks);
         metadata.tracks = merge_tracks(metadata.tracks, &added.metadata.tracks, &removed_tracks)?;
         self.set_source(create_source(&metadata, Some(Arc::new(added)))?);

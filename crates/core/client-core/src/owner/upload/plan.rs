@@ -282,10 +282,14 @@ impl Plan {
 
     /// Returns whether `saved` has the keys and the content of the planned revision.
     pub(super) fn is_equal_to(&self, saved: &Revision) -> bool {
+        self.source.description.metadata == saved.get_header().get_description().metadata
+            && self.has_same_chunks(saved)
+    }
+
+    pub(super) fn has_same_chunks(&self, saved: &Revision) -> bool {
         let (planned, description) =
             (&self.source.description, saved.get_header().get_description());
-        (planned.epoch, &planned.tracks, &planned.metadata)
-            == (description.epoch, &description.tracks, &description.metadata)
+        (planned.epoch, &planned.tracks) == (description.epoch, &description.tracks)
             && self.list_segments() == saved.manifest.get_segments()
     }
 

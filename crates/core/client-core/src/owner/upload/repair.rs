@@ -35,8 +35,15 @@ impl Repair {
         source_indices: &[usize],
         config: &UploadConfig,
     ) -> Self {
-        let Some(&last_index) = source_indices.last() else { return Self::default() };
-        let mut repair = Self::for_result(history, last_index);
+        let title_revision_count = history.0.revisions.len();
+        let mut repair = match source_indices.last() {
+            Some(&last_index) => Self::for_result(history, last_index),
+            // A repair can need other options, such as the file of an inherited track.
+            None if config.film_matcher.is_some() && !config.is_rotating_keys => {
+                Self { title_revision_count, ..Self::default() }
+            }
+            None => return Self::default(),
+        };
         repair.result.take_if(|_| config.is_revision && !config.is_rotating_keys);
         (repair.revisions, repair.unplanned) = Default::default();
         let matcher = config.film_matcher.as_ref();
@@ -54,6 +61,11 @@ impl Repair {
                     repair.unplanned.push_back((saved.clone(), is_of_source));
                 }
             }
+        }
+        // New options for the latest revision alone undo nothing, and their upload heals its packs.
+        if source_indices.is_empty() && repair.revisions.len() == 1 && repair.has_latest_revision()
+        {
+            return Self::default();
         }
         repair
     }

@@ -215,7 +215,9 @@ impl Uploader {
         } else if let Some(latest) = history.0.revisions.last()
             // A revision also records its source, so that the source can repair it.
             && self.lost_tracks.is_some()
-            && plan.is_equal_to(latest)
+            && (plan.is_equal_to(latest)
+                // A film's metadata records the options, which a repair may have added.
+                || (self.has_repaired && self.config.film_matcher.is_some() && plan.has_same_chunks(latest)))
         {
             self.assign_source(latest);
             (self.result_root, self.commit_state) =
