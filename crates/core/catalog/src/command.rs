@@ -341,6 +341,8 @@ pub enum Outcome {
     /// Reported by the replication layer, never by `apply`: a command that changes access is in
     /// effect on every router but these, which did not answer.
     Propagated { skipped_routers: Vec<RouterId> },
+    /// A reservation exceeded the member's quota, which ended its lease.
+    LeaseEnded { cause: Rejection },
 }
 
 /// Why a command had no effect.

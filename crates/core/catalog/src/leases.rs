@@ -12,7 +12,7 @@ use crate::{
         ReservationRow, Reservations, Takedowns, Titles,
     },
     table::{StorageResult, WriteTables},
-    transaction::{ApplyResult, Transaction, check_limit},
+    transaction::{ApplyError, ApplyResult, Transaction, check_limit},
 };
 
 /// Time for which a booking counts after a reservation of packs, so that an interrupted upload does
@@ -48,8 +48,17 @@ impl<T: WriteTables> Transaction<'_, T> {
             self.list_saved_packs(title)?.into_iter().map(|pack| (pack.id, pack)).collect()
         };
         let requested_bytes = self.measure_new_packs(owner, title, reservations, &saved_packs)?;
-        member.check_quota(requested_bytes)?;
-        self.check_retention(owner, &member, requested_bytes)?;
+        let quota_result = member.check_quota(requested_bytes).map_err(ApplyError::from);
+        match quota_result.and_then(|()| self.check_retention(owner, &member, requested_bytes)) {
+            // Until the uploader's `Release`, these packs would make the member's other uploads fail.
+            Err(ApplyError::Rejected(cause))
+                if self.has_term()? && self.tables.get::<Leases>(&(owner, lease))?.is_some() =>
+            {
+                self.end_lease(owner, lease)?;
+                return Ok(Outcome::LeaseEnded { cause });
+            }
+            result => result?,
+        }
 
         let expires = self.compute_deadline(duration.min(MAX_LEASE_DURATION));
         self.tables.insert::<Leases>((owner, lease), LeaseRow { title, expires })?;

@@ -191,7 +191,7 @@ fn authorize_relocation(
     let moved_locations = (0..saved.locations.len()).filter_map(|index| {
         saved.get_location(index).filter(|location| revision.get_location(index) != Some(*location))
     });
-    let mut healths = moved_locations.map(|(pack, _)| storage.get_pack_health(pack.serial));
+    let mut healths = moved_locations.map(|(pack, _)| storage.get_readable_health(pack.serial));
     if healths.clone().any(|health| health.replica_count > 0) {
         return Err(RequestError::RevisionConflict);
     }
@@ -347,6 +347,7 @@ pub(super) fn convert_outcome(
 ) -> RequestResult {
     Ok(match result.map_err(convert_rejection)? {
         Outcome::Done | Outcome::Propagated { .. } => Response::Done,
+        Outcome::LeaseEnded { cause } => return Err(convert_rejection(cause)),
         Outcome::Reserved { packs, .. } => Response::Reserved(packs),
         Outcome::Committed { is_new, .. } => {
             Response::Committed { is_new, has_archive: context.catalog.has_archive() }

@@ -1,5 +1,6 @@
 //! Uploads that compete for the tabs' space or for an archive's downlink.
 
+use blindcast_catalog::Command;
 use blindcast_client_core::owner::{UploadConfig, UploadError};
 use blindcast_holder_core::TabLimits;
 use blindcast_protocol::{
@@ -8,7 +9,7 @@ use blindcast_protocol::{
 };
 use blindcast_sim::{ActorId, Control};
 
-use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, seconds};
+use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, get_owner, seconds};
 
 /// Returns a cluster with space for three replicas of 200 packs.
 fn start_small_cluster() -> Cluster {
@@ -93,4 +94,27 @@ fn archive_at_its_download_limit_adds_no_copy_slots() {
         true
     });
     cluster.save_title(1, 80);
+}
+
+#[test]
+fn saves_one_of_the_concurrent_uploads_that_each_fit_the_quota() {
+    for upload_count in [2, 3] {
+        for quota_pack_count in (24..44).step_by(4) {
+            let mut cluster = Cluster::start(3, 6, LARGE_QUOTA_BYTES);
+            let key = get_owner().derive_signing_key().get_public_key();
+            let (name, quota_bytes) = ("owner".into(), quota_pack_count * PACK_LENGTH);
+            cluster.world.commit(Command::SetMember { key, name, quota_bytes }).unwrap();
+            let uploaders =
+                Vec::from_iter((1..=upload_count).map(|title| cluster.start_upload(title, 20)));
+            let results = uploaders.into_iter().map(|uploader| cluster.finish_upload(uploader));
+            let errors =
+                Vec::from_iter(results.filter_map(|result| Some(result.err()?.to_string())));
+            assert_eq!(
+                errors.len() + 1,
+                usize::from(upload_count),
+                "{quota_pack_count}: {errors:?}"
+            );
+            assert!(errors.iter().all(|error| error.contains("quota exceeded")), "{errors:?}");
+        }
+    }
 }

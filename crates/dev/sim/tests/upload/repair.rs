@@ -1,8 +1,16 @@
 //! A repair by upload restores every revision of its source, and never adds one.
 
+use std::time::Duration;
+
 use blindcast_catalog::CatalogView;
 use blindcast_client_core::owner::{LostTracks, SavedUpload, UploadError};
-use blindcast_format::TrackIndex;
+use blindcast_format::{Revision, TrackIndex};
+use blindcast_protocol::{
+    Message,
+    owner::{Request, RequestError},
+    storage::{GatewayMessage, StorageMessage},
+};
+use blindcast_sim::{AccessLink, Control};
 
 use crate::{Cluster, Film, Outcome};
 
@@ -42,6 +50,30 @@ fn revision_that_shares_a_lost_pack_is_relocated() {
     cluster.upload_revision(&corrected).result.unwrap();
     cluster.assert_readable(&saved.revision, &corrected);
     assert_eq!(cluster.world.get_catalog().get_totals().pack_count, pack_count);
+}
+
+#[test]
+fn relocation_is_refused_while_a_surplus_replica_is_readable() {
+    let mut cluster = Cluster::start(3);
+    let saved = cluster.upload_film(&Film::default()).revision;
+    let (survivor, stop) = (cluster.tabs.remove(0), Control::Stop { is_silent: false });
+    cluster.world.control(survivor, stop);
+    cluster.tabs.extend(cluster.world.start_tabs(1, AccessLink::new(50.0, 30.0), 64 << 20));
+    cluster.world.run_for(Duration::from_secs(30));
+    cluster.world.control(survivor, Control::Start);
+    // A copy order would make the surplus replicas count.
+    cluster.world.intercept_received(survivor, |_, message| {
+        !matches!(message, Message::Storage(StorageMessage::FromGateway(GatewayMessage::Copy(_))))
+    });
+    cluster.world.run_for(Duration::from_secs(10));
+    cluster.tabs.iter().for_each(|tab| cluster.world.control(*tab, stop));
+    cluster.world.run_for(Duration::from_secs(1));
+
+    let mut revision = Revision::clone(&saved);
+    revision.locations.swap(0, 1);
+    let request = Request::RelocateRevision { lease: 1, revision: revision.into() };
+    let result = cluster.send_request(&cluster.owner.derive_signing_key(), request);
+    assert!(matches!(result, Err(RequestError::RevisionConflict)), "{result:?}");
 }
 
 #[test]
