@@ -67,6 +67,8 @@ impl Transfers {
             i16::from(if key.is_inbound { record.receive_limit } else { record.send_limit });
         // A copy can move away from a slow tab, but not from a slow archive.
         let reserved_count = i16::from(key.is_for_archive && limit > 1);
+        // The limit may have fallen since the copies to archives began.
+        let archive_count = archive_count.min((limit - 1).max(1));
         (limit - archive_count - other_count.max(reserved_count)).max(0) as usize
     }
 }

@@ -129,27 +129,42 @@ fn archive_whose_reads_fail_still_has_the_only_copies() {
 }
 
 /// The two remaining uplinks need about 9 s for the title.
+fn check_repair_beside_slow_archive(mut cluster: Cluster, link: AccessLink) {
+    cluster.world.run_for(seconds(30));
+    cluster.tabs.extend(cluster.world.start_tabs(3, link, 1 << 30));
+    cluster.world.run_for(seconds(30));
+    // The archive starts empty.
+    cluster.preloaded_packs.clear();
+    let archive = cluster.start_archive(link);
+    cluster.world.run_for(seconds(1) / 1000);
+    let download_bytes_per_s = Some(125_000);
+    let limits = TabLimits { quota_bytes: u64::MAX, download_bytes_per_s, ..TabLimits::default() };
+    cluster.world.call_tab(archive, |tab, now| tab.set_limits(now, limits)).unwrap();
+    cluster.world.run_for(seconds(8));
+    cluster.close_tabs(&[cluster.tabs[0]]);
+    cluster.wait_until(seconds(20), |counts| counts.iter().all(|count| *count >= 3));
+    cluster.world.run_for(seconds(400));
+    assert_eq!(cluster.world.list_stored_packs(archive).len(), cluster.serials.len());
+}
+
 #[test]
 fn copies_to_a_slow_archive_do_not_stall_repair() {
     for router_count in [1, 3] {
         let mut cluster = Cluster::preload(router_count, 1, 32, 3 << 20);
-        let holders =
-            [(); 3].map(|()| cluster.start_holder(AccessLink::new(16.0, 30.0), 0, |_| true));
-        cluster.world.run_for(seconds(30));
-        cluster.add_tabs(3, 1 << 30);
-        cluster.world.run_for(seconds(30));
-        // The archive starts empty.
-        cluster.preloaded_packs.clear();
-        let archive = cluster.start_archive(get_link());
-        cluster.world.run_for(seconds(1) / 1000);
-        let download_bytes_per_s = Some(125_000);
-        let limits =
-            TabLimits { quota_bytes: u64::MAX, download_bytes_per_s, ..TabLimits::default() };
-        cluster.world.call_tab(archive, |tab, now| tab.set_limits(now, limits)).unwrap();
-        cluster.world.run_for(seconds(8));
-        cluster.close_tabs(&holders[..1]);
-        cluster.wait_until(seconds(20), |counts| counts.iter().all(|count| *count >= 3));
-        cluster.world.run_for(seconds(400));
-        assert_eq!(cluster.world.list_stored_packs(archive).len(), cluster.serials.len());
+        _ = [(); 3].map(|()| cluster.start_holder(AccessLink::new(16.0, 30.0), 0, |_| true));
+        check_repair_beside_slow_archive(cluster, get_link());
     }
+}
+
+#[test]
+fn repair_continues_when_the_send_limit_falls_to_the_copies_of_a_slow_archive() {
+    let (mut cluster, link) = (Cluster::preload(1, 1, 32, 3 << 20), AccessLink::new(1000.0, 1.0));
+    let holders = [(); 3].map(|()| cluster.start_holder(link, 0, |_| true));
+    cluster.world.run_for(seconds(1) / 1000);
+    let upload_bytes_per_s = Some(2_000_000);
+    let limits = TabLimits { quota_bytes: 1 << 30, upload_bytes_per_s, ..TabLimits::default() };
+    for holder in holders {
+        cluster.world.call_tab(holder, |tab, now| tab.set_limits(now, limits)).unwrap();
+    }
+    check_repair_beside_slow_archive(cluster, link);
 }
