@@ -17,8 +17,8 @@ move doubles the limit, and the sixth is the last.
 its copies in turn, so the waiting ones appear stalled. The measurement now lasts at least twice the longest expected
 duration. A second concurrent copy was not built, because it would share the last replica's uplink.
 
-**Remaining.** A rate is not judged where the sources' own is unknown: from an uploader, a relay-only tab or an
-uncounted replica. Those copies keep their leases.
+**Remaining.** A copy from an uploader is not judged, because that source's rate is unknown. Relay-only tabs and uncounted
+replicas were [added later](bug-relayed-copy-stays-on-slow-tab.md).
 
 **Cost.** A moved copy loses its progress. Simulated with seeds 12 and 13 and `--large-units`, repair sent 266.6 and
 345.4 GB instead of 264.7 and 352.6 GB in 600 s of `churn-burst.toml`, where 743 and 389 packs lost their last replica

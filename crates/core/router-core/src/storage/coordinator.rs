@@ -766,11 +766,13 @@ impl Coordinator {
         }
     }
 
-    /// Returns whether the task's only sources are one tab, or damaged replicas. While space is short,
-    /// so many archived packs have one replica that their copies would starve those of uploads.
+    /// Returns whether the task's only sources are one tab or damaged replicas, or one departure would
+    /// lose the pack that it spreads. While space is short, so many archived packs have one replica that
+    /// their copies would starve those of uploads.
     fn is_urgent(&self, task: &Task) -> bool {
         match task.rank.risk {
             Risk::Lost => true,
+            Risk::LastDomain if task.rank.is_for_tab => true,
             Risk::Unsaved => false,
             Risk::Archived if self.is_catalog_too_large => false,
             _ => task.health.replica_count == 1,

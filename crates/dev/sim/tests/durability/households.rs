@@ -2,7 +2,10 @@
 
 use blindcast_sim::{AccessLink, ActorId};
 
-use crate::fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, get_link, seconds};
+use crate::{
+    fixture::{Cluster, LARGE_QUOTA_BYTES, PACK_LENGTH, get_link, seconds},
+    slow_tabs::get_asymmetric_link,
+};
 
 fn add_household(cluster: &mut Cluster, tab_count: usize, quota_bytes: u64) -> Vec<ActorId> {
     let link = AccessLink { household: Some(1), ..get_link() };
@@ -38,4 +41,21 @@ fn gives_a_household_one_replica_of_a_pack_while_there_is_space_elsewhere() {
             assert_eq!((holders.len(), household_count), (3, 1));
         }
     }
+}
+
+#[test]
+fn copy_of_a_pack_in_one_household_leaves_a_tab_with_a_slow_downlink() {
+    let mut cluster = Cluster::preload(1, 1, 60, 3 << 20);
+    let link = AccessLink::new(100.0, 30.0);
+    let household_link = AccessLink { household: Some(1), ..link };
+    let household = [(); 2].map(|()| cluster.start_holder(household_link, 0, |_| true));
+    let other_holder = cluster.start_holder(link, 0, |_| true);
+    cluster.world.run_for(seconds(30));
+    cluster.close_tabs(&[other_holder]);
+    cluster.tabs.extend(cluster.world.start_tabs(2, get_asymmetric_link(), 1 << 30));
+    cluster.add_tabs(4, 1 << 30);
+    cluster.world.run_for(seconds(40));
+    cluster.close_tabs(&household);
+    let counts = cluster.list_replica_counts();
+    assert!(!counts.contains(&0), "{counts:?}");
 }

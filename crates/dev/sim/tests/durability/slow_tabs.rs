@@ -12,7 +12,7 @@ use crate::fixture::{Cluster, get_link, seconds};
 
 const QUOTA_BYTES: u64 = 1 << 30;
 
-fn get_asymmetric_link() -> AccessLink {
+pub(crate) fn get_asymmetric_link() -> AccessLink {
     AccessLink { downlink_bytes_per_s: 125_000.0, ..AccessLink::new(200.0, 30.0) }
 }
 
@@ -33,6 +33,38 @@ fn copy_of_a_last_replica_leaves_a_tab_with_an_undeclared_slow_downlink() {
             assert!(counts.iter().all(|count| *count >= 2), "{router_count} routers: {counts:?}");
         }
     }
+}
+
+#[test]
+fn relayed_copy_of_a_last_replica_leaves_a_tab_with_an_undeclared_slow_downlink() {
+    let mut cluster = Cluster::preload(1, 1, 60, 3 << 20);
+    let link = AccessLink { is_relay_only: true, ..AccessLink::new(100.0, 30.0) };
+    cluster.start_holder(link, 0, |_| true);
+    let holders = [(); 2].map(|()| cluster.start_holder(get_link(), 0, |_| true));
+    cluster.world.run_for(seconds(30));
+    cluster.tabs.extend(cluster.world.start_tabs(2, get_asymmetric_link(), QUOTA_BYTES));
+    cluster.add_tabs(4, QUOTA_BYTES);
+    cluster.world.run_for(seconds(30));
+    cluster.close_tabs(&holders);
+    cluster.wait_until(seconds(40), |counts| counts.iter().all(|count| *count >= 2));
+}
+
+#[test]
+fn merge_of_damaged_replicas_leaves_a_tab_with_an_undeclared_slow_downlink() {
+    let mut cluster = Cluster::preload(1, 1, 60, 3 << 20);
+    cluster.tabs.extend(cluster.world.start_tabs(2, get_asymmetric_link(), QUOTA_BYTES));
+    cluster.add_tabs(4, QUOTA_BYTES);
+    cluster.world.run_for(seconds(60));
+    let holders = [(); 2].map(|()| cluster.start_holder(AccessLink::new(100.0, 30.0), 0, |_| true));
+    cluster.world.run_for(seconds(1) / 1000);
+    for (holder, block) in holders.into_iter().zip(0..) {
+        for pack in &cluster.preloaded_packs {
+            cluster.world.damage_blocks(holder, pack.serial, &[block]);
+        }
+    }
+    cluster.close_tabs(&holders);
+    cluster.restore_tabs(&holders, Control::Start);
+    cluster.wait_until(seconds(75), |counts| !counts.contains(&0));
 }
 
 #[test]

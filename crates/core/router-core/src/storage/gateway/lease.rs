@@ -57,6 +57,11 @@ impl Lease {
         (self.reports, self.max_expected_s) = (None, 0.0);
     }
 
+    /// Returns whether the tab answers, and has received nothing during the measurement.
+    pub(super) fn reports_no_progress(&self) -> bool {
+        self.unanswered_count <= 1 && self.reports.is_none_or(|[start, end]| end.1 <= start.1)
+    }
+
     /// Returns whether the remaining bytes take far longer at the measured rate than `expected_s`,
     /// in which the sources could send all bytes. A source may be slower than its record, so each of
     /// `failure_count` doubles the limit.

@@ -14,7 +14,7 @@ use crate::storage::{
     pack_table::PackState,
     scheduler::has_fast_tab,
     scope::{SCAN_INTERVAL, Scope, TabSession},
-    sources::{is_lost, list_recoverable},
+    sources::{is_fallback_only, is_lost, list_recoverable},
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,11 +79,14 @@ impl Order {
         };
         let estimate_duration_s = |source: &Source| {
             let bytes_per_s = scope.directory.transfers.estimate_expedited_rate(source);
-            let is_known = source.is_direct && !source.is_fallback;
-            if is_known { f64::from(self.pack.length) / bytes_per_s as f64 } else { f64::INFINITY }
+            f64::from(self.pack.length) / bytes_per_s as f64
         };
         let expected_s = match &placement.sources {
             _ if !placement.is_urgent || placement.task.archive.is_some() => return false,
+            // Holders that do not count may never answer.
+            sources if is_fallback_only(sources) && self.lease.reports_no_progress() => {
+                return false;
+            }
             CopySources::Holders(holders) => {
                 holders.iter().map(estimate_duration_s).fold(0.0, f64::max)
             }
