@@ -273,6 +273,12 @@ impl World {
         self.inspect(host, |application: &mut TabApplication| application.list_damaged_packs())
     }
 
+    pub fn list_intact_blocks(&mut self, host: ActorId, serial: PackSerial) -> Vec<u32> {
+        self.inspect(host, |application: &mut TabApplication| {
+            application.list_intact_blocks(serial)
+        })
+    }
+
     /// Makes `blocks` of a stored pack unreadable. The tab notices when it reads them or restarts.
     pub fn damage_blocks(&mut self, host: ActorId, serial: PackSerial, blocks: &[u32]) {
         self.inspect(host, |application: &mut TabApplication| {

@@ -189,6 +189,12 @@ impl TabApplication {
         packs
     }
 
+    pub(crate) fn list_intact_blocks(&self, serial: PackSerial) -> Vec<u32> {
+        let Some(stored) = self.packs.get(&serial) else { return Vec::new() };
+        let blocks = stored.pack.get_all_blocks().iter();
+        blocks.filter(|block| !stored.damaged_blocks.contains(block)).collect()
+    }
+
     pub(crate) fn damage_blocks(&mut self, serial: PackSerial, blocks: &[u32]) {
         self.packs.get_mut(&serial).expect("the store has the pack").damaged_blocks.extend(blocks);
     }

@@ -277,6 +277,16 @@ fn start_shortage_beside_damaged_replicas(
     for pack in revision.list_all_packs() {
         let replica_count = damaged.iter().filter(|(_, serial)| *serial == pack.serial).count();
         assert!(replica_count >= 2, "{damaged:?}");
+        let list_blocks = |tab: &_| cluster.world.list_intact_blocks(*tab, pack.serial);
+        let intact_blocks = Vec::from_iter(cluster.tabs.iter().flat_map(list_blocks));
+        for block in pack.get_all_blocks().iter() {
+            let initial_count = originals.iter().filter(|blocks| !blocks.contains(&block)).count();
+            let copy_count = intact_blocks.iter().filter(|intact| **intact == block).count();
+            assert!(
+                copy_count >= initial_count.min(2),
+                "block {block} of {pack:?} has {copy_count} of {initial_count} copies"
+            );
+        }
     }
     (cluster, damaged_tabs)
 }

@@ -177,6 +177,13 @@ fn undelete_film(
     result.expect("the undeletion ends")
 }
 
+#[track_caller]
+fn assert_replicas_restored(cluster: &mut Cluster, revision: &Revision) {
+    cluster.world.run_for(Duration::from_secs(30));
+    let counts = cluster.count_replicas();
+    assert!(revision.list_all_packs().all(|pack| counts.get(pack) == Some(&3)), "{counts:?}");
+}
+
 #[test]
 fn undeletion_names_a_paused_archive_instead_of_reporting_lost_packs() {
     let (mut cluster, film) = (Cluster::start(6), Film::default());
@@ -211,6 +218,7 @@ fn undeletion_waits_for_a_pack_that_parity_restores() {
     cluster.world.damage_blocks(archive, deleted.packs[0].serial, &[0]);
 
     undelete_film(&mut cluster, &film, &deleted).unwrap();
+    assert_replicas_restored(&mut cluster, &deleted);
 }
 
 #[test]
@@ -224,6 +232,7 @@ fn device_that_missed_the_last_deleted_revision_keeps_the_restored_keys() {
     cluster.upload_film(&Film::change_segments(&[0]));
     cluster.delete_title();
     undelete_film(&mut cluster, &film, &first).unwrap();
+    assert_replicas_restored(&mut cluster, &first);
     let outcome = cluster
         .upload_with(&Film::change_segments(&[1]), |config| config.known_epochs = known_epochs);
     let [expected, actual] = [first, outcome.result.unwrap().revision]
