@@ -145,8 +145,10 @@ pub struct TabRecord {
     pub is_store_redundant: bool,
     /// False while the tab is silent or paused.
     pub is_responsive: bool,
-    /// False while the tab is on probation after failed challenges or an unverified inventory.
+    /// False while the tab is on probation or `is_unverified`.
     pub is_trusted: bool,
+    /// The tab is untrusted only because the first challenges of its inventory are pending.
+    pub is_unverified: bool,
     /// Failed challenges, and registrations and resumptions, since the tab last passed a challenge.
     pub unpassed_challenge_count: u8,
 }

@@ -35,6 +35,8 @@ pub struct TabCounts {
     /// Silent or paused tabs.
     pub unresponsive_count: u64,
     pub probation_count: u64,
+    /// Tabs that await the first challenges of their inventories.
+    pub unverified_count: u64,
     /// Counted tabs that only a relay can reach.
     pub relay_only_count: u64,
     pub archive_count: u64,

@@ -65,8 +65,8 @@ impl Gauges {
             capacity.quota_bytes, capacity.free_bytes, capacity.headroom_bytes
         );
         merge_fields!(max:
-            tabs.unresponsive_count, tabs.probation_count, tabs.relay_only_count,
-            tabs.unarchived_pack_count,
+            tabs.unresponsive_count, tabs.probation_count, tabs.unverified_count,
+            tabs.relay_only_count, tabs.unarchived_pack_count,
             health.pack_counts_by_replica_count[0], health.pack_counts_by_replica_count[1],
             health.pack_counts_by_replica_count[2], health.under_replicated_pack_count,
             health.unavailable_pack_count, health.shared_domain_pack_count,

@@ -222,6 +222,8 @@ impl Directory {
                 counts.unresponsive_count += 1;
             } else if record.is_archive && record.is_trusted {
                 counts.archive_count += 1;
+            } else if record.is_unverified {
+                counts.unverified_count += 1;
             } else if !record.is_trusted {
                 counts.probation_count += 1;
             } else {
@@ -478,6 +480,7 @@ mod tests {
             is_store_redundant: false,
             is_responsive: true,
             is_trusted: true,
+            is_unverified: false,
             unpassed_challenge_count: 0,
         }
     }

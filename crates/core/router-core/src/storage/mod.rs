@@ -278,7 +278,8 @@ impl Storage {
     pub(crate) fn is_view_complete(&self, now: Timestamp) -> bool {
         // Tabs whose stores fail reads return when they pass challenges again.
         let tabs = self.get_tab_counts();
-        self.synchronization.is_view_complete(now) && tabs.probation_count <= tabs.counted_count
+        self.synchronization.is_view_complete(now)
+            && tabs.probation_count + tabs.unverified_count <= tabs.counted_count
     }
 
     /// Returns whether the directory has every replica that a gateway counted before `time`. The

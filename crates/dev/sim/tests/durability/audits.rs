@@ -80,6 +80,20 @@ fn never_counts_an_inventory_that_the_tab_lacks() {
 }
 
 #[test]
+fn tab_that_awaits_its_first_challenges_is_not_on_probation() {
+    let mut cluster = Cluster::preload(3, 1, 10, 1 << 20);
+    cluster.start_holder(AccessLink::new(2.0, 30.0), 0, |_| true);
+    let mut counts = Vec::new();
+    for _ in 0..300 {
+        cluster.world.run_for(seconds(1) / 100);
+        let tabs = cluster.get_statistics(0).tabs;
+        counts.push([tabs.probation_count, tabs.unverified_count, tabs.counted_count]);
+    }
+    counts.dedup();
+    assert_eq!(counts, [[0, 0, 0], [0, 1, 0], [0, 0, 1]]);
+}
+
+#[test]
 fn ignores_false_reports_about_an_honest_tab() {
     let mut cluster = Cluster::start_with_title(3, 6);
     let honest_tab = cluster.find_fullest_tab();

@@ -73,6 +73,8 @@ pub(super) struct Auditor {
     challenges: Vec<Challenge>,
     queue: VecDeque<QueuedChallenge>,
     is_on_probation: bool,
+    /// The only cause of `is_on_probation` is a new inventory.
+    is_unverified: bool,
     has_recent_failure: bool,
     /// See `TabRecord::unpassed_challenge_count`.
     unpassed_count: u8,
@@ -90,6 +92,7 @@ impl Auditor {
             challenges: Vec::new(),
             queue: VecDeque::new(),
             is_on_probation: !record.is_trusted,
+            is_unverified: record.is_unverified,
             unpassed_count: record.unpassed_challenge_count,
             has_recent_failure: false,
             failure_count: 0,
@@ -104,6 +107,10 @@ impl Auditor {
         !self.is_on_probation
     }
 
+    pub(super) fn is_unverified(&self) -> bool {
+        self.is_on_probation && self.is_unverified
+    }
+
     pub(super) fn get_unpassed_count(&self) -> u8 {
         self.unpassed_count
     }
@@ -113,6 +120,7 @@ impl Auditor {
         self.unpassed_count = self.unpassed_count.saturating_add(1);
         if self.unpassed_count >= MAX_UNPASSED_COUNT {
             (self.is_on_probation, self.consecutive_pass_count) = (true, 0);
+            self.is_unverified = false;
         }
     }
 
@@ -322,6 +330,7 @@ impl Auditor {
             return false;
         }
         self.is_on_probation |= std::mem::replace(&mut self.has_recent_failure, true);
+        self.is_unverified = false;
         self.record_unpassed();
         self.failure_count +=
             u32::from(self.failure_count == 0 || now - self.last_failure >= config.min_interval);

@@ -109,6 +109,8 @@ impl LocalTab {
             is_store_redundant: registration.is_store_redundant,
             is_responsive: true,
             is_trusted,
+            is_unverified: !is_trusted
+                && previous.is_none_or(|previous| previous.is_trusted || previous.is_unverified),
             unpassed_challenge_count: previous.map_or(0, |record| record.unpassed_challenge_count),
         };
         let mut tab = Self {
@@ -422,6 +424,7 @@ impl LocalTab {
             nat: scope.network.get_nat(self.session.connection),
             is_responsive: !self.is_silent && self.status.is_serving,
             is_trusted: self.auditor.is_trusted(),
+            is_unverified: self.auditor.is_unverified(),
             unpassed_challenge_count: self.auditor.get_unpassed_count(),
             ..self.record
         }
