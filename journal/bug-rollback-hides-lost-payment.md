@@ -13,6 +13,7 @@ follows the last heartbeat.
 so the file is never deleted, and a second upgrade names an interval if it exists. It also does if the database lacks a
 rental that the first upgrade saw.
 
-**Cost.** One empty file, and one more query in each transaction until it exists.
+**Cost.** One empty file, and one more query in each transaction until it exists. A [later fix](bug-rollback-hides-payment-before-upgrade.md)
+replaced this detection.
 
 **Test.** `second_upgrade_names_lost_changes_that_affect_no_rental_and_follow_the_last_heartbeat`.

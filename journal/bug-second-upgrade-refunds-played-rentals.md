@@ -17,6 +17,6 @@ interval is named only if a file has a rental or a revocation that the database 
 **Cost.** 0.2.0 records no times, so its own downtime is not compensated. A plain copy of its live file, which the manual's
 backup is not, looks the same, so the downtime before the restore of such a copy is not compensated either.
 Later fixes [recognize such a copy](bug-restored-copy-counts-downtime-as-service.md) and
-[detect other lost changes](bug-rollback-hides-lost-payment.md).
+[always name an interval](bug-rollback-hides-payment-before-upgrade.md).
 
-**Test.** `second_upgrade_counts_the_earlier_releases_time_as_service_and_names_only_lost_changes`.
+**Test.** `second_upgrade_counts_the_earlier_releases_time_as_service_and_names_a_lost_interval`.

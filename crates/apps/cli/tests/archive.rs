@@ -7,6 +7,7 @@ use std::{
     path::Path,
     process::{Command, Stdio},
     sync::{Arc, Mutex},
+    time::Instant,
 };
 
 use axum::extract::Request;
@@ -142,18 +143,48 @@ fn repair_stops_at_the_daily_refill_limit_and_viewers_do_not() {
     assert_eq!(count_refilled_packs(), 1);
 }
 
+fn create_s3_environment(endpoint: &str) -> [(&str, &str); 4] {
+    [
+        ("AWS_ENDPOINT", endpoint),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_ACCESS_KEY_ID", ACCESS_KEY),
+        ("AWS_SECRET_ACCESS_KEY", SECRET_KEY),
+    ]
+}
+
+#[test]
+fn title_in_a_silent_bucket_waits_for_its_archive() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::create_dir(directory.path().join("films")).unwrap();
+    let (_server, endpoint, reads) = start_s3_server(directory.path());
+    let arguments = ["--routers=1", "--tabs=3", "--archive=s3://films/archive"];
+    let cluster = Cluster::start_with(&arguments, &create_s3_environment(&endpoint));
+    let [read, unread] = ["read.bin", "unread.bin"].map(|name| {
+        fs::write(cluster.get_path(name), name.repeat(200_000)).unwrap();
+        cluster.upload_file(&cluster.get_path(name), &["--raw"])
+    });
+    cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::KILL));
+    wait_for_tab_counts(&cluster, "counted_count", 0);
+
+    let (silence, start) = (reads.lock().unwrap(), Instant::now());
+    let mut command = cluster.create_command(&["download", &read.link, "--output=copy.bin"]);
+    let mut download = ChildGuard(command.spawn().unwrap());
+    wait_until("the archive is offline", || {
+        cluster.run_command(&["status", &unread.title_id])["state"] == "archive_offline"
+    });
+    drop(silence);
+    // Rentals are compensated only from this moment.
+    assert!(start.elapsed().as_secs() < 30, "the archive waited for the timeout of a read");
+    assert!(download.0.wait().unwrap().success());
+}
+
 #[test]
 fn catalog_survives_in_s3_bucket() {
     let directory = tempfile::tempdir().unwrap();
     let bucket = directory.path().join("films");
     fs::create_dir(&bucket).unwrap();
     let (_server, endpoint, reads) = start_s3_server(directory.path());
-    let environment = [
-        ("AWS_ENDPOINT", endpoint.as_str()),
-        ("AWS_ALLOW_HTTP", "true"),
-        ("AWS_ACCESS_KEY_ID", ACCESS_KEY),
-        ("AWS_SECRET_ACCESS_KEY", SECRET_KEY),
-    ];
+    let environment = create_s3_environment(&endpoint);
     std::thread::scope(|scope| {
         scope.spawn(|| check_recovery("s3://films/archive", &environment));
         scope.spawn(|| check_night(&environment));
@@ -265,6 +296,8 @@ fn start_s3_server(directory: &Path) -> (tokio::runtime::Runtime, String, RangeR
     let (service, reads) = (builder.build(), RangeReads::default());
     let log = reads.clone();
     let handle_request = move |request: Request| async move {
+        // A test silences the server by holding this lock.
+        drop(log.lock());
         if let Some(range) = request.headers().get("range") {
             let (first, last) = range.to_str().unwrap()["bytes=".len()..].split_once('-').unwrap();
             let [first, last] = [first, last].map(|offset| offset.parse::<u64>().unwrap());

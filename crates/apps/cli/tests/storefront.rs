@@ -291,6 +291,14 @@ fn removed_member_changes_nothing_and_rentals_continue_until_refunded() {
     assert_eq!(viewer.fetch_link(), None);
     wait_until("the refunded link is refused", || is_seek_refused(&cluster, &link, "revoked"));
 
+    // Only the operator can still learn that this wrong amount is due a refund.
+    let event =
+        json!({ "type": "payment.succeeded", "order": order, "amount": "2", "currency": "EUR" });
+    assert_eq!(viewer.send_event(&WEBHOOK_KEY, get_unix_seconds(), &event), 204);
+    let data_directory = cluster.storefront.data_dir.to_str().unwrap();
+    let statement = cluster.run_command(&["statement", "2020-01", "--data-dir", data_directory]);
+    assert_eq!(statement["due_refunds"][0]["order"], order);
+
     // `member add` undoes this denial, so refunds must wait for that.
     cluster.run_command(&["member", "remove", &key, "--revoke-since=3d"]);
     wait_until("the title is hidden", || viewer.count_titles("") == 0);

@@ -16,6 +16,9 @@ use crate::{
 /// A crash loses the count of this much time's traffic.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Limit for reading a bucket's identity file. Unlike a disk, a bucket needs no time to spin up.
+const BUCKET_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Time after which a bucket that shows no object at all counts as erased.
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -27,13 +30,14 @@ pub(crate) async fn monitor_store(
     health: &Health,
 ) {
     let (mut has_fault, mut detached_since) = (false, None);
+    let check_timeout = store.get_directory().map_or(BUCKET_CHECK_TIMEOUT, |_| STORE_TIMEOUT);
     loop {
-        // A bucket charges for requests, so it is checked only after another request has failed.
+        // A bucket charges for requests, so it is checked only after a failed or slow request.
         if has_fault || store.get_directory().is_some() {
-            let status = match timeout(STORE_TIMEOUT, store.check_volume()).await {
+            let status = match timeout(check_timeout, store.check_volume()).await {
                 Ok(Err(StoreError::Detached)) if store.get_directory().is_some() => return,
                 Ok(status) => status,
-                Err(_) => Err(StoreError::TimedOut),
+                Err(_) => Err(StoreError::TimedOut(check_timeout)),
             };
             if matches!(status, Err(StoreError::Detached)) {
                 let is_overdue =

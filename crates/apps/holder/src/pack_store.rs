@@ -7,10 +7,12 @@ use std::{
     error::Error,
     fs, io,
     os::unix::fs::{FileExt, PermissionsExt},
+    pin::pin,
     sync::{
         Arc, Mutex, MutexGuard, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
+    time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
@@ -29,9 +31,16 @@ use rustix::fs::StatVfsMountFlags;
 use tokio::{
     sync::{OnceCell, Semaphore},
     task::spawn_blocking,
+    time::timeout,
 };
 
-use crate::{Location, Store, StoreError, bucket_client::MAX_WRITE_COUNT, range_cache::RangeCache};
+use crate::{
+    Location, Store, StoreError, bucket_client::MAX_WRITE_COUNT, range_cache::RangeCache,
+    store::STORE_TIMEOUT,
+};
+
+/// A read that takes longer starts a check of the whole store, which may have become silent.
+const SLOW_READ_DURATION: Duration = Duration::from_secs(2);
 
 /// How much of each record is checked when a store opens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -297,7 +306,7 @@ impl PackStore {
         self.read_failure.lock().expect("no holder of the lock panics").message.clone()
     }
 
-    /// Returns whether a read has failed since the previous call.
+    /// Returns whether a read has failed or been slow since the previous call.
     pub(crate) fn take_read_failure(&self) -> bool {
         std::mem::take(&mut self.read_failure.lock().expect("no holder of the lock panics").is_new)
     }
@@ -450,9 +459,17 @@ impl Store for PackStore {
     }
 
     async fn read_slice(&self, pack: PackRef, blocks: BlockRange) -> Result<Slice, StoreError> {
-        self.read_blocks(pack, blocks).await.inspect_err(|error| {
-            *self.read_failure.lock().expect("no holder of the lock panics") =
-                ReadFailure { message: Some(error.to_string()), is_new: true };
+        let lock_failure = || self.read_failure.lock().expect("no holder of the lock panics");
+        let mut read = pin!(timeout(STORE_TIMEOUT, self.read_blocks(pack, blocks)));
+        let result = match timeout(SLOW_READ_DURATION, &mut read).await {
+            Ok(result) => result,
+            Err(_) => {
+                lock_failure().is_new = true;
+                read.await
+            }
+        };
+        result.unwrap_or(Err(StoreError::TimedOut(STORE_TIMEOUT))).inspect_err(|error| {
+            *lock_failure() = ReadFailure { message: Some(error.to_string()), is_new: true };
         })
     }
 

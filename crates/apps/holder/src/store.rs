@@ -10,7 +10,6 @@ use bytes::Bytes;
 use tokio::{
     sync::mpsc::{self, UnboundedReceiver},
     task::JoinSet,
-    time::timeout,
 };
 
 /// A read or check that takes longer has failed, as on a network volume whose server is down.
@@ -20,8 +19,8 @@ pub(crate) const STORE_TIMEOUT: Duration = Duration::from_secs(30);
 pub enum StoreError {
     #[error("the store's identity file is missing or has changed")]
     Detached,
-    #[error("the store did not answer within {STORE_TIMEOUT:?}")]
-    TimedOut,
+    #[error("the store did not answer within {0:?}")]
+    TimedOut(Duration),
     #[error("the record is damaged: {0}")]
     Damaged(String),
     #[error("no space is left in the store")]
@@ -136,9 +135,7 @@ async fn answer_read(
     pack: PackRef,
     blocks: BlockRange,
 ) {
-    let result = timeout(STORE_TIMEOUT, store.read_slice(pack, blocks))
-        .await
-        .unwrap_or(Err(StoreError::TimedOut));
+    let result = store.read_slice(pack, blocks).await;
     if let Err(error) = &result {
         tracing::debug!(serial = pack.serial.0, %error, "cannot read a pack");
     }

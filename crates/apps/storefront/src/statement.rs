@@ -4,11 +4,12 @@ use std::{collections::BTreeMap, path::PathBuf};
 
 use blindcast_format::PublicKey;
 use serde::Serialize;
+use serde_json::{Value, json};
 
 use crate::{
     error::ApiResult,
-    owner::commands::Report,
-    store::{Database, Store, Totals},
+    owner::commands::{Report, format_unsettled_items},
+    store::{Database, Order, Payment, Store, Totals},
 };
 
 const COLUMNS: [&str; 10] = [
@@ -123,9 +124,23 @@ pub(crate) fn format_csv(rows: Vec<StatementRow>) -> anyhow::Result<String> {
     Ok(String::from_utf8(writer.into_inner()?)?.trim_end().to_owned())
 }
 
+pub(crate) fn describe_due_refund(order: Order) -> Value {
+    let Payment { order_id, amount, currency } = order.payment;
+    let order_id = order.intended_order_id.unwrap_or(order_id);
+    json!({ "order": order_id, "price": amount.format_price(&currency), "reason": order.refund_reason })
+}
+
 pub(crate) fn create_statement(options: StatementOptions) -> anyhow::Result<Report> {
-    let rows = Database::read_snapshot(&options.data_dir, |store| {
-        list_rows(store, &options.month, options.member)
+    let (rows, mut json) = Database::read_snapshot(&options.data_dir, |store| {
+        // Nobody can run `rentals` for the titles of a removed member.
+        let refunds =
+            Vec::from_iter(store.list_due_refunds(None)?.into_iter().map(describe_due_refund));
+        let json =
+            json!({ "due_refunds": refunds, "lost_intervals": store.list_lost_intervals()? });
+        Ok((list_rows(store, &options.month, options.member)?, json))
     })?;
-    Ok(Report { json: serde_json::json!({ "rows": rows }), text: format_csv(rows)? })
+    // Standard output is the CSV alone.
+    format_unsettled_items(&json).iter().for_each(|line| tracing::warn!("{line}"));
+    json["rows"] = json!(rows);
+    Ok(Report { json, text: format_csv(rows)? })
 }

@@ -19,7 +19,8 @@ use crate::{
     poster::acquire_scaler,
     revision::Revision,
     state::Storefront,
-    store::{Earnings, Payment, Store, StoredTitle},
+    statement::describe_due_refund,
+    store::{Earnings, Store, StoredTitle},
 };
 
 /// Seconds by which a request's time may differ from the clock.
@@ -166,11 +167,8 @@ fn apply_action(
             })
         }
         Action::ListRentals => {
-            let refunds = store.list_due_refunds(Some(title_id))?.into_iter().map(|order| {
-                let Payment { order_id, amount, currency } = order.payment;
-                let order_id = order.intended_order_id.unwrap_or(order_id);
-                json!({ "order": order_id, "price": amount.format_price(&currency), "reason": order.refund_reason })
-            });
+            let refunds =
+                store.list_due_refunds(Some(title_id))?.into_iter().map(describe_due_refund);
             let earnings =
                 store.list_earnings(Some(title_id), None)?.into_iter().map(describe_earnings);
             json!({

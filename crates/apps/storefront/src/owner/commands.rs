@@ -164,20 +164,27 @@ pub(crate) fn manage_rentals(
             .map(|key| earnings[key].as_str().unwrap_or_default());
         rows.push(format!("Earned in {month}: {net} {currency}, after refunds of {refunded}"));
     }
-    for refund in list_items(&json, "due_refunds") {
-        let [order, price, reason] =
-            ["order", "price", "reason"].map(|key| refund[key].as_str().unwrap_or_default());
-        rows.push(format!("Refund due ({reason}): {price} for order {order}"));
-    }
-    for interval in list_items(&json, "lost_intervals") {
-        let [start, end] =
-            ["start_at", "end_at"].map(|key| format_time(interval[key].as_u64().unwrap_or(0)));
-        rows.push(format!("A restored backup lacked the changes from {start} to {end}"));
-    }
+    rows.extend(format_unsettled_items(&json));
     if let Some(count @ 1..) = json["returned_voucher_count"].as_u64() {
         rows.push(format!("Vouchers that work again once the title is available: {count}"));
     }
     Ok(Report { text: rows.join("\n"), json })
+}
+
+/// Returns a line for each of the `due_refunds` and `lost_intervals` of `reply`.
+pub(crate) fn format_unsettled_items(reply: &Value) -> Vec<String> {
+    let mut rows = Vec::new();
+    for refund in list_items(reply, "due_refunds") {
+        let [order, price, reason] =
+            ["order", "price", "reason"].map(|key| refund[key].as_str().unwrap_or_default());
+        rows.push(format!("Refund due ({reason}): {price} for order {order}"));
+    }
+    for interval in list_items(reply, "lost_intervals") {
+        let [start, end] =
+            ["start_at", "end_at"].map(|key| format_time(interval[key].as_u64().unwrap_or(0)));
+        rows.push(format!("A restored backup lacked the changes from {start} to {end}"));
+    }
+    rows
 }
 
 /// Asks the configured storefront how many rentals by payment or voucher are active. Blocks.

@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 use super::{
     heartbeat::HeartbeatFile,
     transaction::{Store, parse_column},
-    upgrade::{ChangeMarker, Upgrade},
+    upgrade::Upgrade,
 };
 use crate::{
     clock::get_unix_seconds,
@@ -51,8 +51,6 @@ struct OpenFile {
     has_failed: bool,
     /// Whether the connection locks out other processes, and so serves only one transaction.
     is_exclusive: bool,
-    /// `None` once its file exists.
-    change_marker: Option<ChangeMarker>,
 }
 
 #[derive(Clone)]
@@ -137,15 +135,7 @@ impl OpenFile {
             tracing::warn!(%error, "cannot record the upgrade");
         }
         connection.execute_batch("PRAGMA journal_mode = WAL")?;
-        let change_marker = ChangeMarker::track_changes(&connection, path)?;
-        Ok(Self {
-            connection,
-            signing_key,
-            file_id,
-            has_failed: false,
-            is_exclusive,
-            change_marker,
-        })
+        Ok(Self { connection, signing_key, file_id, has_failed: false, is_exclusive })
     }
 }
 
@@ -230,15 +220,7 @@ impl Database {
             has_failed: file.has_failed,
             ..Store::new(file.connection.transaction()?, &file.signing_key, now_s)
         };
-        let result = store.run_operation(|store| {
-            let value = operation(store)?;
-            if let Some(marker) = &file.change_marker
-                && marker.record_change(store)?
-            {
-                file.change_marker = None;
-            }
-            Ok(value)
-        });
+        let result = store.run_operation(operation);
         match &result {
             Err(ApiError::Storage(_)) => file.has_failed = true,
             Ok(_) if file.connection.total_changes() != change_count => file.has_failed = false,

@@ -74,15 +74,14 @@ impl Store<'_> {
         if let Some(upgrade) = upgrade {
             upgrade.insert_lost_tickets(self, start_s)?;
         }
-        if !is_live || upgrade.is_some_and(|upgrade| upgrade.has_lost_changes) {
-            tracing::warn!(
-                start = crate::clock::format_time(start_s),
-                end = crate::clock::format_time(self.now_s),
-                "the database is a restored backup: reconcile the payments and refunds of this interval"
-            );
-            let sql = "INSERT INTO lost_intervals VALUES (NULL, ?, ?, ?, ?)";
-            self.execute(sql, (start_s, self.now_s, start_us, get_wall_time().0))?;
-        }
+        // A return to the earlier release restores a backup too.
+        tracing::warn!(
+            start = crate::clock::format_time(start_s),
+            end = crate::clock::format_time(self.now_s),
+            "the database is a restored backup: reconcile the payments and refunds of this interval"
+        );
+        let sql = "INSERT INTO lost_intervals VALUES (NULL, ?, ?, ?, ?)";
+        self.execute(sql, (start_s, self.now_s, start_us, get_wall_time().0))?;
         self.execute("UPDATE clock SET backup_at = NULL", [])?;
         // Owners repeat revocations by ID, so the IDs of lost rentals must not be used again. Fewer
         // than one rental starts per millisecond, so all are below the Unix time in milliseconds.

@@ -15,61 +15,9 @@ use super::transaction::Store;
 use crate::error::{ApiError, ApiResult};
 
 const RECORD_FILE_NAME: &str = "upgrade-v1.json";
-const MARKER_FILE_NAME: &str = "database-changed";
-
-/// The trigger events of the changes that a restore cannot derive from the heartbeat files.
-const CHANGE_EVENTS: [&str; 12] = [
-    "INSERT ON orders",
-    "UPDATE OF paid_at, refunded_at ON orders",
-    "INSERT ON refunds",
-    "INSERT ON refund_events",
-    "INSERT ON failed_refunds",
-    "INSERT ON rentals",
-    "UPDATE OF is_revoked ON rentals",
-    "INSERT ON titles",
-    "UPDATE OF listing, is_listed, revision_id ON titles",
-    "INSERT ON posters",
-    "INSERT ON vouchers",
-    "INSERT ON viewer_aliases",
-];
 
 fn save_file(path: &Path, content: &[u8]) -> ApiResult<()> {
     write_file(path, content).map_err(|error| ApiError::Storage(format!("{error:#}")))
-}
-
-/// An empty file that says that this release has made a change of [`CHANGE_EVENTS`], which every
-/// database of an earlier schema therefore lacks.
-pub(super) struct ChangeMarker(PathBuf);
-
-impl ChangeMarker {
-    /// Makes `connection` track its changes. Returns `None` if the file exists already.
-    pub(super) fn track_changes(
-        connection: &Connection,
-        database_path: &Path,
-    ) -> rusqlite::Result<Option<Self>> {
-        let path = database_path.with_file_name(MARKER_FILE_NAME);
-        if path.exists() {
-            return Ok(None);
-        }
-        connection.execute_batch("CREATE TEMP TABLE change_flag AS SELECT 0 AS is_set")?;
-        for (index, event) in CHANGE_EVENTS.iter().enumerate() {
-            connection.execute_batch(&format!(
-                "CREATE TEMP TRIGGER change_{index} AFTER {event}
-                BEGIN UPDATE change_flag SET is_set = 1 WHERE NOT is_set; END"
-            ))?;
-        }
-        Ok(Some(Self(path)))
-    }
-
-    /// Creates the file if `store` is about to commit a change, and returns whether it did.
-    pub(super) fn record_change(&self, store: &Store) -> ApiResult<bool> {
-        let sql = "SELECT is_set FROM change_flag";
-        let is_changed = store.query_rows(sql, [], |row| Ok(row.get(0)?))?[0];
-        if is_changed {
-            save_file(&self.0, &[])?;
-        }
-        Ok(is_changed)
-    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -93,7 +41,6 @@ pub(super) struct Upgrade {
     /// Whether the earlier release has run since then: it has switched a backup to WAL mode, or the
     /// database has later changes.
     pub(super) is_after_rollback: bool,
-    pub(super) has_lost_changes: bool,
 }
 
 impl Upgrade {
@@ -115,7 +62,6 @@ impl Upgrade {
         Ok(Self {
             is_repeated: previous_cookie.is_some(),
             is_after_rollback: is_wal && previous_cookie.is_some_and(|previous| cookie > previous),
-            has_lost_changes: path.with_file_name(MARKER_FILE_NAME).try_exists()?,
             path,
             record,
         })
@@ -139,8 +85,6 @@ impl Upgrade {
         let sql = "SELECT ticket_id, title_id, created_at FROM rentals UNION
             SELECT tickets.ticket_id, title_id, created_at FROM tickets JOIN rentals ON id = rental_id";
         let tickets = BTreeSet::from_iter(store.query_rows(sql, [], |row| Ok(row.try_into()?))?);
-        // The earlier release may have started rentals between the backup and the previous upgrade.
-        self.has_lost_changes |= !self.record.tickets.is_subset(&tickets);
         self.record.tickets.extend(tickets);
         Ok(())
     }

@@ -207,12 +207,13 @@ impl Fixture {
 }
 
 #[test]
-fn second_upgrade_counts_the_earlier_releases_time_as_service_and_names_only_lost_changes() {
+fn second_upgrade_counts_the_earlier_releases_time_as_service_and_names_a_lost_interval() {
     for change in ["none", "outage", "rental", "refund"] {
         let now_s = crate::clock::get_unix_seconds();
         let start_s = now_s - 1000;
         let fixture = Fixture::upgrade_database(start_s);
         fixture.record_heartbeat(start_s + 10, Ok(()));
+        let upgraded_id = fixture.transact(|store| store.list_title_rentals(TITLE_ID))[0].ticket_id;
         let apply_change = |store: &Store| match change {
             "outage" => store.start_outage(start_s + 10).and_then(|()| store.end_outage()),
             "rental" => store.add_rental(VIEWER, &parse_offer("film"), 1, "voucher", 1).map(drop),
@@ -228,7 +229,10 @@ fn second_upgrade_counts_the_earlier_releases_time_as_service_and_names_only_los
         assert_eq!(fixture.list_refund_reasons().len() as u64, outage_count, "{change}");
         assert_eq!(fixture.list_expiries()[1], start_s + 10_000 + 20 * outage_count, "{change}");
         let intervals = fixture.transact(|store| store.list_lost_intervals());
-        assert_eq!(intervals.len(), usize::from(matches!(change, "rental" | "refund")), "{change}");
+        assert_eq!(intervals.len(), 1, "{change}");
+        fixture.transact(|store| store.repeat_revocation(TITLE_ID, 2));
+        let revocations = fixture.transact(|store| store.list_interval_revocations(Some(2)));
+        assert!(revocations[0].1.contains(upgraded_id), "{change}");
     }
 }
 
