@@ -513,6 +513,37 @@ fn repair_that_names_an_inherited_file_keeps_the_latest_revision() {
 }
 
 #[test]
+fn repeated_edit_whose_revision_is_lost_does_not_change_a_later_export() {
+    let cluster = Cluster::start(1, 3);
+    generate_subtitled_export(&cluster, "a.mkv", &["One"], "");
+    generate_export(&cluster, "b.mp4", "-t 1.6");
+    let title_id = &*cluster.upload_file(&cluster.get_path("a.mkv"), &[]).title_id;
+    let edit = ["edit", title_id, "--remove-track=subtitle:und", "--name=a"];
+    cluster.run_command(&edit[..3]);
+    let cluster = lose_all_packs(cluster);
+    cluster.run_command(&["upload", "b.mp4", "--revision-of", title_id, "--subtitle=und=One.srt"]);
+    cluster.assert_failure(&edit[..3], "links to revision 2 cannot read video");
+    assert_eq!(list_cue_texts(&cluster, title_id), ["One"]);
+    cluster.run_command(&edit);
+    assert_eq!(get_title(&cluster)["tracks"], json!(["video"]));
+}
+
+#[test]
+fn first_command_repairs_a_title_that_was_renamed() {
+    let cluster = Cluster::start(1, 3);
+    generate_export(&cluster, "a.mp4", "");
+    let first = cluster.upload_file(&cluster.get_path("a.mp4"), &["--name=Draft"]);
+    cluster.run_command(&["edit", &first.title_id, "--name=Final"]);
+    let cluster = lose_all_packs(cluster);
+    cluster.run_command(&["upload", "a.mp4", "--name=Draft"]);
+    cluster.download_link(&first.link, "download.mp4");
+    for options in [&["--name=Other"][..], &["--name=Draft", "--rotate-keys"]] {
+        cluster.assert_failure(&[&["upload", "a.mp4"], options].concat(), "one file is one title");
+    }
+    assert_eq!(get_title(&cluster)["name"], "Final");
+}
+
+#[test]
 fn repair_reproduces_subtitles_that_an_export_with_another_audio_lead_copied() {
     let cluster = Cluster::start(1, 3);
     let chapters = cluster.get_path("chapters.txt");

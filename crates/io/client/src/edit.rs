@@ -4,8 +4,11 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, ensure};
 use blindcast_authoring::{
-    history::TitleHistory, outcome::NOT_SAVED, revision::merge_tracks,
-    subtitle_names::rename_added_tracks, summary::read_saved_metadata,
+    history::TitleHistory,
+    outcome::{NOT_SAVED, describe_lost_tracks},
+    revision::merge_tracks,
+    subtitle_names::rename_added_tracks,
+    summary::read_saved_metadata,
 };
 use blindcast_client_core::owner::{Source, SourceRequest, UploadConfig};
 use blindcast_format::{Fingerprint, TitleId};
@@ -72,6 +75,19 @@ fn apply_edit(
     files: &TrackFiles,
     display: &ProgressDisplay,
 ) -> anyhow::Result<Source> {
+    // The command that applies an edit again is also the one that repairs its first revision.
+    let is_repair = request.healed.is_none()
+        && request.lost_tracks.iter().any(|lost| {
+            !lost.is_latest && lost.header.get_description().source_fingerprint == fingerprint
+        });
+    ensure!(
+        !is_repair,
+        "the repair of this edit's revision is incomplete, and {}: repeat the commands that added \
+         those tracks. To change the latest revision instead, add `--name` with the title's name, or \
+         pass the options to `upload FILE --revision-of {}`",
+        describe_lost_tracks(owner, &request.lost_tracks),
+        options.title_id
+    );
     let revision = request.healed.as_ref().or(request.revisions.last());
     let revision = revision.ok_or(RequestError::TitleNotFound(options.title_id))?;
     let mut latest = read_saved_metadata(owner, revision.get_header())?;

@@ -77,10 +77,11 @@ pub(crate) fn upload_file(
     let upload = Arc::new(Upload::open(options, config, download_subtitles)?);
     let Upload { ref options, title_id, .. } = *upload;
     let work = upload.open_work_directory()?;
-    let mut is_new_title = true;
+    let (mut is_new_title, mut has_other_name) = (true, false);
     let mut save_on_base = |base, latest: Option<Metadata>| {
         is_new_title = latest.is_none();
-        latest.iter().try_for_each(|latest| upload.check_identity(latest)).context(NOT_SAVED)?;
+        latest.iter().try_for_each(|latest| upload.check_kind(latest)).context(NOT_SAVED)?;
+        has_other_name = latest.as_ref().is_some_and(|latest| upload.is_renaming(latest));
         let upload_config = UploadConfig {
             equivalent_fingerprints: (upload
                 .list_version_1_fingerprints(latest.as_ref())
@@ -126,10 +127,12 @@ pub(crate) fn upload_file(
     }
     let saved = result.map_err(|error| upload.add_remedy(error))?;
     let metadata = read_saved_metadata(&upload.owner, saved.revision.get_header())?;
-    if is_new_title {
-        // Another device may have saved the file first.
-        upload.check_identity(&metadata)?;
-    } else if !options.raw && metadata.packaging_version < PACKAGING_VERSION {
+    if is_new_title || has_other_name {
+        // Another device may have saved the file first. A repair may have its own revision's name.
+        upload.check_kind(&metadata)?;
+        upload.check_name(&metadata)?;
+    }
+    if !is_new_title && !options.raw && metadata.packaging_version < PACKAGING_VERSION {
         upload.display.print_note(&format!(
             "an earlier release packaged this film; `upload FILE --revision-of {title_id}` packages it again"
         ));
@@ -247,8 +250,7 @@ impl Upload {
         self.options.package.name.as_ref().is_some_and(|name| *name != saved.name)
     }
 
-    /// Refuses to turn an existing title into what its owner may take for a separate one.
-    fn check_identity(&self, saved: &Metadata) -> anyhow::Result<()> {
+    fn check_kind(&self, saved: &Metadata) -> anyhow::Result<()> {
         let title_id = self.title_id;
         let describe_kind = |is_raw| if is_raw { "a raw file" } else { "a film" };
         ensure!(
@@ -257,6 +259,12 @@ impl Upload {
             describe_kind(saved.is_raw()),
             describe_kind(self.options.raw)
         );
+        Ok(())
+    }
+
+    /// Refuses to turn an existing title into what its owner may take for a separate one.
+    fn check_name(&self, saved: &Metadata) -> anyhow::Result<()> {
+        let title_id = self.title_id;
         ensure!(
             self.options.revision_of.is_some() || !self.is_renaming(saved),
             "this file is already title {title_id}, named {:?}, and one file is one title: omit --name, \
@@ -358,6 +366,7 @@ impl Upload {
             self.options;
         let history = TitleHistory::open(&self.owner, &request.revisions)?;
         let (title_id, latest) = (self.title_id, history.get_latest());
+        latest.iter().try_for_each(|latest| self.check_name(latest))?;
         let file = FilmFile {
             plain_fingerprint: self.compute_plain_fingerprint(),
             source_fingerprint: self.compute_source_fingerprint(),
