@@ -91,6 +91,16 @@ impl RentalState {
         (self.record, self.known_at) = (record, self.known_at.max(period.end_s));
     }
 
+    /// Adds the loss in `stored`, which is from a database that is newer than all periods.
+    fn keep_later_loss(&mut self, stored: RentalRecord) {
+        if stored.denied_at.is_some() {
+            self.record.denied_at = self.record.denied_at.or(stored.denied_at);
+        } else if stored.is_interrupted {
+            // The rental ended during the loss.
+            self.record = stored;
+        }
+    }
+
     /// Compensates the loss up to `end_s`. `previous_expiry_s` is that of the rental which this
     /// one extends, or 0.
     fn compensate_loss(&mut self, end_s: u64, previous_expiry_s: u64) {
@@ -172,7 +182,7 @@ impl Store<'_> {
         rentals.retain(|rental| !rental.record.is_revoked);
         let (mut denials, mut common_s) = (BTreeMap::new(), 0);
         for rental in &mut rentals {
-            let stored_expiry_s = rental.get_expiry_s();
+            let (stored, stored_expiry_s) = (rental.record, rental.get_expiry_s());
             rental.known_at = known_at;
             for period in &periods {
                 if let Some(record) = period.find_record(rental.index, rental.record.tag) {
@@ -182,6 +192,7 @@ impl Store<'_> {
             }
             if is_live {
                 rental.known_at = rental.known_at.max(stored_expiry_s.min(end_s));
+                rental.keep_later_loss(stored);
             }
             if let Some(denied_at) = rental.record.denied_at.filter(|_| rental.known_at >= end_s) {
                 let start_s = denials.entry(rental.scope.clone()).or_insert(denied_at);

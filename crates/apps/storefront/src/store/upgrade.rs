@@ -22,8 +22,8 @@ fn save_file(path: &Path, content: &[u8]) -> ApiResult<()> {
 
 #[derive(Default, Serialize, Deserialize)]
 struct UpgradeRecord {
-    /// SQLite's `schema_version` of the earlier release's live database. A file copy has the same
-    /// value, and a backup has a higher one.
+    /// The lowest SQLite `schema_version` of the earlier release's live databases. A file copy has
+    /// its original's value, and a backup has a higher one.
     schema_cookie: Option<i64>,
     /// That database's `clock.uptime_s` and the time of its latest change.
     uptime_s: u64,
@@ -58,7 +58,8 @@ impl Upgrade {
         };
         let cookie: i64 =
             connection.pragma_query_value(None, "schema_version", |row| row.get(0))?;
-        let previous_cookie = record.schema_cookie.replace(cookie - i64::from(!is_wal));
+        let (previous_cookie, live_cookie) = (record.schema_cookie, cookie - i64::from(!is_wal));
+        record.schema_cookie = Some(live_cookie.min(previous_cookie.unwrap_or(live_cookie)));
         Ok(Self {
             is_repeated: previous_cookie.is_some(),
             is_after_rollback: is_wal && previous_cookie.is_some_and(|previous| cookie > previous),

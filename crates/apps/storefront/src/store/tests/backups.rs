@@ -257,6 +257,42 @@ fn second_upgrade_names_lost_changes_that_affect_no_rental_and_follow_the_last_h
 }
 
 #[test]
+fn second_upgrade_keeps_the_losses_that_the_earlier_release_recorded() {
+    for is_lifted in [false, true] {
+        let start_s = crate::clock::get_unix_seconds() - 1000;
+        let fixture = Fixture::upgrade_database(start_s);
+        fixture.record_heartbeat(start_s + 10, Ok(()));
+        let takedown = match is_lifted {
+            true => "UPDATE rentals SET expires_at = expires_at + 950 WHERE id = 2".into(),
+            false => format!("UPDATE titles SET denial = 'taken down', denied_at = {start_s} + 50"),
+        };
+        fixture.convert_copy_to_backup(&format!(
+            "PRAGMA journal_mode = WAL; {takedown};
+            UPDATE orders SET refund_reason = 'unavailable' WHERE rental_id = 1"
+        ));
+        let fixture = fixture.restore_backup();
+        let now_s = crate::clock::get_unix_seconds();
+        fixture
+            .database
+            .transact_at(now_s, |store| store.record_check(TITLE_ID, 1, None, now_s))
+            .unwrap();
+        assert_eq!(fixture.list_refund_reasons(), ["unavailable"], "{is_lifted}");
+        let lost_s = if is_lifted { 950 } else { now_s - (start_s + 50) };
+        assert_eq!(fixture.list_expiries()[1], start_s + 10_000 + lost_s, "{is_lifted}");
+    }
+}
+
+#[test]
+fn every_return_to_the_earlier_release_counts_as_service() {
+    let start_s = crate::clock::get_unix_seconds() - 1000;
+    let fixture = Fixture::upgrade_database(start_s);
+    fixture.record_heartbeat(start_s + 10, Ok(()));
+    let fixture = fixture.repeat_upgrade().restore_backup();
+    fixture.resume_service(start_s + 1000);
+    assert_eq!(fixture.list_refund_reasons(), [""; 0]);
+}
+
+#[test]
 fn file_copy_from_before_the_upgrade_is_compensated_like_a_backup() {
     let now_s = crate::clock::get_unix_seconds();
     let start_s = now_s - 1000;
