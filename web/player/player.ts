@@ -21,7 +21,7 @@ import {
 } from "./messages";
 import { type OverlayContent, renderOverlay } from "./overlay";
 import { findChapter, Playback } from "./playback";
-import { getConnectionMode, initializePreferences } from "./preferences";
+import { type ConnectionMode, getConnectionMode, initializePreferences } from "./preferences";
 import { findResumeTime, loadProgress, saveProgress } from "./progress";
 import { Scrubber } from "./scrubber";
 import { Session } from "./session";
@@ -46,6 +46,8 @@ interface ReloadState {
   revision: string | null;
   positionS: number | undefined;
   isPlaying: boolean;
+  /** Pages before 0.3.0 omit it, so their viewers may have chosen relay-only mode. */
+  mode?: ConnectionMode;
 }
 
 const reloadState = history.state as ReloadState | null;
@@ -102,7 +104,8 @@ export class Player {
       handleTogglePlay: () => this.#togglePlay(),
       handleSeekBy: (offsetS) => this.#seek((this.#playback?.getTime() ?? 0) + offsetS),
     });
-    initializePreferences(() => this.#handleModeChange());
+    const previousMode = reloadState === null ? undefined : (reloadState.mode ?? "relay");
+    initializePreferences(() => this.#handleModeChange(), previousMode);
     if (titleId !== null) {
       watchTitleState(
         () => this.#state,
@@ -278,6 +281,7 @@ export class Player {
       revision: this.#revision,
       positionS: this.#playback?.getTime() ?? reloadState?.positionS,
       isPlaying: this.#playback?.isPlayRequested() ?? reloadState?.isPlaying ?? false,
+      mode: getConnectionMode(),
     });
     if (error instanceof Error && error.name === "UpgradeRequiredError") {
       scheduleUpgrade({ configUrl: "../config.json", getState });

@@ -15,10 +15,22 @@ export function getConnectionMode(): ConnectionMode {
   return choices.value as ConnectionMode;
 }
 
-export function initializePreferences(handleChange: () => void): void {
+/** Returns the saved mode, unless the page's own exposes the viewer less. */
+function loadMode(): string {
+  const savedMode = localStorage.getItem(STORAGE_KEY) ?? choices.value;
+  return MODES_BY_EXPOSURE.find((mode) => mode === savedMode || mode === choices.value) ?? "relay";
+}
+
+/** `previousMode` is the mode of a page that has reloaded itself. */
+export function initializePreferences(
+  handleChange: () => void,
+  previousMode?: ConnectionMode,
+): void {
   form.addEventListener("change", handleChange);
+  choices.value = previousMode ?? choices.value;
   try {
-    choices.value = localStorage.getItem(STORAGE_KEY) ?? "direct";
+    const savedMode = localStorage.getItem(STORAGE_KEY) ?? "direct";
+    choices.value = previousMode === undefined ? savedMode : loadMode();
   } catch {
     // The browser blocks site data. A link still plays, and the choice lasts for this page only.
     return;
@@ -28,9 +40,9 @@ export function initializePreferences(handleChange: () => void): void {
   });
   // A choice on another page may restrict this page's connections, but never extend them.
   const applySavedMode = () => {
-    const savedMode = localStorage.getItem(STORAGE_KEY) ?? choices.value;
-    if (MODES_BY_EXPOSURE.indexOf(savedMode) < MODES_BY_EXPOSURE.indexOf(choices.value)) {
-      choices.value = savedMode;
+    const mode = loadMode();
+    if (mode !== choices.value) {
+      choices.value = mode;
       handleChange();
     }
   };

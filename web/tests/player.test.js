@@ -300,6 +300,31 @@ test("relay-only mode applies to earlier pages and to other open tabs", async (t
   }
 });
 
+test("a reload for a later wire version keeps relay-only mode", async (testContext) => {
+  const profile = await launchProfile(cluster, "upgrade");
+  testContext.after(() => profile.close());
+  await profile.addInitScript(recordConnections);
+  // As after a choice on another page.
+  await profile.addInitScript(() =>
+    localStorage.setItem("blindcast.player.connection.v1", "direct"),
+  );
+  const page = await startWatching(profile, url);
+  const assertRelayOnly = async () => {
+    await waitForPlayback(page);
+    assert.ok(await page.getByLabel("Relay only").isChecked());
+    assert.equal(await page.evaluate(() => window.connections.length), 0);
+  };
+  await page.waitForFunction(() => window.connections.length > 0);
+  await routeToNewerRouter(testContext, profile);
+  await Promise.all([page.waitForEvent("load"), page.getByLabel("Relay only").click()]);
+  await assertRelayOnly();
+
+  // The pages of 0.2.0 pass no mode.
+  await page.evaluate(() => history.replaceState({ isPlaying: true }, ""));
+  await page.reload();
+  await assertRelayOnly();
+});
+
 test("a link plays in a browser that blocks site data", async () => {
   const page = await context.newPage();
   await page.addInitScript(() =>
