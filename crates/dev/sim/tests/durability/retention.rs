@@ -178,3 +178,22 @@ fn archive_copies_a_deleted_title_from_the_excess_of_a_lowered_quota() {
     cluster.world.run_for(seconds(60));
     assert_eq!(cluster.world.list_stored_packs(archive).len(), 22);
 }
+
+#[test]
+fn lowered_quota_moves_live_and_deleted_packs_while_the_archive_is_offline() {
+    for quota_pack_count in [50, 10] {
+        let mut cluster = Cluster::start(3, 3, LARGE_QUOTA_BYTES);
+        _ = [1, 2].map(|title| cluster.save_title(title, 40));
+        let key = derive_archive_key(255);
+        cluster.world.commit(Command::EnrollArchive { key, name: "vault".to_owned() }).unwrap();
+        cluster.add_tabs(2, LARGE_QUOTA_BYTES);
+        let pack_count = cluster.serials.len();
+        cluster.delete_title(1);
+        let (tab, quota_bytes) = (cluster.tabs[0], quota_pack_count * PACK_LENGTH);
+        let limits = TabLimits { quota_bytes, ..TabLimits::default() };
+        cluster.world.call_tab(tab, |tab, now| tab.set_limits(now, limits));
+        cluster.world.run_for(seconds(90));
+        assert_eq!(cluster.world.list_stored_packs(tab).len() as u64, quota_pack_count);
+        assert_eq!(cluster.list_replica_counts(), vec![3; pack_count]);
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use blindcast_catalog::PackStatus;
-use blindcast_format::PackSerial;
+use blindcast_format::{PackRef, PackSerial};
 use blindcast_protocol::{
     mesh::{DirectoryUpdate, Exclusion},
     storage::{GatewayMessage, MAX_INVENTORY_LENGTH, REPLICA_COUNT},
@@ -233,11 +233,22 @@ impl Inventory {
         self.unproved_moves.retain(|serial| entry.excluded_packs.get(serial) == Some(&reason));
         let candidates =
             moving.map(|(serial, _)| (*serial, true)).chain(movable.map(|serial| (*serial, false)));
+        // Repair copies the pack of a deleted title only while it awaits an archive.
+        let awaits_archive = |serial| {
+            scope.directory.get_pack(serial).health.archive_count == 0
+                && scope.is_retention_required(serial)
+        };
+        let candidates =
+            candidates.filter_map(|(serial, is_moving)| match scope.catalog.get_pack(serial) {
+                PackStatus::Retained(_) if !awaits_archive(serial) => None,
+                status => Some((status.to_pack_ref()?, is_moving)),
+            });
         let mut updates = Vec::new();
-        for (serial, is_moving) in candidates.take(scope.config.space.max_move_count) {
-            let PackStatus::Live(live) = scope.catalog.get_pack(serial) else { continue };
+        for (PackRef { serial, length, .. }, is_moving) in
+            candidates.take(scope.config.space.max_move_count)
+        {
             if excess_bytes > 0 && has_copies(serial, REPLICA_COUNT - 1) {
-                excess_bytes = excess_bytes.saturating_sub(live.pack.length.into());
+                excess_bytes = excess_bytes.saturating_sub(length.into());
                 if !(is_moving || (entry.record.is_trusted && entry.packs.contains(&serial))) {
                     self.unproved_moves.insert(serial);
                 }
