@@ -100,11 +100,11 @@ impl Decoder for BlockRepair {
             + self.decoding.as_mut().map_or(0, |(_, rows)| rows.measure_progress(endpoint))
     }
 
-    fn record_result(&mut self, fetch: FetchId, result: FetchResult) {
+    fn record_result(&mut self, now: Timestamp, fetch: FetchId, result: FetchResult) {
         if let Some(index) = self.download.find_range(fetch) {
             self.is_failed |= !self.download.record_result(index, result);
         } else if let Some((_, rows)) = &mut self.decoding {
-            rows.record_result(fetch, result);
+            rows.record_result(now, fetch, result);
         }
     }
 

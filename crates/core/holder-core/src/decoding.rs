@@ -1,6 +1,6 @@
 //! Decodes one block range of the lost packs of a stripe, and serves the parts from memory.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::{BLOCK_LENGTH, BlockRange, DecodedPart, PackRef, Reconstruction};
 use blindcast_protocol::{
@@ -25,6 +25,9 @@ const BLOCKS_PER_SOURCE: u32 = 256;
 /// Failed fetches after which a row is replaced, which may take all other rows of the stripe.
 const MAX_ROW_FAILURE_COUNT: u8 = 2;
 
+/// A row that takes this many times as long as the mean of the finished ones is read from all sources.
+const MAX_ROW_SLOWDOWN_FACTOR: u32 = 4;
+
 pub(crate) struct Decoding {
     request: RequestId,
     pub(crate) expiry: Timestamp,
@@ -42,7 +45,7 @@ pub(crate) trait Decoder: Send {
     /// Returns the verified bytes so far.
     fn measure_progress(&mut self, endpoint: &Endpoint) -> u64;
     /// Ignores a `fetch` that this decoder did not start.
-    fn record_result(&mut self, fetch: FetchId, result: FetchResult);
+    fn record_result(&mut self, now: Timestamp, fetch: FetchId, result: FetchResult);
     /// Starts the next fetches. Returns false once the inputs are complete or cannot suffice.
     fn continue_reading(&mut self, now: Timestamp, endpoint: &mut Endpoint) -> bool;
     fn cancel_fetches(&self, endpoint: &mut Endpoint);
@@ -55,6 +58,7 @@ struct Row {
     sources: Vec<Source>,
     /// Those that its fetch reads.
     selected_sources: Vec<Source>,
+    started: Timestamp,
     failure_count: u8,
     /// Its fetch failed, and resumes when the order is repeated.
     is_suspended: bool,
@@ -67,6 +71,8 @@ pub(crate) struct RowFetches {
     fetches: BTreeMap<FetchId, usize>,
     max_fetch_count: usize,
     added_bytes: u64,
+    /// Of the rows that have arrived.
+    row_durations: Vec<Duration>,
     is_block_repair: bool,
 }
 
@@ -81,6 +87,7 @@ impl RowFetches {
             max_fetch_count: (MAX_FETCH_BYTES / (blocks.len() * BLOCK_LENGTH) as usize)
                 .min(MAX_FETCH_COUNT),
             added_bytes: 0,
+            row_durations: Vec::new(),
             is_block_repair: order.is_block_repair,
         })
     }
@@ -139,6 +146,7 @@ impl RowFetches {
                     continue;
                 }
                 self.rows[row].selected_sources.clone_from(&sources);
+                self.rows[row].started = now;
                 let request = FetchRequest { pack, blocks, sources, priority: self.priority };
                 self.fetches.insert(endpoint.start_fetch(now, request), row);
             }
@@ -156,12 +164,17 @@ impl Decoder for RowFetches {
         for (fetch, _) in self.fetches.extract_if(.., |_, row| self.rows[*row].sources.is_empty()) {
             endpoint.cancel_fetch(fetch);
         }
+        let total_duration: Duration = self.row_durations.iter().sum();
+        let mean_duration = total_duration.checked_div(self.row_durations.len() as u32);
         for (&fetch, &row) in &self.fetches {
             endpoint.set_fetch_priority(fetch, self.priority);
-            let Row { sources, selected_sources, .. } = &mut self.rows[row];
+            let Row { sources, selected_sources, started, .. } = &mut self.rows[row];
+            let is_slow = selected_sources.len() < sources.len()
+                && mean_duration
+                    .is_some_and(|mean| now - *started > MAX_ROW_SLOWDOWN_FACTOR * mean);
             let is_listed =
                 |used: &Source| sources.iter().any(|source| source.address == used.address);
-            if !selected_sources.iter().all(is_listed) {
+            if is_slow || !selected_sources.iter().all(is_listed) {
                 selected_sources.clone_from(sources);
                 endpoint.replace_sources(now, fetch, sources.clone());
             }
@@ -173,9 +186,10 @@ impl Decoder for RowFetches {
         self.added_bytes + pending.sum::<u64>()
     }
 
-    fn record_result(&mut self, fetch: FetchId, result: FetchResult) {
+    fn record_result(&mut self, now: Timestamp, fetch: FetchId, result: FetchResult) {
         let Some(index) = self.fetches.remove(&fetch) else { return };
         if let Ok((payload, _)) = result {
+            self.row_durations.push(now - self.rows[index].started);
             self.added_bytes += payload.len() as u64;
             self.reconstruction
                 .add_row(index, &payload)
@@ -233,7 +247,7 @@ impl Tab {
 
     pub(crate) fn complete_row(&mut self, now: Timestamp, fetch: FetchId, result: FetchResult) {
         let Some(Decoding { stage: Stage::Reading(rows), .. }) = &mut self.decoding else { return };
-        rows.record_result(fetch, result);
+        rows.record_result(now, fetch, result);
         self.advance_decoding(now);
     }
 

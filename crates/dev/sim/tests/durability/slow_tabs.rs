@@ -121,6 +121,47 @@ fn tab_with_a_slow_downlink_does_not_delay_a_reconstruction() {
 }
 
 #[test]
+fn slow_tab_does_not_delay_a_reconstruction_that_uses_every_tab() {
+    let mut cluster = Cluster::preload(1, 1, 240, 3 << 20);
+    let holders = [(); 3].map(|()| cluster.start_holder(get_link(), 0, |index| index == 20));
+    // Most packs end before the last share, so one slow tab would have little to read.
+    let slow_tabs = cluster.world.start_tabs(3, AccessLink::new(200.0, 30.0), 0);
+    cluster.world.run_for(seconds(1));
+    let download_bytes_per_s = Some(125_000);
+    let limits = TabLimits { quota_bytes: 0, download_bytes_per_s, ..TabLimits::default() };
+    for tab in slow_tabs {
+        cluster.world.call_tab(tab, |tab, now| tab.set_limits(now, limits));
+    }
+    for _ in 0..3 {
+        cluster.start_holder(AccessLink::new(200.0, 30.0), QUOTA_BYTES, |index| index != 20);
+    }
+    cluster.world.run_for(seconds(30));
+    cluster.close_tabs(&holders);
+    cluster.wait_until(seconds(45), |counts| counts[20] > 0);
+}
+
+#[test]
+fn source_with_an_overstated_uplink_does_not_delay_a_reconstruction() {
+    let mut cluster = Cluster::preload(1, 1, 240, 3 << 20);
+    let holders = [(); 3].map(|()| cluster.start_holder(get_link(), 0, |index| index == 20));
+    let slow_tab = cluster.start_holder(AccessLink::new(1.0, 30.0), 0, |index| index != 20);
+    cluster.world.intercept_sent(slow_tab, |_, message| {
+        let Message::Storage(StorageMessage::FromTab(sent)) = message else { return true };
+        if let TabMessage::Register(registration) = sent {
+            registration.uplink_kbit_s = Some(100_000);
+        }
+        !matches!(sent, TabMessage::UplinkEstimated { .. })
+    });
+    for _ in 0..2 {
+        cluster.start_holder(AccessLink::new(100.0, 30.0), QUOTA_BYTES, |index| index != 20);
+    }
+    cluster.world.start_tabs(8, AccessLink::new(400.0, 30.0), 0);
+    cluster.world.run_for(seconds(30));
+    cluster.close_tabs(&holders);
+    cluster.wait_until(seconds(30), |counts| counts[20] > 0);
+}
+
+#[test]
 fn decoding_that_began_during_the_probation_of_its_sources_leaves_a_slow_tab() {
     let mut cluster = Cluster::preload(1, 1, 30, 3 << 20);
     cluster.world.start_tabs(1, get_asymmetric_link(), 0);

@@ -4,6 +4,8 @@
 //! is read once and a helper needs no space. Ordinary copies then assemble the packs. See
 //! `journal/repair-queue.md`.
 
+use std::time::Duration;
+
 use blindcast_format::{BlockRange, PackRef, PackSerial, PeerId, Stripe};
 use blindcast_protocol::{
     Priority, RequestId, Timestamp,
@@ -31,6 +33,8 @@ struct Share {
     lease: Lease,
     status: DecodingStatus,
     started: Timestamp,
+    /// The time from `started` to the report of `status`.
+    reported_duration: Duration,
     /// The share has left a slow helper. It moves only once, because the sources may be the cause.
     has_moved: bool,
 }
@@ -123,8 +127,6 @@ impl Reconstructions {
         if helpers.is_empty() || !targets.contains(&serial) {
             return;
         }
-        let blocks = stripe.get_shard_blocks();
-        let ranges = blocks.split(blocks.len().div_ceil(helpers.len() as u32));
         // A block repair usually fails because of its inputs, so its coordinator delays the next one.
         let replacement_count = if inputs == Inputs::Damaged { 0 } else { helpers.len() };
         let mut active = Reconstruction {
@@ -138,10 +140,7 @@ impl Reconstructions {
             next_offer: scope.now,
             finished_at: None,
         };
-        active.shares = ranges
-            .zip(helpers)
-            .map(|(blocks, helper)| active.start_share(scope, blocks, helper))
-            .collect();
+        active.start_shares(scope, helpers);
         self.0.push(active);
     }
 
@@ -163,6 +162,7 @@ impl Reconstructions {
             if let DecodingStatus::Reading { byte_count } = status {
                 share.lease.record_progress(now, byte_count);
             }
+            share.reported_duration = now - share.started;
             share.status = match status {
                 DecodingStatus::Finished(parts)
                     if parts.iter().map(|part| (part.serial, part.length)).ne(expected) =>
@@ -221,6 +221,45 @@ impl Reconstruction {
         (0..self.targets.len()).filter(|index| is_needed(self.targets[*index])).collect()
     }
 
+    /// Divides all blocks among `helpers`.
+    fn start_shares(&mut self, scope: &mut Scope, helpers: Vec<TabSession>) {
+        let blocks = self.stripe.get_shard_blocks();
+        let ranges = blocks.split(blocks.len().div_ceil(helpers.len() as u32));
+        let start_share = |(blocks, helper)| self.start_share(scope, blocks, helper);
+        self.shares = ranges.zip(helpers).map(start_share).collect();
+    }
+
+    /// Starts again with only the helpers that have finished, if they would decode all blocks many
+    /// times sooner than another its share. A tab keeps one share's parts, so it cannot take a second.
+    fn drop_slow_helpers(&mut self, scope: &mut Scope) {
+        let finished =
+            self.shares.iter().filter(|share| matches!(share.status, DecodingStatus::Finished(_)));
+        let Some(duration) = finished.clone().map(|share| share.reported_duration).max() else {
+            return;
+        };
+        let finished_bytes: u64 = finished.clone().map(|share| self.measure_input(share)).sum();
+        let total_bytes: u64 = self.stripe.data.iter().map(|row| u64::from(row.length)).sum();
+        let restart_s = duration.as_secs_f64() * total_bytes as f64 / finished_bytes.max(1) as f64;
+        let limit_s = restart_s * f64::from(scope.config.copy.max_slowdown_factor);
+        let is_slow = |share: &Share| {
+            let DecodingStatus::Reading { byte_count } = share.status else { return false };
+            let remaining_bytes = self.measure_input(share).saturating_sub(byte_count);
+            let ratio = remaining_bytes as f64 / byte_count.max(1) as f64;
+            share.reported_duration >= RENEWAL_INTERVAL
+                && share.reported_duration.as_secs_f64() * ratio > limit_s
+        };
+        if self.shares.iter().any(is_slow) {
+            let helpers = finished.map(|share| share.helper).collect();
+            self.release_helpers(scope);
+            self.start_shares(scope, helpers);
+        }
+    }
+
+    /// Returns the bytes of all data packs in the blocks of `share`.
+    fn measure_input(&self, share: &Share) -> u64 {
+        self.stripe.data.iter().map(|row| share.blocks.to_byte_range(row.length).len() as u64).sum()
+    }
+
     fn start_share(&self, scope: &mut Scope, blocks: BlockRange, helper: TabSession) -> Share {
         let row_count = self.stripe.list_packs().count() as u64;
         let row_bytes = blocks.to_byte_range(self.stripe.get_shard_length()).len() as u64;
@@ -235,8 +274,16 @@ impl Reconstruction {
         );
         let (request, status) =
             (scope.network.allocate_request(), DecodingStatus::Reading { byte_count: 0 });
-        let share =
-            Share { blocks, helper, request, lease, status, started: scope.now, has_moved: false };
+        let share = Share {
+            blocks,
+            helper,
+            request,
+            lease,
+            status,
+            started: scope.now,
+            reported_duration: Duration::ZERO,
+            has_moved: false,
+        };
         self.send_order(scope, &share);
         share
     }
@@ -363,6 +410,7 @@ impl Reconstruction {
                 self.send_order(scope, &self.shares[index]);
             }
         }
+        self.drop_slow_helpers(scope);
         self.finished_at
             .is_none_or(|time| scope.now - time < scope.config.reconstruction.part_lifetime)
     }
