@@ -1,12 +1,16 @@
-# A rehearsal beside a 0.2.0 cluster lists its archive as retired (open)
+# A rehearsal beside a 0.2.0 cluster listed its archive as retired
 
 **Found by** an independent model-run test of recent fixes, on real processes.
 
-**How it showed:** Before the upgrade, the new program rehearsed a restore with `--without-archive KEY`. A later real restore
-waited "because archive node KEY was retired", 2 of 2. Its message names the remedy: remove the key from the list.
+**Symptom.** Before the upgrade, the new program rehearsed a restore with `--without-archive KEY`. A later real restore
+waited "because archive node KEY was retired", 2 of 2.
 
-**Cause:** `is_rehearsal` takes every error for a real restore, and 0.2.0 has no `/api/v1/secret-digest`.
+**Cause.** `is_rehearsal` takes every error for a real restore, and compared the secrets through an endpoint that 0.2.0
+lacks.
 
-**Not attempted,** for lack of time. A fix must compare the secrets by a request that 0.2.0 answers, such as a router's probe.
+**Fix.** It sends its secret's archive token without a poll. Both releases answer 401 for another secret and 400 for their
+own. The endpoint for the secret's digest is removed.
 
-**Test:** `tests/known-bugs/catalog/rehearsal-on-previous-release-retires-archive.py`.
+**Cost.** The running cluster sees the rehearsal's archive token.
+
+**Test.** `cluster_secret_is_compared_with_routers_of_this_and_the_previous_release`, with a mock of 0.2.0.

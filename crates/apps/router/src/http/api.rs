@@ -26,7 +26,7 @@ use crate::{
     monitor::{Overview, Span},
     operator::{CommandReceipt, MemberEntry, Scope, verify_token},
     server::Server,
-    store::{backup::write_backup, files::run_blocking, lineage::compute_secret_digest},
+    store::{backup::write_backup, files::run_blocking},
 };
 
 type ApiResult<T> = Result<T, ApiError>;
@@ -50,7 +50,6 @@ pub(super) fn create_routes() -> Router<Arc<Server>> {
         .route("/api/v1/titles", get(list_titles))
         .route("/api/v1/members", get(list_members))
         .route("/api/v1/titles/{id}/updated", get(get_title_version))
-        .route("/api/v1/secret-digest", get(get_secret_digest))
         .route("/api/v1/commands", post(execute_command))
         .route("/api/v1/confirmation", post(confirm_log))
         .route("/api/v1/revoked-tokens", post(revoke_token_locally))
@@ -191,10 +190,6 @@ async fn list_members(Administrator(server): Administrator) -> ApiResult<Json<Ve
     server.replica.wait_for_barrier().await.map_err(to_api_error)?;
     let members = server.replica.store.catalog.list_members().into_iter();
     Ok(Json(members.map(|(key, member)| MemberEntry { key, member }).collect()))
-}
-
-async fn get_secret_digest(Administrator(server): Administrator) -> Json<[u8; 32]> {
-    Json(compute_secret_digest(&server.replica.config.cluster_secret))
 }
 
 async fn get_title_version(

@@ -11,8 +11,11 @@ use blindcast_catalog::{Command, Rejection, RouterRecord};
 use blindcast_format::{PublicKey, SigningKey, TitleId};
 use blindcast_native::get_wall_time;
 use blindcast_process::http::to_http_url;
-use blindcast_protocol::invitation::{Invitation, InvitationLink};
-use blindcast_router_core::ArchivePacks;
+use blindcast_protocol::{
+    archive::POLL_PATH,
+    invitation::{Invitation, InvitationLink},
+};
+use blindcast_router_core::{ArchivePacks, derive_archive_token};
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
@@ -25,10 +28,7 @@ use super::{
 use crate::{
     ArchiveStatus, MAX_VOTER_COUNT, RouterStatus, Secret, TitleHealth,
     http_client::create_client,
-    store::{
-        backup::{read_backup, write_atomically},
-        lineage::compute_secret_digest,
-    },
+    store::backup::{read_backup, write_atomically},
 };
 
 /// Validity of a command's token. It also covers the error of the operator's clock.
@@ -39,6 +39,9 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(25);
 /// Time for a router that the leader has skipped, and that is probably down.
 const DIRECT_REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The [`POLL_PATH`] of 0.2.0, beside which a restore may be rehearsed before the upgrade.
+const PREVIOUS_POLL_PATH: &str = "/archive/v1/poll";
 
 const INTERRUPTION_MESSAGE: &str =
     "the router stopped the backup; its log says whether its catalog is damaged";
@@ -137,9 +140,9 @@ impl OperatorClient {
                 Err(error) => errors.push(format!("{url}: {}", error.root_cause())),
             }
         }
-        fallback
-            .map(|(_, url)| url)
-            .with_context(|| format!("no router accepted the request ({})", errors.join("; ")))
+        fallback.map(|(_, url)| url).with_context(|| {
+            format!("no router in router_urls accepted the request ({})", errors.join("; "))
+        })
     }
 
     async fn check_readiness(&self, url: &str) -> anyhow::Result<()> {
@@ -255,10 +258,19 @@ impl OperatorClient {
         self.execute(&command).await
     }
 
+    /// Sends the archive token of `secret` without a poll. Routers check the token first.
     pub(crate) async fn has_cluster_secret(&self, secret: &Secret) -> anyhow::Result<bool> {
-        let digest: [u8; 32] =
-            self.get_json(self.find_router().await?, "/api/v1/secret-digest").await?;
-        Ok(digest == compute_secret_digest(secret))
+        let url = self.find_router().await?;
+        let token = hex::encode(derive_archive_token(secret.as_bytes()));
+        for path in [POLL_PATH, PREVIOUS_POLL_PATH] {
+            let request = self.client.post(to_http_url(url, path)?).bearer_auth(&token);
+            match request.timeout(RESPONSE_TIMEOUT).send().await?.status() {
+                StatusCode::BAD_REQUEST => return Ok(true),
+                StatusCode::UNAUTHORIZED => return Ok(false),
+                _ => {}
+            }
+        }
+        bail!("router {url} does not check archive tokens")
     }
 
     pub async fn list_archives(&self) -> anyhow::Result<Vec<ArchiveStatus>> {
@@ -357,5 +369,34 @@ mod tests {
         let receipt = runtime.block_on(operator.revoke_token(&token)).unwrap();
         assert_eq!(get_metrics_status(), StatusCode::UNAUTHORIZED);
         assert!(receipt.skipped_routers.is_empty(), "{receipt:?}");
+    }
+
+    #[test]
+    fn cluster_secret_is_compared_with_routers_of_this_and_the_previous_release() {
+        use axum::{
+            http::HeaderMap,
+            routing::{get, post},
+        };
+        let TestCluster { routers: [router], client, runtime, .. } = &TestCluster::start();
+        let (secret, status) = (&router.server.replica.config.cluster_secret, router.get_status());
+        let token = derive_archive_token(secret.as_bytes());
+        let answer_poll = async move |headers: HeaderMap| {
+            let is_valid = headers["authorization"] == format!("Bearer {}", hex::encode(token));
+            if is_valid { StatusCode::BAD_REQUEST } else { StatusCode::UNAUTHORIZED }
+        };
+        // The answers of a 0.2.0 router that has a `web_directory`.
+        let routes = axum::Router::new()
+            .route("/api/v1/status", get(axum::Json(status)))
+            .route("/archive/v1/poll", post(answer_poll))
+            .fallback(StatusCode::METHOD_NOT_ALLOWED);
+        runtime.block_on(async {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let urls = vec![format!("ws://{}", listener.local_addr().unwrap())];
+            tokio::spawn(axum::serve(listener, routes).into_future());
+            for client in [client, &OperatorClient::new(urls, client.key.clone()).unwrap()] {
+                assert!(client.has_cluster_secret(secret).await.unwrap());
+                assert!(!client.has_cluster_secret(&Secret::generate()).await.unwrap());
+            }
+        });
     }
 }
