@@ -161,6 +161,7 @@ async fn serve_connection(
         .timer(TokioTimer::new())
         .header_read_timeout(ROUTER_IDLE_TIMEOUT)
         .max_buf_size(MAX_HEADER_LENGTH)
+        .max_header_size(MAX_HEADER_LENGTH)
         .serve_connection(TokioIo::new(stream), service);
     if let Err(error) = connection.with_upgrades().await {
         tracing::debug!(%ip, %error, "an HTTP connection failed");
@@ -222,5 +223,26 @@ impl AsyncWrite for CountedStream {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn header_length_limit_is_exact() {
+        for (length, expected) in [(MAX_HEADER_LENGTH, "404"), (MAX_HEADER_LENGTH + 1, "431")] {
+            let start = "GET / HTTP/1.1\r\nconnection: close\r\npadding: ";
+            let request = format!("{start}{}\r\n\r\n", "a".repeat(length - start.len() - 4));
+            let (mut client, server) = duplex(length);
+            client.write_all(request.as_bytes()).await.unwrap();
+            serve_connection(server, axum::Router::new(), [127, 0, 0, 1].into()).await;
+            let mut response = String::new();
+            client.read_to_string(&mut response).await.unwrap();
+            assert_eq!(response.split(' ').nth(1), Some(expected), "{length} bytes");
+        }
     }
 }

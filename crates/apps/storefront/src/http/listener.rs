@@ -90,6 +90,7 @@ pub(crate) async fn serve_connections(
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
             .max_buf_size(MAX_HEADER_LENGTH)
+            .max_header_size(MAX_HEADER_LENGTH)
             .serve_connection(TokioIo::new(stream), service);
         let (connection, active) = (shutdown.watch(connection), connections.clone());
         // The lock is held during the spawn, so that the task's removal follows this insertion.
