@@ -45,25 +45,26 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// Duration of errors from which the health check reports them. It covers a leader election.
 const FAULT_DELAY: Duration = Duration::from_secs(5);
 
-/// Distinct polls of another process that show that it runs. Routers also report the last poll of a
-/// process that has ended, and one more may have been in flight.
+/// Distinct polls of another process, reported by one router, that show that it runs. A router also
+/// reports the last poll that it knows of an ended process, and one more may have been in flight.
 const DUPLICATE_POLL_COUNT: usize = 3;
 
 /// Finds an earlier process that still runs with this node's key.
 #[derive(Default)]
 struct DuplicateDetector {
-    /// The sequence numbers of the reported polls, by their senders' start times.
-    sequences: BTreeMap<u64, BTreeSet<u64>>,
+    /// The sequence numbers of the reported polls, by router URL and the sender's start time.
+    sequences: BTreeMap<(String, u64), BTreeSet<u64>>,
     has_detected: bool,
 }
 
 impl DuplicateDetector {
     /// Returns true once, when `other` shows that its sender runs. Only the later process reacts.
-    fn record_poll(&mut self, own: PollId, other: PollId) -> bool {
+    fn record_poll(&mut self, router_url: &str, own: PollId, other: PollId) -> bool {
         if other.start_time_us >= own.start_time_us || self.has_detected {
             return false;
         }
-        let sequences = self.sequences.entry(other.start_time_us).or_default();
+        let sequences =
+            self.sequences.entry((router_url.to_owned(), other.start_time_us)).or_default();
         sequences.insert(other.sequence);
         self.has_detected = sequences.len() == DUPLICATE_POLL_COUNT;
         self.has_detected
@@ -261,9 +262,12 @@ impl CatalogFollower {
         }
         if let Some(value) = response.headers().get(OTHER_POLL_HEADER)
             && let Some(other) = decode_text(value.to_str()?)
-            && self.duplicate_detector.record_poll(self.poll_id, other)
+            && self.duplicate_detector.record_poll(&self.router_urls[0], self.poll_id, other)
         {
+            self.keys.forget_key(self.identity.get_public_key()).await;
             self.duplicate_signal.notify_one();
+            // Another poll would record the key again. The node now reopens its store or exits.
+            return std::future::pending().await;
         }
         let status = response.status();
         if status == StatusCode::CONFLICT {
@@ -292,4 +296,23 @@ async fn fetch_router_urls(client: &Client, url: &str) -> anyhow::Result<Vec<Str
     }
     let response = client.get(to_http_url(url, "/config.json")?).send().await?;
     Ok(response.json::<PageConfig>().await?.router_urls)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn routers_that_missed_different_polls_of_an_ended_process_show_no_duplicate() {
+        let mut detector = DuplicateDetector::default();
+        let mut record_poll = |router_url, sequence| {
+            let own = PollId { start_time_us: 2, sequence: 0 };
+            detector.record_poll(router_url, own, PollId { start_time_us: 1, sequence })
+        };
+        for (router_url, sequence) in [("ws://a", 5), ("ws://b", 7), ("ws://c", 9), ("ws://c", 10)]
+        {
+            assert!(!record_poll(router_url, sequence), "{router_url} {sequence}");
+        }
+        assert!(record_poll("ws://c", 11));
+    }
 }

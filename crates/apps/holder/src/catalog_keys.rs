@@ -124,6 +124,11 @@ impl KeyHistory {
         self.lock_keys().is_successor
     }
 
+    /// Call it if `key` belongs to another node, so that this one never has it retired.
+    pub(crate) async fn forget_key(&self, key: PublicKey) {
+        self.update_keys(move |record| record.keys.retain(|other| other.get_signer() != key)).await;
+    }
+
     pub(crate) async fn forget_former_keys(&self) {
         self.update_keys(|record| record.keys.truncate(1)).await;
     }
