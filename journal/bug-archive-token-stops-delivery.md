@@ -11,7 +11,7 @@ MAC gets 409 and records no conflict, unless the catalog already awaits that arc
 exception keeps rollbacks detectable across an upgrade or a new secret.
 
 **Cost:** File names grow by 34 characters. The MAC is required only in a cluster that 0.3.0 created with its current
-secret; see [new-secret-hides-archive-conflict](bug-new-secret-hides-archive-conflict.md).
+secret, until its first restore or reboot of most voters; see [new-secret-hides-archive-conflict](bug-new-secret-hides-archive-conflict.md).
 
 **Test:** `invented_position_is_refused_and_stops_no_router`. For the other clusters,
 `invented_position_stops_no_router_after_a_change_of_the_secret` is expected to fail.
@@ -31,7 +31,7 @@ lead to that poll:
 
 In the first history the routers have lost everything that depends on what followed C. Their state, the poll and the archive's
 files therefore have the same distribution in both, and any rule gives both the same answer. Routers stop, because a right
-answer comes before availability. `archives retire KEY` ends the stop, and a new secret ends the token.
+answer comes before availability. `archives retire --force KEY` ends the stop, and a new secret ends the token.
 
 | Design | Result |
 | --- | --- |
@@ -41,5 +41,19 @@ answer comes before availability. `archives retire KEY` ends the stop, and a new
 | Keep the earlier MAC keys in the routers' data directories | Not built. The rollback or restore loses them too. |
 | Believe such a position only if the catalog records a restore or a reboot of most voters | Not built. It protects a cluster only until its first reboot, 0.2.0 recorded none, and it would hide the rollback of a snapshot that includes memory. |
 
-The argument also applies to a cluster that has returned to its first secret, with a catalog from before the change. By the
-code, routers there require the MAC. They refuse an archive that enrolled under the other secret, and keep serving.
+The argument also applies to a cluster that has returned to its first secret, with a catalog from before the change. So a
+restore or a reboot of most voters also ends the need for a MAC: [first-secret-hides-archive-conflict](bug-first-secret-hides-archive-conflict.md).
+
+A second model-run review checked this argument, and looked for evidence that the first history has and the second cannot
+produce. There is none that the manual guarantees: a restore needs only an archive's files, and may replace both the secret
+and the operator's key. The second history is that documented restore, run by somebody else.
+
+| Evidence | Why it fails |
+| --- | --- |
+| Commands that their owner or the operator has signed | 0.2.0 logged none, and after `--replace-operator` a real takedown has a signer that C does not know. |
+| A certificate of each secret, signed with the operator's key | The same two cases have no certificate that C can verify. |
+| The former secrets in `router.toml` | A secret may be replaced because it is lost, the file is restored with C, and 0.2.0 has no MAC. |
+| Serve on, but honor the withdrawals in the unverified log | The second history can take down every title. |
+
+The argument holds only for routers that cannot exclude a rollback. A cluster that has changed its secret and has never
+rebooted could exclude all but a snapshot with memory, which is the last design of the first table.

@@ -143,6 +143,7 @@ pub(crate) fn install_restored_catalog(
                 hold_deleted_titles(tables, RetentionHold::AwaitsCollection)?;
             }
             tables.record_ancestor(origin)?;
+            tables.remove_bootstrap_secret()?;
             tables.get_raw_table_mut(PROPOSAL_TABLE)?.retain(|_, _| false)?;
             prepare_restored_catalog(tables, get_wall_time())?;
             apply_choices(tables, restore)

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Bytes of a member's name or a router's address.
-const MAX_TEXT_LENGTH: usize = 512;
+pub const MAX_TEXT_LENGTH: usize = 512;
 
 /// Applies `command`. `wall_time` is in the log entry, so it is the same on every replica.
 pub fn apply(

@@ -33,7 +33,7 @@ mod titles;
 mod transaction;
 mod view;
 
-pub use apply::apply;
+pub use apply::{MAX_TEXT_LENGTH, apply};
 pub use clock::{CLOCK_STEP, ClockTicker};
 pub use command::{
     Change, Command, MAX_LEASE_COUNT, MAX_LEASE_DURATION, MAX_RESERVATION_PACK_COUNT, Outcome,

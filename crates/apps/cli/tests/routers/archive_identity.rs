@@ -17,10 +17,9 @@ fn count_archives(fixture: &Fixture, flag: &str) -> usize {
     reply["archives"].as_array().unwrap().iter().filter(has_flag).count()
 }
 
-#[test]
-fn copy_of_a_running_archive_becomes_a_second_archive() {
-    let mut fixture = Fixture::start(3);
-    let mut original = Archive::enroll(&fixture, "first");
+/// Returns a stopped archive in the directory `first`, which has been copied to `second`.
+fn enroll_and_copy_archive(fixture: &Fixture) -> Archive {
+    let mut original = Archive::enroll(fixture, "first");
     fixture.wait_for_complete_archives(1);
     original.process = None;
     let [first, second] = ["first", "second"].map(|name| fixture.cluster.get_path(name));
@@ -28,6 +27,14 @@ fn copy_of_a_running_archive_becomes_a_second_archive() {
     for entry in fs::read_dir(&first).unwrap().map(Result::unwrap) {
         fs::copy(entry.path(), second.join(entry.file_name())).unwrap();
     }
+    original
+}
+
+#[test]
+fn copy_of_a_running_archive_becomes_a_second_archive() {
+    let mut fixture = Fixture::start(3);
+    let mut original = enroll_and_copy_archive(&fixture);
+    let [first, second] = ["first", "second"].map(|name| fixture.cluster.get_path(name));
     fs::remove_file(&list_pack_paths(&second)[0]).unwrap();
     original.start(&fixture);
     let _copy = start_archive_in(&fixture, "second");
@@ -39,6 +46,34 @@ fn copy_of_a_running_archive_becomes_a_second_archive() {
     });
     wait_until("both follow the catalog", || count_archives(&fixture, "is_online") == 2);
     assert_eq!(count_archives(&fixture, "is_retired"), 0);
+}
+
+#[test]
+fn copy_does_not_retire_an_original_that_stops_while_the_copy_takes_a_new_identity() {
+    let fixture = Fixture::start(1);
+    let mut original = enroll_and_copy_archive(&fixture);
+    let read_identity = || fs::read(fixture.cluster.get_path("second/identity")).ok();
+    let shared_identity = read_identity();
+    original.start(&fixture);
+    wait_until("the original follows the catalog", || fixture.enroll_member().1);
+    let _copy = start_archive_in(&fixture, "second");
+    wait_until("the copy gives up the identity", || read_identity() != shared_identity);
+    original.process = None;
+    wait_until("the original is offline", || count_archives(&fixture, "is_known_offline") == 1);
+    sleep(OBSERVATION_TIME);
+    assert_eq!(count_archives(&fixture, "is_online"), 1);
+    assert_eq!(count_archives(&fixture, "is_retired"), 0);
+}
+
+#[test]
+fn moved_store_is_listed_with_its_new_location() {
+    let fixture = Fixture::start(1);
+    drop(Archive::enroll(&fixture, "first"));
+    fs::rename(fixture.cluster.get_path("first"), fixture.cluster.get_path("moved")).unwrap();
+    let _moved = start_archive_in(&fixture, "moved");
+    wait_until("the archive has its new name", || {
+        fixture.cluster.run_command(&["archives", "list"])["archives"][0]["name"] == "moved"
+    });
 }
 
 #[test]

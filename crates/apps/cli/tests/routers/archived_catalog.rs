@@ -147,10 +147,8 @@ fn cluster_serves_nothing_while_an_enrolled_archive_has_commands_that_it_lacks()
     fixture.assert_recovery(1);
 }
 
-#[test]
-fn conflict_is_reported_after_a_restore_with_a_new_cluster_secret() {
-    let (mut fixture, revoked_link) = restore_with_unlisted_archive(&["--backup-only"]);
-    let router = &mut fixture.routers[0];
+/// Returns the previous content of the configuration file.
+fn restart_with_new_secret(router: &mut Router) -> String {
     router.stop(Signal::KILL);
     let config = fs::read_to_string(&router.config_path).unwrap();
     let secret = hex::encode(router.config.cluster_secret.as_bytes());
@@ -158,10 +156,35 @@ fn conflict_is_reported_after_a_restore_with_a_new_cluster_secret() {
     fs::write(&router.config_path, config.replace(&secret, &"6b".repeat(32))).unwrap();
     router.start();
     router.wait_for_response("/ready", "200 OK");
+    config
+}
+
+#[test]
+fn conflict_is_reported_after_a_restore_with_a_new_cluster_secret() {
+    let (mut fixture, revoked_link) = restore_with_unlisted_archive(&["--backup-only"]);
+    restart_with_new_secret(&mut fixture.routers[0]);
     let _archive = start_archive(&fixture);
     fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
     fixture.assert_session_is_refused(&revoked_link, CONFLICT_REASON);
     fixture.cluster.assert_failure(&["catalog", "collect-unknown"], CONFLICT_REASON);
+}
+
+#[test]
+fn conflict_is_reported_after_a_restore_with_the_first_cluster_secret() {
+    let mut fixture = Fixture::start(1);
+    fixture.cluster.run_command(&["catalog", "backup", "--output=catalog.backup"]);
+    let first_config = restart_with_new_secret(&mut fixture.routers[0]);
+    let archive = start_archive(&fixture);
+    wait_until("the archive is enrolled", || get_archive_status(&fixture)["is_online"] == true);
+    let revoked_link = fixture.revoke_new_link();
+    drop(archive);
+    lose_routers(&mut fixture);
+    fs::write(&fixture.routers[0].config_path, first_config).unwrap();
+    fixture.restore_catalog(&["catalog.backup", "--backup-only"]);
+    fixture.routers[0].wait_for_response("/ready", "200 OK");
+    let _archive = start_archive(&fixture);
+    fixture.routers[0].wait_for_response("/ready", CONFLICT_REASON);
+    fixture.assert_session_is_refused(&revoked_link, CONFLICT_REASON);
 }
 
 #[test]

@@ -87,7 +87,7 @@ impl Fixture {
     }
 
     /// Returns the new member's key, and whether an archive has confirmed its enrollment.
-    fn enroll_member(&self) -> (String, bool) {
+    pub(crate) fn enroll_member(&self) -> (String, bool) {
         let key = PublicKey(rand::random());
         let reply = self.cluster.run_command(&["member", "add", &key.to_checked_text()]);
         (key.to_string(), reply["is_archive_pending"] == false)
@@ -466,21 +466,13 @@ fn restore_applies_the_intact_segments_after_its_backup() {
     fixture.assert_link_fails(&revoked_link, "revoked");
 }
 
-/// Either the archive or the operator's machine knows of the retirement.
-fn check_restore_beside_retired_archive(has_archive_learned: bool) {
-    let mut fixture = Fixture::start(1);
-    let mut retired = Archive::enroll(&fixture, "first");
-    retired.process = None;
-    fixture.cluster.run_command(&["archives", "retire", &retired.key]);
-    let mut successor = Archive::enroll(&fixture, "second");
-    let revoked_link = fixture.revoke_new_link();
-    if has_archive_learned {
-        retired.start(&fixture);
-        wait_until("the archive knows that it is retired", || {
-            fixture.cluster.get_path("first/catalog-retired").exists()
-        });
-        fs::remove_file(fixture.cluster.get_path("cluster/retired-archives-v1.json")).unwrap();
-    }
+/// Restores while only `retired` runs. Only `successor` has the revocation of `revoked_link`.
+pub(crate) fn assert_restore_awaits_successor(
+    mut fixture: Fixture,
+    mut retired: Archive,
+    mut successor: Archive,
+    revoked_link: &str,
+) {
     successor.process = None;
     lose_routers(&mut fixture);
     retired.start(&fixture);
@@ -489,7 +481,25 @@ fn check_restore_beside_retired_archive(has_archive_learned: bool) {
     fixture.routers[0].wait_for_response("/ready", "the restore waits");
     successor.start(&fixture);
     fixture.assert_recovery(1);
-    fixture.assert_link_fails(&revoked_link, "revoked");
+    fixture.assert_link_fails(revoked_link, "revoked");
+}
+
+/// Either the archive or the operator's machine knows of the retirement.
+fn check_restore_beside_retired_archive(has_archive_learned: bool) {
+    let fixture = Fixture::start(1);
+    let mut retired = Archive::enroll(&fixture, "first");
+    retired.process = None;
+    fixture.cluster.run_command(&["archives", "retire", &retired.key]);
+    let successor = Archive::enroll(&fixture, "second");
+    let revoked_link = fixture.revoke_new_link();
+    if has_archive_learned {
+        retired.start(&fixture);
+        wait_until("the archive knows that it is retired", || {
+            fixture.cluster.get_path("first/catalog-retired").exists()
+        });
+        fs::remove_file(fixture.cluster.get_path("cluster/retired-archives-v1.json")).unwrap();
+    }
+    assert_restore_awaits_successor(fixture, retired, successor, &revoked_link);
 }
 
 #[test]

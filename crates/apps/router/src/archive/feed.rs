@@ -3,7 +3,9 @@
 use std::{io, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
-use blindcast_catalog::{CatalogView, Command, schema::UncomparedArchives, table::ReadTables};
+use blindcast_catalog::{
+    CatalogView, Command, MAX_TEXT_LENGTH, schema::UncomparedArchives, table::ReadTables,
+};
 use blindcast_format::PublicKey;
 use blindcast_protocol::archive::{ArchivePoll, FileLabel, LogPosition, PolledPosition};
 use openraft::EntryPayload;
@@ -75,7 +77,7 @@ pub(crate) async fn answer_poll(
         ProgressReport { key, stored_index, polled_index, is_conflicting, poll_id: poll.id };
     // The report acts even if no disk can take the command, which outlasts restarts.
     broadcast_report(replica, report);
-    if record.is_some_and(|archive| archive.is_conflicting) != is_conflicting {
+    if record.as_ref().is_some_and(|archive| archive.is_conflicting) != is_conflicting {
         replica.propose(Command::SetArchiveConflict { key, is_conflicting }).await?;
     }
     if is_conflicting {
@@ -92,6 +94,12 @@ pub(crate) async fn answer_poll(
             return Ok(PollAnswer::Idle);
         }
         sleep(COMPARISON_POLL_INTERVAL).await;
+    }
+    if record.is_some_and(|archive| archive.name != poll.name) && poll.name.len() <= MAX_TEXT_LENGTH
+    {
+        // The archive must get its files also while no disk can take this command.
+        let (replica, name) = (replica.clone(), poll.name.clone());
+        tokio::spawn(async move { replica.propose(Command::EnrollArchive { key, name }).await });
     }
     let next_index = stored_index.map(|index| index + 1);
     let Some(mut awaited_index) = next_index else { return read_next_file(replica, None).await };
@@ -201,7 +209,7 @@ fn is_authentic(replica: &Replica, position: LogPosition) -> bool {
 }
 
 /// Returns whether routers may have committed `position`. One from an earlier release or cluster
-/// secret has no valid MAC, so a MAC is required only in a cluster that has had neither.
+/// secret has no valid MAC, so a MAC is required only in a cluster that cannot have had either.
 fn is_credible(replica: &Replica, position: Option<LogPosition>) -> anyhow::Result<bool> {
     let tables = &replica.store.catalog.get_version().tables;
     Ok(position.is_some_and(|position| is_authentic(replica, position))
@@ -339,6 +347,21 @@ mod tests {
     #[should_panic(expected = "has_archive_conflict")]
     fn invented_position_stops_no_router_after_a_change_of_the_secret() {
         check_invented_positions(&TestCluster::start_with(Some(Secret::generate())));
+    }
+
+    /// A rollback of the routers' machines can undo a change of the secret too.
+    #[test]
+    fn position_from_another_secret_conflicts_after_a_possible_rollback() {
+        let TestCluster { routers, runtime, .. } = &TestCluster::<1>::start();
+        let replica = &routers[0].server.replica;
+        let command = Command::BeginTerm { term_id: 1, serial_gap: 0, is_rollback_possible: true };
+        runtime.block_on(replica.propose(command)).unwrap();
+        let mut position =
+            LogPosition { mac: Some([1; 16]), ..read_own_position(replica).unwrap() };
+        (position.index, position.last_command) = (position.index + 100, None);
+        let poll = create_poll(Some(position));
+        runtime.block_on(answer_poll(replica, PublicKey([1; 32]), &poll)).unwrap();
+        assert!(replica.has_archive_conflict());
     }
 
     fn check_invented_positions(TestCluster { routers, runtime, .. }: &TestCluster<1>) {

@@ -31,7 +31,7 @@ pub(crate) struct RestoreOrigin {
     pub(crate) backup_position: Option<LogPosition>,
 }
 
-pub(crate) fn compute_secret_digest(secret: &Secret) -> [u8; 32] {
+fn compute_secret_digest(secret: &Secret) -> [u8; 32] {
     blake3::derive_key("blindcast v3 cluster secret digest", secret.as_bytes())
 }
 
@@ -76,7 +76,8 @@ impl<T: ReadableTable<Raw, Raw>> Tables<T> {
         Ok(self.read_value(META_TABLE, ORIGIN_KEY)?.or(ancestor))
     }
 
-    /// Returns false after a change of the cluster secret, and for a cluster from before 0.3.0.
+    /// Returns false after a change of the cluster secret or `remove_bootstrap_secret`, and for a
+    /// cluster from before 0.3.0.
     pub(crate) fn was_bootstrapped_with(&self, secret: &Secret) -> anyhow::Result<bool> {
         Ok(self.read_value(META_TABLE, SECRET_DIGEST_KEY)? == Some(compute_secret_digest(secret)))
     }
@@ -99,6 +100,11 @@ impl<T: ReadableTable<Raw, Raw>> Tables<T> {
 impl WritableTables<'_> {
     pub(crate) fn record_bootstrap_secret(&mut self, secret: &Secret) -> anyhow::Result<()> {
         Ok(self.write_value(META_TABLE, SECRET_DIGEST_KEY, &compute_secret_digest(secret))?)
+    }
+
+    /// Call it when the catalog may have lost commands, which may have had another secret.
+    pub(crate) fn remove_bootstrap_secret(&mut self) -> anyhow::Result<()> {
+        Ok(self.replace_row(META_TABLE, SECRET_DIGEST_KEY, None)?)
     }
 
     /// Call it before a restore starts a new history.
