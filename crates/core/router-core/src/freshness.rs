@@ -28,7 +28,8 @@ impl CatalogFreshness {
             ),
             Self::RolledBack => Some(
                 "an archive node has confirmed commands that the cluster lacks; the operator must \
-                 run `blindcast catalog restore`, or discard them with `blindcast archives retire`",
+                 run `blindcast catalog restore`, or discard them: restart that node without its \
+                 catalog-* files, or give up its packs too with `blindcast archives retire --force`",
             ),
             Self::Outdated => Some(
                 "the router has restarted and refuses all sessions until a leader updates its \

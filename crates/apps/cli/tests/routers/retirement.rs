@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::{
     archived_catalog::{CONFLICT_REASON, lose_routers},
     fixture::{Fixture, OBSERVATION_TIME},
-    rollbacks::Archive,
+    rollbacks::{Archive, assert_restore_awaits_successor},
     support::wait_until,
 };
 
@@ -40,19 +40,11 @@ fn concurrent_retirements_keep_one_of_the_only_two_copies() {
 }
 
 /// Requires that a restore waits for the successor of `retired`, which is stopped.
-fn assert_restore_ignores_archive(mut fixture: Fixture, mut retired: Archive) {
-    let mut successor = Archive::enroll(&fixture, "second");
+fn assert_restore_ignores_archive(mut fixture: Fixture, retired: Archive) {
+    let successor = Archive::enroll(&fixture, "second");
     let revoked_link = fixture.revoke_new_link();
     fixture.save_file();
-    successor.process = None;
-    lose_routers(&mut fixture);
-    retired.start(&fixture);
-    fixture.restore_catalog(&[]);
-    sleep(OBSERVATION_TIME);
-    fixture.routers[0].wait_for_response("/ready", "the restore waits");
-    successor.start(&fixture);
-    fixture.assert_recovery(1);
-    fixture.assert_link_fails(&revoked_link, "revoked");
+    assert_restore_awaits_successor(fixture, retired, successor, &revoked_link);
 }
 
 /// Changes the configuration of the first router, which is stopped.
@@ -85,6 +77,17 @@ fn archive_that_a_restore_skipped_stays_retired_under_a_new_cluster_secret() {
     replace_cluster_secret(&mut fixture);
     fixture.routers[0].start();
     fixture.assert_recovery(1);
+    assert_restore_ignores_archive(fixture, archive);
+}
+
+#[test]
+fn retirement_that_only_the_catalog_records_is_known_to_a_later_restore() {
+    let (fixture, mut archive) = start_with_backup();
+    archive.process = None;
+    fixture.cluster.run_command(&["archives", "retire", "--force", &archive.key]);
+    // 0.2.0 did not write this file.
+    fs::remove_file(fixture.cluster.get_path("cluster/retired-archives-v1.json")).unwrap();
+    fixture.wait_for_routers();
     assert_restore_ignores_archive(fixture, archive);
 }
 
@@ -182,6 +185,7 @@ fn routers_that_refuse_all_nodes_conclude_nothing_about_their_copies() {
 #[test]
 fn running_archive_that_is_ahead_of_the_routers_is_retired_only_by_force() {
     let (fixture, archive) = start_with_conflict();
+    fixture.routers[0].wait_for_response("/ready", "archives retire --force");
     fixture.wait_for_tab_counts(&[("archive_count", 0)]);
     fixture.cluster.assert_failure(&["archives", "retire", &archive.key], "--force");
 }

@@ -26,7 +26,7 @@ use self::{
     members::MemberCommand,
     options::{OperatorOptions, RouterOptions, load_client},
     report::Report,
-    retired_archives::confirm_rehearsed_retirements,
+    retired_archives::{has_rehearsed_retirements, import_retirements},
     routers::RoutersCommand,
 };
 use crate::{
@@ -106,6 +106,11 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
         operator_path.clone()
     };
     let mut connect = |options| load_client(&resolve_path(options));
+    // These succeed only with a leader, and are the steps that follow an upgrade or a restore.
+    let needs_import = matches!(
+        command,
+        Command::Archives { .. } | Command::Routers { command: RoutersCommand::Wait { .. }, .. }
+    );
     let mut report = match command {
         Command::Router(options) => return run_router(&options.config_file).await,
         Command::Member { operator, command } => command.execute(&connect(operator)?).await,
@@ -123,7 +128,9 @@ async fn execute(command: Command, client_config_path: Option<&Path>) -> anyhow:
             Ok(Report { json: json!({ "url": url, "token": token }), text: url })
         }
     }?;
-    confirm_rehearsed_retirements(&operator_path, &mut report).await;
+    if needs_import || has_rehearsed_retirements(&operator_path) {
+        import_retirements(&operator_path, &mut report).await;
+    }
     Ok(report)
 }
 

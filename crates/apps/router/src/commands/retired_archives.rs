@@ -32,17 +32,22 @@ fn lock_directory(operator_path: &Path) -> Option<fs::File> {
     directory.lock().ok().map(|()| directory)
 }
 
+/// The caller holds the directory's lock.
 fn update_list(
     operator_path: &Path,
     file_name: &str,
     key: PublicKey,
     is_listed: bool,
 ) -> anyhow::Result<()> {
-    let _lock = lock_directory(operator_path);
     let mut keys = read_keys(operator_path, file_name)?;
     let is_changed = if is_listed { keys.insert(key) } else { keys.remove(&key) };
     let path = std::path::absolute(operator_path)?.with_file_name(file_name);
     if is_changed { write_json(&path, &keys) } else { Ok(()) }
+}
+
+fn write_retirement(operator_path: &Path, key: PublicKey, is_retired: bool) -> anyhow::Result<()> {
+    update_list(operator_path, RETIRED_ARCHIVES_FILE_NAME, key, is_retired)?;
+    update_list(operator_path, REHEARSED_RETIREMENTS_FILE_NAME, key, false)
 }
 
 pub(super) fn record_retirement(
@@ -51,9 +56,8 @@ pub(super) fn record_retirement(
     is_retired: bool,
     report: &mut Report,
 ) {
-    let result = update_list(operator_path, RETIRED_ARCHIVES_FILE_NAME, key, is_retired)
-        .and_then(|()| update_list(operator_path, REHEARSED_RETIREMENTS_FILE_NAME, key, false));
-    report_failure(result, key, report);
+    let _lock = lock_directory(operator_path);
+    report_failure(write_retirement(operator_path, key, is_retired), key, report);
 }
 
 /// Returns whether the operator's file leads to a running cluster that a restore with `config` neither
@@ -75,21 +79,24 @@ pub(super) fn record_rehearsed_retirement(
     key: PublicKey,
     report: &mut Report,
 ) {
+    let _lock = lock_directory(operator_path);
     let result = update_list(operator_path, REHEARSED_RETIREMENTS_FILE_NAME, key, true);
     report_failure(result, key, report);
 }
 
-/// Records the rehearsed retirements that are in effect in the cluster of the operator's file.
-pub(super) async fn confirm_rehearsed_retirements(operator_path: &Path, report: &mut Report) {
-    let keys = read_keys(operator_path, REHEARSED_RETIREMENTS_FILE_NAME).unwrap_or_default();
+pub(super) fn has_rehearsed_retirements(operator_path: &Path) -> bool {
+    read_keys(operator_path, REHEARSED_RETIREMENTS_FILE_NAME).is_ok_and(|keys| !keys.is_empty())
+}
+
+/// Records the retirements that are in effect in the cluster of the operator's file. They include
+/// those of 0.2.0, of other machines, of routers and of a rehearsal that has become that cluster.
+pub(super) async fn import_retirements(operator_path: &Path, report: &mut Report) {
+    // Taken before the listing, so that a concurrent readmission is recorded last.
+    let _lock = lock_directory(operator_path);
     let listing = async { load_client(operator_path)?.list_archives().await };
-    if !keys.is_empty()
-        && let Ok(Ok(archives)) = tokio::time::timeout(LISTING_TIMEOUT, listing).await
-    {
-        for archive in archives {
-            if archive.is_retired && keys.contains(&archive.key) {
-                record_retirement(operator_path, archive.key, true, report);
-            }
+    if let Ok(Ok(archives)) = tokio::time::timeout(LISTING_TIMEOUT, listing).await {
+        for archive in archives.iter().filter(|archive| archive.is_retired) {
+            report_failure(write_retirement(operator_path, archive.key, true), archive.key, report);
         }
     }
 }
