@@ -10,6 +10,7 @@ lacks.
 
 **Fix.** It sends its secret's archive token without a poll. Both releases answer 401 for another secret and 400 for their
 own. The endpoint for the secret's digest is removed.
+With only that change the script still failed, because the status of 0.2.0 lacks fields. The comparison now decodes none.
 
 **Cost.** The running cluster sees the rehearsal's archive token.
 

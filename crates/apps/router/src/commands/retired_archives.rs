@@ -65,11 +65,7 @@ pub(super) fn record_retirement(
 pub(super) async fn is_rehearsal(operator_path: &Path, config: &RouterConfig) -> bool {
     let compare_clusters = async {
         let (client, url) = (load_client(operator_path)?, config.to_record()?.url);
-        let routers = client.list_committed_routers().await?;
-        anyhow::Ok(
-            routers.iter().all(|router| router.url != url)
-                && !client.has_cluster_secret(&config.cluster_secret).await?,
-        )
+        client.is_separate_cluster(&url, &config.cluster_secret).await
     };
     compare_clusters.await.unwrap_or(false)
 }

@@ -16,9 +16,13 @@ use blindcast_protocol::{
     invitation::{Invitation, InvitationLink},
 };
 use blindcast_router_core::{ArchivePacks, derive_archive_token};
-use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures_util::{
+    StreamExt,
+    future::{join_all, select_ok},
+    stream::FuturesUnordered,
+};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -39,6 +43,8 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(25);
 /// Time for a router that the leader has skipped, and that is probably down.
 const DIRECT_REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+const COMMITTED_ROUTERS_PATH: &str = "/api/v1/routers?is_linearizable=true";
 
 /// The [`POLL_PATH`] of 0.2.0, beside which a restore may be rehearsed before the upgrade.
 const PREVIOUS_POLL_PATH: &str = "/archive/v1/poll";
@@ -258,9 +264,29 @@ impl OperatorClient {
         self.execute(&command).await
     }
 
+    /// Returns whether the cluster has neither `secret` nor a router at `router_url`. It decodes no
+    /// status, because that of 0.2.0 has other fields.
+    pub(crate) async fn is_separate_cluster(
+        &self,
+        router_url: &str,
+        secret: &Secret,
+    ) -> anyhow::Result<bool> {
+        let comparisons = self.router_urls.iter().map(|url| {
+            Box::pin(async move {
+                timeout(STATUS_TIMEOUT, self.get_json::<IgnoredAny>(url, "/api/v1/status"))
+                    .await??;
+                let routers: Vec<RouterRecord> = self.get_json(url, COMMITTED_ROUTERS_PATH).await?;
+                anyhow::Ok(
+                    routers.iter().all(|router| router.url != router_url)
+                        && !self.has_cluster_secret(url, secret).await?,
+                )
+            })
+        });
+        Ok(select_ok(comparisons).await?.0)
+    }
+
     /// Sends the archive token of `secret` without a poll. Routers check the token first.
-    pub(crate) async fn has_cluster_secret(&self, secret: &Secret) -> anyhow::Result<bool> {
-        let url = self.find_router().await?;
+    async fn has_cluster_secret(&self, url: &str, secret: &Secret) -> anyhow::Result<bool> {
         let token = hex::encode(derive_archive_token(secret.as_bytes()));
         for path in [POLL_PATH, PREVIOUS_POLL_PATH] {
             let request = self.client.post(to_http_url(url, path)?).bearer_auth(&token);
@@ -297,7 +323,7 @@ impl OperatorClient {
 
     /// Returns the routers after every change that was committed before the call.
     pub async fn list_committed_routers(&self) -> anyhow::Result<Vec<RouterRecord>> {
-        self.get_json(self.find_router().await?, "/api/v1/routers?is_linearizable=true").await
+        self.get_json(self.find_router().await?, COMMITTED_ROUTERS_PATH).await
     }
 
     /// Downloads and verifies a backup, and returns its length in bytes.
@@ -378,7 +404,9 @@ mod tests {
             routing::{get, post},
         };
         let TestCluster { routers: [router], client, runtime, .. } = &TestCluster::start();
-        let (secret, status) = (&router.server.replica.config.cluster_secret, router.get_status());
+        let (secret, other_secret) =
+            (&router.server.replica.config.cluster_secret, &Secret::generate());
+        let record = router.server.replica.config.to_record().unwrap();
         let token = derive_archive_token(secret.as_bytes());
         let answer_poll = async move |headers: HeaderMap| {
             let is_valid = headers["authorization"] == format!("Bearer {}", hex::encode(token));
@@ -386,7 +414,8 @@ mod tests {
         };
         // The answers of a 0.2.0 router that has a `web_directory`.
         let routes = axum::Router::new()
-            .route("/api/v1/status", get(axum::Json(status)))
+            .route("/api/v1/status", get("{}"))
+            .route("/api/v1/routers", get(axum::Json([record.clone()])))
             .route("/archive/v1/poll", post(answer_poll))
             .fallback(StatusCode::METHOD_NOT_ALLOWED);
         runtime.block_on(async {
@@ -394,8 +423,9 @@ mod tests {
             let urls = vec![format!("ws://{}", listener.local_addr().unwrap())];
             tokio::spawn(axum::serve(listener, routes).into_future());
             for client in [client, &OperatorClient::new(urls, client.key.clone()).unwrap()] {
-                assert!(client.has_cluster_secret(secret).await.unwrap());
-                assert!(!client.has_cluster_secret(&Secret::generate()).await.unwrap());
+                assert!(!client.is_separate_cluster("ws://other", secret).await.unwrap());
+                assert!(!client.is_separate_cluster(&record.url, other_secret).await.unwrap());
+                assert!(client.is_separate_cluster("ws://other", other_secret).await.unwrap());
             }
         });
     }
