@@ -118,14 +118,30 @@ fn returning_router_exits_if_another_has_taken_its_id() {
     fixture.assert_recovery(3);
 }
 
-#[test]
-fn router_with_a_full_disk_exits_on_sigterm() {
+/// Also returns the leader, the follower whose disk is full, and the other follower.
+fn start_with_full_follower() -> (Fixture, [usize; 3]) {
     let mut fixture = Fixture::start(3);
     let [leader, follower, other] = fixture.list_roles();
     fixture.routers[follower].stop(Signal::TERM);
     fixture.routers[follower].start_after("trap '' XFSZ", Stdio::null());
     fixture.assert_recovery(3);
     set_limit(&fixture.routers[follower], Resource::Fsize, Some(0));
+    (fixture, [leader, follower, other])
+}
+
+#[test]
+fn removal_is_refused_beside_a_voter_with_a_full_disk() {
+    let (mut fixture, [_, follower, other]) = start_with_full_follower();
+    fixture.save_file();
+    fixture.routers[follower].wait_for_response("/health", "File too large");
+    fixture.cluster.assert_failure(&["routers", "remove", &other.to_string()], "no quorum");
+    fixture.cluster.run_command(&["routers", "remove", &follower.to_string()]);
+    fixture.save_file();
+}
+
+#[test]
+fn router_with_a_full_disk_exits_on_sigterm() {
+    let (mut fixture, [leader, follower, other]) = start_with_full_follower();
     // In the election, Raft itself waits for the write of the follower's vote.
     fixture.routers[leader].stop(Signal::KILL);
     fixture.routers[follower].wait_for_response("/health", "File too large");

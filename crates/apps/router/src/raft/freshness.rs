@@ -19,7 +19,7 @@ use super::{
     Replica,
     messages::{Position, Request, Response},
 };
-use crate::{ArchiveStatus, raft_types::NodeId};
+use crate::{ArchiveStatus, faults::FaultKind, raft_types::NodeId};
 
 /// Time for a barrier, or for the other routers' positions. The caller then assesses again.
 const ASSESSMENT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -135,7 +135,15 @@ impl Replica {
         let last_log_index = self.read_last_log_id().await?.map(|log_id| log_id.index);
         let counters = self.store.catalog.get_version().tables.get::<Counters>(&())?;
         let next_revision_number = counters.unwrap_or_default().next_revision_number;
-        Ok(Position { is_log_complete, is_log_proven, last_log_index, next_revision_number })
+        let is_available =
+            !self.is_draining.load(Ordering::SeqCst) && !self.faults.contains(FaultKind::DiskWrite);
+        Ok(Position {
+            is_log_complete,
+            is_log_proven,
+            is_available,
+            last_log_index,
+            next_revision_number,
+        })
     }
 }
 
@@ -148,6 +156,7 @@ mod tests {
     const OWN: Position = Position {
         is_log_complete: true,
         is_log_proven: true,
+        is_available: true,
         last_log_index: Some(9),
         next_revision_number: 2,
     };

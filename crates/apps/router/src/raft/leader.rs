@@ -2,12 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::MutexGuard,
+    sync::{MutexGuard, atomic::Ordering},
     time::Duration,
 };
 
 use blindcast_catalog::{CatalogView, ClockTicker, Rejection};
 use blindcast_native::get_time;
+use futures_util::future::join_all;
 use openraft::{ChangeMembers, EmptyNode, Instant as _};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -137,7 +138,7 @@ impl Replica {
             ([_, next], _) => ChangeMembers::ReplaceAllVoters(next.clone()),
             _ if !added.is_empty() => ChangeMembers::AddNodes(added),
             (_, Some(voters)) if voters != current => {
-                if !has_quorum(&voters, &self.confirm_responsive().await) {
+                if !has_quorum(&voters, &self.confirm_available().await) {
                     return Ok(());
                 }
                 ChangeMembers::ReplaceAllVoters(voters)
@@ -164,9 +165,20 @@ impl Replica {
         }
     }
 
+    /// Like [`Self::confirm_responsive`], without the nodes that are draining or cannot write, which
+    /// answer heartbeats too.
+    async fn confirm_available(&self) -> BTreeSet<NodeId> {
+        let requests = list_responsive(&self.get_metrics()).into_iter().map(async |id| {
+            self.request_position(id, RESPONSE_TIMEOUT).await?.is_available.then_some(id)
+        });
+        let available: BTreeSet<_> = join_all(requests).await.into_iter().flatten().collect();
+        // A node may have stopped while another one's position was awaited.
+        &available & &self.confirm_responsive().await
+    }
+
     /// Fails if the routers that remain without `id` have no responsive quorum.
     pub(super) async fn check_removal(&self, id: NodeId) -> Result<(), Rejection> {
-        let responsive = self.confirm_responsive().await;
+        let responsive = self.confirm_available().await;
         let metrics = self.get_metrics();
         let current: BTreeSet<_> = metrics.membership_config.voter_ids().collect();
         let routers = self.store.catalog.list_routers().into_iter().map(|router| router.id.0);
@@ -180,8 +192,8 @@ impl Replica {
             return Ok(());
         }
         let reason = format!(
-            "without router {id} there is no quorum, because routers {silent:?} do not answer; \
-             start or remove those first"
+            "without router {id} there is no quorum, because routers {silent:?} do not answer, \
+             are draining or cannot write to their disks; start, repair or remove those first"
         );
         Err(Rejection::Invalid { reason })
     }
@@ -197,6 +209,7 @@ impl Replica {
     }
 
     pub(crate) fn stop_campaigning(&self) {
+        self.is_draining.store(true, Ordering::SeqCst);
         self.raft.runtime_config().elect(false);
     }
 
@@ -221,6 +234,7 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::test_cluster::TestCluster;
 
     fn choose_voter_ids(
         current: &[u16],
@@ -259,5 +273,16 @@ mod tests {
     fn postpones_a_removal_that_would_end_the_quorum() {
         assert_eq!(choose_voter_ids(&[0, 1, 2], &[0, 2], &[0, 1], &[]), None);
         assert_eq!(choose_voter_ids(&[0, 1, 2], &[0, 1], &[0, 1], &[]), Some(vec![0, 1]));
+    }
+
+    #[test]
+    fn removal_is_refused_beside_a_draining_voter() {
+        let TestCluster::<3> { routers, runtime, .. } = &TestCluster::start();
+        let mut replicas = routers.each_ref().map(|router| &router.server.replica);
+        replicas.sort_by_key(|replica| replica.raft.is_leader());
+        let [draining, other, leader] = replicas;
+        draining.stop_campaigning();
+        assert!(runtime.block_on(leader.check_removal(other.get_id())).is_err());
+        assert_eq!(runtime.block_on(leader.check_removal(draining.get_id())), Ok(()));
     }
 }

@@ -137,6 +137,8 @@ pub(crate) struct Position {
     pub(super) is_log_complete: bool,
     /// That does not rest on `routers confirm`.
     pub(super) is_log_proven: bool,
+    /// The router is not draining, and no write to its disk is failing.
+    pub(super) is_available: bool,
     pub(super) last_log_index: Option<u64>,
     pub(super) next_revision_number: RevisionNumber,
 }

@@ -73,6 +73,8 @@ pub(crate) struct Replica {
     pub(super) successor_url: watch::Sender<Option<String>>,
     /// False until the first [`Self::assess_catalog`], before which the router serves nothing.
     pub(super) has_started_assessment: AtomicBool,
+    /// Set by [`Self::stop_campaigning`]: the router is about to exit.
+    pub(super) is_draining: AtomicBool,
     /// When the maintenance task first saw this router lead, unless it no longer does.
     pub(super) leadership_start: Mutex<Option<tokio::time::Instant>>,
     /// The leader that the last probe found, for a router that Raft does not replicate to.
@@ -139,6 +141,7 @@ impl Replica {
             removal_lock: tokio::sync::Mutex::default(),
             successor_url: watch::Sender::new(None),
             has_started_assessment: AtomicBool::default(),
+            is_draining: AtomicBool::default(),
             leadership_start: Mutex::default(),
             probed_leader: Mutex::default(),
             probe_error: Mutex::default(),
