@@ -65,6 +65,13 @@ impl PendingRestore {
         self.is_backup_sufficient |= earlier.is_backup_sufficient;
     }
 
+    /// Returns whether the operator has discarded the catalog from `origin`. The commands of an
+    /// enrolled archive are kept if it is lost after it has supplied them.
+    pub(crate) fn discards_origin(&self, origin: &RestoreOrigin) -> bool {
+        origin.was_archive_retired
+            && origin.archive.is_some_and(|key| self.skipped_archives.contains(&key))
+    }
+
     pub(crate) fn read(directory: &Path) -> anyhow::Result<Option<Self>> {
         let path = directory.join(PENDING_FILE_NAME);
         fs::exists(&path)?.then(|| read_json(&path)).transpose()
@@ -91,7 +98,11 @@ pub(crate) fn restore(
         None => check_store_is_empty(&store)?,
     }
     let write_pending_file = || write_json(&directory.join(PENDING_FILE_NAME), restore);
-    let Some(path) = backup_path else {
+    let (copy_path, origin) =
+        (get_backup_path(directory), store.catalog.get_version().tables.read_origin()?);
+    let needs_backup = origin
+        .is_some_and(|origin| restore.discards_origin(&origin) && origin.backup_position.is_some());
+    let Some(path) = backup_path.or(needs_backup.then_some(&copy_path)) else {
         if check_store_is_empty(&store).is_err() {
             store.catalog.write(|tables| apply_choices(tables, restore))?;
         }
@@ -108,9 +119,16 @@ pub(crate) fn restore(
             "--replace-operator would replace nothing, because the key in --operator-file is \
              already the backup's operator key; move that file away, so that a new one is created"
         );
-        fs::remove_file(get_backup_path(directory)).ok();
+        if path != copy_path {
+            fs::remove_file(&copy_path).ok();
+        }
         write_pending_file()?;
-        Ok(RestoreOrigin { position, archive: None, backup_position: Some(position) })
+        Ok(RestoreOrigin {
+            position,
+            archive: None,
+            was_archive_retired: false,
+            backup_position: Some(position),
+        })
     });
     let cluster = result.with_context(|| format!("cannot restore {}", path.display()))?;
     if let Err(error) = copy_backup(path, directory) {

@@ -203,16 +203,48 @@ fn restore_of_only_a_backup_does_not_end_on_the_log_of_a_retired_archive() {
     fixture.assert_recovery(1);
 }
 
-#[test]
-fn lagging_archive_does_not_let_a_restore_end_on_the_log_of_a_retired_one() {
+/// Loses the routers. The first archive is retired and has a second file, which the other lacks.
+fn start_with_lagging_archive() -> (Fixture, [Archive; 2]) {
     let (mut fixture, retired) = start_with_backup();
     let mut lagging = Archive::enroll(&fixture, "second");
     fixture.wait_for_complete_archives(2);
     lagging.process = None;
     fixture.save_file();
     fixture.cluster.run_command(&["archives", "retire", "--force", &retired.key]);
+    wait_until("the archive knows that it is retired", || {
+        fixture.cluster.get_path("first/catalog-retired").exists()
+    });
     lose_routers(&mut fixture);
     lagging.start(&fixture);
+    (fixture, [retired, lagging])
+}
+
+fn check_discarding_of_adopted_log(first_options: &[&str], is_listed: bool) {
+    let (mut fixture, [retired, _lagging]) = start_with_lagging_archive();
+    if !is_listed {
+        fs::remove_file(fixture.cluster.get_path("cluster/retired-archives-v1.json")).unwrap();
+    }
+    fixture.restore_catalog(first_options);
+    fixture.routers[0].wait_for_response("/ready", &format!("{}, which was retired", retired.key));
+    fixture.routers[0].stop(Signal::TERM);
+    fixture.restore_catalog(&["--without-archive", &retired.key]);
+    fixture.files.pop();
+    fixture.assert_recovery(1);
+}
+
+#[test]
+fn repeated_restore_discards_the_adopted_log_of_a_retired_archive() {
+    check_discarding_of_adopted_log(&[], false);
+}
+
+#[test]
+fn repeated_restore_returns_to_its_backup_to_discard_the_log_of_a_retired_archive() {
+    check_discarding_of_adopted_log(&["catalog.backup"], true);
+}
+
+#[test]
+fn lagging_archive_does_not_let_a_restore_end_on_the_log_of_a_retired_one() {
+    let (mut fixture, [retired, _lagging]) = start_with_lagging_archive();
     fixture.restore_catalog(&["catalog.backup"]);
     sleep(OBSERVATION_TIME);
     fixture.routers[0].wait_for_response("/ready", &format!("{}, which was retired", retired.key));

@@ -93,17 +93,6 @@ impl State {
     fn find_fork(&self, key: PublicKey) -> Option<&ForkError> {
         self.errors.get(&key)?.downcast_ref()
     }
-
-    /// Returns whether the catalog has every command of the sender of `poll`.
-    fn includes_archive(&self, key: PublicKey, poll: &ArchivePoll) -> anyhow::Result<bool> {
-        let Some(position) = poll.position else { return Ok(true) };
-        let tables = &self.get_catalog()?.get_version().tables;
-        // An index alone does not show that a log which routers have refused is included.
-        let is_comparable = position.last_command.is_some()
-            || !poll.has_conflicted
-            || tables.read_origin()?.is_some_and(|origin| origin.archive == Some(key));
-        Ok(is_comparable && tables.includes_position(&position)?)
-    }
 }
 
 impl Replay {
@@ -119,6 +108,31 @@ impl Replay {
 
     fn lock_state(&self) -> anyhow::Result<MutexGuard<'_, State>> {
         self.state.try_lock().map_err(|_| anyhow!("replaying an archive node's catalog"))
+    }
+
+    /// Returns whether the catalog has every command of the sender of `poll`, and is not discarded.
+    fn includes_archive(
+        &self,
+        state: &State,
+        key: PublicKey,
+        poll: &ArchivePoll,
+    ) -> anyhow::Result<bool> {
+        let Some(position) = poll.position else { return Ok(true) };
+        let tables = &state.get_catalog()?.get_version().tables;
+        let origin = tables.read_origin()?;
+        if origin.is_some_and(|origin| self.restore.discards_origin(&origin)) {
+            return Ok(false);
+        }
+        // An index alone does not show that a log which routers have refused is included.
+        let is_comparable = position.last_command.is_some()
+            || !poll.has_conflicted
+            || origin.is_some_and(|origin| origin.archive == Some(key));
+        Ok(is_comparable && tables.includes_position(&position)?)
+    }
+
+    fn was_retired(&self, state: &State, key: PublicKey) -> bool {
+        self.restore.retired_archives.contains(&key)
+            || state.polls.get(&key).is_some_and(|poll| poll.was_retired)
     }
 
     /// Returns `None` unless the sender of `poll` has commands that the catalog lacks and may adopt.
@@ -137,7 +151,7 @@ impl Replay {
             state.errors.remove(&key);
         }
         // An archive that the catalog shows as retired may have been readmitted since.
-        if state.includes_archive(key, poll)? || state.find_fork(key).is_some() {
+        if self.includes_archive(&state, key, poll)? || state.find_fork(key).is_some() {
             return Ok(None);
         }
         // The files that failed may be ones that the backup covers.
@@ -175,6 +189,7 @@ impl Replay {
                 Ok(RestoreOrigin {
                     position: tables.read_position()?.context("the snapshot is empty")?,
                     archive: Some(key),
+                    was_archive_retired: self.was_retired(&state, key),
                     backup_position: origin.and_then(|origin| origin.backup_position),
                 })
             })
@@ -232,7 +247,7 @@ impl Replay {
         };
         let mut enrolled_positions = Vec::new();
         for (&key, poll) in &state.polls {
-            if state.includes_archive(key, poll)? {
+            if self.includes_archive(&state, key, poll)? {
                 let is_enrolled = !poll.was_retired
                     && !self.restore.retired_archives.contains(&key)
                     && catalog.get_archive(key).is_none_or(|archive| !archive.is_retired);
@@ -264,19 +279,20 @@ impl Replay {
              if the cluster has none, repeat `blindcast catalog restore BACKUP` with `--backup-only`"
         );
         let origin = catalog.get_version().tables.read_origin()?;
-        if let Some(RestoreOrigin { archive: Some(key), position, .. }) = origin {
+        if let Some(RestoreOrigin { archive: Some(key), position, was_archive_retired, .. }) =
+            origin
+        {
             // An enrolled archive that lags does not show that the cluster kept the later commands.
             let is_confirmed = enrolled_positions.iter().any(|enrolled| {
                 enrolled.last_command == position.last_command
                     && (position.last_command.is_some() || enrolled.index >= position.index)
             });
-            let was_retired = self.restore.retired_archives.contains(&key)
-                || state.polls.get(&key).is_some_and(|poll| poll.was_retired);
+            let condition = if was_archive_retired { "" } else { " on an empty data directory" };
             ensure!(
-                is_confirmed || !was_retired,
+                is_confirmed || !self.was_retired(&state, key),
                 "the restore has found commands after the backup on archive node {key}, which was \
-                 retired; to discard them, repeat `blindcast catalog restore BACKUP` with \
-                 `--without-archive {key}`; to keep them, remove that key from \
+                 retired; to discard them, repeat `blindcast catalog restore` with \
+                 `--without-archive {key}`{condition}; to keep them, remove that key from \
                  {RETIRED_ARCHIVES_FILE_NAME}, restart the node without its file catalog-retired, \
                  and repeat the command"
             );

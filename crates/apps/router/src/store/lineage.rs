@@ -27,6 +27,8 @@ pub(crate) struct RestoreOrigin {
     pub(crate) position: LogPosition,
     /// The archive that supplied it, unless it is the backup.
     pub(crate) archive: Option<PublicKey>,
+    /// That archive was known to be retired when it supplied the catalog.
+    pub(crate) was_archive_retired: bool,
     /// Of the backup, which every adopted catalog includes.
     pub(crate) backup_position: Option<LogPosition>,
 }
@@ -71,6 +73,7 @@ impl<T: ReadableTable<Raw, Raw>> Tables<T> {
         let ancestor = self.read_ancestors()?.pop().map(|position| RestoreOrigin {
             position,
             archive: None,
+            was_archive_retired: false,
             backup_position: Some(position),
         });
         Ok(self.read_value(META_TABLE, ORIGIN_KEY)?.or(ancestor))
