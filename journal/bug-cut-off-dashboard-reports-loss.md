@@ -6,8 +6,8 @@ Found by an independent model-run test of the dashboard.
 
 **Cause.** Title states come from the local directory, which lacks the other routers' tabs.
 
-**Fix.** Without figures from a ready router, the page says that the titles' states are unknown. `/api/v1/titles` and
-`/metrics` still report the local view.
+**Fix.** Without figures from a ready router, the page says that the titles' states are unknown. Since
+[a later fix](bug-saved-title-reported-lost.md), such a router calls no title lost in `/api/v1/titles` or `/metrics` either.
 
 **Cost.** No title states while no router is ready.
 

@@ -119,7 +119,7 @@ tests:
         exp_samples:
           - { labels: '{}', value: 1 }
 
-  - name: a leader without a majority of ready routers is critical
+  - name: a leader without a majority of ready voters is critical
     interval: 1m
     input_series:
       - { series: 'up{job="blindcast",instance="a"}', values: 1+0x60 }
@@ -129,6 +129,16 @@ tests:
       - { series: 'up{job="blindcast",instance="c"}', values: 1+0x60 }
       - { series: 'blindcast_is_ready{instance="c"}', values: 0+0x60 }
       - { series: 'blindcast_is_leader{instance="a"}', values: 1+0x60 }
+      - { series: 'blindcast_voter_count{instance="a"}', values: 3+0x60 }
+      - { series: 'blindcast_is_voter{instance="a"}', values: 1+0x60 }
+      - { series: 'blindcast_is_voter{instance="b"}', values: 1+0x60 }
+      - { series: 'blindcast_is_voter{instance="c"}', values: 1+0x60 }
+      - { series: 'blindcast_is_voter{instance="d"}', values: 0+0x60 }
+      - { series: 'blindcast_is_voter{instance="e"}', values: 0+0x60 }
+      - { series: 'up{job="blindcast",instance="d"}', values: 1+0x60 }
+      - { series: 'blindcast_is_ready{instance="d"}', values: 1+0x60 }
+      - { series: 'up{job="blindcast",instance="e"}', values: 1+0x60 }
+      - { series: 'blindcast_is_ready{instance="e"}', values: 1+0x60 }
     promql_expr_test:
       - expr: count(ALERTS{severity="critical"})
         eval_time: 25m

@@ -20,11 +20,11 @@ groups:
 
       # Followers with full disks answer heartbeats, so the leader remains but commits nothing.
       - alert: BlindcastNoReadyMajority
-        expr: sum(blindcast_is_ready) <= count(up{job="blindcast"}) / 2
+        expr: sum(blindcast_is_ready * blindcast_is_voter) <= max(blindcast_voter_count) / 2
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: No majority of the routers is ready, so uploads and deletions may fail. See their /ready endpoints.
+          summary: No majority of the voters is ready, so uploads and deletions may fail. See their /ready endpoints.
 
       - alert: BlindcastTitlesLost
         expr: min(blindcast_titles_lost_count and blindcast_network_is_degraded == 0) > 0

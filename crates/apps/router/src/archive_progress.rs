@@ -28,6 +28,21 @@ pub(crate) struct ProgressReport {
     pub(crate) poll_id: PollId,
 }
 
+impl ProgressReport {
+    /// Reports arrive in any order, and the first one of each poll lacks the deferred entries.
+    fn merge_report(self, other: Self) -> Self {
+        if self.poll_id.start_time_us != other.poll_id.start_time_us {
+            other
+        } else if other.poll_id.sequence < self.poll_id.sequence {
+            self
+        } else if other.polled_index == self.polled_index && other.stored_index.is_some() {
+            Self { stored_index: other.stored_index.max(self.stored_index), ..other }
+        } else {
+            other
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ArchiveStatus {
     pub key: PublicKey,
@@ -73,8 +88,11 @@ impl ArchiveProgress {
 
     pub(crate) fn record_report(&self, report: ProgressReport) {
         let mut previous = None;
-        self.reports
-            .send_modify(|reports| previous = reports.insert(report.key, (Instant::now(), report)));
+        self.reports.send_modify(|reports| {
+            let merged =
+                reports.get(&report.key).map_or(report, |(_, old)| old.merge_report(report));
+            previous = reports.insert(report.key, (Instant::now(), merged));
+        });
         if let Some((_, ProgressReport { key, poll_id, .. })) = previous
             && poll_id.start_time_us != report.poll_id.start_time_us
         {
@@ -141,5 +159,32 @@ impl ArchiveProgress {
         let names: Vec<_> = archives.iter().map(|(_, archive)| archive.name.as_str()).collect();
         let reason = format!("archive nodes {names:?} are offline or cannot store the catalog");
         Err(Rejection::Unavailable { reason })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_index_falls_only_if_a_later_poll_shows_a_loss() {
+        let (progress, key) = (ArchiveProgress::default(), PublicKey([1; 32]));
+        let record_report = |sequence, polled_index, stored_index| {
+            let poll_id = PollId { start_time_us: 1, sequence };
+            progress.record_report(ProgressReport {
+                key,
+                stored_index,
+                polled_index: Some(polled_index),
+                is_conflicting: false,
+                poll_id,
+            });
+            progress.reports.borrow()[&key].1.stored_index
+        };
+        assert_eq!(record_report(2, 5, Some(8)), Some(8));
+        for (sequence, index) in [(2, 5), (1, 4), (3, 5)] {
+            assert_eq!(record_report(sequence, index, Some(index)), Some(8), "poll {sequence}");
+        }
+        assert_eq!(record_report(4, 5, None), None);
+        assert_eq!(record_report(5, 3, Some(3)), Some(3));
     }
 }

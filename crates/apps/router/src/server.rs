@@ -89,6 +89,7 @@ impl Server {
             is_leader: leader == Some(replica.config.id),
             has_leader: leader.is_some(),
             leader,
+            is_voter: membership.voter_ids().any(|id| id == replica.get_id()),
             voters: membership.voter_ids().map(RouterId).collect(),
             is_changing_voters: membership.get_joint_config().len() > 1,
             learners: membership.non_write_voter_ids().map(RouterId).collect(),

@@ -25,6 +25,8 @@ pub struct RouterStatus {
     /// False while uploads cannot proceed through this router.
     pub has_leader: bool,
     pub leader: Option<RouterId>,
+    #[serde(default)]
+    pub is_voter: bool,
     pub voters: Vec<RouterId>,
     /// `voters` is the union of an old and a new set, and a quorum needs a majority of each.
     pub is_changing_voters: bool,
