@@ -105,9 +105,12 @@ test("an export that has the edited chapter titles keeps them", async () => {
   }
   await clickButton(page, "Save changes");
   await page.getByText("Changes saved").waitFor();
-  await uploadCut(expected, "--revision-of", titleId);
-  const { titles } = await cluster.runCommand("list");
-  assert.deepEqual(titles.find(({ title_id }) => title_id === titleId).chapters, expected);
+  // The second export omits a chapter, so its titles are where they were before the edit.
+  for (const chapters of [expected, expected.slice(1)]) {
+    await uploadCut(chapters, "--revision-of", titleId);
+    const { titles } = await cluster.runCommand("list");
+    assert.deepEqual(titles.find(({ title_id }) => title_id === titleId).chapters, chapters);
+  }
 });
 
 test("an original is refused if another file has replaced it", async () => {

@@ -46,13 +46,27 @@ pub(crate) fn apply_edits<'a>(
     saved: &[TracedChapter<'a>],
     mut chapters: Vec<TracedChapter<'a>>,
 ) -> Vec<TracedChapter<'a>> {
-    let has_title = |saved: &TracedChapter, title: &str| {
-        saved.title == title || saved.replaced_titles.contains(title)
-    };
     for (index, saved) in match_chapters(saved, &chapters, has_title) {
         chapters[index].title = saved.title;
     }
     chapters
+}
+
+/// Returns whether `chapters` seem older than the edits of `saved`: one has a title that is only
+/// a replaced one, or all have titles that the saved chapter at their index has or had.
+pub(crate) fn has_outdated_titles(saved: &[TracedChapter], chapters: &[TracedChapter]) -> bool {
+    let is_obsolete = |TracedChapter { title, .. }: &TracedChapter| {
+        saved.iter().any(|saved| saved.replaced_titles.contains(title))
+            && saved.iter().filter(|saved| saved.title == *title).count()
+                < chapters.iter().filter(|other| other.title == *title).count()
+    };
+    chapters.iter().any(is_obsolete)
+        || (saved.len() == chapters.len()
+            && saved.iter().zip(chapters).all(|(saved, chapter)| has_title(saved, chapter.title)))
+}
+
+fn has_title(saved: &TracedChapter, title: &str) -> bool {
+    saved.title == title || saved.replaced_titles.contains(title)
 }
 
 /// Pairs indices of `chapters` one to one with `saved` chapters for which `has_title` holds.

@@ -18,7 +18,9 @@ use blindcast_title::{FilmOrigin, Metadata, Track};
 
 use crate::{
     audio_names::{choose_audio_names, get_audio_names, is_embedded, move_default_audio},
-    chapter_titles::{TracedChapter, apply_edits, list_chapters, trace_revision},
+    chapter_titles::{
+        TracedChapter, apply_edits, has_outdated_titles, list_chapters, trace_revision,
+    },
     revision::merge_tracks,
     source::{
         PackagedTracks, SubtitledFilm, create_partial_source, create_source, list_cut_end_segments,
@@ -199,6 +201,16 @@ impl TitleHistory {
         })
     }
 
+    /// Returns whether the latest video file itself has the current chapter titles.
+    fn has_exported_titles(&self) -> bool {
+        let export = self.revisions.array_windows().rev().find(|pair| !is_edit(pair));
+        export.zip(self.get_latest()).is_some_and(|([_, export], latest)| {
+            let Metadata { origin, chapters, .. } = &export.metadata;
+            origin.as_ref().is_some_and(|origin| origin.has_own_chapter_titles)
+                && *chapters == latest.chapters
+        })
+    }
+
     /// Returns whether an option removed the track `name` since the title last had it.
     fn is_removed_by_option(&self, name: &str) -> bool {
         (self.revisions.iter().rev())
@@ -309,7 +321,12 @@ impl TitleHistory {
         let edited = if is_same_file && packaged.chapters.len() == latest.chapters.len() {
             list_chapters(latest)
         } else {
-            apply_edits(&self.trace_chapters(), list_chapters(packaged))
+            let (saved, chapters) = (self.trace_chapters(), list_chapters(packaged));
+            if self.has_exported_titles() && !has_outdated_titles(&saved, &chapters) {
+                chapters
+            } else {
+                apply_edits(&saved, chapters)
+            }
         };
         for (index, chapter) in metadata.chapters.iter_mut().enumerate() {
             let title = edited[index].title;
@@ -391,6 +408,11 @@ impl TitleHistory {
             }));
         }
         let mut origin = self.create_origin(packaged, changes, &kept_names);
+        origin.has_own_chapter_titles = metadata.chapters == packaged.chapters;
+        // A repeat must yield the origin that the edits since its first run have kept.
+        if let Some(saved) = latest.origin.as_ref().filter(|saved| saved.file == origin.file) {
+            origin.has_own_chapter_titles = saved.has_own_chapter_titles;
+        }
         origin.subtitle_leads_ms = (inherited.iter().filter(|track| track.is_subtitle()))
             .map(|track| (track.name.clone(), latest.get_subtitle_lead_ms(&track.name)))
             .filter(|(_, lead_ms)| *lead_ms != origin.audio_lead_ms)

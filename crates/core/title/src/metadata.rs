@@ -53,6 +53,8 @@ pub struct FilmOrigin {
     pub file: Fingerprint,
     /// The tracks that uploads of this file took from other files, or removed from it.
     pub overridden_tracks: BTreeSet<String>,
+    /// Whether the upload saved the file's own chapter titles, and none from an edit.
+    pub has_own_chapter_titles: bool,
     /// Each chapter's end segment in the first revision with these chapter times.
     pub cut_end_segments: Vec<u32>,
     /// See [`Metadata::get_audio_lead_ms`].
