@@ -11,8 +11,8 @@ barrier that still finds the pack unsaved. Routers cannot tell a killed uploader
 holds: a gateway refuses to evict a replica for 5 s after its receipt, and an uploader collects receipts that are over 1 s old again
 after its commit.
 
-**Remaining.** An upload that is killed *after* its commit keeps the third replicas of its saved packs until its lease ends, because
-that lease is what protects the last round of receipts.
+**Remaining.** An upload that is killed *after* its commit keeps the third replicas of its saved packs
+[for a minute](bug-committed-lease-blocks-repair.md), because its lease protects the last round of receipts.
 
 **Cost.** During such a shortage an upload may have to send packs again, or fails for lack of space.
 

@@ -13,7 +13,6 @@ It is kept per title, so that a resumed run or a second device shares it. It lap
 killed upload would otherwise block others for its lease's hour.
 
 **Remaining.** If tabs close so that the packs that are already reserved no longer fit, all running uploads are still refused together.
-An uploader that needs over a minute per pack has no booking for the rest of that time.
 
 **Cost.** One command and one table in schema 4. Each retry of a refused upload, for 5 s, is a log entry.
 

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use blindcast_format::{PackId, PackRef, PublicKey, TitleId};
+use blindcast_protocol::owner::BOOKING_DURATION;
 
 use crate::{
     CatalogTime, LeaseId, MAX_LEASE_COUNT, MAX_LEASE_DURATION, MAX_RESERVATION_PACK_COUNT, Member,
@@ -14,10 +15,6 @@ use crate::{
     table::{StorageResult, WriteTables},
     transaction::{ApplyError, ApplyResult, Transaction, check_limit},
 };
-
-/// Time for which a booking counts after a reservation of packs, so that an interrupted upload does
-/// not block others until its lease ends.
-const BOOKING_DURATION: Duration = Duration::from_secs(55);
 
 impl Member {
     pub(crate) fn check_quota(&self, requested_bytes: u64) -> Result<(), Rejection> {
@@ -63,10 +60,10 @@ impl<T: WriteTables> Transaction<'_, T> {
         let expires = self.compute_deadline(duration.min(MAX_LEASE_DURATION));
         self.tables.insert::<Leases>((owner, lease), LeaseRow { title, expires })?;
         self.update_member(owner, |member| member.used_bytes += requested_bytes)?;
-        if !reservations.is_empty() {
+        let has_term = self.has_term()?;
+        if has_term {
             self.update_booking((owner, title), booked_bytes, requested_bytes)?;
         }
-        let has_term = self.has_term()?;
         let packs = reservations.iter().map(|reservation| match saved_packs.get(&reservation.id) {
             Some(pack) if has_term => {
                 self.tables.insert::<LeasePacks>(((owner, lease), pack.serial), ()).map(|()| *pack)
@@ -127,12 +124,8 @@ impl<T: WriteTables> Transaction<'_, T> {
         let previous_bytes =
             self.tables.get::<Bookings>(&key)?.map_or(0, |row| row.remaining_bytes);
         let expires = self.compute_deadline(BOOKING_DURATION);
-        match previous_bytes.max(booked_bytes).saturating_sub(reserved_bytes) {
-            0 => self.tables.remove::<Bookings>(&key),
-            remaining_bytes => {
-                self.tables.insert::<Bookings>(key, BookingRow { remaining_bytes, expires })
-            }
-        }
+        let remaining_bytes = previous_bytes.max(booked_bytes).saturating_sub(reserved_bytes);
+        self.tables.insert::<Bookings>(key, BookingRow { remaining_bytes, expires })
     }
 
     /// Returns the member if it may add to `title`.

@@ -21,10 +21,10 @@ use crate::{
     notes::list_ticket_notes,
     scan_live_serials,
     schema::{
-        Archives, Clock, Clusters, Counters, DeletedTitles, DenialCount, Denials, FormerOwners,
-        LeasePacks, Leases, Members, OperatorDeletions, OwnerTitles, Packs, Reservations,
-        RetainedPacks, RetentionHolds, RevisionNumber, RevisionNumbers, Revisions, Revocations,
-        RevokedTokens, Routers, Takedowns, Titles, Tombstones, UncomparedArchives,
+        Archives, Bookings, Clock, Clusters, Counters, DeletedTitles, DenialCount, Denials,
+        FormerOwners, LeasePacks, Leases, Members, OperatorDeletions, OwnerTitles, Packs,
+        Reservations, RetainedPacks, RetentionHolds, RevisionNumber, RevisionNumbers, Revisions,
+        Revocations, RevokedTokens, Routers, Takedowns, Titles, Tombstones, UncomparedArchives,
     },
     serials::find_removal,
     table::{ReadTables, StorageResult, TableKey},
@@ -116,6 +116,8 @@ pub trait CatalogView: Send + Sync {
     /// Returns the packs, saved or not, for which an upload's lease is open, or `None` after a
     /// storage failure.
     fn list_leased_serials(&self) -> Option<BTreeSet<PackSerial>>;
+    /// Returns the part of [`Self::list_leased_serials`] whose titles' bookings have not expired.
+    fn list_booked_serials(&self) -> Option<BTreeSet<PackSerial>>;
     /// Returns the lengths of up to `limit` unsaved packs of `title`.
     fn list_reserved_lengths(
         &self,
@@ -368,6 +370,20 @@ impl<S: TableSource> CatalogView for S {
         let mut serials = BTreeSet::new();
         self.read(|tables| tables.visit_keys::<LeasePacks>(|key| _ = serials.insert(key.1)))?;
         Some(serials)
+    }
+
+    fn list_booked_serials(&self) -> Option<BTreeSet<PackSerial>> {
+        self.read(|tables| {
+            let (time, mut serials) = (tables.get::<Clock>(&())?, BTreeSet::new());
+            for (key @ (owner, _), lease) in tables.list_all::<Leases>()? {
+                let booking = tables.get::<Bookings>(&(owner, lease.title))?;
+                if booking.map(|booking| booking.expires) > time {
+                    let packs = tables.list_prefix::<LeasePacks, _, _>(key)?;
+                    serials.extend(packs.into_iter().map(|(serial, ())| serial));
+                }
+            }
+            Ok(serials)
+        })
     }
 
     fn list_reserved_lengths(

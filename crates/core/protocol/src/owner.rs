@@ -30,6 +30,10 @@ pub const MAX_RESPONSE_LENGTH: usize = 512 << 20;
 /// Revisions per title. A reservation reads all of them.
 pub const MAX_REVISION_COUNT: usize = 256;
 
+/// Time after a `Request::Reserve` in which the upload's space stays booked and its saved packs are not
+/// evicted. It keeps an interrupted upload from blocking others, or repair, until its lease ends.
+pub const BOOKING_DURATION: Duration = Duration::from_secs(55);
+
 /// Key ranges in all headers of a [`Request::Undelete`]: 65 tracks of 1,000 chapters per revision.
 pub const MAX_UNDELETE_RANGE_COUNT: usize = 16 << 20;
 

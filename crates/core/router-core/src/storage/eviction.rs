@@ -55,8 +55,9 @@ impl Evictor {
         if requests.is_empty() || !(evicts_unarchived || capacity.has_evictable_replica) {
             return;
         }
-        // An upload reports its packs' replicas as saved until it releases its lease.
-        let Some(leased_serials) = scope.catalog.list_leased_serials() else { return };
+        // An upload reports its packs' replicas as saved until it releases its lease, unless it lost
+        // its booking meanwhile.
+        let Some(leased_serials) = scope.catalog.list_booked_serials() else { return };
         // In a small catalog, only other coordinators may have a pack with a third replica.
         let allows_foreign = evicts_unarchived || !scope.directory.has_archived_replica();
         let sample = sample_packs(scope, allows_foreign);

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use blindcast_catalog::{CatalogView, Command, LeaseId, PackReservation};
+use blindcast_client_core::owner::{UploadStage, Uploader};
 use blindcast_format::{PackSerial, TitleId};
 use blindcast_holder_core::{TabLimits, WriteError};
-use blindcast_sim::{AccessLink, ActorId, Control};
+use blindcast_sim::{AccessLink, ActorId, Control, NodeHandle, World};
 
 use crate::{
     deletion::remove_free_space,
@@ -152,6 +153,57 @@ fn saved_title_takes_the_space_of_an_interrupted_upload() {
             "{counts:?}"
         );
     }
+}
+
+/// Returns full tabs: three with a saved title, and three with an upload that has just committed.
+fn start_full_cluster_with_committed_upload() -> (Cluster, NodeHandle<Uploader>) {
+    let mut cluster = Cluster::start_with_title(3, 3);
+    remove_free_space(&mut cluster);
+    cluster.add_tabs(3, LARGE_QUOTA_BYTES);
+    cluster.world.run_for(seconds(6));
+    let uploader =
+        cluster.start_configured_upload(2, 200, |config| config.lease_duration = seconds(3600));
+    let is_committed = |world: &mut World| world.get_catalog().get_title(TitleId([2; 16]));
+    cluster.world.run_until(seconds(60), is_committed).unwrap();
+    remove_free_space(&mut cluster);
+    (cluster, uploader)
+}
+
+#[test]
+fn saved_title_takes_third_replicas_of_an_upload_that_was_killed_after_its_commit() {
+    let (mut cluster, uploader) = start_full_cluster_with_committed_upload();
+    cluster.world.control(uploader.host, Control::Stop { is_silent: false });
+    cluster.world.run_for(seconds(60));
+    for _ in 0..3 {
+        cluster.close_tabs(&[cluster.tabs[0]]);
+        cluster.world.run_for(seconds(25));
+    }
+    let counts = cluster.list_replica_counts();
+    assert!(counts.iter().all(|count| *count >= 2), "{counts:?}");
+}
+
+#[test]
+fn upload_that_was_paused_during_its_last_receipts_reports_no_evicted_replica() {
+    let (mut cluster, uploader) = start_full_cluster_with_committed_upload();
+    // The first receipts age, so the uploader starts another round.
+    cluster.world.control(uploader.host, Control::Pause);
+    cluster.world.run_for(seconds(2));
+    cluster.world.control(uploader.host, Control::Resume);
+    let has_most_receipts = |world: &mut World| {
+        let progress = world.call(uploader, |uploader, _| uploader.get_progress());
+        (progress.stage == UploadStage::Confirming
+            && 2 * progress.completed_bytes > progress.total_bytes)
+            .then_some(())
+    };
+    cluster.world.run_until(seconds(60), has_most_receipts).unwrap();
+    cluster.world.control(uploader.host, Control::Pause);
+    cluster.close_tabs(&cluster.tabs.clone()[..2]);
+    cluster.world.run_for(seconds(120));
+    assert!(cluster.list_replica_counts()[22..].contains(&2));
+    cluster.world.control(uploader.host, Control::Resume);
+    let result = cluster.wait_for_upload(uploader);
+    let counts = cluster.list_replica_counts();
+    assert!(result.is_err() || counts[22..].iter().all(|count| *count == 3), "{counts:?}");
 }
 
 #[test]

@@ -191,7 +191,7 @@ impl Uploader {
         self.losses.log_awaited_packs(&awaited_packs);
         let packs = packs.into_iter().map(|(pack, _, holders)| (pack, holders)).collect();
         let confirmation = Confirmation::new(kind, vec![packs]);
-        self.receipt_time = now;
+        (self.receipt_time, self.has_response_gap) = (now, false);
         self.stage =
             Stage::Confirming(Confirmation { awaited_packs, leasing_count, ..confirmation });
     }
@@ -210,6 +210,11 @@ impl Uploader {
             ConfirmationKind::Archive(revision) => {
                 // The other archives' requests are still pending.
                 self.cancel_requests();
+                self.renew_receipts(now, revision);
+            }
+            ConfirmationKind::Renewal(revision) | ConfirmationKind::Presence(revision)
+                if !has_new_loss && self.has_response_gap =>
+            {
                 self.renew_receipts(now, revision);
             }
             ConfirmationKind::Renewal(revision) if !has_new_loss && self.has_aged_receipts(now) => {
@@ -278,7 +283,7 @@ impl Uploader {
         if !self.has_aged_receipts(now) {
             return self.report_saved(now, revision);
         }
-        self.receipt_time = now;
+        (self.receipt_time, self.has_response_gap) = (now, false);
         let packs = self.list_confirmed_packs(&revision);
         self.stage =
             Stage::Confirming(Confirmation::new(ConfirmationKind::Renewal(revision), vec![packs]));

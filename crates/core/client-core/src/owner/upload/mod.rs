@@ -30,7 +30,7 @@ use std::{
 use blindcast_format::{BlockRange, Epoch, MerkleRoot, PackRef, PublicKey};
 use blindcast_protocol::{
     Input, Node, Output, PeerAddress, RequestId, Timestamp,
-    owner::{Request, RequestError},
+    owner::{BOOKING_DURATION, Request, RequestError},
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -96,6 +96,9 @@ pub struct Uploader {
     lost_tracks: Option<Vec<LostTracks>>,
     /// The start of the latest round of the tabs' receipts.
     receipt_time: Timestamp,
+    last_response: Timestamp,
+    /// The booking may have lapsed since `receipt_time`, which lets routers evict replicas.
+    has_response_gap: bool,
     known_epochs: KnownEpochs,
     /// The enrolled archives at the latest lookup.
     archives: Vec<PublicKey>,
@@ -139,6 +142,8 @@ impl Uploader {
             has_repaired: false,
             lost_tracks: None,
             receipt_time: now,
+            last_response: now,
+            has_response_gap: false,
             losses: Losses::default(),
             healed_pack_count: 0,
             has_response: false,
@@ -239,8 +244,8 @@ impl Uploader {
 
     fn send_request(&mut self, now: Timestamp, purpose: Purpose, request: Request) {
         if let Request::Reserve { .. } = request {
-            self.next_renewal =
-                Some(now + self.config.lease_duration / RENEWALS_PER_LEASE_DURATION);
+            let duration = self.config.lease_duration.min(BOOKING_DURATION);
+            self.next_renewal = Some(now + duration / RENEWALS_PER_LEASE_DURATION);
         }
         self.requests.insert(self.client.send_request(now, request), purpose);
     }

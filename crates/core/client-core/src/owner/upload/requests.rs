@@ -5,7 +5,7 @@ use std::mem;
 use blindcast_format::{PackRef, Signed};
 use blindcast_protocol::{
     Timestamp,
-    owner::{Holders, NewPack, Request, RequestError, RequestResult, Response},
+    owner::{BOOKING_DURATION, Holders, NewPack, Request, RequestError, RequestResult, Response},
     storage::Receipt,
 };
 use rand::RngExt;
@@ -96,6 +96,8 @@ impl Uploader {
         purpose: Purpose,
         result: RequestResult,
     ) -> Result<(), UploadError> {
+        self.has_response_gap |=
+            now - mem::replace(&mut self.last_response, now) > BOOKING_DURATION / 2;
         if !matches!(purpose, Purpose::Renewal) {
             self.record_progress(now);
         }
