@@ -227,14 +227,16 @@ test("a failed refund is repeated if a restore has lost its revision or title", 
   const otherId = (await cluster.runCommand("upload", path)).title_id;
   await cluster.runCommand("publish", otherId, "--offer=film=500", "--currency=JPY");
   const sessions = [];
-  for (const id of [titleId, otherId]) {
+  for (const id of [titleId, otherId, otherId]) {
     sessions.push(await createViewer(id).submitPayment());
   }
+  // A partial refund leaves the rest due.
+  stripe.createRefund(sessions[2], 100);
   await restoreBackup();
   const isRefunded = () => sessions.every((session) => stripe.sumRefunds(session) === 500);
-  await waitUntil("both payments are refunded", isRefunded);
-  for (const refund of stripe.refunds.slice(-2)) {
+  await waitUntil("all payments are refunded", isRefunded);
+  for (const refund of stripe.refunds.slice(-3)) {
     await failRefund(refund);
   }
-  await waitUntil("both refunds are repeated", isRefunded);
+  await waitUntil("all refunds are repeated", isRefunded);
 });

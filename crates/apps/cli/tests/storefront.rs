@@ -412,6 +412,30 @@ fn leaderless_router_resumes_no_sales() {
 }
 
 #[test]
+fn rental_is_extended_only_for_the_leaderless_time_without_data() {
+    let cluster = Cluster::start(3, 3);
+    let (_, upload) = cluster.upload_film();
+    let title_id = &*upload.title_id;
+    cluster.run_command(&["publish", title_id, "--offer=film=free"]);
+    assert_eq!(Viewer::new(&cluster, title_id).claim_offer("film", None), 200);
+    let get_expiry_s =
+        || cluster.run_command(&["rentals", title_id])["rentals"][0]["expires_at"].as_u64().unwrap();
+    let expiry_s = get_expiry_s();
+    let nodes = || cluster.routers[1..].iter().chain(&cluster.tabs);
+    nodes().for_each(|node| node.send_signal(Signal::STOP));
+    std::thread::sleep(std::time::Duration::from_secs(25));
+    cluster.tabs.iter().for_each(|tab| tab.send_signal(Signal::CONT));
+    wait_until("the rental is extended", || get_expiry_s() >= expiry_s + 15);
+
+    cluster.run_command(&["seek", &upload.link, "--time", "9", "-o", "clip.mp4"]);
+    let expiry_s = get_expiry_s();
+    std::thread::sleep(std::time::Duration::from_secs(15));
+    nodes().for_each(|node| node.send_signal(Signal::CONT));
+    cluster.run_command(&["publish", title_id]);
+    assert_eq!(get_expiry_s(), expiry_s);
+}
+
+#[test]
 fn lifts_a_takedown_while_its_database_refuses_writes() {
     let cluster = Cluster::start(1, 3);
     let (_, upload) = cluster.upload_film();

@@ -7,14 +7,20 @@ use std::{
 
 use blindcast_client::send_request;
 use blindcast_client_core::reader::{Denial, EndpointConfig, ReadError, Reader, ReaderEvent};
-use blindcast_format::{SigningKey, TicketId, TicketInterval, TitleId};
-use blindcast_native::get_time;
+use blindcast_format::{SegmentIndex, SigningKey, TicketId, TicketInterval, TitleId, TrackIndex};
+use blindcast_keys::TrackSelection;
+use blindcast_native::{Handle, get_time};
 use blindcast_protocol::{
+    locate::ReadMode,
     owner::{Request, RequestError, Response},
     session::Role,
 };
+use blindcast_title::TrackKind;
 use futures_util::{StreamExt, future::join_all, stream};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::mpsc::UnboundedReceiver,
+    time::{sleep, timeout},
+};
 
 use crate::{
     clock::get_unix_seconds,
@@ -47,6 +53,8 @@ enum Answer {
     Current(Option<TitleDenial>),
     /// From a router that could not reach the catalog's leader.
     Unconfirmed(Option<String>),
+    /// Such a router has opened the revision, but delivered no chunk in time.
+    Undelivered,
 }
 
 #[derive(Clone, Copy)]
@@ -68,6 +76,25 @@ fn convert_denial(denial: &Denial) -> Option<TitleDenial> {
     };
     let is_final = !matches!(denial, Denial::TakenDown | Denial::Suspended);
     Some(TitleDenial { reason, is_final, scopes: None })
+}
+
+type OpenReader = (Handle<Reader>, UnboundedReceiver<ReaderEvent>);
+
+/// Selects the first chapter of the sound, or that of the picture of a silent film.
+fn select_probed_range(revision: &Revision) -> Option<TrackSelection> {
+    let tracks = (0..).map(TrackIndex).zip(&revision.metadata.tracks);
+    let (index, track) =
+        tracks.min_by_key(|(_, track)| !matches!(track.kind, TrackKind::Audio { .. }))?;
+    Some(TrackSelection { track: index, name: track.name.clone(), range_indices: Some(vec![0]) })
+}
+
+/// Returns whether the first chunk of the probed range arrives.
+async fn read_first_chunk((handle, mut events): OpenReader, revision: &Revision) -> bool {
+    let Some(selection) = select_probed_range(revision) else { return true };
+    let chunks = [(selection.track, SegmentIndex(0))];
+    let root = revision.issuer.header.get_root();
+    handle.call(|reader, now| reader.read(now, root, &chunks, ReadMode::Playback));
+    matches!(events.recv().await, Some(ReaderEvent::ReadCompleted { .. }))
 }
 
 impl Storefront {
@@ -105,7 +132,15 @@ impl Storefront {
             Err(ApiError::ClusterUnreachable(format!("no answer within {CHECK_TIMEOUT:?}")));
         let probe = async {
             sleep(PROBE_DELAY).await;
-            unconfirmed = self.find_denial(revision).await;
+            match self.open_revision(revision).await {
+                Ok(Ok(reader)) => {
+                    unconfirmed = Ok(Answer::Undelivered);
+                    if read_first_chunk(reader, revision).await {
+                        unconfirmed = Ok(Answer::Unconfirmed(None));
+                    }
+                }
+                result => unconfirmed = result.map(|opened| Answer::Unconfirmed(opened.err())),
+            }
             std::future::pending().await
         };
         let current = timeout(CHECK_TIMEOUT, async {
@@ -116,7 +151,7 @@ impl Storefront {
         });
         match current.await {
             Ok(denial) => Ok(Answer::Current(denial)),
-            Err(_) => unconfirmed.map(Answer::Unconfirmed),
+            Err(_) => unconfirmed,
         }
     }
 
@@ -161,8 +196,16 @@ impl Storefront {
     ///
     /// Acceptance proves that an enrolled owner saved the revision and delegated it to this key.
     pub(crate) async fn find_denial(&self, revision: &Revision) -> ApiResult<Option<String>> {
-        let link =
-            revision.issuer.issue_link(&[], TicketId::from_random_bits(rand::random()), None);
+        Ok(self.open_revision(revision).await?.err())
+    }
+
+    async fn open_revision(&self, revision: &Revision) -> ApiResult<Result<OpenReader, String>> {
+        let selection = select_probed_range(revision);
+        let link = revision.issuer.issue_link(
+            selection.as_slice(),
+            TicketId::from_random_bits(rand::random()),
+            None,
+        );
         let identity = SigningKey::from_seed(&rand::random());
         let router_urls = self.client_config.list_router_urls();
         let config = EndpointConfig::new(router_urls, identity, Role::Client, rand::random());
@@ -170,15 +213,15 @@ impl Storefront {
         reader.open_title(get_time(), link.map_err(ApiError::internal)?.ticket);
         let driver_config =
             self.client_config.create_driver_config().map_err(ApiError::internal)?;
-        let (_handle, mut events) =
+        let (handle, mut events) =
             blindcast_native::spawn(reader, driver_config).map_err(ApiError::internal)?;
         match events.recv().await {
-            Some(ReaderEvent::TitleOpened { .. }) => Ok(None),
+            Some(ReaderEvent::TitleOpened { .. }) => Ok(Ok((handle, events))),
             Some(ReaderEvent::OpenFailed { error, .. }) => match &error {
                 ReadError::Denied(denial) => convert_denial(denial),
                 _ => None,
             }
-            .map(|denial| Some(denial.reason))
+            .map(|denial| Err(denial.reason))
             .ok_or_else(|| ApiError::ClusterUnreachable(error.to_string())),
             _ => Err(ApiError::internal("the reader stopped before it opened the title")),
         }
@@ -286,12 +329,40 @@ impl Storefront {
         self.read_title(title_id).await
     }
 
+    /// Without a leader, only reads show whether a revision's data is reachable. Once they succeed
+    /// again, this compensates the time in which they failed.
+    async fn track_failed_reads(
+        &self,
+        key: (TitleId, RevisionId),
+        answer: &Answer,
+        question_s: u64,
+    ) -> ApiResult<()> {
+        let failures = self.lock_status().failed_reads.get(&key).copied();
+        let (start_s, end_s) = failures.unwrap_or((question_s, question_s));
+        if matches!(answer, Answer::Undelivered) {
+            self.lock_status().failed_reads.insert(key, (start_s, question_s));
+            return Ok(());
+        }
+        if end_s >= start_s + MIN_OUTAGE_DURATION.as_secs() {
+            let compensation =
+                self.database.transact(move |store| store.compensate_failed_reads(key, start_s));
+            match compensation.await {
+                // The next check repeats the write.
+                Err(ApiError::Storage(_)) => return Ok(()),
+                result => result?,
+            }
+        }
+        self.lock_status().failed_reads.remove(&key);
+        Ok(())
+    }
+
     async fn record_answer(
         &self,
         key: (TitleId, RevisionId),
         answer: Answer,
         question_s: u64,
     ) -> ApiResult<()> {
+        self.track_failed_reads(key, &answer, question_s).await?;
         match answer {
             Answer::Current(denial) => {
                 let whole_denial = denial.as_ref().filter(|denial| denial.scopes.is_none());
@@ -312,7 +383,7 @@ impl Storefront {
             Answer::Unconfirmed(denial @ Some(_)) => {
                 self.lock_status().unsaved_denials.insert(key, denial);
             }
-            Answer::Unconfirmed(None) => {}
+            Answer::Unconfirmed(None) | Answer::Undelivered => {}
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! Keeps the orders equal to Stripe's records, whichever events were lost or repeated.
 
+use blindcast_listing::Amount;
+
 use crate::{
     clock::get_unix_seconds,
     error::{ApiError, ApiResult},
@@ -93,7 +95,9 @@ impl Storefront {
         let payment = checkout.payment.clone();
         match lookup {
             Lookup::Foreign => Ok(()),
-            Lookup::Unfulfillable => refund_unknown_payment(stripe, payment_intent).await,
+            Lookup::Unfulfillable => {
+                refund_unknown_payment(stripe, payment_intent, payment.amount).await
+            }
             Lookup::Known { is_paid: true } if checkout.changed_at.is_none() => Ok(()),
             Lookup::Known { .. } | Lookup::Recreated => {
                 // The refund's event may have arrived while the database lacked the order.
@@ -231,15 +235,23 @@ impl Storefront {
 }
 
 /// No row records this refund, so the call fails, and is repeated, until Stripe has made it.
-async fn refund_unknown_payment(stripe: &Stripe, payment_intent: &str) -> ApiResult<()> {
+async fn refund_unknown_payment(
+    stripe: &Stripe,
+    payment_intent: &str,
+    amount: Amount,
+) -> ApiResult<()> {
+    let is_refunded = |refunds: &[StripeRefund]| {
+        let amounts = refunds.iter().filter_map(|refund| Some(refund.to_refund()?.amount.0));
+        amounts.sum::<u64>() >= amount.0
+    };
     let list_refunds = || stripe.list_refunds(("payment_intent", payment_intent));
     let mut refunds = list_refunds().await?;
-    if !refunds.iter().any(|refund| refund.is_pending() || refund.to_refund().is_some()) {
+    if !is_refunded(&refunds) && !refunds.iter().any(StripeRefund::is_pending) {
         tracing::warn!(payment_intent, "refunding a payment for a revision that is not published");
         stripe.refund_payment(payment_intent).await?;
         refunds = list_refunds().await?;
     }
-    if refunds.iter().any(|refund| refund.to_refund().is_some()) {
+    if is_refunded(&refunds) {
         return Ok(());
     }
     Err(ApiError::Provider(format!("the refund of {payment_intent} is pending")))

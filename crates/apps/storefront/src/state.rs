@@ -42,6 +42,8 @@ pub(crate) struct Status {
     pub(crate) is_outage_ended: bool,
     /// Answers that the database lacks, because it refused them or they may be outdated.
     pub(crate) unsaved_denials: BTreeMap<(TitleId, RevisionId), Option<String>>,
+    /// The Unix times of the first and the last of consecutive checks that could only open a revision.
+    pub(crate) failed_reads: BTreeMap<(TitleId, RevisionId), (u64, u64)>,
     pub(crate) refund_error: Option<String>,
     pub(crate) reconciliation_error: Option<String>,
     pub(crate) clock: ClockMonitor,

@@ -178,9 +178,10 @@ impl Store<'_> {
 
     /// Returns the time up to which the orders are known to include all that Stripe lists.
     pub(crate) fn get_reconciliation_time(&self) -> ApiResult<u64> {
-        let sql =
-            "SELECT min(?1, coalesce(reconciled_at, (SELECT min(published_at) FROM titles), ?1))
-            FROM clock";
+        // Each change of a listing advances its `published_at`.
+        let sql = "SELECT min(?1, coalesce(reconciled_at, (SELECT min(time_s) FROM (
+            SELECT published_at AS time_s FROM titles UNION ALL SELECT created_at FROM orders
+        )), ?1)) FROM clock";
         Ok(self.transaction.query_row(sql, [self.now_s], |row| row.get(0))?)
     }
 

@@ -189,3 +189,15 @@ fn voucher_works_once_more_if_its_rental_expired_during_a_denial() {
         assert_eq!([10 * PERIOD_S, 20 * PERIOD_S].map(redeem_at), [is_returned, false]);
     }
 }
+
+#[test]
+fn first_reconciliation_includes_the_orders_from_before_a_republication() {
+    let fixture = Fixture::new();
+    let offer = parse_offer("film");
+    fixture.database.transact_at(100, |store| store.create_order(VIEWER, &offer)).unwrap();
+    let start_s = fixture.database.transact_at(9000, |store| {
+        store.execute("UPDATE titles SET published_at = 8000", [])?;
+        store.get_reconciliation_time()
+    });
+    assert_eq!(start_s, Ok(100));
+}
