@@ -15,7 +15,7 @@ tests:
       - { series: 'blindcast_titles_unprotected_pack_count', values: 0+0x1620 }
       - { series: 'blindcast_health_pack_count', values: 1000+0x1620 }
       - { series: 'blindcast_health_backlog_replica_count', values: 2000+0x1620 }
-      - { series: 'blindcast_tabs_counted_count', values: 3+0x1620 }
+      - { series: 'blindcast_capacity_open_tab_count', values: 3+0x1620 }
       - { series: 'blindcast_capacity_required_bytes', values: 3000+0x1620 }
       - { series: 'blindcast_capacity_quota_bytes', values: 1100+0x1620 }
       - { series: 'blindcast_capacity_headroom_bytes', values: 1000+0x1620 }
@@ -51,7 +51,7 @@ tests:
       - { series: 'blindcast_titles_unprotected_pack_count', values: 1+0x1620 }
       - { series: 'blindcast_health_pack_count', values: 1000+0x1620 }
       - { series: 'blindcast_health_backlog_replica_count', values: 200+0x1620 }
-      - { series: 'blindcast_tabs_counted_count', values: 3+0x1620 }
+      - { series: 'blindcast_capacity_open_tab_count', values: 3+0x1620 }
       - { series: 'blindcast_capacity_required_bytes', values: 3000+0x1620 }
       - { series: 'blindcast_capacity_quota_bytes', values: 3300+0x1620 }
       - { series: 'blindcast_capacity_headroom_bytes', values: 10+0x1620 }
@@ -148,12 +148,13 @@ tests:
         exp_samples:
           - { labels: '{}', value: 1 }
 
-  - name: two tabs with ample space are no repair backlog
+  - name: two tabs with ample space beside a full one are no repair backlog
     interval: 1m
     input_series:
       - { series: 'blindcast_network_is_degraded', values: 0+0x60 }
       - { series: 'blindcast_is_replication_full', values: 1+0x60 }
-      - { series: 'blindcast_tabs_counted_count', values: 2+0x60 }
+      - { series: 'blindcast_tabs_counted_count', values: 3+0x60 }
+      - { series: 'blindcast_capacity_open_tab_count', values: 2+0x60 }
       - { series: 'blindcast_health_pack_count', values: 1000+0x60 }
       - { series: 'blindcast_health_backlog_replica_count', values: 1000+0x60 }
       - { series: 'blindcast_capacity_required_bytes', values: 3000+0x60 }

@@ -63,7 +63,7 @@ groups:
           max(blindcast_health_backlog_replica_count / blindcast_health_pack_count
             and blindcast_health_backlog_replica_count >= blindcast_health_backlog_replica_count offset 10m
             and blindcast_capacity_required_bytes < blindcast_capacity_quota_bytes
-            and blindcast_tabs_counted_count >= 3
+            and blindcast_capacity_open_tab_count >= 3
             and blindcast_is_replication_full == 1
             and blindcast_network_is_degraded == 0) > 0.1
         for: 10m

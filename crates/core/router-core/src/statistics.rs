@@ -95,6 +95,8 @@ pub struct CapacityStatistics {
     /// The part of `quota_bytes` on relay-only tabs.
     pub relay_only_quota_bytes: u64,
     pub free_bytes: u64,
+    /// Counted tabs with free space for a pack of the mean length.
+    pub open_tab_count: u32,
     /// Three replicas of every saved or reserved pack.
     pub required_bytes: u64,
     /// Quota less the replicas that eviction keeps, and less the share that repair needs. Uploads

@@ -78,7 +78,7 @@ impl Capacity {
     pub(super) fn update(&mut self, scope: &Scope, is_view_complete: bool) {
         let spaces = scope.list_loads().flat_map(|load| [load.direct, load.relay_only]);
         let quota_bytes: u64 = spaces.clone().map(|space| space.quota_bytes).sum();
-        let free_bytes: u64 = spaces.map(|space| space.free_bytes).sum();
+        let free_bytes: u64 = spaces.clone().map(|space| space.free_bytes).sum();
         let totals = scope.catalog.get_totals();
         let required_bytes = totals.pack_bytes * REPLICA_COUNT as u64;
         let usable_bytes = quota_bytes / 100 * (100 - scope.config.space.repair_reserve_percent);
@@ -125,6 +125,7 @@ impl Capacity {
                 .map(|load| load.relay_only.quota_bytes)
                 .sum(),
             free_bytes,
+            open_tab_count: spaces.map(|space| space.open_tab_count).sum(),
             required_bytes,
             headroom_bytes,
             exhaustion_s: self.estimate_exhaustion(scope.now, headroom_bytes, usable_bytes),
