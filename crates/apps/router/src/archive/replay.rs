@@ -9,7 +9,11 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use blindcast_catalog::{CatalogView, schema::Archives, table::ReadTables};
+use blindcast_catalog::{
+    CatalogView,
+    schema::{Archives, CurrentTerm},
+    table::ReadTables,
+};
 use blindcast_format::PublicKey;
 use blindcast_protocol::archive::{ArchivePoll, LogPosition};
 
@@ -59,6 +63,8 @@ struct State {
 struct ForkError {
     /// The operator has chosen the current catalog, by retiring the archive in it.
     is_discarded: bool,
+    /// The archive's log is from before 0.3.0, and may also continue the current catalog.
+    is_uncertain: bool,
     /// The archive that supplied the current catalog, unless the backup is forked too.
     other_archive: Option<PublicKey>,
 }
@@ -77,8 +83,9 @@ impl ForkError {
                     .to_owned(),
             ),
         };
+        let verb = if self.is_uncertain { "may each have" } else { "each have" };
         format!(
-            "archive node {key} and {other} each have commands that the other lacks, and both are \
+            "archive node {key} and {other} {verb} commands that the other lacks, and both are \
              unchanged; to keep those of archive node {key}, stop this router and {remedy}; to \
              keep those of {other}, repeat the command with `--without-archive {key}`"
         )
@@ -213,19 +220,32 @@ impl Replay {
         origin: RestoreOrigin,
         is_retired: bool,
     ) -> anyhow::Result<()> {
-        if candidate.includes_position(&origin.position)? {
+        // Without a term only indexes are compared. A retired archive's longer log is then either
+        // one that the operator has discarded, or that of a node that was readmitted.
+        let is_included = candidate.includes_position(&origin.position)?;
+        let is_uncertain =
+            is_included && is_retired && candidate.get::<CurrentTerm>(&())?.is_none();
+        if is_included && !is_uncertain {
             return Ok(());
         }
         let backup_position = origin.backup_position;
         let has_backup =
             backup_position.map_or(Ok(true), |end| candidate.includes_position(&end))?;
         let Some(other) = origin.archive.filter(|_| has_backup) else {
-            bail!(ForkError { is_discarded: is_retired, other_archive: None });
+            bail!(ForkError {
+                is_discarded: is_retired && !is_uncertain,
+                is_uncertain,
+                other_archive: None
+            });
         };
         let is_other_retired = candidate.get::<Archives>(&other)?.is_some_and(|row| row.is_retired);
         ensure!(
             self.restore.skipped_archives.contains(&other) || (is_other_retired && !is_retired),
-            ForkError { is_discarded: is_retired && !is_other_retired, other_archive: Some(other) }
+            ForkError {
+                is_discarded: is_retired && !is_other_retired && !is_uncertain,
+                is_uncertain,
+                other_archive: Some(other)
+            }
         );
         Ok(())
     }
@@ -305,5 +325,51 @@ impl Replay {
         PendingRestore::remove(&self.config.data_directory)?;
         state.store = None;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindcast_catalog::{Command, apply};
+    use blindcast_protocol::{RouterId, WallTime};
+
+    use super::*;
+    use crate::{Secret, archive::files::FileContent, bootstrap, restore::restore};
+
+    /// A catalog that has begun no term has only an index as its position, like those of 0.2.0.
+    #[test]
+    fn index_alone_does_not_replace_a_backup_that_retires_the_archive() {
+        let (directory, key) = (tempfile::tempdir().unwrap(), PublicKey([1; 32]));
+        let [lost, config] = ["lost", "restored"].map(|name| {
+            let (path, address) = (directory.path().join(name), ([127, 0, 0, 1], 1).into());
+            RouterConfig::new(RouterId(0), path, address, Secret::generate())
+        });
+        bootstrap(&lost, PublicKey([2; 32])).unwrap();
+        let catalog = Store::open(&lost).unwrap().catalog;
+        let create_snapshot = |command, index| {
+            let result = catalog.write(|tables| {
+                apply(tables, WallTime::default(), &command)?.result?;
+                let mut meta = tables.read_meta()?;
+                meta.last_applied.as_mut().unwrap().index = index;
+                Ok(tables.write_meta(&meta)?)
+            });
+            result.unwrap();
+            let mut bytes = Vec::new();
+            FileContent::Snapshot(catalog.get_version()).write_file(&mut bytes).unwrap();
+            bytes
+        };
+        let discarded = create_snapshot(Command::EnrollArchive { key, name: String::new() }, 100);
+        let path = directory.path().join("catalog.backup");
+        std::fs::write(&path, create_snapshot(Command::RetireArchive { key }, 10)).unwrap();
+        let mut choices = PendingRestore {
+            new_operator: None,
+            skipped_archives: Vec::new(),
+            is_backup_sufficient: true,
+            retired_archives: Default::default(),
+        };
+        restore(&config, Some(&path), &mut choices).unwrap();
+        let replay = Replay::new(config.clone(), choices, Store::open(&config).unwrap());
+        replay.receive_files(key, &discarded[..]).unwrap_err();
+        assert!(!replay.lock_state().unwrap().find_fork(key).unwrap().is_discarded);
     }
 }
