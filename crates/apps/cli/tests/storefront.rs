@@ -418,8 +418,9 @@ fn rental_is_extended_only_for_the_leaderless_time_without_data() {
     let title_id = &*upload.title_id;
     cluster.run_command(&["publish", title_id, "--offer=film=free"]);
     assert_eq!(Viewer::new(&cluster, title_id).claim_offer("film", None), 200);
-    let get_expiry_s =
-        || cluster.run_command(&["rentals", title_id])["rentals"][0]["expires_at"].as_u64().unwrap();
+    let get_expiry_s = || {
+        cluster.run_command(&["rentals", title_id])["rentals"][0]["expires_at"].as_u64().unwrap()
+    };
     let expiry_s = get_expiry_s();
     let nodes = || cluster.routers[1..].iter().chain(&cluster.tabs);
     nodes().for_each(|node| node.send_signal(Signal::STOP));

@@ -191,6 +191,8 @@ pub struct Space {
     pub free_bytes: u64,
     /// Failure domain and free bytes of the emptiest tabs in distinct domains, the emptiest first.
     pub emptiest_tabs: [(u32, u64); REPLICA_COUNT],
+    /// The same without the tabs that a download limit or a measured copy shows to be slow.
+    pub emptiest_fast_tabs: [(u32, u64); REPLICA_COUNT],
     /// Packs of the catalog's mean length that fit.
     pub free_pack_count: u64,
     /// Tabs in which one such pack fits.
@@ -356,6 +358,8 @@ pub enum PlacementOutcome {
     Failed,
     /// The gateway ended an urgent copy that was far slower than its sources.
     TooSlow,
+    /// Such a copy continues, because no fast tab has space. Each scan repeats this until the copy ends.
+    NoFastSpace,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

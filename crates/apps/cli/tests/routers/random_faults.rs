@@ -4,7 +4,9 @@
 //! selects another sequence.
 
 use std::{
+    collections::HashSet,
     env, fs,
+    mem::discriminant,
     path::PathBuf,
     process::Stdio,
     sync::{
@@ -130,6 +132,16 @@ impl Load {
 
     fn list_confirmations(&self) -> Vec<Confirmation> {
         self.client.confirmations.lock().unwrap().clone()
+    }
+
+    /// Waits until every thread has had a further confirmation.
+    fn wait_for_each_kind(&self) {
+        let start = self.list_confirmations().len();
+        wait_until("an archive confirms each kind of command", || {
+            let kinds: HashSet<_> =
+                self.list_confirmations()[start..].iter().map(discriminant).collect();
+            kinds.len() == self.threads.len()
+        });
     }
 
     /// Waits for more confirmations than the threads can have received before this call.
@@ -277,14 +289,12 @@ impl Scenario {
 fn reboots_rollbacks_and_restores_under_load_lose_no_archived_command() {
     let seed = env::var("FAULT_SEED").map_or(1, |text| text.parse().unwrap());
     let mut scenario = Scenario::start(seed);
+    scenario.load.wait_for_each_kind();
     let mut faults = [Fault::Reboot, Fault::Rollback, Fault::Restore, Fault::RepeatedRestore];
     faults.shuffle(&mut scenario.rng);
     for fault in faults {
         eprintln!("seed {seed}: {fault:?}");
         scenario.run_round(fault);
     }
-    let confirmations = scenario.load.list_confirmations();
-    assert!(confirmations.iter().any(|command| matches!(command, Confirmation::Member { .. })));
-    assert!(confirmations.iter().any(|command| matches!(command, Confirmation::Upload { .. })));
-    assert!(confirmations.iter().any(|command| matches!(command, Confirmation::Revocation { .. })));
+    scenario.load.wait_for_each_kind();
 }

@@ -34,7 +34,7 @@ use super::{
         DECODED_VALUE, ENDANGERED_VALUE, ESSENTIAL_VALUE, Risk, SINGLE_DISK_VALUE, assess_risk,
         compute_exposure,
     },
-    scheduler::GatewayScheduler,
+    scheduler::{GatewayScheduler, has_fast_space},
     scope::{SCAN_INTERVAL, Scope},
     sources::{
         SourceChoice, Sources, count_corrupt_replicas, is_fallback_only, is_lost,
@@ -104,6 +104,7 @@ pub(super) struct Coordinator {
     is_space_reserved: bool,
     is_space_low: bool,
     is_catalog_too_large: bool,
+    has_evictable_replica: bool,
 }
 
 impl Coordinator {
@@ -233,6 +234,12 @@ impl Coordinator {
         let Some(mut task) = is_current.then(|| self.queue.remove_task(id)).flatten() else {
             return;
         };
+        if outcome == PlacementOutcome::NoFastSpace {
+            if task.rank.risk <= Risk::Unsaved {
+                self.request_space(id.serial, &task, ENDANGERED_VALUE);
+            }
+            return self.queue.insert_task(id, task);
+        }
         let transfers = task.attempt.take().map(|attempt| attempt.transfers).unwrap_or_default();
         self.sources.replace_transfers(scope, &transfers, &[]);
         let config = &scope.config.queue;
@@ -246,9 +253,9 @@ impl Coordinator {
                     if is_fallback { config.max_fallback_delay } else { config.max_retry_delay };
                 back_off(&mut task.failure_count, config.min_retry_delay..max_delay)
             }
-            PlacementOutcome::TooSlow => {
+            PlacementOutcome::TooSlow | PlacementOutcome::NoFastSpace => {
                 task.failure_count = task.failure_count.saturating_add(1);
-                task.rejection_count = 0;
+                (task.rejection_count, task.fast_shortage_start) = (0, None);
                 config.min_retry_delay
             }
             PlacementOutcome::Busy | PlacementOutcome::NoSpace => back_off(
@@ -296,6 +303,7 @@ impl Coordinator {
         self.is_space_reserved = capacity.is_space_reserved;
         self.is_space_low = capacity.is_space_low;
         self.is_catalog_too_large = capacity.is_catalog_too_large;
+        self.has_evictable_replica = capacity.has_evictable_replica;
         let coordinator_count = scope.partitions.get_router_count();
         self.scheduler.refill_credits(scope, coordinator_count as u32);
         self.update_archives(scope);
@@ -474,6 +482,7 @@ impl Coordinator {
                     corrupt_count,
                     skips_block_repair: false,
                     shortage_start: None,
+                    fast_shortage_start: None,
                     has_reusable_holder: false,
                 }
             }
@@ -622,7 +631,7 @@ impl Coordinator {
         scope: &Scope,
         id: TaskId,
         pack: PackRef,
-        task: &Task,
+        task: &mut Task,
     ) -> Result<Destination, Obstacle> {
         if let Some(archive) = id.archive {
             return Ok(Destination::Node(archive));
@@ -659,6 +668,14 @@ impl Coordinator {
         {
             return reused.ok_or(Obstacle::Unconnectable);
         }
+        if task.rank.risk <= Risk::Unsaved
+            && let Some(strictest) = filter
+        {
+            filter = self.avoid_slow_tabs(scope, pack, task, strictest);
+            if filter.is_none() {
+                return reused.ok_or(Obstacle::Infeasible);
+            }
+        }
         match filter {
             None => self.request_space(id.serial, task, DECODED_VALUE),
             // Archived packs also make room for a copy that routers would otherwise relay.
@@ -684,6 +701,51 @@ impl Coordinator {
             allows_reserved_space,
             ..filter.ok_or(Obstacle::Infeasible)?
         }))
+    }
+
+    /// Turns to relay-only tabs and to evictions if the tabs that pass `filter` are all slow, or keep
+    /// rejecting `task`. Returns `None` while it waits for an eviction. It passes over slow tabs for
+    /// `max_backlog_duration` at most, which is less than they would need.
+    fn avoid_slow_tabs(
+        &mut self,
+        scope: &Scope,
+        pack: PackRef,
+        task: &mut Task,
+        filter: TabFilter,
+    ) -> Option<TabFilter> {
+        let has_space =
+            |is_relay_only| has_fast_space(scope, pack, is_relay_only, filter.allows_shared_domain);
+        let is_slow = !has_space(filter.is_relay_only);
+        task.fast_shortage_start = is_slow.then(|| task.fast_shortage_start.unwrap_or(scope.now));
+        // Up to this count, a gateway may reject a copy although a tab has a free slot.
+        if !is_slow && task.rejection_count <= 2 * scope.config.queue.selective_rejection_count {
+            return Some(filter);
+        }
+        let skips_slow_tabs = (task.fast_shortage_start)
+            .is_some_and(|start| scope.now - start < scope.config.copy.max_backlog_duration);
+        let is_endangered = task.rank.value.0 == ENDANGERED_VALUE;
+        let can_relay = (is_slow || is_endangered) && has_space(true);
+        if !(can_relay && skips_slow_tabs) {
+            self.request_space(pack.serial, task, ENDANGERED_VALUE);
+        }
+        // A gateway relays few copies at a time, so both kinds of tab then take turns.
+        if can_relay && (skips_slow_tabs || mix_bits(scope.now.0 ^ pack.serial.0) & 1 == 0) {
+            return Some(TabFilter {
+                is_relay_only: true,
+                allows_slow_downlink: true,
+                allows_unconnectable: true,
+                ..filter
+            });
+        }
+        let saved = scope.directory.get_packs().get_totals(PackState::Saved);
+        let can_evict = usize::from(task.health.replica_count) < REPLICA_COUNT
+            && (self.has_evictable_replica
+                || (is_endangered && saved.counts_by_replica_count[REPLICA_COUNT] > 0));
+        if skips_slow_tabs && can_evict {
+            task.rejection_count = 0;
+            return None;
+        }
+        Some(filter)
     }
 
     fn request_space(&mut self, serial: PackSerial, task: &Task, max_value: i16) {

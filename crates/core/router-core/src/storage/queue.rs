@@ -62,6 +62,8 @@ pub(super) struct Task {
     pub(super) skips_block_repair: bool,
     /// When a gateway first answered `NoSpace`, unless another outcome followed.
     pub(super) shortage_start: Option<Timestamp>,
+    /// Since when only slow tabs have had space for the copy.
+    pub(super) fast_shortage_start: Option<Timestamp>,
     /// The latest result of `find_reusable_holder` was a tab.
     pub(super) has_reusable_holder: bool,
 }

@@ -14,6 +14,7 @@ use blindcast_protocol::{
 use rand::seq::IndexedMutRandom;
 
 use super::{
+    pack_table::PackState,
     partitions::mix_bits,
     queue::Task,
     risk::Risk,
@@ -142,15 +143,46 @@ impl GatewayScheduler {
 
 fn has_space(scope: &Scope, load: &GatewayLoad, pack: PackRef, filter: TabFilter) -> bool {
     let space = if filter.is_relay_only { &load.relay_only } else { &load.direct };
-    space.emptiest_tabs.iter().any(|&(domain, free_bytes)| {
+    can_store_pack(scope, &space.emptiest_tabs, pack, filter.allows_shared_domain)
+}
+
+/// Returns whether a tab that is not known to be slow has space for `pack`, with or without a free slot.
+pub(super) fn has_fast_space(
+    scope: &Scope,
+    pack: PackRef,
+    is_relay_only: bool,
+    allows_shared_domain: bool,
+) -> bool {
+    scope.list_loads().any(|load| {
+        let space = if is_relay_only { &load.relay_only } else { &load.direct };
+        can_store_pack(scope, &space.emptiest_fast_tabs, pack, allows_shared_domain)
+    })
+}
+
+/// Returns whether `pack` is unarchived or unsaved, and the only fast tabs with space for it are relay-only.
+pub(super) fn is_relay_faster(scope: &Scope, pack: PackRef) -> bool {
+    let [has_direct_space, has_relayed_space] =
+        [false, true].map(|is_relay_only| has_fast_space(scope, pack, is_relay_only, false));
+    let entry = scope.directory.get_pack(pack.serial);
+    (entry.health.archive_count == 0 || entry.state == PackState::Unsaved)
+        && has_relayed_space
+        && !has_direct_space
+}
+
+/// Each of `tabs` is a failure domain and a number of free bytes.
+fn can_store_pack(
+    scope: &Scope,
+    tabs: &[(u32, u64)],
+    pack: PackRef,
+    allows_shared_domain: bool,
+) -> bool {
+    tabs.iter().any(|&(domain, free_bytes)| {
         free_bytes >= u64::from(pack.length)
-            && (filter.allows_shared_domain || !scope.directory.has_replica_in(pack.serial, domain))
+            && (allows_shared_domain || !scope.directory.has_replica_in(pack.serial, domain))
     })
 }
 
 /// Returns whether a tab of `load` with a fast downlink could add a failure domain to `pack`.
 pub(super) fn has_fast_tab(scope: &Scope, load: &GatewayLoad, pack: PackRef) -> bool {
-    load.fast_tabs.iter().any(|&(domain, free_bytes)| {
-        free_bytes >= u64::from(pack.length) && !scope.directory.has_replica_in(pack.serial, domain)
-    })
+    can_store_pack(scope, &load.fast_tabs, pack, false)
 }

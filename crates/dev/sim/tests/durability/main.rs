@@ -16,5 +16,6 @@ mod reconstruction;
 mod relay_only;
 mod repair;
 mod retention;
+mod slow_destinations;
 mod slow_tabs;
 mod volunteers;

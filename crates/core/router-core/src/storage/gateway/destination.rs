@@ -9,22 +9,25 @@ use blindcast_protocol::{
 use rustc_hash::FxHashMap;
 
 use super::tab::{LocalTab, Tabs};
-use crate::storage::{
-    directory::Directory,
-    pack_table::PackState,
-    placement::{Candidate, HolderSet, UplinkProfile},
-    pool::{Pool, SAMPLE_COUNT},
-    scheduler::has_fast_tab,
-    scope::Scope,
-    sources::is_lost,
+use crate::{
+    storage::{
+        directory::Directory,
+        pack_table::PackState,
+        placement::{Candidate, HolderSet, UplinkProfile},
+        pool::{Pool, SAMPLE_COUNT},
+        scheduler::has_fast_tab,
+        scope::Scope,
+        sources::is_lost,
+    },
+    storage_config::CopyConfig,
 };
 
 #[derive(Default)]
 pub(super) struct Destinations {
     /// Tabs with a free slot: the direct ones, then the relay-only ones.
     pools: [Pool<PeerId>; 2],
-    /// The copies in progress to relay-only tabs.
-    relayed_tasks: Vec<TaskId>,
+    /// The copies in progress to relay-only tabs. An archive has its own `receive_limit`.
+    relayed_tasks: Vec<(TaskId, PeerId)>,
     /// Until when the space that an eviction freed on a tab is kept for unarchived packs, and the
     /// saved packs without a copy that caused it. No other pack gets the space before those have one.
     reservations: FxHashMap<PeerId, (Timestamp, Vec<PackSerial>)>,
@@ -47,7 +50,7 @@ impl Destinations {
     }
 
     pub(super) fn finish_task(&mut self, task: TaskId) {
-        self.relayed_tasks.retain(|relayed| *relayed != task);
+        self.relayed_tasks.retain(|(relayed, _)| *relayed != task);
     }
 
     pub(super) fn reserve_space(&mut self, scope: &Scope, peer: PeerId, waiting: PackSerial) {
@@ -91,6 +94,9 @@ impl Destinations {
             space.quota_bytes += quota_bytes;
             space.free_bytes += free_bytes;
             record_free_space(&mut space.emptiest_tabs, tab.record.domain, free_bytes);
+            if !tab.is_known_slow(&scope.config.copy, mean_pack_length) {
+                record_free_space(&mut space.emptiest_fast_tabs, tab.record.domain, free_bytes);
+            }
             space.open_tab_count += u32::from(free_bytes >= mean_pack_length.into());
             space.free_pack_count += free_bytes / u64::from(mean_pack_length);
             quotas.push(quota_bytes);
@@ -136,8 +142,19 @@ impl Destinations {
                 has_space.then_some(peer).ok_or(PlacementOutcome::NoSpace)?
             }
         };
-        self.relayed_tasks.extend((!tabs[&peer].record.is_direct).then_some(placement.task));
+        if !tabs[&peer].record.is_direct && placement.task.archive.is_none() {
+            self.relayed_tasks.push((placement.task, peer));
+        }
         Ok(peer)
+    }
+
+    /// Returns whether a further copy to a relay-only tab may start. For an urgent one, up to
+    /// `max_relayed_count` copies to slow tabs do not count.
+    fn can_relay_copy(&self, config: &CopyConfig, tabs: &Tabs, is_urgent: bool) -> bool {
+        let destinations = self.relayed_tasks.iter().filter_map(|(_, peer)| tabs.get(peer));
+        let exempt = destinations.filter(|tab| is_urgent && tab.is_known_slow(config, 0));
+        let exempt_count = exempt.take(config.max_relayed_count).count();
+        self.relayed_tasks.len() - exempt_count < config.max_relayed_count
     }
 
     /// Returns the best of a sample of the tabs with space and a free slot.
@@ -178,8 +195,8 @@ impl Destinations {
             (overlap, is_slow(tab), cost.to_bits())
         };
         let is_first_replica = matches!(placement.sources, CopySources::Uploaders(_));
-        let is_open =
-            !filter.is_relay_only || self.relayed_tasks.len() < scope.config.copy.max_relayed_count;
+        let is_open = !filter.is_relay_only
+            || self.can_relay_copy(&scope.config.copy, tabs, placement.is_urgent);
         // Most of a sample is ineligible only where one household has most of the tabs.
         for _ in (0..SAMPLE_COUNT).filter(|_| is_open) {
             let sample =

@@ -12,7 +12,7 @@ use blindcast_protocol::{
 use super::lease::Lease;
 use crate::storage::{
     pack_table::PackState,
-    scheduler::has_fast_tab,
+    scheduler::{has_fast_tab, is_relay_faster},
     scope::{SCAN_INTERVAL, Scope, TabSession},
     sources::{is_fallback_only, is_lost, list_recoverable},
 };
@@ -72,7 +72,7 @@ impl Order {
             })
     }
 
-    /// Returns whether the copy is urgent, and far slower than its sources.
+    /// Returns whether the copy is urgent and far slower than its sources, or an upload's write hangs.
     fn check_slowdown(&mut self, scope: &Scope) -> bool {
         let (Some((_, placement)), Stage::Copying) = (&self.placement, self.stage) else {
             return false;
@@ -82,7 +82,11 @@ impl Order {
             f64::from(self.pack.length) / bytes_per_s as f64
         };
         let expected_s = match &placement.sources {
-            _ if !placement.is_urgent || placement.task.archive.is_some() => return false,
+            _ if placement.task.archive.is_some() => return false,
+            _ if !placement.is_urgent => match scope.directory.get_pack(self.pack.serial).state {
+                PackState::Unsaved => f64::INFINITY,
+                _ => return false,
+            },
             // Holders that do not count may never answer.
             sources if is_fallback_only(sources) && self.lease.reports_no_progress() => {
                 return false;
@@ -296,9 +300,14 @@ impl Orders {
         for pack in Vec::from_iter(slow_packs) {
             let period = self.slow_period.get_or_insert(now..now);
             period.end = now + scope.config.copy.lease_step_timeout;
-            if now - period.start >= 2 * SCAN_INTERVAL
-                && scope.list_loads().any(|load| has_fast_tab(scope, load, pack))
+            if !scope.list_loads().any(|load| has_fast_tab(scope, load, pack))
+                && !is_relay_faster(scope, pack)
             {
+                let order = self.find_index(pack.serial).map(|index| &self.orders[index]);
+                if let Some(Order { placement: Some((coordinator, placement)), .. }) = order {
+                    send_outcome(scope, *coordinator, placement, PlacementOutcome::NoFastSpace);
+                }
+            } else if now - period.start >= 2 * SCAN_INTERVAL {
                 scope.statistics.canceled_copy_count += 1;
                 scope.send_to_tab(self.session, GatewayMessage::CancelCopy { serial: pack.serial });
                 self.finish_order(scope, pack.serial, PlacementOutcome::TooSlow);

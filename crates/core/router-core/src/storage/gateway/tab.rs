@@ -170,6 +170,12 @@ impl LocalTab {
                 .any(|kbit_s| self.exceeds_backlog(config, kbit_s, added_bytes))
     }
 
+    /// Like `is_downlink_slow`, but ignores saturation, which heavy repair causes on every tab.
+    pub(super) fn is_known_slow(&self, config: &CopyConfig, added_bytes: u32) -> bool {
+        self.orders.is_slow()
+            || self.exceeds_backlog(config, self.status.max_downlink_kbit_s, added_bytes)
+    }
+
     /// Returns the uplink, which stands for the downlink, unless the tab reports a lower rate.
     pub(super) fn estimate_downlink_kbit_s(&self) -> u32 {
         let TabStatus { max_downlink_kbit_s, saturated_downlink_kbit_s, .. } = self.status;
